@@ -1,0 +1,160 @@
+//! What a game gives the session, and what the session tells it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Frame, Hash, Seat, Seats};
+
+/// What one player does in one frame: anything that fits 64 bits.
+///
+/// Small numbers take fewer bytes on the wire, and bits of 0 should mean "hands off".
+pub trait Input: Copy {
+    /// Packs the input.
+    fn to_bits(self) -> u64;
+    /// Unpacks it. A cheater can sign any bits at all, so all of them must give some input.
+    fn from_bits(bits: u64) -> Self;
+}
+
+impl Input for bool {
+    fn to_bits(self) -> u64 {
+        self.into()
+    }
+    fn from_bits(bits: u64) -> bool {
+        bits & 1 == 1
+    }
+}
+
+macro_rules! integer_input {
+    ($($integer:ty),*) => {$(
+        impl Input for $integer {
+            fn to_bits(self) -> u64 {
+                self.into()
+            }
+            fn from_bits(bits: u64) -> Self {
+                bits as Self
+            }
+        }
+    )*};
+}
+integer_input!(u8, u16, u32, u64);
+
+/// A deterministic game. The session owns the states, and calls this to make and advance them.
+pub trait Game {
+    /// Everything that [`step`](Game::step) reads or writes. Copied once a frame with `clone_from`.
+    type State: Clone;
+    /// One player's controls for one frame.
+    type Input: Input;
+
+    /// The state before frame 0. It must be the same on every peer.
+    fn start(&mut self) -> Self::State;
+
+    /// Simulates `frame`, with an input for each seat of the roster: `None` where it doesn't count.
+    ///
+    /// The inputs may be guesses and the frame may be simulated again, so play no sounds here.
+    fn step(&mut self, state: &mut Self::State, frame: Frame, inputs: &[Option<Self::Input>]);
+
+    /// Appends the state to `out`. Equal states must give equal bytes: they are hashed and compared.
+    fn save(&self, state: &Self::State, out: &mut Vec<u8>);
+
+    /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified.
+    fn load(&self, bytes: &[u8]) -> Option<Self::State>;
+
+    /// Every seat, winner first, once the race is over; `None` until then.
+    fn ranking(&self, state: &Self::State) -> Option<Vec<Seat>>;
+
+    /// The frame in which `seat` crossed the line. It keeps its place if it drops out after that.
+    fn finished_at(&self, _state: &Self::State, _seat: Seat) -> Option<Frame> {
+        None
+    }
+
+    /// `frame` is final and will not be rolled back: the place for sounds and effects.
+    ///
+    /// Called for every frame in order, except that after [`Event::Loaded`] it goes on from there.
+    fn settled(&mut self, _frame: Frame, _inputs: &[Option<Self::Input>], _state: &Self::State) {}
+
+    /// Something happened that a game may want to show or record.
+    fn notice(&mut self, _event: Event<Self::Input>) {}
+}
+
+/// News from the session, in the order it happened.
+#[derive(Clone, Debug, PartialEq)]
+#[non_exhaustive]
+pub enum Event<I> {
+    /// The local controls were read just now, and signed for `frame`.
+    Signed {
+        /// The frame they will count in.
+        frame: Frame,
+        /// What was read.
+        input: I,
+    },
+    /// A quorum has signed the state at a checkpoint.
+    Certified(Certified),
+    /// The peers have agreed, for good, on a change to who is racing.
+    Ruled {
+        /// Whom it is about.
+        seat: Seat,
+        /// What changes.
+        change: Change,
+        /// The first frame that it applies to.
+        frame: Frame,
+        /// The reason.
+        why: Why,
+    },
+    /// This peer gave up its own state for a certified one. Settling goes on from the next frame.
+    Loaded {
+        /// What was loaded. The starting state has frame -1, and the signers of the start.
+        snapshot: Certified,
+        /// The reason.
+        why: LoadReason,
+    },
+}
+
+/// A state that a quorum has signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Certified {
+    /// The last frame simulated.
+    pub frame: Frame,
+    /// The hash of the saved state.
+    pub hash: Hash,
+    /// Who signed.
+    pub signers: Seats,
+}
+
+/// What a ruling does to a seat's inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// They stop counting, but it may come back.
+    Suspend,
+    /// They count again.
+    Readmit,
+    /// They stop for good.
+    Remove,
+}
+
+/// Why a ruling was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    /// It was not there at the start.
+    NoShow,
+    /// Its inputs were long overdue, or late again and again.
+    Late,
+    /// It came back and caught up.
+    Returned,
+    /// It did not come back within the rejoin window.
+    TimedOut,
+    /// It did not agree with two checkpoints in a row.
+    Divergent,
+    /// The player left.
+    Left,
+}
+
+/// Why a snapshot was loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LoadReason {
+    /// This peer had dropped out.
+    Rejoin,
+    /// This peer's state differed from the certified one.
+    Repair,
+}

@@ -1,0 +1,204 @@
+//! Seats, sets of seats, and one value for each seat.
+
+use std::fmt;
+use std::ops::{BitAnd, BitOr, Index, IndexMut, Sub};
+
+use serde::{Deserialize, Serialize};
+
+/// The most seats a race can have.
+pub const MAX_SEATS: usize = 8;
+
+/// A player's place in the roster. Always below [`MAX_SEATS`], even when read from the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub struct Seat(u8);
+
+impl Seat {
+    /// The seat at `index`, if a race can have one.
+    pub fn new(index: usize) -> Option<Seat> {
+        (index < MAX_SEATS).then_some(Seat(index as u8))
+    }
+
+    /// Its position in the roster.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl TryFrom<u8> for Seat {
+    type Error = String;
+    fn try_from(index: u8) -> Result<Seat, String> {
+        Seat::new(index.into()).ok_or_else(|| format!("there is no seat {index}"))
+    }
+}
+
+impl From<Seat> for u8 {
+    fn from(seat: Seat) -> u8 {
+        seat.0
+    }
+}
+
+impl fmt::Display for Seat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A set of seats. Iterates in seat order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seats(u8);
+
+impl Seats {
+    /// The empty set.
+    pub const NONE: Seats = Seats(0);
+    /// Every seat a race can have.
+    pub const ALL: Seats = Seats(u8::MAX);
+
+    /// Seats `0..count`.
+    pub fn first(count: usize) -> Seats {
+        (0..count).filter_map(Seat::new).collect()
+    }
+
+    /// Whether `seat` is in the set.
+    pub fn contains(self, seat: Seat) -> bool {
+        self.0 & (1 << seat.0) != 0
+    }
+
+    /// Adds `seat`.
+    pub fn insert(&mut self, seat: Seat) {
+        self.0 |= 1 << seat.0;
+    }
+
+    /// Takes `seat` out.
+    pub fn remove(&mut self, seat: Seat) {
+        self.0 &= !(1 << seat.0);
+    }
+
+    /// This set and `seat`.
+    pub fn with(self, seat: Seat) -> Seats {
+        self | seat.into()
+    }
+
+    /// This set less `seat`.
+    pub fn without(self, seat: Seat) -> Seats {
+        self - seat.into()
+    }
+
+    /// How many seats it has.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Whether it has none.
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    /// Its seats, lowest first.
+    pub fn iter(self) -> SeatsIter {
+        SeatsIter(self)
+    }
+
+    /// The seats for which `keep` holds.
+    pub fn filter(self, mut keep: impl FnMut(Seat) -> bool) -> Seats {
+        self.iter().filter(|&seat| keep(seat)).collect()
+    }
+}
+
+/// The seats of a [`Seats`], lowest first.
+#[derive(Clone, Debug)]
+pub struct SeatsIter(Seats);
+
+impl Iterator for SeatsIter {
+    type Item = Seat;
+    fn next(&mut self) -> Option<Seat> {
+        let seat = Seat::new(self.0.0.trailing_zeros() as usize)?;
+        self.0.remove(seat);
+        Some(seat)
+    }
+}
+
+impl IntoIterator for Seats {
+    type Item = Seat;
+    type IntoIter = SeatsIter;
+    fn into_iter(self) -> SeatsIter {
+        self.iter()
+    }
+}
+
+impl FromIterator<Seat> for Seats {
+    fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> Seats {
+        seats.into_iter().fold(Seats::NONE, Seats::with)
+    }
+}
+
+impl From<Seat> for Seats {
+    fn from(seat: Seat) -> Seats {
+        Seats(1 << seat.0)
+    }
+}
+
+impl BitOr for Seats {
+    type Output = Seats;
+    fn bitor(self, other: Seats) -> Seats {
+        Seats(self.0 | other.0)
+    }
+}
+
+impl BitAnd for Seats {
+    type Output = Seats;
+    fn bitand(self, other: Seats) -> Seats {
+        Seats(self.0 & other.0)
+    }
+}
+
+impl Sub for Seats {
+    type Output = Seats;
+    fn sub(self, other: Seats) -> Seats {
+        Seats(self.0 & !other.0)
+    }
+}
+
+impl fmt::Debug for Seats {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter().map(Seat::index)).finish()
+    }
+}
+
+/// One `T` for each possible seat.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct PerSeat<T>(pub [T; MAX_SEATS]);
+
+impl<T> PerSeat<T> {
+    /// Makes each seat's value with `make`.
+    pub fn from_fn(mut make: impl FnMut(Seat) -> T) -> PerSeat<T> {
+        PerSeat(std::array::from_fn(|index| make(Seat(index as u8))))
+    }
+
+    /// Each seat with its value.
+    pub fn iter(&self) -> impl Iterator<Item = (Seat, &T)> {
+        Seats::ALL.iter().zip(&self.0)
+    }
+}
+
+impl<T> PerSeat<Option<T>> {
+    /// The seats that have a value.
+    pub fn present(&self) -> Seats {
+        Seats::ALL.filter(|seat| self[seat].is_some())
+    }
+}
+
+impl<T> Index<Seat> for PerSeat<T> {
+    type Output = T;
+    fn index(&self, seat: Seat) -> &T {
+        &self.0[seat.index()]
+    }
+}
+
+impl<T> IndexMut<Seat> for PerSeat<T> {
+    fn index_mut(&mut self, seat: Seat) -> &mut T {
+        &mut self.0[seat.index()]
+    }
+}
