@@ -1,0 +1,159 @@
+//! All that one race leaves behind: in memory, and as the files of `DIR/race-0000/`.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use skidline_sync::{PerSeat, Roster, Seat};
+
+use crate::trace::{self, Line};
+
+pub const ROSTER_FILE: &str = "roster.json";
+pub const SCENARIO_FILE: &str = "scenario.toml";
+pub const FAULTS_FILE: &str = "faults.jsonl";
+
+/// The name of a seat's trace in a race's folder.
+pub fn trace_file(seat: Seat) -> String {
+    format!("seat-{seat}.jsonl")
+}
+
+/// The name of a seat's result in a race's folder.
+pub fn result_file(seat: Seat) -> String {
+    format!("seat-{seat}.result.json")
+}
+
+/// The name of a race's folder in a run's.
+pub fn race_name(index: usize) -> String {
+    format!("race-{index:04}")
+}
+
+/// One race.
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub roster: Roster,
+    /// The text of the scenario file. A race run by hand has none, and all its seats count as honest.
+    pub scenario: Option<String>,
+    pub faults: Vec<FaultLine>,
+    /// Empty for a seat that never started.
+    pub traces: PerSeat<Vec<Line>>,
+    /// The text of each result file.
+    pub results: PerSeat<Option<String>>,
+}
+
+/// A fault really began or ended: one line of `faults.jsonl`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultLine {
+    pub t: u64,
+    /// Its index in the scenario.
+    pub fault: usize,
+    pub on: bool,
+    /// The clock of `t`, as on a trace's `start`. Not needed if the whole race has one clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<String>,
+}
+
+/// A file that can't be read, written or understood.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct BadFile {
+    pub path: PathBuf,
+    pub problem: String,
+}
+
+impl BadFile {
+    pub fn new(path: &Path, problem: impl Display) -> BadFile {
+        BadFile { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+impl Record {
+    /// A race in which nothing has happened yet.
+    pub fn new(roster: Roster, scenario: Option<String>) -> Record {
+        let (faults, traces, results) = Default::default();
+        Record { roster, scenario, faults, traces, results }
+    }
+
+    /// Reads one race's folder. Only the roster must be there.
+    pub fn read(folder: &Path) -> Result<Record, BadFile> {
+        let roster_path = folder.join(ROSTER_FILE);
+        let roster = read_file(&roster_path, |bytes| serde_json::from_slice::<Roster>(&bytes))?
+            .ok_or_else(|| BadFile::new(&roster_path, "no such file"))?;
+        let scenario = read_file(&folder.join(SCENARIO_FILE), String::from_utf8)?;
+        let mut record = Record::new(roster, scenario);
+        record.faults = read_file(&folder.join(FAULTS_FILE), parse_faults)?.unwrap_or_default();
+        for seat in record.roster.seats() {
+            let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
+            record.traces[seat] = trace.unwrap_or_default();
+            record.results[seat] = read_file(&folder.join(result_file(seat)), String::from_utf8)?;
+        }
+        Ok(record)
+    }
+
+    /// Writes one race's folder, making it if need be. Nothing stays of an earlier race there.
+    pub fn write(&self, folder: &Path) -> Result<(), BadFile> {
+        fs::create_dir_all(folder).map_err(|error| BadFile::new(folder, error))?;
+        let put = |name: &str, bytes: Option<&[u8]>| write_file(&folder.join(name), bytes);
+        put(ROSTER_FILE, Some(json_line(&self.roster).as_bytes()))?;
+        put(SCENARIO_FILE, self.scenario.as_deref().map(str::as_bytes))?;
+        put(FAULTS_FILE, Some(self.faults.iter().map(json_line).collect::<String>().as_bytes()))?;
+        for (seat, lines) in self.traces.iter() {
+            let mut trace = Vec::new();
+            lines.iter().for_each(|line| line.encode(&mut trace));
+            put(&trace_file(seat), self.roster.seats().contains(seat).then_some(&trace))?;
+            put(&result_file(seat), self.results[seat].as_deref().map(str::as_bytes))?;
+        }
+        Ok(())
+    }
+}
+
+/// The races under `folder`, in order. It may be a run's folder or one race's.
+pub fn race_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
+    if folder.join(ROSTER_FILE).exists() {
+        return Ok(vec![folder.to_owned()]);
+    }
+    let bad = |error| BadFile::new(folder, error);
+    let mut races = Vec::new();
+    for entry in fs::read_dir(folder).map_err(bad)? {
+        let path = entry.map_err(bad)?.path();
+        let number = path.file_name().and_then(|name| name.to_str()?.strip_prefix("race-"));
+        if let Some(index) = number.and_then(|number| number.parse::<usize>().ok()) {
+            races.push((index, path));
+        }
+    }
+    if races.is_empty() {
+        return Err(BadFile::new(folder, "holds neither race-0000/ nor roster.json"));
+    }
+    races.sort();
+    Ok(races.into_iter().map(|(_, path)| path).collect())
+}
+
+fn parse_faults(bytes: Vec<u8>) -> Result<Vec<FaultLine>, serde_json::Error> {
+    serde_json::Deserializer::from_slice(&bytes).into_iter().collect()
+}
+
+fn json_line(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("plain values, written to memory") + "\n"
+}
+
+/// `None` if there is no such file.
+fn read_file<T, E: Display>(
+    path: &Path,
+    parse: impl FnOnce(Vec<u8>) -> Result<T, E>,
+) -> Result<Option<T>, BadFile> {
+    match fs::read(path) {
+        Ok(bytes) => parse(bytes).map(Some).map_err(|error| BadFile::new(path, error)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(BadFile::new(path, error)),
+    }
+}
+
+/// With no `bytes`, makes sure that there is no such file.
+fn write_file(path: &Path, bytes: Option<&[u8]>) -> Result<(), BadFile> {
+    let written = match bytes {
+        Some(bytes) => fs::write(path, bytes),
+        None if path.exists() => fs::remove_file(path),
+        None => Ok(()),
+    };
+    written.map_err(|error| BadFile::new(path, error))
+}

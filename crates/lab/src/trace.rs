@@ -1,0 +1,112 @@
+//! A trace: what one seat did in one race, as JSON lines. `docs/formats.md` has the format.
+
+mod read;
+#[cfg(test)]
+mod tests;
+mod write;
+
+use serde::{Deserialize, Serialize};
+use skidline_sync::{Certified, Change, Event, Frame, Hash, LoadReason, PerSeat, Seat, Why};
+
+pub use read::{BadLine, parse};
+pub use write::Writer;
+
+/// Each seat's button in one frame: `None` where its input does not count.
+pub type Inputs = PerSeat<Option<bool>>;
+
+/// One line of a trace.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Line {
+    /// Microseconds on the machine's monotonic clock, never the seat's skewed one.
+    pub t: u64,
+    pub entry: Entry,
+}
+
+/// What a line says.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Entry {
+    /// A process began. Two times can be compared only if they have the same `clock`.
+    Start { clock: Option<String> },
+    /// The local button was read just now, and signed for `frame`.
+    Input { frame: Frame, value: bool },
+    /// A tick ended with a newer frame for the screen.
+    Show { frame: Frame, rollback: u32, work_us: u64 },
+    /// `frame` was simulated with all its real inputs.
+    Settle { frame: Frame, inputs: Inputs, hash: Hash },
+    /// The seat holds a majority's signatures on a state.
+    Checkpoint(Certified),
+    /// A final change to who is racing.
+    Ruling(Ruling),
+    /// A snapshot replaced the seat's own state.
+    Load { snapshot: Certified, why: LoadReason },
+    /// The process is done racing.
+    End(End),
+}
+
+impl Entry {
+    /// The line for a session's event, if it has one.
+    pub fn of_event(event: Event<bool>) -> Option<Entry> {
+        match event {
+            Event::Signed { frame, input } => Some(Entry::Input { frame, value: input }),
+            Event::Certified(certified) => Some(Entry::Checkpoint(certified)),
+            Event::Ruled { seat, change, frame, why } => {
+                Some(Entry::Ruling(Ruling { kind: change, seat, frame, why: Some(why) }))
+            }
+            Event::Loaded { snapshot, why } => Some(Entry::Load { snapshot, why }),
+            _ => None,
+        }
+    }
+
+    /// The line for a settled frame. Seats beyond `inputs` have none.
+    pub fn settle(frame: Frame, inputs: &[Option<bool>], hash: Hash) -> Entry {
+        let inputs = PerSeat::from_fn(|seat| inputs.get(seat.index()).copied().flatten());
+        Entry::Settle { frame, inputs, hash }
+    }
+}
+
+/// From `frame` on, the inputs of `seat` stop counting or count again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ruling {
+    pub kind: Change,
+    pub seat: Seat,
+    pub frame: Frame,
+    /// `None` if the trace gives a reason that this version doesn't know.
+    pub why: Option<Why>,
+}
+
+/// How a process ended, and what it cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct End {
+    pub outcome: Outcome,
+    /// With 28 bytes of headers a packet.
+    pub sent_bytes: u64,
+    pub cpu_us: u64,
+    /// How late the operating system woke a real process.
+    pub wake_late_us: Option<WakeLate>,
+    /// The most memory that a real process had resident.
+    pub rss_kb: Option<u64>,
+}
+
+/// Scheduling delay, in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WakeLate {
+    pub p99: u64,
+    pub max: u64,
+}
+
+/// How a race ended for one seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Finished,
+    Void,
+    Removed,
+    Left,
+    NoQuorum,
+}
+
+impl std::fmt::Display for Outcome {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
