@@ -1,0 +1,237 @@
+//! The bad network: one model for `sim` and `race`, evaluated by each sender on its own.
+//!
+//! Times here count from the race's launch. Whatever two processes must agree on (outages, spikes,
+//! held jitter) is a function of the seed and that time. The model is told a datagram's length and
+//! never sees its bytes.
+//!
+//! A datagram passes the sender's uplink, the sender's access (its Wi-Fi, say), the directed link,
+//! and the receiver's access, in that order.
+
+mod spells;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_xoshiro::SplitMix64;
+use skidline_sync::{MAX_SEATS, PerSeat, Seat, Seats, Time};
+
+use crate::plan::Plan;
+use crate::scenario::{Fault, FaultKind, millis};
+use crate::seed::Dice;
+use spells::Spells;
+
+/// The IP and UDP headers of one packet.
+pub const HEADER_BYTES: usize = 28;
+/// Longer datagrams are dropped.
+pub const LONGEST_DATAGRAM: usize = 1200;
+/// A datagram that would wait longer than this for the uplink is dropped.
+const UPLINK_QUEUE_NS: u64 = 50_000_000;
+
+/// The network as one process sends into it.
+pub struct Network {
+    from: Seat,
+    dice: Dice,
+    duplicate: f64,
+    corrupt: f64,
+    jitter_us: u64,
+    jitter_hold_us: u64,
+    uplink: Uplink,
+    access: PerSeat<Access>,
+    links: PerSeat<Link>,
+    /// The scenario's faults, and whether each is on.
+    faults: Vec<(Fault, bool)>,
+}
+
+/// Whether a datagram is subject to its sender's uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// It queues: all ordinary traffic.
+    Uplink,
+    /// It neither queues nor takes room in the queue: a flood.
+    Bypass,
+}
+
+/// One arrival of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    /// When it reaches the receiver's machine, from the launch.
+    pub due: Time,
+    /// The bit that is flipped on the way, if one is.
+    pub flipped_bit: Option<usize>,
+}
+
+impl Delivery {
+    /// Turns a copy of the datagram that was sent into the one that arrives.
+    pub fn damage(&self, datagram: &mut [u8]) {
+        if let Some(bit) = self.flipped_bit {
+            datagram[bit / 8] ^= 1 << (bit % 8);
+        }
+    }
+}
+
+/// What becomes of a datagram: iterates over its zero, one or two deliveries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Fate([Option<Delivery>; 2]);
+
+impl IntoIterator for Fate {
+    type Item = Delivery;
+    type IntoIter = std::iter::Flatten<std::array::IntoIter<Option<Delivery>, 2>>;
+    fn into_iter(self) -> Self::IntoIter {
+        self.0.into_iter().flatten()
+    }
+}
+
+struct Uplink {
+    ns_per_byte: f64,
+    free_at_ns: u64,
+}
+
+/// What all the links of one seat share, both ways.
+struct Access {
+    outages: Spells,
+    spikes: Spells,
+}
+
+/// The directed link to one seat.
+struct Link {
+    delay: Duration,
+    /// The link's own loss and that of both its seats.
+    loss: f64,
+    outages: Spells,
+    jitter_key: u64,
+    cut: bool,
+    fault_delay: Duration,
+}
+
+impl Network {
+    /// The network of the process of `from` that follows `restarts` earlier ones. No fault is on.
+    pub fn new(plan: &Plan, from: Seat, restarts: usize) -> Network {
+        let spec = &plan.scenario.network;
+        let kbit = plan.scenario.seat(from).uplink_kbit.unwrap_or(spec.uplink_kbit);
+        Network {
+            from,
+            dice: plan.seed.derive("packets", from.index()).dice("restart", restarts),
+            duplicate: spec.duplicate,
+            corrupt: spec.corrupt,
+            jitter_us: millis(spec.jitter_ms).as_micros() as u64,
+            jitter_hold_us: millis(spec.jitter_hold_ms).as_micros() as u64,
+            uplink: Uplink { ns_per_byte: 8e6 / kbit, free_at_ns: 0 },
+            access: PerSeat::from_fn(|seat| Access::new(plan, seat)),
+            links: PerSeat::from_fn(|to| Link::new(plan, from, to)),
+            faults: plan.scenario.faults.iter().map(|fault| (fault.clone(), false)).collect(),
+        }
+    }
+
+    /// Switches the scenario's fault at `index`, for what is sent from now on.
+    ///
+    /// Every process is told of every fault; only `cut` and `delay` make a difference here.
+    pub fn set_fault(&mut self, index: usize, on: bool) {
+        self.faults[index].1 = on;
+        let active = || self.faults.iter().filter(|(_, on)| *on).map(|(fault, _)| fault);
+        for to in Seats::ALL {
+            let delays = |fault: &&Fault| {
+                fault.kind == FaultKind::Delay
+                    && (fault.seats.contains(self.from) || fault.seats.contains(to))
+            };
+            self.links[to].cut = active().any(|fault| fault.cuts(self.from, to));
+            self.links[to].fault_delay = active().filter(delays).map(Fault::span).sum();
+        }
+    }
+
+    /// The fate of a datagram of `len` bytes sent `now`, which must never go back.
+    pub fn send(&mut self, now: Time, to: Seat, len: usize, lane: Lane) -> Fate {
+        let Some(left) = self.leave(now, to, len, lane) else { return Fate::default() };
+        let first = self.cross(now, left, to, len);
+        let second = self.chance(self.duplicate).then(|| self.cross(now, left, to, len));
+        Fate([first, second.flatten()])
+    }
+
+    /// When the datagram sets out on the link, unless it is lost by then or on it.
+    fn leave(&mut self, now: Time, to: Seat, len: usize, lane: Lane) -> Option<Time> {
+        if len > LONGEST_DATAGRAM {
+            return None;
+        }
+        let sent = match lane {
+            Lane::Uplink => self.uplink.pass(now, len)?,
+            Lane::Bypass => now,
+        };
+        let left = self.access[self.from].pass(now, sent)?;
+        let link = &mut self.links[to];
+        let down = link.cut || link.outages.end_of(now, left).is_some();
+        let loss = link.loss;
+        (!down && !self.chance(loss)).then_some(left)
+    }
+
+    fn cross(&mut self, now: Time, left: Time, to: Seat, len: usize) -> Option<Delivery> {
+        let jitter = self.jitter(left, to);
+        let link = &self.links[to];
+        let due = self.access[to].pass(now, left + (link.delay + link.fault_delay + jitter))?;
+        let flip = len > 0 && self.chance(self.corrupt);
+        Some(Delivery { due, flipped_bit: flip.then(|| self.dice.random_range(0..len * 8)) })
+    }
+
+    fn jitter(&mut self, at: Time, to: Seat) -> Duration {
+        let key = self.links[to].jitter_key;
+        // The key also sets a phase, so that the links don't all draw again at one moment.
+        let period = (at.0 + (key >> 16)).checked_div(self.jitter_hold_us);
+        Duration::from_micros(match period {
+            Some(period) => {
+                SplitMix64::seed_from_u64(key ^ period).random_range(0..=self.jitter_us)
+            }
+            None => self.dice.random_range(0..=self.jitter_us),
+        })
+    }
+
+    fn chance(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.dice.random::<f64>() < probability
+    }
+}
+
+impl Uplink {
+    /// When the datagram's last bit is out, unless the queue is full.
+    fn pass(&mut self, now: Time, len: usize) -> Option<Time> {
+        let now_ns = now.0 * 1000;
+        if self.free_at_ns > now_ns + UPLINK_QUEUE_NS {
+            return None;
+        }
+        let takes_ns = ((len + HEADER_BYTES) as f64 * self.ns_per_byte) as u64;
+        self.free_at_ns = self.free_at_ns.max(now_ns) + takes_ns;
+        Some(Time(self.free_at_ns / 1000))
+    }
+}
+
+impl Access {
+    fn new(plan: &Plan, seat: Seat) -> Access {
+        let spec = plan.scenario.seat(seat);
+        let dice = |purpose| plan.seed.dice(purpose, seat.index());
+        Access {
+            outages: Spells::new(dice("seat outages"), spec.outage_every_s, spec.outage_ms),
+            spikes: Spells::new(dice("seat spikes"), spec.spike_every_s, spec.spike_ms),
+        }
+    }
+
+    /// When a datagram that gets here `at` goes on, unless it is lost.
+    fn pass(&mut self, now: Time, at: Time) -> Option<Time> {
+        let released = self.spikes.end_of(now, at).unwrap_or(at);
+        self.outages.end_of(now, at).is_none().then_some(released)
+    }
+}
+
+impl Link {
+    fn new(plan: &Plan, from: Seat, to: Seat) -> Link {
+        let (scenario, spec) = (&plan.scenario, &plan.scenario.network);
+        let index = from.index() * MAX_SEATS + to.index();
+        let losses = [spec.loss, scenario.seat(from).loss, scenario.seat(to).loss];
+        let dice = plan.seed.dice("link outages", index);
+        Link {
+            delay: spec.delay(from, to),
+            loss: 1.0 - losses.iter().map(|loss| 1.0 - loss).product::<f64>(),
+            outages: Spells::new(dice, spec.outage_every_s, spec.outage_ms),
+            jitter_key: plan.seed.derive("jitter", index).0,
+            cut: false,
+            fault_delay: Duration::ZERO,
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Everything about one race that is drawn before it begins, the same in `sim` and in `race`.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use skidline_sync::{PerSeat, Roster, Seat, SecretKey, Time};
+
+use crate::scenario::Scenario;
+use crate::seed::Seed;
+
+/// How far apart the peers may start.
+const START_SPREAD_US: u64 = 500_000;
+
+/// One race, ready to run. Its scenario and seed determine all the rest, keys included: these are
+/// keys for experiments, and keep no secret from anyone who knows the seed.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    /// This race's own seed. A run of this scenario with this seed has this race first.
+    pub seed: Seed,
+    pub roster: Roster,
+    pub keys: PerSeat<SecretKey>,
+}
+
+impl Plan {
+    /// Race `index` of a run, with one of `scenarios` drawn by weight. There must be at least one.
+    pub fn draw(scenarios: &[Scenario], run_seed: Seed, index: usize) -> Plan {
+        let seed = run_seed.of_race(index);
+        let total: f64 = scenarios.iter().map(|scenario| scenario.weight).sum();
+        let mut left = seed.dice("scenario", 0).random::<f64>() * total;
+        let drawn = scenarios.iter().find(|scenario| {
+            left -= scenario.weight;
+            left < 0.0
+        });
+        Plan::new(drawn.unwrap_or(&scenarios[0]).clone(), seed)
+    }
+
+    /// The race with this scenario and this seed of its own. A peer's process rebuilds it so.
+    pub fn new(scenario: Scenario, seed: Seed) -> Plan {
+        let keys = PerSeat::from_fn(|seat| SecretKey::from_seed(seed.bytes("key", seat.index())));
+        let name = format!("race-{:016x}", seed.derive("name", 0).0);
+        let roster = Roster::new(name, &keys.0.each_ref().map(SecretKey::public))
+            .expect("keys made from different seeds are good and distinct");
+        Plan { scenario, seed, roster, keys }
+    }
+
+    /// How long after the launch the first process of `seat` starts.
+    pub fn start_offset(&self, seat: Seat) -> Duration {
+        let mut dice = self.seed.dice("start", seat.index());
+        Duration::from_micros(dice.random_range(0..=START_SPREAD_US))
+    }
+
+    /// What the clock of `seat` reads as its process starts, after `restarts` earlier processes.
+    pub fn clock_origin(&self, seat: Seat, restarts: usize) -> Time {
+        let mut dice = self.seed.derive("clock", seat.index()).dice("restart", restarts);
+        Time(dice.random_range(1 << 28..1 << 42))
+    }
+
+    /// The seed of the bot in `seat`.
+    pub fn bot_seed(&self, seat: Seat) -> u64 {
+        self.seed.derive("bot", seat.index()).0
+    }
+
+    /// The seed of the game, which all seats share.
+    pub fn game_seed(&self) -> u64 {
+        self.seed.derive("game", 0).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scenarios_are_drawn_by_weight_and_any_race_can_be_run_alone() {
+        let mix = [0.0, 1.0, 3.0].map(|weight| Scenario { weight, ..Scenario::built_in() });
+        let plans: Vec<_> = (0..400).map(|index| Plan::draw(&mix, Seed(7), index)).collect();
+        let count = |weight| plans.iter().filter(|plan| plan.scenario.weight == weight).count();
+        assert_eq!(count(0.0), 0);
+        assert!((270..330).contains(&count(3.0)));
+
+        let alone = Plan::draw(&mix[1..2], plans[9].seed, 0);
+        assert_eq!(alone.roster.race(), plans[9].roster.race());
+        assert_ne!(alone.roster.race(), plans[8].roster.race());
+    }
+}

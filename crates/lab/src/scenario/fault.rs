@@ -1,0 +1,224 @@
+//! The `[[fault]]` tables of a scenario, lies included.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use skidline_sync::{Seat, Seats};
+
+use super::{is_default, millis};
+
+/// One thing that goes wrong. Keys that its kind has no use for are ignored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// See [`Fault::onset`].
+    pub at_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub at_start: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub at_finish: bool,
+    pub kind: FaultKind,
+    /// Present whenever `kind` is [`FaultKind::Lie`].
+    pub lie: Option<Lie>,
+    #[serde(with = "seat_list")]
+    pub seats: Seats,
+    /// See [`Fault::others`].
+    pub others: Option<Vec<Seat>>,
+    /// See [`Fault::lasts`].
+    pub for_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disk: Disk,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub new_address: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub direction: Direction,
+    /// See [`Fault::span`].
+    pub ms: Option<f64>,
+    /// See [`Fault::frames`].
+    pub frames: Option<u32>,
+}
+
+/// What happens to the seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// SIGSTOP, and SIGCONT at the end.
+    Pause,
+    /// SIGKILL, and a new process at the end.
+    Kill,
+    /// SIGINT: the player leaves politely.
+    Quit,
+    /// They never start.
+    Absent,
+    /// Packets between them and the others are lost.
+    Cut,
+    /// Packets to and from them take longer.
+    Delay,
+    /// Their clocks jump forward.
+    Clock,
+    /// One bit of their game state flips, once.
+    Glitch,
+    /// Their physics is wrong.
+    Diverge,
+    /// They cheat, together, with their real keys.
+    Lie,
+}
+
+/// How a liar cheats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lie {
+    /// Signs two inputs for one frame, and gives one of them to the victims only.
+    Equivocate,
+    /// Inflates every position, acknowledgement and time that it reports.
+    FrameAhead,
+    /// Deflates them.
+    FrameBehind,
+    /// Answers a rejoining peer first, with altered bytes.
+    BadSnapshot,
+    /// Answers a rejoining peer first, with the oldest genuine checkpoint.
+    StaleSnapshot,
+    /// Votes a wrong hash.
+    BadHash,
+    /// Never votes on anything.
+    NoVotes,
+    /// Sends nothing to the victims.
+    Withhold,
+    /// Holds back all that it sends for a moment, once a second.
+    LagSwitch,
+    /// Keeps claiming that the victims are silent, late or divergent.
+    Accuse,
+    /// Signs conflicting votes, and shows each side what would split it.
+    DoubleVote,
+    /// Signs and spreads a result that puts itself first.
+    BadResult,
+    /// Sends the victims 5,000 packets a second, past any uplink cap.
+    Flood,
+}
+
+/// What a killed seat finds on its disk when it comes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Keep,
+    /// As it was [`Disk::OLD_BY`] before the kill.
+    Old,
+    Empty,
+}
+
+impl Disk {
+    /// The age of an old disk.
+    pub const OLD_BY: Duration = Duration::from_secs(5);
+}
+
+/// Which packets a cut loses, as its `seats` see it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    Out,
+    In,
+}
+
+/// When a fault begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Onset {
+    /// At the launch: the seats are absent.
+    Launch,
+    /// [`Onset::START_DELAY`] after the last process starts.
+    Start,
+    /// This long after the first peer shows frame 0.
+    Racing(Duration),
+    /// When the first peer settles the last frame.
+    Finish,
+}
+
+impl Onset {
+    /// From the start of the last process to [`Onset::Start`].
+    pub const START_DELAY: Duration = Duration::from_millis(100);
+}
+
+impl Fault {
+    /// A fault from frame 0 and for good, with every other key left out.
+    pub fn new(kind: FaultKind, seats: Seats) -> Fault {
+        Fault {
+            at_s: None,
+            at_start: false,
+            at_finish: false,
+            kind,
+            lie: None,
+            seats,
+            others: None,
+            for_s: None,
+            disk: Disk::Keep,
+            new_address: false,
+            direction: Direction::Both,
+            ms: None,
+            frames: None,
+        }
+    }
+
+    /// When it begins.
+    pub fn onset(&self) -> Onset {
+        if self.kind == FaultKind::Absent {
+            Onset::Launch
+        } else if self.at_start {
+            Onset::Start
+        } else if self.at_finish {
+            Onset::Finish
+        } else {
+            Onset::Racing(millis(self.at_s.unwrap_or(0.0) * 1e3))
+        }
+    }
+
+    /// How long until it ends. `None` if it is for good, or of a kind that has no end.
+    pub fn lasts(&self) -> Option<Duration> {
+        use FaultKind::{Absent, Clock, Glitch, Quit};
+        let ends = !matches!(self.kind, Quit | Absent | Clock | Glitch);
+        self.for_s.filter(|_| ends).map(|seconds| millis(seconds * 1e3))
+    }
+
+    /// The far side of a cut (all the rest unless given), or a lie's victims (their lower half).
+    pub fn others(&self) -> Seats {
+        let rest = Seats::ALL - self.seats;
+        match &self.others {
+            Some(others) => others.iter().copied().collect(),
+            None if self.kind == FaultKind::Lie => rest.iter().take(rest.len() / 2).collect(),
+            None => rest,
+        }
+    }
+
+    /// Its `ms`: the extra delay, the jump of the clock, or how long a lag switch holds.
+    pub fn span(&self) -> Duration {
+        millis(self.ms.unwrap_or(if self.lie == Some(Lie::LagSwitch) { 200.0 } else { 0.0 }))
+    }
+
+    /// By how many frames a liar misreports its position.
+    pub fn frames(&self) -> i32 {
+        self.frames.unwrap_or(300) as i32
+    }
+
+    /// Whether, while it is on, it loses the packets from one seat to another.
+    pub fn cuts(&self, from: Seat, to: Seat) -> bool {
+        let crosses = |near, far| self.seats.contains(near) && self.others().contains(far);
+        self.kind == FaultKind::Cut
+            && (self.direction != Direction::In && crosses(from, to)
+                || self.direction != Direction::Out && crosses(to, from))
+    }
+}
+
+/// A set of seats as a list of their numbers.
+mod seat_list {
+    use serde::{Deserialize, Deserializer, Serializer};
+    use skidline_sync::{Seat, Seats};
+
+    pub fn serialize<S: Serializer>(seats: &Seats, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(*seats)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Seats, D::Error> {
+        Ok(Vec::<Seat>::deserialize(deserializer)?.into_iter().collect())
+    }
+}

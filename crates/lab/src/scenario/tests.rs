@@ -1,0 +1,86 @@
+use super::*;
+
+const EVERY_KEY: &str = r#"
+name = "example"
+weight = 2
+seconds = 60
+game = { step_us = 10, state_bytes = 1048576, presses_per_s = 4.5 }
+fault = [
+    { at_s = 20.0, kind = "kill", seats = [3], for_s = 4, disk = "old", new_address = true },
+    { at_start = true, kind = "cut", seats = [1], others = [2], direction = "in" },
+    { at_finish = true, kind = "lie", lie = "frame_ahead", seats = [0, 5], frames = 9 },
+    { kind = "delay", seats = [1], ms = 40 },
+    { kind = "diverge", seats = [6] },
+]
+
+[network]
+region = [0, 0, 0, 0, 1, 1, 1, 1]
+delay_ms = [[10, 100], [90.5, 10]]
+jitter_ms = 20
+jitter_hold_ms = 50
+loss = 0.02
+duplicate = 0.01
+corrupt = 0.01
+outage_every_s = 20
+outage_ms = 40
+uplink_kbit = 2000
+
+[[seat]]
+seat = 3
+clock_ppm = -500
+step_us = 2000
+loss = 0.05
+outage_every_s = 10
+outage_ms = 80
+spike_every_s = 30
+spike_ms = 120
+uplink_kbit = 500
+"#;
+
+fn numbers(seats: Seats) -> Vec<usize> {
+    seats.iter().map(Seat::index).collect()
+}
+
+#[test]
+fn every_key_survives_being_written_back() {
+    for scenario in [Scenario::parse(EVERY_KEY).unwrap(), Scenario::built_in()] {
+        assert_eq!(Scenario::parse(&scenario.to_toml()), Ok(scenario));
+    }
+}
+
+#[test]
+fn faults_decide_who_is_honest_steady_and_a_victim() {
+    let scenario = Scenario::parse(EVERY_KEY).unwrap();
+    assert_eq!(numbers(scenario.honest()), [1, 2, 3, 4, 7]);
+    assert_eq!(numbers(scenario.steady()), [2, 4, 7]);
+    assert_eq!(numbers(scenario.faults[2].others()), [1, 2, 3]);
+}
+
+#[test]
+fn a_mistake_gets_one_line_that_names_its_key() {
+    let mistakes = [
+        ("wieght = 1", "wieght"),
+        ("weight = ", "weight"),
+        ("seconds = 6", "seconds"),
+        ("game.state_bytes = 2000000", "game.state_bytes"),
+        ("game.step_us = -1", "game.step_us"),
+        ("network.los = 0.1", "network.los"),
+        ("network.loss = 1.5", "network.loss"),
+        ("network.loss = nan", "network.loss"),
+        ("network.jitter_ms = 'lots'", "network.jitter_ms"),
+        ("network.region = [0]", "network.region"),
+        ("network.delay_ms = [[1, 2]]", "network.delay_ms"),
+        ("network = { region = [0, 0, 0, 0, 0, 0, 0, 1], delay_ms = [[1]] }", "network.region"),
+        ("seat = [{ seat = 8 }]", "seat[0].seat"),
+        ("seat = [{ seat = 1 }, { seat = 1 }]", "seat[1].seat"),
+        ("fault = [{ kind = 'melt', seats = [1] }]", "fault[0].kind"),
+        ("fault = [{ kind = 'lie', seats = [1] }]", "fault[0].lie"),
+        ("fault = [{ kind = 'kill' }]", "seats"),
+        ("fault = [{ kind = 'kill', seats = [1], for_s = -1 }]", "fault[0].for_s"),
+        ("fault = [{ kind = 'kill', seats = [1], when = 1 }]", "fault[0].when"),
+    ];
+    for (text, key) in mistakes {
+        let error = Scenario::parse(&format!("seconds = 5\n{text}")).unwrap_err().to_string();
+        assert!(error.contains(key) && !error.contains('\n'), "{text}: {error}");
+    }
+}

@@ -1,0 +1,98 @@
+//! Values that have the right type and still make no sense.
+
+use std::ops::RangeInclusive;
+
+use skidline_sync::Seats;
+
+use super::{Fault, FaultKind, GameSpec, NetworkSpec, Scenario, ScenarioError, SeatSpec};
+
+type Checked = Result<(), ScenarioError>;
+type Range = RangeInclusive<f64>;
+
+const SECONDS: Range = 0.0..=86_400.0;
+const MILLISECONDS: Range = 0.0..=86_400_000.0;
+const CHANCE: Range = 0.0..=1.0;
+const KBIT: Range = 1.0..=1e9;
+const STEP_US: Range = 0.0..=1e6;
+
+impl Scenario {
+    /// Names the first key whose value makes no sense. Parsing does this too.
+    pub fn validate(&self) -> Checked {
+        within("weight", self.weight, 0.0..=1e9)?;
+        within("seconds", self.seconds, 1.0..=*SECONDS.end())?;
+        inside("game", game(&self.game))?;
+        inside("network", network(&self.network))?;
+        for (index, spec) in self.seats.iter().enumerate() {
+            inside(&format!("seat[{index}]"), seat(spec, &self.seats[..index]))?;
+        }
+        for (index, spec) in self.faults.iter().enumerate() {
+            inside(&format!("fault[{index}]"), fault(spec))?;
+        }
+        Ok(())
+    }
+}
+
+fn game(game: &GameSpec) -> Checked {
+    within("step_us", game.step_us.into(), STEP_US)?;
+    within("state_bytes", game.state_bytes as f64, 0.0..=1024.0 * 1024.0)?;
+    within("presses_per_s", game.presses_per_s, 0.0..=1000.0)
+}
+
+fn network(network: &NetworkSpec) -> Checked {
+    let regions = network.delay_ms.len();
+    require("region", network.region.len() == Seats::ALL.len(), "needs one entry for each seat")?;
+    let square = network.delay_ms.iter().all(|row| row.len() == regions);
+    require("delay_ms", square, "needs as many columns as rows")?;
+    let known = regions == 0 || network.region.iter().all(|&region| region < regions);
+    require("region", known, "names a region that delay_ms has no row for")?;
+    network.delay_ms.iter().flatten().try_for_each(|&ms| within("delay_ms", ms, MILLISECONDS))?;
+    within("jitter_ms", network.jitter_ms, MILLISECONDS)?;
+    within("jitter_hold_ms", network.jitter_hold_ms, MILLISECONDS)?;
+    within("loss", network.loss, CHANCE)?;
+    within("duplicate", network.duplicate, CHANCE)?;
+    within("corrupt", network.corrupt, CHANCE)?;
+    within("outage_every_s", network.outage_every_s, SECONDS)?;
+    within("outage_ms", network.outage_ms, MILLISECONDS)?;
+    within("uplink_kbit", network.uplink_kbit, KBIT)
+}
+
+fn seat(spec: &SeatSpec, earlier: &[SeatSpec]) -> Checked {
+    require("seat", earlier.iter().all(|other| other.seat != spec.seat), "has a table already")?;
+    within("clock_ppm", spec.clock_ppm, -500_000.0..=500_000.0)?;
+    within("step_us", spec.step_us.unwrap_or(0).into(), STEP_US)?;
+    within("loss", spec.loss, CHANCE)?;
+    within("outage_every_s", spec.outage_every_s, SECONDS)?;
+    within("outage_ms", spec.outage_ms, MILLISECONDS)?;
+    within("spike_every_s", spec.spike_every_s, SECONDS)?;
+    within("spike_ms", spec.spike_ms, MILLISECONDS)?;
+    spec.uplink_kbit.map_or(Ok(()), |kbit| within("uplink_kbit", kbit, KBIT))
+}
+
+fn fault(fault: &Fault) -> Checked {
+    let at_s = fault.at_s.unwrap_or(0.0);
+    within("at_s", at_s, SECONDS)?;
+    require("at_finish", !(fault.at_start && fault.at_finish), "can't go with at_start")?;
+    let one_onset = at_s == 0.0 || !(fault.at_start || fault.at_finish);
+    require("at_s", one_onset, "can't go with at_start or at_finish")?;
+    require("seats", !fault.seats.is_empty(), "names no seat")?;
+    let is_lie = fault.kind == FaultKind::Lie;
+    require("lie", !is_lie || fault.lie.is_some(), "is missing")?;
+    require("lie", is_lie || fault.lie.is_none(), "needs kind = \"lie\"")?;
+    require("others", (fault.others() & fault.seats).is_empty(), "repeats one of seats")?;
+    within("for_s", fault.for_s.unwrap_or(0.0), SECONDS)?;
+    within("ms", fault.ms.unwrap_or(0.0), MILLISECONDS)?;
+    within("frames", fault.frames.unwrap_or(0).into(), 0.0..=i32::MAX.into())
+}
+
+fn inside(table: &str, checked: Checked) -> Checked {
+    checked.map_err(|error| ScenarioError(format!("{table}.{error}")))
+}
+
+fn within(key: &str, value: f64, range: Range) -> Checked {
+    let problem = format!("must be from {} to {}, not {value}", range.start(), range.end());
+    require(key, range.contains(&value), &problem)
+}
+
+fn require(key: &str, holds: bool, problem: &str) -> Checked {
+    if holds { Ok(()) } else { Err(ScenarioError(format!("{key}: {problem}"))) }
+}
