@@ -1,0 +1,70 @@
+//! The state of a race.
+
+use std::cmp::Reverse;
+
+use skidline_sync::{Frame, Seat, Seats};
+
+use crate::dice::Dice;
+use crate::{Kart, METRE};
+
+/// Everything that changes during a race.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Race {
+    pub(crate) frame: Frame,
+    /// Stirred with every input and position, so no difference between two races ever heals.
+    pub(crate) dice: Dice,
+    pub(crate) karts: Vec<Kart>,
+    pub(crate) ballast: Vec<u8>,
+}
+
+// The derived `clone_from` would allocate, and a session calls it every frame.
+impl Clone for Race {
+    fn clone(&self) -> Race {
+        Race { karts: self.karts.clone(), ballast: self.ballast.clone(), ..*self }
+    }
+
+    fn clone_from(&mut self, source: &Race) {
+        let Race { frame, dice, karts, ballast } = source;
+        (self.frame, self.dice) = (*frame, *dice);
+        self.karts.clone_from(karts);
+        self.ballast.clone_from(ballast);
+    }
+}
+
+impl Race {
+    /// The last frame simulated.
+    pub fn frame(&self) -> Frame {
+        self.frame
+    }
+
+    /// The karts, in seat order.
+    pub fn karts(&self) -> &[Kart] {
+        &self.karts
+    }
+
+    /// Every seat as things stand, leader first.
+    pub fn standings(&self) -> Vec<Seat> {
+        let mut seats: Vec<Seat> = Seats::first(self.karts.len()).iter().collect();
+        seats.sort_by_key(|seat| {
+            let kart = &self.karts[seat.index()];
+            (kart.finished.unwrap_or(Frame::NEVER), Reverse(kart.distance))
+        });
+        seats
+    }
+
+    /// Where `seat` stands, from 1, if it is in this race.
+    pub fn place(&self, seat: Seat) -> Option<usize> {
+        self.standings().iter().position(|&other| other == seat).map(|index| index + 1)
+    }
+
+    /// A glitch: flips a bit, chosen by `n`, of one kart's distance. It moves by up to 3 m.
+    pub fn flip_bit(&mut self, n: u64) {
+        let seats = self.karts.len() as u64;
+        self.karts[(n % seats) as usize].distance ^= 1 << (n / seats % 16);
+    }
+
+    /// Wrong physics, if called after every step: the first kart gains a millimetre.
+    pub fn nudge(&mut self) {
+        self.karts[0].distance += METRE / 1000;
+    }
+}

@@ -1,0 +1,139 @@
+//! The game as a session sees it: the start, a step, the finish, saving and loading.
+
+use skidline_sync::{FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Seat};
+
+use crate::dice::Dice;
+use crate::{Kart, METRE, PACE, Race, Track, ballast, contact};
+
+const MAX_SECONDS: u32 = 24 * 60 * 60;
+/// The longest that a race goes on after its winner.
+const MAX_RUN_OUT_FRAMES: i32 = 3 * FRAMES_PER_SECOND;
+/// A kart this far behind the leader gets the most help: a quarter more speed.
+const FULL_CATCH_UP: i64 = 160 * METRE;
+
+/// What every peer must agree on before a race.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rules {
+    /// How many karts, 2 to 8.
+    pub seats: usize,
+    /// How long the race lasts, up to a day: at least 90% of this and at most 120%.
+    pub seconds: u32,
+    /// Incompressible extra state, which the inputs keep changing.
+    pub state_bytes: usize,
+    /// Shapes the track and draws the grid.
+    pub seed: u64,
+}
+
+/// The kart game: the rules and the track, which never change during a race.
+#[derive(Clone, Debug)]
+pub struct Skidline {
+    rules: Rules,
+    track: Track,
+    /// The frames that the winner should take.
+    par: i32,
+    /// The distance of pole position. It is partway round, so that any race ends at the line.
+    start: i64,
+    finish: i64,
+}
+
+impl Skidline {
+    /// Lays out the track.
+    ///
+    /// # Panics
+    /// If no race can have `rules.seats` seats.
+    pub fn new(rules: Rules) -> Skidline {
+        assert!((1..=MAX_SEATS).contains(&rules.seats), "no race has {} seats", rules.seats);
+        let par = rules.seconds.clamp(1, MAX_SECONDS) as i32 * FRAMES_PER_SECOND;
+        let length = i64::from(par) * PACE;
+        let start = (-length).rem_euclid(Track::LAP);
+        Skidline { rules, track: Track::new(Dice(rules.seed)), par, start, finish: start + length }
+    }
+
+    /// The road.
+    pub fn track(&self) -> &Track {
+        &self.track
+    }
+
+    /// How many laps the race has. The first may be a part of one.
+    pub fn laps(&self) -> i64 {
+        self.finish / Track::LAP
+    }
+
+    /// The lap that `kart` is on, from 1.
+    pub fn lap(&self, kart: &Kart) -> i64 {
+        (kart.distance / Track::LAP + 1).clamp(1, self.laps())
+    }
+
+    /// The whole field's speed. It eases off when the leader is ahead of par and picks up when
+    /// behind, which holds the race to its length however well it is played, and favours nobody.
+    fn field_speed(&self, leader: i64, frame: Frame) -> i64 {
+        let lead = leader - self.start - i64::from(frame.0) * PACE;
+        let frames_to_correct = i64::from(self.par / 5).min(240);
+        (PACE - lead / frames_to_correct).clamp(PACE / 2, PACE * 3 / 2)
+    }
+
+    fn is_over(&self, race: &Race) -> bool {
+        let frames = race.frame - Frame::START;
+        let run_out = (self.par / 10).min(MAX_RUN_OUT_FRAMES);
+        let won = race.karts.iter().filter_map(|kart| kart.finished).min();
+        let decided = race.karts.iter().all(|kart| kart.finished.is_some())
+            || won.is_some_and(|won| race.frame - won >= run_out);
+        // Sound physics stays inside these bounds; they are for a state that has been tampered with.
+        (decided && frames >= self.par * 9 / 10) || frames >= self.par * 6 / 5
+    }
+}
+
+impl Game for Skidline {
+    type State = Race;
+    type Input = bool;
+
+    fn start(&mut self) -> Race {
+        let Rules { seats, state_bytes, seed, .. } = self.rules;
+        let mut dice = Dice(!seed);
+        let mut karts: Vec<Kart> = (0..seats).map(|slot| Kart::on_grid(self.start, slot)).collect();
+        karts.rotate_left(dice.roll() as u8 as usize % seats);
+        let ballast = ballast::new(state_bytes, Dice(dice.roll()));
+        Race { frame: Frame::START, dice, karts, ballast }
+    }
+
+    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
+        race.frame = frame;
+        let leader = race.karts.iter().map(|kart| kart.distance).fold(i64::MIN, i64::max);
+        let field_speed = self.field_speed(leader, frame);
+        for (index, kart) in race.karts.iter_mut().enumerate() {
+            let input = inputs.get(index).copied().flatten();
+            let input_code = input.map_or(2, u64::from);
+            race.dice.stir((kart.distance as u64) << 2 | input_code);
+            let catch_up = (leader - kart.distance).min(FULL_CATCH_UP) * PACE / (4 * FULL_CATCH_UP);
+            kart.drive(&self.track, input == Some(true), field_speed + catch_up);
+            if kart.distance >= self.finish {
+                kart.finished.get_or_insert(frame);
+            }
+        }
+        contact::resolve(&mut race.karts, &mut race.dice);
+        ballast::churn(&mut race.ballast, frame, Dice(race.dice.roll()));
+    }
+
+    fn save(&self, race: &Race, out: &mut Vec<u8>) {
+        postcard::to_io(&(race.frame, race.dice, &race.karts), &mut *out)
+            .expect("writing plain numbers to memory can't fail");
+        out.extend_from_slice(&race.ballast);
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<Race> {
+        let ((frame, dice, karts), ballast): ((_, _, Vec<Kart>), _) =
+            postcard::take_from_bytes(bytes).ok()?;
+        let fits = karts.len() == self.rules.seats
+            && karts.iter().all(Kart::is_in_range)
+            && ballast.len() == self.rules.state_bytes;
+        fits.then(|| Race { frame, dice, karts, ballast: ballast.to_vec() })
+    }
+
+    fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
+        self.is_over(race).then(|| race.standings())
+    }
+
+    fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
+        race.karts.get(seat.index())?.finished
+    }
+}
