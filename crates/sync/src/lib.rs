@@ -1,17 +1,42 @@
 //! Peer-to-peer rollback netcode that survives dropouts and cheaters.
+//!
+//! Implement [`Game`], make a [`Session`], and pass it the time and the datagrams. It has no
+//! sockets, clock, threads or randomness of its own.
 
 #![deny(missing_docs)]
 
 mod bytes;
+#[allow(missing_docs)]
+mod checkpoints;
 mod config;
 mod game;
+#[allow(missing_docs)]
+mod inputs;
+#[allow(missing_docs)]
+mod link;
+mod pacing;
+#[allow(missing_docs)]
+mod rejoin;
+mod result;
 mod roster;
+#[allow(missing_docs)]
+mod rulings;
 mod seat;
+mod session;
+#[allow(missing_docs)]
+mod signing;
 mod time;
+mod timeline;
+#[doc(hidden)]
+pub mod wire;
 
 pub use bytes::{Bytes, Hash};
 pub use config::Config;
 pub use game::{Certified, Change, Event, Game, Input, LoadReason, Why};
+pub use link::packet::MAX_DATAGRAM;
+pub use result::{InvalidResult, MalformedResult, Outcome, RaceResult, Statement};
 pub use roster::{Life, PublicKey, Roster, RosterError, SecretKey, Signature};
 pub use seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter};
+pub use session::{Ending, Session, Setup, SetupError, Status, Tick, Wake};
+pub use signing::CheckedSignatures;
 pub use time::{FRAMES_PER_SECOND, Frame, Time};

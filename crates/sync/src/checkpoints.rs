@@ -1,0 +1,205 @@
+//! Checkpoints: every peer's signed word on the state, and the certificates that those add up to.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rejoin::snapshot::Outline;
+use crate::rulings::lineup::Lineup;
+use crate::rulings::log::Log;
+use crate::rulings::{Height, quorum};
+use crate::signing::{Certificate, Notary, Signable, Signed};
+use crate::timeline::Digest;
+use crate::{Certified, Frame, Hash, PerSeat, Seat, Seats, Signature};
+
+/// Votes are kept for this many checkpoints.
+const KEPT: i32 = 4;
+/// Frames after a checkpoint by which a racing seat's vote must have come.
+const VOTE_DUE: i32 = 45;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub frame: Frame,
+    pub state: Hash,
+    pub inputs: Digest,
+    /// How a state too big for one piece is checked piece by piece.
+    pub outline: Option<Outline>,
+}
+
+/// One peer's word, and how much of the log it knew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointVote {
+    pub checkpoint: Checkpoint,
+    pub height: Height,
+}
+
+impl Signable for CheckpointVote {
+    const KIND: u8 = 4;
+}
+
+pub type CheckpointCertificate = Certificate<Checkpoint, (Height, Signature)>;
+
+impl CheckpointCertificate {
+    pub fn certified(&self) -> Certified {
+        Certified { frame: self.body.frame, hash: self.body.state, signers: self.signers() }
+    }
+
+    /// Whether, at some height, a quorum of the members voted who all knew the log that far.
+    ///
+    /// Votes cast in ignorance of a removal are held to the larger quorum of before it.
+    fn has_quorum(&self, log: &Log) -> bool {
+        self.signatures.iter().any(|&(_, (height, _))| {
+            let height = height.min(log.height());
+            let aware = self.signatures.iter().filter(|(_, (knew, _))| *knew >= height);
+            let members = log.members_at(height);
+            (aware.map(|&(seat, _)| seat).collect::<Seats>() & members).len()
+                >= quorum(members.len())
+        })
+    }
+
+    pub fn holds(&self, log: &Log, notary: &Notary) -> bool {
+        let signed = |&(seat, (height, signature)): &(Seat, (Height, Signature))| {
+            notary.check_parts(seat, &CheckpointVote { checkpoint: self.body, height }, &signature)
+        };
+        self.signers().len() == self.signatures.len()
+            && self.has_quorum(log)
+            && self.signatures.iter().all(signed)
+    }
+}
+
+#[derive(Debug)]
+pub struct Checkpoints {
+    interval: i32,
+    votes: PerSeat<Vec<Signed<CheckpointVote>>>,
+    /// Oldest first.
+    certificates: Vec<CheckpointCertificate>,
+}
+
+impl Checkpoints {
+    pub fn new(interval: u16) -> Checkpoints {
+        Checkpoints {
+            interval: interval.into(),
+            votes: PerSeat::default(),
+            certificates: Vec::new(),
+        }
+    }
+
+    pub fn is_due(&self, frame: Frame) -> bool {
+        frame.0 > 0 && frame.0 % self.interval == 0
+    }
+
+    pub fn newest(&self) -> Option<&CheckpointCertificate> {
+        self.certificates.last()
+    }
+
+    pub fn certificate(&self, frame: Frame) -> Option<&CheckpointCertificate> {
+        self.certificates.iter().find(|certificate| certificate.body.frame == frame)
+    }
+
+    /// Votes before this frame no longer matter to anyone.
+    pub fn horizon(&self) -> Frame {
+        self.newest().map_or(Frame(0), |newest| newest.body.frame - self.interval)
+    }
+
+    /// Which of a seat's few places a vote would take, if it is worth keeping.
+    ///
+    /// There is room for a second vote on the same frame, so that a seat which tells some peers
+    /// one hash and some another is seen by all to be wrong.
+    pub fn place(&self, vote: &Signed<CheckpointVote>) -> Option<u32> {
+        let checkpoint = &vote.body.checkpoint;
+        let ring = self.ring(checkpoint.frame);
+        let held = self.votes[vote.seat].iter().map(|held| &held.body.checkpoint);
+        let rivals: Vec<_> = held.filter(|held| self.ring(held.frame) == ring).collect();
+        let stale = checkpoint.frame < self.horizon()
+            || rivals.iter().any(|held| held.frame > checkpoint.frame || *held == checkpoint);
+        let same_frame = rivals.iter().filter(|held| held.frame == checkpoint.frame).count();
+        (!stale && same_frame < 2).then_some(2 * ring + same_frame as u32)
+    }
+
+    /// Takes in a checked vote that has a [`place`](Self::place). Gives any certificate it completes.
+    pub fn record(&mut self, vote: Signed<CheckpointVote>, log: &Log) -> Option<Certified> {
+        let (seat, body) = (vote.seat, vote.body.checkpoint);
+        let mut votes = std::mem::take(&mut self.votes[seat]);
+        let frame_of = |vote: &Signed<CheckpointVote>| vote.body.checkpoint.frame;
+        votes.retain(|held| {
+            frame_of(held) == body.frame || self.ring(frame_of(held)) != self.ring(body.frame)
+        });
+        votes.push(vote);
+        self.votes[seat] = votes;
+        let alike = self.votes.0.iter().flatten().filter(|vote| vote.body.checkpoint == body);
+        let signatures =
+            alike.map(|vote| (vote.seat, (vote.body.height, vote.signature))).collect();
+        let certificate = Certificate { body, signatures };
+        certificate.has_quorum(log).then(|| self.certify(certificate)).flatten()
+    }
+
+    /// Keeps a good certificate, and gives it back if it is news.
+    pub fn certify(&mut self, certificate: CheckpointCertificate) -> Option<Certified> {
+        let frame = certificate.body.frame;
+        if frame < self.horizon() || self.certificate(frame).is_some() {
+            return None;
+        }
+        let certified = certificate.certified();
+        let at = self.certificates.partition_point(|older| older.body.frame < frame);
+        self.certificates.insert(at, certificate);
+        if self.certificates.len() > KEPT as usize {
+            self.certificates.remove(0);
+        }
+        Some(certified)
+    }
+
+    /// The seats that voted for `checkpoint`.
+    pub fn voters_for(&self, checkpoint: &Checkpoint) -> Seats {
+        Seats::ALL.filter(|seat| self.votes_at(seat, checkpoint.frame).any(|its| its == checkpoint))
+    }
+
+    /// Whether `own` stands alone against a state that is one vote short of a quorum.
+    ///
+    /// That state can be certified only if this peer repairs itself first.
+    pub fn outvoted(&self, own: &Checkpoint, lineup: &Lineup) -> bool {
+        let needed = (lineup.quorum() - 1).max(lineup.members().len().div_ceil(2)).max(2);
+        let backed = |rival: &Checkpoint| {
+            rival.inputs == own.inputs
+                && (self.voters_for(rival) & lineup.members()).len() >= needed
+        };
+        self.voters_for(own).len() <= 1
+            && Seats::ALL.iter().flat_map(|seat| self.votes_at(seat, own.frame)).any(backed)
+    }
+
+    /// If `seat` disagreed with the last two certified checkpoints, the frame of the next one.
+    ///
+    /// Not voting is disagreeing, but only for a seat that went on sending inputs.
+    pub fn convicts(
+        &self,
+        seat: Seat,
+        lineup: &Lineup,
+        held: Frame,
+        settled: Frame,
+    ) -> Option<Frame> {
+        let disagreed = |certificate: &CheckpointCertificate| {
+            let frame = certificate.body.frame;
+            let mut votes = self.votes_at(seat, frame).peekable();
+            if votes.peek().is_some() {
+                return votes.any(|its| *its != certificate.body);
+            }
+            let raced = lineup.latest(seat).is_some_and(|term| !term.cut && term.from <= frame);
+            let due = frame + VOTE_DUE.min(self.interval / 2);
+            raced && !certificate.signers().contains(seat) && held.min(settled) >= due
+        };
+        let last_two = self.certificates.windows(2).rev().take(2);
+        let mut in_a_row =
+            last_two.filter(|pair| pair[1].body.frame - pair[0].body.frame == self.interval);
+        let pair = in_a_row.find(|pair| pair.iter().all(disagreed))?;
+        Some(pair[1].body.frame + self.interval)
+    }
+
+    fn votes_at(&self, seat: Seat, frame: Frame) -> impl Iterator<Item = &Checkpoint> {
+        self.votes[seat]
+            .iter()
+            .map(|vote| &vote.body.checkpoint)
+            .filter(move |its| its.frame == frame)
+    }
+
+    /// The race's last frame shares a place with the checkpoint after it.
+    fn ring(&self, frame: Frame) -> u32 {
+        (frame - 1).0.div_euclid(self.interval).rem_euclid(KEPT) as u32
+    }
+}

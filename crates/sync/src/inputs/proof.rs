@@ -1,0 +1,50 @@
+//! Proof of equivocation: two things that one seat signed, and that no honest peer would both sign.
+
+use serde::{Deserialize, Serialize};
+
+use super::run::Claim;
+use crate::rulings::seals::Stance;
+use crate::signing::{Notary, Signed};
+use crate::{Frame, Seat};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Proof {
+    /// Two values for one frame of one term.
+    Inputs(Claim, Claim),
+    /// Two answers to the seals of one height.
+    Stances(Signed<Stance>, Signed<Stance>),
+}
+
+impl Proof {
+    pub fn cheater(&self) -> Seat {
+        match self {
+            Proof::Inputs(one, _) => one.seat,
+            Proof::Stances(one, _) => one.seat,
+        }
+    }
+
+    pub fn holds(&self, notary: &Notary) -> bool {
+        match self {
+            Proof::Inputs(one, other) => {
+                let (a, b) = (&one.body, &other.body);
+                let differs =
+                    |frame| a.value(frame).zip(b.value(frame)).is_some_and(|(a, b)| a != b);
+                one.seat == other.seat
+                    && a.term == b.term
+                    && a.is_well_formed()
+                    && b.is_well_formed()
+                    && (a.first().0..=a.last.0).map(Frame).any(differs)
+                    && notary.check(one)
+                    && notary.check(other)
+            }
+            Proof::Stances(one, other) => {
+                one.seat == other.seat
+                    && one.body.height == other.body.height
+                    && one.body.answer.contradicts(&other.body.answer)
+                    && notary.check(one)
+                    && notary.check(other)
+            }
+        }
+    }
+}

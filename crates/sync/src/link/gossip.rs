@@ -1,0 +1,242 @@
+//! Gossip: getting every signed message to every peer, even where its author has no link.
+//!
+//! Authors send their own messages at once. Whoever gets one tells everyone so, and passes it on
+//! to those who haven't said the same in good time. Each message has a slot, and the slots are
+//! few, so nothing that a peer signs can make the board grow.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Link;
+use super::packet::{Packet, Part};
+use crate::checkpoints::CheckpointVote;
+use crate::inputs::proof::Proof;
+use crate::pacing::FRAME;
+use crate::rejoin::knock::{Farewell, Knock};
+use crate::rulings::Height;
+use crate::rulings::log::Vote;
+use crate::rulings::seals::Stance;
+use crate::signing::{Certificate, Signed, encode};
+use crate::{Bytes, Frame, PerSeat, Seat, Seats, Signature, Time};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Knock(Signed<Knock>),
+    Farewell(Signed<Farewell>),
+    Stance(Signed<Stance>),
+    Vote(Signed<Vote>),
+    Polka(Certificate<Vote>),
+    Checkpoint(Signed<CheckpointVote>),
+    Proof(Proof),
+    /// A signature on the result's statement.
+    Endorsement(Seat, Signature),
+}
+
+pub type MessageId = Bytes<16>;
+
+impl Message {
+    pub fn id(&self) -> MessageId {
+        MessageId::of(&encode(self))
+    }
+}
+
+/// What a message is about. A newer message of the same seat and topic replaces the older.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    Knock,
+    Farewell,
+    Stance { height: Height, late: bool },
+    Prevote(Height),
+    Precommit(Height),
+    GiveUp(Height),
+    Polka(Height),
+    Checkpoint { place: u32 },
+    Proof,
+    Endorsement,
+}
+
+impl Topic {
+    /// The ruling that it is part of making.
+    pub fn height(self) -> Option<Height> {
+        use Topic::*;
+        match self {
+            Stance { height, .. } | Prevote(height) | Precommit(height) => Some(height),
+            GiveUp(height) | Polka(height) => Some(height),
+            _ => None,
+        }
+    }
+}
+
+/// One seat can replace a message no more often than this, so it can't keep everyone relaying.
+const REPLACE: Duration = Duration::from_millis(80);
+/// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
+const RECEIPTS_KEPT: usize = 96;
+
+#[derive(Debug)]
+pub struct Post {
+    pub topic: Topic,
+    pub seat: Seat,
+    /// For a checkpoint vote, its frame.
+    pub frame: Option<Frame>,
+    id: MessageId,
+    encoded: Vec<u8>,
+    /// It is this peer's to deliver, not merely to pass on.
+    own: bool,
+    posted: Time,
+    /// The peers that haven't said they have it.
+    lacking: Seats,
+    deliveries: PerSeat<Delivery>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Delivery {
+    receipt: Bytes<4>,
+    sends: u32,
+    /// When it was last sent, or when the wait before passing it on began.
+    since: Time,
+}
+
+#[derive(Debug, Default)]
+struct Receipts {
+    early: VecDeque<Bytes<4>>,
+    /// With how many more times each is to be sent.
+    owed: Vec<(Bytes<4>, u8)>,
+}
+
+impl Receipts {
+    fn owe(&mut self, receipt: Bytes<4>, times: u8) {
+        if self.owed.len() < RECEIPTS_KEPT && self.owed.iter().all(|owed| owed.0 != receipt) {
+            self.owed.push((receipt, times));
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Board {
+    posts: Vec<Post>,
+    receipts: PerSeat<Receipts>,
+}
+
+impl Board {
+    /// Puts up a checked message for delivery over `links`, and owes each of them a receipt.
+    pub fn post<'a>(
+        &mut self,
+        (topic, seat): (Topic, Seat),
+        message: Message,
+        own: bool,
+        links: impl Iterator<Item = &'a Link>,
+        now: Time,
+    ) {
+        let id = message.id();
+        let frame = match &message {
+            Message::Checkpoint(vote) => Some(vote.body.checkpoint.frame),
+            _ => None,
+        };
+        let (mut lacking, mut deliveries) = (Seats::NONE, PerSeat::<Delivery>::default());
+        for link in links {
+            let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
+            deliveries[link.seat] = Delivery { receipt, sends: 0, since: now };
+            if !receipts.early.contains(&receipt) {
+                lacking.insert(link.seat);
+            }
+            if !own {
+                receipts.owe(receipt, 2);
+            }
+        }
+        let encoded = encode(&Part::Gossip(Box::new(message)));
+        self.posts.retain(|post| (post.topic, post.seat) != (topic, seat));
+        let posted = now;
+        self.posts.push(Post { topic, seat, frame, id, encoded, own, posted, lacking, deliveries });
+    }
+
+    pub fn has(&self, id: &MessageId) -> bool {
+        self.posts.iter().any(|post| post.id == *id)
+    }
+
+    pub fn may_replace(&self, topic: Topic, seat: Seat, now: Time) -> bool {
+        let post = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
+        post.is_none_or(|post| now - post.posted >= REPLACE)
+    }
+
+    pub fn retain(&mut self, keep: impl FnMut(&Post) -> bool) {
+        self.posts.retain(keep);
+    }
+
+    /// `link`'s peer sent a message that it need not send again.
+    pub fn acknowledge(&mut self, link: &Link, id: &MessageId) {
+        let receipt = link.receipt(id);
+        self.receipts[link.seat].owe(receipt, 1);
+        self.take_receipt(link.seat, receipt);
+    }
+
+    pub fn take_receipt(&mut self, from: Seat, receipt: Bytes<4>) {
+        match self.posts.iter_mut().find(|post| post.deliveries[from].receipt == receipt) {
+            Some(post) => post.lacking.remove(from),
+            None => {
+                let early = &mut self.receipts[from].early;
+                if !early.contains(&receipt) {
+                    early.truncate(RECEIPTS_KEPT - 1);
+                    early.push_front(receipt);
+                }
+            }
+        }
+    }
+
+    /// `seat` has a new life, which knows nothing.
+    pub fn forget(&mut self, seat: Seat, now: Time) {
+        self.receipts[seat] = Receipts::default();
+        for post in &mut self.posts {
+            post.lacking.insert(seat);
+            post.deliveries[seat] = Delivery { sends: 0, since: now, ..post.deliveries[seat] };
+        }
+    }
+
+    pub fn write_receipts(&mut self, to: Seat, packet: &mut Packet) {
+        let owed = &mut self.receipts[to].owed;
+        if !owed.is_empty() && packet.push(&Part::Have(owed.iter().map(|owed| owed.0).collect())) {
+            owed.retain_mut(|(_, times)| std::mem::replace(times, *times - 1) > 1);
+        }
+    }
+
+    /// Whether anything is still to be delivered to one of `seats`.
+    pub fn is_pending(&self, seats: Seats) -> bool {
+        self.posts.iter().any(|post| !(post.lacking & seats).is_empty())
+    }
+
+    /// Adds what is due on `link`, this peer's own messages first, until the packet has `limit` bytes.
+    pub fn write(&mut self, link: &Link, packet: &mut Packet, limit: usize, now: Time) {
+        for own in [true, false] {
+            for post in self.posts.iter_mut().filter(|post| post.own == own) {
+                if packet.len() < limit
+                    && post.is_due(link, now)
+                    && packet.push_encoded(&post.encoded)
+                {
+                    let delivery = &mut post.deliveries[link.seat];
+                    (delivery.sends, delivery.since) = (delivery.sends.saturating_add(1), now);
+                }
+            }
+        }
+    }
+}
+
+impl Post {
+    fn is_due(&self, link: &Link, now: Time) -> bool {
+        if !self.lacking.contains(link.seat) {
+            return false;
+        }
+        let Delivery { sends, since, .. } = self.deliveries[link.seat];
+        // Someone is frozen, or soon will be, until these arrive: one loss shouldn't cost a round trip.
+        let pressing = self.topic.height().is_some() || self.topic == Topic::Endorsement;
+        let answer_due = link.round_trip_or_guess() + 3 * FRAME;
+        let first_hand = self.own || link.report().is_some_and(|its| its.relay.contains(self.seat));
+        let wait = match sends {
+            0 if first_hand => Duration::ZERO,
+            0 => answer_due + 3 * FRAME,
+            1 if first_hand && pressing => FRAME / 2,
+            sends => answer_due * (1 + sends.min(12) / 4),
+        };
+        now - since >= wait
+    }
+}

@@ -1,0 +1,197 @@
+//! Pacing: the race clock, and how it is kept in step with the others'.
+//!
+//! Nothing that a peer claims about its frame or time is used. Its phase is worked out from when
+//! its signed inputs arrive, less half the round trip, and the clock follows the median.
+
+use std::time::Duration;
+
+use crate::{Frame, PerSeat, Seat, Seats, Time};
+
+/// One frame, rounded up to a microsecond.
+pub const FRAME: Duration = Duration::from_micros(16_667);
+
+/// The share of the gap to the median that is closed in each beat.
+const GAIN: i64 = 48;
+/// The most that one beat is stretched or shortened, in microseconds.
+const MAX_SLEW: i64 = 400;
+/// A gap wider than this is jumped, in microseconds. It shows as a stall or a skip.
+const JUMP: i64 = 25_000;
+/// Nobody sees the countdown, so smaller gaps are jumped there.
+const COUNTDOWN_JUMP: i64 = 2_000;
+/// After a jump, inputs still in flight tell of the time before it.
+const SETTLE: Duration = Duration::from_millis(250);
+
+/// The least of the recent samples. Queues and jitter only ever add delay, so the least is truest.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Least {
+    /// The number of each slice of time, and its least sample.
+    slices: [Option<(u64, i64)>; 4],
+}
+
+impl Least {
+    const SLICE_US: u64 = 200_000;
+
+    pub fn sample(&mut self, now: Time, value: i64) {
+        let slice = now.0 / Self::SLICE_US;
+        let kept = &mut self.slices[slice as usize % 4];
+        let least = kept.filter(|kept| kept.0 == slice).map_or(value, |kept| kept.1.min(value));
+        *kept = Some((slice, least));
+    }
+
+    pub fn get(&self, now: Time) -> Option<i64> {
+        let slice = now.0 / Self::SLICE_US;
+        self.slices.iter().flatten().filter(|kept| kept.0 + 4 > slice).map(|kept| kept.1).min()
+    }
+}
+
+/// The race clock. It *beats* sixty times a second, and normally each beat is a new frame.
+#[derive(Debug)]
+pub struct Clock {
+    /// When frame 0 is or was due, in microseconds.
+    origin: i64,
+    frame: Frame,
+    /// For each seat: when its clock's frame 0 was, plus the time its inputs take to get here.
+    phases: PerSeat<Phase>,
+    deaf_until: Time,
+    /// The gap to the median at the last beat, if enough was known.
+    gap: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Phase {
+    least: Least,
+    samples: u32,
+}
+
+fn micros(frame: Frame) -> i64 {
+    i64::from(frame.0) * 50_000 / 3
+}
+
+impl Clock {
+    /// A clock whose first beat, `frame`, is due at `now`.
+    pub fn new(now: Time, frame: Frame) -> Clock {
+        let origin = now.0 as i64 - micros(frame);
+        Clock { origin, frame: frame - 1, phases: PerSeat::default(), deaf_until: now, gap: None }
+    }
+
+    pub fn frame(&self) -> Frame {
+        self.frame
+    }
+
+    pub fn last_beat(&self) -> Time {
+        self.time_of(self.frame)
+    }
+
+    pub fn next_beat(&self) -> Time {
+        self.time_of(self.frame + 1)
+    }
+
+    /// Whether it is within a frame of the median.
+    pub fn in_step(&self) -> bool {
+        self.gap.is_some_and(|gap| gap.abs() < micros(Frame(1)))
+    }
+
+    /// Whether a beat has come. The frame is kept within `floor..=ceiling`: a clock that is too
+    /// far ahead of the inputs marks time, and one that all the inputs have passed jumps.
+    pub fn beat(&mut self, now: Time, floor: Frame, ceiling: Frame) -> bool {
+        if now < self.next_beat() {
+            return false;
+        }
+        let due = Frame(((now.0 as i64 - self.origin) * 3 / 50_000 - 1) as i32).max(self.frame + 1);
+        let due =
+            (0..3).map(|more| due + more).rfind(|&frame| self.time_of(frame) <= now).unwrap_or(due);
+        self.frame = due.max(floor).min(ceiling.max(self.frame));
+        self.origin += micros(due) - micros(self.frame);
+        if self.frame < due {
+            // Everyone else is marking time too, so what was known of their clocks is void.
+            self.phases = PerSeat::default();
+        }
+        true
+    }
+
+    /// Notes that the input which `seat` signed at its own frame `beat` came straight from it.
+    pub fn heard(&mut self, seat: Seat, beat: Frame, arrived: Time, now: Time) {
+        if now >= self.deaf_until {
+            let phase = &mut self.phases[seat];
+            phase.least.sample(now, arrived.0 as i64 - micros(beat));
+            phase.samples = phase.samples.saturating_add(1);
+        }
+    }
+
+    /// Moves toward the median of `racing` seats. Each of `abstaining` counts as agreeing with
+    /// this clock, so that liars don't become the majority when honest seats drop out.
+    pub fn steer(
+        &mut self,
+        now: Time,
+        racing: Seats,
+        abstaining: usize,
+        round_trip: impl Fn(Seat) -> Option<Duration>,
+    ) {
+        let gap_to = |seat: Seat| {
+            let phase = Some(&self.phases[seat]).filter(|phase| phase.samples >= 6)?;
+            Some(phase.least.get(now)? - round_trip(seat)?.as_micros() as i64 / 2 - self.origin)
+        };
+        let mut gaps: Vec<i64> = racing.iter().filter_map(gap_to).collect();
+        let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
+        // With few links to go by, only the gentle steering is safe.
+        let abstaining = if informed { abstaining } else { abstaining.max(gaps.len()) };
+        let blind = gaps.is_empty();
+        gaps.extend(std::iter::repeat_n(0, abstaining));
+        gaps.sort_unstable();
+        self.gap = (!blind).then(|| (gaps[(gaps.len() - 1) / 2] + gaps[gaps.len() / 2]) / 2);
+        let Some(gap) = self.gap else { return };
+        if informed && gap.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
+            self.origin += gap;
+            self.phases = PerSeat::default();
+            self.deaf_until = now + SETTLE;
+        } else {
+            self.origin += (gap / GAIN).clamp(-MAX_SLEW, MAX_SLEW);
+        }
+    }
+
+    fn time_of(&self, frame: Frame) -> Time {
+        Time((self.origin + micros(frame)).max(0) as u64)
+    }
+}
+
+/// The session's own time: the caller's, less any long gap between two calls.
+///
+/// A pause and a clock that jumps look the same from inside. Neither should run out a timeout or
+/// throw the race clock forward; if the race did move on, the others' inputs will show it.
+#[derive(Debug)]
+pub struct Stopwatch {
+    /// Added to the caller's time.
+    shift: i64,
+    latest: Time,
+    expected: Time,
+}
+
+impl Stopwatch {
+    const LONGEST_GAP: Duration = Duration::from_millis(120);
+    /// Leaves room to convert times from before a long gap.
+    const ZERO: Time = Time(1 << 40);
+
+    pub fn new(caller: Time) -> Stopwatch {
+        let shift = Self::ZERO.0 as i64 - caller.0 as i64;
+        Stopwatch { shift, latest: Self::ZERO, expected: Self::ZERO }
+    }
+
+    /// Takes the caller's present time, and gives the session's.
+    pub fn now(&mut self, caller: Time) -> Time {
+        let now = self.convert(caller).clamp(self.latest, self.expected + Self::LONGEST_GAP);
+        self.shift = now.0 as i64 - caller.0 as i64;
+        self.latest = now;
+        self.expected = self.expected.max(now);
+        now
+    }
+
+    pub fn convert(&self, caller: Time) -> Time {
+        Time((caller.0 as i64 + self.shift).max(0) as u64)
+    }
+
+    /// Notes that the next call is due at `at`, and gives that in the caller's time.
+    pub fn expect(&mut self, at: Time) -> Time {
+        self.expected = at.max(self.latest);
+        Time((self.expected.0 as i64 - self.shift).max(0) as u64)
+    }
+}

@@ -1,0 +1,102 @@
+//! Which seats are late, which are lost, and which keep everyone stalling.
+//!
+//! Lateness is counted in frames of the race clock. That clock stops a fixed lead past the slowest
+//! stream, so a seat that is only waiting on someone else never looks late.
+
+use super::lineup::Lineup;
+use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
+
+/// Refreshes missed for a seat before it is lost. This is most of the freeze when someone drops.
+const LOST: i32 = 15;
+/// A peer says that a seat is late this far in, so that the word has crossed by the time it is lost.
+const COMPLAIN: i32 = 6;
+/// Seats that are this close to being lost go into the same seal.
+const NEARLY_LOST: i32 = LOST - 4;
+/// Beats that a peer waits for a quorum's complaints before it seals without: they aren't relayed.
+const UNSECONDED: i32 = FRAMES_PER_SECOND;
+
+/// A stall this long, on one seat's account, is an offence.
+const OFFENCE: i32 = 3;
+/// A seat that stays late offends again this often.
+const REOFFEND: i32 = FRAMES_PER_SECOND / 2;
+/// One offence is forgiven in this many beats.
+const FORGIVEN: i32 = 5 * FRAMES_PER_SECOND;
+const NUISANCE: i32 = 3 * FORGIVEN;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Watch {
+    /// Refreshes that its missing input has cost; zero or less if it is in time.
+    overdue: i32,
+    beats_offending: i32,
+    beats_lost: i32,
+    /// Offences, in beats still needed to forgive them.
+    record: i32,
+}
+
+#[derive(Debug, Default)]
+pub struct Lateness {
+    seats: PerSeat<Watch>,
+}
+
+impl Lateness {
+    /// Brings the lateness up to date. `needed` is the frame whose inputs the screen needs now.
+    pub fn measure(&mut self, needed: Frame, held: &PerSeat<Frame>, lineup: &Lineup) {
+        for seat in Seats::ALL {
+            let next = held[seat] + 1;
+            let owed = lineup.latest(seat).filter(|term| !term.cut);
+            let owed = owed.is_some_and(|term| (term.from..term.until).contains(&next));
+            self.seats[seat].overdue = if owed { needed - held[seat] } else { 0 };
+        }
+    }
+
+    /// Keeps each seat's record. Called once a beat.
+    pub fn beat(&mut self, lineup: &Lineup) {
+        // When many are late at once, the fault is more likely on this peer's own line.
+        let blameable = self.overdue_by(OFFENCE).len() + lineup.quorum() <= lineup.members().len();
+        for seat in lineup.streaming() {
+            let watch = &mut self.seats[seat];
+            let count = |beats: i32, on: bool| if on { beats.saturating_add(1) } else { 0 };
+            watch.beats_lost = count(watch.beats_lost, watch.overdue >= LOST);
+            watch.beats_offending = count(watch.beats_offending, watch.overdue >= OFFENCE);
+            let offends = blameable && watch.beats_offending % REOFFEND == 1;
+            let change = if offends { FORGIVEN } else { -1 };
+            watch.record = (watch.record + change).clamp(0, NUISANCE + FORGIVEN);
+        }
+    }
+
+    /// Notes a suspension, and says whether it was for being a nuisance.
+    ///
+    /// A nuisance comes back on probation: one more offence is enough.
+    pub fn suspended(&mut self, seat: Seat) -> bool {
+        let nuisance = self.nuisances().contains(seat);
+        let record = self.seats[seat].record.min(NUISANCE);
+        self.seats[seat] = Watch { record, ..Watch::default() };
+        nuisance
+    }
+
+    pub fn overdue_by(&self, frames: i32) -> Seats {
+        Seats::ALL.filter(|seat| self.seats[seat].overdue >= frames)
+    }
+
+    /// What this peer tells the others. It binds nobody, but saves sealing alone.
+    pub fn complaints(&self) -> Seats {
+        self.overdue_by(COMPLAIN) | self.nuisances()
+    }
+
+    /// The seats that this peer would not call punctual.
+    pub fn doubted(&self) -> Seats {
+        self.overdue_by(2) | self.nuisances()
+    }
+
+    /// The seats to seal on, if it is time. `seconded` are those that a quorum complains of.
+    pub fn lost(&self, seconded: Seats) -> Seats {
+        let ripe = (self.overdue_by(LOST) | self.nuisances()) & seconded;
+        let stale = Seats::ALL.filter(|seat| self.seats[seat].beats_lost > UNSECONDED);
+        let lost = ripe | (stale & self.overdue_by(LOST));
+        if lost.is_empty() { lost } else { lost | self.overdue_by(NEARLY_LOST) }
+    }
+
+    fn nuisances(&self) -> Seats {
+        Seats::ALL.filter(|seat| self.seats[seat].record > NUISANCE)
+    }
+}

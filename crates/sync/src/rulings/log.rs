@@ -1,0 +1,104 @@
+//! The log of rulings. Each entry carries its signatures, so anyone can follow it from the roster.
+
+use serde::{Deserialize, Serialize};
+
+use super::agreement::{Ballot, Round};
+use super::lineup::Lineup;
+use super::{Height, Ruling, quorum, start_quorum};
+use crate::signing::{Certificate, Notary, Signable, encode};
+use crate::{Hash, Outcome, Seats};
+
+/// A ballot in the agreement on one ruling.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub height: Height,
+    pub round: Round,
+    pub ballot: Ballot<Ruling>,
+}
+
+impl Signable for Vote {
+    const KIND: u8 = 2;
+    fn follows_start(&self) -> bool {
+        self.height > 0
+    }
+}
+
+/// A quorum's precommits for a ruling.
+pub type Entry = Certificate<Vote>;
+
+#[derive(Clone, Debug)]
+pub struct Log {
+    entries: Vec<Entry>,
+    /// The members at each height, up to and including the present one.
+    members: Vec<Seats>,
+    lineup: Lineup,
+}
+
+impl Log {
+    pub fn new(seats: Seats) -> Log {
+        Log { entries: Vec::new(), members: vec![seats], lineup: Lineup::new(seats) }
+    }
+
+    pub fn height(&self) -> Height {
+        self.entries.len() as Height
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn lineup(&self) -> &Lineup {
+        &self.lineup
+    }
+
+    pub fn started(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    pub fn ruling(&self, height: Height) -> Option<&Ruling> {
+        self.entries.get(height as usize)?.body.ballot.value()
+    }
+
+    pub fn outcome(&self) -> Option<&Outcome> {
+        match self.ruling(self.height().checked_sub(1)?)? {
+            Ruling::End(outcome) => Some(outcome),
+            _ => None,
+        }
+    }
+
+    /// The members at `height`, or the present ones if this log doesn't reach that far.
+    pub fn members_at(&self, height: Height) -> Seats {
+        self.members.get(height as usize).copied().unwrap_or(self.lineup.members())
+    }
+
+    /// The votes that the next ruling needs.
+    pub fn quorum(&self) -> usize {
+        let members = self.lineup.members().len();
+        if self.started() { quorum(members) } else { start_quorum(members) }
+    }
+
+    /// Whether a quorum of the present members signed `votes`, at the present height.
+    pub fn is_quorum(&self, votes: &Certificate<Vote>, notary: &Notary) -> bool {
+        votes.body.height == self.height()
+            && notary.check_quorum(votes, self.lineup.members(), self.quorum())
+    }
+
+    /// Whether `entry` is proved to be the next one.
+    pub fn is_next(&self, entry: &Entry, notary: &Notary) -> bool {
+        let Ballot::Precommit(ruling) = &entry.body.ballot else { return false };
+        matches!(ruling, Ruling::Start { .. }) != self.started()
+            && self.outcome().is_none()
+            && self.is_quorum(entry, notary)
+    }
+
+    /// Appends an entry that is known to be the next.
+    pub fn push(&mut self, entry: Entry, notary: &mut Notary) {
+        let Some(ruling) = entry.body.ballot.value() else { return };
+        if !self.started() {
+            notary.bind_to_start(Hash::of(&encode(ruling)));
+        }
+        self.lineup.apply(ruling, self.entries.len() as Height);
+        self.members.push(self.lineup.members());
+        self.entries.push(entry);
+    }
+}

@@ -1,0 +1,179 @@
+//! The docket: which rulings this peer's own observations call for, apart from suspensions.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::rejoin::knock::Knock;
+use crate::result::final_ranking;
+use crate::rulings::Ruling;
+use crate::rulings::agreement::Opinion;
+use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Why};
+
+/// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
+const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
+/// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
+/// repair, or for an equivocation to come to light.
+const LAST_WORD: Duration = Duration::from_millis(1500);
+
+pub(super) struct Docket<'a, G: Game>(pub &'a Session<G>);
+
+impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
+    fn wish(&self) -> Option<Ruling> {
+        let session = self.0;
+        if let Some(cheater) = session.proofs.present().iter().next() {
+            return Some(Ruling::End(Outcome::Void { cheater }));
+        }
+        if !session.log.started() {
+            return session.start();
+        }
+        let lineup = session.log.lineup();
+        let removal = lineup.members().iter().find_map(|seat| session.removal(seat));
+        let readmission = || lineup.suspended().iter().find_map(|seat| session.readmission(seat));
+        // These bind their voters. One whose motions keep failing waits until the rest will answer.
+        let free = session.petitions.is_free(session.me, session.now.session);
+        removal.or_else(readmission).filter(|_| free).or_else(|| session.finish())
+    }
+
+    fn accepts(&self, ruling: &Ruling) -> bool {
+        let session = self.0;
+        match *ruling {
+            Ruling::End(Outcome::Void { cheater }) => session.proofs[cheater].is_some(),
+            _ if session.has_failed_closed() => false,
+            Ruling::Start { ref lives, setup } => {
+                !session.log.started() && setup == session.setup && session.accepts_lives(lives)
+            }
+            _ if !session.log.started() => false,
+            Ruling::Release => true,
+            Ruling::Readmit { seat, life, frame } => {
+                session.may_readmit(seat, frame)
+                    && session.knock_of(seat).is_some_and(|knock| knock.life == life)
+            }
+            Ruling::Remove { seat, frame, why } => {
+                let lineup = session.log.lineup();
+                let timely = match lineup.active().contains(seat) {
+                    true => session.can_promise(frame),
+                    false => lineup.members().contains(seat) && frame == lineup.absent_from(seat),
+                };
+                timely && session.has_grounds(seat, why)
+            }
+            Ruling::End(Outcome::Finished { .. }) => session.finish().as_ref() == Some(ruling),
+            Ruling::Suspend { .. } => false,
+        }
+    }
+}
+
+impl<G: Game> Session<G> {
+    /// The seat's latest knock, if it asks for its next term in this very race.
+    pub(super) fn knock_of(&self, seat: Seat) -> Option<&Knock> {
+        let next_term = self.log.lineup().terms(seat).len();
+        self.door
+            .latest(seat)
+            .filter(|knock| usize::from(knock.term) == next_term && knock.setup == self.setup)
+    }
+
+    /// A frame that a ruling proposed now will have been decided before.
+    pub(super) fn frame_after_ruling(&self) -> Frame {
+        // The request, the prevotes and the precommits each cross once, and any may need resending.
+        let wait =
+            self.links.longest_round_trip(self.now.session) * 7 / 4 + Duration::from_millis(170);
+        self.clock.frame()
+            + (self.input_delay() + (wait.as_millis() as i32 * FRAMES_PER_SECOND / 1000))
+    }
+
+    fn start(&self) -> Option<Ruling> {
+        let life_of =
+            |seat| if seat == self.me { Some(self.life) } else { Some(self.knock_of(seat)?.life) };
+        let lives = PerSeat::from_fn(life_of);
+        let waited = self.now.session - self.finale.created() >= self.config.lobby_wait;
+        let everyone = lives.present() == self.log.lineup().members();
+        let enough = waited && lives.present().len() >= self.log.quorum();
+        (everyone || enough).then_some(Ruling::Start { lives, setup: self.setup })
+    }
+
+    fn accepts_lives(&self, lives: &PerSeat<Option<crate::Life>>) -> bool {
+        let fair = |(seat, life): (Seat, &Option<crate::Life>)| match *life {
+            Some(life) if seat == self.me => life == self.life,
+            Some(life) => self.door.has_knocked(seat, life),
+            None => seat != self.me && self.knock_of(seat).is_none(),
+        };
+        lives.present().len() >= self.log.quorum() && lives.iter().all(fair)
+    }
+
+    /// Whether this peer has yet to sign or settle `frame`, and so can promise not to.
+    fn can_promise(&self, frame: Frame) -> bool {
+        let due = self.clock.frame() + self.input_delay();
+        let signed = if self.is_active() { self.streams.0[self.me].held() } else { due };
+        let furthest = due + (FURTHEST + i32::from(self.config.checkpoint_interval));
+        frame > signed.max(due).max(self.timeline.settled()) && frame <= furthest
+    }
+
+    fn conviction(&self, seat: Seat) -> Option<Frame> {
+        let (held, settled) = (self.streams.0[seat].held(), self.timeline.settled());
+        self.checkpoints.convicts(seat, self.log.lineup(), held, settled)
+    }
+
+    fn has_grounds(&self, seat: Seat, why: Why) -> bool {
+        match why {
+            Why::Left => self.farewells[seat].is_some(),
+            Why::TimedOut => {
+                self.log.lineup().suspended().contains(seat) && self.windows.expired(seat)
+            }
+            Why::Divergent => self.conviction(seat).is_some(),
+            Why::NoShow | Why::Late | Why::Returned => false,
+        }
+    }
+
+    fn removal(&self, seat: Seat) -> Option<Ruling> {
+        let why = [Why::Left, Why::Divergent, Why::TimedOut]
+            .into_iter()
+            .find(|&why| self.has_grounds(seat, why))?;
+        let lineup = self.log.lineup();
+        let frame = if lineup.suspended().contains(seat) {
+            lineup.absent_from(seat)
+        } else if let Some(farewell) = self.farewells[seat].filter(|it| self.can_promise(it.frame))
+        {
+            farewell.frame
+        } else {
+            // Too late for the frame that everyone would name, a round one is the next best guess.
+            let soon = self.frame_after_ruling();
+            let third_checkpoint = self.conviction(seat).filter(|&frame| self.can_promise(frame));
+            third_checkpoint.unwrap_or(soon + (30 - soon.0.rem_euclid(30)))
+        };
+        Some(Ruling::Remove { seat, frame, why })
+    }
+
+    fn may_readmit(&self, seat: Seat, frame: Frame) -> bool {
+        let lineup = self.log.lineup();
+        lineup.suspended().contains(seat)
+            && self.windows.may_return(seat)
+            && !self.timeline.is_over()
+            && lineup.latest(seat).is_none_or(|term| frame > term.until)
+            && self.can_promise(frame)
+    }
+
+    fn readmission(&self, seat: Seat) -> Option<Ruling> {
+        let knock = self.knock_of(seat)?;
+        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame))?;
+        Some(Ruling::Readmit { seat, life: knock.life, frame })
+    }
+
+    fn finish(&self) -> Option<Ruling> {
+        let over_for = self.now.session - self.finale.over_since()?;
+        let last = &self.shelf.at(self.timeline.settled())?.checkpoint;
+        let (lineup, state) = (self.log.lineup(), self.timeline.settled_state());
+        let finished_at = |seat| self.game.finished_at(state, seat);
+        let window_open = |seat| {
+            let had_finished = finished_at(seat).is_some_and(|at| at < lineup.absent_from(seat));
+            !had_finished && !self.windows.is_back_in_touch(seat)
+        };
+        let unanimous = (lineup.active() - self.checkpoints.voters_for(last)).is_empty();
+        let ready = self.timeline.is_over()
+            && !self.recovery.is_needed()
+            && (unanimous || over_for >= LAST_WORD);
+        if !ready || lineup.suspended().iter().any(window_open) {
+            return None;
+        }
+        let ranking = final_ranking(self.game.ranking(state)?, lineup, finished_at);
+        Some(Ruling::End(Outcome::Finished { frame: last.frame, hash: last.state, ranking }))
+    }
+}

@@ -1,0 +1,319 @@
+//! The session: one peer's whole part in a race. Time and datagrams go in; datagrams, calls to the
+//! game and events come out.
+//!
+//! The rules live in the other modules. This one owns them and passes things between them.
+
+mod docket;
+mod ending;
+mod messages;
+mod race;
+mod receive;
+mod recover;
+mod rule;
+mod send;
+
+use std::time::Duration;
+
+use crate::checkpoints::Checkpoints;
+use crate::inputs::proof::Proof;
+use crate::inputs::signer::Controls;
+use crate::inputs::{FIRST_FRAME, Streams};
+use crate::link::gossip::Board;
+use crate::link::packet::LinkKey;
+use crate::link::routes::Routes;
+use crate::link::uplink::Uplink;
+use crate::link::{Link, Links, Now};
+use crate::pacing::{Clock, Stopwatch};
+use crate::rejoin::knock::{Door, Farewell};
+use crate::rejoin::snapshot::{Shelf, Snapshot};
+use crate::rejoin::window::Windows;
+use crate::rulings::hearing::{Hearing, Petitions};
+use crate::rulings::lateness::Lateness;
+use crate::rulings::log::Log;
+use crate::signing::{Notary, encode};
+use crate::timeline::{Digest, Timeline};
+use crate::{CheckedSignatures, Config, Frame, Game, Hash, Input, Life, PerSeat, Roster};
+use crate::{Seat, Seats, SecretKey, Time};
+pub use ending::Ending;
+
+/// What a session needs besides its game.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Who is racing.
+    pub roster: Roster,
+    /// This player's key, which must be in the roster.
+    pub key: SecretKey,
+    /// Fresh random bytes. A process that reuses an earlier life will look like a cheater.
+    pub life: Life,
+    /// The settings.
+    pub config: Config,
+    /// Give clones of one to sessions that share a process, and they share their signature checks.
+    pub checked: Option<CheckedSignatures>,
+}
+
+/// Why a session could not be made.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum SetupError {
+    #[error("the key is not in the roster")]
+    NotInRoster,
+    #[error("bad settings: {0}")]
+    Config(&'static str),
+}
+
+/// What one [`Session::tick`] came to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use = "the session says when to call it next"]
+pub struct Tick {
+    /// A newer frame than the last is ready in [`Session::screen`].
+    pub show: Option<Frame>,
+    /// Where the race stands.
+    pub status: Status,
+    /// When to call again. `None` once there is nothing left to do for anyone.
+    pub wake: Option<Wake>,
+}
+
+/// When to call [`Session::tick`] again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wake {
+    /// The latest time, by the caller's clock.
+    pub at: Time,
+    /// Whether to call as soon as a datagram comes. If not, datagrams can wait until `at`.
+    pub on_datagram: bool,
+}
+
+/// Where the race stands for this peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    /// Waiting for the others to show up.
+    Lobby,
+    /// The start is agreed, and frame 0 is about to come.
+    Countdown,
+    /// All is well.
+    Racing,
+    /// The screen is waiting for an input. The controls still count.
+    Stalled,
+    /// This peer dropped out. Its controls don't count until it has caught up and is readmitted.
+    Rejoining,
+    /// The racing is over, and the result is being agreed.
+    Finishing,
+    /// See [`Session::ending`].
+    Ended,
+}
+
+/// One peer's part in one race.
+///
+/// Hand it every datagram with [`receive`](Session::receive), and call [`tick`](Session::tick)
+/// when the last tick said to.
+pub struct Session<G: Game> {
+    game: G,
+    me: Seat,
+    life: Life,
+    key: SecretKey,
+    config: Config,
+    /// The hash of what every peer must have the same: the settings and the starting state.
+    setup: Hash,
+    notary: Notary,
+    stopwatch: Stopwatch,
+    now: Now,
+
+    links: Links,
+    routes: Routes,
+    uplink: Uplink,
+    board: Board,
+
+    controls: Controls,
+    /// The last frame that this life has signed an input for.
+    signed: Frame,
+    streams: Streams,
+    clock: Clock,
+    beats: u32,
+    timeline: Timeline<G>,
+    screen: race::Screen,
+
+    log: Log,
+    hearing: Hearing,
+    petitions: Petitions,
+    lateness: Lateness,
+    proofs: PerSeat<Option<Proof>>,
+    farewells: PerSeat<Option<Farewell>>,
+
+    checkpoints: Checkpoints,
+    /// The last frame whose checkpoint this life has voted on.
+    voted: Frame,
+    shelf: Shelf,
+    recovery: recover::Recovery,
+    door: Door,
+    windows: Windows,
+
+    finale: ending::Finale,
+}
+
+impl<G: Game> Session<G> {
+    /// Starts waiting for the other players.
+    pub fn new(mut game: G, setup: Setup, now: Time) -> Result<Self, SetupError> {
+        let Setup { roster, key, life, config, checked } = setup;
+        let me = roster.seat_of(&key.public()).ok_or(SetupError::NotInRoster)?;
+        if let Some(problem) = config.problem() {
+            return Err(SetupError::Config(problem));
+        }
+        let seats = roster.seats();
+        let notary = Notary::new(roster, checked);
+        let mut stopwatch = Stopwatch::new(now);
+        let now = Now { session: stopwatch.now(now), caller: now };
+        let state = game.start();
+        let mut saved = Vec::new();
+        game.save(&state, &mut saved);
+        let start = Snapshot::new(Frame::START, Digest::default(), saved);
+        let Config { input_delay, max_rollback, checkpoint_interval, rejoin_window, .. } = config;
+        let shared =
+            (input_delay, max_rollback, checkpoint_interval, rejoin_window.as_millis() as u64);
+        let log = Log::new(seats);
+        Ok(Session {
+            game,
+            me,
+            life,
+            setup: Hash::of(&encode(&(shared, start.checkpoint.state))),
+            stopwatch,
+            now,
+            links: Links::new(|seat| {
+                let keys = LinkKey::pair(&notary, &key, me, seat).filter(|_| seat != me)?;
+                Some(Link::new(me, life, seat, keys))
+            }),
+            routes: Routes::default(),
+            uplink: Uplink::new(config.uplink_kbit, now.session),
+            board: Board::default(),
+            controls: Controls::default(),
+            signed: FIRST_FRAME - 1,
+            streams: Streams::default(),
+            clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),
+            beats: 0,
+            timeline: Timeline::new(state, seats.len(), max_rollback),
+            screen: race::Screen::default(),
+            hearing: Hearing::new(me, &log),
+            log,
+            petitions: Petitions::default(),
+            lateness: Lateness::default(),
+            proofs: PerSeat::default(),
+            farewells: PerSeat::default(),
+            checkpoints: Checkpoints::new(checkpoint_interval),
+            voted: Frame::START,
+            shelf: Shelf::new(start),
+            recovery: recover::Recovery::default(),
+            door: Door::default(),
+            windows: Windows::new(rejoin_window),
+            finale: ending::Finale::new(now.session),
+            notary,
+            key,
+            config,
+        })
+    }
+
+    /// Does whatever is due. `input` is the state of the controls right now.
+    ///
+    /// Datagrams go to `send` in the order they should be sent, before any physics is run. One call
+    /// simulates at most one frame more than the deepest rollback.
+    pub fn tick(&mut self, now: Time, input: G::Input, mut send: impl FnMut(Seat, &[u8])) -> Tick {
+        self.set_time(now);
+        self.controls.read(input.to_bits());
+        let beat = self.beat();
+        if self.ending().is_none() {
+            self.recover();
+            self.deliberate();
+        }
+        let signed = self.sign_inputs();
+        self.conclude();
+        self.transmit(beat || signed, &mut send);
+        let show = self.simulate();
+        Tick { show, status: self.status(), wake: self.wake() }
+    }
+
+    /// The frame to draw, and its state, once the race has begun.
+    pub fn screen(&self) -> Option<(Frame, &G::State)> {
+        let head = self.timeline.head();
+        (head > Frame::START).then(|| (head, self.timeline.head_state()))
+    }
+
+    /// This player's seat.
+    pub fn seat(&self) -> Seat {
+        self.me
+    }
+
+    /// The game that was given to [`new`](Session::new).
+    pub fn game(&self) -> &G {
+        &self.game
+    }
+
+    /// The same, to change. Nothing that affects its physics may change.
+    pub fn game_mut(&mut self) -> &mut G {
+        &mut self.game
+    }
+
+    /// How many signatures it has made or checked.
+    pub fn public_key_operations(&self) -> u64 {
+        self.notary.operations()
+    }
+
+    fn set_time(&mut self, caller: Time) {
+        self.now = Now { session: self.stopwatch.now(caller), caller };
+    }
+
+    /// Whether this process may sign for its seat. A restarted one has forgotten what it signed,
+    /// so it may not until a ruling names its new life.
+    fn is_admitted(&self) -> bool {
+        !self.log.started() || self.log.lineup().admits(self.me, self.life)
+    }
+
+    fn is_active(&self) -> bool {
+        self.is_admitted() && self.log.lineup().active().contains(self.me)
+    }
+
+    /// The members whose admitted process this peer hears from, directly or through its inputs.
+    fn in_touch(&self) -> Seats {
+        let (now, lineup) = (self.now.session, self.log.lineup());
+        let admitted = |link: &Link| match lineup.latest(link.seat) {
+            Some(term) => link.is_life(term.life),
+            None => !self.log.started(),
+        };
+        let heard = self.links.seats(|link| link.in_touch(now) && admitted(link));
+        let others = (heard | self.routes.flowing(now)).without(self.me);
+        lineup.members() & if self.is_admitted() { others.with(self.me) } else { others }
+    }
+
+    fn status(&self) -> Status {
+        if self.ending().is_some() {
+            Status::Ended
+        } else if !self.log.started() {
+            Status::Lobby
+        } else if self.timeline.is_over() || self.has_failed_closed() {
+            Status::Finishing
+        } else if !self.is_active() || self.recovery.is_rejoining() {
+            Status::Rejoining
+        } else if self.clock.frame() < Frame(0) {
+            Status::Countdown
+        } else if self.screen.is_stalled() {
+            Status::Stalled
+        } else {
+            Status::Racing
+        }
+    }
+
+    fn wake(&mut self) -> Option<Wake> {
+        /// Leaves the game a moment between two slices of catching up.
+        const BREATH: Duration = Duration::from_micros(400);
+        if self.is_done() {
+            return None;
+        }
+        let busy = self.screen.is_behind().then_some(self.now.session + BREATH);
+        let at = [busy, self.screen.deadline()]
+            .into_iter()
+            .flatten()
+            .fold(self.clock.next_beat(), Time::min);
+        let agreeing = !self.hearing.court.petitioners().is_empty() || self.timeline.is_over();
+        let waiting = self.screen.deadline().is_some() || agreeing || self.recovery.is_needed();
+        Some(Wake {
+            at: self.stopwatch.expect(at),
+            on_datagram: waiting && self.ending().is_none(),
+        })
+    }
+}

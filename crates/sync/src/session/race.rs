@@ -1,0 +1,224 @@
+//! Racing: the beat, signing the controls, simulating, and what goes on the screen.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::checkpoints::CheckpointVote;
+use crate::inputs::run::MAX_RUN;
+use crate::inputs::signer::{Place, next_run};
+use crate::inputs::{FIRST_FRAME, frontier};
+use crate::link::Link;
+use crate::link::gossip::Message;
+use crate::rejoin::snapshot::Snapshot;
+use crate::timeline::{Limits, Progress};
+use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats, Time};
+
+/// How far the race clock, and the button with it, runs on through a stall before it marks time.
+const LEAD: i32 = 40;
+/// How long into a beat the screen waits for a missing input. It still makes that refresh.
+const GRACE: Duration = Duration::from_micros(7_300);
+/// Settled inputs are kept this long for peers that fall behind.
+const BACKLOG: i32 = 15 * FRAMES_PER_SECOND;
+
+#[derive(Debug)]
+pub(super) struct Screen {
+    shown: Frame,
+    /// Until when the present refresh can still be made.
+    deadline: Option<Time>,
+    /// The last call ran out of budget.
+    behind: bool,
+    stalled: bool,
+}
+
+impl Default for Screen {
+    fn default() -> Screen {
+        Screen { shown: Frame::START, deadline: None, behind: false, stalled: false }
+    }
+}
+
+impl Screen {
+    pub fn shown(&self) -> Frame {
+        self.shown
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.deadline
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.behind
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled
+    }
+}
+
+impl<G: Game> Session<G> {
+    pub(super) fn input_delay(&self) -> i32 {
+        self.config.input_delay.into()
+    }
+
+    /// Moves the race clock, and does what is done once a beat. Says whether a beat has come.
+    pub(super) fn beat(&mut self) -> bool {
+        let now = self.now.session;
+        let (floor, ceiling) = self.clock_bounds();
+        let beat = self.clock.beat(now, floor, ceiling);
+        self.measure_lateness();
+        if !beat {
+            return false;
+        }
+        self.beats = self.beats.wrapping_add(1);
+        self.screen.deadline = Some(self.clock.last_beat() + GRACE);
+        self.lateness.beat(self.log.lineup());
+        self.steer();
+        self.keep_time();
+        self.knock();
+        true
+    }
+
+    fn clock_bounds(&self) -> (Frame, Frame) {
+        let (lineup, held, delay) = (self.log.lineup(), self.streams.held(), self.input_delay());
+        if !self.log.started() {
+            return (FIRST_FRAME - (delay + 1), FIRST_FRAME - (delay + 1));
+        }
+        // Every one of these seats has signed this far, and some of them are honest.
+        let begun = |&seat: &crate::Seat| lineup.counts(seat, held[seat]);
+        let slowest =
+            lineup.active().without(self.me).iter().filter(begun).map(|seat| held[seat]).min();
+        let floor = slowest.map_or(self.clock.frame(), |frame| frame - (delay + 2));
+        let lead =
+            frontier(&held, Seats::ALL, lineup) + (LEAD + i32::from(self.config.max_rollback));
+        (floor, lead.min(self.hearing.court.promise() - (delay + 1)))
+    }
+
+    pub(super) fn measure_lateness(&mut self) {
+        let lineup = self.log.lineup();
+        let suspended = !lineup.streaming().contains(self.me);
+        let idle = self.timeline.is_over() || (self.recovery.is_rejoining() && suspended);
+        let needed = self.clock.frame() - i32::from(self.config.max_rollback);
+        let needed = if idle { FIRST_FRAME - 1 } else { needed };
+        self.lateness.measure(needed, &self.streams.held(), lineup);
+    }
+
+    fn steer(&mut self) {
+        let lineup = self.log.lineup();
+        let racing = lineup.active().without(self.me);
+        let abstaining = if self.is_active() { (lineup.members() - racing).len() } else { 0 };
+        let round_trip = |seat| self.links.get(seat).and_then(Link::round_trip);
+        self.clock.steer(self.now.session, racing, abstaining, round_trip);
+    }
+
+    /// Signs the controls for every frame that is due. Says whether there was one.
+    pub(super) fn sign_inputs(&mut self) -> bool {
+        let (me, lineup) = (self.me, self.log.lineup());
+        let Some(&term) = lineup.latest(me).filter(|term| term.life == self.life && !term.cut)
+        else {
+            return false;
+        };
+        // A peer that has settled what a ruling undid goes silent, so as to be suspended and rejoin.
+        if self.recovery.is_rejoining() || self.has_failed_closed() || self.log.outcome().is_some()
+        {
+            return false;
+        }
+        // One that is on its way out signs all it owes at once, so that nobody waits for it.
+        let out = self.farewells[me].map_or(term.until, |farewell| farewell.frame.min(term.until));
+        let due =
+            if out == Frame::NEVER { self.clock.frame() + self.input_delay() } else { out - 1 };
+        let due = due.min(self.hearing.court.promise() - 1);
+        let acknowledged = self.links.iter().filter(|link| link.in_touch(self.now.session));
+        let acknowledged = acknowledged.filter_map(|link| Some(link.report()?.held.of(me))).min();
+        let mut signed = false;
+        loop {
+            let stream = &mut self.streams.0[me];
+            let next = stream.held() + 1;
+            if next > due || next < term.from {
+                return signed;
+            }
+            let frames = next.0..=due.min(next + (MAX_RUN - 1)).0;
+            let values: Vec<u64> = frames.clone().map(|_| self.controls.take()).collect();
+            let place = Place {
+                term: (lineup.terms(me).len() - 1) as u16,
+                news: lineup.news_by(Frame(*frames.end())),
+                from: term.from,
+                unacknowledged: acknowledged.map_or(next, |frame| frame + 1),
+            };
+            stream.extend(self.notary.sign(&self.key, me, next_run(stream, &values, place)), &term);
+            for (frame, bits) in frames.map(Frame).zip(values).filter(|(frame, _)| frame.0 >= 0) {
+                self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
+            }
+            (signed, self.signed) = (true, stream.held());
+        }
+    }
+
+    /// Runs as much physics as is due and the budget allows. Gives any new frame for the screen.
+    pub(super) fn simulate(&mut self) -> Option<Frame> {
+        let halted =
+            self.recovery.is_rejoining() || self.has_failed_closed() || self.ending().is_some();
+        if halted || self.clock.frame() < Frame(0) {
+            (self.screen.deadline, self.screen.behind) = (None, false);
+            return None;
+        }
+        if self.screen.deadline.is_none() && !self.screen.behind {
+            return None;
+        }
+        let target = self.clock.frame();
+        self.screen.behind = self.advance(Limits { target, frontier: self.settling_frontier() });
+        let head = self.timeline.head();
+        let ready = head >= target || self.timeline.is_over();
+        self.screen.deadline.take_if(|deadline| ready || self.now.session >= *deadline)?;
+        self.screen.stalled = head <= self.screen.shown;
+        self.screen.shown = self.screen.shown.max(head);
+        (!self.screen.stalled).then_some(head)
+    }
+
+    /// Says whether there is work left over.
+    fn advance(&mut self, limits: Limits) -> bool {
+        let mut budget = u32::from(self.config.max_rollback) + 1;
+        self.timeline.roll_back(|frame| self.streams.inputs(frame, self.log.lineup()));
+        loop {
+            let inputs = |frame| self.streams.inputs(frame, self.log.lineup());
+            match self.timeline.advance(&mut self.game, limits, inputs, &mut budget) {
+                Progress::Settled => self.settled(),
+                Progress::Guessed => {}
+                Progress::Idle => return false,
+                Progress::Spent => return true,
+            }
+        }
+    }
+
+    /// The last frame that may be settled: one whose inputs are all here, short of any seal or promise.
+    fn settling_frontier(&self) -> Frame {
+        let (court, lineup) = (&self.hearing.court, self.log.lineup());
+        let sealed =
+            court.own_seal().map_or(Frame::NEVER, |seal| frontier(&seal.holds, Seats::ALL, lineup));
+        frontier(&self.streams.held(), Seats::ALL, lineup).min(sealed).min(court.promise() - 1)
+    }
+
+    fn settled(&mut self) {
+        let frame = self.timeline.settled();
+        if !self.checkpoints.is_due(frame) && !self.timeline.is_over() {
+            return;
+        }
+        let mut saved = Vec::new();
+        self.game.save(self.timeline.settled_state(), &mut saved);
+        let snapshot = Snapshot::new(frame, self.timeline.digest(), saved);
+        let vote = CheckpointVote { checkpoint: snapshot.checkpoint, height: self.log.height() };
+        self.shelf.add(snapshot);
+        if self.is_admitted() && frame > self.voted {
+            self.voted = frame;
+            self.publish(Message::Checkpoint(self.notary.sign(&self.key, self.me, vote)));
+        }
+        let keep_from = (frame - BACKLOG).min(self.checkpoints.horizon());
+        if keep_from.0 > 0 {
+            self.forget_inputs_before(keep_from);
+        }
+    }
+
+    pub(super) fn forget_inputs_before(&mut self, frame: Frame) {
+        for seat in Seats::ALL {
+            self.streams.0[seat].forget_before(frame);
+            self.streams.0[seat].skip_absence(seat, self.log.lineup());
+        }
+    }
+}

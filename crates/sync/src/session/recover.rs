@@ -1,0 +1,303 @@
+//! Giving up this peer's own state for a certified one, to rejoin or to repair, and asking back in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Session;
+use crate::checkpoints::{Checkpoint, CheckpointCertificate};
+use crate::link::gossip::Message;
+use crate::pacing::FRAME;
+use crate::rejoin::fetch::{Fetch, WINDOW};
+use crate::rejoin::knock::Knock;
+use crate::rejoin::snapshot::{PieceId, Snapshot};
+use crate::{Certified, Event, Frame, Game, LoadReason, Seat, Seats, Time};
+
+/// If fewer peers than it would like have offered a snapshot, a peer waits this long for more.
+const OFFER_WAIT: Duration = Duration::from_millis(1500);
+const KNOCK_EVERY: Duration = Duration::from_millis(500);
+/// A repair fetches a snapshot up to this size. A bigger one would not come before the next
+/// checkpoint, so the peer goes back to its own last certified one and plays forward again.
+const QUICK_FETCH: u32 = 32 * 1024;
+
+#[derive(Debug)]
+pub(super) struct Recovery {
+    need: Option<Need>,
+    /// The frame last loaded. Checkpoints up to there say nothing of the present state.
+    loaded: Frame,
+    /// The newest checkpoint that a repair was made for.
+    repaired: Frame,
+    knocked: Option<(Time, Knock)>,
+}
+
+#[derive(Debug)]
+struct Need {
+    why: LoadReason,
+    offered_by: Seats,
+    first_offer: Option<Time>,
+    fetch: Option<(Fetch, Certified)>,
+}
+
+impl Default for Recovery {
+    fn default() -> Recovery {
+        Recovery { need: None, loaded: Frame::START, repaired: Frame::START, knocked: None }
+    }
+}
+
+impl Recovery {
+    pub fn is_needed(&self) -> bool {
+        self.need.is_some()
+    }
+
+    /// Whether the present state is of no use at all.
+    pub fn is_rejoining(&self) -> bool {
+        self.need.as_ref().is_some_and(|need| need.why == LoadReason::Rejoin)
+    }
+
+    pub fn rejoin(&mut self) {
+        self.begin(LoadReason::Rejoin).why = LoadReason::Rejoin;
+    }
+
+    fn begin(&mut self, why: LoadReason) -> &mut Need {
+        self.need.get_or_insert(Need {
+            why,
+            offered_by: Seats::NONE,
+            first_offer: None,
+            fetch: None,
+        })
+    }
+
+    pub fn fetch(&mut self) -> Option<&mut Fetch> {
+        self.need.as_mut()?.fetch.as_mut().map(|(fetch, _)| fetch)
+    }
+
+    pub fn take_piece(&mut self, from: Seat, frame: Frame, id: PieceId, bytes: &[u8], now: Time) {
+        if let Some(fetch) = self.fetch().filter(|fetch| fetch.checkpoint.frame == frame) {
+            fetch.receive(from, id, bytes, now);
+        }
+    }
+}
+
+impl<G: Game> Session<G> {
+    pub(super) fn take_offer(&mut self, from: Seat, offer: Option<CheckpointCertificate>) {
+        // Whether a certificate has a quorum depends on the log, so that must have come first.
+        let level = self
+            .links
+            .get(from)
+            .and_then(|link| link.report())
+            .is_some_and(|its| its.height <= self.log.height());
+        if !self.recovery.is_needed() || !level {
+            return;
+        }
+        let newest = self.checkpoints.newest().map(|newest| newest.body.frame);
+        if let Some(certificate) = offer.filter(|offer| Some(offer.body.frame) > newest) {
+            if !self.vet(from, |session, notary| certificate.holds(&session.log, notary)) {
+                return;
+            }
+            if let Some(certified) = self.checkpoints.certify(certificate) {
+                self.certified(certified);
+            }
+        }
+        if let Some(need) = &mut self.recovery.need {
+            need.offered_by.insert(from);
+            need.first_offer.get_or_insert(self.now.session);
+        }
+    }
+
+    pub(super) fn take_ask(&mut self, from: Seat, frame: Frame, pieces: Vec<PieceId>) {
+        let Some(link) = self.links.get_mut(from) else { return };
+        let serving = link.owed.snapshot.as_ref().map(|(snapshot, _)| snapshot);
+        let Some(snapshot) =
+            serving.filter(|it| it.checkpoint.frame == frame).or(self.shelf.at(frame))
+        else {
+            return;
+        };
+        if serving.is_none_or(|serving| !Arc::ptr_eq(serving, snapshot)) {
+            link.owed.pieces.clear();
+        }
+        link.owed.snapshot = Some((snapshot.clone(), self.now.session));
+        for id in pieces {
+            if link.owed.pieces.len() < WINDOW && !link.owed.pieces.contains(&id) {
+                link.owed.pieces.push_back(id);
+            }
+        }
+    }
+
+    /// Finds out whether this peer needs a snapshot, and loads one when it has it.
+    pub(super) fn recover(&mut self) {
+        if self.has_failed_closed() {
+            self.recovery.need = None;
+            return;
+        }
+        self.diagnose();
+        let Some(why) = self.recovery.need.as_ref().map(|need| need.why) else { return };
+        // Settled frames are never given up by a peer that is still racing in step with the rest.
+        let dropped_out = !self.is_active() || self.log.outcome().is_some();
+        if why == LoadReason::Rejoin && !dropped_out {
+            return;
+        }
+        if let Some((snapshot, certified)) = self.obtain(why) {
+            self.load(snapshot, certified, why);
+        }
+    }
+
+    fn diagnose(&mut self) {
+        if let Some(newest) = self.checkpoints.newest()
+            && let Some(own) = self.shelf.matching(&newest.body)
+        {
+            self.shelf.trust(own.clone());
+        }
+        if self.recovery.is_rejoining() {
+            return;
+        }
+        let far = self.timeline.settled() + 2 * i32::from(self.config.checkpoint_interval);
+        let left_behind = self.checkpoints.newest().is_some_and(|newest| newest.body.frame > far);
+        if left_behind && !self.is_active() {
+            self.recovery.rejoin();
+        } else if let Some(frame) =
+            self.divergence().filter(|&frame| frame > self.recovery.repaired)
+        {
+            self.recovery.repaired = frame;
+            self.recovery.begin(LoadReason::Repair);
+        }
+    }
+
+    /// The checkpoint at which this peer's state is shown to be wrong.
+    fn divergence(&self) -> Option<Frame> {
+        let own = self.shelf.latest();
+        let uncertified = own.filter(|own| self.checkpoints.certificate(own.frame).is_none());
+        if let Some(own) =
+            uncertified.filter(|own| self.checkpoints.outvoted(own, self.log.lineup()))
+        {
+            return Some(own.frame);
+        }
+        let certified = &self.checkpoints.newest()?.body;
+        let reached = self.timeline.settled() >= certified.frame || self.timeline.is_over();
+        if !reached
+            || certified.frame <= self.recovery.loaded
+            || self.shelf.matching(certified).is_some()
+        {
+            return None;
+        }
+        // Other inputs mean that someone equivocated. The proof has until the next checkpoint to turn up.
+        let other_inputs = self
+            .shelf
+            .at(certified.frame)
+            .is_some_and(|own| own.checkpoint.inputs != certified.inputs);
+        let first_time =
+            self.shelf.trusted().checkpoint.frame >= self.checkpoints.horizon().max(Frame(1)) - 2;
+        (!(other_inputs && first_time)).then_some(certified.frame)
+    }
+
+    /// The snapshot to load, once it is here and known not to be a stale one.
+    fn obtain(&mut self, why: LoadReason) -> Option<(Arc<Snapshot>, Certified)> {
+        let (now, lineup) = (self.now.session, self.log.lineup());
+        let newest = self.checkpoints.newest();
+        let trusted = self.shelf.trusted();
+        if why == LoadReason::Repair {
+            let slow = |checkpoint: &Checkpoint| {
+                checkpoint.outline.is_some_and(|it| it.bytes > QUICK_FETCH)
+            };
+            let behind = newest.is_none_or(|newest| newest.body.frame < self.recovery.repaired);
+            let replayable = Seats::ALL
+                .iter()
+                .all(|seat| self.streams.0[seat].oldest() <= trusted.checkpoint.frame + 1);
+            if let Some(certified) = self
+                .proof_of(trusted)
+                .filter(|_| replayable && (behind || slow(&trusted.checkpoint)))
+            {
+                return Some((trusted.clone(), certified));
+            }
+        }
+        let own = newest.and_then(|newest| {
+            Some((self.shelf.matching(&newest.body)?.clone(), newest.certified()))
+        });
+        let start = newest
+            .is_none()
+            .then(|| self.shelf.start())
+            .and_then(|start| Some((start.clone(), self.proof_of(start)?)));
+        let need = self.recovery.need.as_mut()?;
+        // Any quorum has an honest peer in it, and so do this many.
+        let offers = (lineup.members().len() - lineup.quorum() + 1)
+            .min(lineup.members().len().saturating_sub(1));
+        let informed = why == LoadReason::Repair
+            || need.offered_by.len() >= offers
+            || need.first_offer.is_some_and(|first| now - first >= OFFER_WAIT);
+        if let Some(at_hand) = own.or(start) {
+            return informed.then_some(at_hand);
+        }
+        let newest = newest?;
+        let outdated = |(fetch, _): &(Fetch, _)| {
+            fetch.checkpoint.frame < newest.body.frame
+                && (!informed
+                    || fetch.checkpoint.outline.is_none()
+                    || !fetch.is_worth_finishing(now))
+        };
+        if need.fetch.as_ref().is_none_or(outdated) {
+            need.fetch = Some((Fetch::new(newest.body, now), newest.certified()));
+            if why == LoadReason::Rejoin {
+                // The inputs since can come while the snapshot does.
+                self.forget_inputs_before(newest.body.frame + 1);
+            }
+            return None;
+        }
+        let (fetch, certified) =
+            need.fetch.take_if(|(fetch, _)| informed && fetch.is_complete())?;
+        Some((Arc::new(fetch.into_snapshot()), certified))
+    }
+
+    /// Who signed for a snapshot of this peer's own.
+    fn proof_of(&self, snapshot: &Snapshot) -> Option<Certified> {
+        let Checkpoint { frame, state, .. } = snapshot.checkpoint;
+        if frame != Frame::START {
+            let certificate =
+                self.checkpoints.certificate(frame).filter(|it| it.body == snapshot.checkpoint);
+            return certificate.map(CheckpointCertificate::certified);
+        }
+        let same = matches!(self.log.ruling(0), Some(crate::rulings::Ruling::Start { setup, .. }) if *setup == self.setup);
+        let signers = self.log.entries().first()?.signers();
+        same.then_some(Certified { frame, hash: state, signers })
+    }
+
+    fn load(&mut self, snapshot: Arc<Snapshot>, certified: Certified, why: LoadReason) {
+        let Some(state) = self.game.load(snapshot.saved()) else { return };
+        let Checkpoint { frame, inputs, .. } = snapshot.checkpoint;
+        self.timeline.load(&self.game, frame, state, inputs);
+        if Seats::ALL.iter().any(|seat| self.streams.0[seat].held() < frame) {
+            self.forget_inputs_before(frame + 1);
+        }
+        self.shelf.restart_from(snapshot);
+        (self.recovery.need, self.recovery.loaded) = (None, frame);
+        self.game.notice(Event::Loaded { snapshot: certified, why });
+    }
+
+    /// Tells everyone that this life wants to race and, once it has caught up, from which frame.
+    pub(super) fn knock(&mut self) {
+        let (now, lineup) = (self.now.session, self.log.lineup());
+        let waiting = lineup.suspended().contains(self.me) && self.log.outcome().is_none();
+        if !waiting || self.farewells[self.me].is_some() || self.ending().is_some() {
+            return;
+        }
+        let term = lineup.terms(self.me).len() as u16;
+        let last = self.recovery.knocked.filter(|(_, knock)| knock.term == term);
+        let in_step =
+            self.clock.in_step() || lineup.active().is_empty() || self.routes.all_relayed(now);
+        let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
+        let ready = self.log.started() && !self.recovery.is_needed() && in_step && caught_up;
+        // An offer stands until its frame has gone by.
+        let standing = last
+            .and_then(|(_, knock)| knock.from)
+            .filter(|&from| from > self.clock.frame() + self.input_delay());
+        let earliest =
+            lineup.latest(self.me).map_or(Frame::START, |term| term.until).max(self.signed) + 1;
+        let from = standing.or_else(|| ready.then(|| self.frame_after_ruling().max(earliest)));
+        if last.is_some_and(|(at, knock)| {
+            now - at < if knock.from == from { KNOCK_EVERY } else { 6 * FRAME }
+        }) {
+            return;
+        }
+        let attempt = self.recovery.knocked.map_or(0, |(_, knock)| knock.attempt + 1);
+        let knock = Knock { life: self.life, attempt, term, setup: self.setup, from };
+        self.recovery.knocked = Some((now, knock));
+        self.publish(Message::Knock(self.notary.sign(&self.key, self.me, knock)));
+    }
+}

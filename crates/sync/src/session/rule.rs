@@ -1,0 +1,186 @@
+//! Taking part in rulings, and acting on them.
+
+use super::Session;
+use super::docket::Docket;
+use crate::link::gossip::{Message, Topic};
+use crate::rulings::Ruling;
+use crate::rulings::court::{Say, View};
+use crate::rulings::hearing::Hearing;
+use crate::rulings::log::{Entry, Vote};
+use crate::rulings::seals::Stance;
+use crate::{Change, Event, Frame, Game, Seat, Seats, Why};
+
+impl<G: Game> Session<G> {
+    /// Says all that there is to say on the next ruling, and enacts it if it is decided.
+    pub(super) fn deliberate(&mut self) {
+        while self.log.outcome().is_none() {
+            if let Some(entry) = self.hearing.decision() {
+                self.enact(entry);
+            } else if let Some(say) = self.next_say() {
+                self.say(say);
+            } else {
+                return self.pass_on_polka();
+            }
+        }
+    }
+
+    fn next_say(&mut self) -> Option<Say> {
+        if !self.is_admitted() || !self.log.lineup().members().contains(self.me) {
+            return None;
+        }
+        let now = self.now.session;
+        self.hearing.watch(now, &self.petitions);
+        let round_trip = self.links.longest_round_trip(now);
+        let mut view = View {
+            held: self.streams.held(),
+            lost: self.lost(),
+            doubted: self.lateness.doubted() | self.seconded(),
+            obliging: self.hearing.obliging(now),
+            patience: self.hearing.patience(now, round_trip),
+            round_expired: false,
+        };
+        if !self.hearing.court.is_sitting(&view, &Docket(self)) {
+            return self.hearing.court.answer(&view).map(Say::Answer);
+        }
+        view.round_expired = self.hearing.round_expired(now, round_trip, self.in_touch());
+        self.hearing.court.next(&view, &Docket(self))
+    }
+
+    /// The seats that a quorum complains of.
+    fn seconded(&self) -> Seats {
+        let (now, lineup) = (self.now.session, self.log.lineup());
+        let mut complaints = crate::PerSeat::<usize>::default();
+        let heard = self
+            .links
+            .iter()
+            .filter(|link| link.in_touch(now) && lineup.members().contains(link.seat));
+        let late = heard.filter_map(|link| Some(link.report()?.late));
+        late.chain([self.lateness.complaints()]).flatten().for_each(|seat| complaints[seat] += 1);
+        lineup.streaming().filter(|seat| complaints[seat] >= lineup.quorum())
+    }
+
+    /// The seats to seal on, unless too few are left for a seal to lead anywhere.
+    fn lost(&self) -> Seats {
+        if self.lateness.complaints().is_empty() || self.has_failed_closed() {
+            return Seats::NONE;
+        }
+        let lost = self.lateness.lost(self.seconded());
+        if self.in_touch().len() >= self.log.quorum() { lost } else { Seats::NONE }
+    }
+
+    fn say(&mut self, say: Say) {
+        let (notary, key, height) = (&self.notary, &self.key, self.log.height());
+        self.publish(match say {
+            Say::Answer(answer) => {
+                Message::Stance(notary.sign(key, self.me, Stance { height, answer }))
+            }
+            Say::Ballot(round, ballot) => {
+                Message::Vote(notary.sign(key, self.me, Vote { height, round, ballot }))
+            }
+        });
+    }
+
+    /// Puts the newest polka on the board, from where it goes to anyone still undecided a while later.
+    fn pass_on_polka(&mut self) {
+        let round = self.hearing.court.agreement.polka().map(|(round, _)| round);
+        if round > self.hearing.polka_posted
+            && let Some(polka) = self.hearing.polka()
+        {
+            self.hearing.polka_posted = round;
+            let slot = (Topic::Polka(self.log.height()), self.me);
+            self.board.post(
+                slot,
+                Message::Polka(polka),
+                false,
+                self.links.iter(),
+                self.now.session,
+            );
+        }
+    }
+
+    /// Appends a ruling that is known to be the next, and does what it says.
+    pub(super) fn enact(&mut self, entry: Entry) {
+        let Some(ruling) = entry.body.ballot.value().cloned() else { return };
+        let (height, before) = (self.log.height(), self.log.lineup().clone());
+        self.log.push(entry, &mut self.notary);
+        let lineup = self.log.lineup();
+        let undone = before
+            .first_difference(lineup)
+            .is_some_and(|frame| frame.max(Frame(0)) <= self.timeline.settled());
+        if undone || (height == 0 && !self.is_admitted()) {
+            self.recovery.rejoin();
+        }
+        for seat in Seats::ALL {
+            let stream = &mut self.streams.0[seat];
+            if let Some(term) = lineup.latest(seat).filter(|term| before.latest(seat) != Some(term))
+            {
+                let readmitted = lineup.terms(seat).len() > before.terms(seat).len();
+                stream.cut(if readmitted { term.from } else { term.until });
+                stream.skip_absence(seat, lineup);
+            }
+        }
+        match ruling {
+            Ruling::Release => {
+                self.petitions.were_in_vain(self.hearing.instigators, self.now.session)
+            }
+            _ => self.finale.made_progress(),
+        }
+        self.announce(&ruling, before.streaming());
+        // Others may still lack this peer's precommit, which is cheaper to send than the whole entry.
+        let (me, own) = (self.me, Topic::Precommit(height));
+        self.board
+            .retain(|post| post.topic.height().is_none() || (post.topic, post.seat) == (own, me));
+        for link in self
+            .links
+            .iter_mut()
+            .filter(|link| link.report().is_some_and(|its| its.height >= height))
+        {
+            link.owed.ruling = (height + 1, self.now.session);
+        }
+        self.hearing = Hearing::new(self.me, &self.log);
+        self.measure_lateness();
+    }
+
+    fn announce(&mut self, ruling: &Ruling, were_streaming: Seats) {
+        let lineup = self.log.lineup();
+        match *ruling {
+            Ruling::Start { .. } => {
+                lineup
+                    .suspended()
+                    .iter()
+                    .for_each(|seat| self.tell(seat, Change::Suspend, Frame(0), Why::NoShow));
+                self.board.retain(|post| post.topic != Topic::Knock);
+            }
+            Ruling::Suspend { .. } => {
+                for seat in were_streaming - lineup.streaming() {
+                    self.windows.suspend(seat, self.lateness.suspended(seat));
+                    self.tell(
+                        seat,
+                        Change::Suspend,
+                        self.log.lineup().absent_from(seat),
+                        Why::Late,
+                    );
+                }
+            }
+            Ruling::Readmit { seat, frame, .. } => {
+                self.windows.heard_input(seat);
+                self.board.retain(|post| (post.topic, post.seat) != (Topic::Knock, seat));
+                self.tell(seat, Change::Readmit, frame.max(Frame(0)), Why::Returned);
+            }
+            Ruling::Remove { seat, why, .. } => {
+                self.tell(seat, Change::Remove, lineup.absent_from(seat), why);
+                if seat == self.me {
+                    self.finale.removed(why);
+                }
+            }
+            Ruling::End(_) => self.finale.state(&self.log, self.notary.roster(), self.now.session),
+            Ruling::Release => {}
+        }
+    }
+
+    fn tell(&mut self, seat: Seat, change: Change, frame: Frame, why: Why) {
+        if self.ending().is_none() {
+            self.game.notice(Event::Ruled { seat, change, frame, why });
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Signed statements, and what every signature is bound to.
+
+use std::cell::Cell;
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, Roster, Seat, Seats, SecretKey, Signature};
+
+/// Something that a seat can sign.
+pub trait Signable: Serialize {
+    /// Sets this kind of statement apart from every other.
+    const KIND: u8;
+
+    /// Whether it is bound to the start ruling. Only what leads up to the start is not.
+    fn follows_start(&self) -> bool {
+        true
+    }
+}
+
+/// A statement and one seat's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    pub seat: Seat,
+    pub body: T,
+    pub signature: Signature,
+}
+
+/// A statement and several seats' signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Certificate<T, S = Signature> {
+    pub body: T,
+    pub signatures: Vec<(Seat, S)>,
+}
+
+impl<T, S> Certificate<T, S> {
+    pub fn signers(&self) -> Seats {
+        self.signatures.iter().map(|&(seat, _)| seat).collect()
+    }
+}
+
+/// Remembers good signatures, so that sessions in one process don't each check the same one.
+#[derive(Clone, Debug, Default)]
+pub struct CheckedSignatures(Arc<Mutex<[HashSet<Hash>; 2]>>);
+
+impl CheckedSignatures {
+    const GENERATION: usize = 2048;
+
+    fn check(&self, key: Hash, verify: impl FnOnce() -> bool) -> bool {
+        let mut guard = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let [young, old] = &mut *guard;
+        if young.contains(&key) || old.contains(&key) {
+            return true;
+        }
+        if young.len() >= Self::GENERATION {
+            std::mem::swap(young, old);
+            young.clear();
+        }
+        verify() && young.insert(key)
+    }
+}
+
+/// Makes and checks the signatures of one race.
+#[derive(Clone, Debug)]
+pub struct Notary {
+    roster: Roster,
+    race: Hash,
+    /// The hash of the start ruling, which names every life. Zero until the start.
+    start: Hash,
+    checked: Option<CheckedSignatures>,
+    operations: Cell<u64>,
+}
+
+impl Notary {
+    pub fn new(roster: Roster, checked: Option<CheckedSignatures>) -> Notary {
+        let race = Hash::of(&encode(&roster));
+        Notary { roster, race, start: Hash::default(), checked, operations: Cell::new(0) }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The hash of the roster, name and keys.
+    pub fn race(&self) -> Hash {
+        self.race
+    }
+
+    pub(crate) fn bind_to_start(&mut self, start: Hash) {
+        self.start = start;
+    }
+
+    pub(crate) fn operations(&self) -> u64 {
+        self.operations.get()
+    }
+
+    pub fn sign<T: Signable>(&self, key: &SecretKey, seat: Seat, body: T) -> Signed<T> {
+        let signature = self.sign_bytes(key, &self.message(seat, &body));
+        Signed { seat, body, signature }
+    }
+
+    pub fn check<T: Signable>(&self, signed: &Signed<T>) -> bool {
+        self.check_parts(signed.seat, &signed.body, &signed.signature)
+    }
+
+    pub(crate) fn check_parts<T: Signable>(&self, seat: Seat, body: &T, by: &Signature) -> bool {
+        self.check_bytes(seat, &self.message(seat, body), by)
+    }
+
+    /// Whether at least `needed` of `voters` signed, each once, and nobody else.
+    pub(crate) fn check_quorum<T: Signable>(
+        &self,
+        certificate: &Certificate<T>,
+        voters: Seats,
+        needed: usize,
+    ) -> bool {
+        let Certificate { body, signatures } = certificate;
+        let signers = certificate.signers();
+        signers.len() == signatures.len()
+            && signers.len() >= needed
+            && (signers - voters).is_empty()
+            && signatures.iter().all(|(seat, signature)| self.check_parts(*seat, body, signature))
+    }
+
+    pub(crate) fn sign_bytes(&self, key: &SecretKey, message: &[u8]) -> Signature {
+        self.operations.set(self.operations.get() + 1);
+        key.sign(message)
+    }
+
+    pub(crate) fn check_bytes(&self, seat: Seat, message: &[u8], signature: &Signature) -> bool {
+        self.operations.set(self.operations.get() + 1);
+        let verify = || self.roster.signed(seat, message, signature);
+        let Some(checked) = &self.checked else { return verify() };
+        let mut key = blake3::Hasher::new_keyed(&self.race.0);
+        key.update(&[seat.into()]).update(&signature.0).update(message);
+        checked.check(key.finalize().into(), verify)
+    }
+
+    /// The bytes that are signed. They can't be mistaken for a result, which begins with `{`.
+    fn message<T: Signable>(&self, seat: Seat, body: &T) -> Vec<u8> {
+        let start = if body.follows_start() { self.start } else { Hash::default() };
+        encode(&(b"skidline/1", self.race, start, T::KIND, seat, body))
+    }
+}
+
+/// The wire encoding of `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(192)).expect("wire types always encode")
+}

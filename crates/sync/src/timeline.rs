@@ -1,0 +1,169 @@
+//! The timeline: the settled state, and the few guessed frames shown beyond it.
+//!
+//! No older state is kept, so a deeper rollback can't be written.
+
+use std::collections::VecDeque;
+
+use crate::inputs::FrameInputs;
+use crate::signing::encode;
+use crate::{Bytes, Frame, Game, Input};
+
+/// A running hash of every settled input.
+pub type Digest = Bytes<16>;
+
+/// How many frames back the digest can be compared with another peer's.
+const DIGESTS_KEPT: usize = 256;
+
+/// How far one call may go.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The frame that the screen wants.
+    pub target: Frame,
+    /// The last frame whose real inputs may be settled.
+    pub frontier: Frame,
+}
+
+/// What one unit of work did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Settled,
+    Guessed,
+    /// Nothing can be done within the limits.
+    Idle,
+    /// There is more to do, and no budget left.
+    Spent,
+}
+
+pub struct Timeline<G: Game> {
+    seats: usize,
+    max_guesses: usize,
+    settled: Frame,
+    state: G::State,
+    /// The settled state ends the race.
+    over: bool,
+    guesses: VecDeque<(FrameInputs, G::State)>,
+    /// States to copy into, since a big game's are costly to allocate.
+    spare: Vec<G::State>,
+    /// Of the last settled frames, newest last.
+    digests: VecDeque<Digest>,
+}
+
+impl<G: Game> Timeline<G> {
+    pub fn new(state: G::State, seats: usize, max_rollback: u8) -> Self {
+        Timeline {
+            seats,
+            max_guesses: max_rollback.into(),
+            settled: Frame::START,
+            state,
+            over: false,
+            guesses: VecDeque::new(),
+            spare: Vec::new(),
+            digests: [Digest::default()].into(),
+        }
+    }
+
+    pub fn settled(&self) -> Frame {
+        self.settled
+    }
+
+    pub fn settled_state(&self) -> &G::State {
+        &self.state
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.over
+    }
+
+    /// The newest frame simulated, settled or not.
+    pub fn head(&self) -> Frame {
+        self.settled + self.guesses.len() as i32
+    }
+
+    pub fn head_state(&self) -> &G::State {
+        self.guesses.back().map_or(&self.state, |(_, state)| state)
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digests.back().copied().unwrap_or_default()
+    }
+
+    pub fn digest_at(&self, frame: Frame) -> Option<Digest> {
+        self.digests.iter().rev().nth(usize::try_from(self.settled - frame).ok()?).copied()
+    }
+
+    /// Gives up everything for a certified state.
+    pub fn load(&mut self, game: &G, frame: Frame, state: G::State, digest: Digest) {
+        self.over = game.ranking(&state).is_some();
+        (self.settled, self.state) = (frame, state);
+        self.guesses.clear();
+        self.digests = [digest].into();
+    }
+
+    /// Takes back every guess from the first whose inputs have turned out otherwise.
+    pub fn roll_back(&mut self, inputs: impl Fn(Frame) -> FrameInputs) {
+        let mut guessed = self.guesses.iter().zip(1..);
+        if let Some(wrong) = guessed.position(|((used, _), n)| *used != inputs(self.settled + n)) {
+            self.spare.extend(self.guesses.drain(wrong..).map(|(_, state)| state));
+        }
+    }
+
+    /// Settles or guesses one frame. Each call to the game's physics is taken from `budget`.
+    pub fn advance(
+        &mut self,
+        game: &mut G,
+        limits: Limits,
+        inputs: impl Fn(Frame) -> FrameInputs,
+        budget: &mut u32,
+    ) -> Progress {
+        let settling = self.settled < limits.frontier.min(limits.target.max(self.head()));
+        let guessing = self.head() < limits.target && self.guesses.len() < self.max_guesses;
+        if self.over || !(settling || guessing && game.ranking(self.head_state()).is_none()) {
+            return Progress::Idle;
+        }
+        if !settling || self.guesses.is_empty() {
+            let Some(left) = budget.checked_sub(1) else { return Progress::Spent };
+            *budget = left;
+        }
+        if settling {
+            self.settle(game, inputs(self.settled + 1));
+            Progress::Settled
+        } else {
+            self.guess(game, inputs(self.head() + 1));
+            Progress::Guessed
+        }
+    }
+
+    fn settle(&mut self, game: &mut G, inputs: FrameInputs) {
+        self.settled = self.settled + 1;
+        let typed = &typed::<G>(&inputs)[..self.seats];
+        match self.guesses.pop_front() {
+            Some((_, state)) => self.spare.push(std::mem::replace(&mut self.state, state)),
+            None => game.step(&mut self.state, self.settled, typed),
+        }
+        self.digests.push_back(Digest::of(&encode(&(self.digest(), inputs))));
+        if self.digests.len() > DIGESTS_KEPT {
+            self.digests.pop_front();
+        }
+        game.settled(self.settled, typed, &self.state);
+        self.over = game.ranking(&self.state).is_some();
+        if self.over {
+            self.guesses.clear();
+        }
+    }
+
+    fn guess(&mut self, game: &mut G, inputs: FrameInputs) {
+        let mut state = match self.spare.pop() {
+            Some(mut state) => {
+                state.clone_from(self.head_state());
+                state
+            }
+            None => self.head_state().clone(),
+        };
+        game.step(&mut state, self.head() + 1, &typed::<G>(&inputs)[..self.seats]);
+        self.guesses.push_back((inputs, state));
+    }
+}
+
+fn typed<G: Game>(inputs: &FrameInputs) -> [Option<G::Input>; crate::MAX_SEATS] {
+    inputs.0.map(|bits| bits.map(G::Input::from_bits))
+}
