@@ -1,8 +1,14 @@
 //! Scenarios, the bad network, the simulator and the trace checker.
 
+pub mod check;
+mod evidence;
+pub mod figures;
+#[cfg(test)]
+mod fixture;
 pub mod network;
 pub mod plan;
 pub mod record;
+pub mod report;
 pub mod scenario;
 pub mod seed;
 pub mod trace;

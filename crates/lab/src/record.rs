@@ -157,3 +157,32 @@ fn write_file(path: &Path, bytes: Option<&[u8]>) -> Result<(), BadFile> {
     };
     written.map_err(|error| BadFile::new(path, error))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Fixture, seat};
+
+    #[test]
+    fn a_race_comes_back_from_its_folder() {
+        let run = tempfile::tempdir().unwrap();
+        let folder = run.path().join(race_name(0));
+        let mut record = Fixture::new("kind='kill', seats=[3], at_s=5.0", &[(3, 306, None)]).record;
+        record.results[seat(1)] = Some("{}".into());
+        record.write(&folder).unwrap();
+        assert_eq!(race_folders(run.path()).unwrap(), race_folders(&folder).unwrap());
+
+        let read = Record::read(&folder).unwrap();
+        assert!(read.traces == record.traces);
+        assert_eq!((read.faults, read.results), (record.faults, record.results));
+        assert_eq!(read.scenario, record.scenario);
+
+        fs::remove_file(folder.join(SCENARIO_FILE)).unwrap();
+        fs::remove_file(folder.join(FAULTS_FILE)).unwrap();
+        assert_eq!(Record::read(&folder).unwrap().scenario, None);
+
+        fs::write(folder.join("seat-2.jsonl"), "nonsense\n").unwrap();
+        let problem = Record::read(&folder).unwrap_err().to_string();
+        assert!(problem.contains("seat-2.jsonl: line 1: ") && !problem.contains('\n'), "{problem}");
+    }
+}

@@ -105,6 +105,16 @@ pub enum Outcome {
     NoQuorum,
 }
 
+impl Outcome {
+    /// The outcome that a result states.
+    pub fn of(statement: &skidline_sync::Statement) -> Outcome {
+        match statement.outcome {
+            skidline_sync::Outcome::Finished { .. } => Outcome::Finished,
+            skidline_sync::Outcome::Void { .. } => Outcome::Void,
+        }
+    }
+}
+
 impl std::fmt::Display for Outcome {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.serialize(f)

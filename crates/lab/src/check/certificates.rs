@@ -1,0 +1,46 @@
+//! What the certificate behind a `checkpoint` or a `load` must be.
+
+use skidline_sync::{Certified, Change, Frame, Seats};
+
+use crate::evidence::{CHECKPOINT, Evidence, Life, quorum};
+use crate::trace::Entry;
+
+/// What `pick` finds in `life`, each with the seats that it then knew to be removed.
+pub fn held_by<'a>(
+    life: &Life<'a>,
+    pick: fn(&Entry) -> Option<&Certified>,
+) -> impl Iterator<Item = (&'a Certified, Seats)> {
+    let mut removed = Seats::NONE;
+    life.entries().filter_map(move |entry| {
+        if let Entry::Ruling(ruling) = entry
+            && ruling.kind == Change::Remove
+        {
+            removed.insert(ruling.seat);
+        }
+        Some((pick(entry)?, removed))
+    })
+}
+
+/// What is wrong with a certificate, if anything.
+pub fn flaw(race: &Evidence, certified: &Certified, known_removed: Seats) -> Option<String> {
+    let Certified { frame, hash, signers } = *certified;
+    // A certificate can be formed before or after a removal that is ruled at about the same time.
+    let in_effect = race.rulings.removals().filter(|ruling| ruling.frame <= frame);
+    let removed = known_removed | in_effect.map(|ruling| ruling.seat).collect();
+    let mut memberships =
+        race.rulings.memberships().filter(|&m| (race.seats - m - removed).is_empty());
+    if !memberships.any(|members| (signers & members).len() >= quorum(members)) {
+        return Some(format!("its signers {signers:?} are no quorum"));
+    }
+    if frame == Frame::START {
+        return None;
+    }
+    let regular = frame.0 > 0 && frame.0 % CHECKPOINT == 0;
+    if !regular && race.last_frame().is_some_and(|last| last != frame) {
+        return Some("that frame is no checkpoint".into());
+    }
+    // A killed process takes its last lines with it.
+    let unwritten = race.history.at(frame).is_empty() && race.all_lives().all(|l| l.end.is_none());
+    let vouched = unwritten || race.history.vouches_for(frame, &hash);
+    (!vouched).then(|| format!("its hash {hash:?} is not the state that was settled"))
+}

@@ -1,0 +1,55 @@
+//! How a race ends: with a result whenever one is owed, void only for a real lie, and nobody hung.
+
+use skidline_sync::{Outcome, Seat};
+
+use super::Found;
+use super::owed::Owed;
+use crate::evidence::Evidence;
+use crate::scenario::FaultKind;
+use crate::trace::Outcome::{Finished, Left, Removed, Void};
+
+pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+    match race.statement().map(|statement| &statement.outcome) {
+        Some(&Outcome::Void { cheater }) if !race.liars.contains(cheater) => {
+            found.add(cheater, None, "is named as the cheater, but never lied");
+        }
+        None if owed.result => {
+            found.add(None, race.history.reach(), "no result, though a quorum stayed in touch");
+        }
+        _ => {}
+    }
+    if race.scenario.is_none() && race.all_lives().next().is_none() {
+        found.add(None, None, "no seat left a trace");
+    }
+    for seat in race.seats - race.liars {
+        seat_ends(race, owed, seat, found);
+    }
+}
+
+fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
+    let last_life = race.lives[seat].last();
+    let shown = last_life.and_then(|life| life.shows().last()).map(|(_, frame)| frame);
+    let mut faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    // In a race run by hand, anyone may have been killed or told to quit.
+    let by_hand = race.scenario.is_none();
+    let Some((_, end)) = last_life.and_then(|life| life.end) else {
+        let stopped = faults.any(|befell| match befell.fault.kind {
+            FaultKind::Absent => true,
+            FaultKind::Kill | FaultKind::Pause => befell.ended.is_none(),
+            _ => false,
+        });
+        if !stopped && !by_hand {
+            found.add(seat, shown, "never ended: it hung or crashed");
+        }
+        return;
+    };
+    let has_result = matches!(end.outcome, Finished | Void);
+    if end.outcome == Removed && !race.rulings.removed().contains(seat) {
+        found.add(seat, shown, "ended removed, but no ruling removes it");
+    } else if end.outcome == Left && !by_hand && !faults.any(|b| b.fault.kind == FaultKind::Quit) {
+        found.add(seat, shown, "ended left, but was never told to quit");
+    } else if owed.result && owed.well_connected.contains(seat) && !has_result {
+        let what = format_args!("ended {}, though steady and well connected", end.outcome);
+        found.add(seat, shown, what);
+    }
+}

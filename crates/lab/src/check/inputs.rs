@@ -1,0 +1,169 @@
+//! Promise 3: the inputs that count are the signed ones, late ones are dropped the same way
+//! everywhere, and two inputs for one frame void the race.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use skidline_sync::{Change, Frame, Seat, Seats};
+
+use super::Found;
+use super::owed::{Owed, begun_by, faults_of};
+use crate::evidence::{CHECKPOINT, Evidence, Life};
+use crate::scenario::{FaultKind, Lie};
+use crate::trace::{Outcome, Ruling};
+
+/// Nobody can have pressed anything for the frames before the input delay has passed.
+const FIRST_READ: Frame = Frame(6);
+
+pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+    race.all_lives().for_each(|life| same_rulings(race, life, found));
+    removal_is_final(race, found);
+    dropped_as_ruled(race, found);
+    for seat in race.seats - race.liars {
+        settled_as_signed(race, seat, found);
+        restarts_wait(&race.lives[seat], found);
+    }
+    if let Some(last) = race.last_frame() {
+        equivocation_voids(race, owed, last, found);
+    }
+}
+
+fn same_rulings(race: &Evidence, life: &Life, found: &mut Found) {
+    let log = &race.rulings.log;
+    let describe = |r: &Ruling| format!("{:?} of seat {} at {}", r.kind, r.seat, r.frame);
+    let finished = life.end.is_some_and(|(_, end)| end.outcome == Outcome::Finished);
+    if let Some((own, other)) = life.rulings().zip(log).find(|(own, other)| own != *other) {
+        let (ours, theirs) = (describe(&own), describe(other));
+        let what = format_args!("has the ruling {ours} where another seat has {theirs}");
+        found.add(life.seat, own.frame, what);
+    } else if let Some(missed) = log.get(life.rulings().count()).filter(|_| finished) {
+        let what = format_args!("finished without the ruling {}", describe(missed));
+        found.add(life.seat, missed.frame, what);
+    }
+}
+
+fn removal_is_final(race: &Evidence, found: &mut Found) {
+    for seat in race.rulings.removed() {
+        let later = race.rulings.about(seat).skip_while(|r| r.kind != Change::Remove).skip(1);
+        for ruling in later.filter(|ruling| ruling.kind != Change::Suspend) {
+            found.add(seat, ruling.frame, format_args!("{:?} after its removal", ruling.kind));
+        }
+    }
+}
+
+fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
+    for lines in race.history.frames() {
+        let counting = race.rulings.counting(lines[0].frame);
+        for line in lines.iter().filter(|line| line.inputs.present() != counting) {
+            let counted = line.inputs.present();
+            let what = format_args!("counted seats {counted:?}, but the rulings say {counting:?}");
+            found.add(line.seat, line.frame, what);
+        }
+    }
+}
+
+fn settled_as_signed(race: &Evidence, signer: Seat, found: &mut Found) {
+    let lives = &race.lives[signer];
+    if lives.is_empty() && race.scenario.is_none() {
+        return same_everywhere(race, signer, found);
+    }
+    // What each process signed. Two of them may sign one frame, since only one of them counts.
+    let signed: Vec<_> = lives.iter().map(|life| signed_once(life, found)).collect();
+    let unwritten = unwritten(lives);
+    for lines in race.history.frames() {
+        let frame = lines[0].frame;
+        let own = signed.iter().rev().find_map(|inputs| inputs.get(&frame).copied());
+        let own = own.or((frame < FIRST_READ).then_some(false));
+        if own.is_none() && unwritten.iter().any(|frames| frames.contains(&frame)) {
+            continue;
+        }
+        for line in lines.iter().filter(|l| l.inputs[signer].is_some() && l.inputs[signer] != own) {
+            let what = format_args!("settled an input that seat {signer} did not sign");
+            found.add(line.seat, frame, what);
+        }
+    }
+    if !unwritten.is_empty() {
+        same_everywhere(race, signer, found);
+    }
+}
+
+/// For inputs that the signer's trace is missing, all that is left is to compare the others'.
+fn same_everywhere(race: &Evidence, signer: Seat, found: &mut Found) {
+    for lines in race.history.frames() {
+        let first = lines[0];
+        if let Some(line) = lines.iter().find(|line| line.inputs[signer] != first.inputs[signer]) {
+            let what = format_args!("differs from seat {} on seat {signer}'s input", first.seat);
+            found.add(line.seat, line.frame, what);
+        }
+    }
+}
+
+fn signed_once(life: &Life, found: &mut Found) -> HashMap<Frame, bool> {
+    let mut signed = HashMap::new();
+    for (_, frame, value) in life.inputs() {
+        if signed.insert(frame, value) == Some(!value) {
+            found.add(life.seat, frame, "signed two different inputs");
+        }
+    }
+    signed
+}
+
+/// The frames whose `input` lines a killed process may have taken with it.
+fn unwritten(lives: &[Life]) -> Vec<Range<Frame>> {
+    let frames = |life: &Life<'_>| life.inputs().map(|(_, frame, _)| frame).collect::<Vec<_>>();
+    let killed = lives.iter().enumerate().filter(|(_, life)| life.end.is_none());
+    killed
+        .map(|(at, _)| {
+            let written = lives[..=at].iter().flat_map(frames).max().unwrap_or(Frame::START);
+            written + 1..lives[at + 1..].iter().flat_map(frames).next().unwrap_or(Frame::NEVER)
+        })
+        .collect()
+}
+
+/// A restarted process signs nothing until a ruling that its forerunners never saw readmits it.
+fn restarts_wait(lives: &[Life], found: &mut Found) {
+    for (at, life) in lives.iter().enumerate() {
+        let Some((_, frame, _)) = life.inputs().next() else { continue };
+        // If no forerunner got as far as racing, the start itself may have admitted this one.
+        if lives[..at].iter().all(|earlier| earlier.inputs().next().is_none()) {
+            continue;
+        }
+        let old = lives[..at].iter().map(|earlier| earlier.rulings().count()).max().unwrap_or(0);
+        let readmits =
+            |r: Ruling| r.kind == Change::Readmit && r.seat == life.seat && r.frame <= frame;
+        if !life.before_first_input().rulings().skip(old).any(readmits) {
+            found.add(life.seat, frame, "restarted, and signed an input before its readmission");
+        }
+    }
+}
+
+/// At the very finish the outcome may be agreed before the proof gets round. Otherwise it is void.
+fn equivocation_voids(race: &Evidence, owed: &Owed, last: Frame, found: &mut Found) {
+    let Some(scenario) = race.scenario else { return };
+    let present =
+        |seat, frame| !race.rulings.out_during(seat, frame - CHECKPOINT, frame + CHECKPOINT);
+    let split = race.history.split;
+    let witnesses = race.history.at(split).iter();
+    let witnesses = witnesses.filter(|l| owed.steady.contains(l.seat) && present(l.seat, split));
+    let mut sides = witnesses.map(|line| line.inputs);
+    if split + CHECKPOINT / 2 < last && sides.next().is_some_and(|a| sides.any(|b| a != b)) {
+        found.add(None, split, "steady seats settled different inputs, yet the race is not void");
+    }
+    // Nobody need have settled both inputs: that both were sent is enough.
+    for fault in race.faults().filter(|befell| befell.began.is_some()).map(|befell| befell.fault) {
+        let equivocates = fault.kind == FaultKind::Lie && fault.lie == Some(Lie::Equivocate);
+        let Some(frame) = begun_by(fault).filter(|&by| equivocates && by + CHECKPOINT < last)
+        else {
+            continue;
+        };
+        // After stalls the race is behind the scenario's clock, so any earlier frame may be the one.
+        let reachable = |seat| !race.rulings.out_during(seat, Frame(0), frame + CHECKPOINT);
+        let steady: Seats = owed.well_connected.filter(reachable);
+        let both_sides =
+            !(steady & fault.others()).is_empty() && !(steady - fault.others()).is_empty();
+        let sent = |&liar: &Seat| faults_of(scenario, liar).count() == 1 && reachable(liar);
+        if let Some(liar) = fault.seats.iter().find(sent).filter(|_| both_sides) {
+            found.add(liar, frame, "equivocated by this frame, yet the race is not void");
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! What a race is owed, worked out from its scenario: who must stay in, and whether it must end
+//! with a result. Where the scenario leaves any doubt, nothing is owed.
+
+use std::time::Duration;
+
+use skidline_sync::{FRAMES_PER_SECOND, Frame, Seat, Seats};
+
+use crate::evidence::{Evidence, quorum};
+use crate::scenario::{Fault, FaultKind, Lie, Onset, Scenario};
+
+/// A seat that is away for no longer than this may come back.
+pub const WINDOW: Duration = Duration::from_secs(10);
+/// By this long after a seat has gone for good, the others have removed it.
+const REMOVED_WITHIN: Duration = Duration::from_secs(15);
+/// A race outlasts this long without a quorum, with some seconds to spare.
+const OUTLASTED: Duration = Duration::from_secs(25);
+
+#[derive(Default)]
+pub struct Owed {
+    /// Honest seats on a workable line and machine, if the honest seats kept the upper hand.
+    pub fit: Seats,
+    /// Fit seats that no fault names. A cut never parts two of them.
+    pub steady: Seats,
+    /// Steady seats that are also never cut off from a quorum. They are never removed.
+    pub well_connected: Seats,
+    /// Whether the steady seats alone are a quorum, so that rulings can always be made.
+    pub steady_quorum: bool,
+    /// Whether the race must end with a result.
+    pub result: bool,
+}
+
+impl Owed {
+    pub fn new(race: &Evidence) -> Owed {
+        let outnumbered = |members: Seats| 2 * (members & race.liars).len() >= members.len();
+        let lost = race.outvoted || race.rulings.memberships().any(outnumbered);
+        let Some(scenario) = race.scenario.filter(|_| !lost) else { return Owed::default() };
+        let fit = (scenario.honest() & race.seats).filter(|seat| workable(scenario, seat));
+        let steady = fit & scenario.steady();
+        let steady_quorum = steady.len() >= quorum(race.seats);
+        let shunned = |seat| scenario.faults.iter().any(|fault| shuns(fault, seat));
+        Owed {
+            fit,
+            steady,
+            well_connected: steady.filter(|seat| steady_quorum || !shunned(seat)),
+            steady_quorum,
+            result: starts(scenario, race.seats, fit) && keeps_quorum(scenario, race.seats, fit),
+        }
+    }
+}
+
+/// The frames in `span`, which is the most that a race can advance in it.
+pub fn frames_in(span: Duration) -> i32 {
+    (span.as_secs_f64() * f64::from(FRAMES_PER_SECOND)).ceil() as i32
+}
+
+/// A frame that the race had not passed when `fault` began, unless that was at the finish.
+pub fn begun_by(fault: &Fault) -> Option<Frame> {
+    match fault.onset() {
+        Onset::Launch | Onset::Start => Some(Frame(0)),
+        // A race may run half a percent fast, and a real signal takes a moment.
+        Onset::Racing(after) => Some(Frame(frames_in(after.mul_f64(1.005))) + 20),
+        Onset::Finish => None,
+    }
+}
+
+/// The faults that have `seat` in their `seats`.
+pub fn faults_of(scenario: &Scenario, seat: Seat) -> impl Iterator<Item = &Fault> {
+    scenario.faults.iter().filter(move |fault| fault.seats.contains(seat))
+}
+
+/// How long a seat may need to fetch a snapshot, at a quarter of one uplink.
+pub fn loading_time(scenario: &Scenario) -> Duration {
+    let bytes_per_s = scenario.network.uplink_kbit.min(1000.0) * 125.0 / 4.0;
+    Duration::from_secs_f64(scenario.game.state_bytes as f64 / bytes_per_s.max(1.0))
+}
+
+/// Whether the seat's line and machine are good enough to hold the library to its word.
+fn workable(scenario: &Scenario, seat: Seat) -> bool {
+    let (network, own) = (&scenario.network, scenario.seat(seat));
+    let brief = |every_s: f64, ms: f64| every_s == 0.0 || ms <= (every_s * 100.0).min(500.0);
+    let near =
+        |other| network.delay(seat, other).max(network.delay(other, seat)).as_millis() <= 250;
+    network.loss + network.corrupt + own.loss <= 0.2
+        && brief(network.outage_every_s, network.outage_ms)
+        && brief(own.outage_every_s, own.outage_ms)
+        && brief(own.spike_every_s, own.spike_ms)
+        && Seats::ALL.iter().all(near)
+        && network.jitter_ms <= 100.0
+        && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 400.0
+        && own.clock_ppm.abs() <= 5000.0
+        && scenario.step_cost(seat) <= Duration::from_millis(5)
+}
+
+fn shuns(fault: &Fault, seat: Seat) -> bool {
+    (fault.kind == FaultKind::Cut || fault.lie == Some(Lie::Withhold))
+        && fault.others().contains(seat)
+}
+
+/// Whether three quarters of the seats are there to agree on the start.
+fn starts(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
+    let early = |fault: &Fault| matches!(fault.onset(), Onset::Launch | Onset::Start);
+    let troubled = |seat| faults_of(scenario, seat).any(early);
+    let not_yet_cheating = (seats - scenario.honest()).filter(|seat| workable(scenario, seat));
+    let there = (fit | not_yet_cheating)
+        .filter(|seat| !troubled(seat) || time_out(scenario, seat).is_some_and(|t| t < WINDOW));
+    4 * there.len() >= 3 * seats.len()
+}
+
+/// How long the fault keeps a living process from its work. `None` if for good, or if it does worse.
+fn hindrance(fault: &Fault) -> Option<Duration> {
+    match fault.kind {
+        FaultKind::Pause | FaultKind::Cut => fault.lasts(),
+        FaultKind::Delay => Some(fault.lasts()? + fault.span()),
+        FaultKind::Clock => Some(fault.span()),
+        _ => None,
+    }
+}
+
+/// All the time that `seat` loses, if its first process always gets back to work.
+fn time_out(scenario: &Scenario, seat: Seat) -> Option<Duration> {
+    faults_of(scenario, seat).map(hindrance).sum()
+}
+
+/// When `seat` goes for good, if that is all that happens to it. At the finish doesn't count.
+fn departure(scenario: &Scenario, seat: Seat) -> Option<Duration> {
+    use FaultKind::{Absent, Kill, Pause, Quit};
+    let [fault] = faults_of(scenario, seat).collect::<Vec<_>>()[..] else { return None };
+    let goes = matches!(fault.kind, Absent | Kill | Pause | Quit) && fault.lasts().is_none();
+    match fault.onset() {
+        Onset::Launch | Onset::Start => goes.then_some(Duration::ZERO),
+        Onset::Racing(after) => goes.then_some(after),
+        Onset::Finish => None,
+    }
+}
+
+/// Whether a quorum of honest, admitted processes is never out of touch for long.
+fn keeps_quorum(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
+    // One hindrance either leaves a quorum or stops every window, so nobody needed is removed.
+    if let [only] = &scenario.faults[..]
+        && fit == seats
+        && hindrance(only).is_some_and(|span| span <= OUTLASTED)
+    {
+        return true;
+    }
+    let hindered: Duration = scenario.faults.iter().filter_map(hindrance).sum();
+    let enduring = fit.filter(|seat| match time_out(scenario, seat) {
+        Some(span) => span.is_zero() || span < WINDOW && hindered <= OUTLASTED,
+        None => false,
+    });
+    // The race may also shrink seat by seat, if each is removed before too many more go.
+    let gone = |seat| departure(scenario, seat);
+    let quorum_after = |now: Duration| {
+        let removed = |seat| gone(seat).is_some_and(|at| at + REMOVED_WITHIN + hindered <= now);
+        let staying = fit.filter(|seat| gone(seat).is_some_and(|at| at > now));
+        (enduring | staying).len() >= quorum(seats - seats.filter(removed))
+    };
+    seats.iter().filter_map(gone).chain([Duration::ZERO]).all(quorum_after)
+}

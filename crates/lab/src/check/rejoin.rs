@@ -1,0 +1,164 @@
+//! Promise 4: a peer that is back in time loads a certified snapshot and races on. One that is not
+//! is removed, told so, and ranked last.
+
+use std::time::Duration;
+
+use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
+
+use super::owed::{Owed, WINDOW, begun_by, frames_in, loading_time};
+use super::{Found, certificates};
+use crate::evidence::{Befell, Evidence};
+use crate::scenario::{FaultKind, Onset, Scenario};
+use crate::trace::{self, Entry};
+
+/// A seat that is away for this long must be refused.
+const TOO_LONG: Duration = Duration::from_secs(12);
+/// A window that opens at the start opens only after the lobby and the countdown.
+const LOBBY: Duration = Duration::from_secs(6);
+/// Ample time for a returning seat to be heard and ruled on.
+const RETURN: Duration = Duration::from_secs(5);
+/// How much longer than the scenario says a real fault may last, and still be what it says.
+const SIGNAL_SLACK: Duration = Duration::from_millis(100);
+
+pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+    loads(race, found);
+    let Some(scenario) = race.scenario else { return };
+    ranked_last(race, scenario, found);
+    if !owed.steady_quorum {
+        return;
+    }
+    for seat in race.seats - race.liars {
+        let faults: Vec<_> = race.faults().filter(|b| b.fault.seats.contains(seat)).collect();
+        if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(&faults) {
+            readmitted(race, scenario, seat, found);
+        }
+        for befell in faults.iter().filter(|befell| away_too_long(befell)) {
+            refused(race, scenario, seat, befell, faults.len() == 1, found);
+        }
+    }
+}
+
+fn load(entry: &Entry) -> Option<&Certified> {
+    if let Entry::Load { snapshot, .. } = entry { Some(snapshot) } else { None }
+}
+
+fn loads(race: &Evidence, found: &mut Found) {
+    let mut starting_state = None;
+    for life in race.all_lives() {
+        for (snapshot, removed) in certificates::held_by(life, load) {
+            let Certified { frame, hash, .. } = *snapshot;
+            if let Some(flaw) = certificates::flaw(race, snapshot, removed) {
+                found.add(life.seat, frame, format_args!("loaded a snapshot, but {flaw}"));
+            } else if frame == Frame::START && *starting_state.get_or_insert(hash) != hash {
+                found.add(life.seat, frame, "loaded a starting state that differs from another's");
+            }
+        }
+    }
+}
+
+/// Whether each fault only keeps the seat away within its window, with time to return in between.
+fn always_back_in_time(faults: &[Befell]) -> bool {
+    let brief = |befell: &Befell| {
+        matches!(befell.fault.kind, FaultKind::Pause | FaultKind::Kill | FaultKind::Cut)
+            && befell.fault.lasts().is_some_and(|span| span <= WINDOW)
+            && befell.lasted().is_some_and(|span| span <= WINDOW + SIGNAL_SLACK)
+    };
+    let before = |a: &Befell, b: &Befell| match (a.fault.onset(), a.fault.lasts(), b.fault.onset())
+    {
+        (Onset::Racing(first), Some(span), Onset::Racing(next)) => first + span + RETURN <= next,
+        _ => false,
+    };
+    let apart = |(at, a)| faults[..at].iter().all(|b| before(a, b) || before(b, a));
+    faults.iter().all(brief) && faults.iter().enumerate().all(apart)
+}
+
+fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
+    let faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let (mut away, mut all_ended) = (Duration::ZERO, true);
+    for befell in faults {
+        away = away.max(befell.lasted().unwrap_or_default());
+        all_ended &= befell.began.is_none() || befell.ended.is_some();
+    }
+    let allowed = frames_in(away + RETURN + loading_time(scenario));
+    let Some(last) = race.rulings.absences(seat).pop().filter(|a| a.until == Frame::NEVER) else {
+        return;
+    };
+    let away = away.as_secs_f64();
+    if race.rulings.removed().contains(seat) {
+        found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
+    } else if all_ended && race.history.reach().min(race.history.split) - last.from > allowed {
+        found.add(seat, last.from, format_args!("was never readmitted after {away:.1} s away"));
+    }
+}
+
+/// Whether nobody outside the fault's seats hears them until their window has surely closed.
+fn away_too_long(befell: &Befell) -> bool {
+    use FaultKind::{Absent, Cut, Kill, Pause, Quit};
+    let fault = befell.fault;
+    let rest = Seats::ALL - fault.seats;
+    let unheard = match fault.kind {
+        Absent | Kill | Pause | Quit => true,
+        Cut => fault.seats.iter().all(|from| rest.iter().all(|to| fault.cuts(from, to))),
+        _ => false,
+    };
+    let limit = if fault.onset() == Onset::Start { TOO_LONG + LOBBY } else { TOO_LONG };
+    let long = |span: Duration| span + SIGNAL_SLACK >= limit;
+    unheard && (befell.began.is_some() || fault.kind == Absent) && befell.lasted().is_none_or(long)
+}
+
+/// A frame before which no kart has crossed the line. Traces don't say when each one did.
+fn nobody_finished_before(scenario: &Scenario, last: Frame) -> Frame {
+    Frame(frames_in(Duration::from_secs_f64(scenario.seconds)).min(last.0) / 3 * 2)
+}
+
+fn refused(
+    race: &Evidence,
+    scenario: &Scenario,
+    seat: Seat,
+    befell: &Befell,
+    only_fault: bool,
+    found: &mut Found,
+) {
+    let Some((last, gone)) = race.last_frame().zip(begun_by(befell.fault)) else { return };
+    if !race.rulings.removed().contains(seat) {
+        // The result need not wait for a kart that has crossed the line.
+        if gone < nobody_finished_before(scenario, last)
+            || last - gone > frames_in(TOO_LONG + LOBBY)
+        {
+            found.add(seat, gone, "was away for 12 s or more from about here, yet not removed");
+        }
+        return;
+    }
+    let back_by = befell.ended.and(befell.lasted()).map(|span| gone + frames_in(span + RETURN));
+    let outcome = race.lives[seat].last().and_then(|life| life.end).map(|(_, end)| end.outcome);
+    // After 30 s alone a process has given up.
+    let waited = befell.fault.kind == FaultKind::Kill || befell.lasted() < Some(2 * TOO_LONG);
+    let asked = only_fault && waited && back_by.is_some_and(|frame| frame < last);
+    if asked && outcome != Some(trace::Outcome::Removed) {
+        found.add(seat, back_by, "came back too late, and was not told that it was removed");
+    }
+}
+
+fn ranked_last(race: &Evidence, scenario: &Scenario, found: &mut Found) {
+    let Some(Outcome::Finished { frame, ranking, .. }) = race.statement().map(|s| &s.outcome)
+    else {
+        return;
+    };
+    let mut earlier = Seats::NONE;
+    for removal in race.rulings.removals() {
+        earlier.insert(removal.seat);
+        let below = ranking.iter().skip_while(|&&seat| seat != removal.seat);
+        // One that was ruled on later, but cut no later, may rank either way.
+        let mut outlasted = below.filter(|&&seat| {
+            let cut = race.rulings.removed_at(seat).unwrap_or(Frame::NEVER);
+            !earlier.contains(seat) && cut > removal.frame
+        });
+        if let Some(other) = outlasted.next()
+            && removal.frame < nobody_finished_before(scenario, *frame)
+        {
+            let what =
+                format_args!("was removed, yet ranks above seat {other}, which outlasted it");
+            found.add(removal.seat, removal.frame, what);
+        }
+    }
+}

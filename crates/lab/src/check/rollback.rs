@@ -1,0 +1,62 @@
+//! Promise 2: no rollback deeper than 2 frames, whether owned up to or hidden in a `load`.
+
+use skidline_sync::{Change, Frame, LoadReason, Seat};
+
+use super::Found;
+use crate::evidence::{CHECKPOINT, Evidence, Life};
+use crate::trace::Entry;
+
+const DEEPEST: i32 = 2;
+
+pub fn check(race: &Evidence, found: &mut Found) {
+    race.all_lives().for_each(|life| timeline(race, life, found));
+}
+
+fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
+    let (mut settled, mut shown) = (Frame::START, None);
+    let mut add = |frame, what: String| found.add(life.seat, frame, what);
+    for entry in life.entries() {
+        match *entry {
+            Entry::Settle { frame, .. } => {
+                if frame != settled + 1 {
+                    add(frame, format!("settled out of order, after frame {settled}"));
+                }
+                settled = frame;
+            }
+            Entry::Show { frame, rollback, .. } => {
+                if rollback > DEEPEST as u32 {
+                    add(frame, format!("rolled back {rollback} frames"));
+                }
+                if frame > settled + DEEPEST {
+                    add(frame, format!("shown with only frame {settled} settled"));
+                }
+                if let Some(last) = shown.replace(frame).filter(|&last| last >= frame) {
+                    add(frame, format!("shown after frame {last}"));
+                }
+            }
+            Entry::Load { snapshot, why } => {
+                if !life.restarted && !may_load(race, life.seat, settled, why) {
+                    let what = format!("loaded a snapshot while healthy, at frame {settled}");
+                    add(snapshot.frame, what);
+                }
+                settled = snapshot.frame;
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Settled frames are given up only by a peer that dropped out or diverged.
+fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> bool {
+    // It may be following from well behind, or just readmitted, when it finds that it must load.
+    let (first, last) = (settled - CHECKPOINT, settled + 3 * CHECKPOINT);
+    let suspended = race
+        .rulings
+        .about(seat)
+        .any(|ruling| ruling.kind == Change::Suspend && (first..=last).contains(&ruling.frame));
+    let diverged = race.unsound.contains(seat) || race.history.split <= settled;
+    // One that is held up after signing its last input is left behind without any ruling.
+    let near_the_end = race.history.reach() <= settled + CHECKPOINT;
+    let straggler = why == LoadReason::Rejoin && near_the_end && !race.steady().contains(seat);
+    suspended || race.rulings.out_during(seat, settled, last) || diverged || straggler
+}

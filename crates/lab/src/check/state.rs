@@ -1,0 +1,119 @@
+//! Promise 1: one state at every checkpoint. Whoever stays divergent is removed, and nobody sound.
+
+use std::collections::BTreeMap;
+
+use skidline_sync::{Certified, Frame, Seat};
+
+use super::owed::{Owed, begun_by, faults_of, loading_time};
+use super::{Found, certificates};
+use crate::evidence::{CHECKPOINT, Evidence, quorum};
+use crate::scenario::{FaultKind, Lie};
+use crate::trace::Entry;
+
+pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+    same_states(race, found);
+    checkpoints(race, owed, found);
+    if owed.steady_quorum {
+        divergent_are_removed(race, found);
+    }
+    sound_are_kept(race, owed, found);
+}
+
+fn same_states(race: &Evidence, found: &mut Found) {
+    for lines in race.history.frames().take_while(|lines| lines[0].frame < race.history.split) {
+        let mut sound = lines.iter().filter(|line| !race.unsound.contains(line.seat));
+        let Some(first) = sound.next() else { continue };
+        for line in sound.filter(|line| line.hash != first.hash) {
+            let (ours, seat, theirs) = (line.hash, first.seat, first.hash);
+            let what = format_args!("settled state {ours:?}, but seat {seat} settled {theirs:?}");
+            found.add(line.seat, line.frame, what);
+        }
+    }
+}
+
+fn checkpoint(entry: &Entry) -> Option<&Certified> {
+    if let Entry::Checkpoint(certified) = entry { Some(certified) } else { None }
+}
+
+fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
+    let mut certified_at = BTreeMap::new();
+    for life in race.all_lives() {
+        for (certified, removed) in certificates::held_by(life, checkpoint) {
+            let Certified { frame, hash, .. } = *certified;
+            let (seat, first) = *certified_at.entry(frame).or_insert((life.seat, hash));
+            if let Some(flaw) = certificates::flaw(race, certified, removed) {
+                found.add(life.seat, frame, format_args!("holds a checkpoint, but {flaw}"));
+            } else if hash != first {
+                let what = format_args!("holds a checkpoint {hash:?}, but seat {seat} {first:?}");
+                found.add(life.seat, frame, what);
+            }
+        }
+    }
+    // The race never waits for a certificate, so the last one may be cut short by the result.
+    let before = race.last_frame().map_or(Frame(0), |last| last - CHECKPOINT);
+    for frame in checkpoints_before(before.min(race.history.split)) {
+        let near = |seat| race.rulings.out_during(seat, frame - CHECKPOINT, frame + CHECKPOINT);
+        let voters = owed.steady.filter(|seat| !near(seat));
+        if voters.len() >= quorum(race.seats) && !certified_at.contains_key(&frame) {
+            found.add(None, frame, "nobody holds this checkpoint");
+        }
+    }
+}
+
+fn checkpoints_before(end: Frame) -> impl Iterator<Item = Frame> {
+    (CHECKPOINT..end.0).step_by(CHECKPOINT as usize).map(Frame)
+}
+
+fn divergent_are_removed(race: &Evidence, found: &mut Found) {
+    let reach = race.last_frame().unwrap_or(race.history.reach()).min(race.history.split - 1);
+    for seat in race.unsound | race.liars {
+        let overdue = |&first_bad: &Frame| {
+            let third = first_bad + 2 * CHECKPOINT;
+            // A suspended seat is not asked to vote, and a removed one is out by the third.
+            third <= reach
+                && !race.rulings.out_during(seat, first_bad - CHECKPOINT, third)
+                && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
+        };
+        if let Some(first_bad) = checkpoints_before(reach).find(overdue) {
+            let what = format_args!("still races, divergent since the checkpoint at {first_bad}");
+            found.add(seat, first_bad + 2 * CHECKPOINT, what);
+        }
+    }
+}
+
+/// Whether the seat's own trace has a wrong state at `checkpoint`, and no right one at the next two.
+fn stays_wrong(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
+    let settled = |frame, right: bool| {
+        let state = race.history.state(frame);
+        let mut own = race.history.at(frame).iter().filter(|line| line.seat == seat);
+        state.map(|state| own.any(|line| (line.hash == state.hash) == right))
+    };
+    settled(checkpoint, false) == Some(true)
+        && (1..=2).all(|next| settled(checkpoint + next * CHECKPOINT, true) == Some(false))
+}
+
+/// Whether the seat lies about `checkpoint` and all after it. Its own trace can't be asked.
+fn keeps_lying(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
+    race.faults().any(|befell| {
+        let fault = befell.fault;
+        fault.seats.contains(seat)
+            && fault.kind == FaultKind::Lie
+            && matches!(fault.lie, Some(Lie::BadHash | Lie::NoVotes))
+            && fault.lasts().is_none()
+            && begun_by(fault).is_some_and(|frame| frame < checkpoint)
+    })
+}
+
+fn sound_are_kept(race: &Evidence, owed: &Owed, found: &mut Found) {
+    let Some(scenario) = race.scenario else { return };
+    let repairable = owed.steady_quorum && loading_time(scenario).as_secs() < 1;
+    let glitched_once = |seat| faults_of(scenario, seat).map(|f| f.kind).eq([FaultKind::Glitch]);
+    for removal in race.rulings.removals() {
+        let seat = removal.seat;
+        if owed.well_connected.contains(seat) {
+            found.add(seat, removal.frame, "was removed, though steady and well connected");
+        } else if repairable && owed.fit.contains(seat) && glitched_once(seat) {
+            found.add(seat, removal.frame, "was removed for one glitch, instead of repaired");
+        }
+    }
+}

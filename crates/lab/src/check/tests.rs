@@ -1,0 +1,350 @@
+//! Each clause is shown to fail on a spoiled trace, and to pass on what only looks like one.
+
+use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats};
+
+use super::*;
+use crate::fixture::{self, Fixture, LAST, certified, seat, settle};
+use crate::trace::Entry::{self, Checkpoint, End, Input, Load, Settle, Show};
+use crate::trace::Outcome::{Left, NoQuorum, Removed, Void};
+
+const WRONG: Hash = skidline_sync::Bytes([7; 32]);
+const BACK_IN_TIME: &str = "kind='kill', seats=[3], at_s=5.0, for_s=9.5";
+const GONE: &str = "kind='kill', seats=[3], at_s=5.0";
+const GLITCH: &str = "kind='glitch', seats=[3], at_s=5.0";
+
+#[track_caller]
+fn holds(race: Fixture) {
+    let verdict = race.verdict();
+    assert!(verdict.all_held(), "{verdict}");
+}
+
+#[track_caller]
+fn breaks(race: Fixture, expected: &str) {
+    let verdict = race.verdict().to_string();
+    assert!(verdict.contains(expected), "no {expected:?} in:\n{verdict}");
+}
+
+fn rejoined() -> Fixture {
+    Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930))])
+}
+
+fn lie(name: &str, at_s: f64) -> String {
+    format!("kind='lie', lie='{name}', seats=[7], at_s={at_s:.1}")
+}
+
+fn wrong_state(frames: std::ops::RangeInclusive<i32>) -> impl FnMut(&mut Entry) {
+    move |entry| match entry {
+        Settle { frame, hash, .. } if frames.contains(&frame.0) => *hash = WRONG,
+        _ => {}
+    }
+}
+
+fn settled_input(
+    at: i32,
+    of: usize,
+    change: fn(Option<bool>) -> Option<bool>,
+) -> impl FnMut(&mut Entry) {
+    move |entry| match entry {
+        Settle { frame, inputs, .. } if frame.0 == at => {
+            inputs[seat(of)] = change(inputs[seat(of)])
+        }
+        _ => {}
+    }
+}
+
+fn flip(input: Option<bool>) -> Option<bool> {
+    input.map(|down| !down)
+}
+
+fn certificate(at: i32, change: fn(&mut Certified)) -> impl FnMut(&mut Entry) {
+    move |entry| match entry {
+        Checkpoint(held) | Load { snapshot: held, .. } if held.frame.0 == at => change(held),
+        _ => {}
+    }
+}
+
+fn ends(outcome: crate::trace::Outcome) -> impl FnMut(&mut Entry) {
+    move |entry| {
+        if let End(end) = entry {
+            end.outcome = outcome;
+        }
+    }
+}
+
+fn ranking(change: fn(&mut Vec<Seat>)) -> impl FnMut(&mut crate::evidence::Verified) {
+    move |result| {
+        if let Outcome::Finished { ranking, .. } = &mut result.statement.outcome {
+            change(ranking);
+        }
+    }
+}
+
+fn voided(race: Fixture, cheater: usize) -> Fixture {
+    let void = Outcome::Void { cheater: seat(cheater) };
+    race.edit_all(ends(Void)).edit_results(|result| result.statement.outcome = void.clone())
+}
+
+fn no_result(race: Fixture) -> Fixture {
+    Fixture { results: Default::default(), ..race.edit_all(ends(NoQuorum)) }
+}
+
+/// Seat 0 is given the other input of seat 7 for `frame`.
+fn equivocated(frame: i32) -> Fixture {
+    let race = Fixture::new(&lie("equivocate", f64::from(frame) / 60.0), &[]);
+    race.edit(0, settled_input(frame, 7, flip)).edit(0, wrong_state(frame..=LAST))
+}
+
+#[test]
+fn good_races_pass() {
+    holds(Fixture::calm());
+    holds(rejoined());
+    holds(Fixture::new(GONE, &[(3, 306, None)]));
+    let mut by_hand = rejoined();
+    (by_hand.record.scenario, by_hand.record.faults) = (None, Vec::new());
+    holds(by_hand);
+}
+
+#[test]
+fn times_are_never_compared_across_seats() {
+    let mut race = rejoined();
+    for (index, trace) in race.record.traces.0.iter_mut().enumerate() {
+        trace.iter_mut().for_each(|line| line.t += 3_600_000_000 * (index as u64 % 4));
+        trace[0].entry = Entry::Start { clock: Some(format!("machine {index}")) };
+    }
+    assert_eq!(race.figures().rejoins + race.figures().failed_rejoins, 0);
+    holds(race);
+}
+
+#[test]
+fn a_liars_trace_is_not_believed() {
+    let race = Fixture::new(&lie("flood", 1.0), &[]);
+    holds(race.edit(7, wrong_state(0..=LAST)).without(7, |entry| matches!(entry, End(_))));
+}
+
+#[test]
+fn promise_1_states_must_agree() {
+    breaks(
+        Fixture::calm().edit(2, wrong_state(77..=77)),
+        "promise 1, seat 2, frame 77: settled state",
+    );
+}
+
+#[test]
+fn promise_1_checkpoints_must_be_true_and_signed_by_a_quorum() {
+    let few = certificate(240, |held| held.signers = Seats::first(4));
+    breaks(Fixture::calm().edit(1, few), "seat 1, frame 240: holds a checkpoint, but its signers");
+    let false_hash = certificate(240, |held| held.hash = WRONG);
+    breaks(Fixture::calm().edit_all(false_hash), "is not the state that was settled");
+    let skipped = certificate(240, |held| *held = certified(120));
+    breaks(Fixture::calm().edit_all(skipped), "promise 1, frame 240: nobody holds");
+}
+
+#[test]
+fn promise_1_a_glitch_must_be_repaired() {
+    let repair = vec![Load { snapshot: certified(360), why: LoadReason::Repair }];
+    holds(Fixture::new(GLITCH, &[]).edit(3, wrong_state(300..=360)).insert(3, 360, repair));
+    let never = Fixture::new(GLITCH, &[]).edit(3, wrong_state(300..=LAST));
+    breaks(never, "seat 3, frame 600: still races, divergent since the checkpoint at 360");
+    breaks(Fixture::new(GLITCH, &[(3, 600, None)]), "removed for one glitch");
+}
+
+#[test]
+fn promise_1_the_divergent_must_be_out_by_the_third_checkpoint() {
+    let diverges = |out| {
+        let race = Fixture::new("kind='diverge', seats=[7], at_s=5.0", &[(7, out, None)]);
+        race.edit(7, wrong_state(300..=LAST))
+    };
+    let removed_at = |race: Fixture, at| race.insert(7, at - 1, vec![fixture::end(Removed)]);
+    holds(removed_at(diverges(600), 600));
+    breaks(diverges(601), "seat 7, frame 600: still races");
+    for name in ["bad_hash", "no_votes"] {
+        holds(Fixture::new(&lie(name, 5.0), &[(7, 600, None)]));
+        breaks(Fixture::new(&lie(name, 5.0), &[(7, 601, None)]), "seat 7, frame 600: still races");
+    }
+}
+
+#[test]
+fn promise_1_a_steady_seat_is_never_removed() {
+    breaks(Fixture::new(&lie("accuse", 1.0), &[(2, 500, None)]), "seat 2, frame 500: was removed");
+}
+
+#[test]
+fn promise_2_rollback_and_guessing_are_bounded() {
+    let rewinds = |depth| {
+        Fixture::calm().edit(4, move |entry| {
+            if let Show { frame: Frame(50), rollback, .. } = entry {
+                *rollback = depth;
+            }
+        })
+    };
+    holds(rewinds(2));
+    breaks(rewinds(3), "promise 2, seat 4, frame 50: rolled back 3");
+    let guesses = |ahead| {
+        Fixture::calm().edit(4, move |entry| {
+            if let Show { frame, .. } = entry {
+                *frame = *frame + ahead;
+            }
+        })
+    };
+    holds(guesses(2));
+    breaks(guesses(3), "frame 3: shown with only frame 0 settled");
+}
+
+#[test]
+fn promise_2_settled_frames_are_never_given_up_by_a_healthy_peer() {
+    let gap = |entry: &Entry| matches!(entry, Settle { frame: Frame(9), .. });
+    breaks(Fixture::calm().without(4, gap), "frame 10: settled out of order");
+    breaks(Fixture::calm().insert(4, 9, vec![settle(9, &[])]), "frame 9: settled out of order");
+    for why in [LoadReason::Rejoin, LoadReason::Repair] {
+        let load = vec![Load { snapshot: certified(120), why }];
+        breaks(Fixture::calm().insert(4, 120, load), "seat 4, frame 120: loaded a snapshot while");
+    }
+}
+
+#[test]
+fn promise_3_settled_inputs_are_the_signed_ones() {
+    let changed = Fixture::calm().edit_all(settled_input(40, 5, flip));
+    breaks(changed, "promise 3, seat 0, frame 40: settled an input that seat 5 did not sign");
+    let unsigned = |entry: &Entry| matches!(entry, Input { frame: Frame(40), .. });
+    breaks(Fixture::calm().without(5, unsigned), "seat 5 did not sign");
+    let both = [true, false].map(|value| Input { frame: Frame(40), value }).to_vec();
+    breaks(Fixture::calm().insert(5, 34, both), "seat 5, frame 40: signed two");
+}
+
+#[test]
+fn promise_3_a_kill_may_take_the_last_input_lines() {
+    let tail = |entry: &Entry| matches!(entry, Input { frame: Frame(290..=306), .. });
+    holds(rejoined().without(3, tail));
+    breaks(rejoined().without(3, tail).edit(1, settled_input(300, 3, flip)), "frame 300: differs");
+}
+
+#[test]
+fn promise_3_inputs_are_dropped_exactly_as_ruled() {
+    breaks(Fixture::calm().edit_all(settled_input(40, 5, |_| None)), "frame 40: counted seats");
+    let counted = settled_input(306, 3, |_| Some(true));
+    breaks(rejoined().edit(1, counted), "seat 1, frame 306: counted seats");
+}
+
+#[test]
+fn promise_3_only_a_seat_that_dropped_out_may_leave_lines_that_do_not_stand() {
+    let ran_on = || rejoined().insert(3, 305, vec![settle(306, &[])]);
+    holds(ran_on().edit(3, wrong_state(306..=306)));
+    breaks(ran_on().edit(3, wrong_state(305..=306)), "seat 3, frame 305: settled state");
+    breaks(rejoined().edit(3, wrong_state(900..=900)), "seat 3, frame 900: settled state");
+}
+
+#[test]
+fn promise_3_rulings_agree() {
+    let later = |entry: &mut Entry| {
+        if let Entry::Ruling(ruling) = entry {
+            ruling.frame = ruling.frame + 1;
+        }
+    };
+    breaks(rejoined().edit(1, later), "seat 1, frame 307: has the ruling");
+    let readmit = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Readmit);
+    breaks(rejoined().without(1, readmit), "seat 1, frame 930: finished without the ruling");
+}
+
+#[test]
+fn promise_3_a_restart_signs_nothing_before_its_readmission() {
+    let early = vec![Input { frame: Frame(930), value: false }];
+    breaks(rejoined().insert(3, 915, early), "seat 3, frame 930: restarted, and signed");
+}
+
+#[test]
+fn promise_3_equivocation_voids_the_race_except_at_the_finish() {
+    holds(voided(equivocated(600), 7));
+    breaks(equivocated(600), "frame 600: steady seats settled different inputs");
+    breaks(Fixture::new(&lie("equivocate", 10.0), &[]), "equivocated by this frame");
+    holds(equivocated(LAST - 5));
+    breaks(voided(equivocated(600), 7).edit(1, wrong_state(599..=599)), "frame 599: settled state");
+}
+
+#[test]
+fn promise_4_only_certified_snapshots_are_loaded() {
+    let false_hash = certificate(840, |held| held.hash = WRONG);
+    breaks(rejoined().edit(3, false_hash), "promise 4, seat 3, frame 840: loaded a snapshot, but");
+    let few = certificate(840, |held| held.signers = Seats::first(4));
+    breaks(rejoined().edit(3, few), "are no quorum");
+    breaks(rejoined().edit(3, certificate(840, |held| *held = certified(839))), "no checkpoint");
+}
+
+#[test]
+fn promise_4_back_in_time_is_readmitted() {
+    let removed = || Fixture::new(BACK_IN_TIME, &[(3, 306, None)]);
+    breaks(removed(), "seat 3, frame 306: was removed, though away for only 9.5 s");
+    let removal = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Remove);
+    breaks((0..8).fold(removed(), |race, index| race.without(index, removal)), "never readmitted");
+}
+
+#[test]
+fn promise_4_back_too_late_is_refused_and_ranked_last() {
+    let late = "kind='kill', seats=[3], at_s=5.0, for_s=12.0";
+    breaks(Fixture::new(late, &[(3, 306, Some(1080))]), "yet not removed");
+    let refused = || Fixture::new(late, &[(3, 306, None)]);
+    holds(refused().insert(3, 305, vec![Entry::Start { clock: None }, fixture::end(Removed)]));
+    breaks(refused(), "was not told");
+
+    let two = format!("{GONE}\nkind='kill', seats=[4], at_s=20.0");
+    let two = || Fixture::new(&two, &[(3, 306, None), (4, 1206, None)]);
+    holds(two());
+    breaks(two().edit_results(ranking(|r| r.swap(6, 7))), "seat 3, frame 306: was removed, yet");
+    breaks(two().edit_results(ranking(|r| r.swap(5, 6))), "seat 4, frame 1206: was removed, yet");
+}
+
+#[test]
+fn promise_5_there_is_one_result_and_everyone_who_finished_has_it() {
+    let spoiled = |change: fn(&mut Option<Result<crate::evidence::Verified, String>>)| {
+        let mut race = Fixture::calm();
+        change(&mut race.results[seat(6)]);
+        race
+    };
+    breaks(spoiled(|held| *held = None), "promise 5, seat 6: ended finished, but has no result");
+    breaks(spoiled(|held| *held = Some(Err("forged".into()))), "seat 6: bad result: forged");
+    let other = spoiled(|held| held.iter_mut().flatten().for_each(|result| result.text.push('!')));
+    breaks(other, "seat 6: its result differs");
+    breaks(Fixture::calm().edit(6, ends(Void)), "ended void, but its result says finished");
+}
+
+#[test]
+fn promise_5_the_result_is_true_and_its_signers_agree() {
+    breaks(Fixture::calm().edit_results(|r| r.signers = Seats::first(4)), "no majority");
+    breaks(
+        Fixture::calm().edit_results(|r| r.statement.removed.push(seat(1))),
+        "the rulings remove",
+    );
+    breaks(Fixture::calm().edit_results(ranking(|r| r[0] = r[1])), "rank each seat once");
+    breaks(Fixture::calm().edit_all(wrong_state(LAST..=LAST)), "its result's hash");
+    let glitched = Fixture::new(GLITCH, &[]).edit(3, wrong_state(LAST..=LAST));
+    breaks(glitched, "seat 3, frame 2410: signed the result while holding another state");
+}
+
+#[test]
+fn a_result_is_owed_exactly_while_a_quorum_stays_in_touch() {
+    let owed = |faults: &str| {
+        no_result(Fixture::new(faults, &[])).verdict().to_string().contains("no result, though")
+    };
+    assert!(owed(""));
+    assert!(owed("kind='kill', seats=[0,1,2], at_s=5.0"));
+    assert!(!owed("kind='kill', seats=[0,1,2,3], at_s=5.0"));
+    assert!(!owed("kind='kill', seats=[0,1,2,3], at_s=5.0, for_s=1.0"));
+    assert!(owed("kind='kill', seats=[0,1,2], at_s=5.0\nkind='kill', seats=[3], at_s=25.0"));
+    assert!(!owed("kind='kill', seats=[0,1,2], at_s=5.0\nkind='kill', seats=[3], at_s=9.0"));
+    assert!(owed("kind='cut', seats=[0,1,2,3], at_s=5.0, for_s=20.0"));
+    assert!(!owed("kind='cut', seats=[0,1,2,3], at_s=5.0"));
+    assert!(owed("kind='absent', seats=[0,1]"));
+    assert!(!owed("kind='absent', seats=[0,1,2]"));
+}
+
+#[test]
+fn every_seat_ends_as_it_should() {
+    breaks(
+        Fixture::calm().without(2, |entry| matches!(entry, End(_))),
+        "seat 2, frame 2410: never ended",
+    );
+    breaks(Fixture::calm().edit(2, ends(Removed)), "no ruling removes it");
+    breaks(Fixture::calm().edit(2, ends(Left)), "never told to quit");
+    breaks(Fixture::calm().edit(2, ends(NoQuorum)), "ended no_quorum, though steady");
+    breaks(voided(Fixture::calm(), 7), "ending, seat 7: is named as the cheater");
+    breaks(voided(equivocated(600), 0), "ending, seat 0: is named as the cheater");
+}

@@ -1,0 +1,164 @@
+//! A race's record, sorted for questioning. Nothing that a liar wrote gets in.
+//!
+//! Seats may be on different machines, so traces are matched by frame and never by time.
+
+mod history;
+mod life;
+mod rulings;
+
+use std::time::Duration;
+
+use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
+
+use crate::record::{FaultLine, Record};
+use crate::scenario::{Fault, FaultKind, Scenario};
+
+pub use history::History;
+pub use life::Life;
+pub use rulings::{Rulings, quorum};
+
+/// Frames from one checkpoint to the next.
+pub const CHECKPOINT: i32 = 120;
+
+/// A result file that verified.
+#[derive(Clone, Debug)]
+pub struct Verified {
+    /// The signed bytes.
+    pub text: String,
+    pub statement: Statement,
+    pub signers: Seats,
+}
+
+/// Each seat's result file, or what is wrong with it.
+pub type Results = PerSeat<Option<Result<Verified, String>>>;
+
+pub struct Evidence<'a> {
+    pub seats: Seats,
+    /// `None` for a race run by hand, to which anything may have been done.
+    pub scenario: Option<&'a Scenario>,
+    pub liars: Seats,
+    /// Every process of every seat that is not a liar, oldest first.
+    pub lives: PerSeat<Vec<Life<'a>>>,
+    pub rulings: Rulings,
+    pub history: History<'a>,
+    pub results: Results,
+    /// Seats whose state may rightly differ from the rest for a while.
+    pub unsound: Seats,
+    /// Whether liars and unsound seats were ever a quorum, and so could certify a wrong state.
+    pub outvoted: bool,
+    fault_lines: &'a [FaultLine],
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(record: &'a Record, scenario: Option<&'a Scenario>) -> Evidence<'a> {
+        let seats = record.roster.seats();
+        let named = |kind| scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.kind == kind));
+        let liars = named(FaultKind::Lie);
+        let lives = PerSeat::from_fn(|seat| {
+            if liars.contains(seat) { Vec::new() } else { Life::split(seat, &record.traces[seat]) }
+        });
+        let rulings = Rulings::longest(seats, lives.0.iter().flatten());
+        let unsound = named(FaultKind::Glitch) | named(FaultKind::Diverge);
+        let outvoted = rulings.memberships().any(|m| (m & (unsound | liars)).len() >= quorum(m));
+        let unsound = if outvoted { seats } else { unsound };
+        let history = History::new(&lives, &rulings, unsound, liars);
+        let results = verify_all(record, seats - liars);
+        let fault_lines = &record.faults;
+        Evidence {
+            seats,
+            scenario,
+            liars,
+            lives,
+            rulings,
+            history,
+            results,
+            unsound,
+            outvoted,
+            fault_lines,
+        }
+    }
+
+    pub fn all_lives(&self) -> impl Iterator<Item = &Life<'a>> {
+        self.lives.0.iter().flatten()
+    }
+
+    /// The seats that no fault names. Without a scenario, those that ran as one process.
+    pub fn steady(&self) -> Seats {
+        let one_life = || self.seats.filter(|seat| self.lives[seat].len() == 1);
+        self.scenario.map_or_else(one_life, |scenario| scenario.steady() & self.seats)
+    }
+
+    /// The valid results.
+    pub fn verified(&self) -> impl Iterator<Item = (Seat, &Verified)> {
+        self.results.iter().filter_map(|(seat, held)| Some((seat, held.as_ref()?.as_ref().ok()?)))
+    }
+
+    /// What the first valid result says.
+    pub fn statement(&self) -> Option<&Statement> {
+        self.verified().next().map(|(_, result)| &result.statement)
+    }
+
+    /// The last frame, if the race finished.
+    pub fn last_frame(&self) -> Option<Frame> {
+        match self.statement()?.outcome {
+            Outcome::Finished { frame, .. } => Some(frame),
+            Outcome::Void { .. } => None,
+        }
+    }
+
+    /// The scenario's faults, each with what `faults.jsonl` says of it.
+    pub fn faults(&self) -> impl Iterator<Item = Befell<'a>> {
+        let lines = self.fault_lines;
+        let faults = self.scenario.into_iter().flat_map(|scenario| &scenario.faults);
+        faults.enumerate().map(move |(index, fault)| {
+            let line = |on| lines.iter().find(|line| line.fault == index && line.on == on);
+            Befell { fault, began: line(true), ended: line(false) }
+        })
+    }
+
+    /// Whether the time of `line` can be compared with those of `life`.
+    pub fn same_clock(&self, line: &FaultLine, life: &Life) -> bool {
+        match line.clock.as_deref() {
+            Some(clock) => life.clock == Some(clock),
+            None => self.all_lives().all(|other| other.clock == life.clock),
+        }
+    }
+}
+
+/// A fault, and when it really began and ended.
+#[derive(Clone, Copy)]
+pub struct Befell<'a> {
+    pub fault: &'a Fault,
+    pub began: Option<&'a FaultLine>,
+    pub ended: Option<&'a FaultLine>,
+}
+
+impl Befell<'_> {
+    /// How long it really lasted, if it ended. Otherwise, as long as the scenario says.
+    pub fn lasted(&self) -> Option<Duration> {
+        match self.began.zip(self.ended).filter(|(began, ended)| began.clock == ended.clock) {
+            Some((began, ended)) => Some(Duration::from_micros(ended.t.saturating_sub(began.t))),
+            None => self.fault.lasts(),
+        }
+    }
+}
+
+/// Most seats hold the same bytes, which are verified once.
+fn verify_all(record: &Record, seats: Seats) -> Results {
+    let mut results = Results::default();
+    for seat in seats {
+        let file = &record.results[seat];
+        let first = seats.iter().find(|&other| record.results[other] == *file);
+        results[seat] = match first.filter(|&first| first < seat) {
+            Some(first) => results[first].clone(),
+            None => file.as_deref().map(|text| verify(text, &record.roster)),
+        };
+    }
+    results
+}
+
+fn verify(text: &str, roster: &Roster) -> Result<Verified, String> {
+    let result = RaceResult::from_json(text).map_err(|error| error.to_string())?;
+    let statement = result.verify(roster).map_err(|error| error.to_string())?;
+    Ok(Verified { signers: result.signers(), text: result.statement, statement })
+}

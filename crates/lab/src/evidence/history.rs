@@ -1,0 +1,97 @@
+//! The standing history: which `settle` lines stand, and what they say that each frame was.
+
+use skidline_sync::{Frame, Hash, PerSeat, Seat, Seats};
+
+use super::{Life, Rulings};
+use crate::trace::{Entry, Inputs};
+
+/// One `settle` line.
+#[derive(Clone, Copy)]
+pub struct Settled<'a> {
+    pub seat: Seat,
+    pub frame: Frame,
+    pub inputs: &'a Inputs,
+    pub hash: &'a Hash,
+}
+
+pub struct History<'a> {
+    /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
+    lines: Vec<Settled<'a>>,
+    unsound: Seats,
+    /// The first frame in which two seats settled different inputs of a liar, or [`Frame::NEVER`].
+    /// From there on there is more than one history.
+    pub split: Frame,
+}
+
+impl<'a> History<'a> {
+    pub fn new(
+        lives: &PerSeat<Vec<Life<'a>>>,
+        rulings: &Rulings,
+        unsound: Seats,
+        liars: Seats,
+    ) -> History<'a> {
+        let mut lines = Vec::new();
+        lives.0.iter().flatten().for_each(|life| standing(life, rulings, &mut lines));
+        lines.sort_by_key(|line| line.frame);
+        let mut history = History { lines, unsound, split: Frame::NEVER };
+        let split = history.frames().find(|lines| !two_faced(lines, liars).is_empty());
+        history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
+        history
+    }
+
+    /// The lines of each frame that has any.
+    pub fn frames(&self) -> impl Iterator<Item = &[Settled<'a>]> {
+        self.lines.chunk_by(|a, b| a.frame == b.frame)
+    }
+
+    pub fn at(&self, frame: Frame) -> &[Settled<'a>] {
+        let from = self.lines.partition_point(|line| line.frame < frame);
+        &self.lines[from..self.lines.partition_point(|line| line.frame <= frame)]
+    }
+
+    /// The highest frame that a sound seat settled.
+    pub fn reach(&self) -> Frame {
+        let last = self.lines.iter().rev().find(|line| !self.unsound.contains(line.seat));
+        last.or(self.lines.last()).map_or(Frame::START, |line| line.frame)
+    }
+
+    /// A line with the right state at `frame`, if there is one history and a sound seat settled it.
+    pub fn state(&self, frame: Frame) -> Option<&Settled<'a>> {
+        let sound = self.at(frame).iter().find(|line| !self.unsound.contains(line.seat));
+        sound.filter(|_| frame < self.split)
+    }
+
+    /// Whether `hash` can be the state at `frame`.
+    pub fn vouches_for(&self, frame: Frame, hash: &Hash) -> bool {
+        match self.state(frame) {
+            Some(line) => line.hash == hash,
+            None => self.at(frame).iter().any(|line| line.hash == hash),
+        }
+    }
+}
+
+/// Those of `seats` whose input is up in one of `lines` and down in another.
+fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
+    let has = |seat, value| lines.iter().any(|line| line.inputs[seat] == Some(value));
+    seats.filter(|seat| has(seat, false) && has(seat, true))
+}
+
+/// Adds the lines of `life` that stand.
+///
+/// A seat that drops out may miss a ruling, and count the wrong seats' inputs. Its lines from there
+/// to its next `load` don't stand, except any in which it is racing again: those must be right.
+fn standing<'a>(life: &Life<'a>, rulings: &Rulings, lines: &mut Vec<Settled<'a>>) {
+    let mut strayed = false;
+    for entry in life.entries() {
+        match *entry {
+            Entry::Load { .. } => strayed = false,
+            Entry::Settle { frame, ref inputs, ref hash } => {
+                strayed |= inputs.present() != rulings.counting(frame);
+                if !(strayed && rulings.dropped_out(life.seat, frame)) {
+                    lines.push(Settled { seat: life.seat, frame, inputs, hash });
+                }
+            }
+            _ => {}
+        }
+    }
+}

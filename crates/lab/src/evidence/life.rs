@@ -1,0 +1,67 @@
+//! The part of a seat's trace that one process wrote.
+
+use skidline_sync::{Frame, Seat};
+
+use crate::trace::{End, Entry, Line, Ruling};
+
+pub struct Life<'a> {
+    pub seat: Seat,
+    /// Whether another process had this seat before.
+    pub restarted: bool,
+    pub clock: Option<&'a str>,
+    pub lines: &'a [Line],
+    /// `None` if it was killed, or hung.
+    pub end: Option<(u64, &'a End)>,
+}
+
+impl<'a> Life<'a> {
+    /// Cuts a trace at each `start`.
+    pub fn split(seat: Seat, trace: &'a [Line]) -> Vec<Life<'a>> {
+        let parts = trace.chunk_by(|_, next| !matches!(next.entry, Entry::Start { .. }));
+        let life = |(number, lines): (usize, &'a [Line])| {
+            let clock = match &lines[0].entry {
+                Entry::Start { clock } => clock.as_deref(),
+                _ => None,
+            };
+            let end = lines.iter().rev().find_map(|line| match &line.entry {
+                Entry::End(end) => Some((line.t, end)),
+                _ => None,
+            });
+            Life { seat, restarted: number > 0, clock, lines, end }
+        };
+        parts.enumerate().map(life).collect()
+    }
+
+    /// The process as it was before it signed anything.
+    pub fn before_first_input(&self) -> Life<'a> {
+        let signs = self.entries().position(|entry| matches!(entry, Entry::Input { .. }));
+        Life { lines: &self.lines[..signs.unwrap_or(self.lines.len())], end: None, ..*self }
+    }
+
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &'a Entry> + use<'a> {
+        self.lines.iter().map(|line| &line.entry)
+    }
+
+    pub fn rulings(&self) -> impl Iterator<Item = Ruling> + use<'a> {
+        self.entries().filter_map(|entry| match entry {
+            Entry::Ruling(ruling) => Some(*ruling),
+            _ => None,
+        })
+    }
+
+    /// The time, frame and value of each `input`.
+    pub fn inputs(&self) -> impl Iterator<Item = (u64, Frame, bool)> + use<'a> {
+        self.lines.iter().filter_map(|line| match line.entry {
+            Entry::Input { frame, value } => Some((line.t, frame, value)),
+            _ => None,
+        })
+    }
+
+    /// The time and frame of each `show`.
+    pub fn shows(&self) -> impl Iterator<Item = (u64, Frame)> + use<'a> {
+        self.lines.iter().filter_map(|line| match line.entry {
+            Entry::Show { frame, .. } => Some((line.t, frame)),
+            _ => None,
+        })
+    }
+}

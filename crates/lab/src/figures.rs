@@ -1,0 +1,243 @@
+//! What one race felt like and what it cost. `docs/formats.md` defines each figure.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use serde::Serialize;
+use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat};
+
+use crate::evidence::{CHECKPOINT, Evidence, Life};
+use crate::record::FaultLine;
+use crate::scenario::FaultKind;
+use crate::trace::Entry;
+
+/// One frame, in microseconds.
+const T: f64 = 1e6 / FRAMES_PER_SECOND as f64;
+
+/// Something measured of a seat. A race's figure is that of its worst seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Figure {
+    StallPercent,
+    FreezeMs,
+    /// Frames per second. The only figure of which less is worse.
+    Pace,
+    SkipPercent,
+    LagMedianFrames,
+    LagP99Frames,
+    UploadKbit,
+    ResultWaitMs,
+    /// Of the seats that a fault put out, not of the steady ones.
+    RejoinMs,
+    /// Of one core.
+    CpuPercent,
+    /// The longest that one call held the game up.
+    WorkMs,
+    /// The 99th percentile of scheduling delay.
+    WakeLateMs,
+    RssKb,
+}
+
+impl Figure {
+    /// `value` turned so that more is always worse. Turning it twice gives it back.
+    pub fn badness(self, value: f64) -> f64 {
+        if self == Figure::Pace { -value } else { value }
+    }
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Figure::StallPercent => "stall %",
+            Figure::FreezeMs => "freeze ms",
+            Figure::Pace => "pace frames/s",
+            Figure::SkipPercent => "skip %",
+            Figure::LagMedianFrames => "lag, median",
+            Figure::LagP99Frames => "lag, p99",
+            Figure::UploadKbit => "upload kbit/s",
+            Figure::ResultWaitMs => "result wait ms",
+            Figure::RejoinMs => "rejoin ms",
+            Figure::CpuPercent => "CPU % of a core",
+            Figure::WorkMs => "longest call ms",
+            Figure::WakeLateMs => "woken late ms",
+            Figure::RssKb => "resident kB",
+        }
+    }
+}
+
+/// The figures of one race.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Figures {
+    /// Each figure that could be measured, for the worst seat.
+    pub worst: BTreeMap<Figure, f64>,
+    /// The pace of the fastest steady seat.
+    pub top_pace: f64,
+    /// The CPU of the average steady seat, in percent of one core.
+    pub mean_cpu_percent: Option<f64>,
+    /// The share of all frames of steady seats in which their input did not count.
+    pub dropped_percent: f64,
+    pub rejoins: usize,
+    pub failed_rejoins: usize,
+    pub suspensions: usize,
+    pub removals: usize,
+}
+
+/// Panics for a figure that could not be measured: for tests. Others look in `worst`.
+impl Index<Figure> for Figures {
+    type Output = f64;
+    fn index(&self, figure: Figure) -> &f64 {
+        &self.worst[&figure]
+    }
+}
+
+impl Figures {
+    pub(crate) fn of(race: &Evidence) -> Figures {
+        let ruled = |kind| race.rulings.log.iter().filter(|ruling| ruling.kind == kind).count();
+        let mut figures = Figures {
+            dropped_percent: dropped_percent(race),
+            suspensions: ruled(Change::Suspend),
+            removals: ruled(Change::Remove),
+            ..Figures::default()
+        };
+        let mut cpu = Vec::new();
+        for life in race.steady().iter().filter_map(|seat| race.lives[seat].first()) {
+            for (figure, value) in measure(life) {
+                figures.note(figure, value);
+                match figure {
+                    Figure::Pace => figures.top_pace = figures.top_pace.max(value),
+                    Figure::CpuPercent => cpu.push(value),
+                    _ => {}
+                }
+            }
+        }
+        figures.mean_cpu_percent =
+            (!cpu.is_empty()).then(|| cpu.iter().sum::<f64>() / cpu.len() as f64);
+        figures.note_rejoins(race);
+        figures
+    }
+
+    /// Why the stall figure does not stand even if every promise held: how it may have been bought.
+    pub fn stall_caveat(&self) -> Option<&'static str> {
+        let Some(&stall) = self.worst.get(&Figure::StallPercent) else {
+            return Some("no steady seat raced");
+        };
+        if self.worst.get(&Figure::LagMedianFrames).is_none_or(|&lag| lag > 6.5) {
+            Some("median lag is over 6.5")
+        } else if self[Figure::SkipPercent] > stall + 0.1 {
+            Some("skip is over stall plus 0.1")
+        } else if self[Figure::Pace] < 60.0 * (1.0 - stall / 100.0) - 0.2 {
+            Some("pace is too low")
+        } else if self.top_pace > 60.3 {
+            Some("pace is over 60.3")
+        } else {
+            None
+        }
+    }
+
+    fn note(&mut self, figure: Figure, value: f64) {
+        let worst = self.worst.entry(figure).or_insert(value);
+        if figure.badness(value) > figure.badness(*worst) {
+            *worst = value;
+        }
+    }
+
+    fn note_rejoins(&mut self, race: &Evidence) {
+        use FaultKind::{Cut, Delay, Kill, Pause};
+        let Some(honest) = race.scenario.map(|scenario| scenario.honest()) else { return };
+        for befell in race.faults().filter(|b| matches!(b.fault.kind, Pause | Kill | Cut | Delay)) {
+            let Some(ended) = befell.ended else { continue };
+            for seat in befell.fault.seats & honest {
+                match rejoin(race, seat, ended) {
+                    Some(Rejoin::After { us }) => {
+                        self.rejoins += 1;
+                        self.note(Figure::RejoinMs, us as f64 / 1e3);
+                    }
+                    Some(Rejoin::Failed) => self.failed_rejoins += 1,
+                    None => {}
+                }
+            }
+        }
+    }
+}
+
+/// The figures of one steady seat.
+fn measure(life: &Life) -> Vec<(Figure, f64)> {
+    let shows: Vec<_> = life.shows().collect();
+    let [(first_t, first), .., (last_t, last)] = shows[..] else { return Vec::new() };
+    let us = last_t.saturating_sub(first_t).max(1) as f64;
+    let frames = f64::from((last - first).max(1));
+    let gaps = || shows.windows(2).map(|pair| pair[1].0.saturating_sub(pair[0].0) as f64);
+    let missed: f64 = gaps().map(|gap| ((gap / T).round() - 1.0).max(0.0)).sum();
+    let skipped = shows.windows(2).map(|pair| f64::from((pair[1].1 - 1 - pair[0].1).max(0)));
+    let work_us = life.entries().filter_map(|entry| match entry {
+        Entry::Show { work_us, .. } => Some(*work_us),
+        _ => None,
+    });
+    let mut figures = vec![
+        (Figure::StallPercent, 100.0 * missed / (us / T)),
+        (Figure::FreezeMs, gaps().fold(0.0, f64::max) / 1e3),
+        (Figure::Pace, frames / us * 1e6),
+        (Figure::SkipPercent, 100.0 * skipped.sum::<f64>() / frames),
+        (Figure::WorkMs, work_us.max().unwrap_or(0) as f64 / 1e3),
+    ];
+    let lags = sorted_lags(life, &shows);
+    for (figure, share) in [(Figure::LagMedianFrames, 0.5), (Figure::LagP99Frames, 0.99)] {
+        figures.extend(lags.get(rank(lags.len(), share)).map(|&lag| (figure, lag as f64 / T)));
+    }
+    if let Some((end_t, end)) = life.end {
+        let lived_us = end_t.saturating_sub(life.lines[0].t).max(1) as f64;
+        figures.push((Figure::UploadKbit, end.sent_bytes as f64 * 8e3 / us));
+        figures.push((Figure::ResultWaitMs, end_t.saturating_sub(last_t) as f64 / 1e3));
+        figures.push((Figure::CpuPercent, 100.0 * end.cpu_us as f64 / lived_us));
+        figures.extend(end.wake_late_us.map(|late| (Figure::WakeLateMs, late.p99 as f64 / 1e3)));
+        figures.extend(end.rss_kb.map(|kb| (Figure::RssKb, kb as f64)));
+    }
+    figures
+}
+
+/// Where a percentile is among `count` sorted values: the first with that `share` at or below it.
+pub(crate) fn rank(count: usize, share: f64) -> usize {
+    ((count as f64 * share).ceil() as usize).saturating_sub(1)
+}
+
+/// In microseconds, for each input from the first `show` on that was ever shown.
+fn sorted_lags(life: &Life, shows: &[(u64, Frame)]) -> Vec<u64> {
+    let lag = |(t, frame, _): (u64, Frame, bool)| {
+        let (shown_t, _) = shows.get(shows.partition_point(|&(_, shown)| shown < frame))?;
+        (t >= shows[0].0).then(|| shown_t.saturating_sub(t))
+    };
+    let mut lags: Vec<_> = life.inputs().filter_map(lag).collect();
+    lags.sort_unstable();
+    lags
+}
+
+fn dropped_percent(race: &Evidence) -> f64 {
+    let (steady, end) = (race.steady(), race.last_frame().unwrap_or(race.history.reach()) + 1);
+    let absences = steady.iter().flat_map(|seat| race.rulings.absences(seat));
+    let dropped = absences.map(|out| f64::from((out.until.min(end) - out.from).max(0)));
+    100.0 * dropped.fold(0.0, |sum, frames| sum + frames)
+        / (f64::from(end.0) * steady.len() as f64).max(1.0)
+}
+
+enum Rejoin {
+    After { us: u64 },
+    Failed,
+}
+
+/// `None` if the seat was not out when its fault ended, or keeps time by another clock.
+fn rejoin(race: &Evidence, seat: Seat, ended: &FaultLine) -> Option<Rejoin> {
+    let lives = &race.lives[seat];
+    if !lives.iter().all(|life| race.same_clock(ended, life)) {
+        return None;
+    }
+    let shows = || lives.iter().flat_map(Life::shows);
+    let reached = shows().filter(|&(t, _)| t < ended.t).map(|(_, frame)| frame).max();
+    let reached = reached.unwrap_or(Frame::START);
+    let absences = race.rulings.absences(seat);
+    let out =
+        absences.iter().find(|out| out.until > reached && out.from <= reached + CHECKPOINT)?;
+    let counts = |frame| frame >= out.until && race.rulings.counting(frame).contains(seat);
+    let back = shows().find(|&(t, frame)| t >= ended.t && counts(frame));
+    Some(back.map_or(Rejoin::Failed, |(t, _)| Rejoin::After { us: t - ended.t }))
+}

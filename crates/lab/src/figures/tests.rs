@@ -1,0 +1,85 @@
+use super::*;
+use crate::fixture::{Fixture, LAST, seat, time};
+use crate::report::{Report, Summary};
+
+#[track_caller]
+fn near(value: f64, expected: f64) {
+    assert!((value - expected).abs() < 0.002, "{value} is not {expected}");
+}
+
+fn three_shows_missed() -> Fixture {
+    Fixture::calm().without(2, |entry| matches!(entry, Entry::Show { frame: Frame(100..=102), .. }))
+}
+
+#[test]
+fn a_perfect_race() {
+    let figures = Fixture::calm().figures();
+    let seconds = f64::from(LAST) / 60.0;
+    near(figures[Figure::StallPercent], 0.0);
+    near(figures[Figure::FreezeMs], 16.667);
+    near(figures[Figure::Pace], 60.0);
+    near(figures[Figure::LagMedianFrames], 6.0);
+    near(figures[Figure::UploadKbit], 16_000.0 / seconds);
+    near(figures[Figure::ResultWaitMs], 300.0);
+    near(figures[Figure::CpuPercent], 41.1 / (seconds + 1.3));
+    assert_eq!(figures.stall_caveat(), None);
+}
+
+#[test]
+fn the_worst_steady_seat_sets_the_figure() {
+    let figures = three_shows_missed().figures();
+    near(figures[Figure::StallPercent], 300.0 / f64::from(LAST));
+    near(figures[Figure::SkipPercent], 300.0 / f64::from(LAST));
+    near(figures[Figure::FreezeMs], 66.667);
+}
+
+#[test]
+fn a_bought_stall_figure_does_not_stand() {
+    let caveat = |retime: fn(&mut crate::trace::Line)| {
+        let mut race = Fixture::calm();
+        race.record.traces[seat(2)].iter_mut().for_each(retime);
+        race.figures().stall_caveat()
+    };
+    let later = caveat(|line| line.t += u64::from(matches!(line.entry, Entry::Show { .. })) * 9000);
+    assert_eq!(later, Some("median lag is over 6.5"));
+    assert_eq!(caveat(|line| line.t += line.t / 100), Some("pace is too low"));
+    assert_eq!(caveat(|line| line.t -= line.t / 100), Some("pace is over 60.3"));
+}
+
+#[test]
+fn rejoins_and_dropped_inputs() {
+    let fault = "kind='kill', seats=[3], at_s=5.0, for_s=9.5";
+    let figures = Fixture::new(fault, &[(3, 306, Some(930)), (5, 1000, Some(1100))]).figures();
+    near(figures[Figure::RejoinMs], (time(930) - time(870)) as f64 / 1e3);
+    near(figures.dropped_percent, 100.0 * 100.0 / (7.0 * f64::from(LAST + 1)));
+    assert_eq!((figures.rejoins, figures.failed_rejoins, figures.suspensions), (1, 0, 2));
+
+    let figures = Fixture::new(fault, &[(3, 306, None)]).figures();
+    assert_eq!((figures.rejoins, figures.failed_rejoins, figures.removals), (0, 1, 1));
+}
+
+#[test]
+fn a_summary_names_the_worst_race_in_whatever_order_they_come() {
+    let hung = Fixture::calm().without(1, |entry| matches!(entry, Entry::End(_)));
+    let reports = [Fixture::calm(), three_shows_missed(), hung].map(|race| Report {
+        scenario: "made up".into(),
+        statement: None,
+        verdict: race.verdict(),
+        figures: race.figures(),
+    });
+    let summarise = |order: [usize; 3]| {
+        let mut summary = Summary::default();
+        order.into_iter().for_each(|race| summary.add(race, &reports[race]));
+        summary
+    };
+    let summary = summarise([0, 1, 2]);
+    assert_eq!(summary.to_json(), summarise([2, 0, 1]).to_json());
+    assert!(!summary.all_held());
+    assert!(summary.to_string().contains("race-0002: ending, seat 1"), "{summary}");
+
+    let json: serde_json::Value = serde_json::from_str(&summary.to_json()).unwrap();
+    let tally = &json["scenarios"]["made up"];
+    assert_eq!(tally["figures"]["stall_percent"]["worst_race"], "race-0001");
+    assert_eq!(tally["broken_promises"]["ending"], 1);
+    assert_eq!(tally["stall_stands"], 2);
+}

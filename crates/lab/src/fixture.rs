@@ -1,0 +1,199 @@
+//! A faultless trace of a made-up race, for tests to spoil. No session runs, so it can be bent
+//! into shapes that no session would give.
+
+use skidline_sync::{Certified, Change, Frame, Hash, LoadReason, PerSeat, Roster, Seat, Seats};
+use skidline_sync::{Outcome, SecretKey, Statement};
+
+use crate::check::Verdict;
+use crate::evidence::{CHECKPOINT, Evidence, Results, Verified};
+use crate::figures::Figures;
+use crate::record::{FaultLine, Record};
+use crate::scenario::{Onset, Scenario};
+use crate::trace::{self, End, Entry, Line, Ruling};
+
+pub const LAST: i32 = 2410;
+
+pub fn seat(index: usize) -> Seat {
+    Seat::new(index).unwrap()
+}
+
+/// The right state at `frame`.
+pub fn state(frame: i32) -> Hash {
+    Hash::of(&frame.to_le_bytes())
+}
+
+/// When `frame` is shown.
+pub fn time(frame: i32) -> u64 {
+    (i64::from(frame + 60) * 1_000_000 / 60) as u64
+}
+
+fn button(seat: Seat, frame: i32) -> bool {
+    frame >= 6 && (frame / 5 + seat.index() as i32) % 2 == 0
+}
+
+pub struct Fixture {
+    pub record: Record,
+    /// In place of result files, which only a session can make.
+    pub results: Results,
+}
+
+/// A seat is out from one frame until another, when a new process is readmitted, or for good.
+pub type Out = (usize, i32, Option<i32>);
+
+impl Fixture {
+    pub fn calm() -> Fixture {
+        Fixture::new("", &[])
+    }
+
+    /// A race with `faults`, as the fields of inline tables one to a line, that come to `outs`.
+    pub fn new(faults: &str, outs: &[Out]) -> Fixture {
+        let tables: Vec<_> = faults.lines().map(|fault| format!("{{{fault}}}")).collect();
+        let text = format!("name = 'made up'\nseconds = 40\nfault = [{}]", tables.join(","));
+        let keys = PerSeat::from_fn(|seat| SecretKey::from_seed([seat.into(); 32]).public());
+        let mut record = Record::new(Roster::new("race", &keys.0).unwrap(), Some(text.clone()));
+        for (index, fault) in Scenario::parse(&text).unwrap().faults.iter().enumerate() {
+            let Onset::Racing(after) = fault.onset() else { continue };
+            let line = |on, after: std::time::Duration| FaultLine {
+                t: time(0) + after.as_micros() as u64,
+                fault: index,
+                on,
+                clock: None,
+            };
+            record.faults.push(line(true, after));
+            record.faults.extend(fault.lasts().map(|span| line(false, after + span)));
+        }
+        record.traces = PerSeat::from_fn(|seat| trace_of(seat, outs));
+        let removed: Vec<_> = outs.iter().filter(|o| o.2.is_none()).map(|o| seat(o.0)).collect();
+        let signers = Seats::ALL - removed.iter().copied().collect();
+        let ranking = signers.iter().chain(removed.iter().rev().copied()).collect();
+        let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
+        let statement = Statement { race: "race".into(), removed, outcome };
+        let result = Verified { text: "agreed".into(), statement, signers };
+        let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
+        Fixture { record, results }
+    }
+
+    /// Lets `change` at every line of a seat.
+    pub fn edit(mut self, index: usize, mut change: impl FnMut(&mut Entry)) -> Fixture {
+        self.record.traces[seat(index)].iter_mut().for_each(|line| change(&mut line.entry));
+        self
+    }
+
+    pub fn edit_all(self, mut change: impl FnMut(&mut Entry)) -> Fixture {
+        (0..8).fold(self, |fixture, index| fixture.edit(index, &mut change))
+    }
+
+    pub fn without(mut self, index: usize, unwanted: impl Fn(&Entry) -> bool) -> Fixture {
+        self.record.traces[seat(index)].retain(|line| !unwanted(&line.entry));
+        self
+    }
+
+    /// Adds `entries` to a seat's trace, between frame `after` and the next.
+    pub fn insert(mut self, index: usize, after: i32, entries: Vec<Entry>) -> Fixture {
+        let trace = &mut self.record.traces[seat(index)];
+        let at = trace.partition_point(|line| line.t <= time(after));
+        trace.splice(at..at, entries.into_iter().map(|entry| Line { t: time(after), entry }));
+        self
+    }
+
+    pub fn edit_results(mut self, change: impl FnMut(&mut Verified)) -> Fixture {
+        self.results.0.iter_mut().flatten().flatten().for_each(change);
+        self
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.question(Verdict::of)
+    }
+
+    pub fn figures(&self) -> Figures {
+        self.question(Figures::of)
+    }
+
+    fn question<T>(&self, ask: fn(&Evidence) -> T) -> T {
+        let scenario = self.record.scenario.as_ref().map(|text| Scenario::parse(text).unwrap());
+        let mut race = Evidence::new(&self.record, scenario.as_ref());
+        race.results = self.results.clone();
+        ask(&race)
+    }
+}
+
+pub fn certified(frame: i32) -> Certified {
+    Certified { frame: Frame(frame), hash: state(frame), signers: Seats::ALL }
+}
+
+pub fn settle(frame: i32, outs: &[Out]) -> Entry {
+    let inputs = PerSeat::from_fn(|seat| counts(seat, frame, outs).then(|| button(seat, frame)));
+    Entry::Settle { frame: Frame(frame), inputs, hash: state(frame) }
+}
+
+pub fn end(outcome: trace::Outcome) -> Entry {
+    Entry::End(End {
+        outcome,
+        sent_bytes: 2_000_000,
+        cpu_us: 411_000,
+        wake_late_us: None,
+        rss_kb: None,
+    })
+}
+
+fn counts(seat: Seat, frame: i32, outs: &[Out]) -> bool {
+    let out = |&(index, from, until): &Out| {
+        index == seat.index() && (from..until.unwrap_or(i32::MAX)).contains(&frame)
+    };
+    !outs.iter().any(out)
+}
+
+/// Each ruling, with the frame at which it is made.
+fn rulings(outs: &[Out]) -> Vec<(i32, Entry)> {
+    let mut log = Vec::new();
+    for &(index, from, until) in outs {
+        let mut rule = |made, kind, frame| {
+            let ruling = Ruling { kind, seat: seat(index), frame: Frame(frame), why: None };
+            log.push((made, Entry::Ruling(ruling)));
+        };
+        rule(from, Change::Suspend, from);
+        match until {
+            Some(until) => rule(until - 10, Change::Readmit, until),
+            None => rule((from + 620).min(LAST), Change::Remove, from),
+        }
+    }
+    log.sort_by_key(|(made, _)| *made);
+    log
+}
+
+fn trace_of(own: Seat, outs: &[Out]) -> Vec<Line> {
+    let log = rulings(outs);
+    let made = |when: &dyn Fn(i32) -> bool| {
+        log.iter().filter(|(made, _)| when(*made)).map(|(_, r)| r.clone()).collect::<Vec<_>>()
+    };
+    let out = outs.iter().find(|out| out.0 == own.index());
+    let (dies, returns) =
+        out.map_or((i32::MAX, None), |&(_, from, until)| (from, until.map(|f| f - 20)));
+    let mut trace = vec![Line { t: 0, entry: Entry::Start { clock: None } }];
+    for now in (-6..=LAST).filter(|&now| now < dies || returns.is_some_and(|back| now >= back)) {
+        let mut entries = Vec::new();
+        if returns == Some(now) {
+            let loaded = (now - 1) / CHECKPOINT * CHECKPOINT;
+            entries.push(Entry::Start { clock: None });
+            entries.extend(made(&|made| made < now));
+            entries.push(Entry::Load { snapshot: certified(loaded), why: LoadReason::Rejoin });
+            entries.extend((loaded + 1..now).map(|frame| settle(frame, outs)));
+        }
+        entries.extend(made(&|made| made == now));
+        if counts(own, now + 6, outs) {
+            entries.push(Entry::Input { frame: Frame(now + 6), value: button(own, now + 6) });
+        }
+        if now >= 0 {
+            entries.push(settle(now, outs));
+            entries.push(Entry::Show { frame: Frame(now), rollback: 0, work_us: 100 });
+        }
+        if now > 0 && now % CHECKPOINT == 0 {
+            entries.push(Entry::Checkpoint(certified(now)));
+        }
+        trace.extend(entries.into_iter().map(|entry| Line { t: time(now), entry }));
+        if now == LAST {
+            trace.push(Line { t: time(now) + 300_000, entry: end(trace::Outcome::Finished) });
+        }
+    }
+    trace
+}

@@ -1,0 +1,63 @@
+//! All that there is to say about one race, and about a run of them.
+
+mod spread;
+mod summary;
+
+use std::path::Path;
+
+use skidline_sync::Statement;
+
+use crate::check::Verdict;
+use crate::evidence::Evidence;
+use crate::figures::Figures;
+use crate::record::{BadFile, Record, SCENARIO_FILE};
+use crate::scenario::{Scenario, ScenarioError};
+use crate::trace::Outcome;
+
+pub use spread::Spread;
+pub use summary::{Mean, SUMMARY_FILE, Summary, Tally};
+
+/// The verdict on one race, and its figures. It is small, unlike the record that it comes from.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The scenario's name.
+    pub scenario: String,
+    /// What the result says, if an honest seat has a valid one.
+    pub statement: Option<Statement>,
+    pub verdict: Verdict,
+    pub figures: Figures,
+}
+
+impl Report {
+    /// Checks and measures a race. Fails only if its scenario does not parse.
+    pub fn of(record: &Record) -> Result<Report, ScenarioError> {
+        let scenario = record.scenario.as_deref().map(Scenario::parse).transpose()?;
+        let race = Evidence::new(record, scenario.as_ref());
+        let name = scenario.as_ref().map(|s| s.name.as_str()).filter(|name| !name.is_empty());
+        Ok(Report {
+            scenario: name.unwrap_or("unnamed").to_owned(),
+            statement: race.statement().cloned(),
+            verdict: Verdict::of(&race),
+            figures: Figures::of(&race),
+        })
+    }
+
+    /// Checks and measures the race in one folder.
+    pub fn read(folder: &Path) -> Result<Report, BadFile> {
+        Report::of(&Record::read(folder)?).map_err(|e| BadFile::new(&folder.join(SCENARIO_FILE), e))
+    }
+
+    /// `finished`, `void`, or `no_quorum` for a race with no result.
+    pub fn outcome(&self) -> Outcome {
+        self.statement.as_ref().map_or(Outcome::NoQuorum, Outcome::of)
+    }
+
+    /// Why the stall figure does not stand, if it doesn't.
+    pub fn stall_caveat(&self) -> Option<&'static str> {
+        if self.verdict.all_held() {
+            self.figures.stall_caveat()
+        } else {
+            Some("a promise is broken")
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! How one figure is spread over the races of a run, in bounded memory.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::ser::SerializeMap;
+use serde::{Serialize, Serializer};
+
+use crate::figures::{Figure, rank};
+use crate::record::race_name;
+
+/// Counts values by their first four digits, so the order in which races come in changes nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Spread {
+    figure: Figure,
+    /// How many races had each badness, in millionths.
+    counts: BTreeMap<i64, usize>,
+    /// The greatest badness, and the first race that had it.
+    worst: (i64, Reverse<usize>),
+}
+
+impl Spread {
+    pub(super) fn new(figure: Figure) -> Spread {
+        Spread { figure, counts: BTreeMap::new(), worst: (i64::MIN, Reverse(0)) }
+    }
+
+    pub(super) fn add(&mut self, race: usize, value: f64) {
+        let millionths = self.figure.badness(value) * 1e6;
+        let step = 10f64.powi((millionths.abs().max(1e3).log10().floor() as i32) - 3);
+        let rounded = ((millionths / step).round() * step) as i64;
+        *self.counts.entry(rounded).or_default() += 1;
+        self.worst = self.worst.max((rounded, Reverse(race)));
+    }
+
+    pub fn median(&self) -> f64 {
+        self.percentile(0.5)
+    }
+
+    /// The value that 99% of the races are no worse than.
+    pub fn p99(&self) -> f64 {
+        self.percentile(0.99)
+    }
+
+    pub fn worst(&self) -> f64 {
+        self.percentile(1.0)
+    }
+
+    /// The index of the worst race.
+    pub fn worst_race(&self) -> usize {
+        self.worst.1.0
+    }
+
+    fn percentile(&self, share: f64) -> f64 {
+        let wanted = rank(self.counts.values().sum(), share);
+        let mut passed = 0;
+        let found = self.counts.iter().find(|&(_, count)| {
+            passed += count;
+            passed > wanted
+        });
+        found.map_or(0.0, |(&millionths, _)| self.figure.badness(millionths as f64 / 1e6))
+    }
+}
+
+impl Serialize for Spread {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(4))?;
+        map.serialize_entry("median", &self.median())?;
+        map.serialize_entry("p99", &self.p99())?;
+        map.serialize_entry("worst", &self.worst())?;
+        map.serialize_entry("worst_race", &race_name(self.worst_race()))?;
+        map.end()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn spread(figure: Figure, values: impl Iterator<Item = f64>) -> Spread {
+        let mut spread = Spread::new(figure);
+        values.enumerate().for_each(|(race, value)| spread.add(race, value));
+        spread
+    }
+
+    #[test]
+    fn the_tail_is_on_the_bad_side() {
+        let values = || (1..=200).map(f64::from);
+        let tails = |s: Spread| (s.median(), s.p99(), s.worst(), s.worst_race());
+        assert_eq!(tails(spread(Figure::FreezeMs, values())), (100.0, 198.0, 200.0, 199));
+        assert_eq!(tails(spread(Figure::Pace, values())), (101.0, 3.0, 1.0, 0));
+    }
+
+    #[test]
+    fn memory_does_not_grow_with_the_races() {
+        let many = spread(Figure::FreezeMs, (0..500_000).map(|n| 100.0 + f64::from(n) / 1e3));
+        assert!(many.counts.len() <= 5001);
+        assert_eq!(many.median(), 350.0);
+    }
+}

@@ -1,0 +1,165 @@
+//! A run's figures for each scenario: `summary.json`, and the same as a table.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use serde::{Serialize, Serializer};
+
+use super::{Report, Spread};
+use crate::check::Promise;
+use crate::figures::Figure;
+use crate::record::{BadFile, race_name};
+use crate::trace::Outcome;
+
+pub const SUMMARY_FILE: &str = "summary.json";
+
+/// How many broken races of a scenario are named.
+const NAMED: usize = 10;
+
+/// Takes any number of races in bounded memory. The order they come in changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Summary {
+    pub scenarios: BTreeMap<String, Tally>,
+}
+
+/// The races of one scenario.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Tally {
+    pub races: usize,
+    pub outcomes: BTreeMap<Outcome, usize>,
+    pub broken_races: usize,
+    /// In how many races each promise was broken.
+    pub broken_promises: BTreeMap<Promise, usize>,
+    /// The first violation in each of the first few broken races.
+    pub violations: BTreeMap<usize, String>,
+    pub figures: BTreeMap<Figure, Spread>,
+    /// In how many races the stall figure stands, and why it doesn't in the rest.
+    pub stall_stands: usize,
+    pub stall_caveats: BTreeMap<&'static str, usize>,
+    pub mean_dropped_percent: Mean,
+    pub mean_cpu_percent: Mean,
+    pub rejoins: usize,
+    pub failed_rejoins: usize,
+    pub suspensions: usize,
+    pub removals: usize,
+}
+
+/// Sums whole millionths, because a sum of floats depends on the order.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Mean {
+    millionths: u64,
+    count: u64,
+}
+
+impl Mean {
+    fn add(&mut self, value: f64) {
+        self.millionths = self.millionths.saturating_add((value * 1e6).round() as u64);
+        self.count += 1;
+    }
+
+    pub fn get(&self) -> f64 {
+        (self.millionths / self.count.max(1)) as f64 / 1e6
+    }
+}
+
+impl Serialize for Mean {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_f64(self.get())
+    }
+}
+
+impl Summary {
+    /// Counts the race with index `race`.
+    pub fn add(&mut self, race: usize, report: &Report) {
+        self.scenarios.entry(report.scenario.clone()).or_default().add(race, report);
+    }
+
+    pub fn all_held(&self) -> bool {
+        self.scenarios.values().all(|tally| tally.broken_races == 0)
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("plain values, written to memory") + "\n"
+    }
+
+    /// Writes `summary.json` into a run's folder.
+    pub fn write(&self, folder: &Path) -> Result<(), BadFile> {
+        let path = folder.join(SUMMARY_FILE);
+        std::fs::write(&path, self.to_json()).map_err(|error| BadFile::new(&path, error))
+    }
+}
+
+impl Tally {
+    fn add(&mut self, race: usize, report: &Report) {
+        let Report { verdict, figures, .. } = report;
+        self.races += 1;
+        *self.outcomes.entry(report.outcome()).or_default() += 1;
+        for promise in Promise::ALL.into_iter().filter(|&promise| !verdict.held(promise)) {
+            *self.broken_promises.entry(promise).or_default() += 1;
+        }
+        if let Some(first) = verdict.violations.first() {
+            self.broken_races += 1;
+            self.violations.insert(race, first.to_string());
+            if self.violations.len() > NAMED {
+                self.violations.pop_last();
+            }
+        }
+        for (&figure, &value) in &figures.worst {
+            self.figures.entry(figure).or_insert_with(|| Spread::new(figure)).add(race, value);
+        }
+        match report.stall_caveat() {
+            Some(caveat) => *self.stall_caveats.entry(caveat).or_default() += 1,
+            None => self.stall_stands += 1,
+        }
+        self.mean_dropped_percent.add(figures.dropped_percent);
+        figures.mean_cpu_percent.into_iter().for_each(|cpu| self.mean_cpu_percent.add(cpu));
+        self.rejoins += figures.rejoins;
+        self.failed_rejoins += figures.failed_rejoins;
+        self.suspensions += figures.suspensions;
+        self.removals += figures.removals;
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (at, (name, tally)) in self.scenarios.iter().enumerate() {
+            write!(f, "{}{name}: {tally}", if at == 0 { "" } else { "\n" })?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let outcomes: Vec<_> = self.outcomes.iter().map(|(how, n)| format!("{n} {how}")).collect();
+        write!(f, "{}; ", outcomes.join(", "))?;
+        match self.broken_races {
+            0 => writeln!(f, "every promise held")?,
+            broken => writeln!(f, "promises BROKEN in {broken} of {}", self.races)?,
+        }
+        for (&race, violation) in &self.violations {
+            writeln!(f, "  {}: {violation}", race_name(race))?;
+        }
+        writeln!(f, "  {:<16}{:>9}{:>9}{:>9}", "", "median", "p99", "worst")?;
+        for (figure, spread) in &self.figures {
+            let [median, p99, worst] = [spread.median(), spread.p99(), spread.worst()].map(short);
+            let (label, race) = (figure.label(), race_name(spread.worst_race()));
+            writeln!(f, "  {label:<16}{median:>9}{p99:>9}{worst:>9}  {race}")?;
+        }
+        let (dropped, cpu) = (self.mean_dropped_percent.get(), self.mean_cpu_percent.get());
+        let Tally { suspensions, removals, rejoins, failed_rejoins, .. } = self;
+        writeln!(f, "  on average {dropped:.3}% dropped, {cpu:.3}% of a core for each peer")?;
+        write!(f, "  suspensions {suspensions}, removals {removals}, ")?;
+        writeln!(f, "rejoins {rejoins}, failed rejoins {failed_rejoins}")?;
+        write!(f, "  the stall figure stands in {} of {}", self.stall_stands, self.races)?;
+        self.stall_caveats.iter().try_for_each(|(why, count)| write!(f, "; in {count}, {why}"))?;
+        writeln!(f)
+    }
+}
+
+/// About four digits.
+fn short(value: f64) -> String {
+    let decimals = [1000.0, 100.0, 10.0].iter().filter(|&&limit| value < limit).count();
+    format!("{value:.decimals$}")
+}
