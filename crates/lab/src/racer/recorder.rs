@@ -1,0 +1,202 @@
+//! The kart game with a witness: it writes the trace from what the session really asks of it.
+//!
+//! It is also where physics is made slow or wrong.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use skidline_kart::{Race, Rules, Skidline};
+use skidline_sync::{Event, Frame, Game, Hash, Seat};
+
+use super::Machine;
+use crate::plan::Plan;
+use crate::seed::Dice;
+use crate::trace::{Entry, Line};
+
+pub(super) struct Recorder<M> {
+    pub machine: M,
+    pub lines: Vec<Line>,
+    /// The last frame is settled.
+    pub finished: bool,
+    game: Skidline,
+    step_cost: Duration,
+    /// The newest frame simulated since the last load.
+    newest: Frame,
+    deepest_rewind: u32,
+    glitches: Vec<Glitch>,
+    glitch_dice: Dice,
+    /// How many `diverge` faults are on.
+    divergences: u32,
+    saved: Vec<u8>,
+}
+
+/// A flipped bit on its way to the settled state.
+///
+/// It strikes the next new frame, and again whenever that is simulated, or a rollback would heal it.
+struct Glitch {
+    bit: u64,
+    frame: Option<Frame>,
+}
+
+impl<M: Machine> Recorder<M> {
+    pub fn new(plan: &Plan, seat: Seat, machine: M) -> Recorder<M> {
+        let rules = Rules {
+            seats: plan.roster.seats().len(),
+            seconds: plan.scenario.seconds.round() as u32,
+            state_bytes: plan.scenario.game.state_bytes,
+            seed: plan.game_seed(),
+        };
+        Recorder {
+            machine,
+            lines: Vec::new(),
+            finished: false,
+            game: Skidline::new(rules),
+            step_cost: plan.scenario.step_cost(seat),
+            newest: Frame::START,
+            deepest_rewind: 0,
+            glitches: Vec::new(),
+            glitch_dice: plan.seed.dice("glitch", seat.index()),
+            divergences: 0,
+            saved: Vec::new(),
+        }
+    }
+
+    pub fn glitch(&mut self) {
+        self.glitches.push(Glitch { bit: self.glitch_dice.random(), frame: None });
+    }
+
+    pub fn diverge(&mut self, on: bool) {
+        self.divergences = self.divergences.saturating_add_signed(if on { 1 } else { -1 });
+    }
+
+    pub fn show(&mut self, frame: Frame, work: Duration) {
+        let rollback = std::mem::take(&mut self.deepest_rewind);
+        self.record(Entry::Show { frame, rollback, work_us: work.as_micros() as u64 });
+    }
+
+    fn record(&mut self, entry: Entry) {
+        self.lines.push(Line { t: self.machine.now().0, entry });
+    }
+
+    fn spoil(&mut self, race: &mut Race, frame: Frame) {
+        for glitch in &mut self.glitches {
+            if *glitch.frame.get_or_insert(self.newest + 1) == frame {
+                race.flip_bit(glitch.bit);
+            }
+        }
+        if self.divergences > 0 {
+            race.nudge();
+        }
+    }
+}
+
+impl<M: Machine> Game for Recorder<M> {
+    type State = Race;
+    type Input = bool;
+
+    fn start(&mut self) -> Race {
+        self.game.start()
+    }
+
+    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
+        self.game.step(race, frame, inputs);
+        self.spoil(race, frame);
+        if !self.step_cost.is_zero() {
+            self.machine.burn(self.step_cost);
+        }
+        let rewind = u32::try_from(self.newest + 1 - frame).unwrap_or(0);
+        self.deepest_rewind = self.deepest_rewind.max(rewind);
+        self.newest = self.newest.max(frame);
+    }
+
+    fn save(&self, race: &Race, out: &mut Vec<u8>) {
+        self.game.save(race, out);
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<Race> {
+        self.game.load(bytes)
+    }
+
+    fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
+        self.game.ranking(race)
+    }
+
+    fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
+        self.game.finished_at(race, seat)
+    }
+
+    fn settled(&mut self, frame: Frame, inputs: &[Option<bool>], race: &Race) {
+        self.saved.clear();
+        self.game.save(race, &mut self.saved);
+        self.record(Entry::settle(frame, inputs, Hash::of(&self.saved)));
+        self.glitches.retain(|glitch| glitch.frame != Some(frame));
+        self.finished |= self.game.ranking(race).is_some();
+    }
+
+    fn notice(&mut self, event: Event<bool>) {
+        if let Event::Loaded { snapshot, .. } = &event {
+            self.newest = snapshot.frame;
+            self.glitches.iter_mut().for_each(|glitch| glitch.frame = None);
+        }
+        if let Some(entry) = Entry::of_event(event) {
+            self.record(entry);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skidline_sync::{Certified, LoadReason, Seats};
+
+    use super::*;
+    use crate::scenario::Scenario;
+    use crate::seed::Seed;
+    use crate::sim::VirtualMachine;
+
+    const INPUTS: [Option<bool>; 8] = [Some(false); 8];
+
+    fn recorder() -> Recorder<VirtualMachine> {
+        let plan = Plan::new(Scenario::built_in(), Seed(1));
+        Recorder::new(&plan, Seat::new(0).unwrap(), VirtualMachine::default())
+    }
+
+    fn stepped(recorder: &mut Recorder<VirtualMachine>, race: &Race, frames: &[i32]) -> Race {
+        let mut race = race.clone();
+        frames.iter().for_each(|&frame| recorder.step(&mut race, Frame(frame), &INPUTS));
+        race
+    }
+
+    #[test]
+    fn rollback_is_the_deepest_rewind_since_the_last_show_and_a_load_is_none() {
+        let mut recorder = recorder();
+        let race = recorder.start();
+        let depth = |recorder: &mut Recorder<_>, frames: &[i32]| {
+            stepped(recorder, &race, frames);
+            recorder.show(Frame(0), Duration::ZERO);
+            let Entry::Show { rollback, .. } = recorder.lines.pop().unwrap().entry else {
+                panic!()
+            };
+            rollback
+        };
+        assert_eq!(depth(&mut recorder, &[0, 1, 2, 3]), 0);
+        assert_eq!(depth(&mut recorder, &[1, 2, 3, 3, 4]), 3);
+        assert_eq!(depth(&mut recorder, &[4, 5]), 1);
+        let snapshot = Certified { frame: Frame(1), hash: Hash::default(), signers: Seats::ALL };
+        recorder.notice(Event::Loaded { snapshot, why: LoadReason::Repair });
+        assert_eq!(depth(&mut recorder, &[2, 3, 4, 5, 6]), 0);
+    }
+
+    #[test]
+    fn a_glitch_survives_a_rollback_and_is_over_once_settled() {
+        let mut recorder = recorder();
+        let start = recorder.start();
+        let sound = stepped(&mut self::recorder(), &start, &[0, 1]);
+        stepped(&mut recorder, &start, &[0]);
+        recorder.glitch();
+        let spoiled = stepped(&mut recorder, &start, &[0, 1]);
+        assert_ne!(spoiled, sound);
+        assert_eq!(stepped(&mut recorder, &start, &[0, 1]), spoiled);
+        recorder.settled(Frame(1), &INPUTS, &spoiled);
+        assert_eq!(stepped(&mut recorder, &start, &[0, 1]), sound);
+    }
+}

@@ -1,0 +1,149 @@
+//! The simulator: a race's real [racers](crate::racer) on a virtual clock and network.
+//!
+//! Virtual time counts from the launch. Whatever is due first happens next, so one plan always gives
+//! the same record. A wake-up is one event: the process takes in what had arrived when it began, and
+//! is busy for as long as its work is charged.
+
+mod batch;
+mod faults;
+mod post;
+mod process;
+mod station;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use skidline_sync::{CheckedSignatures, FRAMES_PER_SECOND, PerSeat, Seat, Seats, Time};
+
+use crate::plan::Plan;
+use crate::record::Record;
+use crate::scenario::Onset;
+pub use batch::{RunError, run_many};
+use faults::Step;
+use post::Post;
+pub use post::{Packet, Passage};
+pub use process::VirtualMachine;
+use station::Station;
+
+/// Runs one race to its end.
+pub fn run(plan: &Plan) -> Finished {
+    Sim::new(plan).finish()
+}
+
+/// A simulated race that is over.
+#[derive(Clone, Debug)]
+pub struct Finished {
+    pub record: Record,
+    /// The seats whose processes were still running long after the race should have ended.
+    pub hung: Seats,
+}
+
+/// One simulated race. Tests can step it, and see, drop and inject its datagrams.
+pub struct Sim<'a> {
+    plan: &'a Plan,
+    now: Time,
+    limit: Time,
+    timetable: BTreeSet<(Time, Step)>,
+    stations: PerSeat<Station>,
+    post: Post<'a>,
+    checked: CheckedSignatures,
+    record: Record,
+    /// Some peer has settled the last frame.
+    finished: bool,
+}
+
+impl<'a> Sim<'a> {
+    /// Launches the race.
+    pub fn new(plan: &'a Plan) -> Sim<'a> {
+        let mut sim = Sim {
+            plan,
+            now: Time(0),
+            limit: time_limit(plan),
+            timetable: BTreeSet::new(),
+            stations: PerSeat::default(),
+            post: Post::default(),
+            checked: CheckedSignatures::default(),
+            record: Record::new(plan.roster.clone(), Some(plan.scenario.to_toml())),
+            finished: false,
+        };
+        sim.schedule_launch();
+        sim
+    }
+
+    /// Shows `tap` every datagram as it is sent, before the network model has its say.
+    pub fn tap(&mut self, tap: impl FnMut(Packet) -> Passage + 'a) {
+        self.post.tap = Some(Box::new(tap));
+    }
+
+    /// Has `datagram` reach the machine of `to` at `due`, from the address that `from` has now.
+    pub fn inject(&mut self, due: Time, from: Seat, to: Seat, datagram: &[u8]) {
+        self.post.inject(due.max(self.now), from, to, datagram);
+    }
+
+    /// The time of the last event.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// When the first peer showed its first frame: what `at_s` counts from.
+    pub fn racing_since(&self) -> Option<Time> {
+        self.post.racing_since
+    }
+
+    /// The record so far.
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// Does the next thing that is due. Returns false once the race is over or has hung.
+    pub fn step(&mut self) -> bool {
+        let due = |(seat, station): (Seat, &Station)| Some((station.due(&self.post, seat)?, seat));
+        let wake_up = self.stations.iter().filter_map(due).min();
+        let scheduled = self.timetable.first().copied();
+        match (scheduled, wake_up) {
+            (_, None) if !self.expects_a_process() => return false,
+            (Some((at, step)), _) if wake_up.is_none_or(|(wake_at, _)| at <= wake_at) => {
+                self.timetable.pop_first();
+                self.now = self.now.max(at);
+                self.take(step);
+            }
+            (_, Some((at, seat))) if at <= self.limit => {
+                self.now = self.now.max(at);
+                self.wake(seat);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Runs the rest of the race.
+    pub fn finish(mut self) -> Finished {
+        while self.step() {}
+        let hung = Seats::ALL.filter(|seat| self.stations[seat].due(&self.post, seat).is_some());
+        Finished { record: self.record, hung }
+    }
+
+    fn wake(&mut self, seat: Seat) {
+        let news = self.stations[seat].wake(self.now, seat, &mut self.post, &mut self.record);
+        if news.showed && self.post.racing_since.is_none() {
+            self.post.racing_since = Some(news.at);
+            self.schedule(|onset| match onset {
+                Onset::Racing(after) => Some(news.at + after),
+                _ => None,
+            });
+        }
+        if news.finished && !self.finished {
+            self.finished = true;
+            self.schedule(|onset| (onset == Onset::Finish).then_some(news.at));
+        }
+    }
+}
+
+/// Far longer than the race can take: many times its length, its faults, and every timeout.
+fn time_limit(plan: &Plan) -> Time {
+    let scenario = &plan.scenario;
+    let slowest = Seats::ALL.iter().map(|seat| scenario.step_cost(seat)).max().unwrap_or_default();
+    let second = Duration::from_secs(1) + slowest * FRAMES_PER_SECOND as u32;
+    let faults: f64 = scenario.faults.iter().flat_map(|f| [f.at_s, f.for_s]).flatten().sum();
+    Time(0) + second.mul_f64(10.0 * scenario.seconds) + Duration::from_secs_f64(faults + 120.0)
+}

@@ -1,0 +1,80 @@
+//! Many simulated races on all cores. Each is checked and reduced to its report as soon as it ends,
+//! so memory holds one record for each core, however many races there are.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc;
+use std::{panic, thread};
+
+use crate::check::{Promise, Violation};
+use crate::plan::Plan;
+use crate::record::{BadFile, race_name};
+use crate::report::{Report, Summary};
+use crate::scenario::ScenarioError;
+
+/// Why a run stopped short.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    #[error(transparent)]
+    File(#[from] BadFile),
+    #[error(transparent)]
+    Scenario(#[from] ScenarioError),
+    #[error("race {race} panicked; scenario {scenario:?} with seed {seed} runs it alone")]
+    Panic { race: usize, scenario: String, seed: u64 },
+}
+
+/// Runs and checks the races `plan_of(0..races)`, writing each one's folder under `out` if given.
+///
+/// `each` gets the reports in the order of the races, so nothing depends on the number of cores.
+pub fn run_many(
+    races: usize,
+    plan_of: impl Fn(usize) -> Plan + Sync,
+    out: Option<&Path>,
+    mut each: impl FnMut(usize, &Report),
+) -> Result<Summary, RunError> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let next = AtomicUsize::new(0);
+    let claim = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|&race| race < races);
+    thread::scope(|scope| {
+        let (done, reports) = mpsc::sync_channel(cores);
+        for _ in 0..cores.min(races) {
+            let (done, plan_of) = (done.clone(), &plan_of);
+            // Sending fails, and so ends the worker, once an error has ended the run.
+            scope.spawn(move || {
+                let mut races = std::iter::from_fn(claim);
+                races
+                    .try_for_each(|race| done.send((race, run_one(race, &plan_of(race), out))).ok())
+            });
+        }
+        drop(done);
+
+        let (mut summary, mut early, mut turn) = (Summary::default(), BTreeMap::new(), 0);
+        for (race, report) in reports {
+            early.insert(race, report?);
+            while let Some(report) = early.remove(&turn) {
+                summary.add(turn, &report);
+                each(turn, &report);
+                turn += 1;
+            }
+        }
+        Ok(summary)
+    })
+}
+
+fn run_one(race: usize, plan: &Plan, out: Option<&Path>) -> Result<Report, RunError> {
+    let finished = panic::catch_unwind(|| super::run(plan)).map_err(|_| RunError::Panic {
+        race,
+        scenario: plan.scenario.name.clone(),
+        seed: plan.seed.0,
+    })?;
+    if let Some(out) = out {
+        finished.record.write(&out.join(race_name(race)))?;
+    }
+    let mut report = Report::of(&finished.record)?;
+    report.verdict.violations.extend((finished.hung & plan.scenario.honest()).iter().map(|seat| {
+        let what = "its process was still running at the simulator's time limit".into();
+        Violation { promise: Promise::Ending, seat: Some(seat), frame: None, what }
+    }));
+    Ok(report)
+}

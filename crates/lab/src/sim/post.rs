@@ -1,0 +1,205 @@
+//! Simulated datagrams between the network model's verdict and the receiver's `receive`:
+//! addresses, the time in flight, and socket buffers.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use skidline_sync::{PerSeat, Seat, Time};
+
+use crate::network::{Lane, Network};
+
+/// A socket's buffer as Linux gives it when asked for more than its default limit.
+const SOCKET_BYTES: usize = 2 * 212_992;
+/// About what the kernel counts against that buffer for each datagram, beyond its bytes.
+const SOCKET_OVERHEAD: usize = 768;
+
+/// A datagram being sent, as a [tap](super::Sim::tap) sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<'a> {
+    pub sent: Time,
+    /// How long after frame 0 that is, on the scale of `at_s`.
+    pub racing_for: Option<Duration>,
+    pub from: Seat,
+    pub to: Seat,
+    pub bytes: &'a [u8],
+}
+
+/// What a tap does with a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Passage {
+    /// It takes its chances on the network.
+    Pass,
+    Drop,
+}
+
+/// The address that `seat` had after moving `moves` times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Address {
+    seat: Seat,
+    moves: u32,
+}
+
+impl Address {
+    pub fn original(seat: Seat) -> Address {
+        Address { seat, moves: 0 }
+    }
+}
+
+pub(super) struct Outgoing {
+    pub lane: Lane,
+    pub to: Seat,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Datagram {
+    pub due: Time,
+    /// Keeps datagrams that are due together in the order they were sent.
+    number: u64,
+    pub source: Address,
+    destination: Address,
+    pub bytes: Vec<u8>,
+}
+
+type Tap<'a> = dyn FnMut(Packet) -> Passage + 'a;
+
+#[derive(Default)]
+pub(super) struct Post<'a> {
+    pub tap: Option<Box<Tap<'a>>>,
+    pub racing_since: Option<Time>,
+    inboxes: PerSeat<Inbox>,
+    count: u64,
+    /// Buffers to use again, so that a datagram costs no allocation.
+    spare: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    moves: u32,
+    in_flight: BinaryHeap<Reverse<Datagram>>,
+    socket: VecDeque<Datagram>,
+    socket_bytes: usize,
+}
+
+impl Post<'_> {
+    pub fn copy(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let mut buffer = self.spare.pop().unwrap_or_default();
+        buffer.clear();
+        buffer.extend_from_slice(bytes);
+        buffer
+    }
+
+    pub fn recycle(&mut self, buffer: Vec<u8>) {
+        self.spare.push(buffer);
+    }
+
+    /// Carries a datagram that leaves at `sent`, in a wake-up that began `now`.
+    pub fn send(
+        &mut self,
+        now: Time,
+        sent: Time,
+        from: Seat,
+        destination: Address,
+        Outgoing { lane, to, bytes }: Outgoing,
+        network: &mut Network,
+    ) {
+        let racing_for = self.racing_since.map(|since| sent - since);
+        let packet = Packet { sent, racing_for, from, to, bytes: &bytes };
+        if self.tap.as_mut().is_none_or(|tap| tap(packet) == Passage::Pass) {
+            for delivery in network.send(sent, to, bytes.len(), lane) {
+                let mut copy = self.copy(&bytes);
+                delivery.damage(&mut copy);
+                self.launch(delivery.due, from, destination, copy);
+            }
+        }
+        self.recycle(bytes);
+        // Or datagrams would pile up without limit for a seat that never reads.
+        self.land(now, destination.seat);
+    }
+
+    pub fn inject(&mut self, due: Time, from: Seat, to: Seat, bytes: &[u8]) {
+        self.launch(due, from, self.address(to), bytes.to_vec());
+    }
+
+    /// When the next datagram for `seat` arrives, or arrived.
+    pub fn next_arrival(&self, seat: Seat) -> Option<Time> {
+        let inbox = &self.inboxes[seat];
+        let next = inbox.socket.front().or_else(|| inbox.in_flight.peek().map(|next| &next.0));
+        next.map(|datagram| datagram.due)
+    }
+
+    /// Takes the oldest datagram from the socket of `seat`.
+    pub fn receive(&mut self, now: Time, seat: Seat) -> Option<Datagram> {
+        self.land(now, seat);
+        let inbox = &mut self.inboxes[seat];
+        let datagram = inbox.socket.pop_front()?;
+        inbox.socket_bytes -= datagram.bytes.len() + SOCKET_OVERHEAD;
+        Some(datagram)
+    }
+
+    /// Loses what has arrived so far: a new process has a new socket.
+    pub fn clear_socket(&mut self, now: Time, seat: Seat) {
+        while let Some(datagram) = self.receive(now, seat) {
+            self.recycle(datagram.bytes);
+        }
+    }
+
+    /// Gives `seat` a new address. Whatever goes to an older one is lost.
+    pub fn move_house(&mut self, seat: Seat) {
+        self.inboxes[seat].moves += 1;
+    }
+
+    fn address(&self, seat: Seat) -> Address {
+        Address { seat, moves: self.inboxes[seat].moves }
+    }
+
+    fn launch(&mut self, due: Time, from: Seat, destination: Address, bytes: Vec<u8>) {
+        self.count += 1;
+        let (number, source) = (self.count, self.address(from));
+        let datagram = Datagram { due, number, source, destination, bytes };
+        self.inboxes[destination.seat].in_flight.push(Reverse(datagram));
+    }
+
+    /// Moves what has arrived by `now` into the socket, as far as it fits.
+    fn land(&mut self, now: Time, seat: Seat) {
+        let inbox = &mut self.inboxes[seat];
+        while let Some(next) = inbox.in_flight.peek_mut().filter(|next| next.0.due <= now) {
+            let Reverse(datagram) = PeekMut::pop(next);
+            let filled = inbox.socket_bytes + datagram.bytes.len() + SOCKET_OVERHEAD;
+            if datagram.destination.moves == inbox.moves && filled <= SOCKET_BYTES {
+                inbox.socket_bytes = filled;
+                inbox.socket.push_back(datagram);
+            } else {
+                self.spare.push(datagram.bytes);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn received(post: &mut Post, now: u64, seat: Seat) -> Vec<u64> {
+        std::iter::from_fn(|| post.receive(Time(now), seat)).map(|got| got.due.0).collect()
+    }
+
+    #[test]
+    fn an_unread_socket_keeps_the_oldest_datagrams_and_overflows() {
+        let (mut post, seat) = (Post::default(), Seat::new(0).unwrap());
+        (0..2000).rev().for_each(|due| post.inject(Time(due), seat, seat, &[0; 256]));
+        assert_eq!(received(&mut post, 1997, seat), Vec::from_iter(0..416));
+        assert_eq!(received(&mut post, 1998, seat), [1998]);
+    }
+
+    #[test]
+    fn datagrams_to_a_former_address_are_lost() {
+        let (mut post, seat) = (Post::default(), Seat::new(0).unwrap());
+        post.inject(Time(1), seat, seat, b"old");
+        post.move_house(seat);
+        post.inject(Time(2), seat, seat, b"new");
+        assert_eq!(received(&mut post, 9, seat), [2]);
+    }
+}

@@ -1,0 +1,122 @@
+//! One seat's simulated machine: a disk, and at most one process.
+
+use skidline_sync::{Bytes, CheckedSignatures, RaceResult, Seat, Time};
+
+use super::post::Post;
+use super::process::Process;
+use crate::plan::Plan;
+use crate::racer::Setup;
+use crate::record::{FaultLine, Record};
+use crate::scenario::{Disk, FaultKind};
+use crate::trace::{End, Entry, Line, Outcome};
+
+#[derive(Default)]
+pub(super) struct Station {
+    process: Option<Box<Process>>,
+    /// How many processes it has had.
+    lives: usize,
+    /// The result on its disk, and since when.
+    disk: Option<(Time, String)>,
+    /// How many faults of each of these kinds are on.
+    kills: u32,
+    pauses: u32,
+}
+
+/// What a wake-up tells the launcher.
+pub(super) struct News {
+    pub at: Time,
+    pub showed: bool,
+    pub finished: bool,
+}
+
+impl Station {
+    /// When its process next runs, if it has one that isn't paused. That may be overdue.
+    pub fn due(&self, post: &Post, seat: Seat) -> Option<Time> {
+        let process = self.process.as_ref().filter(|_| self.pauses == 0)?;
+        Some(process.due(post.next_arrival(seat)))
+    }
+
+    /// Starts a process. One that finds a valid result on the disk reports it and ends.
+    pub fn start(
+        &mut self,
+        now: Time,
+        seat: Seat,
+        plan: &Plan,
+        checked: &CheckedSignatures,
+        record: &mut Record,
+    ) {
+        let (trace, restarts) = (&mut record.traces[seat], self.lives);
+        self.lives += 1;
+        // A kill takes effect at the end of the wake-up that it falls in.
+        let now = now.max(Time(trace.last().map_or(0, |line| line.t)));
+        trace.push(Line { t: now.0, entry: Entry::Start { clock: None } });
+        if let Some(outcome) = self.saved_outcome(plan) {
+            let end = End { outcome, sent_bytes: 0, cpu_us: 0, wake_late_us: None, rss_kb: None };
+            return trace.push(Line { t: now.0, entry: Entry::End(end) });
+        }
+        let life = Bytes(plan.seed.derive("life", seat.index()).bytes("restart", restarts));
+        let setup = Setup { seat, restarts, life, checked: Some(checked.clone()) };
+        let mut process = Process::new(now, plan, setup);
+        record.faults.iter().for_each(|line| process.tell(now, line));
+        self.process = Some(Box::new(process));
+    }
+
+    /// Runs the process, which is [due](Station::due).
+    pub fn wake(&mut self, now: Time, seat: Seat, post: &mut Post, record: &mut Record) -> News {
+        let process = self.process.as_mut().expect("only a process is ever due");
+        let tick = process.run(now, post);
+        let (at, racer) = (process.busy_until(), &mut process.racer);
+        record.traces[seat].extend(racer.lines());
+        if let Some(end) = racer.end().filter(|_| !process.ended) {
+            process.ended = true;
+            if let Some(result) = racer.ending().and_then(|ending| ending.result()) {
+                let json = result.to_json();
+                self.disk = Some((at, json.clone()));
+                // The record keeps a result even if its disk is wiped later: it was reported.
+                record.results[seat] = Some(json);
+            }
+            record.traces[seat].push(Line { t: at.0, entry: Entry::End(end) });
+        }
+        let news = News { at, showed: tick.show.is_some(), finished: racer.has_finished() };
+        self.process.take_if(|_| tick.wake.is_none());
+        news
+    }
+
+    /// A fault has switched. `own` is its kind, if it names this seat.
+    pub fn tell(&mut self, now: Time, line: &FaultLine, own: Option<FaultKind>) {
+        let Some(process) = &mut self.process else { return };
+        process.tell(now, line);
+        if own == Some(FaultKind::Quit) {
+            process.racer.leave();
+        }
+        if own.is_some() {
+            process.interrupt(now);
+        }
+    }
+
+    pub fn pause(&mut self, on: bool) {
+        self.pauses = if on { self.pauses + 1 } else { self.pauses - 1 };
+    }
+
+    /// Begins a `kill` fault.
+    pub fn kill(&mut self, now: Time, disk: Disk) {
+        self.kills += 1;
+        self.process = None;
+        self.disk.take_if(|(since, _)| match disk {
+            Disk::Keep => false,
+            Disk::Old => now - *since < Disk::OLD_BY,
+            Disk::Empty => true,
+        });
+    }
+
+    /// Ends a `kill` fault, and says whether a new process is to start.
+    pub fn revive(&mut self) -> bool {
+        self.kills -= 1;
+        self.kills == 0 && self.lives > 0
+    }
+
+    fn saved_outcome(&self, plan: &Plan) -> Option<Outcome> {
+        let result = RaceResult::from_json(&self.disk.as_ref()?.1).ok()?;
+        Some(Outcome::of(&result.verify(&plan.roster).ok()?))
+    }
+}
