@@ -33,3 +33,7 @@ There is no global queue of datagrams. Each seat has a heap of those in flight, 
 when someone looks, and their buffers are used again. Traces stay in memory as values, and become JSON only with
 `--out`. Around a dummy session that sends 7 datagrams a frame and does nothing else, one `world` race took 69 to
 75 ms and checking it 13 ms (3 runs, test profile). The rest of a race's time is the session's own.
+
+With the first real session, which signs every frame, one `metro` race took 2.0 to 2.1 s and checking it 15 ms
+(3 runs, release, on a machine busy with other work). That misses the 1.9 s. About two thirds of it is Ed25519, although
+each signature is checked once for all eight peers, so the cure is fewer signatures and not a faster simulator.
