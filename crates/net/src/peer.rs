@@ -1,0 +1,149 @@
+//! The loop around a session: datagrams in, a tick, datagrams out, the result to disk, sleep.
+
+use std::io;
+use std::time::Duration;
+
+use skidline_sync::{Ending, Game, PerSeat, Seat, Session, Tick, Time, Wake};
+
+use crate::{DataFolder, Transport, now};
+
+/// How long one tick may spend reading datagrams before the game gets its turn.
+const DRAIN_BUDGET: Duration = Duration::from_millis(2);
+
+/// What a [`Peer`] drives: a [`Session`], or a wrapper that records or disturbs one.
+pub trait Endpoint {
+    /// The local controls.
+    type Input;
+    /// As [`Session::receive`].
+    fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat>;
+    /// As [`Session::tick`]. The datagrams hit the wire when `send` is dropped.
+    fn tick(&mut self, now: Time, input: Self::Input, send: impl FnMut(Seat, &[u8])) -> Tick;
+    /// As [`Session::ending`].
+    fn ending(&self) -> Option<&Ending>;
+}
+
+impl<G: Game> Endpoint for Session<G> {
+    type Input = G::Input;
+
+    fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
+        Session::receive(self, now, arrived, datagram)
+    }
+
+    fn tick(&mut self, now: Time, input: G::Input, send: impl FnMut(Seat, &[u8])) -> Tick {
+        Session::tick(self, now, input, send)
+    }
+
+    fn ending(&self) -> Option<&Ending> {
+        Session::ending(self)
+    }
+}
+
+/// One player's end of a race, on a real network.
+///
+/// ```no_run
+/// # use skidline_net::{Peer, Udp};
+/// # use skidline_sync::{Game, Session};
+/// # fn race<G: Game>(mut peer: Peer<Session<G>, Udp>, controls: fn() -> G::Input, draw: fn(&G::State))
+/// # -> std::io::Result<()> {
+/// loop {
+///     let tick = peer.tick(controls())?;
+///     if let (Some(_), Some((_, state))) = (tick.show, peer.session().screen()) {
+///         draw(state);
+///     }
+///     let Some(wake) = tick.wake else { break };
+///     peer.wait(wake)?;
+/// }
+/// println!("{:?}", peer.ending());
+/// # Ok(()) }
+/// ```
+pub struct Peer<E, T> {
+    session: E,
+    transport: T,
+    data: DataFolder,
+    /// The race is over, and its result, if it has one, is on disk.
+    saved: bool,
+}
+
+impl<E: Endpoint, T: Transport> Peer<E, T> {
+    /// Joins the parts. The session must have been made with the time of [`now`].
+    pub fn new(session: E, transport: T, data: DataFolder) -> Self {
+        Peer { session, transport, data, saved: false }
+    }
+
+    /// Takes in what has arrived, advances the race with the controls as they are now, and sends.
+    ///
+    /// Go on until [`Tick::wake`] is `None`: after the end a peer lingers for stragglers.
+    /// It fails only if the socket is broken or the result can't be saved.
+    pub fn tick(&mut self, input: E::Input) -> io::Result<Tick> {
+        let backlog = self.drain()?;
+        let mut outbox = Outbox(&mut self.transport);
+        let mut tick = self.session.tick(now(), input, move |to, bytes| outbox.send(to, bytes));
+        self.save()?;
+        if backlog && let Some(wake) = &mut tick.wake {
+            wake.at = now();
+        }
+        Ok(tick)
+    }
+
+    /// Sleeps until the next tick is due. A game that sleeps in its own way need not call it.
+    pub fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        self.transport.wait(wake)
+    }
+
+    /// How the race ended, once any result is safely on disk.
+    pub fn ending(&self) -> Option<&Ending> {
+        self.session.ending().filter(|_| self.saved)
+    }
+
+    /// The session.
+    pub fn session(&self) -> &E {
+        &self.session
+    }
+
+    /// The session, for example to leave the race.
+    pub fn session_mut(&mut self) -> &mut E {
+        &mut self.session
+    }
+
+    /// Reads datagrams until there are none or the budget is spent. Says whether some are left.
+    fn drain(&mut self) -> io::Result<bool> {
+        let deadline = now() + DRAIN_BUDGET;
+        loop {
+            let mut homes = PerSeat::default();
+            let more = self.transport.receive(|arrival| {
+                if let Some(seat) = self.session.receive(now(), arrival.at, arrival.bytes) {
+                    homes[seat] = Some(arrival.source);
+                }
+            })?;
+            for (seat, home) in homes.iter() {
+                home.inspect(|&source| self.transport.follow(seat, source));
+            }
+            if !more || now() >= deadline {
+                return Ok(more);
+            }
+        }
+    }
+
+    fn save(&mut self) -> io::Result<()> {
+        if let Some(ending) = self.session.ending().filter(|_| !self.saved) {
+            ending.result().map(|result| self.data.save(result)).transpose()?;
+            self.saved = true;
+        }
+        Ok(())
+    }
+}
+
+/// Flushes when dropped, so that the datagrams of a tick go in one batch and yet before its physics.
+struct Outbox<'a, T: Transport>(&'a mut T);
+
+impl<T: Transport> Outbox<'_, T> {
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        self.0.send(to, datagram);
+    }
+}
+
+impl<T: Transport> Drop for Outbox<'_, T> {
+    fn drop(&mut self) {
+        self.0.flush();
+    }
+}

@@ -1,0 +1,39 @@
+//! What a peer needs from a network: unreliable datagrams to seats, and a way to sleep.
+
+use std::io;
+
+use skidline_sync::{Seat, Time, Wake};
+
+/// A datagram as it came in. Nothing about it is trusted yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival<'a, Source> {
+    /// Its content.
+    pub bytes: &'a [u8],
+    /// When it reached the machine, by [`now`](crate::now). That may be well before it is read.
+    pub at: Time,
+    /// Where it seems to come from.
+    pub source: Source,
+}
+
+/// Carries datagrams between seats. It may lose, repeat, reorder and damage them.
+///
+/// Only [`wait`](Transport::wait) blocks. A datagram that can't be sent is lost, not an error.
+pub trait Transport {
+    /// Where a datagram came from, such as a socket address.
+    type Source: Copy;
+
+    /// Queues a datagram.
+    fn send(&mut self, to: Seat, datagram: &[u8]);
+
+    /// Sends what is queued, in order.
+    fn flush(&mut self);
+
+    /// Hands one small batch of datagrams to `deliver`, and says whether more may be waiting.
+    fn receive(&mut self, deliver: impl FnMut(Arrival<Self::Source>)) -> io::Result<bool>;
+
+    /// The newest authentic datagram of `seat` came from `source`: send there from now on.
+    fn follow(&mut self, seat: Seat, source: Self::Source);
+
+    /// Sleeps until `wake` says. It may return early, as it does on a signal.
+    fn wait(&mut self, wake: Wake) -> io::Result<()>;
+}

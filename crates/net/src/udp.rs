@@ -1,0 +1,135 @@
+//! Plain UDP: one socket, and an address for each other seat.
+
+#[cfg_attr(target_os = "linux", path = "udp/linux.rs")]
+#[cfg_attr(not(target_os = "linux"), path = "udp/portable.rs")]
+mod socket;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use skidline_sync::{PerSeat, Seat, Time, Wake};
+
+use crate::{Arrival, Transport, now};
+use socket::Socket;
+
+/// The most datagrams in one system call.
+const BATCH: usize = 32;
+/// Longer datagrams are dropped. It is above the session's limit to leave room for a wrapper's header.
+const LONGEST: usize = 1280;
+/// This many datagrams between two sleeps is a flood.
+const FLOOD: usize = 64;
+/// The longest sleep in a flood, so that the kernel's queue doesn't fill and drop honest datagrams.
+const FLOOD_SLEEP: Duration = Duration::from_millis(3);
+/// How long to sleep lightly after a flood was last seen.
+const FLOOD_MEMORY: Duration = Duration::from_secs(1);
+
+/// Where a seat's datagrams are sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Route {
+    /// Nowhere, until the seat is heard from.
+    #[default]
+    Unknown,
+    /// Here, until the seat is heard from somewhere else.
+    Roaming(SocketAddr),
+    /// Always here. For a proxy, whose datagrams may come from another port than it listens on.
+    Pinned(SocketAddr),
+}
+
+/// A [`Transport`] over one UDP socket.
+pub struct Udp {
+    socket: Socket,
+    routes: PerSeat<Route>,
+    /// The queued datagrams, end to end.
+    outgoing: Vec<u8>,
+    /// The destination and the end in `outgoing` of each.
+    queued: Vec<(SocketAddr, usize)>,
+    received_since_sleep: usize,
+    flooded_until: Time,
+}
+
+impl Udp {
+    /// Takes over a bound socket.
+    pub fn new(socket: UdpSocket, routes: PerSeat<Route>) -> io::Result<Udp> {
+        socket.set_nonblocking(true)?;
+        Ok(Udp {
+            socket: Socket::new(socket)?,
+            routes,
+            outgoing: Vec::new(),
+            queued: Vec::new(),
+            received_since_sleep: 0,
+            flooded_until: Time(0),
+        })
+    }
+}
+
+impl Transport for Udp {
+    type Source = SocketAddr;
+
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        if let Route::Roaming(address) | Route::Pinned(address) = self.routes[to] {
+            self.outgoing.extend_from_slice(datagram);
+            self.queued.push((address, self.outgoing.len()));
+        }
+    }
+
+    fn flush(&mut self) {
+        let mut start = 0;
+        self.socket.send(
+            self.queued
+                .drain(..)
+                .map(|(to, end)| (to, &self.outgoing[std::mem::replace(&mut start, end)..end])),
+        );
+        self.outgoing.clear();
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(Arrival<SocketAddr>)) -> io::Result<bool> {
+        let read = self.socket.receive(|arrival| {
+            if arrival.bytes.len() <= LONGEST {
+                deliver(arrival);
+            }
+        });
+        match read {
+            Ok(count) => {
+                self.received_since_sleep += count;
+                Ok(count == BATCH)
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
+            Err(error) if is_passing(&error) => Ok(true),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn follow(&mut self, seat: Seat, source: SocketAddr) {
+        if !matches!(self.routes[seat], Route::Pinned(_)) {
+            self.routes[seat] = Route::Roaming(source);
+        }
+    }
+
+    fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        let now = now();
+        if std::mem::take(&mut self.received_since_sleep) >= FLOOD {
+            self.flooded_until = now + FLOOD_MEMORY;
+        }
+        let mut span = wake.at - now;
+        if now < self.flooded_until {
+            span = span.min(FLOOD_SLEEP);
+        }
+        if span.is_zero() {
+            return Ok(());
+        }
+        match self.socket.sleep(span, wake.on_datagram) {
+            Err(error) if !is_passing(&error) => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A signal, or the ICMP echo of an earlier datagram, which anyone can forge.
+fn is_passing(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(
+        error.kind(),
+        Interrupted | ConnectionRefused | ConnectionReset | HostUnreachable | NetworkUnreachable
+    )
+}

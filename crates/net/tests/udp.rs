@@ -1,0 +1,95 @@
+//! The UDP transport, on loopback.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use skidline_net::{Route, Transport, Udp, now};
+use skidline_sync::{PerSeat, Seat, Time, Wake};
+
+fn seat(index: usize) -> Seat {
+    Seat::new(index).unwrap()
+}
+
+/// A transport with these routes to seats 0, 1 and so on, and its own address.
+fn udp(routes: &[Route]) -> (Udp, SocketAddr) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap();
+    let routes = PerSeat::from_fn(|seat| routes.get(seat.index()).copied().unwrap_or_default());
+    (Udp::new(socket, routes).unwrap(), address)
+}
+
+fn send(udp: &mut Udp, to: usize, datagram: &[u8]) {
+    udp.send(seat(to), datagram);
+    udp.flush();
+}
+
+/// Waits for `count` datagrams.
+fn receive(udp: &mut Udp, count: usize) -> Vec<(Vec<u8>, Time, SocketAddr)> {
+    let give_up = now() + Duration::from_secs(20);
+    let mut got = Vec::new();
+    while got.len() < count {
+        assert!(now() < give_up, "only {} of {count} datagrams came", got.len());
+        udp.wait(Wake { at: give_up, on_datagram: true }).unwrap();
+        udp.receive(|arrival| got.push((arrival.bytes.to_vec(), arrival.at, arrival.source)))
+            .unwrap();
+    }
+    got
+}
+
+#[test]
+fn more_than_a_batch_arrives_whole_past_bad_routes() {
+    let (mut listener, address) = udp(&[]);
+    let wrong_family = Route::Roaming("[::1]:9".parse().unwrap());
+    let closed = Route::Roaming("127.0.0.1:1".parse().unwrap());
+    let (mut sender, from) = udp(&[wrong_family, closed, Route::Unknown, Route::Roaming(address)]);
+    let datagrams: Vec<_> = (0..50).map(|n| vec![n; usize::from(n) * 24]).collect();
+    for datagram in &datagrams {
+        (0..4).for_each(|to| sender.send(seat(to), datagram));
+    }
+    sender.flush();
+    let mut got = receive(&mut listener, datagrams.len());
+    got.sort();
+    assert!(got.iter().map(|(bytes, ..)| bytes).eq(&datagrams));
+    assert!(got.iter().all(|&(.., source)| source == from));
+    sender.receive(|_| panic!("nothing was sent to it")).unwrap();
+}
+
+#[test]
+fn an_overlong_datagram_is_dropped_not_cut() {
+    let (mut listener, address) = udp(&[]);
+    let (mut sender, _) = udp(&[Route::Roaming(address)]);
+    send(&mut sender, 0, &[1; 4000]);
+    send(&mut sender, 0, b"short");
+    assert_eq!(receive(&mut listener, 1)[0].0, b"short");
+}
+
+#[test]
+fn a_seat_is_followed_unless_pinned() {
+    let (mut first, old) = udp(&[]);
+    let (mut second, new) = udp(&[]);
+    let (mut sender, _) = udp(&[Route::Roaming(old), Route::Pinned(old), Route::Unknown]);
+    for to in 0..3 {
+        sender.follow(seat(to), new);
+        send(&mut sender, to, &[to as u8]);
+    }
+    assert_eq!(receive(&mut first, 1)[0].0, [1]);
+    let mut followed: Vec<_> = receive(&mut second, 2).iter().map(|got| got.0[0]).collect();
+    followed.sort();
+    assert_eq!(followed, [0, 2]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_sleeper_is_not_woken_and_still_learns_when_datagrams_came() {
+    let (mut listener, address) = udp(&[]);
+    let (mut sender, _) = udp(&[Route::Roaming(address)]);
+    // The kernel turns timestamps on in the background, so the first few may be taken on reading.
+    let timed = (0..100).any(|_| {
+        send(&mut sender, 0, b"early");
+        let at = now() + Duration::from_millis(30);
+        listener.wait(Wake { at, on_datagram: false }).unwrap();
+        assert!(now() >= at);
+        receive(&mut listener, 1)[0].1 < at
+    });
+    assert!(timed);
+}
