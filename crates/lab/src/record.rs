@@ -28,6 +28,11 @@ pub fn race_name(index: usize) -> String {
     format!("race-{index:04}")
 }
 
+/// The index that a race's folder is named for.
+pub fn race_index(folder: &Path) -> Option<usize> {
+    folder.file_name()?.to_str()?.strip_prefix("race-")?.parse().ok()
+}
+
 /// One race.
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -116,8 +121,7 @@ pub fn race_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
     let mut races = Vec::new();
     for entry in fs::read_dir(folder).map_err(bad)? {
         let path = entry.map_err(bad)?.path();
-        let number = path.file_name().and_then(|name| name.to_str()?.strip_prefix("race-"));
-        if let Some(index) = number.and_then(|number| number.parse::<usize>().ok()) {
+        if let Some(index) = race_index(&path) {
             races.push((index, path));
         }
     }

@@ -1,0 +1,54 @@
+//! The `skidline` command.
+//!
+//! Exit status: 0 all is well, 1 a promise is broken or a result is invalid, 2 bad usage or a bad file.
+
+mod flag;
+mod keys;
+mod peer;
+mod race;
+mod run;
+mod wire;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Peer-to-peer kart races with no server, and the tools to prove that they are fair.
+#[derive(Parser)]
+#[command(name = "skidline", version)]
+enum Command {
+    /// Runs races in real time: one process for each peer, real UDP, real signals for faults.
+    Race(run::RunArgs),
+    /// Runs races on a virtual clock and network, on all cores.
+    Sim(run::RunArgs),
+    /// Runs one peer, with a bot at the button. Ctrl-C leaves the race politely.
+    Peer(peer::PeerArgs),
+    /// Holds recorded traces against every promise.
+    Check(run::CheckArgs),
+    /// Checks a result offline, trusting the roster alone.
+    Verify(keys::VerifyArgs),
+    /// Makes a player's key.
+    Keygen(keys::KeygenArgs),
+    /// Makes the roster of a race from its players' public keys.
+    Roster(keys::RosterArgs),
+    /// One peer as `race` starts it.
+    #[command(hide = true)]
+    RacePeer,
+}
+
+fn main() -> ExitCode {
+    let done = match Command::parse() {
+        Command::Race(args) => race::race(args),
+        Command::Sim(args) => run::sim(args),
+        Command::Peer(args) => peer::by_hand(args),
+        Command::Check(args) => run::check(args),
+        Command::Verify(args) => keys::verify(args),
+        Command::Keygen(args) => keys::keygen(args),
+        Command::Roster(args) => keys::roster(args),
+        Command::RacePeer => peer::launched(),
+    };
+    done.unwrap_or_else(|error| {
+        eprintln!("skidline: {}", format!("{error:#}").replace('\n', " "));
+        ExitCode::from(2)
+    })
+}

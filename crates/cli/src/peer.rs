@@ -1,0 +1,58 @@
+//! `peer`, and the processes of `race`: the lab's racer on a real socket and a real clock.
+
+mod by_hand;
+mod impaired;
+mod launched;
+mod machine;
+mod traced;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+use skidline_lab::trace::Outcome;
+use skidline_net::{Peer, Transport, now};
+use skidline_sync::Tick;
+
+use crate::flag::Flag;
+pub use by_hand::{PeerArgs, by_hand};
+pub use launched::launched;
+use machine::Lateness;
+use traced::Traced;
+
+/// What one kind of peer does around each tick.
+trait Host {
+    fn before_tick(&mut self, _racer: &mut Traced) -> Result<()> {
+        Ok(())
+    }
+    fn after_tick(&mut self, _racer: &Traced, _tick: &Tick) -> Result<()> {
+        Ok(())
+    }
+    /// The race is over for this seat, and any result is on disk.
+    fn ended(&mut self, _outcome: Outcome) {}
+}
+
+/// Races and lingers, leaving politely when `quit` is raised.
+fn drive(mut peer: Peer<Traced, impl Transport>, quit: &Flag, host: &mut impl Host) -> Result<()> {
+    let resumed = Flag::on(&[Signal::SIGCONT])?;
+    let mut lateness = Lateness::new();
+    let mut ended = false;
+    loop {
+        if quit.take() {
+            peer.session_mut().racer.leave();
+        }
+        host.before_tick(peer.session_mut())?;
+        let tick = peer.tick(()).context("the socket or the data folder failed")?;
+        host.after_tick(peer.session(), &tick)?;
+        if !ended && peer.ending().is_some() {
+            ended = true;
+            peer.session_mut().end(&lateness).into_iter().for_each(|outcome| host.ended(outcome));
+        }
+        peer.session_mut().trace.check()?;
+        let Some(wake) = tick.wake else { return Ok(()) };
+        let due = wake.at.max(now());
+        peer.wait(wake)?;
+        // Being stopped is a fault of the scenario, not of the machine's scheduler.
+        if !resumed.take() {
+            lateness.record(due, now());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! `skidline peer`: one seat, on the real network as it is.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail};
+use nix::sys::signal::Signal;
+use skidline_lab::plan::Plan;
+use skidline_lab::scenario::{GameSpec, Scenario};
+use skidline_lab::seed::Seed;
+use skidline_lab::trace::Outcome;
+use skidline_net::{DataFolder, Peer, RosterFile, Udp, read_key};
+use skidline_sync::{Roster, Seat, SecretKey};
+
+use super::machine::clock_name;
+use super::traced::{TraceFile, Traced};
+use super::{Flag, Host, drive};
+use crate::keys::describe;
+
+#[derive(clap::Args)]
+pub struct PeerArgs {
+    /// This player's key file, from `keygen`.
+    #[arg(long)]
+    key: PathBuf,
+    /// The roster of the race.
+    #[arg(long)]
+    roster: PathBuf,
+    /// The folder that gets result.json.
+    #[arg(long)]
+    data: PathBuf,
+    /// The address to listen on [default: this seat's in the roster]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The trace file to append to.
+    #[arg(long, default_value = "/dev/null")]
+    trace: PathBuf,
+    /// Always send to this seat here, as through a proxy. Other seats are sought at the roster's
+    /// address, and followed if they move.
+    #[arg(long = "peer", value_name = "SEAT=IP:PORT", value_parser = pin, value_delimiter = ',')]
+    pinned: Vec<(Seat, SocketAddr)>,
+    /// About how long the race lasts. The same on every peer.
+    #[arg(long, default_value_t = 60)]
+    seconds: u32,
+    /// Extra game state. The same on every peer.
+    #[arg(long, default_value_t = 0)]
+    state_bytes: usize,
+    /// The bot's mean rate of presses.
+    #[arg(long, default_value_t = GameSpec::default().presses_per_s)]
+    presses_per_s: f64,
+}
+
+fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
+    let (seat, address) = text.split_once('=').context("expected SEAT=IP:PORT")?;
+    Ok((Seat::try_from(seat.parse::<u8>()?).map_err(anyhow::Error::msg)?, address.parse()?))
+}
+
+pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
+    let quit = Flag::on(&[Signal::SIGINT])?;
+    let (key, file) = (read_key(&args.key)?, RosterFile::read(&args.roster)?);
+    let roster = &file.roster;
+    let seat = roster.seat_of(&key.public());
+    let seat =
+        seat.with_context(|| format!("the key in {} is not in the roster", args.key.display()))?;
+    let pinned = BTreeMap::from_iter(args.pinned.iter().copied());
+    if let Some(seat) = pinned.keys().find(|&&seat| !roster.seats().contains(seat)) {
+        bail!("--peer: the roster has no seat {seat}");
+    }
+    let plan = plan(&args, roster, seat, key)?;
+    let listen = args.listen.or(file.address(seat));
+    let listen = listen.context("the roster has no address for this seat, so give --listen")?;
+    let socket = UdpSocket::bind(listen).with_context(|| format!("can't listen on {listen}"))?;
+    let data = DataFolder::open(&args.data)?;
+    let trace = TraceFile::start(&args.trace, clock_name())?;
+
+    if let Some(statement) = data.saved_result(roster) {
+        trace.end_at_once(&statement)?;
+        println!("{}", describe(&statement));
+    } else {
+        let udp = Udp::new(socket, file.routes(&pinned))?;
+        let peer = Peer::new(Traced::new(&plan, seat, 0, trace)?, udp, data.clone());
+        drive(peer, &quit, &mut Announcer { data, roster })?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A plan with the real roster and key. The track comes from the race's name, which all peers share.
+fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<Plan> {
+    let PeerArgs { state_bytes, presses_per_s, .. } = *args;
+    let game = GameSpec { state_bytes, presses_per_s, step_us: 0 };
+    let scenario = Scenario { seconds: args.seconds.into(), game, ..Scenario::default() };
+    // The flags get the same checks as a scenario file.
+    let mut plan =
+        Plan::new(Scenario::parse(&scenario.to_toml())?, Seed(0).derive(roster.race(), 0));
+    plan.roster = roster.clone();
+    plan.keys[seat] = key;
+    Ok(plan)
+}
+
+/// Prints how the race ended, as the disk has it.
+struct Announcer<'a> {
+    data: DataFolder,
+    roster: &'a Roster,
+}
+
+impl Host for Announcer<'_> {
+    fn ended(&mut self, outcome: Outcome) {
+        match self.data.saved_result(self.roster) {
+            Some(statement) => println!("{}", describe(&statement)),
+            None => println!("{outcome}; no result"),
+        }
+    }
+}

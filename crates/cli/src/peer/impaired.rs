@@ -1,0 +1,117 @@
+//! The scenario's bad network on top of real UDP.
+//!
+//! The sender decides a datagram's fate and sends it at once, in an envelope that says when it is
+//! due. The receiver holds it until then, so the delay costs neither of them a wake-up.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::io;
+use std::net::SocketAddr;
+
+use skidline_lab::network::{Lane, Network};
+use skidline_net::{Arrival, Transport, Udp, now};
+use skidline_sync::{Seat, Time, Wake};
+
+/// The most datagrams held at once, as any network has its limits. Three floods stay below it.
+const MOST_HELD: usize = 4096;
+/// The most that one call delivers.
+const BATCH: usize = 32;
+
+/// The sending half.
+pub struct Stamper {
+    pub network: Network,
+    /// Time 0 of the network model.
+    launched: Time,
+    envelope: Vec<u8>,
+}
+
+impl Stamper {
+    pub fn new(network: Network, launched: Time) -> Stamper {
+        Stamper { network, launched, envelope: Vec::new() }
+    }
+
+    /// Gives `send` an envelope for each time that the datagram is to arrive.
+    pub fn stamp(&mut self, lane: Lane, to: Seat, datagram: &[u8], mut send: impl FnMut(&[u8])) {
+        let sent = Time(0) + (now() - self.launched);
+        for delivery in self.network.send(sent, to, datagram.len(), lane) {
+            let due = (self.launched.0 + delivery.due.0).to_le_bytes();
+            self.envelope.clear();
+            self.envelope.extend_from_slice(&due);
+            self.envelope.extend_from_slice(datagram);
+            delivery.damage(&mut self.envelope[due.len()..]);
+            send(&self.envelope);
+        }
+    }
+}
+
+/// The receiving half.
+pub struct Holder {
+    udp: Udp,
+    held: BinaryHeap<Reverse<Held>>,
+    /// Keeps datagrams that are due together in the order they came.
+    count: u64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Held {
+    due: Time,
+    count: u64,
+    source: SocketAddr,
+    bytes: Vec<u8>,
+}
+
+impl Holder {
+    pub fn new(udp: Udp) -> Holder {
+        Holder { udp, held: BinaryHeap::new(), count: 0 }
+    }
+}
+
+impl Transport for Holder {
+    type Source = SocketAddr;
+
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        self.udp.send(to, datagram);
+    }
+
+    fn flush(&mut self) {
+        self.udp.flush();
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(Arrival<SocketAddr>)) -> io::Result<bool> {
+        let more = self.udp.receive(|Arrival { bytes, at, source }| {
+            if let Some((due, bytes)) = bytes.split_first_chunk()
+                && self.held.len() < MOST_HELD
+            {
+                let due = Time(u64::from_le_bytes(*due)).max(at);
+                self.count += 1;
+                self.held.push(Reverse(Held {
+                    due,
+                    count: self.count,
+                    source,
+                    bytes: bytes.into(),
+                }));
+            }
+        })?;
+        let now = now();
+        for _ in 0..BATCH {
+            let Some(held) = self.held.peek_mut().filter(|held| held.0.due <= now) else {
+                return Ok(more);
+            };
+            let Reverse(held) = PeekMut::pop(held);
+            deliver(Arrival { bytes: &held.bytes, at: held.due, source: held.source });
+        }
+        Ok(true)
+    }
+
+    fn follow(&mut self, seat: Seat, source: SocketAddr) {
+        self.udp.follow(seat, source);
+    }
+
+    fn wait(&mut self, mut wake: Wake) -> io::Result<()> {
+        if let Some(Reverse(next)) = self.held.peek().filter(|_| wake.on_datagram) {
+            wake.at = wake.at.min(next.due);
+        }
+        self.udp.wait(wake)
+    }
+}

@@ -1,0 +1,115 @@
+//! One process of `skidline race`: a peer behind the scenario's network, switched by the launcher.
+
+use std::fs;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
+use skidline_lab::network::Network;
+use skidline_lab::plan::Plan;
+use skidline_lab::record::{FAULTS_FILE, FaultLine, SCENARIO_FILE, trace_file};
+use skidline_lab::scenario::Scenario;
+use skidline_lab::seed::Seed;
+use skidline_net::{DataFolder, Peer, Route, Udp, now};
+use skidline_sync::{Frame, PerSeat, Tick, Time};
+
+use super::impaired::{Holder, Stamper};
+use super::traced::{TraceFile, Traced};
+use super::{Flag, Host, drive};
+use crate::wire::{News, ORDERS, Orders, READ_FAULTS, Report, Who};
+
+/// Frames between two reports of progress.
+const REPORT_EVERY: i32 = 60;
+
+pub fn launched() -> Result<ExitCode> {
+    let orders = std::env::var(ORDERS).context("only `skidline race` starts this command")?;
+    let orders: Orders = serde_json::from_str(&orders)?;
+    // SIGKILL ends even a stopped process. Elsewhere, the next report finds the pipe broken.
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+    ensure!(std::os::unix::process::parent_id() == orders.launcher_pid, "the launcher is gone");
+
+    let Who { seat, restarts, .. } = orders.who;
+    let quit = Flag::on(&[Signal::SIGINT])?;
+    let mut launcher = Launcher::new(&orders)?;
+    let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None)?;
+    let plan = Plan::new(Scenario::load(&orders.folder.join(SCENARIO_FILE))?, Seed(orders.seed));
+    let data = DataFolder::open(&orders.data)?;
+    if let Some(statement) = data.saved_result(&plan.roster) {
+        trace.end_at_once(&statement)?;
+        return Ok(ExitCode::SUCCESS);
+    }
+
+    let socket = io::stdin().as_fd().try_clone_to_owned()?.into();
+    let udp = Udp::new(socket, PerSeat(orders.addresses.0.map(Route::Roaming)))?;
+    let mut racer = Traced::new(&plan, seat, restarts, trace)?;
+    let network = Network::new(&plan, seat, restarts);
+    racer.stamper = Some(Stamper::new(network, Time(orders.launched_us)));
+    launcher.read_faults(&mut racer)?;
+    launcher.report(News::Ready)?;
+    drive(Peer::new(racer, Holder::new(udp), data), &quit, &mut launcher)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// This process's end of the [wire](crate::wire).
+struct Launcher {
+    who: Who,
+    faults_file: PathBuf,
+    faults_changed: Flag,
+    faults_applied: usize,
+    next_report: Frame,
+    finished: bool,
+}
+
+impl Launcher {
+    fn new(orders: &Orders) -> Result<Launcher> {
+        Ok(Launcher {
+            who: orders.who,
+            faults_file: orders.folder.join(FAULTS_FILE),
+            faults_changed: Flag::on(&[READ_FAULTS])?,
+            faults_applied: 0,
+            next_report: Frame(0),
+            finished: false,
+        })
+    }
+
+    fn report(&self, news: News) -> Result<()> {
+        Report { who: self.who, t: now().0, news }.send().context("the launcher is gone")
+    }
+
+    fn read_faults(&mut self, racer: &mut Traced) -> Result<()> {
+        let text = fs::read_to_string(&self.faults_file)?;
+        // A line that is still being written has a signal of its own to come.
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        for line in whole.skip(self.faults_applied) {
+            let line: FaultLine = serde_json::from_str(line)?;
+            racer.racer.apply(&line);
+            if let Some(stamper) = &mut racer.stamper {
+                stamper.network.set_fault(line.fault, line.on);
+            }
+            self.faults_applied += 1;
+        }
+        Ok(())
+    }
+}
+
+impl Host for Launcher {
+    fn before_tick(&mut self, racer: &mut Traced) -> Result<()> {
+        if self.faults_changed.take() { self.read_faults(racer) } else { Ok(()) }
+    }
+
+    fn after_tick(&mut self, racer: &Traced, tick: &Tick) -> Result<()> {
+        if let Some(frame) = tick.show.filter(|&frame| frame >= self.next_report) {
+            self.next_report = frame + REPORT_EVERY;
+            self.report(News::Showed(frame))?;
+        }
+        if !self.finished && racer.racer.has_finished() {
+            self.finished = true;
+            self.report(News::Finished)?;
+        }
+        Ok(())
+    }
+}

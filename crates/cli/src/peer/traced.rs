@@ -1,0 +1,112 @@
+//! The racer as a [`Peer`](skidline_net::Peer) drives it, with its trace file.
+//!
+//! No datagram leaves before the lines that led to it are written. So whatever another seat saw of
+//! this one is in its trace even after SIGKILL, for one write in each tick that sends.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use skidline_lab::plan::Plan;
+use skidline_lab::racer::{Racer, Setup};
+use skidline_lab::trace::{End, Entry, Line, Outcome, Writer};
+use skidline_net::{Endpoint, FileError, fresh_life, now};
+use skidline_sync::{Ending, Seat, Statement, Tick, Time};
+
+use super::impaired::Stamper;
+use super::machine::{Lateness, RealMachine, cpu_time, peak_rss_kb};
+
+/// A trace file that keeps its first error until asked, as a tick has no way to return one.
+pub struct TraceFile {
+    path: PathBuf,
+    writer: Writer,
+    error: Option<io::Error>,
+}
+
+impl TraceFile {
+    /// Opens it, and adds this process's `start`.
+    pub fn start(path: &Path, clock: Option<String>) -> Result<TraceFile> {
+        let writer = Writer::append(path).map_err(FileError::about("trace", path))?;
+        let mut trace = TraceFile { path: path.into(), writer, error: None };
+        trace.write(&Line { t: now().0, entry: Entry::Start { clock } });
+        trace.check()?;
+        Ok(trace)
+    }
+
+    /// Adds the `end` of a process that found the result in its data folder.
+    pub fn end_at_once(mut self, statement: &Statement) -> Result<()> {
+        let (outcome, cpu_us) = (Outcome::of(statement), cpu_time().as_micros() as u64);
+        let end = End { outcome, sent_bytes: 0, cpu_us, wake_late_us: None, rss_kb: None };
+        self.write(&Line { t: now().0, entry: Entry::End(end) });
+        self.check()
+    }
+
+    pub fn check(&mut self) -> Result<()> {
+        Ok(self.error.take().map_or(Ok(()), Err).map_err(FileError::about("trace", &self.path))?)
+    }
+
+    fn write(&mut self, line: &Line) {
+        self.error = self.error.take().or(self.writer.write(line).err());
+    }
+
+    fn flush(&mut self) {
+        self.error = self.error.take().or(self.writer.flush().err());
+    }
+}
+
+pub struct Traced {
+    pub racer: Racer<RealMachine>,
+    pub trace: TraceFile,
+    /// The scenario's network, unless the real one is to be used as it is.
+    pub stamper: Option<Stamper>,
+}
+
+impl Traced {
+    pub fn new(plan: &Plan, seat: Seat, restarts: usize, trace: TraceFile) -> Result<Traced> {
+        let setup = Setup { seat, restarts, life: fresh_life(), checked: None };
+        Ok(Traced { racer: Racer::new(plan, setup, RealMachine)?, trace, stamper: None })
+    }
+
+    /// Writes the `end` line, if the race is over.
+    pub fn end(&mut self, lateness: &Lateness) -> Option<Outcome> {
+        let end = End {
+            cpu_us: cpu_time().as_micros() as u64,
+            wake_late_us: Some(lateness.summary()),
+            rss_kb: peak_rss_kb(),
+            ..self.racer.end()?
+        };
+        self.trace.write(&Line { t: now().0, entry: Entry::End(end) });
+        Some(end.outcome)
+    }
+}
+
+/// The racer reads the clock for itself, and has a bot at the controls.
+impl Endpoint for Traced {
+    type Input = ();
+
+    fn receive(&mut self, _now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
+        self.racer.receive(arrived, datagram)
+    }
+
+    fn tick(&mut self, _now: Time, (): (), mut send: impl FnMut(Seat, &[u8])) -> Tick {
+        let mut sent = false;
+        let tick = self.racer.tick(|lane, to, datagram| {
+            sent = true;
+            match &mut self.stamper {
+                Some(stamper) => stamper.stamp(lane, to, datagram, |envelope| send(to, envelope)),
+                None => send(to, datagram),
+            }
+        });
+        self.racer.lines().for_each(|line| self.trace.write(&line));
+        if sent {
+            self.trace.flush();
+        }
+        // Only now do the datagrams leave. Their due times were fixed before the physics.
+        drop(send);
+        tick
+    }
+
+    fn ending(&self) -> Option<&Ending> {
+        self.racer.ending()
+    }
+}

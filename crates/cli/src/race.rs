@@ -1,0 +1,59 @@
+//! `skidline race`: races in real time, with a process for each peer.
+
+mod heat;
+mod launcher;
+mod spawner;
+mod station;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use nix::sys::signal::Signal;
+use skidline_lab::figures::Figure;
+use skidline_lab::record::race_name;
+use skidline_lab::report::Summary;
+
+use crate::flag::Flag;
+use crate::run::{Findings, Run, RunArgs};
+
+/// What a shell reports for a program ended by Ctrl-C.
+const INTERRUPTED: u8 = 130;
+/// A peer woken this late once in a hundred times misses refreshes whatever the network does.
+const OVERLOADED_MS: f64 = 4.0;
+
+pub fn race(args: RunArgs) -> Result<ExitCode> {
+    let run = Run::prepare(args)?;
+    let interrupt = Flag::on(&[Signal::SIGINT, Signal::SIGTERM])?;
+    let scratch;
+    let folder = match &run.out {
+        Some(out) => out,
+        None => {
+            scratch = tempfile::tempdir().context("can't make a folder for the traces")?;
+            scratch.path()
+        }
+    };
+    let plans = (0..run.races).map(|race| run.plan(race)).collect();
+    let Some(troubles) = launcher::run(plans, folder, &interrupt)? else {
+        eprintln!("interrupted: every peer is stopped");
+        return Ok(INTERRUPTED.into());
+    };
+
+    let folders: Vec<_> = (0..run.races).map(|race| folder.join(race_name(race))).collect();
+    let findings = Findings::read(&folders)?;
+    let status = findings.announce(run.out.as_deref())?;
+    warn_of_overload(&findings.summary);
+    troubles.iter().for_each(|trouble| eprintln!("skidline: {trouble}"));
+    Ok(if troubles.is_empty() { status } else { ExitCode::FAILURE })
+}
+
+fn warn_of_overload(summary: &Summary) {
+    let spreads =
+        summary.scenarios.values().filter_map(|tally| tally.figures.get(&Figure::WakeLateMs));
+    let worst = spreads.map(|spread| spread.worst()).fold(0.0, f64::max);
+    if worst > OVERLOADED_MS {
+        println!(
+            "\nThe machine was overloaded: it woke some peers {worst:.0} ms late or more once in a \
+             hundred times. Stalls and drops may be its doing, not the network's."
+        );
+    }
+}

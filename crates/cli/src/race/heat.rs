@@ -1,0 +1,205 @@
+//! One race of a run: its eight stations, and the timetable of its starts and faults.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use skidline_lab::plan::Plan;
+use skidline_lab::record::{FAULTS_FILE, FaultLine, Record};
+use skidline_lab::scenario::{Fault, FaultKind, Onset};
+use skidline_net::now;
+use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Time};
+
+use super::spawner::{Spawner, bind, explain};
+use super::station::Station;
+use crate::wire::{News, Orders, Report, Who};
+
+/// A race with no news for this long has hung: it is well past every timeout of the protocol.
+const HUNG_AFTER: Duration = Duration::from_secs(90);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Start(Seat),
+    /// The end of a fault comes before the beginning of another at the same time.
+    Off(usize),
+    On(usize),
+}
+
+pub struct Heat {
+    plan: Plan,
+    folder: PathBuf,
+    stations: Vec<Station>,
+    timetable: BTreeSet<(Time, Step)>,
+    /// The seats whose first process is yet to report.
+    awaited: Seats,
+    /// The newest frame reported shown.
+    shown: Option<Frame>,
+    finished: bool,
+    last_news: Time,
+}
+
+impl Heat {
+    /// Makes the race's folder and sockets. Its processes start as their steps come due.
+    pub fn launch(race: usize, plan: Plan, folder: PathBuf) -> Result<Heat> {
+        Record::new(plan.roster.clone(), Some(plan.scenario.to_toml())).write(&folder)?;
+        let sockets = Seats::ALL.iter().map(|_| bind()).collect::<Result<Vec<_>>>()?;
+        let addresses = sockets.iter().map(|socket| socket.local_addr());
+        let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
+        let launched = now();
+        let killed = plan.scenario.named_by(|fault| fault.kind == FaultKind::Kill);
+        let stations = Seats::ALL.iter().zip(sockets).map(|(seat, socket)| {
+            let data = folder.join(format!("seat-{seat}.data"));
+            // An interrupted run with this seed may have left a result there that would verify.
+            let _ = fs::remove_dir_all(&data);
+            let orders = Orders {
+                launcher_pid: std::process::id(),
+                who: Who { race, seat, restarts: 0 },
+                seed: plan.seed.0,
+                launched_us: launched.0,
+                folder: folder.clone(),
+                data,
+                addresses: PerSeat::from_fn(|seat| addresses[seat.index()]),
+            };
+            Station::new(orders, socket, killed.contains(seat))
+        });
+        let stations = stations.collect();
+        let awaited = Seats::ALL - plan.scenario.absent();
+        let starts =
+            awaited.iter().map(|seat| (launched + plan.start_offset(seat), Step::Start(seat)));
+        let timetable = starts.collect();
+        let (shown, finished, last_news) = (None, false, launched);
+        let mut heat =
+            Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news };
+        heat.schedule(|onset| (onset == Onset::Launch).then_some(launched));
+        Ok(heat)
+    }
+
+    /// When [`step`](Heat::step) next has something to do.
+    pub fn next_step(&self) -> Option<Time> {
+        self.timetable.first().map(|&(at, _)| at)
+    }
+
+    /// Takes the first step of the timetable.
+    pub fn step(&mut self, spawner: &mut Spawner) -> Result<()> {
+        self.last_news = now();
+        match self.timetable.pop_first() {
+            Some((_, Step::Start(seat))) => self.stations[seat.index()].start(spawner),
+            Some((_, Step::On(fault))) => self.switch(fault, true, spawner),
+            Some((_, Step::Off(fault))) => self.switch(fault, false, spawner),
+            None => Ok(()),
+        }
+    }
+
+    pub fn hear(&mut self, report: Report, spawner: &Spawner) {
+        let (seat, t) = (report.who.seat, Time(report.t));
+        self.last_news = now();
+        match report.news {
+            News::Ready => {
+                self.stations[seat.index()].ready(report.who.restarts, spawner);
+                if self.awaited == seat.into() {
+                    self.schedule(|onset| {
+                        (onset == Onset::Start).then_some(t + Onset::START_DELAY)
+                    });
+                }
+                self.awaited.remove(seat);
+            }
+            News::Showed(frame) => {
+                if self.shown.is_none() {
+                    self.schedule(|onset| match onset {
+                        Onset::Racing(after) => Some(t + after),
+                        _ => None,
+                    });
+                }
+                self.shown = self.shown.max(Some(frame));
+            }
+            News::Finished if !self.finished => {
+                self.finished = true;
+                self.schedule(|onset| (onset == Onset::Finish).then_some(t));
+            }
+            News::Finished => {}
+        }
+    }
+
+    pub fn exited(&mut self, seat: Seat) {
+        self.stations[seat.index()].exited();
+    }
+
+    /// How far along it is, from 0 to 1.
+    pub fn progress(&self) -> f64 {
+        let frames = self.plan.scenario.seconds * f64::from(FRAMES_PER_SECOND);
+        self.shown.map_or(0.0, |frame| (f64::from(frame.0) / frames).min(1.0))
+    }
+
+    /// Whether no process runs, and none will again.
+    pub fn is_over(&self) -> bool {
+        !self.stations.iter().any(Station::is_running) && !self.expects_a_process()
+    }
+
+    pub fn has_hung(&self) -> bool {
+        now() - self.last_news > HUNG_AFTER && !self.expects_a_process()
+    }
+
+    /// Ends what is left of it, such as a process that is paused for good.
+    pub fn close(self, spawner: &mut Spawner) -> Result<()> {
+        let closed = self.stations.into_iter().try_for_each(|station| station.close(spawner));
+        closed.with_context(|| self.folder.display().to_string())
+    }
+
+    fn expects_a_process(&self) -> bool {
+        self.timetable.iter().any(|&(_, step)| match step {
+            Step::Start(_) => true,
+            Step::Off(fault) => {
+                matches!(self.fault(fault).kind, FaultKind::Kill | FaultKind::Pause)
+            }
+            Step::On(_) => false,
+        })
+    }
+
+    fn fault(&self, index: usize) -> &Fault {
+        &self.plan.scenario.faults[index]
+    }
+
+    /// Puts on the timetable the faults whose onset now has a time.
+    fn schedule(&mut self, time_of: impl Fn(Onset) -> Option<Time>) {
+        for (index, fault) in self.plan.scenario.faults.iter().enumerate() {
+            self.timetable.extend(time_of(fault.onset()).map(|at| (at, Step::On(index))));
+        }
+    }
+
+    fn switch(&mut self, index: usize, on: bool, spawner: &mut Spawner) -> Result<()> {
+        let fault = self.fault(index).clone();
+        let t = self.log(index, on)?;
+        if let Some(lasts) = fault.lasts().filter(|_| on) {
+            self.timetable.insert((t + lasts, Step::Off(index)));
+        }
+        for (seat, station) in Seats::ALL.iter().zip(&mut self.stations) {
+            match fault.kind {
+                // Each sender loses or delays its own datagrams, so all must know.
+                FaultKind::Cut | FaultKind::Delay => station.notify(spawner),
+                _ if !fault.seats.contains(seat) => {}
+                FaultKind::Absent => {}
+                FaultKind::Pause => station.pause(on, spawner),
+                FaultKind::Quit => station.quit(spawner),
+                FaultKind::Kill if on => station.kill(&fault, spawner)?,
+                FaultKind::Kill => station.revive(spawner)?,
+                FaultKind::Clock | FaultKind::Glitch | FaultKind::Diverge | FaultKind::Lie => {
+                    station.notify(spawner);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a line to `faults.jsonl`, and returns its time.
+    fn log(&self, fault: usize, on: bool) -> Result<Time> {
+        let mut file =
+            File::options().append(true).open(self.folder.join(FAULTS_FILE)).map_err(explain)?;
+        let t = now();
+        let line = serde_json::to_string(&FaultLine { t: t.0, fault, on, clock: None })? + "\n";
+        file.write_all(line.as_bytes())?;
+        Ok(t)
+    }
+}

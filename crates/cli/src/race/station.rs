@@ -1,0 +1,148 @@
+//! One seat's machine as the launcher sees it: an address, a disk, and at most one process.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use nix::sys::signal::Signal;
+use nix::unistd::Pid;
+use skidline_lab::record::result_file;
+use skidline_lab::scenario::{Disk, Fault};
+use skidline_net::{DataFolder, Transport, Udp};
+
+use super::spawner::{Spawner, bind};
+use crate::wire::Orders;
+
+pub struct Station {
+    /// For its next process.
+    orders: Orders,
+    /// Held while a process may yet need it, so that the address stays this seat's.
+    socket: Option<UdpSocket>,
+    /// Sockets that it has moved away from, held so that no other race gets their stray datagrams.
+    former_sockets: Vec<UdpSocket>,
+    may_restart: bool,
+    process: Option<Process>,
+    /// How many `kill` faults are on.
+    kills: usize,
+    /// How many `pause` faults are on.
+    pauses: usize,
+}
+
+struct Process {
+    pid: Pid,
+    /// Until it is, a signal could stop it or end it before it has its handlers, so signals wait.
+    ready: bool,
+    quitting: bool,
+}
+
+impl Station {
+    pub fn new(orders: Orders, socket: UdpSocket, may_restart: bool) -> Station {
+        let (socket, former_sockets) = (Some(socket), Vec::new());
+        Station { orders, socket, former_sockets, may_restart, process: None, kills: 0, pauses: 0 }
+    }
+
+    /// Whether it has a process that is not paused.
+    pub fn is_running(&self) -> bool {
+        self.process.is_some() && self.pauses == 0
+    }
+
+    pub fn start(&mut self, spawner: &mut Spawner) -> Result<()> {
+        let Some(socket) = &self.socket else { return Ok(()) };
+        // What was sent to a seat with no process is lost.
+        let mut unread = Udp::new(socket.try_clone()?, Default::default())?;
+        while unread.receive(|_| ())? {}
+
+        let pid = spawner.spawn(&self.orders, socket)?;
+        self.process = Some(Process { pid, ready: false, quitting: false });
+        self.orders.who.restarts += 1;
+        self.socket.take_if(|_| !self.may_restart);
+        Ok(())
+    }
+
+    /// The process that followed `restarts` others is ready: it gets the signals that waited.
+    pub fn ready(&mut self, restarts: usize, spawner: &Spawner) {
+        let current = restarts + 1 == self.orders.who.restarts;
+        let Some(process) = self.process.as_mut().filter(|_| current) else { return };
+        process.ready = true;
+        if process.quitting {
+            self.signal(Signal::SIGINT, spawner);
+        }
+        if self.pauses > 0 {
+            self.signal(Signal::SIGSTOP, spawner);
+        }
+    }
+
+    pub fn exited(&mut self) {
+        self.process = None;
+    }
+
+    pub fn pause(&mut self, on: bool, spawner: &Spawner) {
+        self.pauses = if on { self.pauses + 1 } else { self.pauses - 1 };
+        self.signal(if self.pauses > 0 { Signal::SIGSTOP } else { Signal::SIGCONT }, spawner);
+    }
+
+    pub fn quit(&mut self, spawner: &Spawner) {
+        self.process.iter_mut().for_each(|process| process.quitting = true);
+        self.signal(Signal::SIGINT, spawner);
+    }
+
+    /// Tells the process, ready or not, that a fault has switched.
+    pub fn notify(&self, spawner: &Spawner) {
+        self.process
+            .iter()
+            .for_each(|process| spawner.signal(process.pid, crate::wire::READ_FAULTS));
+    }
+
+    /// Begins a `kill` fault.
+    pub fn kill(&mut self, fault: &Fault, spawner: &mut Spawner) -> Result<()> {
+        self.kills += 1;
+        let result = self.stop(spawner)?;
+        let age = fs::metadata(&result).and_then(|file| file.modified()).map(|at| at.elapsed());
+        let forgotten = |age: Duration| match fault.disk {
+            Disk::Keep => false,
+            Disk::Old => age < Disk::OLD_BY,
+            Disk::Empty => true,
+        };
+        // The result is the only thing in the folder, so without it the folder is as it first was.
+        if age.is_ok_and(|age| forgotten(age.unwrap_or_default())) {
+            fs::remove_dir_all(&self.orders.data)?;
+        }
+        if fault.new_address {
+            self.former_sockets.extend(self.socket.replace(bind()?));
+        }
+        Ok(())
+    }
+
+    /// Ends a `kill` fault.
+    pub fn revive(&mut self, spawner: &mut Spawner) -> Result<()> {
+        self.kills -= 1;
+        let had_a_process = self.orders.who.restarts > 0;
+        if self.kills == 0 && had_a_process { self.start(spawner) } else { Ok(()) }
+    }
+
+    /// Ends the process, if there is one, and leaves only the trace and the result.
+    pub fn close(mut self, spawner: &mut Spawner) -> Result<()> {
+        self.stop(spawner)?;
+        Ok(fs::remove_dir_all(&self.orders.data)?)
+    }
+
+    /// Kills the process and copies any result into the race's record. Returns the original's path.
+    fn stop(&mut self, spawner: &mut Spawner) -> Result<PathBuf> {
+        if let Some(process) = self.process.take() {
+            spawner.kill(process.pid);
+        }
+        let result = DataFolder::open(&self.orders.data)?.result_path();
+        if result.exists() {
+            fs::copy(&result, self.orders.folder.join(result_file(self.orders.who.seat)))?;
+        }
+        Ok(result)
+    }
+
+    fn signal(&self, signal: Signal, spawner: &Spawner) {
+        if let Some(process) = self.process.as_ref().filter(|process| process.ready) {
+            spawner.signal(process.pid, signal);
+        }
+    }
+}

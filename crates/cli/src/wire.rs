@@ -1,0 +1,68 @@
+//! What the launcher of `race` and its peers' processes tell each other.
+//!
+//! A process starts with its [`Orders`] in the environment and its bound socket as standard input.
+//! It sends [`Report`]s down standard output, one pipe that all processes share. To switch a fault
+//! the launcher adds the line to `faults.jsonl` and sends [`READ_FAULTS`]. None of this costs a
+//! system call in an ordinary frame, or a thread or a file for each process in the launcher.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use nix::sys::signal::Signal;
+use serde::{Deserialize, Serialize};
+use skidline_sync::{Frame, PerSeat, Seat};
+
+/// The environment variable that holds the orders, as JSON.
+pub const ORDERS: &str = "SKIDLINE_ORDERS";
+
+/// Ignored by default, so it can't kill a process that is not listening yet.
+pub const READ_FAULTS: Signal = Signal::SIGURG;
+
+/// Which process of which race.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Who {
+    pub race: usize,
+    pub seat: Seat,
+    /// How many processes the seat had before.
+    pub restarts: usize,
+}
+
+/// All that a launched process is told. The scenario is in `folder`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Orders {
+    pub launcher_pid: u32,
+    pub who: Who,
+    pub seed: u64,
+    /// The race's launch on the machine's clock: time 0 of the network model.
+    pub launched_us: u64,
+    pub folder: PathBuf,
+    pub data: PathBuf,
+    /// As at the launch. A seat that has moved since must be found by its datagrams.
+    pub addresses: PerSeat<SocketAddr>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub who: Who,
+    /// On the machine's clock.
+    pub t: u64,
+    pub news: News,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum News {
+    /// It handles signals now, and will die with the launcher.
+    Ready,
+    /// It showed this frame: its first, and then one now and then.
+    Showed(Frame),
+    /// It settled the last frame.
+    Finished,
+}
+
+impl Report {
+    /// One short write, which a pipe never mixes with another's.
+    pub fn send(&self) -> io::Result<()> {
+        io::stdout().write_all((serde_json::to_string(self)? + "\n").as_bytes())
+    }
+}

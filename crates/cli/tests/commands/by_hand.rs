@@ -1,0 +1,71 @@
+//! `peer`, started as an outside program would start it.
+
+use std::net::{Ipv4Addr, UdpSocket};
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use crate::{Bench, Running, wait_until};
+
+/// A loopback address that no other run of these tests has, so that fixed ports are safe.
+fn host() -> Ipv4Addr {
+    Ipv4Addr::from(127 << 24 | 1 << 23 | std::process::id())
+}
+
+/// Keys and a roster for seats that listen on `ports`.
+fn enrol(ports: &[u16]) -> Bench {
+    let bench = Bench::new();
+    let player = |(seat, port)| {
+        format!("{}@{}:{port} ", bench.ok(&format!("keygen {seat}.key")).trim(), host())
+    };
+    bench.ok(&format!("roster {}", ports.iter().enumerate().map(player).collect::<String>()));
+    bench
+}
+
+fn peer(bench: &Bench, seat: usize, more: &str) -> Running {
+    let files = format!("--key {seat}.key --data data-{seat} --trace seat-{seat}.jsonl");
+    bench.start(&format!("peer --roster roster.json {files} {more}"))
+}
+
+#[test]
+fn peers_race_to_one_result_which_a_later_process_reports() {
+    let bench = enrol(&[7001, 7002, 7003]);
+    let said = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 3")).map(Running::ok);
+    assert!(said[0].contains("finished") && said.iter().all(|text| *text == said[0]), "{said:?}");
+    bench.ok("verify data-1/result.json --roster roster.json");
+    assert!(!bench.read("seat-0.jsonl").contains(bench.read("0.key").trim()));
+
+    assert_eq!(peer(&bench, 0, "--seconds 3").ok(), said[0]);
+    assert_eq!(bench.events("seat-0.jsonl", "start").len(), 2);
+    assert_eq!(bench.events("seat-0.jsonl", "end")[1]["outcome"], "finished");
+}
+
+#[test]
+fn ctrl_c_leaves_politely_and_the_rest_finish() {
+    let bench = enrol(&[7011, 7012, 7013, 7014, 7015]);
+    let peers = [0, 1, 2, 3, 4].map(|seat| peer(&bench, seat, "--seconds 8"));
+    wait_until("seat 4 races", || !bench.events("seat-4.jsonl", "show").is_empty());
+    peers[4].signal(Signal::SIGINT);
+    let said = peers.map(Running::ok);
+    assert!(said[0].contains("removed 4"), "{said:?}");
+    assert_eq!(bench.events("seat-4.jsonl", "end")[0]["outcome"], "left");
+}
+
+#[test]
+fn a_proxy_stays_on_the_link_though_it_sends_from_another_port() {
+    let bench = enrol(&[7021, 7022]);
+    let peers = [0, 1].map(|seat| {
+        let [front, back] = [(); 2].map(|()| UdpSocket::bind((host(), 0)).unwrap());
+        let pin = format!("--seconds 3 --peer {}={}", 1 - seat, front.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let mut buffer = [0; 2000];
+            front.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            while let Ok(len) = front.recv(&mut buffer) {
+                back.send_to(&buffer[..len], (host(), 7024 - seat as u16)).unwrap();
+            }
+        });
+        // The roster's addresses lead nowhere, and nothing reads what is sent to `back`.
+        peer(&bench, seat, &format!("{pin} --listen {}:{}", host(), 7023 + seat))
+    });
+    assert!(peers.map(Running::ok).iter().all(|said| said.contains("finished")));
+}
