@@ -1,5 +1,6 @@
 //! Inputs: each seat's signed stream of one value for every frame.
 
+pub mod chain;
 pub mod proof;
 pub mod run;
 pub mod signer;

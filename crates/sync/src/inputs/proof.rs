@@ -19,7 +19,7 @@ pub enum Proof {
 impl Proof {
     pub fn cheater(&self) -> Seat {
         match self {
-            Proof::Inputs(one, _) => one.seat,
+            Proof::Inputs(one, _) => one.seat(),
             Proof::Stances(one, _) => one.seat,
         }
     }
@@ -27,16 +27,12 @@ impl Proof {
     pub fn holds(&self, notary: &Notary) -> bool {
         match self {
             Proof::Inputs(one, other) => {
-                let (a, b) = (&one.body, &other.body);
                 let differs =
-                    |frame| a.value(frame).zip(b.value(frame)).is_some_and(|(a, b)| a != b);
-                one.seat == other.seat
-                    && a.term == b.term
-                    && a.is_well_formed()
-                    && b.is_well_formed()
-                    && (a.first().0..=a.last.0).map(Frame).any(differs)
-                    && notary.check(one)
-                    && notary.check(other)
+                    |frame| one.value(frame).zip(other.value(frame)).is_some_and(|(a, b)| a != b);
+                (one.seat(), one.term()) == (other.seat(), other.term())
+                    && one.holds(notary)
+                    && other.holds(notary)
+                    && (one.first().0..=one.last().0).map(Frame).any(differs)
             }
             Proof::Stances(one, other) => {
                 one.seat == other.seat

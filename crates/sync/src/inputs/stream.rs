@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::FIRST_FRAME;
+use super::chain::ChainLink;
 use super::run::Claim;
 use crate::rulings::lineup::{Lineup, Term};
 use crate::{Frame, Seat};
@@ -47,16 +48,12 @@ impl Stream {
     }
 
     pub fn fit(&self, claim: &Claim, term: &Term) -> Fit<'_> {
-        let run = &claim.body;
-        let (first, last) = (run.first().max(term.from), run.last.min(term.until - 1));
+        let (first, last) = (claim.first().max(term.from), claim.last().min(term.until - 1));
         let overlap = (first.max(self.first).0..=last.min(self.held()).0).map(Frame);
-        for frame in overlap.filter(|&frame| self.value(frame) != run.value(frame)) {
+        for frame in overlap.filter(|&frame| self.value(frame) != claim.value(frame)) {
             let differs = |earlier: &&Claim| {
-                earlier.body.term == run.term
-                    && earlier
-                        .body
-                        .value(frame)
-                        .is_some_and(|value| Some(value) != run.value(frame))
+                earlier.term() == claim.term()
+                    && earlier.value(frame).is_some_and(|value| Some(value) != claim.value(frame))
             };
             if let Some(earlier) = self.claims.iter().rev().find(differs) {
                 return Fit::Contradicts(earlier);
@@ -65,19 +62,36 @@ impl Stream {
         if (first..=last).contains(&(self.held() + 1)) { Fit::Extends } else { Fit::Useless }
     }
 
-    /// Takes in a claim that [`fit`](Self::fit)s, and whose signature is good.
+    /// Takes in a claim that [`fit`](Self::fit)s and holds.
     pub fn extend(&mut self, claim: Claim, term: &Term) {
-        let frames = ((self.held() + 1).0..term.until.0).map(Frame);
-        self.values.extend(frames.map_while(|frame| claim.body.value(frame)));
+        self.claims.pop_back_if(|newest| newest.run == claim.run);
         self.claims.push_back(claim);
+        self.follow_newest(term);
+    }
+
+    /// Takes in a link, if it belongs to the newest claim's chain and adds to it.
+    pub fn prolong(&mut self, frame: Frame, link: ChainLink, term: &Term) -> bool {
+        let good = self.claims.back_mut().is_some_and(|newest| newest.prolong(frame, link));
+        self.follow_newest(term);
+        good
+    }
+
+    pub fn newest(&self) -> Option<&Claim> {
+        self.claims.back()
+    }
+
+    fn follow_newest(&mut self, term: &Term) {
+        let Some(newest) = self.claims.back() else { return };
+        let frames = ((self.held() + 1).0..term.until.0).map(Frame);
+        self.values.extend(frames.map_while(|frame| newest.value(frame)));
     }
 
     /// The claim that takes a peer who holds everything before `frame` the furthest.
     pub fn claim_for(&self, frame: Frame, lineup: &Lineup) -> Option<&Claim> {
         let useful = |claim: &&Claim| {
-            let term = lineup.terms(claim.seat).get(usize::from(claim.body.term));
+            let term = lineup.terms(claim.seat()).get(claim.term());
             term.is_some_and(|term| (term.from..term.until).contains(&frame))
-                && (claim.body.first()..=claim.body.last).contains(&frame)
+                && (claim.first()..=claim.last()).contains(&frame)
         };
         self.claims.iter().rev().filter(|_| frame <= self.held()).find(useful)
     }
@@ -100,7 +114,9 @@ impl Stream {
             self.values.drain(..((frame - self.first) as usize).min(self.values.len()));
             self.first = frame;
         }
-        while self.claims.front().is_some_and(|claim| claim.body.last < frame) {
+        // The newest claim stays: its chain may yet go on.
+        while self.claims.front().is_some_and(|claim| claim.last() < frame && self.claims.len() > 1)
+        {
             self.claims.pop_front();
         }
     }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gossip::Message;
 use crate::checkpoints::CheckpointCertificate;
+use crate::inputs::chain::ChainLink;
 use crate::inputs::run::Claim;
 use crate::rejoin::snapshot::PieceId;
 use crate::rulings::Height;
@@ -32,6 +33,8 @@ pub struct Header {
 pub enum Part {
     Report(Report),
     Inputs(Claim),
+    /// A link of the chain of the seat's newest run: its input is still the same at that frame.
+    Same(Seat, Frame, ChainLink),
     /// The sender's digest of all inputs up to a frame.
     Digest(Frame, Bytes<8>),
     Gossip(Box<Message>),
@@ -57,6 +60,8 @@ pub struct Report {
     pub late: Seats,
     /// The seats whose inputs the receiver should pass on.
     pub relay: Seats,
+    /// The seats whose newest run it lacks, so that their links are of no use to it.
+    pub unanchored: Seats,
     pub held: Held,
 }
 

@@ -22,30 +22,35 @@ struct Route {
 }
 
 #[derive(Debug, Default)]
-pub struct Routes(PerSeat<Route>);
+pub struct Routes {
+    seats: PerSeat<Route>,
+    /// The seats that sent a link which fits no run held here.
+    pub unanchored: Seats,
+}
 
 impl Routes {
     pub fn progressed(&mut self, seat: Seat, now: Time) {
-        self.0[seat].progressed = Some(now);
+        self.seats[seat].progressed = Some(now);
+        self.unanchored.remove(seat);
     }
 
     /// Notes that `seat` itself sent its input for `frame`. Says whether that is its newest yet.
     pub fn came_direct(&mut self, seat: Seat, frame: Frame, now: Time) -> bool {
         let newest =
-            self.0[seat].direct.is_none_or(|(newest, at)| frame > newest || now - at > WIDE);
+            self.seats[seat].direct.is_none_or(|(newest, at)| frame > newest || now - at > WIDE);
         if newest {
-            self.0[seat].direct = Some((frame, now));
+            self.seats[seat].direct = Some((frame, now));
         }
         newest
     }
 
     pub fn flowing(&self, now: Time) -> Seats {
-        Seats::ALL.filter(|seat| self.0[seat].progressed.is_some_and(|at| now - at < FLOWING))
+        Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < FLOWING))
     }
 
     /// Whether inputs are coming, but none of them straight from its seat.
     pub fn all_relayed(&self, now: Time) -> bool {
-        let direct = |seat| self.0[seat].direct.is_some_and(|(_, at)| now - at < FLOWING);
+        let direct = |seat| self.seats[seat].direct.is_some_and(|(_, at)| now - at < FLOWING);
         !self.flowing(now).is_empty() && !Seats::ALL.iter().any(direct)
     }
 
@@ -59,7 +64,7 @@ impl Routes {
     ) -> PerSeat<Seats> {
         let mut requests = PerSeat::<Seats>::default();
         for seat in awaited {
-            let route = &mut self.0[seat];
+            let route = &mut self.seats[seat];
             if route.direct.is_some_and(|(_, at)| now - at < QUIET) {
                 continue;
             }

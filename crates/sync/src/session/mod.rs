@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use crate::checkpoints::Checkpoints;
 use crate::inputs::proof::Proof;
-use crate::inputs::signer::Controls;
+use crate::inputs::signer::{Controls, Signer};
 use crate::inputs::{FIRST_FRAME, Streams};
 use crate::link::gossip::Board;
 use crate::link::packet::LinkKey;
@@ -123,6 +123,7 @@ pub struct Session<G: Game> {
     board: Board,
 
     controls: Controls,
+    signer: Signer,
     /// The last frame that this life has signed an input for.
     signed: Frame,
     streams: Streams,
@@ -184,6 +185,7 @@ impl<G: Game> Session<G> {
             uplink: Uplink::new(config.uplink_kbit, now.session),
             board: Board::default(),
             controls: Controls::default(),
+            signer: Signer::new(me, &key, life, &notary),
             signed: FIRST_FRAME - 1,
             streams: Streams::default(),
             clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Session;
 use crate::checkpoints::CheckpointVote;
 use crate::inputs::run::MAX_RUN;
-use crate::inputs::signer::{Place, next_run};
+use crate::inputs::signer::Place;
 use crate::inputs::{FIRST_FRAME, frontier};
 use crate::link::Link;
 use crate::link::gossip::Message;
@@ -138,12 +138,12 @@ impl<G: Game> Session<G> {
             let frames = next.0..=due.min(next + (MAX_RUN - 1)).0;
             let values: Vec<u64> = frames.clone().map(|_| self.controls.take()).collect();
             let place = Place {
-                term: (lineup.terms(me).len() - 1) as u16,
+                index: (lineup.terms(me).len() - 1) as u16,
                 news: lineup.news_by(Frame(*frames.end())),
-                from: term.from,
+                term,
                 unacknowledged: acknowledged.map_or(next, |frame| frame + 1),
             };
-            stream.extend(self.notary.sign(&self.key, me, next_run(stream, &values, place)), &term);
+            self.signer.add(stream, &values, place, &self.notary, &self.key);
             for (frame, bits) in frames.map(Frame).zip(values).filter(|(frame, _)| frame.0 >= 0) {
                 self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
             }

@@ -1,6 +1,7 @@
 //! Taking in datagrams.
 
 use super::Session;
+use crate::inputs::chain::ChainLink;
 use crate::inputs::proof::Proof;
 use crate::inputs::run::Claim;
 use crate::inputs::stream::Fit;
@@ -9,10 +10,13 @@ use crate::link::gossip::Message;
 use crate::link::packet::{Part, claimed_sender};
 use crate::rulings::log::Entry;
 use crate::signing::Notary;
-use crate::{FRAMES_PER_SECOND, Game, Seat, Time};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Time};
 
 /// Inputs further ahead of the settled frame are not stored.
 const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
+
+/// More than an honest datagram holds. It bounds the hashing that one can ask for.
+const MOST_PARTS: usize = 24;
 
 impl<G: Game> Session<G> {
     /// Takes in one datagram, of any content, which reached this machine at `arrived`.
@@ -26,12 +30,12 @@ impl<G: Game> Session<G> {
         if arrival == Arrival::NewLife {
             self.board.forget(from, now);
         }
-        for part in parts {
+        let arrived = self.stopwatch.convert(arrived);
+        for part in parts.take(MOST_PARTS) {
             match part {
                 Part::Report(report) => self.links.get_mut(from)?.take_report(stamp, report, now),
-                Part::Inputs(claim) => {
-                    self.take_inputs(from, claim, self.stopwatch.convert(arrived))
-                }
+                Part::Inputs(claim) => self.take_claim(from, claim, arrived),
+                Part::Same(seat, frame, link) => self.take_link(from, seat, frame, link, arrived),
                 Part::Digest(frame, digest) => {
                     self.links.get_mut(from)?.owed.digest = Some((frame, digest))
                 }
@@ -63,22 +67,30 @@ impl<G: Game> Session<G> {
         good
     }
 
-    fn take_inputs(&mut self, from: Seat, claim: Claim, arrived: Time) {
-        let (seat, run) = (claim.seat, &claim.body);
-        let Some(&term) = self.log.lineup().terms(seat).get(usize::from(run.term)) else { return };
-        let base = self.timeline.settled().max(self.streams.0[seat].oldest());
-        if !run.is_well_formed() || run.news > self.log.height() || run.last - base > MOST_AHEAD {
+    fn take_claim(&mut self, from: Seat, claim: Claim, arrived: Time) {
+        let (seat, last) = (claim.seat(), claim.last());
+        let Some(&term) = self.log.lineup().terms(seat).get(claim.term()) else { return };
+        let stream = &mut self.streams.0[seat];
+        let base = self.timeline.settled().max(stream.oldest());
+        if !claim.is_well_formed()
+            || claim.run.body.news > self.log.height()
+            || last - base > MOST_AHEAD
+        {
             return;
         }
-        let last = run.last;
-        match self.streams.0[seat].fit(&claim, &term) {
+        if stream.newest().is_some_and(|newest| newest.run == claim.run) {
+            // Its signature has been checked before.
+            return match claim.same {
+                Some((_, link)) => self.take_link(from, seat, last, link, arrived),
+                None => self.note_arrival(from, seat, last, arrived),
+            };
+        }
+        match stream.fit(&claim, &term) {
             Fit::Useless => {}
             Fit::Extends => {
-                if self.vet(from, |_, notary| notary.check(&claim)) {
+                if self.vet(from, |_, notary| claim.holds(notary)) {
                     self.streams.0[seat].extend(claim, &term);
-                    self.streams.0[seat].skip_absence(seat, self.log.lineup());
-                    self.routes.progressed(seat, self.now.session);
-                    self.windows.heard_input(seat);
+                    self.note_growth(seat);
                 }
             }
             Fit::Contradicts(earlier) => {
@@ -89,9 +101,35 @@ impl<G: Game> Session<G> {
                 return;
             }
         }
-        let signed = last <= self.streams.0[seat].held();
-        if from == seat && signed && self.routes.came_direct(seat, last, self.now.session) {
-            self.clock.heard(seat, last - self.input_delay(), arrived, self.now.session);
+        self.note_arrival(from, seat, last, arrived);
+    }
+
+    fn take_link(&mut self, from: Seat, seat: Seat, frame: Frame, link: ChainLink, arrived: Time) {
+        let stream = &mut self.streams.0[seat];
+        let held = stream.held();
+        if frame > held {
+            let term =
+                stream.newest().and_then(|newest| self.log.lineup().terms(seat).get(newest.term()));
+            if !term.is_some_and(|term| stream.prolong(frame, link, term)) {
+                self.routes.unanchored.insert(seat);
+            } else if stream.held() > held {
+                self.note_growth(seat);
+            }
+        }
+        self.note_arrival(from, seat, frame, arrived);
+    }
+
+    fn note_growth(&mut self, seat: Seat) {
+        self.streams.0[seat].skip_absence(seat, self.log.lineup());
+        self.routes.progressed(seat, self.now.session);
+        self.windows.heard_input(seat);
+    }
+
+    /// Learns about a seat's clock and link from an input of its own that is known to be signed.
+    fn note_arrival(&mut self, from: Seat, seat: Seat, frame: Frame, arrived: Time) {
+        let signed = frame <= self.streams.0[seat].held();
+        if from == seat && signed && self.routes.came_direct(seat, frame, self.now.session) {
+            self.clock.heard(seat, frame - self.input_delay(), arrived, self.now.session);
         }
     }
 

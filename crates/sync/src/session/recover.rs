@@ -14,6 +14,8 @@ use crate::{Certified, Event, Frame, Game, LoadReason, Seat, Seats, Time};
 
 /// If fewer peers than it would like have offered a snapshot, a peer waits this long for more.
 const OFFER_WAIT: Duration = Duration::from_millis(1500);
+/// Frames after a checkpoint by which it has its certificate, if it is going to get one.
+const CERTIFIED_BY: i32 = 30;
 const KNOCK_EVERY: Duration = Duration::from_millis(500);
 /// A repair fetches a snapshot up to this size. A bigger one would not come before the next
 /// checkpoint, so the peer goes back to its own last certified one and plays forward again.
@@ -164,7 +166,10 @@ impl<G: Game> Session<G> {
     /// The checkpoint at which this peer's state is shown to be wrong.
     fn divergence(&self) -> Option<Frame> {
         let own = self.shelf.latest();
-        let uncertified = own.filter(|own| self.checkpoints.certificate(own.frame).is_none());
+        let uncertified = own.filter(|own| {
+            self.checkpoints.certificate(own.frame).is_none()
+                && self.clock.frame() - own.frame > CERTIFIED_BY
+        });
         if let Some(own) =
             uncertified.filter(|own| self.checkpoints.outvoted(own, self.log.lineup()))
         {

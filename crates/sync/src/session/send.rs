@@ -88,6 +88,7 @@ impl<G: Game> Session<G> {
             need,
             late: self.lateness.complaints(),
             relay: Seats::NONE,
+            unanchored: self.routes.unanchored,
             held,
         }
     }
@@ -131,7 +132,13 @@ impl<G: Game> Session<G> {
             if let Some(claim) =
                 stream.claim_for(stream.held(), lineup).filter(|_| lacks && affordable)
             {
-                packet.push(&Part::Inputs(claim.clone()));
+                let anchored = theirs.is_some_and(|its| {
+                    its.held.of(seat) >= claim.run.body.last && !its.unanchored.contains(seat)
+                });
+                packet.push(&match claim.same.filter(|_| anchored) {
+                    Some((_, link)) => Part::Same(seat, claim.last(), link),
+                    None => Part::Inputs(claim.clone()),
+                });
             }
         }
         if (self.beats + to.index() as u32).is_multiple_of(DIGEST_BEATS)
@@ -239,7 +246,7 @@ impl<G: Game> Session<G> {
                 .filter(|&next| next <= settled);
             owed.audit = match next.and_then(|next| stream.claim_for(next, lineup)) {
                 Some(claim) if packet.push(&Part::Inputs(claim.clone())) => {
-                    Some((seat, claim.body.last + 1))
+                    Some((seat, claim.last() + 1))
                 }
                 Some(_) => return,
                 None => Seat::new(seat.index() + 1).map(|seat| (seat, owed.agreed)),
@@ -258,7 +265,7 @@ fn write_backlog(
 ) {
     let stream = &streams.0[seat];
     let newest = stream.claim_for(stream.held(), lineup);
-    let until = newest.map_or(stream.held() + 1, |claim| claim.body.first());
+    let until = newest.map_or(stream.held() + 1, |claim| claim.first());
     while let Some(claim) = lineup
         .next_counted(seat, frame)
         .filter(|&next| next < until)
@@ -267,7 +274,7 @@ fn write_backlog(
         if !packet.push(&Part::Inputs(claim.clone())) {
             return;
         }
-        let term = lineup.terms(seat).get(usize::from(claim.body.term));
-        frame = term.map_or(Frame::NEVER, |term| term.until).min(claim.body.last + 1);
+        let term = lineup.terms(seat).get(claim.term());
+        frame = term.map_or(Frame::NEVER, |term| term.until).min(claim.last() + 1);
     }
 }
