@@ -1,10 +1,11 @@
-//! Scenarios, the bad network, the simulator and the trace checker.
+//! Scenarios, the bad network, the simulator, the liars and the trace checker.
 
 pub mod check;
 mod evidence;
 pub mod figures;
 #[cfg(test)]
 mod fixture;
+mod liar;
 pub mod network;
 pub mod plan;
 pub mod racer;

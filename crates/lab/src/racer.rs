@@ -14,6 +14,7 @@ use skidline_sync::{
     CheckedSignatures, Config, Ending, Frame, Life, Seat, Session, SetupError, Tick, Time, Wake,
 };
 
+use crate::liar::Liar;
 use crate::network::{HEADER_BYTES, Lane};
 use crate::plan::Plan;
 use crate::record::FaultLine;
@@ -32,23 +33,6 @@ pub trait Machine {
     fn charge_key_operations(&mut self, _count: u64) {}
 }
 
-/// Where a liar puts datagrams.
-pub type Wire<'a> = dyn FnMut(Lane, Seat, &[u8]) + 'a;
-
-/// A cheat that sits between an honest session and the network. Its times are the session's.
-pub trait Liar {
-    /// The scenario's `lie` at `index`, which names this seat, has begun or ended.
-    fn set_fault(&mut self, now: Time, index: usize, on: bool);
-    /// Sees a datagram just before the session does.
-    fn incoming(&mut self, now: Time, datagram: &[u8]);
-    /// Called before each tick of the session, to send what it has held back or made up.
-    fn tick(&mut self, now: Time, wire: &mut Wire);
-    /// Takes a datagram of the session's. Only what it puts on `wire` is sent.
-    fn outgoing(&mut self, now: Time, to: Seat, datagram: &[u8], wire: &mut Wire);
-    /// Asked after each tick: when it wants the next, if it cares.
-    fn wake(&self) -> Option<Wake>;
-}
-
 /// Which process a racer is.
 pub struct Setup {
     pub seat: Seat,
@@ -63,7 +47,7 @@ pub struct Setup {
 pub struct Racer<M: Machine> {
     session: Session<Recorder<M>>,
     bot: Bot,
-    liar: Option<Box<dyn Liar>>,
+    liar: Option<Liar>,
     clock: SeatClock,
     started: Time,
     /// The scenario's faults by index; `None` for those of other seats.
@@ -91,10 +75,13 @@ impl<M: Machine> Racer<M> {
         let (roster, key) = (plan.roster.clone(), plan.keys[seat].clone());
         let setup = skidline_sync::Setup { roster, key, life, config: Config::default(), checked };
         let own = |fault: &Fault| fault.seats.contains(seat).then(|| fault.clone());
+        let mut session = Session::new(Recorder::new(plan, seat, machine), setup, origin)?;
+        let liar = Liar::new(plan, seat, session.insight());
+        session.game_mut().keeps_checkpoints = liar.is_some();
         Ok(Racer {
-            session: Session::new(Recorder::new(plan, seat, machine), setup, origin)?,
+            session,
             bot: Bot::new(plan.bot_seed(seat), scenario.game.presses_per_s),
-            liar: None,
+            liar,
             clock: SeatClock::new(started, origin, scenario.seat(seat).clock_ppm),
             started,
             faults: scenario.faults.iter().map(own).collect(),
@@ -103,18 +90,12 @@ impl<M: Machine> Racer<M> {
         })
     }
 
-    /// Passes all datagrams, both ways, through `liar` from now on.
-    pub fn set_liar(&mut self, liar: Box<dyn Liar>) {
-        self.liar = Some(liar);
-    }
-
     /// As [`Session::receive`].
     pub fn receive(&mut self, arrived: Time, datagram: &[u8]) -> Option<Seat> {
         let began = self.machine().now();
         let now = self.clock.read(began);
-        if let Some(liar) = &mut self.liar {
-            liar.incoming(now, datagram);
-        }
+        let censored = self.liar.as_mut().and_then(|liar| liar.incoming(now, datagram));
+        let datagram = censored.as_deref().unwrap_or(datagram);
         let sender = self.session.receive(now, self.clock.read(arrived), datagram);
         self.account(began);
         sender
@@ -131,7 +112,7 @@ impl<M: Machine> Racer<M> {
             send(lane, to, datagram);
         };
         if let Some(liar) = liar {
-            liar.tick(now, &mut wire);
+            liar.tick(now, self.session.insight(), &mut wire);
         }
         let mut tick = self.session.tick(now, button, move |to, datagram: &[u8]| match liar {
             Some(liar) => liar.outgoing(now, to, datagram, &mut wire),
@@ -139,7 +120,8 @@ impl<M: Machine> Racer<M> {
         });
         self.account(began);
         self.close_wake_up(tick.show);
-        tick.wake = tick.wake.map(|wake| self.machine_wake(wake));
+        self.brief_liar(now);
+        tick.wake = tick.wake.map(|wake| self.machine_wake(now, wake));
         tick
     }
 
@@ -226,10 +208,20 @@ impl<M: Machine> Racer<M> {
         }
     }
 
+    /// Gives a liar any new checkpoint's state, and the trace its attempts.
+    fn brief_liar(&mut self, now: Time) {
+        let racing = self.ending().is_none();
+        let Some(liar) = self.liar.as_mut().filter(|_| racing) else { return };
+        let recorder = self.session.game_mut();
+        if let Some((frame, saved)) = recorder.checkpoint.take() {
+            liar.remember(frame, &saved);
+        }
+        liar.tally(now).for_each(|entry| recorder.record(entry));
+    }
+
     /// The sooner of the session's wake-up and the liar's, on the machine's clock.
-    fn machine_wake(&self, wake: Wake) -> Wake {
-        let liars = self.liar.as_ref().and_then(|liar| liar.wake()).unwrap_or(wake);
-        let on_datagram = wake.on_datagram || liars.on_datagram;
-        Wake { at: self.clock.when(wake.at.min(liars.at)), on_datagram }
+    fn machine_wake(&self, now: Time, wake: Wake) -> Wake {
+        let wake = self.liar.as_ref().map_or(wake, |liar| liar.wake(now, wake));
+        Wake { at: self.clock.when(wake.at), ..wake }
     }
 }

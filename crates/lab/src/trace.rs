@@ -8,6 +8,7 @@ mod write;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Certified, Change, Event, Frame, Hash, LoadReason, PerSeat, Seat, Why};
 
+use crate::scenario::Lie;
 pub use read::{BadLine, parse};
 pub use write::Writer;
 
@@ -39,6 +40,8 @@ pub enum Entry {
     Ruling(Ruling),
     /// A snapshot replaced the seat's own state.
     Load { snapshot: Certified, why: LoadReason },
+    /// The seat tried this lie so many more times.
+    Lie { lie: Lie, attempts: u64 },
     /// The process is done racing.
     End(End),
 }

@@ -16,4 +16,5 @@ pub use crate::rulings::court::{Court, Patience, Say, View};
 pub use crate::rulings::log::{Entry, Log, Vote};
 pub use crate::rulings::seals::{Answer, Seal, Stance};
 pub use crate::rulings::{Cuts, Height, Ruling, quorum, start_quorum};
+pub use crate::session::insight::Insight;
 pub use crate::signing::{Certificate, Notary, Signable, Signed, encode};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_kart::{Race, Rules, Skidline};
-use skidline_sync::{Event, Frame, Game, Hash, Seat};
+use skidline_sync::{Config, Event, Frame, Game, Hash, Seat};
 
 use super::Machine;
 use crate::plan::Plan;
@@ -18,6 +18,9 @@ pub(super) struct Recorder<M> {
     pub lines: Vec<Line>,
     /// The last frame is settled.
     pub finished: bool,
+    /// Whether to keep the newest `checkpoint`'s saved state, for a liar to peddle.
+    pub keeps_checkpoints: bool,
+    pub checkpoint: Option<(Frame, Vec<u8>)>,
     game: Skidline,
     step_cost: Duration,
     /// The newest frame simulated since the last load.
@@ -50,6 +53,8 @@ impl<M: Machine> Recorder<M> {
             machine,
             lines: Vec::new(),
             finished: false,
+            keeps_checkpoints: false,
+            checkpoint: None,
             game: Skidline::new(rules),
             step_cost: plan.scenario.step_cost(seat),
             newest: Frame::START,
@@ -74,7 +79,7 @@ impl<M: Machine> Recorder<M> {
         self.record(Entry::Show { frame, rollback, work_us: work.as_micros() as u64 });
     }
 
-    fn record(&mut self, entry: Entry) {
+    pub fn record(&mut self, entry: Entry) {
         self.lines.push(Line { t: self.machine.now().0, entry });
     }
 
@@ -129,6 +134,10 @@ impl<M: Machine> Game for Recorder<M> {
         self.saved.clear();
         self.game.save(race, &mut self.saved);
         self.record(Entry::settle(frame, inputs, Hash::of(&self.saved)));
+        let interval = i32::from(Config::default().checkpoint_interval);
+        if self.keeps_checkpoints && frame.0 > 0 && frame.0 % interval == 0 {
+            self.checkpoint = Some((frame, self.saved.clone()));
+        }
         self.glitches.retain(|glitch| glitch.frame != Some(frame));
         self.finished |= self.game.ranking(race).is_some();
     }

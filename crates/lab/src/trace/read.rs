@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer};
 use skidline_sync::{Certified, Change, Frame, Hash, LoadReason, PerSeat, Seat, Why};
 
 use super::{End, Entry, Inputs, Line, Outcome, Ruling, WakeLate};
+use crate::scenario::Lie;
 
 /// A line that is not in the format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,8 +58,8 @@ fn start_after_tear(row: &[u8]) -> Option<Line> {
 
 /// `None` for an event that this version doesn't know.
 fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
-    const KNOWN: [&str; 8] =
-        ["start", "input", "show", "settle", "checkpoint", "ruling", "load", "end"];
+    const KNOWN: [&str; 9] =
+        ["start", "input", "show", "settle", "checkpoint", "ruling", "load", "lie", "end"];
     match serde_json::from_slice::<Fields>(row) {
         Ok(fields) => fields.line(),
         // An unknown event may use a known field's name for something else.
@@ -92,6 +93,8 @@ struct Fields<'a> {
     kind: Option<Change>,
     seat: Option<Seat>,
     why: Option<String>,
+    lie: Option<Lie>,
+    attempts: Option<u64>,
     outcome: Option<Outcome>,
     sent_bytes: Option<u64>,
     cpu_us: Option<u64>,
@@ -125,6 +128,10 @@ impl Fields<'_> {
                 why: self.why::<Why>().ok(),
             }),
             "load" => Entry::Load { snapshot: self.certified()?, why: self.why::<LoadReason>()? },
+            "lie" => Entry::Lie {
+                lie: needed(self.lie, "lie")?,
+                attempts: needed(self.attempts, "attempts")?,
+            },
             "end" => Entry::End(End {
                 outcome: needed(self.outcome, "outcome")?,
                 sent_bytes: needed(self.sent_bytes, "sent_bytes")?,

@@ -89,6 +89,9 @@ impl Line {
                 .frame(ruling.frame)
                 .field("why", &ruling.why),
             Entry::Load { snapshot, why } => json.ev("load").certified(snapshot).field("why", why),
+            Entry::Lie { lie, attempts } => {
+                json.ev("lie").field("lie", lie).field("attempts", attempts)
+            }
             Entry::End(end) => json.ev("end").end(end),
         };
         json.raw("}\n");

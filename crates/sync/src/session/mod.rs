@@ -5,6 +5,7 @@
 
 mod docket;
 mod ending;
+pub mod insight;
 mod messages;
 mod race;
 mod receive;

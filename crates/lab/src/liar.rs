@@ -1,0 +1,291 @@
+//! Liars: cheats that sit between an honest session and the network, with the seat's real key.
+//!
+//! The session's datagrams are opened into [`Letter`]s, each [`Cheat`] that is switched on rewrites
+//! them and adds its own, and they are sealed again. The session never knows, and needs no switch.
+
+mod accuse;
+mod claims;
+mod double_vote;
+mod equivocate;
+mod flood;
+mod forger;
+mod mail;
+mod position;
+mod result;
+mod silence;
+mod snapshot;
+mod votes;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use skidline_sync::wire::{Insight, Message, Part};
+use skidline_sync::{Bytes, Frame, PerSeat, Seat, Seats, Time, Wake};
+
+use crate::network::Lane;
+use crate::plan::Plan;
+use crate::scenario::{Fault, FaultKind, Lie};
+use crate::trace::Entry;
+use forger::{Forger, author};
+use mail::{Letter, Mail};
+
+/// Where a liar puts datagrams.
+pub(crate) type Wire<'a> = dyn FnMut(Lane, Seat, &[u8]) + 'a;
+
+/// What each seat is shown in place of one signed message.
+type Versions = PerSeat<Option<Message>>;
+
+/// More signed messages than a session ever has waiting for delivery.
+const VERSIONS_KEPT: usize = 64;
+/// A count of attempts goes into the trace at most this often.
+const TALLY_EVERY: Duration = Duration::from_millis(250);
+/// For a cheat that must answer before anyone else.
+const ON_DATAGRAM: Wake = Wake { at: Time(u64::MAX), on_datagram: true };
+
+/// One way of cheating. It is called only while its fault is on, unless it says otherwise.
+trait Cheat {
+    /// Whether it must go on being called after its fault, or be caught out by the honest session.
+    fn keeps_up_pretence(&self) -> bool {
+        false
+    }
+    /// Sees the saved state at each checkpoint, whether on or not.
+    fn remember(&mut self, _frame: Frame, _saved: &[u8]) {}
+    /// May change what the session is about to hear.
+    fn hear(&mut self, _turn: &mut Turn, _from: Seat, _parts: &mut Vec<Part>) {}
+    /// May change a message that the session has just signed. The choice stands for every resend.
+    fn forge(&mut self, _turn: &mut Turn, _genuine: &Message, _versions: &mut Versions) {}
+    /// May change anything that is about to be sent.
+    fn rewrite(&mut self, _turn: &mut Turn, _letter: &mut Letter) {}
+    /// Sends things of its own, before each tick of the session.
+    fn act(&mut self, _turn: &mut Turn) {}
+    /// When it wants the next tick, if it cares.
+    fn wake(&self, _now: Time) -> Option<Wake> {
+        None
+    }
+}
+
+/// What a cheat has to work with in one call.
+struct Turn<'a> {
+    now: Time,
+    /// How long its fault has been on. `None` once that is over.
+    on_for: Option<Duration>,
+    gang: Seats,
+    victims: Seats,
+    forger: &'a Forger,
+    outbox: &'a mut Vec<Letter>,
+    attempts: &'a mut u64,
+}
+
+impl Turn<'_> {
+    fn attempt(&mut self) {
+        *self.attempts += 1;
+    }
+
+    /// Sends something made up, which counts as an attempt.
+    fn send(&mut self, to: Seat, parts: Vec<Part>) {
+        self.attempt();
+        self.outbox.push(Letter::new(to, parts));
+    }
+
+    /// Everyone outside the gang.
+    fn outsiders(&self) -> Seats {
+        Seats::ALL - self.gang
+    }
+}
+
+/// One `lie` of the scenario that names this seat.
+struct Plot {
+    index: usize,
+    lie: Lie,
+    gang: Seats,
+    victims: Seats,
+    cheat: Box<dyn Cheat>,
+    since: Option<Time>,
+    attempts: u64,
+    /// The count that the trace last gave, and when.
+    tallied: (u64, Time),
+}
+
+fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat> {
+    match lie {
+        Lie::Equivocate => Box::new(equivocate::Equivocate::new(fault.at_finish)),
+        Lie::FrameAhead => Box::new(position::Misreport::by(fault.frames())),
+        Lie::FrameBehind => Box::new(position::Misreport::by(-fault.frames())),
+        Lie::BadSnapshot => Box::new(snapshot::Peddler::new(snapshot::Ware::Altered)),
+        Lie::StaleSnapshot => Box::new(snapshot::Peddler::new(snapshot::Ware::Oldest)),
+        Lie::BadHash => Box::new(votes::BadHash),
+        Lie::NoVotes => Box::new(votes::NoVotes),
+        Lie::Withhold => Box::new(silence::Withhold),
+        Lie::LagSwitch => Box::new(silence::LagSwitch::new(fault)),
+        Lie::Accuse => Box::new(accuse::Accuse::default()),
+        Lie::DoubleVote => Box::new(double_vote::DoubleVote::new(plan.seed)),
+        Lie::BadResult => Box::new(result::BadResult::default()),
+        Lie::Flood => Box::new(flood::Flood::new(plan.seed.dice("flood", seat.index()))),
+    }
+}
+
+/// All the cheating of one process. Its times are the session's.
+pub(crate) struct Liar {
+    plots: Vec<Plot>,
+    forger: Forger,
+    mail: Mail,
+    outbox: Vec<Letter>,
+    versions: VecDeque<(Bytes<16>, Versions)>,
+}
+
+impl Liar {
+    /// The liar for `seat`, if any `lie` names it.
+    pub fn new(plan: &Plan, seat: Seat, insight: Insight) -> Option<Liar> {
+        let plot = |(index, fault): (usize, &Fault)| {
+            let lie = fault.lie.filter(|_| fault.kind == FaultKind::Lie)?;
+            fault.seats.contains(seat).then(|| Plot {
+                index,
+                lie,
+                gang: fault.seats,
+                victims: fault.others() - fault.seats,
+                cheat: cheat_for(lie, fault, plan, seat),
+                since: None,
+                attempts: 0,
+                tallied: (0, Time(0)),
+            })
+        };
+        let plots: Vec<_> = plan.scenario.faults.iter().enumerate().filter_map(plot).collect();
+        (!plots.is_empty()).then(|| Liar {
+            plots,
+            mail: Mail::new(insight.notary, &plan.keys[seat], seat),
+            forger: Forger::new(plan, seat, insight),
+            outbox: Vec::new(),
+            versions: VecDeque::new(),
+        })
+    }
+
+    /// The scenario's fault at `index` has begun or ended.
+    pub fn set_fault(&mut self, now: Time, index: usize, on: bool) {
+        if let Some(plot) = self.plots.iter_mut().find(|plot| plot.index == index) {
+            plot.since = on.then_some(now);
+        }
+    }
+
+    /// Takes the saved state at a checkpoint.
+    pub fn remember(&mut self, frame: Frame, saved: &[u8]) {
+        self.plots.iter_mut().for_each(|plot| plot.cheat.remember(frame, saved));
+    }
+
+    /// What the session is to hear in place of `datagram`, if that is authentic.
+    pub fn incoming(&mut self, now: Time, datagram: &[u8]) -> Option<Vec<u8>> {
+        let (header, mut parts) = self.mail.open_incoming(datagram)?;
+        self.forger.overhear(header.from, &parts);
+        if self.plots.iter().any(|plot| plot.attempts > 0) {
+            // Shown its own forgeries, the honest session would turn itself in.
+            let me = Some(self.forger.me);
+            parts.retain(|part| !matches!(part, Part::Gossip(message) if author(message) == me));
+        }
+        self.each_cheat(now, |cheat, turn| cheat.hear(turn, header.from, &mut parts));
+        self.mail.reseal_incoming(&header, &parts)
+    }
+
+    /// Sends what it has held back or made up. Called before each tick of the session.
+    pub fn tick(&mut self, now: Time, insight: Insight, wire: &mut Wire) {
+        self.forger.update(insight);
+        self.mail.release(now, wire);
+        self.each_cheat(now, |cheat, turn| cheat.act(turn));
+        for letter in std::mem::take(&mut self.outbox) {
+            self.post(now, letter, wire);
+        }
+    }
+
+    /// Takes a datagram of the session's. Only what goes on `wire` is sent.
+    pub fn outgoing(&mut self, now: Time, to: Seat, datagram: &[u8], wire: &mut Wire) {
+        let Some(genuine) = self.mail.open_outgoing(to, datagram) else { return };
+        genuine.iter().for_each(|part| self.forger.sent.note(self.forger.me, part));
+        let parts = genuine.into_iter().filter_map(|part| match part {
+            Part::Gossip(message) if author(&message) == Some(self.forger.me) => {
+                self.version_for(now, to, &message).map(gossip)
+            }
+            other => Some(other),
+        });
+        let letter = Letter::new(to, parts.collect());
+        self.post(now, letter, wire);
+    }
+
+    /// The sooner of the session's wake-up and its own.
+    pub fn wake(&self, now: Time, session: Wake) -> Wake {
+        let cheats = self.plots.iter().filter(|plot| plot.since.is_some());
+        let release = self.mail.next_release().map(|at| Wake { at, on_datagram: false });
+        cheats.filter_map(|plot| plot.cheat.wake(now)).chain(release).fold(session, |a, b| Wake {
+            at: a.at.min(b.at),
+            on_datagram: a.on_datagram || b.on_datagram,
+        })
+    }
+
+    /// The trace's entries for attempts that it doesn't tell of yet.
+    pub fn tally(&mut self, now: Time) -> impl Iterator<Item = Entry> {
+        self.plots.iter_mut().filter_map(move |plot| {
+            let (told, at) = plot.tallied;
+            (plot.attempts > told && now - at >= TALLY_EVERY).then(|| {
+                plot.tallied = (plot.attempts, now);
+                Entry::Lie { lie: plot.lie, attempts: plot.attempts - told }
+            })
+        })
+    }
+
+    fn version_for(&mut self, now: Time, to: Seat, genuine: &Message) -> Option<Message> {
+        let id = genuine.id();
+        if let Some((_, versions)) = self.versions.iter().find(|(known, _)| *known == id) {
+            return versions[to].clone();
+        }
+        let mut versions = PerSeat::from_fn(|_| Some(genuine.clone()));
+        self.each_cheat(now, |cheat, turn| cheat.forge(turn, genuine, &mut versions));
+        self.forger.note_own(genuine);
+        self.versions.truncate(VERSIONS_KEPT - 1);
+        self.versions.push_front((id, versions));
+        self.versions[0].1[to].clone()
+    }
+
+    fn post(&mut self, now: Time, mut letter: Letter, wire: &mut Wire) {
+        self.each_cheat(now, |cheat, turn| cheat.rewrite(turn, &mut letter));
+        self.forger.note_sent(&letter.parts);
+        self.mail.send(now, letter, wire);
+    }
+
+    fn each_cheat(&mut self, now: Time, mut call: impl FnMut(&mut dyn Cheat, &mut Turn)) {
+        for plot in &mut self.plots {
+            if plot.since.is_some() || plot.cheat.keeps_up_pretence() {
+                let mut turn = Turn {
+                    now,
+                    on_for: plot.since.map(|since| now - since),
+                    gang: plot.gang,
+                    victims: plot.victims,
+                    forger: &self.forger,
+                    outbox: &mut self.outbox,
+                    attempts: &mut plot.attempts,
+                };
+                call(plot.cheat.as_mut(), &mut turn);
+            }
+        }
+    }
+}
+
+fn gossip(message: Message) -> Part {
+    Part::Gossip(Box::new(message))
+}
+
+/// Shows `seats` this version, or nothing.
+fn show(versions: &mut Versions, seats: Seats, version: Option<Message>) {
+    seats.iter().for_each(|seat| versions[seat] = version.clone());
+}
+
+/// Something to do again and again.
+#[derive(Clone, Copy, Default)]
+struct Timer(Time);
+
+impl Timer {
+    /// Whether it is time, and if so sets the next.
+    fn fires(&mut self, now: Time, every: Duration) -> bool {
+        let due = now >= self.0;
+        if due {
+            self.0 = now + every;
+        }
+        due
+    }
+}

@@ -1,0 +1,159 @@
+//! What a liar knows of the race, and the keys it signs with.
+
+use skidline_sync::wire::{
+    Ballot, Certificate, Checkpoint, CheckpointCertificate, Height, Insight, Log, Message, Notary,
+    Part, Report, Round, Ruling, Signable, Signed, Vote,
+};
+use skidline_sync::{Frame, PerSeat, Seat, Seats, SecretKey, Signature};
+
+use super::claims::Sent;
+use crate::plan::Plan;
+use crate::scenario::FaultKind;
+
+pub(super) struct Forger {
+    pub me: Seat,
+    /// Its own, and those of the seats it lies together with.
+    keys: PerSeat<Option<SecretKey>>,
+    notary: Notary,
+    pub log: Log,
+    /// The last frame that it really holds of each stream.
+    pub held: PerSeat<Frame>,
+    pub oldest_certificate: Option<CheckpointCertificate>,
+    pub newest_certificate: Option<CheckpointCertificate>,
+    /// The last checkpoint that its session voted for.
+    pub checkpoint: Option<Checkpoint>,
+    /// What each seat last reported.
+    pub reports: PerSeat<Option<Report>>,
+    /// The highest round that anyone has been heard voting in.
+    round: (Height, Round),
+    /// The last height at which it has shown anyone an answer to the seals.
+    pub answered: Option<Height>,
+    pub sent: Sent,
+}
+
+/// The one seat that signed `message`.
+pub(super) fn author(message: &Message) -> Option<Seat> {
+    match *message {
+        Message::Knock(Signed { seat, .. })
+        | Message::Farewell(Signed { seat, .. })
+        | Message::Stance(Signed { seat, .. })
+        | Message::Vote(Signed { seat, .. })
+        | Message::Checkpoint(Signed { seat, .. })
+        | Message::Endorsement(seat, _) => Some(seat),
+        _ => None,
+    }
+}
+
+impl Forger {
+    pub fn new(plan: &Plan, me: Seat, insight: Insight) -> Forger {
+        let lies = plan.scenario.faults.iter().filter(|fault| fault.kind == FaultKind::Lie);
+        let gangs = lies.map(|fault| fault.seats).filter(|gang| gang.contains(me));
+        let friends: Seats = gangs.flatten().collect();
+        Forger {
+            me,
+            keys: PerSeat::from_fn(|seat| friends.contains(seat).then(|| plan.keys[seat].clone())),
+            notary: insight.notary.clone(),
+            log: insight.log.clone(),
+            held: insight.held,
+            oldest_certificate: None,
+            newest_certificate: None,
+            checkpoint: None,
+            reports: PerSeat::default(),
+            round: (0, 0),
+            answered: None,
+            sent: Sent::default(),
+        }
+    }
+
+    pub fn update(&mut self, insight: Insight) {
+        if insight.log.height() != self.log.height() {
+            (self.log, self.notary) = (insight.log.clone(), insight.notary.clone());
+        }
+        if insight.certificate != self.newest_certificate.as_ref() {
+            self.newest_certificate = insight.certificate.cloned();
+            self.oldest_certificate =
+                self.oldest_certificate.take().or_else(|| insight.certificate.cloned());
+        }
+        self.held = insight.held;
+    }
+
+    pub fn overhear(&mut self, from: Seat, parts: &[Part]) {
+        for part in parts {
+            if let Part::Report(report) = part {
+                self.reports[from] = Some(*report);
+            } else if let Some(Signed { body, .. }) = vote_in(part) {
+                let round = body.round.saturating_add((body.ballot == Ballot::GiveUp).into());
+                self.round = self.round.max((body.height, round));
+            }
+        }
+    }
+
+    /// Notes what its session signed.
+    pub fn note_own(&mut self, genuine: &Message) {
+        if let Message::Checkpoint(vote) = genuine {
+            self.checkpoint = Some(vote.body.checkpoint);
+        }
+    }
+
+    /// Notes what really went out.
+    pub fn note_sent(&mut self, parts: &[Part]) {
+        for part in parts {
+            if let Part::Gossip(message) = part
+                && let Message::Stance(stance) = &**message
+                && stance.seat == self.me
+            {
+                self.answered = self.answered.max(Some(stance.body.height));
+            }
+        }
+    }
+
+    /// Whether there is a race to rule on.
+    pub fn is_racing(&self) -> bool {
+        self.log.started() && self.log.outcome().is_none()
+    }
+
+    /// The round of the next ruling that the others are in, or about to be.
+    pub fn round(&self) -> Round {
+        if self.round.0 == self.log.height() { self.round.1 } else { 0 }
+    }
+
+    pub fn race(&self) -> &str {
+        self.notary.roster().race()
+    }
+
+    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        self.sign_as(self.me, body)
+    }
+
+    /// Signs with the key of `seat` if that is a friend's, and with its own if not.
+    pub fn sign_as<T: Signable>(&self, seat: Seat, body: T) -> Signed<T> {
+        self.notary.sign(self.key_for(seat), seat, body)
+    }
+
+    pub fn sign_text(&self, text: &str) -> Signature {
+        self.key_for(self.me).sign(text.as_bytes())
+    }
+
+    /// Its prevote and its precommit for `ruling`.
+    pub fn votes_for(&self, height: Height, round: Round, ruling: &Ruling) -> [Message; 2] {
+        [Ballot::Prevote, Ballot::Precommit].map(|ballot| {
+            Message::Vote(self.sign(Vote { height, round, ballot: ballot(ruling.clone()) }))
+        })
+    }
+
+    /// A certificate that names `signers`, and is as good as the gang's keys can make it.
+    pub fn certify(&self, body: Vote, signers: impl Iterator<Item = Seat>) -> Certificate<Vote> {
+        let sign = |seat| (seat, self.sign_as(seat, body.clone()).signature);
+        Certificate { signatures: signers.map(sign).collect(), body }
+    }
+
+    fn key_for(&self, seat: Seat) -> &SecretKey {
+        self.keys[seat].as_ref().or(self.keys[self.me].as_ref()).expect("it is in its own gang")
+    }
+}
+
+/// The ballot that `part` carries, if it does.
+pub(super) fn vote_in(part: &Part) -> Option<&Signed<Vote>> {
+    let Part::Gossip(message) = part else { return None };
+    if let Message::Vote(vote) = &**message { Some(vote) } else { None }
+}

@@ -1,0 +1,109 @@
+//! Steaming datagrams open and sealing them again, with the link keys that the seat really has.
+
+use skidline_sync::wire::{Header, LinkKey, Notary, Packet, Part, STAMP_US, claimed_sender};
+use skidline_sync::{PerSeat, Seat, SecretKey, Time};
+
+use super::Wire;
+use crate::network::Lane;
+
+/// Something on its way to one seat.
+pub(super) struct Letter {
+    pub to: Seat,
+    pub parts: Vec<Part>,
+    /// A datagram to send just as it is.
+    pub raw: Option<Vec<u8>>,
+    /// Sends the last datagram to this seat again.
+    pub replay: bool,
+    pub lane: Lane,
+    pub hold_until: Option<Time>,
+}
+
+impl Letter {
+    pub fn new(to: Seat, parts: Vec<Part>) -> Letter {
+        Letter { to, parts, raw: None, replay: false, lane: Lane::Uplink, hold_until: None }
+    }
+}
+
+struct Link {
+    outgoing: LinkKey,
+    incoming: LinkKey,
+    /// That of the last datagram sent, whose stamp the next must pass.
+    header: Option<Header>,
+    last_sent: Vec<u8>,
+}
+
+pub(super) struct Mail {
+    links: PerSeat<Option<Link>>,
+    held: Vec<(Time, Lane, Seat, Vec<u8>)>,
+}
+
+impl Mail {
+    pub fn new(notary: &Notary, key: &SecretKey, me: Seat) -> Mail {
+        let link = |seat| {
+            let [outgoing, incoming] = LinkKey::pair(notary, key, me, seat)?;
+            Some(Link { outgoing, incoming, header: None, last_sent: Vec::new() })
+        };
+        Mail { links: PerSeat::from_fn(link), held: Vec::new() }
+    }
+
+    pub fn open_incoming(&self, datagram: &[u8]) -> Option<(Header, Vec<Part>)> {
+        let link = self.links[claimed_sender(datagram)?].as_ref()?;
+        link.incoming.open(datagram).map(|(header, parts)| (header, parts.collect()))
+    }
+
+    pub fn reseal_incoming(&self, header: &Header, parts: &[Part]) -> Option<Vec<u8>> {
+        let mut packet = Packet::default();
+        parts.iter().for_each(|part| _ = packet.push(part));
+        Some(packet.seal(header, &self.links[header.from].as_ref()?.incoming).to_vec())
+    }
+
+    pub fn open_outgoing(&mut self, to: Seat, datagram: &[u8]) -> Option<Vec<Part>> {
+        let link = self.links[to].as_mut()?;
+        let (header, parts) = link.outgoing.open(datagram)?;
+        link.header.get_or_insert(Header { stamp: header.stamp.wrapping_sub(1), ..header });
+        Some(parts.collect())
+    }
+
+    /// Seals a letter into as many datagrams as it takes, and sends or holds them.
+    pub fn send(&mut self, now: Time, letter: Letter, wire: &mut Wire) {
+        let Letter { to, parts, raw, replay, lane, hold_until } = letter;
+        let Some(link) = &mut self.links[to] else { return };
+        let mut datagrams = Vec::from_iter(raw);
+        datagrams.extend(replay.then(|| link.last_sent.clone()));
+        let mut packet = Packet::default();
+        for part in &parts {
+            if !packet.push(part) {
+                datagrams.extend(link.seal(now, &mut packet));
+                packet.push(part);
+            }
+        }
+        datagrams.extend(link.seal(now, &mut packet));
+        for datagram in datagrams {
+            match hold_until {
+                Some(until) => self.held.push((until, lane, to, datagram)),
+                None => wire(lane, to, &datagram),
+            }
+        }
+    }
+
+    pub fn release(&mut self, now: Time, wire: &mut Wire) {
+        for (_, lane, to, datagram) in self.held.extract_if(.., |held| held.0 <= now) {
+            wire(lane, to, &datagram);
+        }
+    }
+
+    pub fn next_release(&self) -> Option<Time> {
+        self.held.iter().map(|held| held.0).min()
+    }
+}
+
+impl Link {
+    /// Stamps as the session does, so that made-up datagrams and its own form one sequence.
+    fn seal(&mut self, now: Time, packet: &mut Packet) -> Option<Vec<u8>> {
+        let header = self.header.as_mut().filter(|_| !packet.is_empty())?;
+        let lead = ((now.0 / STAMP_US) as u32).wrapping_sub(header.stamp) as i32;
+        header.stamp = header.stamp.wrapping_add_signed(lead.max(1));
+        self.last_sent = packet.seal(header, &self.outgoing).to_vec();
+        Some(self.last_sent.clone())
+    }
+}

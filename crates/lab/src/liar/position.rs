@@ -1,0 +1,79 @@
+//! `frame_ahead` and `frame_behind`: every position, acknowledgement and time is off by some frames.
+//!
+//! Stamps have no origin, so the only time that a peer reports is the round trip. Half of that is
+//! taken off its inputs' arrival: a long one makes its clock seem ahead, and a short one behind.
+
+use skidline_sync::wire::{Answer, Held, Message, Part, Report, STAMP_US, Seal, Signed, Stance};
+use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats};
+
+use super::{Cheat, Letter, Turn, Versions, show};
+
+/// The longest round trip that a report can state, in stamps.
+const LONGEST_TRIP: i64 = 32_000;
+/// A liar that is this many frames short of a stream owns up to that one, or it would be sent no
+/// more and its own inputs would not stay on time.
+const STARVING: i32 = 14;
+
+pub(super) struct Misreport {
+    frames: i32,
+}
+
+impl Misreport {
+    pub fn by(frames: i32) -> Misreport {
+        Misreport { frames }
+    }
+
+    fn distort(&self, report: &mut Report, me: Seat, theirs: Option<&Report>) {
+        let (held, own) = (report.held, report.held.of(me));
+        let starving = Seats::ALL.filter(|seat| self.frames > 0 && own - held.of(seat) >= STARVING);
+        let shift = |seat| if starving.contains(seat) { 0 } else { self.frames };
+        report.held = Held::new(&PerSeat::from_fn(|seat| held.of(seat) + shift(seat)));
+        if let Some(theirs) = theirs {
+            let shift = i64::from(self.frames) * 1_000_000 / i64::from(FRAMES_PER_SECOND);
+            let trip = round_trip(report, theirs) + 2 * shift / STAMP_US as i64;
+            claim_round_trip(report, theirs, trip.clamp(0, LONGEST_TRIP) as u16);
+        }
+    }
+}
+
+fn round_trip(own: &Report, theirs: &Report) -> i64 {
+    i16::from_le_bytes(own.transit).wrapping_add(i16::from_le_bytes(theirs.transit)).into()
+}
+
+/// Makes the receiver of `own` work out a round trip of this many stamps.
+pub(super) fn claim_round_trip(own: &mut Report, theirs: &Report, stamps: u16) {
+    own.transit = stamps.wrapping_sub(u16::from_le_bytes(theirs.transit)).to_le_bytes();
+}
+
+impl Cheat for Misreport {
+    fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
+        let Message::Stance(Signed { body: Stance { height, answer }, .. }) = *genuine else {
+            return;
+        };
+        let shift = |seal: Seal| Seal {
+            holds: PerSeat(seal.holds.0.map(|frame| frame + self.frames)),
+            ..seal
+        };
+        let answer = match answer {
+            Answer::Seal(seal) => Answer::Seal(shift(seal)),
+            Answer::LateSeal(seal) => Answer::LateSeal(shift(seal)),
+            Answer::Refusal => return,
+        };
+        turn.attempt();
+        let forged = turn.forger.sign(Stance { height, answer });
+        show(versions, Seats::ALL, Some(Message::Stance(forged)));
+    }
+
+    fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
+        for part in &mut letter.parts {
+            match part {
+                Part::Report(report) => {
+                    self.distort(report, turn.forger.me, turn.forger.reports[letter.to].as_ref());
+                }
+                Part::Digest(frame, _) => *frame = *frame + self.frames,
+                _ => continue,
+            }
+            turn.attempt();
+        }
+    }
+}
