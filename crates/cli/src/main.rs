@@ -7,6 +7,7 @@ mod keys;
 mod peer;
 mod race;
 mod run;
+mod search;
 mod wire;
 
 use std::process::ExitCode;
@@ -21,6 +22,8 @@ enum Command {
     Race(run::RunArgs),
     /// Runs races on a virtual clock and network, on all cores.
     Sim(run::RunArgs),
+    /// Draws random networks, faults and lies, and holds each simulated race to every promise.
+    Search(search::SearchArgs),
     /// Runs one peer, with a bot at the button. Ctrl-C leaves the race politely.
     Peer(peer::PeerArgs),
     /// Holds recorded traces against every promise.
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Race(args) => race::race(args),
         Command::Sim(args) => run::sim(args),
+        Command::Search(args) => search::search(args),
         Command::Peer(args) => peer::by_hand(args),
         Command::Check(args) => run::check(args),
         Command::Verify(args) => keys::verify(args),

@@ -12,6 +12,7 @@ pub mod racer;
 pub mod record;
 pub mod report;
 pub mod scenario;
+pub mod search;
 pub mod seed;
 pub mod sim;
 pub mod trace;

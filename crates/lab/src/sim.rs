@@ -18,7 +18,7 @@ use skidline_sync::{CheckedSignatures, FRAMES_PER_SECOND, PerSeat, Seat, Seats, 
 use crate::plan::Plan;
 use crate::record::Record;
 use crate::scenario::Onset;
-pub use batch::{RunError, run_many};
+pub use batch::{RunError, run_many, run_one};
 use faults::Step;
 use post::Post;
 pub use post::{Packet, Passage};

@@ -62,7 +62,8 @@ pub fn run_many(
     })
 }
 
-fn run_one(race: usize, plan: &Plan, out: Option<&Path>) -> Result<Report, RunError> {
+/// Runs and checks race number `race` of a run.
+pub fn run_one(race: usize, plan: &Plan, out: Option<&Path>) -> Result<Report, RunError> {
     let finished = panic::catch_unwind(|| super::run(plan)).map_err(|_| RunError::Panic {
         race,
         scenario: plan.scenario.name.clone(),

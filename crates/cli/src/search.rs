@@ -1,0 +1,112 @@
+//! `skidline search`: random races in the simulator, and a small scenario for each that breaks a promise.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use skidline_lab::check::Verdict;
+use skidline_lab::plan::Plan;
+use skidline_lab::record::{BadFile, race_name};
+use skidline_lab::report::Report;
+use skidline_lab::search::{plan, shrink};
+use skidline_lab::seed::Seed;
+use skidline_lab::sim::{RunError, run_many, run_one};
+use skidline_lab::trace::Outcome;
+
+/// Shrinking takes dozens of runs, so further failures are printed as they were drawn.
+const MOST_SHRUNK: usize = 48;
+
+#[derive(clap::Args)]
+pub struct SearchArgs {
+    /// How many races.
+    #[arg(long, value_name = "N", default_value = "200")]
+    races: NonZeroUsize,
+    /// The seed of everything random.
+    #[arg(long, value_name = "S", default_value_t = 1)]
+    seed: u64,
+    /// The folder to leave the scenario of each failure in, instead of printing it.
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Runs nothing, and writes every drawn scenario to the folder, for `race` or `sim`.
+    #[arg(long, requires = "out")]
+    draw_only: bool,
+}
+
+pub fn search(args: SearchArgs) -> Result<ExitCode> {
+    let (races, out) = (args.races.get(), args.out.as_deref());
+    let plan_of = |race| plan(Seed(args.seed), race);
+    if let Some(out) = out {
+        fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
+        if args.draw_only {
+            (0..races).try_for_each(|race| save(out, race, &plan_of(race), "").map(drop))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+    }
+    let (mut outcomes, mut failed) = (BTreeMap::<_, BTreeMap<Outcome, usize>>::new(), Vec::new());
+    let note = |race, report: &Report| {
+        *outcomes
+            .entry(report.scenario.clone())
+            .or_default()
+            .entry(report.outcome())
+            .or_default() += 1;
+        failed.extend((!report.verdict.all_held()).then_some(race));
+    };
+    match run_many(races, plan_of, None, note) {
+        Err(RunError::Panic { race, .. }) => {
+            announce(out, race, &plan_of(race), "it panicked, and the search stopped here\n")?;
+            return Ok(ExitCode::FAILURE);
+        }
+        other => drop(other?),
+    }
+
+    let explain =
+        |(nth, &race)| if nth < MOST_SHRUNK { smallest(plan_of(race)) } else { plan_of(race) };
+    let explained = failed.par_iter().enumerate().map(explain).map(|plan| (verdict(&plan), plan));
+    for (&race, (verdict, plan)) in failed.iter().zip(explained.collect::<Vec<_>>()) {
+        let broken: String = verdict.violations.iter().map(|found| format!("{found}\n")).collect();
+        announce(out, race, &plan, &broken)?;
+    }
+    for (name, counts) in outcomes {
+        let counts: Vec<_> = counts.iter().map(|(outcome, n)| format!("{n} {outcome}")).collect();
+        println!("{name:<14} {}", counts.join(", "));
+    }
+    println!("{races} races, {} with a broken promise", failed.len());
+    Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn verdict(plan: &Plan) -> Verdict {
+    run_one(0, plan, None).map(|report| report.verdict).unwrap_or_default()
+}
+
+/// The least of the race that still breaks the first promise that it broke.
+fn smallest(plan: Plan) -> Plan {
+    let first = verdict(&plan).violations.first().map(|found| found.promise);
+    shrink(plan, |smaller| first.is_some_and(|promise| !verdict(smaller).held(promise)))
+}
+
+/// Prints what is `broken`, and how to see it again.
+fn announce(out: Option<&Path>, race: usize, plan: &Plan, broken: &str) -> Result<()> {
+    print!("race {race} failed:\n{broken}");
+    let file = match out {
+        Some(out) => save(out, race, plan, broken)?,
+        None => {
+            println!("with this in failure.toml:\n\n{}", plan.scenario.to_toml());
+            "failure.toml".into()
+        }
+    };
+    println!("to see it again: skidline sim {} --seed {}\n", file.display(), plan.seed.0);
+    Ok(())
+}
+
+/// Writes a scenario file, with the seed and any `remarks` as comments at its top.
+fn save(out: &Path, race: usize, plan: &Plan, remarks: &str) -> Result<PathBuf, BadFile> {
+    let path = out.join(race_name(race) + ".toml");
+    let remarks: String = remarks.lines().map(|line| format!("# {line}\n")).collect();
+    let text = format!("# seed {}\n{remarks}{}", plan.seed.0, plan.scenario.to_toml());
+    fs::write(&path, text).map_err(|error| BadFile::new(&path, error))?;
+    Ok(path)
+}

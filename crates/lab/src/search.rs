@@ -1,0 +1,68 @@
+//! A seeded search for broken promises: random networks, games, faults and lies, run in the simulator.
+//!
+//! A race is drawn from its own seed alone, so the scenario and that seed run it again anywhere.
+
+mod conditions;
+mod draw;
+mod shrink;
+mod trouble;
+
+use crate::plan::Plan;
+use crate::scenario::Scenario;
+use crate::seed::Seed;
+use draw::Draw;
+pub use shrink::shrink;
+
+/// Race `index` of the search with this seed.
+pub fn plan(search_seed: Seed, index: usize) -> Plan {
+    let seed = search_seed.of_race(index);
+    let draw = &mut Draw::new(seed);
+    let mut scenario = Scenario {
+        game: conditions::game(draw),
+        network: conditions::network(draw),
+        seats: conditions::seats(draw),
+        ..Scenario::default()
+    };
+    trouble::add(draw, &mut scenario);
+    Plan::new(scenario, seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Fault, FaultKind, Lie, Onset};
+
+    fn drawn() -> impl Iterator<Item = Scenario> {
+        (0..1000).map(|index| plan(Seed(1), index).scenario)
+    }
+
+    #[test]
+    fn every_drawn_scenario_is_valid_and_comes_back_from_its_file() {
+        drawn().for_each(|scenario| assert_eq!(Scenario::parse(&scenario.to_toml()), Ok(scenario)));
+    }
+
+    #[test]
+    fn every_fault_and_lie_is_drawn_at_the_start_in_the_race_and_at_the_finish() {
+        let faults: Vec<_> = drawn().flat_map(|scenario| scenario.faults).collect();
+        let onset = |fault: &Fault| match fault.onset() {
+            Onset::Racing(_) => None,
+            other => Some(other),
+        };
+        let mut seen: Vec<_> =
+            faults.iter().map(|f| format!("{:?}", (f.kind, f.lie, onset(f)))).collect();
+        seen.sort();
+        seen.dedup();
+        // Eight faults and thirteen lies with three onsets each, and `absent`.
+        assert_eq!(seen.len(), (8 + 13) * 3 + 1);
+    }
+
+    #[test]
+    fn liars_stay_within_what_can_be_survived() {
+        for scenario in drawn() {
+            let liars = scenario.named_by(|fault| fault.kind == FaultKind::Lie).len();
+            let two_faced = scenario.faults.iter().any(|fault| fault.lie == Some(Lie::DoubleVote));
+            assert!(liars <= 3 && (liars == 1 || !two_faced));
+            assert!(liars < 2 || scenario.steady().len() > liars);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Cuts a failing race down to what it takes to fail.
+
+use crate::plan::Plan;
+use crate::scenario::{GameSpec, NetworkSpec, Scenario};
+
+/// Leaves out whatever it can of the scenario while `fails` still holds. The seed stays.
+pub fn shrink(mut plan: Plan, fails: impl Fn(&Plan) -> bool) -> Plan {
+    loop {
+        let simpler = simplifications(&plan.scenario).into_iter();
+        match simpler.map(|scenario| Plan { scenario, ..plan.clone() }).find(&fails) {
+            Some(smaller) => plan = smaller,
+            None => return plan,
+        }
+    }
+}
+
+/// The scenario with one thing less, in every way.
+fn simplifications(scenario: &Scenario) -> Vec<Scenario> {
+    let mut all = Vec::new();
+    let mut with = |change: &dyn Fn(&mut Scenario)| {
+        let mut changed = scenario.clone();
+        change(&mut changed);
+        all.extend(Some(changed).filter(|changed| changed != scenario));
+    };
+    with(&|s| s.game = GameSpec::default());
+    with(&|s| s.seats.clear());
+    with(&|s| s.network = NetworkSpec::default());
+    for index in 0..scenario.faults.len() {
+        with(&|s| drop(s.faults.remove(index)));
+    }
+    with(&|s| {
+        let NetworkSpec { region, delay_ms, .. } = s.network.clone();
+        s.network = NetworkSpec { region, delay_ms, ..NetworkSpec::default() };
+    });
+    for (index, fault) in scenario.faults.iter().enumerate().filter(|(_, f)| f.seats.len() > 1) {
+        fault.seats.iter().for_each(|seat| with(&|s| s.faults[index].seats.remove(seat)));
+    }
+    all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::FaultKind;
+    use crate::seed::Seed;
+
+    #[test]
+    fn only_what_matters_is_left() {
+        let text = "seconds = 5\nnetwork.loss = 0.1\nfault = [
+            { kind = 'pause', seats = [1] }, { kind = 'kill', seats = [2, 3] }]";
+        let killed = |plan: &Plan| plan.scenario.named_by(|f| f.kind == FaultKind::Kill).len();
+        let left = shrink(Plan::new(Scenario::parse(text).unwrap(), Seed(1)), |p| killed(p) > 0);
+        let wanted = Scenario::parse("seconds = 5\nfault = [{ kind = 'kill', seats = [3] }]");
+        assert_eq!(Ok(left.scenario), wanted);
+    }
+}
