@@ -36,9 +36,19 @@ fn same_rulings(race: &Evidence, life: &Life, found: &mut Found) {
         let (ours, theirs) = (describe(&own), describe(other));
         let what = format_args!("has the ruling {ours} where another seat has {theirs}");
         found.add(life.seat, own.frame, what);
-    } else if let Some(missed) = log.get(life.rulings().count()).filter(|_| finished) {
+    } else if let Some(missed) = log.get(rulings_known(race, life)).filter(|_| finished) {
         let what = format_args!("finished without the ruling {}", describe(missed));
         found.add(life.seat, missed.frame, what);
+    }
+}
+
+/// How many rulings a process knew of. One that only read the result from its disk answers with
+/// those of the process that saved it.
+fn rulings_known(race: &Evidence, life: &Life) -> usize {
+    let count = |life: &Life| life.rulings().count();
+    match life.lines {
+        [_start, _end] => race.lives[life.seat].iter().map(count).max().unwrap_or(0),
+        _ => count(life),
     }
 }
 

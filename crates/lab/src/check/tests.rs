@@ -243,6 +243,11 @@ fn promise_3_rulings_agree() {
     breaks(rejoined().edit(1, later), "seat 1, frame 307: has the ruling");
     let readmit = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Readmit);
     breaks(rejoined().without(1, readmit), "seat 1, frame 930: finished without the ruling");
+
+    let reread = vec![Entry::Start { clock: None }, fixture::end(crate::trace::Outcome::Finished)];
+    let restarted = || rejoined().insert(1, LAST + 1000, reread.clone());
+    holds(restarted());
+    breaks(restarted().without(1, readmit), "seat 1, frame 930: finished without the ruling");
 }
 
 #[test]
