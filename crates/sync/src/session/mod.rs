@@ -227,6 +227,8 @@ impl<G: Game> Session<G> {
         let signed = self.sign_inputs();
         self.conclude();
         self.transmit(beat || signed, &mut send);
+        // A transport that batches flushes on this, so that no datagram waits for the physics.
+        drop(send);
         let show = self.simulate();
         Tick { show, status: self.status(), wake: self.wake() }
     }
