@@ -33,7 +33,12 @@ impl Answer {
 
     /// Whether no honest peer would sign both.
     pub fn contradicts(&self, other: &Answer) -> bool {
-        self != other && self.is_late() == other.is_late()
+        match (self, other) {
+            (Answer::Refusal, Answer::LateSeal(_)) | (Answer::LateSeal(_), Answer::Refusal) => {
+                false
+            }
+            _ => self != other,
+        }
     }
 }
 
