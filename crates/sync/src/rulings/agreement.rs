@@ -175,7 +175,10 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
     fn lock_allows(&self, value: &V) -> bool {
         let Some((locked_in, locked, _)) = &self.precommits[self.me] else { return true };
         let mut later = self.polkas.range(locked_in..).filter(|(round, _)| *round > locked_in);
-        locked == value || later.any(|(_, polka)| polka.body == *value)
+        // A precommit without its polka is an earlier life's, relayed back. Only the start can meet
+        // one, and its quorum allows for that. Keeping to it could block every round.
+        let inherited = !self.has_polka_in(*locked_in);
+        inherited || locked == value || later.any(|(_, polka)| polka.body == *value)
     }
 
     /// A quorum that voted as `seat` did, if there is one.
