@@ -201,7 +201,8 @@ impl<S: Clone, D: Opinion<Ruling>> Opinion<Ruling> for Judge<'_, S, D> {
         // Someone's vote may have left it bound by a promise, which only a ruling can lift.
         let voting = !court.agreement.participants().is_empty();
         let stranded = voting && view.obliging && view.patience > Patience::Waiting;
-        motion.or(stranded.then_some(Ruling::Release))
+        // Before the start there is nothing to release, and the docket says so.
+        motion.or(Some(Ruling::Release).filter(|release| stranded && self.docket.accepts(release)))
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {
