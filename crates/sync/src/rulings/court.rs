@@ -134,6 +134,24 @@ impl<S: Clone> Court<S> {
         seal.map(Answer::Seal).or(refuse.then_some(Answer::Refusal))
     }
 
+    /// The suspension that must come of the seals, so that this peer need not wait for the votes.
+    ///
+    /// Every seat that stays has sealed alike, so each honest one is bound to this suspension, and
+    /// no quorum can be made without one of them. The ruling can still be a void. It can be anything
+    /// else only if a liar signs contradictory stances, or voters reach [`Patience::Exhausted`].
+    pub fn foregone(&self, view: &View) -> Option<Cuts> {
+        let lost = self.bound_to(view)?;
+        let rest = self.active - lost;
+        let (cuts, backed) = self.seals.cuts(rest, lost, &view.held)?;
+        let answered = rest.filter(|seat| self.seals.first_answer(seat).is_some());
+        // Whichever quorum of these seals a voter goes by, an honest one is at the highest frame.
+        let unavoidable = |seat| {
+            let at_cut = |by| self.seals.seal(by).map(|seal| seal.holds[seat]) == cuts[seat];
+            rest.filter(at_cut).len() >= rest.len() - self.quorum + 2
+        };
+        (answered & backed == rest && lost.iter().all(unavoidable)).then_some(cuts)
+    }
+
     /// The seats that this peer lost, while all other active seats may have sealed just the same.
     /// Until that is ruled out it votes for nothing but their suspension.
     fn bound_to(&self, view: &View) -> Option<Seats> {
