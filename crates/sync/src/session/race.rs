@@ -148,6 +148,7 @@ impl<G: Game> Session<G> {
                 self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
             }
             (signed, self.signed) = (true, stream.held());
+            self.windows.heard_input(me);
         }
     }
 
