@@ -133,6 +133,7 @@ impl Clock {
         };
         let mut gaps: Vec<i64> = racing.iter().filter_map(gap_to).collect();
         let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
+        let proven = proven_gap(&gaps, racing.len() + abstaining);
         // With few links to go by, only the gentle steering is safe.
         let abstaining = if informed { abstaining } else { abstaining.max(gaps.len()) };
         let blind = gaps.is_empty();
@@ -140,8 +141,8 @@ impl Clock {
         gaps.sort_unstable();
         self.gap = (!blind).then(|| (gaps[(gaps.len() - 1) / 2] + gaps[gaps.len() / 2]) / 2);
         let Some(gap) = self.gap else { return };
-        if informed && gap.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
-            self.origin += gap;
+        if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
+            self.origin += proven;
             self.phases = PerSeat::default();
             self.deaf_until = now + SETTLE;
         } else {
@@ -152,6 +153,14 @@ impl Clock {
     fn time_of(&self, frame: Frame) -> Time {
         Time((self.origin + micros(frame)).max(0) as u64)
     }
+}
+
+/// The widest gap that more than half of `seats` show, so that liars alone can't cause a jump.
+fn proven_gap(known: &[i64], seats: usize) -> i64 {
+    let mut gaps = known.to_vec();
+    gaps.resize(seats.max(1), 0);
+    gaps.sort_unstable();
+    0.clamp(gaps[(gaps.len() - 1) / 2], gaps[gaps.len() / 2])
 }
 
 /// The session's own time: the caller's, less any long gap between two calls.
