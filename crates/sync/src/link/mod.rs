@@ -22,8 +22,10 @@ const IN_TOUCH: Duration = Duration::from_millis(500);
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
 const STAMPS_KEPT: usize = 128;
 const LIVES_KEPT: usize = 8;
-/// After a bad signature, which no honest peer passes on, a link gets no checks for this long.
+/// Each bad signature, which no honest peer passes on, makes a link suspect for this much longer.
 const DISTRUST: Duration = Duration::from_millis(250);
+/// A link gets no checks while it has this many to live down. One alone must not hold up its inputs.
+const BAD_SIGNATURES: u32 = 3;
 
 /// How a datagram stands to those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -231,11 +233,16 @@ impl Link {
     }
 
     pub fn trusted(&self, now: Time) -> bool {
-        now >= self.distrusted_until
+        self.distrusted_until - now < DISTRUST * BAD_SIGNATURES
+    }
+
+    /// Whether it may soon get no checks, so that its inputs had better come another way too.
+    pub fn is_suspect(&self, now: Time) -> bool {
+        self.distrusted_until - now > DISTRUST
     }
 
     pub fn distrust(&mut self, now: Time) {
-        self.distrusted_until = now + DISTRUST;
+        self.distrusted_until = self.distrusted_until.max(now) + DISTRUST;
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Links;
+use super::{Link, Links};
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// A seat whose inputs haven't come straight from it for this long needs relaying.
@@ -65,7 +65,9 @@ impl Routes {
         let mut requests = PerSeat::<Seats>::default();
         for seat in awaited {
             let route = &mut self.seats[seat];
-            if route.direct.is_some_and(|(_, at)| now - at < QUIET) {
+            let sound = |link: &Link| !link.is_suspect(now);
+            let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
+            if direct && links.get(seat).is_some_and(sound) {
                 continue;
             }
             if urgent.contains(seat) {
@@ -74,6 +76,7 @@ impl Routes {
             let heard =
                 links.iter().filter(|link| link.seat != seat && link.silence(now) < 2 * QUIET);
             // What a peer reports holding is what this one would hold, had that peer passed it on.
+            let heard = heard.filter(|link| sound(link));
             let mut relays: Vec<_> =
                 heard.filter_map(|link| Some((link.report()?.held.of(seat), link.seat))).collect();
             relays.sort_unstable_by(|a, b| b.cmp(a));
