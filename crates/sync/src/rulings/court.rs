@@ -48,19 +48,33 @@ pub struct Court<S> {
     quorum: usize,
     pub agreement: Agreement<Ruling, S>,
     pub seals: Seals,
-    promise: Frame,
+    /// For each seat, the earliest future frame that it has voted for.
+    promises: PerSeat<Frame>,
 }
 
 impl<S: Clone> Court<S> {
     pub fn new(me: Seat, height: Height, members: Seats, active: Seats, quorum: usize) -> Self {
         let agreement = Agreement::new(me, members, quorum, height);
         let seals = Seals::new(quorum);
-        Court { me, members, active, quorum, agreement, seals, promise: Frame::NEVER }
+        Court {
+            me,
+            members,
+            active,
+            quorum,
+            agreement,
+            seals,
+            promises: PerSeat([Frame::NEVER; _]),
+        }
     }
 
     /// The first frame that this peer may neither sign nor settle until the ruling is decided.
     pub fn promise(&self) -> Frame {
-        self.promise
+        self.promise_of(self.me)
+    }
+
+    /// The same for any seat, as far as its votes have come.
+    pub fn promise_of(&self, seat: Seat) -> Frame {
+        self.promises[seat]
     }
 
     /// This peer's seal. It settles no input beyond what that holds.
@@ -79,10 +93,8 @@ impl<S: Clone> Court<S> {
             Say::Answer(answer) if self.members.contains(seat) => self.seals.record(seat, answer),
             Say::Answer(_) => {}
             Say::Ballot(round, ballot) => {
-                if let Some(frame) = ballot.value().and_then(|ruling| self.future_frame(ruling))
-                    && seat == self.me
-                {
-                    self.promise = self.promise.min(frame);
+                if let Some(frame) = ballot.value().and_then(|ruling| self.future_frame(ruling)) {
+                    self.promises[seat] = self.promises[seat].min(frame);
                 }
                 self.agreement.record(seat, round, ballot, signature);
             }

@@ -89,7 +89,14 @@ impl<G: Game> Session<G> {
         let floor = slowest.map_or(self.clock.frame(), |frame| frame - (delay + 2));
         let lead =
             frontier(&held, Seats::ALL, lineup) + (LEAD + i32::from(self.config.max_rollback));
-        (floor, lead.min(self.hearing.court.promise() - (delay + 1)))
+        // A seat that keeps a promise is waiting for the ruling, and not late. All clocks wait for
+        // it at the same frame, unless it has been asking for rulings in vain.
+        let promise = |seat| self.hearing.court.promise_of(seat);
+        let excused = lineup.active().filter(|seat| {
+            held[seat] + 1 == promise(seat) && self.petitions.is_free(seat, self.now.session)
+        });
+        let promised = excused.with(self.me).iter().map(promise).fold(Frame::NEVER, Frame::min);
+        (floor, lead.min(promised - 1 + i32::from(self.config.max_rollback)))
     }
 
     pub(super) fn measure_lateness(&mut self) {
