@@ -31,7 +31,11 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         let readmission = || lineup.suspended().iter().find_map(|seat| session.readmission(seat));
         // These bind their voters. One whose motions keep failing waits until the rest will answer.
         let free = session.petitions.is_free(session.me, session.now.session);
-        removal.or_else(readmission).filter(|_| free).or_else(|| session.finish())
+        // A suspended peer has missed too much to know what can pass, so it leaves the first vote to others.
+        let racing = lineup.active() & session.in_touch();
+        let led = !(racing & session.hearing.court.agreement.participants()).is_empty();
+        let in_turn = session.is_active() || racing.is_empty() || led;
+        removal.or_else(readmission).filter(|_| free && in_turn).or_else(|| session.finish())
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {

@@ -95,7 +95,9 @@ impl<G: Game> Session<G> {
         let excused = lineup.active().filter(|seat| {
             held[seat] + 1 == promise(seat) && self.petitions.is_free(seat, self.now.session)
         });
-        let promised = excused.with(self.me).iter().map(promise).fold(Frame::NEVER, Frame::min);
+        // A suspended peer signs nothing anyway, and its offer to return must be able to lapse.
+        let bound = excused | lineup.streaming().filter(|seat| seat == self.me);
+        let promised = bound.iter().map(promise).fold(Frame::NEVER, Frame::min);
         (floor, lead.min(promised - 1 + i32::from(self.config.max_rollback)))
     }
 
