@@ -86,12 +86,12 @@ impl Lineup {
         self.news.iter().rev().find(|(at, _)| *at <= frame).map_or(0, |&(_, height)| height)
     }
 
-    /// Each removed seat and the frame it is gone from, earliest first.
+    /// Each removed seat and the frame it is gone from, in the order of the frames that their removals name.
     pub fn removals(&self) -> Vec<(Frame, Seat)> {
         let gone = |&(frame, seat): &(Frame, Seat)| (frame.min(self.absent_from(seat)), seat);
-        let mut removals: Vec<_> = self.removals.iter().map(gone).collect();
+        let mut removals = self.removals.clone();
         removals.sort_by_key(|&(frame, _)| frame);
-        removals
+        removals.iter().map(gone).collect()
     }
 
     /// The first frame in which the two lineups count different seats.
