@@ -1,0 +1,265 @@
+//! Every lie, alone and three together. In each race the checker must hold, and the traces must
+//! show that every liar really tried.
+
+#[path = "liars/race.rs"]
+mod race;
+
+use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, seat};
+use skidline_lab::figures::Figure;
+use skidline_lab::trace::Entry;
+use skidline_sync::wire::{Message, Part, Ruling};
+use skidline_sync::{Change, Frame, LoadReason, Seats};
+
+/// A race in which the lie changes nothing for the honest seats.
+fn harmless(name: &str) -> [Race; 2] {
+    GANGS.map(|gang| {
+        let race = Race::run(FAR, 7, 1, &[&lie(name, gang, "at_s = 1")]);
+        race.assert_finished_by_all_honest();
+        race.assert_no_honest_seat(Change::Suspend);
+        race.assert_pace_kept();
+        race
+    })
+}
+
+#[test]
+fn inflated_positions_drag_no_clock() {
+    for race in harmless("frame_ahead") {
+        assert_eq!(race.rulings(Change::Suspend), [], "the liars' inputs stay on time");
+    }
+}
+
+#[test]
+fn deflated_positions_drag_no_clock() {
+    harmless("frame_behind");
+}
+
+#[test]
+fn withheld_inputs_come_by_relay() {
+    harmless("withhold");
+}
+
+#[test]
+fn accusations_suspend_nobody() {
+    harmless("accuse");
+}
+
+#[test]
+fn double_votes_split_nothing() {
+    harmless("double_vote");
+}
+
+#[test]
+fn a_forged_result_is_not_the_one_signed() {
+    let truth = Race::run(FAR, 7, 1, &[]).ranking();
+    for race in harmless("bad_result") {
+        assert_ne!(Some(truth[0]), race.liars().iter().next(), "the forgery would be true");
+        assert_eq!(race.ranking(), truth);
+    }
+}
+
+#[test]
+fn a_flood_is_survived() {
+    for race in harmless("flood") {
+        let liar = race.liars().iter().next().unwrap();
+        let victims = race.plan.scenario.faults[0].others().len() as u64;
+        assert!(race.attempts(liar) > 5 * 5000 * victims);
+    }
+}
+
+/// A link that was distrusted still counted as direct, so its runs were neither checked nor relayed.
+#[test]
+fn bad_signatures_do_not_stall_their_receiver() {
+    for name in ["flood", "bad_result"] {
+        let race = Race::run(NEAR, 5, 1, &[&lie(name, ALONE, "at_s = 1")]);
+        assert!(race.report.figures[Figure::StallPercent] < 1.0, "{name}");
+    }
+}
+
+fn rejoin_among(name: &str, gang: &str, keys: &str) {
+    let dropout = "{ kind = 'kill', seats = [0], at_s = 4.5, for_s = 2 }";
+    let race = Race::run(&format!("{FAR}\n{keys}"), 12, 1, &[&lie(name, gang, ""), dropout]);
+    race.assert_finished_by_all_honest();
+    let [(snapshot, LoadReason::Rejoin)] = race.loads(seat(0))[..] else { panic!("one load") };
+    assert!(snapshot.frame >= Frame(360), "stale: {snapshot:?}");
+    let true_one = |entry: &Entry| {
+        matches!(*entry, Entry::Settle { frame, hash, .. }
+            if (frame, hash) == (snapshot.frame, snapshot.hash))
+    };
+    assert!(race.entries(seat(7)).any(true_one));
+    assert_eq!(race.rulings(Change::Readmit).len(), 1);
+}
+
+#[test]
+fn an_altered_snapshot_is_never_loaded() {
+    GANGS.iter().for_each(|gang| rejoin_among("bad_snapshot", gang, ""));
+    rejoin_among("bad_snapshot", THREE, "game = { state_bytes = 40000 }");
+}
+
+#[test]
+fn a_stale_snapshot_is_never_loaded() {
+    GANGS.iter().for_each(|gang| rejoin_among("stale_snapshot", gang, ""));
+    rejoin_among("stale_snapshot", THREE, "game = { state_bytes = 40000 }");
+}
+
+#[test]
+fn a_repair_takes_no_false_snapshot_either() {
+    for name in ["bad_snapshot", "stale_snapshot"] {
+        let glitch = "{ kind = 'glitch', seats = [0], at_s = 3 }";
+        let race = Race::run(FAR, 9, 1, &[&lie(name, THREE, ""), glitch]);
+        race.assert_finished_by_all_honest();
+        assert!(matches!(race.loads(seat(0))[..], [(_, LoadReason::Repair)]));
+    }
+}
+
+#[test]
+fn an_equivocation_shown_to_one_peer_voids_the_race_everywhere() {
+    for (gang, seed) in GANGS.into_iter().flat_map(|gang| (1..=4).map(move |seed| (gang, seed))) {
+        let keys = format!("at_s = 1.{seed}, others = [2]");
+        let race = Race::run(FAR, 6, seed, &[&lie("equivocate", gang, &keys)]);
+        assert!(race.liars().contains(race.cheater().expect("void")));
+        race.assert_one_result_at_all_honest();
+        race.assert_no_honest_seat(Change::Suspend);
+        assert_eq!(race.loads(seat(2)), [], "the victim is not made to repair");
+    }
+}
+
+#[test]
+fn an_equivocator_never_hands_over_the_proof_itself() {
+    let faults = [&*lie("equivocate", ALONE, "at_s = 1, for_s = 0.05")];
+    let mut provers = Seats::NONE;
+    let race = Race::watch(FAR, 6, 1, &faults, |from, part| {
+        if matches!(part, Part::Gossip(message) if matches!(**message, Message::Proof(_))) {
+            provers.insert(from);
+        }
+    });
+    assert_eq!(race.cheater(), Some(seat(6)));
+    assert!(!provers.is_empty() && !provers.contains(seat(6)));
+}
+
+#[test]
+fn an_equivocation_at_the_finish_gives_one_outcome_everywhere() {
+    let mut voids = 0;
+    for seed in 0..24 {
+        // The delay moves the proof from before the votes on the result to after them.
+        let delay =
+            format!("{{ kind = 'delay', seats = [6], at_finish = true, ms = {} }}", seed * 25);
+        let others = ["[0]", "[0, 2, 3]", "[5, 7]"][seed as usize % 3];
+        let lie = lie("equivocate", ALONE, &format!("at_finish = true, others = {others}"));
+        let race = Race::run(FAR, 2, seed, &[&delay, &lie]);
+        race.assert_one_result_at_all_honest();
+        voids += usize::from(race.cheater().is_some());
+    }
+    assert!((1..24).contains(&voids), "both outcomes must be tried: {voids} were void");
+}
+
+fn removed_by_the_third_checkpoint(name: &str) {
+    for gang in GANGS {
+        let race = Race::run(FAR, 9, 1, &[&lie(name, gang, "at_s = 1")]);
+        race.assert_finished_by_all_honest();
+        let removals = race.rulings(Change::Remove);
+        assert_eq!(removals.iter().map(|&(seat, _)| seat).collect::<Seats>(), race.liars());
+        assert!(removals.iter().all(|&(_, frame)| frame <= Frame(360)), "{removals:?}");
+    }
+}
+
+#[test]
+fn a_wrong_hash_is_removed_by_the_third_checkpoint() {
+    removed_by_the_third_checkpoint("bad_hash");
+}
+
+#[test]
+fn a_seat_that_never_votes_is_removed_by_the_third_checkpoint() {
+    removed_by_the_third_checkpoint("no_votes");
+}
+
+#[test]
+fn a_lie_ends_with_its_fault() {
+    let race = Race::run(FAR, 9, 1, &[&lie("bad_hash", THREE, "at_s = 1, for_s = 2")]);
+    assert_eq!(race.attempts(seat(6)), 1);
+    assert_eq!(race.rulings(Change::Remove), []);
+}
+
+#[test]
+fn a_lag_switch_is_suspended_for_longer_each_time() {
+    for gang in GANGS {
+        let race = Race::run(NEAR, 25, 1, &[&lie("lag_switch", gang, "at_s = 1")]);
+        race.assert_no_honest_seat(Change::Suspend);
+        race.assert_finished_by_all_honest();
+        for liar in race.liars() {
+            let frames = |kind| race.rulings(kind).into_iter().filter(|ruling| ruling.0 == liar);
+            let spells = frames(Change::Suspend).zip(frames(Change::Readmit));
+            let spells: Vec<_> = spells.map(|((_, out), (_, back))| back - out).collect();
+            assert!(spells.len() >= 2 && spells.is_sorted_by(|a, b| a + 60 < *b), "{spells:?}");
+        }
+    }
+}
+
+#[test]
+fn a_lag_switch_aimed_at_one_seat_does_not_get_it_suspended() {
+    for (gang, ms) in [(ALONE, 200), (ALONE, 900), (THREE, 200), (THREE, 900)] {
+        let keys = format!("at_s = 1, others = [2], ms = {ms}");
+        let race = Race::run(FAR, 8, 1, &[&lie("lag_switch", gang, &keys)]);
+        race.assert_no_honest_seat(Change::Suspend);
+        race.assert_finished_by_all_honest();
+    }
+}
+
+#[test]
+fn double_votes_during_a_dropout_give_one_history() {
+    let mut voids = 0;
+    for seed in 0..12 {
+        let dropout = "{ kind = 'pause', seats = [3], at_s = 1.5, for_s = 1.5 }";
+        let race = Race::run(FAR, 6, seed, &[&lie("double_vote", ALONE, ""), dropout]);
+        race.assert_one_result_at_all_honest();
+        voids += usize::from(race.cheater().is_some());
+    }
+    assert!((1..12).contains(&voids), "with two seals and without: {voids} were void");
+}
+
+/// When all clocks had marked time, the first few to be measured again could be mostly liars.
+#[test]
+fn three_liars_cannot_make_a_clock_jump_after_a_freeze() {
+    for seed in 1..=4 {
+        let dropout = "{ kind = 'pause', seats = [7], at_s = 2, for_s = 2 }";
+        let race = Race::run(FAR, 8, seed, &[&lie("frame_ahead", THREE, "at_s = 1"), dropout]);
+        let suspended = race.rulings(Change::Suspend).into_iter().map(|(seat, _)| seat);
+        assert_eq!(suspended.collect::<Seats>() - race.liars(), seat(7).into(), "seed {seed}");
+    }
+}
+
+/// Junk votes split a readmission. Those who had promised its frame were then lost by the rest.
+#[test]
+fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
+    for seed in 1..=8 {
+        let dropout = "{ kind = 'pause', seats = [7], at_s = 2, for_s = 1 }";
+        let race = Race::run(FAR, 8, seed, &[&lie("accuse", THREE, "at_s = 1"), dropout]);
+        let suspended = race.rulings(Change::Suspend).into_iter().map(|(seat, _)| seat);
+        assert_eq!(suspended.collect::<Seats>() - race.liars(), seat(7).into(), "seed {seed}");
+    }
+}
+
+/// A peer timed its own rejoin window from the start, and so found it long over when suspended.
+#[test]
+fn a_seat_suspended_late_in_a_race_does_not_vote_for_its_own_removal() {
+    let dropout = "{ kind = 'pause', seats = [3], at_s = 11, for_s = 1 }";
+    let race = Race::watch(NEAR, 14, 1, &[dropout], |_, part| {
+        if let Part::Gossip(message) = part
+            && let Message::Vote(vote) = &**message
+        {
+            assert!(!matches!(vote.body.ballot.value(), Some(Ruling::Remove { .. })), "{vote:?}");
+        }
+    });
+    assert_eq!(race.rulings(Change::Readmit).len(), 1);
+}
+
+#[test]
+fn lies_combine_and_survive_a_restart_of_the_liar() {
+    let lies = ["accuse", "frame_behind", "bad_result", "withhold"].map(|it| lie(it, ALONE, ""));
+    let mut faults: Vec<&str> = lies.iter().map(String::as_str).collect();
+    faults.push("{ kind = 'kill', seats = [6], at_s = 2, for_s = 1 }");
+    let race = Race::run(FAR, 8, 1, &faults);
+    race.assert_finished_by_all_honest();
+    let second_life =
+        race.entries(seat(6)).skip(1).skip_while(|it| !matches!(it, Entry::Start { .. }));
+    assert!(second_life.filter(|entry| matches!(entry, Entry::Lie { .. })).count() >= 4);
+}

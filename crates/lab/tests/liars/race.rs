@@ -1,0 +1,155 @@
+//! A short simulated race with liars in it, and the questions that the tests ask of one.
+
+use skidline_lab::figures::Figure;
+use skidline_lab::plan::Plan;
+use skidline_lab::record::Record;
+use skidline_lab::report::Report;
+use skidline_lab::scenario::Scenario;
+use skidline_lab::seed::Seed;
+use skidline_lab::sim::{self, Finished, Passage, Sim};
+use skidline_lab::trace::Entry;
+use skidline_sync::wire::{LinkKey, Notary, Part};
+use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
+use skidline_sync::{Seat, Seats};
+
+pub const NEAR: &str = "network = { delay_ms = [[15]], jitter_ms = 5, loss = 0.005 }";
+pub const FAR: &str = "network = { region = [0, 0, 0, 0, 1, 1, 1, 1], \
+    delay_ms = [[10, 85], [85, 10]], jitter_ms = 15, loss = 0.02 }";
+
+pub const ALONE: &str = "[6]";
+pub const THREE: &str = "[1, 4, 6]";
+pub const GANGS: [&str; 2] = [ALONE, THREE];
+
+pub fn seat(index: usize) -> Seat {
+    Seat::new(index).unwrap()
+}
+
+pub fn lie(name: &str, gang: &str, keys: &str) -> String {
+    let keys = if keys.is_empty() { "at_s = 0" } else { keys };
+    format!("{{ kind = 'lie', lie = '{name}', seats = {gang}, {keys} }}")
+}
+
+pub struct Race {
+    pub plan: Plan,
+    pub report: Report,
+    record: Record,
+}
+
+fn plan(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Plan {
+    let text = format!("seconds = {seconds}\nfault = [{}]\n{keys}", faults.join(", "));
+    // Shown only if the test fails.
+    println!("seed {seed} of:\n{text}");
+    Plan::new(Scenario::parse(&text).unwrap(), Seed(seed))
+}
+
+impl Race {
+    /// Runs a race, and demands that every promise held and every liar tried every lie.
+    pub fn run(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Race {
+        let plan = plan(keys, seconds, seed, faults);
+        Race::checked(sim::run(&plan), plan)
+    }
+
+    /// The same, showing `see` every part that is sent, with its sender.
+    pub fn watch(
+        keys: &str,
+        seconds: u32,
+        seed: u64,
+        faults: &[&str],
+        mut see: impl FnMut(Seat, &Part),
+    ) -> Race {
+        let plan = plan(keys, seconds, seed, faults);
+        let notary = Notary::new(plan.roster.clone(), None);
+        let key = |from, to| LinkKey::pair(&notary, &plan.keys[from], from, to).unwrap();
+        let keys = PerSeat::from_fn(|from| PerSeat::from_fn(|to| key(from, to)));
+        let mut sim = Sim::new(&plan);
+        sim.tap(|packet| {
+            let (_, parts) = keys[packet.from][packet.to][0].open(packet.bytes).unwrap();
+            parts.for_each(|part| see(packet.from, &part));
+            Passage::Pass
+        });
+        Race::checked(sim.finish(), plan)
+    }
+
+    fn checked(Finished { record, hung }: Finished, plan: Plan) -> Race {
+        let race = Race { report: Report::of(&record).unwrap(), record, plan };
+        assert!(race.report.verdict.all_held(), "{}", race.report.verdict);
+        assert_eq!(hung, Seats::NONE);
+        for fault in race.plan.scenario.faults.iter().filter(|fault| fault.lie.is_some()) {
+            for liar in fault.seats {
+                let tried =
+                    |it: &Entry| matches!(*it, Entry::Lie { lie, .. } if Some(lie) == fault.lie);
+                assert!(race.entries(liar).any(tried), "{liar} never tried {:?}", fault.lie);
+            }
+        }
+        race
+    }
+
+    pub fn liars(&self) -> Seats {
+        Seats::ALL - self.plan.scenario.honest()
+    }
+
+    pub fn entries(&self, seat: Seat) -> impl Iterator<Item = &Entry> {
+        self.record.traces[seat].iter().map(|line| &line.entry)
+    }
+
+    pub fn attempts(&self, seat: Seat) -> u64 {
+        let count = |it: &Entry| if let Entry::Lie { attempts, .. } = it { *attempts } else { 0 };
+        self.entries(seat).map(count).sum()
+    }
+
+    /// The rulings of one kind, as a steady seat saw them.
+    pub fn rulings(&self, kind: Change) -> Vec<(Seat, Frame)> {
+        let witness = self.plan.scenario.steady().iter().next().unwrap();
+        let of_kind = |entry: &Entry| match entry {
+            Entry::Ruling(ruling) if ruling.kind == kind => Some((ruling.seat, ruling.frame)),
+            _ => None,
+        };
+        self.entries(witness).filter_map(of_kind).collect()
+    }
+
+    pub fn loads(&self, seat: Seat) -> Vec<(Certified, LoadReason)> {
+        let load = |entry: &Entry| match *entry {
+            Entry::Load { snapshot, why } => Some((snapshot, why)),
+            _ => None,
+        };
+        self.entries(seat).filter_map(load).collect()
+    }
+
+    fn outcome(&self) -> &Outcome {
+        &self.report.statement.as_ref().expect("a result").outcome
+    }
+
+    pub fn cheater(&self) -> Option<Seat> {
+        if let Outcome::Void { cheater } = self.outcome() { Some(*cheater) } else { None }
+    }
+
+    pub fn ranking(&self) -> Vec<Seat> {
+        let Outcome::Finished { ranking, .. } = self.outcome() else { panic!("void") };
+        ranking.clone()
+    }
+
+    pub fn assert_no_honest_seat(&self, kind: Change) {
+        let rulings = self.rulings(kind);
+        assert!(rulings.iter().all(|(seat, _)| self.liars().contains(*seat)), "{rulings:?}");
+    }
+
+    pub fn assert_one_result_at_all_honest(&self) {
+        self.assert_no_honest_seat(Change::Remove);
+        for seat in Seats::ALL - self.liars() {
+            let file = self.record.results[seat].as_ref().expect("a result at each honest seat");
+            let statement = RaceResult::from_json(file).unwrap().verify(&self.plan.roster);
+            assert_eq!(statement.ok(), self.report.statement, "seat {seat}");
+        }
+    }
+
+    pub fn assert_finished_by_all_honest(&self) {
+        assert_eq!(self.cheater(), None);
+        self.assert_one_result_at_all_honest();
+    }
+
+    /// A stall costs no pace unless it is long, so this is tighter than a stall figure needs.
+    pub fn assert_pace_kept(&self) {
+        let (slowest, fastest) = (self.report.figures[Figure::Pace], self.report.figures.top_pace);
+        assert!(slowest >= 59.7 && fastest <= 60.3, "pace from {slowest} to {fastest}");
+    }
+}
