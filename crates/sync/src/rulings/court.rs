@@ -2,6 +2,8 @@
 //!
 //! It has no clocks or signatures, so that the model check can run it as it is.
 
+use std::collections::BTreeSet;
+
 use super::agreement::{Agreement, Ballot, Opinion, Round};
 use super::seals::{Answer, Seal, Seals};
 use super::{Cuts, Height, Ruling};
@@ -50,6 +52,8 @@ pub struct Court<S> {
     pub seals: Seals,
     /// For each seat, the earliest future frame that it has voted for.
     promises: PerSeat<Frame>,
+    /// Every ruling that this peer has voted for.
+    supported: BTreeSet<Ruling>,
 }
 
 impl<S: Clone> Court<S> {
@@ -64,6 +68,7 @@ impl<S: Clone> Court<S> {
             agreement,
             seals,
             promises: PerSeat([Frame::NEVER; _]),
+            supported: BTreeSet::new(),
         }
     }
 
@@ -95,6 +100,9 @@ impl<S: Clone> Court<S> {
             Say::Ballot(round, ballot) => {
                 if let Some(frame) = ballot.value().and_then(|ruling| self.future_frame(ruling)) {
                     self.promises[seat] = self.promises[seat].min(frame);
+                }
+                if seat == self.me {
+                    self.supported.extend(ballot.value().cloned());
                 }
                 self.agreement.record(seat, round, ballot, signature);
             }
@@ -150,30 +158,43 @@ impl<S: Clone> Court<S> {
     ///
     /// Every seat that stays has sealed alike, so each honest one is bound to this suspension, and
     /// no quorum can be made without one of them. The ruling can still be a void. It can be anything
-    /// else only if a liar signs contradictory stances, or voters reach [`Patience::Exhausted`].
+    /// else only if a liar signs contradictory stances, or if voters that never saw all the seals
+    /// reach [`Patience::Exhausted`]. In that last case fewer than a quorum took the shortcut.
     pub fn foregone(&self, view: &View) -> Option<Cuts> {
-        let lost = self.bound_to(view)?;
-        let rest = self.active - lost;
-        let (cuts, backed) = self.seals.cuts(rest, lost, &view.held)?;
-        let answered = rest.filter(|seat| self.seals.first_answer(seat).is_some());
+        let lost = self.lost_alike().filter(|_| view.patience < Patience::Exhausted)?;
+        let (rest, cuts) = (self.active - lost, self.unanimous_cuts(lost, view)?);
         // Whichever quorum of these seals a voter goes by, an honest one is at the highest frame.
         let unavoidable = |seat| {
             let at_cut = |by| self.seals.seal(by).map(|seal| seal.holds[seat]) == cuts[seat];
             rest.filter(at_cut).len() >= rest.len() - self.quorum + 2
         };
-        (answered & backed == rest && lost.iter().all(unavoidable)).then_some(cuts)
+        let steadfast = self.supported.iter().all(|ruling| *ruling == Ruling::Suspend { cuts });
+        (steadfast && lost.iter().all(unavoidable)).then_some(cuts)
     }
 
     /// The seats that this peer lost, while all other active seats may have sealed just the same.
-    /// Until that is ruled out it votes for nothing but their suspension.
-    fn bound_to(&self, view: &View) -> Option<Seats> {
+    fn lost_alike(&self) -> Option<Seats> {
         let Some(&Answer::Seal(Seal { lost, .. })) = self.seals.first_answer(self.me) else {
             return None;
         };
         let rest = self.active - lost;
         let unanimous = rest.contains(self.me) && self.seals.dissenters(rest, lost).is_empty();
-        (unanimous && rest.len() >= self.quorum && view.patience < Patience::Exhausted)
-            .then_some(lost)
+        (unanimous && rest.len() >= self.quorum).then_some(lost)
+    }
+
+    /// Where `lost` is cut, once every seat that stays has answered and this peer holds all they claim.
+    fn unanimous_cuts(&self, lost: Seats, view: &View) -> Option<Cuts> {
+        let rest = self.active - lost;
+        let answered = rest.filter(|seat| self.seals.first_answer(seat).is_some());
+        let (cuts, backed) = self.seals.cuts(answered, lost, &view.held)?;
+        (backed == rest).then_some(cuts)
+    }
+
+    /// The seats whose suspension is all that this peer will vote for, as someone may have resumed
+    /// on it. With every seal in hand it never gives up: all of them might have, and be undone at once.
+    fn bound_to(&self, view: &View) -> Option<Seats> {
+        let complete = |lost| self.unanimous_cuts(lost, view).is_some();
+        self.lost_alike().filter(|&lost| view.patience < Patience::Exhausted || complete(lost))
     }
 
     /// The suspension that the seals call for, once every seat that stays has sealed or been waited out.
