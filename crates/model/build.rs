@@ -7,9 +7,12 @@ use std::{env, fs};
 const SOURCE: &str = "../sync/src/rulings";
 
 /// Each mutant's name, the text it replaces, and what it puts there.
-const MUTANTS: [(&str, &str, &str); 5] = [
+const MUTANTS: [(&str, &str, &str); 8] = [
     ("no_lock", "locked == value ||", "true ||"),
-    ("no_promise", "self.promise = self.promise.min(frame);", ""),
+    ("no_promise", "self.promise_of(self.me)", "Frame::NEVER"),
+    ("no_release", "stranded && self.docket", "false && self.docket"),
+    ("lowest_cut", "?.holds[seat])).max()", "?.holds[seat])).min()"),
+    ("gives_up", " || complete(lost)", ""),
     ("any_height", ">= rest.len() - self.quorum + 2", ">= 1"),
     ("unbound_accepts", "_ if self.court.bound_to(self.view).is_some() => false,", ""),
     ("unbound_wishes", "court.bound_to(view).is_none() && (recovered", "(recovered"),

@@ -31,6 +31,11 @@ mutant!(no_promise breaks NoQuorumUnaware in |claim| search(Case::readmission(4)
 mutant!(any_height breaks ForegoneHolds in
     |claim| walk(Case::shortcut(6).with_last_silent().only(claim), 1, 2_000_000));
 mutant!(unbound_accepts breaks ForegoneHolds in
-    |claim| search(Case::shortcut(4).with_last_silent().with_rounds(2).only(claim)));
+    |claim| walk(Case::shortcut(4).with_rounds(2).only(claim), 1, 2_000_000));
 mutant!(unbound_wishes breaks ForegoneHolds in
-    |claim| search(Case::shortcut(4).with_last_silent().only(claim)));
+    |claim| walk(Case::shortcut(4).only(claim), 1, 2_000_000));
+mutant!(gives_up breaks NoQuorumUndone in
+    |claim| search(Case::blackout(4).with_last_silent().only(claim)));
+mutant!(lowest_cut breaks SealsAreCovered in
+    |claim| search(Case::seals(4).with_last_silent().only(claim)));
+mutant!(no_release breaks NoDeadlock in |claim| search(Case::readmission(4).only(claim)));

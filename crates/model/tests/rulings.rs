@@ -1,7 +1,7 @@
-//! The library's own code, as it is. `--include-ignored` adds the long checks.
+//! The library's own code, as it is. `long.rs` has the larger cases.
 
 use skidline_model::check::{Case, Claim, search, walk};
-use skidline_sync::wire::{Patience, quorum};
+use skidline_sync::wire::quorum;
 
 #[test]
 fn four_seats_agree() {
@@ -21,6 +21,11 @@ fn four_seats_seal() {
 #[test]
 fn four_seats_take_the_shortcut() {
     search(Case::shortcut(4).with_last_silent()).assert_sound();
+}
+
+#[test]
+fn four_seats_come_through_a_blackout() {
+    search(Case::blackout(4).with_last_silent()).assert_sound();
 }
 
 #[test]
@@ -69,6 +74,6 @@ fn double_signing_can_undo_the_shortcut() {
 
 #[test]
 fn exhausted_patience_can_undo_the_shortcut() {
-    let case = Case { patience: Patience::Exhausted, ..Case::shortcut(4).with_last_silent() };
-    search(case.only(Claim::ForegoneHolds)).assert_breaks(Claim::ForegoneHolds);
+    walk(Case::blackout(4).only(Claim::ForegoneHolds), 1, 2_000_000)
+        .assert_breaks(Claim::ForegoneHolds);
 }

@@ -31,6 +31,8 @@ pub struct Case {
     pub motions: Vec<Ruling>,
     /// The longest that anyone waits before the calm.
     pub patience: Patience,
+    /// Whether peers resume as soon as a suspension is foregone.
+    pub shortcuts: bool,
     pub claims: Vec<Claim>,
 }
 

@@ -28,6 +28,7 @@ impl Case {
             suspects: Vec::new(),
             motions: vec![void(0), void(1)],
             patience: Patience::Waiting,
+            shortcuts: false,
             claims: vec![Claim::OneRuling, Claim::NoDeadlock, Claim::Decides, Claim::ChangesLock],
         }
     }
@@ -82,7 +83,15 @@ impl Case {
     pub fn shortcut(seats: usize) -> Case {
         let mut case = Case::seals(seats);
         case.claims.extend([Claim::ForegoneHolds, Claim::ForegoneComesTrue]);
-        Case { double_signs: false, patience: Patience::WaitedOut, ..case }
+        Case { shortcuts: true, double_signs: false, patience: Patience::WaitedOut, ..case }
+    }
+
+    /// As [`Case::shortcut`], but messages may be held up until voters' patience is exhausted.
+    pub fn blackout(seats: usize) -> Case {
+        let mut case = Case::shortcut(seats);
+        case.claims.retain(|&claim| claim != Claim::ForegoneHolds);
+        case.claims.push(Claim::NoQuorumUndone);
+        Case { patience: Patience::Exhausted, ..case }
     }
 
     /// The last seat is suspended and asks to come back, while another may be removed.

@@ -2,8 +2,8 @@
 //! so that the first kind is not empty.
 
 use itertools::Itertools;
+use skidline_sync::Frame;
 use skidline_sync::wire::{Cuts, Ruling};
-use skidline_sync::{Frame, Outcome};
 use stateright::{Model, Property};
 
 use super::Case;
@@ -69,9 +69,12 @@ claims! {
     };
     /// Once a peer has taken the shortcut, the ruling is that very suspension, or a void.
     always ForegoneHolds = |_, history| {
-        history.foregone.iter().cartesian_product(&history.decided).all(|(&cuts, ruling)| {
-            matches!(ruling, Ruling::End(Outcome::Void { .. })) || *ruling == Ruling::Suspend { cuts }
-        })
+        history.decided.iter().all(|ruling| history.undone_by(ruling).is_empty())
+    };
+    /// However long voters wait, those whose shortcut is undone are too few to certify anything.
+    always NoQuorumUndone = |case, history| {
+        let undone = |ruling| history.undone_by(ruling) | case.liars;
+        history.decided.iter().all(|ruling| undone(ruling).len() < case.quorum)
     };
 
     sometimes Decides = |_, history| !history.decided.is_empty();
@@ -81,7 +84,7 @@ claims! {
         history.decided.iter().any(|ruling| matches!(ruling, Ruling::Readmit { .. }))
     };
     sometimes ForegoneComesTrue = |_, history| {
-        suspensions(history).any(|cuts| history.foregone.contains(cuts))
+        suspensions(history).any(|cuts| history.peers.0.iter().any(|peer| peer.foresaw == *cuts))
     };
     /// A peer locks on one ruling, and later on another.
     sometimes ChangesLock = |case, history| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skidline_sync::wire::{Cuts, Round, Ruling};
-use skidline_sync::{Frame, PerSeat, Seat, Seats};
+use skidline_sync::{Frame, Outcome, PerSeat, Seat, Seats};
 
 use super::Case;
 use super::code::{Answer, Ballot, Court, Say, View};
@@ -15,6 +15,8 @@ pub struct Peer {
     pub said: BTreeSet<Say>,
     /// The last frame settled with the inputs of every active seat, and of no other.
     pub settled: Frame,
+    /// The cuts on which it has taken the shortcut.
+    pub foresaw: Cuts,
 }
 
 impl Peer {
@@ -28,6 +30,12 @@ impl Peer {
             }
         }
         court
+    }
+
+    /// The least that it holds of each stream, going by what it has done.
+    pub fn holds(&self, court: &Court<()>) -> PerSeat<Frame> {
+        let sealed = |seat| court.own_seal().map(|seal| seal.holds[seat]);
+        PerSeat::from_fn(|seat| sealed(seat).max(self.foresaw[seat]).unwrap_or(self.settled))
     }
 
     /// The highest round that it has voted in.
@@ -85,7 +93,7 @@ pub struct History {
     pub polkas: BTreeSet<(Round, Ruling)>,
     /// Each ruling that a peer could decide, with the liar's help.
     pub decided: BTreeSet<Ruling>,
-    pub foregone: BTreeSet<Cuts>,
+
     pub miscounted: bool,
 }
 
@@ -98,6 +106,16 @@ impl History {
     /// All that any life of `seat` said.
     pub fn said_by(&self, seat: Seat) -> impl Iterator<Item = &Say> {
         self.peers[seat].said.iter().chain(self.ghosts[seat].iter().flatten())
+    }
+
+    /// The peers that took a shortcut which `ruling` proves wrong.
+    pub fn undone_by(&self, ruling: &Ruling) -> Seats {
+        let right = |cuts| {
+            matches!(ruling, Ruling::End(Outcome::Void { .. }))
+                || *ruling == Ruling::Suspend { cuts }
+        };
+        let took = Seats::ALL.filter(|seat| self.peers[seat].foresaw != Cuts::default());
+        took.filter(|seat| !right(self.peers[seat].foresaw))
     }
 
     pub fn may_restart(&self, case: &Case, seat: Seat) -> bool {
@@ -118,7 +136,7 @@ impl History {
                 self.tally(case, seat, &say);
             }
             Deed::Miscount => self.miscounted = true,
-            Deed::Foresee(cuts) => _ = self.foregone.insert(cuts),
+            Deed::Foresee(cuts) => peer.foresaw = cuts,
             Deed::Settle => peer.settled = peer.settled + 1,
             Deed::Restart => self.ghosts[seat] = Some(std::mem::take(peer).said),
         }

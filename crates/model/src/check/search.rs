@@ -12,7 +12,7 @@ use std::sync::Arc;
 use dashmap::DashMap;
 use itertools::Itertools;
 use skidline_sync::wire::{Round, Ruling};
-use skidline_sync::{Frame, Seat};
+use skidline_sync::{Frame, PerSeat, Seat};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::claims::Subject;
@@ -65,7 +65,7 @@ struct Search {
     case: Case,
     rulings: Vec<Ruling>,
     by_offer: Memo<(Seat, Peer, Offer)>,
-    by_court: Memo<(Court<()>, Frame)>,
+    by_court: Memo<(Court<()>, Frame, PerSeat<Frame>)>,
 }
 
 impl Search {
@@ -130,11 +130,17 @@ impl Search {
 
     fn deeds_after_hearing(&self, me: Seat, peer: &Peer, offer: &Offer) -> BTreeSet<Deed> {
         let (alone, mut deeds) = (peer.court(&self.case, me), BTreeSet::new());
+        let (holds, cut) = (peer.holds(&alone), peer.foresaw.present());
         for selection in offer.iter().multi_cartesian_product() {
             let mut court = alone.clone();
             selection.into_iter().flatten().for_each(|news| self.hear(&mut court, me, news));
-            let ask = |(court, settled): &_| self.deeds_of(me, court, *settled);
-            deeds.extend(recall(&self.by_court, (court, peer.settled), ask).iter().cloned());
+            // It can't forget the seals on which it took the shortcut.
+            let unheard = |seat| court.seals.first_answer(seat).is_none();
+            if !cut.is_empty() && (self.case.active - cut).iter().any(unheard) {
+                continue;
+            }
+            let ask = |(court, settled, holds): &_| self.deeds_of(me, court, *settled, holds);
+            deeds.extend(recall(&self.by_court, (court, peer.settled, holds), ask).iter().cloned());
         }
         // How far a peer has settled limits its votes only on a ruling that names a frame.
         let matters = self.case.claims.contains(&Claim::NoQuorumUnaware);
@@ -143,13 +149,19 @@ impl Search {
         deeds
     }
 
-    fn deeds_of(&self, me: Seat, court: &Court<()>, settled: Frame) -> BTreeSet<Deed> {
+    fn deeds_of(
+        &self,
+        me: Seat,
+        court: &Court<()>,
+        settled: Frame,
+        holds: &PerSeat<Frame>,
+    ) -> BTreeSet<Deed> {
         let (case, mut deeds) = (&self.case, BTreeSet::new());
         let dockets = dockets(case, settled);
-        for view in views(case, me, court, settled) {
+        for view in views(case, me, court, holds) {
             let says = dockets.iter().filter_map(|docket| next_say(court, &view, docket));
             deeds.extend(says.map(|say| Deed::saying(say, case, court, &view)));
-            if case.claims.contains(&Claim::ForegoneHolds) {
+            if case.shortcuts {
                 deeds.extend(court.foregone(&view).map(Deed::Foresee));
             }
         }
@@ -194,7 +206,7 @@ impl Subject for Search {
         history
     }
 
-    /// Each peer is left with its own words, its round, and the polkas that it locked on.
+    /// Each peer is left with its own words and its round, and one perhaps with a stance of the liar's.
     fn deadlocks(&self, history: &History) -> bool {
         let bench = self.case.speakers().iter().map(|me| {
             let peer = &history.peers[me];
@@ -202,6 +214,14 @@ impl Subject for Search {
             self.open(&mut court, me, peer.round());
             (me, court)
         });
-        calm::deadlocks(&self.case, history, bench.collect())
+        let bench = bench.collect_vec();
+        let lies = self.case.liars.iter().cartesian_product(&history.lies).map(Some);
+        lies.chain([None]).any(|lie| {
+            let mut bench = bench.clone();
+            if let Some((liar, &answer)) = lie {
+                bench[0].1.record(liar, Say::Answer(answer), ());
+            }
+            calm::deadlocks(&self.case, history, bench)
+        })
     }
 }

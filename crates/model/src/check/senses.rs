@@ -2,7 +2,7 @@
 
 use itertools::iproduct;
 use skidline_sync::wire::{Certificate, Round, Ruling};
-use skidline_sync::{Frame, Seat, Seats};
+use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::Case;
 use super::code::{Court, Opinion, Patience, Say, View};
@@ -35,12 +35,12 @@ pub fn dockets(case: &Case, settled: Frame) -> Vec<Docket> {
     wishes.map(|wish| Docket { wish, started: case.height > 0, settled }).collect()
 }
 
-/// Every view that `me` may have, with its round still running.
-pub fn views(case: &Case, me: Seat, court: &Court<()>, settled: Frame) -> Vec<View> {
+/// Every view that `me` may have while it holds at least `least` and its round is running.
+pub fn views(case: &Case, me: Seat, court: &Court<()>, least: &PerSeat<Frame>) -> Vec<View> {
     let sealed = court.own_seal();
     let mut holdings = case.holdings(case.last_frame);
-    let floor = |seat| sealed.map_or(settled, |seal| seal.holds[seat]);
-    holdings.retain(|held| held.iter().all(|(seat, &frame)| frame >= floor(seat)));
+
+    holdings.retain(|held| held.iter().all(|(seat, &frame)| frame >= least[seat]));
     // It doubts any seat that it has lost, and what it has lost matters only until it seals.
     let losses = case.suspects.iter().filter(|lost| sealed.is_none() && !lost.contains(me));
     let doubts = case.suspects.iter().chain([&Seats::NONE]).map(|&doubted| (Seats::NONE, doubted));

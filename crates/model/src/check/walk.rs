@@ -155,15 +155,14 @@ impl Walk {
             court.record(me, say, ());
             view.round_expired = false;
         }
-        if let Some(cuts) = court.foregone(&view) {
+        if let Some(cuts) = court.foregone(&view).filter(|_| case.shortcuts) {
             run.history.apply(case, me, Deed::Foresee(cuts));
         }
     }
 
     fn view(&self, run: &Run, me: Seat, court: &Court<()>, rng: &mut Rng) -> View {
         let (case, weather) = (&self.case, &run.weather);
-        let mut views = views(case, me, court, run.history.peers[me].settled);
-        views.retain(|view| view.held.iter().all(|(seat, &frame)| frame >= run.held[me][seat]));
+        let views = views(case, me, court, &run.held[me]);
         let mut view = views[rng.usize(..views.len())];
         if !chance(rng, weather.catching_up) {
             view.held = run.held[me];
