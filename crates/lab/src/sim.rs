@@ -125,7 +125,8 @@ impl<'a> Sim<'a> {
 
     fn wake(&mut self, seat: Seat) {
         let news = self.stations[seat].wake(self.now, seat, &mut self.post, &mut self.record);
-        if news.showed && self.post.racing_since.is_none() {
+        // A wake-up that began later can end sooner.
+        if news.showed && self.post.racing_since.is_none_or(|since| news.at < since) {
             self.post.racing_since = Some(news.at);
             self.schedule(|onset| match onset {
                 Onset::Racing(after) => Some(news.at + after),

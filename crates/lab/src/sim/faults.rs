@@ -32,7 +32,13 @@ impl Sim<'_> {
     /// Puts on the timetable the faults whose onset now has a time.
     pub(super) fn schedule(&mut self, time_of: impl Fn(Onset) -> Option<Time>) {
         for (index, fault) in self.plan.scenario.faults.iter().enumerate() {
-            self.timetable.extend(time_of(fault.onset()).map(|at| (at, Step::On(index))));
+            let Some(at) = time_of(fault.onset()) else { continue };
+            let planned = self.timetable.iter().find(|(_, step)| *step == Step::On(index)).copied();
+            let begun = self.record.faults.iter().any(|line| line.fault == index);
+            if let Some(planned) = planned {
+                self.timetable.remove(&planned);
+            }
+            self.timetable.extend((!begun).then_some((at, Step::On(index))));
         }
     }
 
