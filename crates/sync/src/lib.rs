@@ -21,6 +21,7 @@ mod result;
 mod roster;
 #[allow(missing_docs)]
 mod rulings;
+mod screen;
 mod seat;
 mod session;
 #[allow(missing_docs)]

@@ -78,10 +78,6 @@ impl Clock {
         self.frame
     }
 
-    pub fn last_beat(&self) -> Time {
-        self.time_of(self.frame)
-    }
-
     pub fn next_beat(&self) -> Time {
         self.time_of(self.frame + 1)
     }
@@ -150,7 +146,8 @@ impl Clock {
         }
     }
 
-    fn time_of(&self, frame: Frame) -> Time {
+    /// When `frame` is or was due.
+    pub fn time_of(&self, frame: Frame) -> Time {
         Time((self.origin + micros(frame)).max(0) as u64)
     }
 }

@@ -31,6 +31,7 @@ use crate::rejoin::window::Windows;
 use crate::rulings::hearing::{Hearing, Petitions};
 use crate::rulings::lateness::Lateness;
 use crate::rulings::log::Log;
+use crate::screen::Screen;
 use crate::signing::{Notary, encode};
 use crate::timeline::{Digest, Timeline};
 use crate::{CheckedSignatures, Config, Frame, Game, Hash, Input, Life, PerSeat, Roster};
@@ -131,7 +132,9 @@ pub struct Session<G: Game> {
     clock: Clock,
     beats: u32,
     timeline: Timeline<G>,
-    screen: race::Screen,
+    /// The last call left physics undone.
+    behind: bool,
+    screen: Screen,
 
     log: Log,
     hearing: Hearing,
@@ -192,7 +195,8 @@ impl<G: Game> Session<G> {
             clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),
             beats: 0,
             timeline: Timeline::new(state, seats.len(), max_rollback),
-            screen: race::Screen::default(),
+            behind: false,
+            screen: Screen::default(),
             hearing: Hearing::new(me, &log),
             log,
             petitions: Petitions::default(),
@@ -309,13 +313,15 @@ impl<G: Game> Session<G> {
         if self.is_done() {
             return None;
         }
-        let busy = self.screen.is_behind().then_some(self.now.session + BREATH);
-        let at = [busy, self.screen.deadline()]
+        let busy = self.behind.then_some(self.now.session + BREATH);
+        let refresh = self.screen.next(self.timeline.head(), self.timeline.is_over());
+        let at = busy
             .into_iter()
-            .flatten()
+            .chain(refresh.map(|(at, _)| at))
             .fold(self.clock.next_beat(), Time::min);
         let agreeing = !self.hearing.court.petitioners().is_empty() || self.timeline.is_over();
-        let waiting = self.screen.deadline().is_some() || agreeing || self.recovery.is_needed();
+        let waiting =
+            refresh.is_some_and(|(_, waits)| waits) || agreeing || self.recovery.is_needed();
         Some(Wake {
             at: self.stopwatch.expect(at),
             on_datagram: waiting && self.ending().is_none(),

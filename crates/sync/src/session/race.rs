@@ -1,7 +1,5 @@
 //! Racing: the beat, signing the controls, simulating, and what goes on the screen.
 
-use std::time::Duration;
-
 use super::Session;
 use crate::checkpoints::CheckpointVote;
 use crate::inputs::run::MAX_RUN;
@@ -11,48 +9,12 @@ use crate::link::Link;
 use crate::link::gossip::Message;
 use crate::rejoin::snapshot::Snapshot;
 use crate::timeline::{Limits, Progress};
-use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats, Time};
+use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
 const LEAD: i32 = 40;
-/// How long into a beat the screen waits for a missing input. It still makes that refresh.
-const GRACE: Duration = Duration::from_micros(7_300);
 /// Settled inputs are kept this long for peers that fall behind.
 const BACKLOG: i32 = 15 * FRAMES_PER_SECOND;
-
-#[derive(Debug)]
-pub(super) struct Screen {
-    shown: Frame,
-    /// Until when the present refresh can still be made.
-    deadline: Option<Time>,
-    /// The last call ran out of budget.
-    behind: bool,
-    stalled: bool,
-}
-
-impl Default for Screen {
-    fn default() -> Screen {
-        Screen { shown: Frame::START, deadline: None, behind: false, stalled: false }
-    }
-}
-
-impl Screen {
-    pub fn shown(&self) -> Frame {
-        self.shown
-    }
-
-    pub fn deadline(&self) -> Option<Time> {
-        self.deadline
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.behind
-    }
-
-    pub fn is_stalled(&self) -> bool {
-        self.stalled
-    }
-}
 
 impl<G: Game> Session<G> {
     pub(super) fn input_delay(&self) -> i32 {
@@ -69,7 +31,7 @@ impl<G: Game> Session<G> {
             return false;
         }
         self.beats = self.beats.wrapping_add(1);
-        self.screen.deadline = Some(self.clock.last_beat() + GRACE);
+        self.screen.beat(self.clock.time_of(self.clock.frame()), self.clock.frame());
         self.lateness.beat(self.log.lineup());
         self.steer();
         self.keep_time();
@@ -165,21 +127,16 @@ impl<G: Game> Session<G> {
     pub(super) fn simulate(&mut self) -> Option<Frame> {
         let halted =
             self.recovery.is_rejoining() || self.has_failed_closed() || self.ending().is_some();
-        if halted || self.clock.frame() < Frame(0) {
-            (self.screen.deadline, self.screen.behind) = (None, false);
+        if halted {
+            self.screen.blank();
+            self.behind = false;
             return None;
         }
-        if self.screen.deadline.is_none() && !self.screen.behind {
-            return None;
-        }
-        let target = self.clock.frame();
-        self.screen.behind = self.advance(Limits { target, frontier: self.settling_frontier() });
-        let head = self.timeline.head();
-        let ready = head >= target || self.timeline.is_over();
-        self.screen.deadline.take_if(|deadline| ready || self.now.session >= *deadline)?;
-        self.screen.stalled = head <= self.screen.shown;
-        self.screen.shown = self.screen.shown.max(head);
-        (!self.screen.stalled).then_some(head)
+        let now = self.now.session;
+        let catching_up = self.behind.then(|| self.clock.frame());
+        let target = self.screen.target(now).or(catching_up)?;
+        self.behind = self.advance(Limits { target, frontier: self.settling_frontier() });
+        self.screen.refresh(now, self.timeline.head(), self.timeline.is_over())
     }
 
     /// Says whether there is work left over.

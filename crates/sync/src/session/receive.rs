@@ -2,6 +2,7 @@
 
 use super::Session;
 use crate::inputs::chain::ChainLink;
+use crate::inputs::frontier;
 use crate::inputs::proof::Proof;
 use crate::inputs::run::Claim;
 use crate::inputs::stream::Fit;
@@ -10,7 +11,7 @@ use crate::link::gossip::Message;
 use crate::link::packet::{Part, claimed_sender};
 use crate::rulings::log::Entry;
 use crate::signing::Notary;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Time};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Seats, Time};
 
 /// Inputs further ahead of the settled frame are not stored.
 const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
@@ -90,7 +91,7 @@ impl<G: Game> Session<G> {
             Fit::Extends => {
                 if self.vet(from, |_, notary| claim.holds(notary)) {
                     self.streams.0[seat].extend(claim, &term);
-                    self.note_growth(seat);
+                    self.note_growth(seat, arrived);
                 }
             }
             Fit::Contradicts(earlier) => {
@@ -113,16 +114,23 @@ impl<G: Game> Session<G> {
             if !term.is_some_and(|term| stream.prolong(frame, link, term)) {
                 self.routes.unanchored.insert(seat);
             } else if stream.held() > held {
-                self.note_growth(seat);
+                self.note_growth(seat, arrived);
             }
         }
         self.note_arrival(from, seat, frame, arrived);
     }
 
-    fn note_growth(&mut self, seat: Seat) {
+    fn note_growth(&mut self, seat: Seat, arrived: Time) {
         self.streams.0[seat].skip_absence(seat, self.log.lineup());
         self.routes.progressed(seat, self.now.session);
         self.windows.heard_input(seat);
+        let complete =
+            frontier(&self.streams.held(), Seats::ALL.without(self.me), self.log.lineup());
+        if complete != Frame::NEVER {
+            let needed_at = |frame| self.clock.time_of(frame + i32::from(self.config.max_rollback));
+            self.screen
+                .inputs_complete(complete, |frame| arrived.0 as i64 - needed_at(frame).0 as i64);
+        }
     }
 
     /// Learns about a seat's clock and link from an input of its own that is known to be signed.

@@ -1,0 +1,125 @@
+//! The screen: when each frame is shown, and how long a refresh waits for a late input.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{Frame, Time};
+
+/// How long a refresh waits for a missing input. Under half a frame, so it is still that refresh.
+const GRACE: Duration = Duration::from_micros(7_900);
+
+/// The cushion on a network with little margin, in microseconds: under half a frame of extra lag.
+const SMALL: i64 = 7_200;
+/// The cushion when most inputs come too late for any screen that keeps the input delay.
+const LARGEST: i64 = 31_500;
+/// Inputs that are nearly always this early need no cushion.
+const AMPLE: i64 = 42_000;
+/// The most that the cushion changes in a beat, too little to see.
+const EASE: i64 = 250;
+/// The frames that the cushion is judged on, and the frames between two judgements.
+const SAMPLES: usize = 120;
+const JUDGE_EVERY: u32 = 15;
+
+/// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
+#[allow(dead_code)]
+pub const TOLERANCE: Duration = Duration::from_micros(SMALL as u64 + GRACE.as_micros() as u64);
+
+/// How long after its beat a frame is shown. It is zero unless inputs only just make it.
+#[derive(Debug, Default)]
+struct Cushion {
+    micros: i64,
+    wanted: i64,
+    /// For recent frames, how long after their beat the last input that they needed came.
+    waits: VecDeque<i64>,
+    sampled: u32,
+}
+
+impl Cushion {
+    fn sample(&mut self, wait: i64) {
+        self.waits.truncate(SAMPLES - 1);
+        self.waits.push_front(wait);
+        self.sampled = self.sampled.wrapping_add(1);
+        if self.sampled.is_multiple_of(JUDGE_EVERY) {
+            let mut waits = Vec::from(self.waits.clone());
+            waits.sort_unstable();
+            let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
+            self.wanted = match () {
+                () if usual > SMALL => long.min(LARGEST),
+                () if long > -AMPLE => SMALL,
+                () => 0,
+            };
+        }
+    }
+
+    fn ease(&mut self) -> Duration {
+        self.micros += (self.wanted - self.micros).clamp(-EASE, EASE);
+        Duration::from_micros(self.micros as u64)
+    }
+}
+
+#[derive(Debug)]
+pub struct Screen {
+    shown: Frame,
+    stalled: bool,
+    /// The coming refreshes: when each is due, and the frame it should have.
+    refreshes: VecDeque<(Time, Frame)>,
+    cushion: Cushion,
+    /// The last frame whose inputs have all come.
+    complete: Option<Frame>,
+}
+
+impl Default for Screen {
+    fn default() -> Screen {
+        let (refreshes, cushion) = Default::default();
+        Screen { shown: Frame::START, stalled: false, refreshes, cushion, complete: None }
+    }
+}
+
+impl Screen {
+    pub fn shown(&self) -> Frame {
+        self.shown
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.stalled
+    }
+
+    /// Notes that all inputs up to `frame` are here. `wait` says how late that is for a frame.
+    pub fn inputs_complete(&mut self, frame: Frame, wait: impl Fn(Frame) -> i64) {
+        let from = self.complete.replace(frame).map_or(frame, |last| (last + 1).max(frame - 8));
+        (from.0..=frame.0).for_each(|frame| self.cushion.sample(wait(Frame(frame))));
+    }
+
+    /// Plans the refresh for a beat of the race clock.
+    pub fn beat(&mut self, at: Time, frame: Frame) {
+        self.refreshes.push_back((at + self.cushion.ease(), frame));
+    }
+
+    /// Drops the planned refreshes, while there is nothing to show.
+    pub fn blank(&mut self) {
+        self.refreshes.clear();
+    }
+
+    /// The frame to get ready for the next refresh, if one is planned.
+    pub fn target(&mut self, now: Time) -> Option<Frame> {
+        while self.refreshes.get(1).is_some_and(|&(due, _)| due <= now) {
+            self.refreshes.pop_front();
+        }
+        self.refreshes.front().map(|&(_, frame)| frame)
+    }
+
+    /// Makes the next refresh if its time has come, with `head` as the newest frame there is.
+    pub fn refresh(&mut self, now: Time, head: Frame, last: bool) -> Option<Frame> {
+        self.next(head, last).filter(|&(at, _)| at <= now)?;
+        self.refreshes.pop_front();
+        self.stalled = head <= self.shown;
+        self.shown = self.shown.max(head);
+        (!self.stalled).then_some(head)
+    }
+
+    /// When the next refresh will be made at the latest, and whether it still waits for an input.
+    pub fn next(&self, head: Frame, last: bool) -> Option<(Time, bool)> {
+        let &(due, frame) = self.refreshes.front()?;
+        Some(if head >= frame || last { (due, false) } else { (due + GRACE, true) })
+    }
+}
