@@ -19,12 +19,17 @@ impl<const N: usize> Bytes<N> {
     pub fn of(data: &[u8]) -> Self {
         blake3::hash(data).into()
     }
+
+    /// Its first `M` bytes.
+    pub(crate) fn prefix<const M: usize>(&self) -> Bytes<M> {
+        const { assert!(M <= N) };
+        Bytes(std::array::from_fn(|at| self.0[at]))
+    }
 }
 
 impl<const N: usize> From<blake3::Hash> for Bytes<N> {
     fn from(hash: blake3::Hash) -> Self {
-        const { assert!(N <= blake3::OUT_LEN) };
-        Bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+        Bytes(*hash.as_bytes()).prefix()
     }
 }
 

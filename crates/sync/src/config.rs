@@ -30,7 +30,7 @@ impl Default for Config {
             rejoin_window: Duration::from_secs(10),
             lobby_wait: Duration::from_secs(3),
             quorum_wait: Duration::from_secs(30),
-            uplink_kbit: 900,
+            uplink_kbit: 950,
         }
     }
 }

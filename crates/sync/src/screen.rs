@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::pacing::FRAME;
 use crate::{Frame, Time};
 
 /// How long a refresh waits for a missing input. Under half a frame, so it is still that refresh.
@@ -21,7 +22,6 @@ const SAMPLES: usize = 120;
 const JUDGE_EVERY: u32 = 15;
 
 /// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
-#[allow(dead_code)]
 pub const TOLERANCE: Duration = Duration::from_micros(SMALL as u64 + GRACE.as_micros() as u64);
 
 /// How long after its beat a frame is shown. It is zero unless inputs only just make it.
@@ -84,10 +84,11 @@ impl Screen {
         self.stalled
     }
 
-    /// Notes that all inputs up to `frame` are here. `wait` says how late that is for a frame.
-    pub fn inputs_complete(&mut self, frame: Frame, wait: impl Fn(Frame) -> i64) {
-        let from = self.complete.replace(frame).map_or(frame, |last| (last + 1).max(frame - 8));
-        (from.0..=frame.0).for_each(|frame| self.cushion.sample(wait(Frame(frame))));
+    /// Notes that the inputs up to `frame` were all here `wait` microseconds after they were needed.
+    pub fn inputs_complete(&mut self, frame: Frame, wait: i64) {
+        let frames = self.complete.replace(frame).map_or(1, |last| (frame - last).min(8));
+        (0..i64::from(frames))
+            .for_each(|earlier| self.cushion.sample(wait + earlier * FRAME.as_micros() as i64));
     }
 
     /// Plans the refresh for a beat of the race clock.

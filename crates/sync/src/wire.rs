@@ -6,6 +6,7 @@ pub use crate::inputs::chain::{CHAIN, Chain, ChainLink};
 pub use crate::inputs::proof::Proof;
 pub use crate::inputs::run::{Claim, MAX_RUN, Run, Span};
 pub use crate::link::gossip::Message;
+pub use crate::link::margin::Care;
 pub use crate::link::packet::{
     Header, Held, LinkKey, Need, Packet, Part, Report, STAMP_US, claimed_sender,
 };

@@ -1,6 +1,7 @@
 //! Links: what this peer knows of the path to one other, and of the process at its far end.
 
 pub mod gossip;
+pub mod margin;
 pub mod packet;
 pub mod routes;
 pub mod uplink;
@@ -12,14 +13,17 @@ use std::time::Duration;
 use crate::pacing::Least;
 use crate::rejoin::snapshot::{PieceId, Snapshot};
 use crate::rulings::Height;
-use crate::{Bytes, Frame, Life, Seat, Time};
+use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
 use gossip::MessageId;
+use margin::Margin;
 use packet::{Header, LinkKey, Packet, Parts, Report, STAMP_US};
 
 /// A peer not heard for this long is out of touch.
 const IN_TOUCH: Duration = Duration::from_millis(500);
 /// A datagram this many stamps behind the newest is dropped unread: half a second.
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
+/// What each report adds to the unloaded round trip.
+const CREEP: Duration = Duration::from_micros(8);
 const STAMPS_KEPT: usize = 128;
 const LIVES_KEPT: usize = 8;
 /// Each bad signature, which no honest peer passes on, makes a link suspect for this much longer.
@@ -56,6 +60,9 @@ pub struct Link {
     distrusted_until: Time,
     far: Option<FarEnd>,
     pub owed: Owed,
+    pub margin: Margin,
+    /// For each stream, the newest run sent over this link, and how often.
+    pub repeats: PerSeat<(Frame, u32)>,
 }
 
 /// What is known of the present process at the far end.
@@ -69,6 +76,8 @@ struct FarEnd {
     first_transit: u32,
     transit: Least,
     round_trip: Option<Duration>,
+    /// The round trip with no queue: the least so far, creeping up in case the route has changed.
+    unloaded: Duration,
 }
 
 /// The bulky things that the far end is being sent, a little at a time.
@@ -98,22 +107,20 @@ fn lead(stamp: u32, other: u32) -> i32 {
     stamp.wrapping_sub(other) as i32
 }
 
-fn prefix(life: Life) -> Bytes<4> {
-    Bytes(std::array::from_fn(|at| life.0[at]))
-}
-
 impl Link {
     pub fn new(me: Seat, life: Life, seat: Seat, [outgoing, incoming]: [LinkKey; 2]) -> Link {
         Link {
             seat,
             outgoing,
             incoming,
-            header: Header { from: me, life: prefix(life), stamp: 0 },
+            header: Header { from: me, life: life.prefix(), stamp: 0 },
             sent_any: false,
             past_lives: VecDeque::new(),
             distrusted_until: Time::default(),
             far: None,
             owed: Owed::default(),
+            margin: Margin::default(),
+            repeats: PerSeat::default(),
         }
     }
 
@@ -162,6 +169,7 @@ impl Link {
             first_transit: transit,
             transit: Least::default(),
             round_trip: None,
+            unloaded: Duration::MAX,
         };
         if let Some(old) = self.far.replace(fresh) {
             self.past_lives.truncate(LIVES_KEPT - 1);
@@ -205,6 +213,7 @@ impl Link {
         if let Some(sum) = sum.filter(|&sum| sum > -16) {
             let sample = Duration::from_micros(sum.max(0) as u64 * STAMP_US);
             far.round_trip = Some(far.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
+            far.unloaded = far.unloaded.saturating_add(CREEP).min(far.round_trip.unwrap_or(sample));
         }
     }
 
@@ -229,7 +238,7 @@ impl Link {
     }
 
     pub fn is_life(&self, life: Life) -> bool {
-        self.far.as_ref().is_some_and(|far| far.life == prefix(life))
+        self.far.as_ref().is_some_and(|far| far.life == life.prefix())
     }
 
     pub fn trusted(&self, now: Time) -> bool {
@@ -253,11 +262,11 @@ impl FarEnd {
 }
 
 /// The links to every other seat.
-pub struct Links(crate::PerSeat<Option<Link>>);
+pub struct Links(PerSeat<Option<Link>>);
 
 impl Links {
     pub fn new(links: impl FnMut(Seat) -> Option<Link>) -> Links {
-        Links(crate::PerSeat::from_fn(links))
+        Links(PerSeat::from_fn(links))
     }
 
     pub fn get(&self, seat: Seat) -> Option<&Link> {
@@ -276,8 +285,18 @@ impl Links {
         self.0.0.iter_mut().flatten()
     }
 
-    pub fn seats(&self, mut keep: impl FnMut(&Link) -> bool) -> crate::Seats {
+    pub fn seats(&self, mut keep: impl FnMut(&Link) -> bool) -> Seats {
         self.iter().filter(|link| keep(link)).map(|link| link.seat).collect()
+    }
+
+    /// The least that any link's round trip is above its unloaded one.
+    pub fn queueing(&self, now: Time) -> Duration {
+        let heard =
+            self.iter().filter(|link| link.in_touch(now)).filter_map(|link| link.far.as_ref());
+        heard
+            .filter_map(|far| Some(far.round_trip?.saturating_sub(far.unloaded)))
+            .min()
+            .unwrap_or_default()
     }
 
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::gossip::Message;
+use super::margin::Care;
 use crate::checkpoints::CheckpointCertificate;
 use crate::inputs::chain::ChainLink;
 use crate::inputs::run::Claim;
@@ -46,6 +47,19 @@ pub enum Part {
     Offer(Option<Box<CheckpointCertificate>>),
     Ask(Frame, Vec<PieceId>),
     Piece(Frame, PieceId, Vec<u8>),
+    /// Begins a datagram that is not its beat's first, and so says nothing of the link's margin.
+    Extra,
+}
+
+impl Part {
+    /// The newest frame of `seat`'s stream that it carries.
+    pub(crate) fn input_of(&self, seat: Seat) -> Option<Frame> {
+        match self {
+            Part::Inputs(claim) if claim.seat() == seat => Some(claim.last()),
+            Part::Same(of, frame, _) if *of == seat => Some(*frame),
+            _ => None,
+        }
+    }
 }
 
 /// Where the sender stands. Only the newest counts, and it affects little but what it is sent.
@@ -56,6 +70,8 @@ pub struct Report {
     pub transit: [u8; 2],
     pub height: Height,
     pub need: Need,
+    /// What it asks the receiver to spend on this link.
+    pub care: Care,
     /// The seats that it complains of.
     pub late: Seats,
     /// The seats whose inputs the receiver should pass on.

@@ -1,45 +1,82 @@
 //! The uplink: how much this peer may send just now.
+//!
+//! Inputs and reports always go. The rest is paid for from two buckets, each about a frame deep, so
+//! that whatever is sent has left the line before the next frame's inputs need it.
+
+use std::time::Duration;
 
 use crate::Time;
 use crate::pacing::FRAME;
 
 /// What IP and UDP add to each datagram.
-const HEADERS: i64 = 28;
+const HEADERS: usize = 28;
+/// Redundancy goes on for the whole race, so it leaves a fifth of the line for what comes in bursts.
+const STEADY_SHARE: f64 = 0.8;
+/// When even the least delayed link is this much slower than usual, the queue is on this side.
+const QUEUEING: Duration = Duration::from_millis(6);
+/// How long after slowing down it takes for the round trips to show it.
+const REACTION: Duration = Duration::from_millis(1200);
+/// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.
+const SLOWEST: f64 = 25_000.0;
+const RECOVERY: f64 = 500.0;
 
-/// A token bucket about one frame deep, so that whatever is sent has left the line before the next
-/// frame's inputs need it.
 #[derive(Debug)]
 pub struct Uplink {
-    bytes_per_second: i64,
-    /// In millionths of a byte. Inputs are always sent, so it can be negative.
-    credit: i64,
+    /// In bytes a second: the configured limit, what the line is believed to take, and recent use.
+    limit: f64,
+    rate: f64,
+    used: f64,
+    /// In bytes. Either can be overdrawn.
+    line: f64,
+    steady: f64,
     updated: Time,
+    slowed: Time,
 }
 
 impl Uplink {
     pub fn new(kbit: u32, now: Time) -> Uplink {
-        Uplink { bytes_per_second: i64::from(kbit) * 125, credit: 0, updated: now }
+        let limit = f64::from(kbit) * 125.0;
+        Uplink { limit, rate: limit, used: 0.0, line: 0.0, steady: 0.0, updated: now, slowed: now }
     }
 
-    pub fn refill(&mut self, now: Time) {
-        let earned = (now - self.updated).as_micros() as i64 * self.bytes_per_second;
-        let depth = FRAME.as_micros() as i64 * self.bytes_per_second;
-        self.credit = (self.credit + earned).clamp(-4 * depth, depth);
-        self.updated = now;
+    /// Lets time pass. `queueing` is the least that any link's round trip is above its usual.
+    pub fn refill(&mut self, now: Time, queueing: Duration) {
+        let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
+        if queueing < QUEUEING {
+            self.rate = (self.rate + RECOVERY * elapsed).min(self.limit);
+        } else if now - self.slowed >= REACTION {
+            (self.rate, self.slowed) = ((self.rate * 0.85).min(self.used).max(SLOWEST), now);
+        }
+        self.used *= 1.0 - elapsed.min(1.0);
+        let (earned, depth) = (self.rate * elapsed, self.depth());
+        self.line = (self.line + earned).clamp(-3.0 * depth, depth);
+        self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, depth);
     }
 
-    pub fn spend(&mut self, datagram: usize) {
-        self.credit -= (datagram as i64 + HEADERS) * 1_000_000;
+    /// Pays for a datagram. A `burst` is not part of the steady flow of inputs.
+    pub fn spend(&mut self, datagram: usize, burst: bool) {
+        let bytes = (datagram + HEADERS) as f64;
+        self.used += bytes;
+        self.line -= bytes;
+        self.steady -= if burst { 0.0 } else { bytes };
     }
 
-    /// The bytes left for what can wait.
-    pub fn spare(&self) -> usize {
-        (self.credit / 1_000_000).max(0) as usize
+    /// The bytes left for redundancy.
+    pub fn for_redundancy(&self) -> usize {
+        self.steady.min(self.line + self.depth() / 2.0) as usize
     }
 
-    /// The bytes left for what can't, borrowing from the next frame.
-    pub fn spare_borrowing(&self) -> usize {
-        ((self.credit + FRAME.as_micros() as i64 * self.bytes_per_second) / 1_000_000).max(0)
-            as usize
+    /// The bytes left for what is bulky and can wait.
+    pub fn for_bulk(&self) -> usize {
+        self.line as usize
+    }
+
+    /// The bytes left for what someone is waiting for, borrowing from the next frame.
+    pub fn for_urgent(&self) -> usize {
+        (self.line + self.depth()) as usize
+    }
+
+    fn depth(&self) -> f64 {
+        self.rate * FRAME.as_secs_f64()
     }
 }

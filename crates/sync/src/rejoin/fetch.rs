@@ -8,7 +8,7 @@ use crate::checkpoints::Checkpoint;
 use crate::{Hash, PerSeat, Seat, Seats, Time};
 
 /// The most pieces asked of one peer and not yet received.
-pub const WINDOW: usize = 12;
+pub const WINDOW: usize = 24;
 const HASH: usize = 32;
 
 #[derive(Debug)]

@@ -12,7 +12,7 @@ use crate::timeline::Digest;
 use crate::{Frame, Hash};
 
 /// The bytes in one piece.
-pub const PIECE: usize = 1024;
+pub const PIECE: usize = 512;
 
 /// The size of a state of several pieces, and the hash of its top level.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

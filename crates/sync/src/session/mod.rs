@@ -12,6 +12,7 @@ mod receive;
 mod recover;
 mod rule;
 mod send;
+mod serve;
 
 use std::time::Duration;
 

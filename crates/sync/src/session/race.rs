@@ -7,6 +7,7 @@ use crate::inputs::signer::Place;
 use crate::inputs::{FIRST_FRAME, frontier};
 use crate::link::Link;
 use crate::link::gossip::Message;
+use crate::pacing::FRAME;
 use crate::rejoin::snapshot::Snapshot;
 use crate::timeline::{Limits, Progress};
 use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
@@ -33,6 +34,13 @@ impl<G: Game> Session<G> {
         self.beats = self.beats.wrapping_add(1);
         self.screen.beat(self.clock.time_of(self.clock.frame()), self.clock.frame());
         self.lateness.beat(self.log.lineup());
+        let (active, flowing) = (self.log.lineup().active(), self.routes.flowing(now));
+        // A link is judged only while there is something to send over it.
+        let judged = active & flowing & self.links.seats(|link| link.silence(now) < 4 * FRAME);
+        self.links
+            .iter_mut()
+            .filter(|link| judged.contains(link.seat))
+            .for_each(|link| link.margin.beat());
         self.steer();
         self.keep_time();
         self.knock();

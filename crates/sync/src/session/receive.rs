@@ -10,6 +10,7 @@ use crate::link::Arrival;
 use crate::link::gossip::Message;
 use crate::link::packet::{Part, claimed_sender};
 use crate::rulings::log::Entry;
+use crate::screen::TOLERANCE;
 use crate::signing::Notary;
 use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Seats, Time};
 
@@ -32,8 +33,14 @@ impl<G: Game> Session<G> {
             self.board.forget(from, now);
         }
         let arrived = self.stopwatch.convert(arrived);
+        let mut first_of_beat = true;
         for part in parts.take(MOST_PARTS) {
+            if let Some(frame) = part.input_of(from).filter(|_| std::mem::take(&mut first_of_beat))
+            {
+                self.note_margin(from, frame, arrived);
+            }
             match part {
+                Part::Extra => first_of_beat = false,
                 Part::Report(report) => self.links.get_mut(from)?.take_report(stamp, report, now),
                 Part::Inputs(claim) => self.take_claim(from, claim, arrived),
                 Part::Same(seat, frame, link) => self.take_link(from, seat, frame, link, arrived),
@@ -120,6 +127,18 @@ impl<G: Game> Session<G> {
         self.note_arrival(from, seat, frame, arrived);
     }
 
+    fn note_margin(&mut self, from: Seat, frame: Frame, arrived: Time) {
+        let deadline = self.needed_at(frame) + TOLERANCE;
+        if let Some(link) = self.links.get_mut(from).filter(|_| arrived <= deadline) {
+            link.margin.arrived(deadline - arrived);
+        }
+    }
+
+    /// The beat at which the screen needs the inputs of `frame`.
+    fn needed_at(&self, frame: Frame) -> Time {
+        self.clock.time_of(frame + i32::from(self.config.max_rollback))
+    }
+
     fn note_growth(&mut self, seat: Seat, arrived: Time) {
         self.streams.0[seat].skip_absence(seat, self.log.lineup());
         self.routes.progressed(seat, self.now.session);
@@ -127,9 +146,8 @@ impl<G: Game> Session<G> {
         let complete =
             frontier(&self.streams.held(), Seats::ALL.without(self.me), self.log.lineup());
         if complete != Frame::NEVER {
-            let needed_at = |frame| self.clock.time_of(frame + i32::from(self.config.max_rollback));
-            self.screen
-                .inputs_complete(complete, |frame| arrived.0 as i64 - needed_at(frame).0 as i64);
+            let wait = arrived.0 as i64 - self.needed_at(complete).0 as i64;
+            self.screen.inputs_complete(complete, wait);
         }
     }
 

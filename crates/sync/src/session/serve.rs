@@ -1,0 +1,154 @@
+//! What a peer that is behind, away or misled is sent: rulings, snapshots and old inputs.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::inputs::Streams;
+use crate::link::Link;
+use crate::link::packet::{MAX_DATAGRAM, Need, Packet, Part};
+use crate::pacing::FRAME;
+use crate::rejoin::snapshot::PIECE;
+use crate::rulings::lineup::Lineup;
+use crate::{Frame, Game, Seat};
+
+/// A snapshot that nobody has asked for in this long is no longer being served.
+const SERVING: Duration = Duration::from_secs(3);
+/// With less room than this, a piece would keep the next beat's inputs waiting on the line.
+const LEAST_BULK: usize = PIECE / 4;
+
+impl<G: Game> Session<G> {
+    pub(super) fn ask_for_pieces(
+        &mut self,
+        packet: &mut Packet,
+        send: &mut impl FnMut(Seat, &[u8]),
+    ) {
+        let now = self.now.session;
+        let Some(fetch) = self.recovery.fetch() else { return };
+        let round_trip =
+            |seat| self.links.get(seat).map_or(Duration::ZERO, Link::round_trip_or_guess);
+        let servers = fetch.servers(self.links.seats(|link| link.in_touch(now)), round_trip);
+        fetch.reassign(&servers);
+        let frame = fetch.checkpoint.frame;
+        let asks: Vec<_> = servers
+            .into_iter()
+            .map(|seat| (seat, fetch.ask(seat, now, round_trip(seat))))
+            .collect();
+        for (to, pieces) in asks.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
+            packet.push(&Part::Ask(frame, pieces));
+            self.flush(to, packet, true, send);
+        }
+    }
+
+    /// What a peer that is behind, away or misled needs, as far as the uplink has room.
+    pub(super) fn write_bulk(&mut self, to: Seat, packet: &mut Packet) {
+        let now = self.now.session;
+        let Some(link) = self.links.get_mut(to).filter(|link| link.in_touch(now)) else { return };
+        let Some(&report) = link.report().filter(|its| its.need != Need::Nothing) else { return };
+        let (lineup, answer_due) = (self.log.lineup(), link.round_trip_or_guess() + 3 * FRAME);
+        let owed = &mut link.owed;
+        if report.height < self.log.height() && self.uplink.for_urgent() > 0 {
+            let (next, sent) = &mut owed.ruling;
+            if *next <= report.height || now - *sent >= answer_due {
+                *next = report.height;
+            }
+            for entry in self.log.entries().iter().skip(*next as usize) {
+                if !packet.push(&Part::Ruled(Box::new(entry.clone()))) {
+                    break;
+                }
+                (*next, *sent) = (*next + 1, now);
+            }
+        }
+        if !lineup.members().contains(to) || self.uplink.for_bulk() < LEAST_BULK {
+            return;
+        }
+        if report.need == Need::Snapshot && now - owed.offered >= answer_due {
+            let newest = self.checkpoints.newest().cloned().map(Box::new);
+            if !self.recovery.is_rejoining() && packet.push(&Part::Offer(newest)) {
+                owed.offered = now;
+            }
+        }
+        if now - owed.backlog_sent >= answer_due / 2 {
+            let before = packet.len();
+            // A peer that is about to load a snapshot has no use for what came before it.
+            let floor = if report.need == Need::Snapshot {
+                self.checkpoints.horizon()
+            } else {
+                Frame(i32::MIN)
+            };
+            for seat in report.relay.with(self.me).filter(|seat| report.held.of(seat) >= floor - 1)
+            {
+                write_backlog(&self.streams, seat, report.held.of(seat) + 1, lineup, packet);
+            }
+            if packet.len() > before {
+                owed.backlog_sent = now;
+            }
+        }
+        owed.snapshot.take_if(|(_, asked)| now - *asked > SERVING);
+        while let Some((snapshot, _)) = &owed.snapshot
+            && let Some(&id) = owed.pieces.front()
+            && packet.len() + LEAST_BULK / 2 < self.uplink.for_bulk()
+        {
+            let piece = snapshot
+                .piece(id)
+                .map(|bytes| Part::Piece(snapshot.checkpoint.frame, id, bytes.to_vec()));
+            if piece.is_some_and(|piece| !packet.push(&piece)) {
+                break;
+            }
+            owed.pieces.pop_front();
+        }
+        self.write_audit(to, packet);
+    }
+
+    /// If `to` has settled other inputs, sends it the signed originals. Two of them will make a proof.
+    fn write_audit(&mut self, to: Seat, packet: &mut Packet) {
+        let Some(link) = self.links.get_mut(to) else { return };
+        let (owed, settled) = (&mut link.owed, self.timeline.settled());
+        if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= settled) {
+            match self.timeline.digest_at(frame).map(|own| own.prefix() == theirs) {
+                Some(true) => (owed.agreed, owed.audit) = (frame, None),
+                Some(false) if owed.audit.is_none() => {
+                    owed.audit = Seat::new(0).map(|seat| (seat, owed.agreed))
+                }
+                _ => {}
+            }
+        }
+        let lineup = self.log.lineup();
+        while let Some((seat, frame)) = owed.audit.filter(|_| packet.len() < MAX_DATAGRAM / 2) {
+            let stream = &self.streams.0[seat];
+            let next = lineup
+                .next_counted(seat, frame.max(stream.oldest()))
+                .filter(|&next| next <= settled);
+            owed.audit = match next.and_then(|next| stream.claim_for(next, lineup)) {
+                Some(claim) if packet.push(&Part::Inputs(claim.clone())) => {
+                    Some((seat, claim.last() + 1))
+                }
+                Some(_) => return,
+                None => Seat::new(seat.index() + 1).map(|seat| (seat, owed.agreed)),
+            };
+        }
+    }
+}
+
+/// The claims of `seat` from `frame` up to where its newest begins. That one goes with every beat.
+fn write_backlog(
+    streams: &Streams,
+    seat: Seat,
+    mut frame: Frame,
+    lineup: &Lineup,
+    packet: &mut Packet,
+) {
+    let stream = &streams.0[seat];
+    let newest = stream.claim_for(stream.held(), lineup);
+    let until = newest.map_or(stream.held() + 1, |claim| claim.first());
+    while let Some(claim) = lineup
+        .next_counted(seat, frame)
+        .filter(|&next| next < until)
+        .and_then(|next| stream.claim_for(next, lineup))
+    {
+        if !packet.push(&Part::Inputs(claim.clone())) {
+            return;
+        }
+        let term = lineup.terms(seat).get(claim.term());
+        frame = term.map_or(Frame::NEVER, |term| term.until).min(claim.last() + 1);
+    }
+}
