@@ -61,8 +61,16 @@ pub struct Link {
     far: Option<FarEnd>,
     pub owed: Owed,
     pub margin: Margin,
-    /// For each stream, the newest run sent over this link, and how often.
-    pub repeats: PerSeat<(Frame, u32)>,
+    pub passed: PerSeat<Passed>,
+}
+
+/// How much of one stream has been sent over a link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Passed {
+    pub held: Frame,
+    /// The last frame of the newest run, and the datagrams since it was first sent.
+    pub run: Frame,
+    pub repeats: u32,
 }
 
 /// What is known of the present process at the far end.
@@ -120,7 +128,7 @@ impl Link {
             far: None,
             owed: Owed::default(),
             margin: Margin::default(),
-            repeats: PerSeat::default(),
+            passed: PerSeat::default(),
         }
     }
 

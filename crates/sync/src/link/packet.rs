@@ -76,6 +76,8 @@ pub struct Report {
     pub late: Seats,
     /// The seats whose inputs the receiver should pass on.
     pub relay: Seats,
+    /// Those of them that can't wait for the receiver's next beat.
+    pub hurry: Seats,
     /// The seats whose newest run it lacks, so that their links are of no use to it.
     pub unanchored: Seats,
     pub held: Held,

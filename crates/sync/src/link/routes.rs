@@ -12,6 +12,18 @@ const FLOWING: Duration = Duration::from_millis(500);
 /// Once the chosen relays have let a stream run late, everyone is asked for this long.
 const WIDE: Duration = Duration::from_secs(2);
 const RELAYS: usize = 2;
+/// Inputs that usually come this early, in microseconds, outlast nearly any outage of their link.
+const ROOMY: i64 = 65_000;
+/// A relay that is usually later than this would not shorten a stall by much.
+const TOO_SLOW: i64 = 45_000;
+/// How much faster another relay must be to take over.
+const LOYALTY: i64 = 4_000;
+
+fn smooth(average: &mut Option<i64>, sample: i64) {
+    // One stall says little about the usual.
+    let sample = sample.clamp(-4 * ROOMY, 4 * ROOMY);
+    *average = Some(average.map_or(sample, |old| old + (sample - old) / 32));
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Route {
@@ -19,6 +31,12 @@ struct Route {
     /// The newest frame that came straight from the seat, and when.
     direct: Option<(Frame, Time)>,
     wide_until: Time,
+    /// How late its inputs usually come straight from it, in microseconds after they are needed.
+    direct_wait: Option<i64>,
+    /// The same through each other peer, if that peer passed them on.
+    relayed_wait: PerSeat<Option<i64>>,
+    /// The peers chosen to pass them on all the time.
+    standby: Seats,
 }
 
 #[derive(Debug, Default)]
@@ -44,6 +62,22 @@ impl Routes {
         newest
     }
 
+    /// Notes that `seat`'s newest input reached `via`, and could have got here `wait` too late.
+    pub fn timed(&mut self, seat: Seat, via: Seat, wait: i64) {
+        let route = &mut self.seats[seat];
+        smooth(
+            if via == seat { &mut route.direct_wait } else { &mut route.relayed_wait[via] },
+            wait,
+        );
+    }
+
+    /// The seats whose inputs would be late if their relay kept them until its next beat.
+    pub fn hurried(&self) -> Seats {
+        let late =
+            |route: &Route| route.standby.iter().any(|relay| route.relayed_wait[relay] > Some(0));
+        Seats::ALL.filter(|seat| late(&self.seats[seat]))
+    }
+
     pub fn flowing(&self, now: Time) -> Seats {
         Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < FLOWING))
     }
@@ -66,6 +100,9 @@ impl Routes {
         for seat in awaited {
             let route = &mut self.seats[seat];
             let sound = |link: &Link| !link.is_suspect(now);
+            let heard = links.seats(|link| link.seat != seat && link.silence(now) < 2 * QUIET && sound(link));
+            route.choose_standby(heard);
+            route.standby.iter().for_each(|relay| requests[relay].insert(seat));
             let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
             if direct && links.get(seat).is_some_and(sound) {
                 continue;
@@ -73,10 +110,8 @@ impl Routes {
             if urgent.contains(seat) {
                 route.wide_until = now + WIDE;
             }
-            let heard =
-                links.iter().filter(|link| link.seat != seat && link.silence(now) < 2 * QUIET);
+            let heard = links.iter().filter(|link| heard.contains(link.seat));
             // What a peer reports holding is what this one would hold, had that peer passed it on.
-            let heard = heard.filter(|link| sound(link));
             let mut relays: Vec<_> =
                 heard.filter_map(|link| Some((link.report()?.held.of(seat), link.seat))).collect();
             relays.sort_unstable_by(|a, b| b.cmp(a));
@@ -84,5 +119,26 @@ impl Routes {
             relays.iter().take(count).for_each(|&(_, relay)| requests[relay].insert(seat));
         }
         requests
+    }
+}
+
+impl Route {
+    /// A second datagram is lost in the same outage as the first. A link with little margin needs
+    /// a second path, and needs it before the outage begins.
+    fn choose_standby(&mut self, heard: Seats) {
+        let loyalty = |kept: bool| if kept { LOYALTY } else { 0 };
+        let tight =
+            self.direct_wait.is_some_and(|wait| wait + loyalty(!self.standby.is_empty()) > -ROOMY);
+        let wait = |relay: Seat| {
+            Some((self.relayed_wait[relay]? - loyalty(self.standby.contains(relay)), relay))
+        };
+        let mut useful: Vec<_> = heard
+            .iter()
+            .filter(|_| tight)
+            .filter_map(wait)
+            .filter(|&(wait, _)| wait < TOO_SLOW)
+            .collect();
+        useful.sort_unstable();
+        self.standby = useful.iter().take(1).map(|&(_, relay)| relay).collect();
     }
 }

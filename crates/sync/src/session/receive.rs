@@ -8,7 +8,7 @@ use crate::inputs::run::Claim;
 use crate::inputs::stream::Fit;
 use crate::link::Arrival;
 use crate::link::gossip::Message;
-use crate::link::packet::{Part, claimed_sender};
+use crate::link::packet::{Part, Report, claimed_sender};
 use crate::rulings::log::Entry;
 use crate::screen::TOLERANCE;
 use crate::signing::Notary;
@@ -41,7 +41,7 @@ impl<G: Game> Session<G> {
             }
             match part {
                 Part::Extra => first_of_beat = false,
-                Part::Report(report) => self.links.get_mut(from)?.take_report(stamp, report, now),
+                Part::Report(report) => self.take_report(from, stamp, report, arrived),
                 Part::Inputs(claim) => self.take_claim(from, claim, arrived),
                 Part::Same(seat, frame, link) => self.take_link(from, seat, frame, link, arrived),
                 Part::Digest(frame, digest) => {
@@ -127,7 +127,23 @@ impl<G: Game> Session<G> {
         self.note_arrival(from, seat, frame, arrived);
     }
 
+    fn take_report(&mut self, from: Seat, stamp: u32, report: Report, arrived: Time) {
+        if let Some(link) = self.links.get_mut(from) {
+            link.take_report(stamp, report, self.now.session);
+        }
+        // What a peer reports holding is what this one would now hold, had it been passed on.
+        for seat in self.log.lineup().active().without(from).without(self.me) {
+            self.routes.timed(seat, from, self.wait_for(report.held.of(seat), arrived));
+        }
+    }
+
+    /// How many microseconds too late the inputs of `frame` are, if they come at `arrived`.
+    fn wait_for(&self, frame: Frame, arrived: Time) -> i64 {
+        arrived.0 as i64 - self.needed_at(frame).0 as i64
+    }
+
     fn note_margin(&mut self, from: Seat, frame: Frame, arrived: Time) {
+        self.routes.timed(from, from, self.wait_for(frame, arrived));
         let deadline = self.needed_at(frame) + TOLERANCE;
         if let Some(link) = self.links.get_mut(from).filter(|_| arrived <= deadline) {
             link.margin.arrived(deadline - arrived);
@@ -146,8 +162,7 @@ impl<G: Game> Session<G> {
         let complete =
             frontier(&self.streams.held(), Seats::ALL.without(self.me), self.log.lineup());
         if complete != Frame::NEVER {
-            let wait = arrived.0 as i64 - self.needed_at(complete).0 as i64;
-            self.screen.inputs_complete(complete, wait);
+            self.screen.inputs_complete(complete, self.wait_for(complete, arrived));
         }
     }
 

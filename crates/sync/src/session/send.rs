@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use super::Session;
-use crate::link::Link;
 use crate::link::margin::Care;
 use crate::link::packet::{Held, Need, Packet, Part, Report};
+use crate::link::{Link, Passed};
 use crate::{Game, PerSeat, Seat, Seats};
 
 /// A peer that is silent and not racing gets a datagram in one beat of this many.
@@ -36,6 +36,11 @@ impl<G: Game> Session<G> {
         let mut packet = Packet::default();
         if inputs_due {
             self.send_beat(&order, &mut packet, send);
+        } else if 1 == 1 {
+            for &to in &order {
+                self.write_forwarded(to, &mut packet);
+                self.flush(to, &mut packet, false, send);
+            }
         }
         let members = self.log.lineup().members();
         if self.board.is_pending(members) {
@@ -71,6 +76,7 @@ impl<G: Game> Session<G> {
         far.iter().for_each(|&to| send_first(self, to, packet, send));
         for &to in far.iter().filter(|&&to| doubled.contains(to)) {
             if self.uplink.for_redundancy() > near.len() * SMALL_DATAGRAM * 3 / 2
+                && 0 == 1
                 && let Some(part) = self.newest_input(self.me, to, false)
             {
                 packet.push(&Part::Extra);
@@ -121,6 +127,7 @@ impl<G: Game> Session<G> {
             need,
             late: self.lateness.complaints(),
             relay: Seats::NONE,
+            hurry: self.routes.hurried(),
             unanchored: self.routes.unanchored,
             held,
         }
@@ -182,6 +189,26 @@ impl<G: Game> Session<G> {
         }
     }
 
+    /// The streams that a peer wants from here, and can't wait a beat for.
+    pub(super) fn hurried(&self, link: &Link) -> Seats {
+        let heard = link.report().filter(|_| link.in_touch(self.now.session));
+        heard.map_or(Seats::NONE, |its| its.hurry & its.relay).without(self.me)
+    }
+
+    /// Passes on, between beats, the inputs that have just come.
+    fn write_forwarded(&mut self, to: Seat, packet: &mut Packet) {
+        let Some(link) = self.links.get(to) else { return };
+        let fresh =
+            self.hurried(link).filter(|seat| self.streams.0[seat].held() > link.passed[seat].held);
+        for seat in fresh {
+            if self.uplink.for_redundancy() > SMALL_DATAGRAM
+                && let Some(part) = self.newest_input(seat, to, true)
+            {
+                packet.push(&part);
+            }
+        }
+    }
+
     /// The least that takes `to` to the end of `seat`'s stream, if it isn't there.
     fn newest_input(&mut self, seat: Seat, to: Seat, first: bool) -> Option<Part> {
         let (link, stream) = (self.links.get_mut(to)?, &self.streams.0[seat]);
@@ -191,9 +218,9 @@ impl<G: Game> Session<G> {
             return None;
         }
         let claim = stream.claim_for(stream.held(), self.log.lineup())?;
-        let (signed, repeats) = (claim.run.body.last, &mut link.repeats[seat]);
-        let sent = if repeats.0 == signed { repeats.1 } else { 0 };
-        *repeats = (signed, sent + u32::from(first));
+        let (signed, passed) = (claim.run.body.last, &mut link.passed[seat]);
+        let sent = if passed.run == signed { passed.repeats } else { 0 };
+        *passed = Passed { held: stream.held(), run: signed, repeats: sent + u32::from(first) };
         let whole = theirs.is_none_or(|its| {
             let lacks = its.held.of(seat) < signed && first && repeats_run(sent, its.care);
             lacks || its.unanchored.contains(seat)
