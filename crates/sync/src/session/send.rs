@@ -76,7 +76,6 @@ impl<G: Game> Session<G> {
         far.iter().for_each(|&to| send_first(self, to, packet, send));
         for &to in far.iter().filter(|&&to| doubled.contains(to)) {
             if self.uplink.for_redundancy() > near.len() * SMALL_DATAGRAM * 3 / 2
-                && 0 == 1
                 && let Some(part) = self.newest_input(self.me, to, false)
             {
                 packet.push(&Part::Extra);
