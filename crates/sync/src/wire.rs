@@ -8,7 +8,7 @@ pub use crate::inputs::run::{Claim, MAX_RUN, Run, Span};
 pub use crate::link::gossip::Message;
 pub use crate::link::margin::Care;
 pub use crate::link::packet::{
-    Header, Held, LinkKey, Need, Packet, Part, Report, STAMP_US, claimed_sender,
+    Header, Held, LinkKey, Need, Packet, Part, Relays, Report, STAMP_US, claimed_sender,
 };
 pub use crate::rejoin::knock::{Farewell, Knock};
 pub use crate::rejoin::snapshot::{Outline, PieceId, Snapshot};

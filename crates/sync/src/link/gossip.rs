@@ -209,10 +209,10 @@ impl Board {
     pub fn write(&mut self, link: &Link, packet: &mut Packet, limit: usize, now: Time) {
         for own in [true, false] {
             for post in self.posts.iter_mut().filter(|post| post.own == own) {
-                if packet.len() < limit
-                    && post.is_due(link, now)
-                    && packet.push_encoded(&post.encoded)
-                {
+                // A peer that never gets its own vote out is removed, so a full line can't stop that.
+                let affordable =
+                    packet.len() < limit || own && post.deliveries[link.seat].sends == 0;
+                if affordable && post.is_due(link, now) && packet.push_encoded(&post.encoded) {
                     let delivery = &mut post.deliveries[link.seat];
                     (delivery.sends, delivery.since) = (delivery.sends.saturating_add(1), now);
                 }
@@ -230,7 +230,8 @@ impl Post {
         // Someone is frozen, or soon will be, until these arrive: one loss shouldn't cost a round trip.
         let pressing = self.topic.height().is_some() || self.topic == Topic::Endorsement;
         let answer_due = link.round_trip_or_guess() + 3 * FRAME;
-        let first_hand = self.own || link.report().is_some_and(|its| its.relay.contains(self.seat));
+        let first_hand =
+            self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
         let wait = match sends {
             0 if first_hand => Duration::ZERO,
             0 => answer_due + 3 * FRAME,

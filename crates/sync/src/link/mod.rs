@@ -67,7 +67,6 @@ pub struct Link {
 /// How much of one stream has been sent over a link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Passed {
-    pub held: Frame,
     /// The last frame of the newest run, and the datagrams since it was first sent.
     pub run: Frame,
     pub repeats: u32,

@@ -74,13 +74,19 @@ pub struct Report {
     pub care: Care,
     /// The seats that it complains of.
     pub late: Seats,
-    /// The seats whose inputs the receiver should pass on.
-    pub relay: Seats,
-    /// Those of them that can't wait for the receiver's next beat.
-    pub hurry: Seats,
+    pub relays: Relays,
     /// The seats whose newest run it lacks, so that their links are of no use to it.
     pub unanchored: Seats,
     pub held: Held,
+}
+
+/// The seats whose inputs the receiver is asked to pass on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relays {
+    /// They aren't coming any other way.
+    pub needed: Seats,
+    /// They come over a link with little margin: pass them on if there is room.
+    pub standby: Seats,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::packet::Relays;
 use super::{Link, Links};
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
@@ -35,8 +36,8 @@ struct Route {
     direct_wait: Option<i64>,
     /// The same through each other peer, if that peer passed them on.
     relayed_wait: PerSeat<Option<i64>>,
-    /// The peers chosen to pass them on all the time.
-    standby: Seats,
+    /// The peer chosen to pass them on all the time.
+    standby: Option<Seat>,
 }
 
 #[derive(Debug, Default)]
@@ -71,13 +72,6 @@ impl Routes {
         );
     }
 
-    /// The seats whose inputs would be late if their relay kept them until its next beat.
-    pub fn hurried(&self) -> Seats {
-        let late =
-            |route: &Route| route.standby.iter().any(|relay| route.relayed_wait[relay] > Some(0));
-        Seats::ALL.filter(|seat| late(&self.seats[seat]))
-    }
-
     pub fn flowing(&self, now: Time) -> Seats {
         Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < FLOWING))
     }
@@ -95,14 +89,15 @@ impl Routes {
         urgent: Seats,
         links: &Links,
         now: Time,
-    ) -> PerSeat<Seats> {
-        let mut requests = PerSeat::<Seats>::default();
+    ) -> PerSeat<Relays> {
+        let mut requests = PerSeat::<Relays>::default();
         for seat in awaited {
             let route = &mut self.seats[seat];
             let sound = |link: &Link| !link.is_suspect(now);
-            let heard = links.seats(|link| link.seat != seat && link.silence(now) < 2 * QUIET && sound(link));
+            let heard = links
+                .seats(|link| link.seat != seat && link.silence(now) < 2 * QUIET && sound(link));
             route.choose_standby(heard);
-            route.standby.iter().for_each(|relay| requests[relay].insert(seat));
+            route.standby.iter().for_each(|&relay| requests[relay].standby.insert(seat));
             let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
             if direct && links.get(seat).is_some_and(sound) {
                 continue;
@@ -116,7 +111,7 @@ impl Routes {
                 heard.filter_map(|link| Some((link.report()?.held.of(seat), link.seat))).collect();
             relays.sort_unstable_by(|a, b| b.cmp(a));
             let count = if now < route.wide_until { relays.len() } else { RELAYS };
-            relays.iter().take(count).for_each(|&(_, relay)| requests[relay].insert(seat));
+            relays.iter().take(count).for_each(|&(_, relay)| requests[relay].needed.insert(seat));
         }
         requests
     }
@@ -128,17 +123,11 @@ impl Route {
     fn choose_standby(&mut self, heard: Seats) {
         let loyalty = |kept: bool| if kept { LOYALTY } else { 0 };
         let tight =
-            self.direct_wait.is_some_and(|wait| wait + loyalty(!self.standby.is_empty()) > -ROOMY);
+            self.direct_wait.is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
         let wait = |relay: Seat| {
-            Some((self.relayed_wait[relay]? - loyalty(self.standby.contains(relay)), relay))
+            Some((self.relayed_wait[relay]? - loyalty(self.standby == Some(relay)), relay))
         };
-        let mut useful: Vec<_> = heard
-            .iter()
-            .filter(|_| tight)
-            .filter_map(wait)
-            .filter(|&(wait, _)| wait < TOO_SLOW)
-            .collect();
-        useful.sort_unstable();
-        self.standby = useful.iter().take(1).map(|&(_, relay)| relay).collect();
+        let best = heard.iter().filter(|_| tight).filter_map(wait).min();
+        self.standby = best.filter(|&(wait, _)| wait < TOO_SLOW).map(|(_, relay)| relay);
     }
 }

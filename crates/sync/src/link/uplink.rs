@@ -1,6 +1,6 @@
 //! The uplink: how much this peer may send just now.
 //!
-//! Inputs and reports always go. The rest is paid for from two buckets, each about a frame deep, so
+//! Inputs and reports always go. The rest is paid for from two buckets, a frame or two deep, so
 //! that whatever is sent has left the line before the next frame's inputs need it.
 
 use std::time::Duration;
@@ -10,8 +10,8 @@ use crate::pacing::FRAME;
 
 /// What IP and UDP add to each datagram.
 const HEADERS: usize = 28;
-/// Redundancy goes on for the whole race, so it leaves a fifth of the line for what comes in bursts.
-const STEADY_SHARE: f64 = 0.8;
+/// Redundancy goes on for the whole race, so it leaves a quarter of the line for what comes in bursts.
+const STEADY_SHARE: f64 = 0.75;
 /// When even the least delayed link is this much slower than usual, the queue is on this side.
 const QUEUEING: Duration = Duration::from_millis(6);
 /// How long after slowing down it takes for the round trips to show it.
@@ -50,7 +50,7 @@ impl Uplink {
         self.used *= 1.0 - elapsed.min(1.0);
         let (earned, depth) = (self.rate * elapsed, self.depth());
         self.line = (self.line + earned).clamp(-3.0 * depth, depth);
-        self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, depth);
+        self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, 2.0 * depth);
     }
 
     /// Pays for a datagram. A `burst` is not part of the steady flow of inputs.
@@ -61,9 +61,19 @@ impl Uplink {
         self.steady -= if burst { 0.0 } else { bytes };
     }
 
-    /// The bytes left for redundancy.
-    pub fn for_redundancy(&self) -> usize {
-        self.steady.min(self.line + self.depth() / 2.0) as usize
+    /// Whether there is room to send an input a second time.
+    pub fn allows_doubling(&self) -> bool {
+        self.steady > 0.0 && self.for_relaying() > 0
+    }
+
+    /// Whether there is room beyond that, to be another peer's second path.
+    pub fn allows_standby(&self) -> bool {
+        self.steady > self.depth() && self.line > 0.0
+    }
+
+    /// The bytes left for inputs that a peer has no other way to get.
+    pub fn for_relaying(&self) -> usize {
+        (self.line + self.depth() / 2.0) as usize
     }
 
     /// The bytes left for what is bulky and can wait.

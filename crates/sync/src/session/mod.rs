@@ -321,11 +321,8 @@ impl<G: Game> Session<G> {
             .chain(refresh.map(|(at, _)| at))
             .fold(self.clock.next_beat(), Time::min);
         let agreeing = !self.hearing.court.petitioners().is_empty() || self.timeline.is_over();
-        let relaying = self.links.iter().any(|link| !self.hurried(link).is_empty());
-        let waiting = relaying
-            || refresh.is_some_and(|(_, waits)| waits)
-            || agreeing
-            || self.recovery.is_needed();
+        let waiting =
+            refresh.is_some_and(|(_, waits)| waits) || agreeing || self.recovery.is_needed();
         Some(Wake {
             at: self.stopwatch.expect(at),
             on_datagram: waiting && self.ending().is_none(),

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::Session;
 use crate::link::margin::Care;
-use crate::link::packet::{Held, Need, Packet, Part, Report};
+use crate::link::packet::{Held, Need, Packet, Part, Relays, Report};
 use crate::link::{Link, Passed};
 use crate::{Game, PerSeat, Seat, Seats};
 
@@ -12,8 +12,6 @@ use crate::{Game, PerSeat, Seat, Seats};
 const IDLE_BEATS: u32 = 4;
 /// Beats between two digests of the settled inputs.
 const DIGEST_BEATS: u32 = 20;
-/// About what a datagram with one link costs, headers included.
-const SMALL_DATAGRAM: usize = 70;
 
 /// Whether a run that has gone over a link `sent` times, with no acknowledgement yet, goes again.
 ///
@@ -36,11 +34,6 @@ impl<G: Game> Session<G> {
         let mut packet = Packet::default();
         if inputs_due {
             self.send_beat(&order, &mut packet, send);
-        } else if 1 == 1 {
-            for &to in &order {
-                self.write_forwarded(to, &mut packet);
-                self.flush(to, &mut packet, false, send);
-            }
         }
         let members = self.log.lineup().members();
         if self.board.is_pending(members) {
@@ -65,21 +58,25 @@ impl<G: Game> Session<G> {
         packet: &mut Packet,
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
-        let (report, relay) = (self.report(), self.relay_requests());
-        let doubled = self.links.seats(|link| self.asked_care(link) == Care::Double);
+        let (report, relays) = (self.report(), self.relay_requests());
+        let doubled = Seats::ALL.filter(|to| self.asked_care(to) == Care::Double);
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
         let (far, near) = order.split_at(split);
         let send_first = |session: &mut Self, to: Seat, packet: &mut Packet, send: &mut _| {
-            session.write_first(to, Report { relay: relay[to], ..report }, packet);
+            session.write_first(to, Report { relays: relays[to], ..report }, packet);
+            if !doubled.contains(to) {
+                session.write_standby(to, packet);
+            }
             session.flush(to, packet, false, send);
         };
         far.iter().for_each(|&to| send_first(self, to, packet, send));
         for &to in far.iter().filter(|&&to| doubled.contains(to)) {
-            if self.uplink.for_redundancy() > near.len() * SMALL_DATAGRAM * 3 / 2
+            if self.uplink.allows_doubling()
                 && let Some(part) = self.newest_input(self.me, to, false)
             {
                 packet.push(&Part::Extra);
                 packet.push(&part);
+                self.write_standby(to, packet);
                 self.flush(to, packet, false, send);
             }
         }
@@ -93,9 +90,13 @@ impl<G: Game> Session<G> {
             || lineup.members().contains(link.seat) && self.beats.is_multiple_of(IDLE_BEATS)
     }
 
-    fn asked_care(&self, link: &Link) -> Care {
-        let heard = link.report().filter(|_| link.in_touch(self.now.session));
-        heard.map_or(Care::Plain, |its| its.care)
+    /// What `seat` last reported, unless that is too long ago to go by.
+    fn fresh_report(&self, seat: Seat) -> Option<Report> {
+        self.links.get(seat).filter(|link| link.in_touch(self.now.session))?.report().copied()
+    }
+
+    fn asked_care(&self, seat: Seat) -> Care {
+        self.fresh_report(seat).map_or(Care::Plain, |its| its.care)
     }
 
     pub(super) fn flush(
@@ -125,14 +126,13 @@ impl<G: Game> Session<G> {
             height,
             need,
             late: self.lateness.complaints(),
-            relay: Seats::NONE,
-            hurry: self.routes.hurried(),
+            relays: Relays::default(),
             unanchored: self.routes.unanchored,
             held,
         }
     }
 
-    fn relay_requests(&mut self) -> PerSeat<Seats> {
+    fn relay_requests(&mut self) -> PerSeat<Relays> {
         let (lineup, held) = (self.log.lineup(), self.streams.held());
         // A restarted peer needs what its earlier life signed, too.
         let signs = |seat, next| {
@@ -156,13 +156,12 @@ impl<G: Game> Session<G> {
     /// A beat's first datagram: the newest inputs of each stream that `to` gets from here, and the report.
     fn write_first(&mut self, to: Seat, report: Report, packet: &mut Packet) {
         let Some(link) = self.links.get(to) else { return };
-        let (now, asked) = (self.now.session, self.asked_care(link));
+        let (now, asked) = (self.now.session, self.asked_care(to));
         let report = Report { transit: link.transit(now), care: link.margin.care(), ..report };
-        let relayed =
-            link.report().filter(|_| link.in_touch(now)).map_or(Seats::NONE, |its| its.relay);
+        let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
         let own = self.newest_input(self.me, to, true);
-        let calm =
-            asked == Care::Light && (report.late | report.relay | report.unanchored).is_empty();
+        let calm = asked == Care::Light
+            && (report.late | report.relays.needed | report.unanchored).is_empty();
         let turn = self.beats.wrapping_add(to.index() as u32);
         if own.is_none() || !calm || turn.is_multiple_of(2) {
             packet.push(&Part::Report(report));
@@ -172,7 +171,7 @@ impl<G: Game> Session<G> {
         }
         own.map(|part| packet.push(&part));
         for seat in relayed.without(self.me) {
-            if packet.len() < self.uplink.for_urgent()
+            if packet.len() < self.uplink.for_relaying()
                 && let Some(part) = self.newest_input(seat, to, true)
             {
                 packet.push(&part);
@@ -188,19 +187,13 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// The streams that a peer wants from here, and can't wait a beat for.
-    pub(super) fn hurried(&self, link: &Link) -> Seats {
-        let heard = link.report().filter(|_| link.in_touch(self.now.session));
-        heard.map_or(Seats::NONE, |its| its.hurry & its.relay).without(self.me)
-    }
-
-    /// Passes on, between beats, the inputs that have just come.
-    fn write_forwarded(&mut self, to: Seat, packet: &mut Packet) {
-        let Some(link) = self.links.get(to) else { return };
-        let fresh =
-            self.hurried(link).filter(|seat| self.streams.0[seat].held() > link.passed[seat].held);
-        for seat in fresh {
-            if self.uplink.for_redundancy() > SMALL_DATAGRAM
+    /// Adds the streams that `to` gets from here as a second path, if the uplink has room to spare.
+    fn write_standby(&mut self, to: Seat, packet: &mut Packet) {
+        for seat in
+            self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.standby - its.relays.needed)
+        {
+            if seat != self.me
+                && self.uplink.allows_standby()
                 && let Some(part) = self.newest_input(seat, to, true)
             {
                 packet.push(&part);
@@ -210,8 +203,8 @@ impl<G: Game> Session<G> {
 
     /// The least that takes `to` to the end of `seat`'s stream, if it isn't there.
     fn newest_input(&mut self, seat: Seat, to: Seat, first: bool) -> Option<Part> {
+        let theirs = self.fresh_report(to);
         let (link, stream) = (self.links.get_mut(to)?, &self.streams.0[seat]);
-        let theirs = link.report().copied().filter(|_| link.in_touch(self.now.session));
         if theirs.is_some_and(|its| its.need == Need::Nothing || its.held.of(seat) >= stream.held())
         {
             return None;
@@ -219,7 +212,7 @@ impl<G: Game> Session<G> {
         let claim = stream.claim_for(stream.held(), self.log.lineup())?;
         let (signed, passed) = (claim.run.body.last, &mut link.passed[seat]);
         let sent = if passed.run == signed { passed.repeats } else { 0 };
-        *passed = Passed { held: stream.held(), run: signed, repeats: sent + u32::from(first) };
+        *passed = Passed { run: signed, repeats: sent + u32::from(first) };
         let whole = theirs.is_none_or(|its| {
             let lacks = its.held.of(seat) < signed && first && repeats_run(sent, its.care);
             lacks || its.unanchored.contains(seat)

@@ -75,7 +75,8 @@ impl<G: Game> Session<G> {
             } else {
                 Frame(i32::MIN)
             };
-            for seat in report.relay.with(self.me).filter(|seat| report.held.of(seat) >= floor - 1)
+            for seat in
+                report.relays.needed.with(self.me).filter(|seat| report.held.of(seat) >= floor - 1)
             {
                 write_backlog(&self.streams, seat, report.held.of(seat) + 1, lineup, packet);
             }
