@@ -31,6 +31,7 @@ use crate::rejoin::snapshot::{Shelf, Snapshot};
 use crate::rejoin::window::Windows;
 use crate::rulings::hearing::{Hearing, Petitions};
 use crate::rulings::lateness::Lateness;
+use crate::rulings::lineup::Lineup;
 use crate::rulings::log::Log;
 use crate::screen::Screen;
 use crate::signing::{Notary, encode};
@@ -139,6 +140,8 @@ pub struct Session<G: Game> {
 
     log: Log,
     hearing: Hearing,
+    /// The lineup as the next ruling is bound to leave it, while that ruling is still being agreed.
+    foregone: Option<Lineup>,
     petitions: Petitions,
     lateness: Lateness,
     proofs: PerSeat<Option<Proof>>,
@@ -200,6 +203,7 @@ impl<G: Game> Session<G> {
             screen: Screen::default(),
             hearing: Hearing::new(me, &log),
             log,
+            foregone: None,
             petitions: Petitions::default(),
             lateness: Lateness::default(),
             proofs: PerSeat::default(),

@@ -9,6 +9,7 @@ use crate::link::Link;
 use crate::link::gossip::Message;
 use crate::pacing::FRAME;
 use crate::rejoin::snapshot::Snapshot;
+use crate::rulings::lineup::Lineup;
 use crate::timeline::{Limits, Progress};
 use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
 
@@ -48,7 +49,7 @@ impl<G: Game> Session<G> {
     }
 
     fn clock_bounds(&self) -> (Frame, Frame) {
-        let (lineup, held, delay) = (self.log.lineup(), self.streams.held(), self.input_delay());
+        let (lineup, held, delay) = (self.racing_lineup(), self.streams.held(), self.input_delay());
         if !self.log.started() {
             return (FIRST_FRAME - (delay + 1), FIRST_FRAME - (delay + 1));
         }
@@ -69,6 +70,11 @@ impl<G: Game> Session<G> {
         let bound = excused | lineup.streaming().filter(|seat| seat == self.me);
         let promised = bound.iter().map(promise).fold(Frame::NEVER, Frame::min);
         (floor, lead.min(promised - 1 + i32::from(self.config.max_rollback)))
+    }
+
+    /// Whose inputs count, as far as this peer knows for certain.
+    pub(super) fn racing_lineup(&self) -> &Lineup {
+        self.foregone.as_ref().unwrap_or(self.log.lineup())
     }
 
     pub(super) fn measure_lateness(&mut self) {
@@ -150,9 +156,11 @@ impl<G: Game> Session<G> {
     /// Says whether there is work left over.
     fn advance(&mut self, limits: Limits) -> bool {
         let mut budget = u32::from(self.config.max_rollback) + 1;
-        self.timeline.roll_back(|frame| self.streams.inputs(frame, self.log.lineup()));
+        let lineup = self.foregone.as_ref().unwrap_or(self.log.lineup());
+        self.timeline.roll_back(|frame| self.streams.inputs(frame, lineup));
         loop {
-            let inputs = |frame| self.streams.inputs(frame, self.log.lineup());
+            let lineup = self.foregone.as_ref().unwrap_or(self.log.lineup());
+            let inputs = |frame| self.streams.inputs(frame, lineup);
             match self.timeline.advance(&mut self.game, limits, inputs, &mut budget) {
                 Progress::Settled => self.settled(),
                 Progress::Guessed => {}
@@ -164,9 +172,11 @@ impl<G: Game> Session<G> {
 
     /// The last frame that may be settled: one whose inputs are all here, short of any seal or promise.
     fn settling_frontier(&self) -> Frame {
-        let (court, lineup) = (&self.hearing.court, self.log.lineup());
-        let sealed =
-            court.own_seal().map_or(Frame::NEVER, |seal| frontier(&seal.holds, Seats::ALL, lineup));
+        let (court, lineup) = (&self.hearing.court, self.racing_lineup());
+        let sealed = court
+            .own_seal()
+            .filter(|_| self.foregone.is_none())
+            .map_or(Frame::NEVER, |seal| frontier(&seal.holds, Seats::ALL, lineup));
         frontier(&self.streams.held(), Seats::ALL, lineup).min(sealed).min(court.promise() - 1)
     }
 
@@ -177,16 +187,24 @@ impl<G: Game> Session<G> {
         }
         let mut saved = Vec::new();
         self.game.save(self.timeline.settled_state(), &mut saved);
-        let snapshot = Snapshot::new(frame, self.timeline.digest(), saved);
-        let vote = CheckpointVote { checkpoint: snapshot.checkpoint, height: self.log.height() };
-        self.shelf.add(snapshot);
-        if self.is_admitted() && frame > self.voted {
-            self.voted = frame;
-            self.publish(Message::Checkpoint(self.notary.sign(&self.key, self.me, vote)));
-        }
+        self.shelf.add(Snapshot::new(frame, self.timeline.digest(), saved));
+        self.vote_on_checkpoint();
         let keep_from = (frame - BACKLOG).min(self.checkpoints.horizon());
         if keep_from.0 > 0 {
             self.forget_inputs_before(keep_from);
+        }
+    }
+
+    /// Signs this peer's latest checkpoint. One beyond a seal waits for the ruling, however foregone.
+    pub(super) fn vote_on_checkpoint(&mut self) {
+        let may_vote =
+            self.is_admitted() && self.foregone.is_none() && !self.recovery.is_rejoining();
+        if let Some(&checkpoint) =
+            self.shelf.latest().filter(|it| may_vote && it.frame > self.voted)
+        {
+            self.voted = checkpoint.frame;
+            let vote = CheckpointVote { checkpoint, height: self.log.height() };
+            self.publish(Message::Checkpoint(self.notary.sign(&self.key, self.me, vote)));
         }
     }
 

@@ -160,7 +160,7 @@ impl<G: Game> Session<G> {
         self.routes.progressed(seat, self.now.session);
         self.windows.heard_input(seat);
         let complete =
-            frontier(&self.streams.held(), Seats::ALL.without(self.me), self.log.lineup());
+            frontier(&self.streams.held(), Seats::ALL.without(self.me), self.racing_lineup());
         if complete != Frame::NEVER {
             self.screen.inputs_complete(complete, self.wait_for(complete, arrived));
         }

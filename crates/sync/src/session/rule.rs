@@ -39,11 +39,25 @@ impl<G: Game> Session<G> {
             patience: self.hearing.patience(now, round_trip),
             round_expired: false,
         };
+        self.resume_if_foregone(&view);
         if !self.hearing.court.is_sitting(&view, &Docket(self)) {
             return self.hearing.court.answer(&view).map(Say::Answer);
         }
         view.round_expired = self.hearing.round_expired(now, round_trip, self.in_touch());
         self.hearing.court.next(&view, &Docket(self))
+    }
+
+    /// Races on two crossings early, if the seals leave only one ruling possible.
+    fn resume_if_foregone(&mut self, view: &View) {
+        let open = self.foregone.is_none() && !self.has_failed_closed();
+        if let Some(cuts) = self.hearing.court.foregone(view).filter(|_| open) {
+            let mut lineup = self.log.lineup().clone();
+            lineup.suspend(&cuts);
+            for seat in self.log.lineup().streaming() - lineup.streaming() {
+                self.tell(seat, Change::Suspend, lineup.absent_from(seat), Why::Late);
+            }
+            self.foregone = Some(lineup);
+        }
     }
 
     /// The seats that a quorum complains of.
@@ -104,7 +118,8 @@ impl<G: Game> Session<G> {
         let (height, before) = (self.log.height(), self.log.lineup().clone());
         self.log.push(entry, &mut self.notary);
         let lineup = self.log.lineup();
-        let undone = before
+        let raced = self.foregone.take().unwrap_or_else(|| before.clone());
+        let undone = raced
             .first_difference(lineup)
             .is_some_and(|frame| frame.max(Frame(0)) <= self.timeline.settled());
         if undone || (height == 0 && !self.is_admitted()) {
@@ -125,7 +140,10 @@ impl<G: Game> Session<G> {
             }
             _ => self.finale.made_progress(),
         }
-        self.announce(&ruling, before.streaming());
+        for seat in before.streaming() - self.log.lineup().streaming() {
+            self.windows.suspend(seat, self.lateness.suspended(seat));
+        }
+        self.announce(&ruling, raced.streaming());
         // Others may still lack this peer's precommit, which is cheaper to send than the whole entry.
         let (me, own) = (self.me, Topic::Precommit(height));
         self.board
@@ -139,6 +157,7 @@ impl<G: Game> Session<G> {
         }
         self.hearing = Hearing::new(self.me, &self.log);
         self.measure_lateness();
+        self.vote_on_checkpoint();
     }
 
     fn announce(&mut self, ruling: &Ruling, were_streaming: Seats) {
@@ -153,7 +172,6 @@ impl<G: Game> Session<G> {
             }
             Ruling::Suspend { .. } => {
                 for seat in were_streaming - lineup.streaming() {
-                    self.windows.suspend(seat, self.lateness.suspended(seat));
                     self.tell(
                         seat,
                         Change::Suspend,
