@@ -86,7 +86,7 @@ impl Cheat for Accuse {
         for part in letter.parts.iter_mut().filter(|_| turn.on_for.is_some()) {
             if let Part::Report(report) = part {
                 report.late = report.late | turn.victims;
-                report.relay = report.relay | turn.victims;
+                report.relays.needed = report.relays.needed | turn.victims;
                 report.held = Held::new(&Self::seal(turn, turn.victims).holds);
             }
         }
