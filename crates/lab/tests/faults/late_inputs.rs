@@ -1,0 +1,45 @@
+//! Inputs that come late are dropped the same way by everyone.
+
+use std::time::Duration;
+
+use skidline_lab::sim::Passage;
+use skidline_lab::trace::Entry;
+use skidline_sync::{Change, Frame};
+
+use crate::race::{Race, open, plan, seat};
+
+#[test]
+fn a_dying_peers_last_inputs_reach_only_one_other_and_count_everywhere() {
+    for heir in [0, 6] {
+        let plan = plan(5, "{ at_s = 2, kind = 'kill', seats = [3] }");
+        let (mut to_heir, mut to_rest) = (Frame::START, Frame::START);
+        let race = Race::tapped(&plan, |packet| {
+            let last_moments = packet.racing_for > Some(Duration::from_millis(1850));
+            if packet.from != seat(3) {
+                return Passage::Pass;
+            } else if last_moments && packet.to != seat(heir) {
+                return Passage::Drop;
+            }
+            let newest = if packet.to == seat(heir) { &mut to_heir } else { &mut to_rest };
+            for part in open(&plan, packet).1 {
+                let own = crate::rejoining::inputs_in(&part).filter(|&(of, _)| of == seat(3));
+                *newest = own.map_or(*newest, |(_, frame)| frame.max(*newest));
+            }
+            Passage::Pass
+        });
+        assert!(to_heir > to_rest + 6, "the heir alone must have been sent some inputs");
+
+        // The checker has compared every settled input and the depth of every rollback.
+        for witness in (0..8).filter(|&witness| witness != 3) {
+            let (_, cut) = race.rulings(witness, 3)[0];
+            assert_eq!(cut.kind, Change::Suspend);
+            assert!(cut.frame > to_rest + 6 && cut.frame <= to_heir + 1, "{cut:?}");
+            let counted = race.find(witness, |entry| match entry {
+                Entry::Settle { frame, inputs, .. } => inputs[seat(3)].map(|_| *frame),
+                _ => None,
+            });
+            assert_eq!(counted.last().unwrap().1, cut.frame - 1);
+            assert_eq!(race.loads(witness), []);
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Races with faults and no liars, in virtual time. Each is held to every promise, and then to what
+//! the test is about.
+
+mod absence;
+mod divergence;
+mod ending;
+mod late_inputs;
+mod overlaps;
+mod partitions;
+mod race;
+mod regressions;
+mod rejoining;
+mod verify;
