@@ -112,7 +112,9 @@ impl<G: Game> Session<G> {
             if out == Frame::NEVER { self.clock.frame() + self.input_delay() } else { out - 1 };
         let due = due.min(self.hearing.court.promise() - 1);
         let acknowledged = self.links.iter().filter(|link| link.in_touch(self.now.session));
-        let acknowledged = acknowledged.filter_map(|link| Some(link.report()?.held.of(me))).min();
+        let acknowledged = acknowledged.filter_map(|link| Some(link.report()?.held.of(me)));
+        // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
+        let acknowledged = acknowledged.filter(|&frame| self.signed - frame < MAX_RUN / 2).min();
         let mut signed = false;
         loop {
             let stream = &mut self.streams.0[me];
