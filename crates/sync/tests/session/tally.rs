@@ -1,0 +1,67 @@
+//! A tiny game with a 64-bit input: each seat stirs its inputs into a number, and the highest wins.
+
+use std::collections::BTreeMap;
+
+use skidline_sync::{Event, Frame, Game, Seat};
+
+const LAST_FRAME: i32 = 420;
+
+/// The game, and all that the session told it.
+#[derive(Default)]
+pub struct Tally {
+    pub seats: usize,
+    pub settled: BTreeMap<Frame, Vec<Option<u64>>>,
+    pub events: Vec<Event<u64>>,
+    /// The furthest that a simulated frame was beyond the settled ones, when it was shown.
+    pub most_guessed: i32,
+}
+
+impl Tally {
+    pub fn signed(&self) -> BTreeMap<Frame, u64> {
+        let signed = |event: &Event<u64>| match *event {
+            Event::Signed { frame, input } => Some((frame, input)),
+            _ => None,
+        };
+        self.events.iter().filter_map(signed).collect()
+    }
+}
+
+impl Game for Tally {
+    /// The last frame simulated, and each seat's number.
+    type State = (i32, Vec<u64>);
+    type Input = u64;
+
+    fn start(&mut self) -> Self::State {
+        (-1, vec![0; self.seats])
+    }
+
+    fn step(&mut self, state: &mut Self::State, frame: Frame, inputs: &[Option<u64>]) {
+        assert_eq!((frame.0, inputs.len()), (state.0 + 1, self.seats));
+        state.0 = frame.0;
+        for (number, input) in state.1.iter_mut().zip(inputs) {
+            *number = number.rotate_left(5) ^ input.unwrap_or(1);
+        }
+    }
+
+    fn save(&self, state: &Self::State, out: &mut Vec<u8>) {
+        out.extend(postcard::to_stdvec(state).unwrap());
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<Self::State> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    fn ranking(&self, (frame, numbers): &Self::State) -> Option<Vec<Seat>> {
+        let mut ranking: Vec<_> = (0..self.seats).filter_map(Seat::new).collect();
+        ranking.sort_by_key(|seat| !numbers[seat.index()]);
+        (*frame >= LAST_FRAME).then_some(ranking)
+    }
+
+    fn settled(&mut self, frame: Frame, inputs: &[Option<u64>], _state: &Self::State) {
+        self.settled.insert(frame, inputs.to_vec());
+    }
+
+    fn notice(&mut self, event: Event<u64>) {
+        self.events.push(event);
+    }
+}
