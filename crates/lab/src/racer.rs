@@ -164,6 +164,11 @@ impl<M: Machine> Racer<M> {
         self.session.screen()
     }
 
+    /// As [`Session::stats`].
+    pub fn stats(&self) -> skidline_sync::Stats {
+        self.session.stats()
+    }
+
     /// As [`Session::ending`].
     pub fn ending(&self) -> Option<&Ending> {
         self.session.ending()

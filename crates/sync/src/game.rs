@@ -86,6 +86,10 @@ pub enum Event<I> {
         /// What was read.
         input: I,
     },
+    /// Datagrams have begun to come straight from this seat, for the first time or again.
+    LinkUp(Seat),
+    /// None has for half a second. The seat may still be racing, through the other peers.
+    LinkDown(Seat),
     /// A quorum has signed the state at a checkpoint.
     Certified(Certified),
     /// The peers have agreed, for good, on a change to who is racing.

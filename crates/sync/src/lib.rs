@@ -26,6 +26,7 @@ mod seat;
 mod session;
 #[allow(missing_docs)]
 mod signing;
+mod stats;
 mod time;
 mod timeline;
 #[doc(hidden)]
@@ -40,4 +41,5 @@ pub use roster::{Life, PublicKey, Roster, RosterError, SecretKey, Signature};
 pub use seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter};
 pub use session::{Ending, Session, Setup, SetupError, Status, Tick, Wake};
 pub use signing::CheckedSignatures;
+pub use stats::{LinkStats, Stats};
 pub use time::{FRAMES_PER_SECOND, Frame, Time};

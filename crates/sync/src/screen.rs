@@ -66,12 +66,22 @@ pub struct Screen {
     cushion: Cushion,
     /// The last frame whose inputs have all come.
     complete: Option<Frame>,
+    stalls: u64,
+    stalled_refreshes: u64,
 }
 
 impl Default for Screen {
     fn default() -> Screen {
-        let (refreshes, cushion) = Default::default();
-        Screen { shown: Frame::START, stalled: false, refreshes, cushion, complete: None }
+        let (refreshes, cushion, stalls, stalled_refreshes) = Default::default();
+        Screen {
+            shown: Frame::START,
+            stalled: false,
+            refreshes,
+            cushion,
+            complete: None,
+            stalls,
+            stalled_refreshes,
+        }
     }
 }
 
@@ -82,6 +92,11 @@ impl Screen {
 
     pub fn is_stalled(&self) -> bool {
         self.stalled
+    }
+
+    /// How many stalls there have been, and how many refreshes they took in all.
+    pub fn stalls(&self) -> (u64, u64) {
+        (self.stalls, self.stalled_refreshes)
     }
 
     /// Notes that the inputs up to `frame` were all here `wait` microseconds after they were needed.
@@ -113,6 +128,10 @@ impl Screen {
     pub fn refresh(&mut self, now: Time, head: Frame, last: bool) -> Option<Frame> {
         self.next(head, last).filter(|&(at, _)| at <= now)?;
         self.refreshes.pop_front();
+        if head <= self.shown && self.shown > Frame::START && !last {
+            self.stalls += u64::from(!self.stalled);
+            self.stalled_refreshes += 1;
+        }
         self.stalled = head <= self.shown;
         self.shown = self.shown.max(head);
         (!self.stalled).then_some(head)

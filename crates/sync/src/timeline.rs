@@ -99,12 +99,14 @@ impl<G: Game> Timeline<G> {
         self.digests = [digest].into();
     }
 
-    /// Takes back every guess from the first whose inputs have turned out otherwise.
-    pub fn roll_back(&mut self, inputs: impl Fn(Frame) -> FrameInputs) {
+    /// Takes back every guess from the first whose inputs have turned out otherwise. Says how many.
+    pub fn roll_back(&mut self, inputs: impl Fn(Frame) -> FrameInputs) -> usize {
+        let before = self.guesses.len();
         let mut guessed = self.guesses.iter().zip(1..);
         if let Some(wrong) = guessed.position(|((used, _), n)| *used != inputs(self.settled + n)) {
             self.spare.extend(self.guesses.drain(wrong..).map(|(_, state)| state));
         }
+        before - self.guesses.len()
     }
 
     /// Settles or guesses one frame. Each call to the game's physics is taken from `budget`.

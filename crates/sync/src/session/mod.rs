@@ -8,6 +8,7 @@ mod ending;
 pub mod insight;
 mod messages;
 mod race;
+mod readout;
 mod receive;
 mod recover;
 mod rule;
@@ -156,6 +157,7 @@ pub struct Session<G: Game> {
     windows: Windows,
 
     finale: ending::Finale,
+    readout: readout::Readout,
 }
 
 impl<G: Game> Session<G> {
@@ -215,6 +217,7 @@ impl<G: Game> Session<G> {
             door: Door::default(),
             windows: Windows::new(rejoin_window),
             finale: ending::Finale::new(now.session),
+            readout: readout::Readout::default(),
             notary,
             key,
             config,
@@ -238,6 +241,7 @@ impl<G: Game> Session<G> {
         self.transmit(beat || signed, &mut send);
         // A transport that batches flushes on this, so that no datagram waits for the physics.
         drop(send);
+        self.watch_links();
         let show = self.simulate();
         Tick { show, status: self.status(), wake: self.wake() }
     }

@@ -159,7 +159,9 @@ impl<G: Game> Session<G> {
     fn advance(&mut self, limits: Limits) -> bool {
         let mut budget = u32::from(self.config.max_rollback) + 1;
         let lineup = self.foregone.as_ref().unwrap_or(self.log.lineup());
-        self.timeline.roll_back(|frame| self.streams.inputs(frame, lineup));
+        let undone = self.timeline.roll_back(|frame| self.streams.inputs(frame, lineup));
+        self.readout.totals.rollbacks += u64::from(undone > 0);
+        self.readout.totals.rolled_back_frames += undone as u64;
         loop {
             let lineup = self.foregone.as_ref().unwrap_or(self.log.lineup());
             let inputs = |frame| self.streams.inputs(frame, lineup);

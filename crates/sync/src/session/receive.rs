@@ -29,6 +29,7 @@ impl<G: Game> Session<G> {
         let from = claimed_sender(datagram)?;
         let now = self.now.session;
         let (arrival, stamp, parts) = self.links.get_mut(from)?.open(datagram, arrived, now)?;
+        self.readout.totals.received_bytes += datagram.len() as u64;
         if arrival == Arrival::NewLife {
             self.board.forget(from, now);
         }
@@ -38,6 +39,7 @@ impl<G: Game> Session<G> {
             if let Some(frame) = part.input_of(from).filter(|_| std::mem::take(&mut first_of_beat))
             {
                 self.note_margin(from, frame, arrived);
+                self.readout.loss[from].arrived(frame);
             }
             match part {
                 Part::Extra => first_of_beat = false,

@@ -59,6 +59,7 @@ impl<G: Game> Session<G> {
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
         let (report, relays) = (self.report(), self.relay_requests());
+        self.readout.relayed = relays.0.iter().flat_map(|it| it.needed | it.standby).collect();
         let doubled = Seats::ALL.filter(|to| self.asked_care(to) == Care::Double);
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
         let (far, near) = order.split_at(split);
@@ -109,6 +110,7 @@ impl<G: Game> Session<G> {
         if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
             let datagram = link.seal(packet, self.now);
             self.uplink.spend(datagram.len(), burst);
+            self.readout.totals.sent_bytes += datagram.len() as u64;
             send(to, datagram);
         }
     }

@@ -1,4 +1,4 @@
-//! A few sessions in one thread, joined by links that take 20 ms and lose nothing.
+//! A few sessions in one thread, joined by links that take 20 ms.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -26,6 +26,8 @@ pub struct Peer {
 
 pub struct Table {
     pub peers: Vec<Peer>,
+    /// Says whether to lose a datagram, given its sender, its receiver and some noise.
+    pub loses: fn(usize, usize, u64) -> bool,
     roster: Roster,
     now: Time,
     in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
@@ -50,7 +52,7 @@ impl Table {
             Peer { session, status: Status::Lobby, paused: false, holding: None, wake }
         };
         let peers = keys.into_iter().enumerate().map(peer).collect();
-        Table { peers, roster, now: Time(0), in_flight: VecDeque::new() }
+        Table { peers, loses: |_, _, _| false, roster, now: Time(0), in_flight: VecDeque::new() }
     }
 
     pub fn seat(&self, index: usize) -> Seat {
@@ -114,8 +116,11 @@ impl Table {
         for peer in self.peers.iter_mut().filter(due) {
             let noise =
                 (now.0 + peer.session.seat().index() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let send = |to, datagram: &[u8]| {
-                self.in_flight.push_back((now + DELAY, to, datagram.to_vec()))
+            let from = peer.session.seat().index();
+            let send = |to: Seat, datagram: &[u8]| {
+                if !(self.loses)(from, to.index(), noise >> 32) {
+                    self.in_flight.push_back((now + DELAY, to, datagram.to_vec()));
+                }
             };
             let tick = peer.session.tick(now, peer.holding.unwrap_or(noise), send);
             (peer.status, peer.wake) = (tick.status, tick.wake);

@@ -1,0 +1,72 @@
+//! Figures for a network readout. Nothing in a race depends on them.
+
+use std::time::Duration;
+
+use crate::{Frame, PerSeat};
+
+/// How the race has gone for this peer so far, from [`Session::stats`](crate::Session::stats).
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[non_exhaustive]
+pub struct Stats {
+    /// The link to each other seat of the roster.
+    pub links: PerSeat<Option<LinkStats>>,
+    /// How often a guess was wrong, and frames had to be taken back.
+    pub rollbacks: u64,
+    /// The frames taken back in all.
+    pub rolled_back_frames: u64,
+    /// How often the screen stopped to wait for an input.
+    pub stalls: u64,
+    /// The refreshes, at 60 a second, that had no new frame for that reason.
+    pub stalled_frames: u64,
+    /// The bytes of all datagrams sent, without their UDP and IP headers.
+    pub sent_bytes: u64,
+    /// The same of all datagrams received that were authentic and not repeats.
+    pub received_bytes: u64,
+}
+
+/// The state of the link to one other seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[non_exhaustive]
+pub struct LinkStats {
+    /// The least recent round trip, so without jitter. `None` until it has been measured.
+    pub round_trip: Option<Duration>,
+    /// The share, from 0 to 1, of the last few seconds' frames whose datagram from that seat never
+    /// came. An outage counts once it is over.
+    pub loss: f32,
+    /// A datagram has come straight from that seat in the last half second.
+    pub in_touch: bool,
+    /// The link has so little time to spare that the seat is asked to send its inputs twice.
+    pub doubled: bool,
+    /// Other peers are asked to pass on that seat's inputs, instead of the link or beside it.
+    pub relayed: bool,
+}
+
+/// Estimates loss from gaps: a racing peer sends one first datagram for each frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Loss {
+    newest: Option<Frame>,
+    due: f32,
+    came: f32,
+}
+
+impl Loss {
+    /// About this many frames are remembered.
+    const MEMORY: f32 = 256.0;
+    /// After a longer gap the seat has more likely been away than unheard.
+    const LONGEST_GAP: i32 = 30;
+
+    pub fn arrived(&mut self, frame: Frame) {
+        let gap = self.newest.map_or(1, |newest| frame - newest);
+        if gap > 0 {
+            let gap = gap.min(Self::LONGEST_GAP) as f32;
+            let kept = 1.0 - gap / Self::MEMORY;
+            (self.newest, self.due) = (Some(frame), self.due * kept + gap);
+            self.came *= kept;
+        }
+        self.came += f32::from(gap != 0);
+    }
+
+    pub fn share(&self) -> f32 {
+        if self.came < self.due { 1.0 - self.came / self.due } else { 0.0 }
+    }
+}
