@@ -177,7 +177,12 @@ impl<G: Game> Session<G> {
         }
         let certified = &self.checkpoints.newest()?.body;
         let reached = self.timeline.settled() >= certified.frame || self.timeline.is_over();
+        // After a long freeze, a peer can be several checkpoints on before the first is certified.
+        let forgotten = self.checkpoints.is_due(certified.frame)
+            && self.timeline.settled() >= certified.frame
+            && self.shelf.at(certified.frame).is_none();
         if !reached
+            || forgotten
             || certified.frame <= self.recovery.loaded
             || self.shelf.matching(certified).is_some()
         {
