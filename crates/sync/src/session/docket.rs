@@ -112,8 +112,10 @@ impl<G: Game> Session<G> {
     }
 
     fn conviction(&self, seat: Seat) -> Option<Frame> {
-        let (held, settled) = (self.streams.0[seat].held(), self.timeline.settled());
-        self.checkpoints.convicts(seat, self.log.lineup(), held, settled)
+        // A seat that has sealed settles nothing, and so can't vote, though its inputs go on.
+        let excused = self.petitions.is_catching_up(seat, self.now.session);
+        let held = if excused { Frame::START } else { self.streams.0[seat].held() };
+        self.checkpoints.convicts(seat, self.log.lineup(), held, self.timeline.settled())
     }
 
     fn has_grounds(&self, seat: Seat, why: Why) -> bool {

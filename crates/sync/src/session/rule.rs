@@ -1,10 +1,12 @@
 //! Taking part in rulings, and acting on them.
 
+use std::time::Duration;
+
 use super::Session;
 use super::docket::Docket;
 use crate::link::gossip::{Message, Topic};
 use crate::rulings::Ruling;
-use crate::rulings::court::{Say, View};
+use crate::rulings::court::{Patience, Say, View};
 use crate::rulings::hearing::Hearing;
 use crate::rulings::log::{Entry, Vote};
 use crate::rulings::seals::Stance;
@@ -30,6 +32,10 @@ impl<G: Game> Session<G> {
         }
         let now = self.now.session;
         self.hearing.watch(now, &self.petitions);
+        // In a hearing that is over quickly, nobody falls behind with a vote.
+        if self.hearing.patience(now, Duration::ZERO) > Patience::Waiting {
+            self.petitions.are_sealed(self.hearing.court.seals.sealers(), now);
+        }
         let round_trip = self.links.longest_round_trip(now);
         let mut view = View {
             held: self.streams.held(),
