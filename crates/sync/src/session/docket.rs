@@ -7,7 +7,7 @@ use crate::rejoin::knock::Knock;
 use crate::result::final_ranking;
 use crate::rulings::Ruling;
 use crate::rulings::agreement::Opinion;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Why};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
 
 /// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
 const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
@@ -28,13 +28,19 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         }
         let lineup = session.log.lineup();
         let removal = lineup.members().iter().find_map(|seat| session.removal(seat));
-        let readmission = || lineup.suspended().iter().find_map(|seat| session.readmission(seat));
         // These bind their voters. One whose motions keep failing waits until the rest will answer.
         let free = session.petitions.is_free(session.me, session.now.session);
         // A suspended peer has missed too much to know what can pass, so it leaves the first vote to others.
         let racing = lineup.active() & session.in_touch();
         let led = !(racing & session.hearing.court.agreement.participants()).is_empty();
         let in_turn = session.is_active() || racing.is_empty() || led;
+        // Nor does one that has been away know of every penalty, as those who stayed do.
+        let may_lead = |&seat: &Seat| {
+            let witnesses = session.witnesses_of(seat) & racing;
+            led || witnesses.is_empty() || witnesses.contains(session.me)
+        };
+        let returning = || lineup.suspended().iter().filter(may_lead);
+        let readmission = || returning().find_map(|seat| session.readmission(seat));
         removal.or_else(readmission).filter(|_| free && in_turn).or_else(|| session.finish())
     }
 
@@ -158,6 +164,13 @@ impl<G: Game> Session<G> {
             && !self.timeline.is_over()
             && lineup.latest(seat).is_none_or(|term| frame > term.until)
             && self.can_promise(frame)
+    }
+
+    /// The seats that have raced without a break since before `seat` was first suspended.
+    fn witnesses_of(&self, seat: Seat) -> Seats {
+        let lineup = self.log.lineup();
+        let since = lineup.terms(seat).first().map_or(Frame(0), |term| term.until);
+        lineup.active().filter(|it| lineup.latest(it).is_some_and(|term| term.from <= since))
     }
 
     fn readmission(&self, seat: Seat) -> Option<Ruling> {
