@@ -4,7 +4,7 @@
 #[path = "liars/race.rs"]
 mod race;
 
-use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, seat};
+use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, motion, seat};
 use skidline_lab::figures::Figure;
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{Message, Part, Ruling};
@@ -216,15 +216,47 @@ fn double_votes_during_a_dropout_give_one_history() {
     assert!((1..12).contains(&voids), "with two seals and without: {voids} were void");
 }
 
-/// When all clocks had marked time, the first few to be measured again could be mostly liars.
+/// Seals that claim too much hold up a suspension for seconds, while inputs go on. Seats that were
+/// kept from voting were then called divergent.
 #[test]
-fn three_liars_cannot_make_a_clock_jump_after_a_freeze() {
-    for seed in 1..=4 {
-        let dropout = "{ kind = 'pause', seats = [7], at_s = 2, for_s = 2 }";
-        let race = Race::run(FAR, 8, seed, &[&lie("frame_ahead", THREE, "at_s = 1"), dropout]);
-        let suspended = race.rulings(Change::Suspend).into_iter().map(|(seat, _)| seat);
-        assert_eq!(suspended.collect::<Seats>() - race.liars(), seat(7).into(), "seed {seed}");
+fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
+    for seed in 1..=6 {
+        let inflate = lie("frame_ahead", THREE, "at_s = 1");
+        let switch = lie("lag_switch", "[4]", "at_s = 1, ms = 400");
+        let dropout = "{ kind = 'cut', seats = [2], at_s = 0, for_s = 3 }";
+        let race = Race::watch(FAR, 12, seed, &[&inflate, &switch, dropout], |_, part| {
+            if let Some((_, &Ruling::Remove { seat, .. })) = motion(part) {
+                assert!([1, 4, 6].contains(&seat.index()), "a vote to remove {seat}");
+            }
+        });
+        race.assert_finished_by_all_honest();
     }
+}
+
+/// A peer that no longer had the certified checkpoint on its shelf thought that it had diverged.
+#[test]
+fn a_certificate_that_comes_three_checkpoints_late_causes_no_repair() {
+    let race = Race::censor(NEAR, 12, 1, &[], |packet, part| {
+        let Part::Gossip(message) = part else { return false };
+        let Message::Checkpoint(vote) = &**message else { return false };
+        let until_ms = if vote.body.checkpoint.frame == Frame(120) { 8200 } else { 9500 };
+        packet.racing_for.is_some_and(|time| time.as_millis() < until_ms)
+    });
+    assert!(
+        race.entries(seat(0)).any(|it| matches!(it, Entry::Checkpoint(it) if it.frame.0 == 120))
+    );
+    assert!(Seats::ALL.iter().all(|seat| race.loads(seat).is_empty()));
+}
+
+/// Alone in voting for the return, it stopped at the frame that it had promised, again and again.
+#[test]
+fn a_restarted_seat_does_not_move_to_readmit_a_liar_whose_penalty_it_missed() {
+    let dropout = "{ kind = 'kill', seats = [0], at_s = 6, for_s = 1 }";
+    let mut releases = 0;
+    Race::watch(NEAR, 16, 1, &[&lie("lag_switch", ALONE, "at_s = 1"), dropout], |_, part| {
+        releases += usize::from(motion(part) == Some((seat(7), &Ruling::Release)));
+    });
+    assert_eq!(releases, 0);
 }
 
 /// Junk votes split a readmission. Those who had promised its frame were then lost by the rest.
@@ -243,11 +275,7 @@ fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
 fn a_seat_suspended_late_in_a_race_does_not_vote_for_its_own_removal() {
     let dropout = "{ kind = 'pause', seats = [3], at_s = 11, for_s = 1 }";
     let race = Race::watch(NEAR, 14, 1, &[dropout], |_, part| {
-        if let Part::Gossip(message) = part
-            && let Message::Vote(vote) = &**message
-        {
-            assert!(!matches!(vote.body.ballot.value(), Some(Ruling::Remove { .. })), "{vote:?}");
-        }
+        assert!(!matches!(motion(part), Some((_, Ruling::Remove { .. }))), "{part:?}");
     });
     assert_eq!(race.rulings(Change::Readmit).len(), 1);
 }

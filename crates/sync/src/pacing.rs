@@ -201,3 +201,27 @@ impl Stopwatch {
         Time((self.expected.0 as i64 - self.shift).max(0) as u64)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How far one beat moves a clock that has measured these seats, out of seven, at these gaps.
+    fn moved_by(gaps_ms: &[i64]) -> i64 {
+        let now = Time(1 << 30);
+        let mut clock = Clock::new(now, Frame(100));
+        for (seat, gap) in Seats::ALL.iter().zip(gaps_ms) {
+            let arrived = Time(now.0.saturating_add_signed(gap * 1000));
+            (0..6).for_each(|_| clock.heard(seat, Frame(100), arrived, now));
+        }
+        let before = clock.origin;
+        clock.steer(now, Seats::first(7), 0, |_| Some(Duration::ZERO));
+        clock.origin - before
+    }
+
+    #[test]
+    fn three_liars_that_are_measured_first_cannot_make_the_clock_jump() {
+        assert!(moved_by(&[-900, -900, -900, 0]).abs() <= MAX_SLEW);
+        assert_eq!(moved_by(&[-900, -900, -900, -100]), -100_000);
+    }
+}

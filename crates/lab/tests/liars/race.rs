@@ -6,9 +6,9 @@ use skidline_lab::record::Record;
 use skidline_lab::report::Report;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_lab::sim::{self, Finished, Passage, Sim};
+use skidline_lab::sim::{self, Finished, Packet, Passage, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{LinkKey, Notary, Part};
+use skidline_sync::wire::{LinkKey, Message, Notary, Part, Ruling};
 use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
 use skidline_sync::{Seat, Seats};
 
@@ -27,6 +27,13 @@ pub fn seat(index: usize) -> Seat {
 pub fn lie(name: &str, gang: &str, keys: &str) -> String {
     let keys = if keys.is_empty() { "at_s = 0" } else { keys };
     format!("{{ kind = 'lie', lie = '{name}', seats = {gang}, {keys} }}")
+}
+
+/// Who votes for what, if `part` is a vote.
+pub fn motion(part: &Part) -> Option<(Seat, &Ruling)> {
+    let Part::Gossip(message) = part else { return None };
+    let Message::Vote(vote) = &**message else { return None };
+    Some((vote.seat, vote.body.ballot.value()?))
 }
 
 pub struct Race {
@@ -57,15 +64,28 @@ impl Race {
         faults: &[&str],
         mut see: impl FnMut(Seat, &Part),
     ) -> Race {
+        Race::censor(keys, seconds, seed, faults, |packet, part| {
+            see(packet.from, part);
+            false
+        })
+    }
+
+    /// The same, losing every datagram that has a `banned` part.
+    pub fn censor(
+        keys: &str,
+        seconds: u32,
+        seed: u64,
+        faults: &[&str],
+        mut banned: impl FnMut(Packet, &Part) -> bool,
+    ) -> Race {
         let plan = plan(keys, seconds, seed, faults);
         let notary = Notary::new(plan.roster.clone(), None);
         let key = |from, to| LinkKey::pair(&notary, &plan.keys[from], from, to).unwrap();
         let keys = PerSeat::from_fn(|from| PerSeat::from_fn(|to| key(from, to)));
         let mut sim = Sim::new(&plan);
         sim.tap(|packet| {
-            let (_, parts) = keys[packet.from][packet.to][0].open(packet.bytes).unwrap();
-            parts.for_each(|part| see(packet.from, &part));
-            Passage::Pass
+            let (_, mut parts) = keys[packet.from][packet.to][0].open(packet.bytes).unwrap();
+            if parts.any(|part| banned(packet, &part)) { Passage::Drop } else { Passage::Pass }
         });
         Race::checked(sim.finish(), plan)
     }
