@@ -182,7 +182,9 @@ impl Checkpoints {
             }
             let raced = lineup.latest(seat).is_some_and(|term| !term.cut && term.from <= frame);
             let due = frame + VOTE_DUE.min(self.interval / 2);
-            raced && !certificate.signers().contains(seat) && held.min(settled) >= due
+            // Once the race is this far on, a later vote may have taken that one's place.
+            let kept = held.max(settled) <= frame + (KEPT - 1) * self.interval;
+            raced && kept && !certificate.signers().contains(seat) && held.min(settled) >= due
         };
         let last_two = self.certificates.windows(2).rev().take(2);
         let mut in_a_row =
