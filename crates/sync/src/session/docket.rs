@@ -114,7 +114,18 @@ impl<G: Game> Session<G> {
         let due = self.clock.frame() + self.input_delay();
         let signed = if self.is_active() { self.streams.0[self.me].held() } else { due };
         let furthest = due + (FURTHEST + i32::from(self.config.checkpoint_interval));
-        frame > signed.max(due).max(self.timeline.settled()) && frame <= furthest
+        frame > signed.max(self.timeline.settled()) && frame <= furthest
+    }
+
+    /// The first frame that this peer won't sign yet: one it has promised, or the third checkpoint
+    /// of a divergent seat. Rulings come one at a time, so that seat's turn may be a while off.
+    pub(super) fn signing_limit(&self) -> Frame {
+        let pressing = self.petitions.is_free(self.me, self.now.session);
+        let racing = self.log.lineup().active().without(self.me).filter(|_| pressing);
+        let deadlines = racing.iter().filter_map(|seat| self.conviction(seat));
+        deadlines
+            .filter(|&frame| frame > self.signed)
+            .fold(self.hearing.court.promise(), Frame::min)
     }
 
     fn conviction(&self, seat: Seat) -> Option<Frame> {

@@ -67,8 +67,9 @@ impl<G: Game> Session<G> {
             held[seat] + 1 == promise(seat) && self.petitions.is_free(seat, self.now.session)
         });
         // A suspended peer signs nothing anyway, and its offer to return must be able to lapse.
-        let bound = excused | lineup.streaming().filter(|seat| seat == self.me);
-        let promised = bound.iter().map(promise).fold(Frame::NEVER, Frame::min);
+        let signing = lineup.streaming().contains(self.me);
+        let own = if signing { self.signing_limit() } else { Frame::NEVER };
+        let promised = excused.iter().map(promise).fold(own, Frame::min);
         (floor, lead.min(promised - 1 + i32::from(self.config.max_rollback)))
     }
 
@@ -110,7 +111,7 @@ impl<G: Game> Session<G> {
         let out = self.farewells[me].map_or(term.until, |farewell| farewell.frame.min(term.until));
         let due =
             if out == Frame::NEVER { self.clock.frame() + self.input_delay() } else { out - 1 };
-        let due = due.min(self.hearing.court.promise() - 1);
+        let due = due.min(self.signing_limit() - 1);
         let acknowledged = self.links.iter().filter(|link| link.in_touch(self.now.session));
         let acknowledged = acknowledged.filter_map(|link| Some(link.report()?.held.of(me)));
         // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
