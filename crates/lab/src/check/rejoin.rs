@@ -17,6 +17,8 @@ const TOO_LONG: Duration = Duration::from_secs(12);
 const LOBBY: Duration = Duration::from_secs(6);
 /// Ample time for a returning seat to be heard and ruled on.
 const RETURN: Duration = Duration::from_secs(5);
+/// Ample time for a peer that quits to have said so.
+const FAREWELL: Duration = Duration::from_millis(500);
 /// How much longer than the scenario says a real fault may last, and still be what it says.
 const SIGNAL_SLACK: Duration = Duration::from_millis(100);
 
@@ -32,7 +34,8 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(&faults) {
             readmitted(race, scenario, seat, found);
         }
-        for befell in faults.iter().filter(|befell| away_too_long(befell)) {
+        let lasting = |befell: &&Befell| !quit_cut_short(befell, &faults);
+        for befell in faults.iter().filter(|befell| away_too_long(befell)).filter(lasting) {
             refused(race, scenario, seat, befell, faults.len() == 1, found);
         }
     }
@@ -104,6 +107,17 @@ fn away_too_long(befell: &Befell) -> bool {
     let limit = if fault.onset() == Onset::Start { TOO_LONG + LOBBY } else { TOO_LONG };
     let long = |span: Duration| span + SIGNAL_SLACK >= limit;
     unheard && (befell.began.is_some() || fault.kind == Absent) && befell.lasted().is_none_or(long)
+}
+
+/// Whether a `quit` found no process, or one that was killed before it could go, and a new one came.
+fn quit_cut_short(quit: &Befell, faults: &[Befell]) -> bool {
+    let Some(told) = quit.began.filter(|_| quit.fault.kind == FaultKind::Quit) else {
+        return false;
+    };
+    let kills = faults.iter().filter(|befell| befell.fault.kind == FaultKind::Kill);
+    kills.filter_map(|kill| kill.began.zip(kill.ended)).any(|(killed, restarted)| {
+        killed.t <= told.t + FAREWELL.as_micros() as u64 && told.t <= restarted.t
+    })
 }
 
 /// A frame before which no kart has crossed the line. Traces don't say when each one did.
