@@ -1,7 +1,8 @@
 //! The uplink: how much this peer may send just now.
 //!
 //! Inputs and reports always go. The rest is paid for from two buckets, a frame or two deep, so
-//! that whatever is sent has left the line before the next frame's inputs need it.
+//! that whatever is sent has left the line before the next frame's inputs need it. On a line that
+//! the inputs alone would fill, a small reserve keeps votes and backlogs moving.
 
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use crate::pacing::FRAME;
 const HEADERS: usize = 28;
 /// Redundancy goes on for the whole race, so it leaves a quarter of the line for what comes in bursts.
 const STEADY_SHARE: f64 = 0.75;
+/// In bytes a second, and bytes: what is left for bursts however full the line is.
+const RESERVE_RATE: f64 = 8_000.0;
+const RESERVE: f64 = 1_000.0;
 /// When even the least delayed link is this much slower than usual, the queue is on this side.
 const QUEUEING: Duration = Duration::from_millis(6);
 /// How long after slowing down it takes for the round trips to show it.
@@ -29,6 +33,7 @@ pub struct Uplink {
     /// In bytes. Either can be overdrawn.
     line: f64,
     steady: f64,
+    reserve: f64,
     updated: Time,
     slowed: Time,
 }
@@ -36,7 +41,16 @@ pub struct Uplink {
 impl Uplink {
     pub fn new(kbit: u32, now: Time) -> Uplink {
         let limit = f64::from(kbit) * 125.0;
-        Uplink { limit, rate: limit, used: 0.0, line: 0.0, steady: 0.0, updated: now, slowed: now }
+        Uplink {
+            limit,
+            rate: limit,
+            used: 0.0,
+            line: 0.0,
+            steady: 0.0,
+            reserve: 0.0,
+            updated: now,
+            slowed: now,
+        }
     }
 
     /// Lets time pass. `queueing` is the least that any link's round trip is above its usual.
@@ -51,6 +65,7 @@ impl Uplink {
         let (earned, depth) = (self.rate * elapsed, self.depth());
         self.line = (self.line + earned).clamp(-3.0 * depth, depth);
         self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, 2.0 * depth);
+        self.reserve = (self.reserve + RESERVE_RATE * elapsed).clamp(-RESERVE, RESERVE);
     }
 
     /// Pays for a datagram. A `burst` is not part of the steady flow of inputs.
@@ -58,7 +73,7 @@ impl Uplink {
         let bytes = (datagram + HEADERS) as f64;
         self.used += bytes;
         self.line -= bytes;
-        self.steady -= if burst { 0.0 } else { bytes };
+        *if burst { &mut self.reserve } else { &mut self.steady } -= bytes;
     }
 
     /// Whether there is room to send an input a second time.
@@ -78,11 +93,16 @@ impl Uplink {
 
     /// The bytes left for what is bulky and can wait.
     pub fn for_bulk(&self) -> usize {
-        self.line as usize
+        self.line.max(if self.reserve < RESERVE { 0.0 } else { RESERVE / 2.0 }) as usize
     }
 
     /// The bytes left for what someone is waiting for, borrowing from the next frame.
     pub fn for_urgent(&self) -> usize {
+        self.for_riding_along().max(self.reserve as usize)
+    }
+
+    /// The same within a datagram of inputs, which the reserve doesn't pay for.
+    pub fn for_riding_along(&self) -> usize {
         (self.line + self.depth()) as usize
     }
 

@@ -38,7 +38,7 @@ impl<G: Game> Session<G> {
         let members = self.log.lineup().members();
         if self.board.is_pending(members) {
             for &to in order.iter().filter(|&&to| members.contains(to)) {
-                self.write_gossip(to, &mut packet);
+                self.write_gossip(to, &mut packet, self.uplink.for_urgent());
                 self.flush(to, &mut packet, true, send);
             }
         }
@@ -185,7 +185,7 @@ impl<G: Game> Session<G> {
         self.board.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.
         if asked == Care::Light || !report.late.is_empty() {
-            self.write_gossip(to, packet);
+            self.write_gossip(to, packet, self.uplink.for_riding_along());
         }
     }
 
@@ -225,9 +225,9 @@ impl<G: Game> Session<G> {
         })
     }
 
-    fn write_gossip(&mut self, to: Seat, packet: &mut Packet) {
+    fn write_gossip(&mut self, to: Seat, packet: &mut Packet, limit: usize) {
         if let Some(link) = self.links.get(to) {
-            self.board.write(link, packet, self.uplink.for_urgent(), self.now.session);
+            self.board.write(link, packet, limit, self.now.session);
         }
     }
 }
