@@ -1,0 +1,112 @@
+//! A live race: the loop round a peer, which keeps a [`Scene`] up to date.
+
+use std::io;
+use std::time::Duration;
+
+use skidline_net::{Peer, Transport, now};
+use skidline_sync::{Event, FRAMES_PER_SECOND, Roster, Session, Status, Tick, Time};
+
+use crate::{Readout, Scene, Stage, Verdict, Watched};
+
+/// About how long a session counts down.
+const COUNTDOWN: Duration = Duration::from_millis(1500);
+/// A shorter stall is not worth a word on the screen.
+const LONG_STALL: Duration = Duration::from_millis(400);
+
+/// Whoever is at the controls: a person or a bot.
+pub trait Driver {
+    /// Whether the button is down, or has been since the last call.
+    fn button(&mut self) -> bool;
+    /// Whether they want to leave the race.
+    fn quits(&mut self) -> bool;
+    /// There is something new to see.
+    fn see(&mut self, scene: &Scene);
+}
+
+/// Runs `peer` until it has nothing left to do. `scene` ends at [`Stage::Over`].
+pub fn drive(
+    mut peer: Peer<Session<Watched>, impl Transport>,
+    roster: &Roster,
+    scene: &mut Scene,
+    driver: &mut impl Driver,
+) -> io::Result<()> {
+    let mut pulse = Pulse::default();
+    loop {
+        if driver.quits() {
+            peer.session_mut().leave();
+        }
+        let tick = peer.tick(driver.button())?;
+        pulse.take(&tick, now());
+        let news = scene.news.len();
+        update(scene, peer.session_mut(), &tick, &pulse);
+        let stage = match (&scene.stage, peer.ending()) {
+            (Stage::Over(_), _) => None,
+            (_, Some(end)) => Some(Stage::Over(Verdict::of_ending(end, roster, &scene.names))),
+            (_, None) => Some(pulse.stage(tick.status, now())).filter(|new| *new != scene.stage),
+        };
+        let changed = tick.show.is_some() || stage.is_some() || scene.news.len() > news;
+        if let Some(stage) = stage {
+            scene.stage = stage;
+        }
+        if changed {
+            driver.see(scene);
+        }
+        let Some(wake) = tick.wake else { return Ok(()) };
+        peer.wait(wake)?;
+    }
+}
+
+fn update(scene: &mut Scene, session: &mut Session<Watched>, tick: &Tick, pulse: &Pulse) {
+    if let (Some(_), Some((_, race))) = (tick.show, session.screen()) {
+        scene.race.clone_from(race);
+        let rollbacks = session.game().rollbacks;
+        scene.readout = Some(Readout { rollbacks, stall: pulse.stall(), ..Readout::default() });
+    }
+    for event in session.game_mut().events.drain(..) {
+        if let Event::Ruled { seat, change, why, .. } = event {
+            scene.rule(seat, change, why);
+        }
+    }
+}
+
+/// When things came to the screen.
+#[derive(Default)]
+struct Pulse {
+    countdown_began: Option<Time>,
+    last_show: Option<Time>,
+    shown: u64,
+    missed: u64,
+}
+
+impl Pulse {
+    fn take(&mut self, tick: &Tick, now: Time) {
+        if tick.status == Status::Countdown {
+            self.countdown_began.get_or_insert(now);
+        }
+        if tick.show.is_some() {
+            let gap = self.last_show.replace(now).map_or(0.0, |last| (now - last).as_secs_f64());
+            self.missed += ((gap * f64::from(FRAMES_PER_SECOND)).round() as u64).saturating_sub(1);
+            self.shown += 1;
+        }
+    }
+
+    fn stall(&self) -> f64 {
+        self.missed as f64 / (self.missed + self.shown).max(1) as f64
+    }
+
+    fn stage(&self, status: Status, now: Time) -> Stage {
+        let since = |time: Option<Time>| time.map_or(Duration::ZERO, |time| now - time);
+        match status {
+            Status::Lobby => Stage::Waiting("Meeting the other players"),
+            Status::Countdown => {
+                Stage::Countdown(COUNTDOWN.saturating_sub(since(self.countdown_began)))
+            }
+            Status::Stalled if since(self.last_show) > LONG_STALL => {
+                Stage::Waiting("Waiting for the other players")
+            }
+            Status::Racing | Status::Stalled => Stage::Racing,
+            Status::Rejoining => Stage::Waiting("Rejoining the race"),
+            Status::Finishing | Status::Ended => Stage::Waiting("Signing the result"),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Turns a [`Scene`] into pixels, on the CPU. It needs no display, and never changes the race.
+
+mod camera;
+mod canvas;
+mod hud;
+mod kart;
+mod land;
+mod overlay;
+
+use skidline_sync::{MAX_SEATS, Seat, Seats};
+
+use crate::{Presence, Scene, Stage};
+use camera::Camera;
+use canvas::{Canvas, Colour};
+use land::SkidMarks;
+
+pub const WIDTH: usize = 1024;
+pub const HEIGHT: usize = 576;
+
+const WHITE: Colour = Colour::hex(0xffffff);
+const INK: Colour = Colour::hex(0x12162b);
+const GOLD: Colour = Colour::hex(0xffd23f);
+const GREEN: Colour = Colour::hex(0x5ce68a);
+const RED: Colour = Colour::hex(0xff5a52);
+const CYAN: Colour = Colour::hex(0x3fe0ff);
+const GREY: Colour = Colour::hex(0xa9b2cc);
+const BANNER: Colour = Colour::hex(0xe8402f);
+
+fn livery(seat: Seat) -> Colour {
+    const LIVERIES: [u32; MAX_SEATS] =
+        [0xf5333f, 0x2f8bff, 0xffc914, 0x2fd06b, 0xb15cff, 0xff8a1f, 0x2fe0dc, 0xff7ac8];
+    Colour::hex(LIVERIES[seat.index()])
+}
+
+/// Something that stands on the ground, and so hides what is behind it.
+enum Upright {
+    Kart(Seat),
+    Prop(land::Prop),
+}
+
+pub struct Painter {
+    canvas: Canvas,
+    marks: SkidMarks,
+}
+
+impl Painter {
+    pub fn new() -> Painter {
+        Painter { canvas: Canvas::new(), marks: SkidMarks::default() }
+    }
+
+    /// Rows of `0x00RRGGBB`, top first.
+    pub fn paint(&mut self, scene: &Scene) -> &[u32] {
+        let (canvas, track, karts) = (&mut self.canvas, scene.game.track(), scene.race.karts());
+        let camera = Camera::behind(track, &karts[scene.seat.index()]);
+        self.marks.extend(track, &scene.race);
+        land::sky(canvas, &camera);
+        land::ground(canvas, &camera, track, &self.marks);
+
+        let seats = Seats::first(karts.len()).iter();
+        let karts = seats.map(|seat| (track.pose(&karts[seat.index()]), Upright::Kart(seat)));
+        let props = land::props(track).map(|(pose, prop)| (pose, Upright::Prop(prop)));
+        let mut uprights: Vec<_> =
+            karts.chain(props).map(|(pose, it)| (camera.stand(pose), it)).collect();
+        uprights.retain(|(stand, _)| stand.is_in_view());
+        uprights.sort_by(|(a, _), (b, _)| b.depth().total_cmp(&a.depth()));
+        for (stand, upright) in &uprights {
+            match upright {
+                Upright::Prop(prop) => prop.draw(canvas, stand),
+                Upright::Kart(seat) => kart::draw(canvas, stand, scene, *seat),
+            }
+        }
+        if !matches!(scene.stage, Stage::Lobby(_) | Stage::Over(_)) {
+            for (stand, upright) in &uprights {
+                if let Upright::Kart(seat) = upright {
+                    kart::tag(canvas, stand, scene, *seat);
+                }
+            }
+            hud::draw(canvas, scene);
+        }
+        overlay::draw(canvas, scene);
+        canvas.pixels()
+    }
+}
+
+/// The word beside a seat whose inputs don't count.
+fn absence(presence: Presence) -> Option<(&'static str, Colour)> {
+    match presence {
+        Presence::Racing => None,
+        Presence::Away => Some(("AWAY", GOLD)),
+        Presence::Out => Some(("OUT", RED)),
+    }
+}
+
+fn ordinal(place: usize) -> String {
+    format!("{place}{}", ["st", "nd", "rd"].get(place.wrapping_sub(1)).unwrap_or(&"th"))
+}
+
+#[cfg(test)]
+mod tests {
+    use skidline_kart::{Bot, Rules, Skidline};
+    use skidline_sync::{Frame, Game, Time};
+
+    use super::*;
+
+    /// All round a lap, the followed kart is in the middle of the picture, in its own colour.
+    #[test]
+    fn the_camera_never_loses_the_players_kart() {
+        let mut game = Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, seed: 5 });
+        let mut scene = Scene::new(game.clone(), Seat::new(4).unwrap());
+        let mut bots: Vec<_> = (0..8).map(|seed| Bot::new(seed, 3.0)).collect();
+        let mut painter = Painter::new();
+        for frame in 0..1800 {
+            let now = Time(frame as u64 * 16_667);
+            let inputs: Vec<_> = bots.iter_mut().map(|bot| Some(bot.button(now))).collect();
+            game.step(&mut scene.race, Frame(frame), &inputs);
+            if frame % 60 == 59 {
+                let rows = painter.paint(&scene).chunks(WIDTH).skip(HEIGHT / 2);
+                let middle = rows.flat_map(|row| &row[WIDTH / 4..WIDTH * 3 / 4]);
+                let own = middle.filter(|&&pixel| pixel == 0xb15cff).count();
+                assert!(own > 100, "{own} pixels in frame {frame}");
+            }
+        }
+    }
+}

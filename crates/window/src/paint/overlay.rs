@@ -1,0 +1,91 @@
+//! What is laid over the middle of the screen: the lobby, the countdown, waits and the result.
+
+use skidline_sync::{FRAMES_PER_SECOND, Seat};
+
+use super::canvas::{Canvas, Type};
+use super::{
+    BANNER, CYAN, GOLD, GREEN, GREY, HEIGHT, INK, RED, WHITE, WIDTH, absence, livery, ordinal,
+};
+use crate::{Scene, Stage, Verdict};
+
+const MIDDLE: f32 = WIDTH as f32 / 2.0;
+const CONTROLS: [(&str, &str); 3] = [
+    ("TAP SPACE", "change lane, for the blue pads or out of a slipstream"),
+    ("HOLD SPACE", "skid through a bend with red kerbs, to charge a boost"),
+    ("LET GO", "fire the boost, before the meter fills and you spin"),
+];
+
+pub fn draw(canvas: &mut Canvas, scene: &Scene) {
+    let mut shout =
+        |text: &str, colour| canvas.text((MIDDLE, 240.0), text, Type::centred(130, colour));
+    let finished = scene.race.karts()[scene.seat.index()].finished.is_some();
+    match &scene.stage {
+        Stage::Countdown(left) => shout(&(left.as_millis() / 500 + 1).min(3).to_string(), GOLD),
+        Stage::Racing if scene.race.frame().0 < 40 => shout("GO!", GREEN),
+        Stage::Racing if finished => shout("FINISH", GOLD),
+        Stage::Racing => {}
+        Stage::Waiting(reason) => {
+            canvas.plate((MIDDLE - 230.0, 190.0), (460.0, 52.0), INK.faded(0.85));
+            canvas.text((MIDDLE, 226.0), &format!("{reason}…"), Type::centred(28, WHITE));
+        }
+        Stage::Lobby(lines) => {
+            curtain(canvas, scene);
+            lobby(canvas, lines);
+        }
+        Stage::Over(verdict) => {
+            curtain(canvas, scene);
+            result(canvas, scene, verdict);
+        }
+    }
+}
+
+fn curtain(canvas: &mut Canvas, scene: &Scene) {
+    canvas.rectangle((0.0, 0.0), (WIDTH as f32, HEIGHT as f32), INK.faded(0.74));
+    canvas.text((MIDDLE, HEIGHT as f32 - 34.0), &scene.prompt, Type::centred(24, GOLD));
+}
+
+fn lobby(canvas: &mut Canvas, lines: &[String]) {
+    canvas.plate((MIDDLE - 270.0, 62.0), (540.0, 112.0), BANNER);
+    canvas.text((MIDDLE, 155.0), "SKIDLINE", Type::centred(118, WHITE));
+    for (row, line) in lines.iter().enumerate() {
+        canvas.text((MIDDLE, 226.0 + row as f32 * 30.0), line, Type::centred(22, WHITE));
+    }
+    for (row, (keys, effect)) in CONTROLS.into_iter().enumerate() {
+        let y = 380.0 + row as f32 * 36.0;
+        canvas.text((MIDDLE - 190.0, y), keys, Type::right(22, CYAN));
+        canvas.text((MIDDLE - 170.0, y), effect, Type::left(20, WHITE));
+    }
+}
+
+fn result(canvas: &mut Canvas, scene: &Scene, verdict: &Verdict) {
+    let place = verdict.ranking.iter().position(|&seat| seat == scene.seat);
+    let title = place.map_or("RACE OVER".into(), |index| format!("{} PLACE", ordinal(index + 1)));
+    canvas.text(
+        (MIDDLE, 100.0),
+        &title,
+        Type::centred(76, if place == Some(0) { GOLD } else { WHITE }),
+    );
+    let time = |seat: Seat| {
+        let frame = scene.race.karts().get(seat.index())?.finished?;
+        Some(format!("{:.2} s", f64::from(frame.0) / f64::from(FRAMES_PER_SECOND)))
+    };
+    for (index, &seat) in verdict.ranking.iter().enumerate() {
+        let (y, own) = (128.0 + index as f32 * 39.0, seat == scene.seat);
+        canvas.plate((MIDDLE - 200.0, y), (40.0, 34.0), livery(seat));
+        canvas.plate((MIDDLE - 156.0, y), (356.0, 34.0), WHITE.faded(if own { 0.28 } else { 0.1 }));
+        canvas.text((MIDDLE - 181.0, y + 26.0), &(index + 1).to_string(), Type::centred(26, WHITE));
+        let name = Type::left(24, if own { GOLD } else { WHITE });
+        canvas.text((MIDDLE - 140.0, y + 25.0), &scene.names[seat], name);
+        let time = time(seat);
+        let note = absence(scene.presence[seat]).or(time.as_deref().map(|time| (time, GREY)));
+        if let Some((text, colour)) = note {
+            canvas.text((MIDDLE + 186.0, y + 24.0), text, Type::right(19, colour));
+        }
+    }
+    let y = if verdict.ranking.is_empty() { 280.0 } else { 482.0 };
+    canvas.text(
+        (MIDDLE, y),
+        &verdict.summary,
+        Type::centred(26, if verdict.verified { GREEN } else { RED }),
+    );
+}

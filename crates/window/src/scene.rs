@@ -1,0 +1,161 @@
+//! Everything that is on the screen, as plain data.
+
+use std::time::Duration;
+
+use skidline_kart::{Race, Skidline};
+use skidline_sync::{
+    Change, Ending, Frame, Game, MAX_SEATS, Outcome, PerSeat, RaceResult, Roster, Seat, Why,
+};
+
+/// What to call the bot in each seat.
+pub const BOT_NAMES: [&str; MAX_SEATS] =
+    ["Blaze", "Comet", "Dash", "Gecko", "Jinx", "Nitro", "Ripple", "Zippy"];
+
+/// One picture's worth of a race.
+#[derive(Clone, Debug)]
+pub struct Scene {
+    /// The track and the rules.
+    pub game: Skidline,
+    /// Where the karts are.
+    pub race: Race,
+    /// The seat that the camera follows.
+    pub seat: Seat,
+    /// What to call each seat.
+    pub names: PerSeat<String>,
+    /// Whose inputs count.
+    pub presence: PerSeat<Presence>,
+    /// Who dropped or came back, oldest first, each with the frame on the screen at the time.
+    pub news: Vec<(Frame, String)>,
+    /// How the network is doing, in a live race.
+    pub readout: Option<Readout>,
+    /// What is laid over the track.
+    pub stage: Stage,
+    /// What the keys do, shown under a lobby or a result.
+    pub prompt: String,
+}
+
+/// Whether a seat's inputs count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Presence {
+    /// They do.
+    #[default]
+    Racing,
+    /// It is suspended, and may come back.
+    Away,
+    /// It is removed.
+    Out,
+}
+
+/// The network as this player has felt it so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Readout {
+    /// The round trip to each other seat, once measured.
+    pub round_trips: PerSeat<Option<Duration>>,
+    /// How many times frames were simulated again.
+    pub rollbacks: u64,
+    /// The share of screen refreshes with nothing new.
+    pub stall: f64,
+}
+
+/// Where the race stands.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stage {
+    /// Before the race: the title, these lines, and the controls.
+    Lobby(Vec<String>),
+    /// Frame 0 comes in this long.
+    Countdown(Duration),
+    /// The karts are moving.
+    Racing,
+    /// The player has to wait, for this reason.
+    Waiting(&'static str),
+    /// It is over for this player.
+    Over(Verdict),
+}
+
+/// How a race ended, in words.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Verdict {
+    /// Winner first. Empty unless the race was finished and the result verifies.
+    pub ranking: Vec<Seat>,
+    /// What happened, and how far it is proved.
+    pub summary: String,
+    /// Whether there is a result, and it verifies against the roster.
+    pub verified: bool,
+}
+
+impl Scene {
+    /// The starting grid, seen from behind `seat`. Seats are named by their numbers.
+    pub fn new(mut game: Skidline, seat: Seat) -> Scene {
+        Scene {
+            race: game.start(),
+            game,
+            seat,
+            names: PerSeat::from_fn(|seat| format!("Seat {seat}")),
+            presence: PerSeat::default(),
+            news: Vec::new(),
+            readout: None,
+            stage: Stage::Racing,
+            prompt: "ESC  quit".into(),
+        }
+    }
+
+    /// Takes note of a ruling.
+    pub fn rule(&mut self, seat: Seat, change: Change, why: Why) {
+        let (presence, what) = match (change, why) {
+            (Change::Suspend, Why::NoShow) => (Presence::Away, "missed the start"),
+            (Change::Suspend, _) => (Presence::Away, "dropped out"),
+            (Change::Readmit, _) => (Presence::Racing, "came back"),
+            (Change::Remove, why) => (Presence::Out, removal(why)),
+        };
+        self.presence[seat] = presence;
+        self.news.push((self.race.frame(), format!("{} {what}", self.names[seat])));
+    }
+}
+
+fn removal(why: Why) -> &'static str {
+    match why {
+        Why::Left => "left the race",
+        Why::Divergent => "went out of sync and was removed",
+        _ => "stayed away too long and was removed",
+    }
+}
+
+impl Verdict {
+    /// Checks `result` as anyone could, trusting the roster alone.
+    pub fn of_result(result: &RaceResult, roster: &Roster, names: &PerSeat<String>) -> Verdict {
+        let (signers, seats) = (result.signers().len(), roster.seats().len());
+        let proof = format!("verified, signed by {signers} of {seats}");
+        let (ranking, summary) = match result.verify(roster).map(|statement| statement.outcome) {
+            Ok(Outcome::Finished { ranking, .. }) => (ranking, format!("Result {proof}")),
+            Ok(Outcome::Void { cheater }) => {
+                (Vec::new(), format!("Race void: {} cheated ({proof})", names[cheater]))
+            }
+            Err(problem) => return Verdict::unproved(format!("Invalid result: {problem}")),
+        };
+        Verdict { ranking, summary, verified: true }
+    }
+
+    pub(crate) fn of_ending(ending: &Ending, roster: &Roster, names: &PerSeat<String>) -> Verdict {
+        match ending {
+            Ending::Finished(result) | Ending::Void(result) => {
+                Verdict::of_result(result, roster, names)
+            }
+            Ending::Removed(why) => {
+                Verdict::unproved(format!("You {}", removal(*why).replace("was", "were")))
+            }
+            Ending::Left => Verdict::unproved("You left the race".into()),
+            Ending::NoQuorum => Verdict::unproved("No result: too few players in touch".into()),
+        }
+    }
+
+    fn unproved(summary: String) -> Verdict {
+        Verdict { ranking: Vec::new(), summary, verified: false }
+    }
+
+    /// The summary and the ranking, for a terminal.
+    pub fn to_text(&self, names: &PerSeat<String>) -> String {
+        let places = self.ranking.iter().zip(1..);
+        let places = places.map(|(&seat, place)| format!("\n  {place}. {}", names[seat]));
+        self.summary.clone() + &places.collect::<String>()
+    }
+}

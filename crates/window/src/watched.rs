@@ -1,0 +1,53 @@
+//! The kart game with a spectator, who keeps what the session tells it for the screen.
+
+use skidline_kart::{Race, Skidline};
+use skidline_sync::{Event, Frame, Game, Seat};
+
+/// The game to give a session that [`drive`](crate::drive) will run.
+pub struct Watched {
+    game: Skidline,
+    pub(crate) events: Vec<Event<bool>>,
+    pub(crate) rollbacks: u64,
+    last_step: Frame,
+}
+
+impl Watched {
+    /// Wraps the game. Its physics stay as they are.
+    pub fn new(game: Skidline) -> Watched {
+        Watched { game, events: Vec::new(), rollbacks: 0, last_step: Frame::START }
+    }
+}
+
+impl Game for Watched {
+    type State = Race;
+    type Input = bool;
+
+    fn start(&mut self) -> Race {
+        self.game.start()
+    }
+
+    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
+        self.rollbacks += u64::from(frame <= std::mem::replace(&mut self.last_step, frame));
+        self.game.step(race, frame, inputs);
+    }
+
+    fn save(&self, race: &Race, out: &mut Vec<u8>) {
+        self.game.save(race, out);
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<Race> {
+        self.game.load(bytes)
+    }
+
+    fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
+        self.game.ranking(race)
+    }
+
+    fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
+        self.game.finished_at(race, seat)
+    }
+
+    fn notice(&mut self, event: Event<bool>) {
+        self.events.push(event);
+    }
+}

@@ -1,0 +1,183 @@
+//! The window and the keyboard.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use minifb::{InputCallback, ScaleMode, WindowOptions};
+use skidline_kart::Race;
+use skidline_net::{Peer, Transport};
+use skidline_sync::{FRAMES_PER_SECOND, Roster, Seat, Session};
+
+use crate::paint::{HEIGHT, Painter, WIDTH};
+use crate::{Driver, Scene, Stage, Verdict, Watched, drive};
+
+const FRAME: Duration = Duration::from_nanos(1_000_000_000 / FRAMES_PER_SECOND as u64);
+
+/// What a player can ask for, besides pressing the button.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Key {
+    /// Enter.
+    Start,
+    /// Escape, closing the window, or the `quit` flag.
+    Quit,
+}
+
+/// The game's window. Some systems insist that it is used from the main thread.
+pub struct Window {
+    window: minifb::Window,
+    painter: Painter,
+    keys: Arc<Keyboard>,
+}
+
+/// The keys, taken from their events: polling misses a press and release between two frames.
+#[derive(Default)]
+struct Keyboard {
+    space_down: AtomicBool,
+    /// These two went down since someone last looked.
+    space_hit: AtomicBool,
+    enter_hit: AtomicBool,
+    quit: Arc<AtomicBool>,
+}
+
+struct Listener(Arc<Keyboard>);
+
+impl InputCallback for Listener {
+    fn add_char(&mut self, _: u32) {}
+
+    fn set_key_state(&mut self, key: minifb::Key, down: bool) {
+        let keys = &self.0;
+        let hit = match key {
+            // A held key repeats, and that is no new press.
+            minifb::Key::Space if keys.space_down.swap(down, Relaxed) => return,
+            minifb::Key::Space => &keys.space_hit,
+            minifb::Key::Enter => &keys.enter_hit,
+            minifb::Key::Escape => &keys.quit,
+            _ => return,
+        };
+        hit.fetch_or(down, Relaxed);
+    }
+}
+
+impl Window {
+    /// Fails, in one line, if there is no display. Raising `quit` is the same as pressing Escape.
+    pub fn open(quit: Arc<AtomicBool>) -> io::Result<Window> {
+        let scale_mode = ScaleMode::AspectRatioStretch;
+        let options = WindowOptions { resize: true, scale_mode, ..WindowOptions::default() };
+        let mut window =
+            minifb::Window::new("Skidline", WIDTH, HEIGHT, options).map_err(|error| {
+                io::Error::other(format!("this needs a display, and found none ({error})"))
+            })?;
+        // The race says when to draw. A second clock here would beat against it.
+        window.set_target_fps(0);
+        let keys = Arc::new(Keyboard { quit, ..Keyboard::default() });
+        window.set_input_callback(Box::new(Listener(keys.clone())));
+        Ok(Window { window, painter: Painter::new(), keys })
+    }
+
+    /// Draws `scene` and lets a frame's time pass.
+    pub fn show(&mut self, scene: &Scene) -> io::Result<Option<Key>> {
+        let due = Instant::now() + FRAME;
+        let key = self.draw(scene)?;
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        Ok(key)
+    }
+
+    /// Shows `scene` until the player presses a key.
+    pub fn wait(&mut self, scene: &Scene) -> io::Result<Key> {
+        loop {
+            if let Some(key) = self.show(scene)? {
+                return Ok(key);
+            }
+        }
+    }
+
+    /// Plays `states`, one a frame, and then shows `verdict` until a key is pressed.
+    ///
+    /// The space bar moves the camera to the next kart.
+    pub fn watch(
+        &mut self,
+        mut scene: Scene,
+        states: impl IntoIterator<Item = Race>,
+        verdict: Option<Verdict>,
+    ) -> io::Result<()> {
+        let mut due = Instant::now();
+        for race in states {
+            scene.race = race;
+            if self.keys.space_hit.swap(false, Relaxed) {
+                let next = (scene.seat.index() + 1) % scene.race.karts().len();
+                scene.seat = Seat::new(next).unwrap_or(scene.seat);
+            }
+            if self.draw(&scene)? == Some(Key::Quit) {
+                return Ok(());
+            }
+            due += FRAME;
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+        }
+        scene.stage = verdict.map_or(scene.stage, Stage::Over);
+        self.wait(&scene).map(drop)
+    }
+
+    /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
+    ///
+    /// The peer is made on a thread of its own, so neither slow drawing nor dragging the window can make
+    /// its inputs late.
+    pub fn race<T: Transport>(
+        &mut self,
+        make_peer: impl FnOnce() -> io::Result<Peer<Session<Watched>, T>> + Send,
+        roster: &Roster,
+        scene: &mut Scene,
+    ) -> io::Result<Key> {
+        let mut shown = scene.clone();
+        let newest = Mutex::default();
+        let mut player =
+            Player { keys: self.keys.clone(), newest: &newest, window: thread::current() };
+        let key = thread::scope(|scope| {
+            let racing = scope.spawn(|| drive(make_peer()?, roster, scene, &mut player));
+            let mut key = Ok(None);
+            while key.is_ok() && !racing.is_finished() {
+                thread::park_timeout(2 * FRAME);
+                shown = newest.lock().ok().and_then(|mut scene| scene.take()).unwrap_or(shown);
+                let over = matches!(shown.stage, Stage::Over(_));
+                key = key.and_then(|key| Ok(self.draw(&shown)?.filter(|_| over).or(key)));
+            }
+            self.keys.quit.fetch_or(key.is_err(), Relaxed);
+            racing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(key)
+        })?;
+        key.map_or_else(|| self.wait(scene), Ok)
+    }
+
+    fn draw(&mut self, scene: &Scene) -> io::Result<Option<Key>> {
+        let pixels = self.painter.paint(scene);
+        self.window.update_with_buffer(pixels, WIDTH, HEIGHT).map_err(io::Error::other)?;
+        let start = self.keys.enter_hit.swap(false, Relaxed).then_some(Key::Start);
+        self.keys.quit.fetch_or(!self.window.is_open(), Relaxed);
+        Ok(self.keys.quit.load(Relaxed).then_some(Key::Quit).or(start))
+    }
+}
+
+/// The window as the peer's thread sees it.
+struct Player<'a> {
+    keys: Arc<Keyboard>,
+    newest: &'a Mutex<Option<Scene>>,
+    window: Thread,
+}
+
+impl Driver for Player<'_> {
+    fn button(&mut self) -> bool {
+        self.keys.space_hit.swap(false, Relaxed) || self.keys.space_down.load(Relaxed)
+    }
+
+    fn quits(&mut self) -> bool {
+        self.keys.quit.load(Relaxed)
+    }
+
+    fn see(&mut self, scene: &Scene) {
+        if let Ok(mut newest) = self.newest.lock() {
+            *newest = Some(scene.clone());
+        }
+        self.window.unpark();
+    }
+}
