@@ -18,6 +18,11 @@ impl Flag {
         Ok(Flag(raised))
     }
 
+    /// The flag itself, for code that knows nothing of signals.
+    pub fn shared(&self) -> Arc<AtomicBool> {
+        self.0.clone()
+    }
+
     /// Lowers it, and says whether it was raised.
     pub fn take(&self) -> bool {
         self.0.swap(false, Ordering::Relaxed)

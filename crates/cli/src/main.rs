@@ -5,6 +5,7 @@
 mod flag;
 mod keys;
 mod peer;
+mod play;
 mod race;
 mod run;
 mod search;
@@ -18,6 +19,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "skidline", version)]
 enum Command {
+    /// Opens a window and races you against seven bots, each a real peer.
+    Play(play::PlayArgs),
     /// Runs races in real time: one process for each peer, real UDP, real signals for faults.
     Race(run::RunArgs),
     /// Runs races on a virtual clock and network, on all cores.
@@ -41,6 +44,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let done = match Command::parse() {
+        Command::Play(args) => play::play(args),
         Command::Race(args) => race::race(args),
         Command::Sim(args) => run::sim(args),
         Command::Search(args) => search::search(args),

@@ -1,7 +1,7 @@
 //! `peer`, and the processes of `race`: the lab's racer on a real socket and a real clock.
 
 mod by_hand;
-mod impaired;
+pub mod impaired;
 mod launched;
 mod machine;
 mod traced;

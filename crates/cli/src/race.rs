@@ -1,8 +1,8 @@
 //! `skidline race`: races in real time, with a process for each peer.
 
-mod heat;
+pub mod heat;
 mod launcher;
-mod spawner;
+pub mod spawner;
 mod station;
 
 use std::process::ExitCode;

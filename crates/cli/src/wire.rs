@@ -5,12 +5,14 @@
 //! the launcher adds the line to `faults.jsonl` and sends [`READ_FAULTS`]. None of this costs a
 //! system call in an ordinary frame, or a thread or a file for each process in the launcher.
 
+use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
+use skidline_lab::record::{FAULTS_FILE, FaultLine};
 use skidline_sync::{Frame, PerSeat, Seat};
 
 /// The environment variable that holds the orders, as JSON.
@@ -64,5 +66,27 @@ impl Report {
     /// One short write, which a pipe never mixes with another's.
     pub fn send(&self) -> io::Result<()> {
         io::stdout().write_all((serde_json::to_string(self)? + "\n").as_bytes())
+    }
+}
+
+/// A peer's view of `faults.jsonl`, which the launcher keeps adding to.
+pub struct FaultLog {
+    file: PathBuf,
+    lines_read: usize,
+}
+
+impl FaultLog {
+    pub fn of(orders: &Orders) -> FaultLog {
+        FaultLog { file: orders.folder.join(FAULTS_FILE), lines_read: 0 }
+    }
+
+    /// The lines since the last call. One that is still being written waits for the next.
+    pub fn fresh_lines(&mut self) -> io::Result<Vec<FaultLine>> {
+        let text = fs::read_to_string(&self.file)?;
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let lines = whole.skip(self.lines_read).map(serde_json::from_str);
+        let lines = lines.collect::<Result<Vec<_>, _>>()?;
+        self.lines_read += lines.len();
+        Ok(lines)
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use skidline_kart::Rules;
 use skidline_sync::{PerSeat, Roster, Seat, SecretKey, Time};
 
 use crate::scenario::Scenario;
@@ -61,9 +62,14 @@ impl Plan {
         self.seed.derive("bot", seat.index()).0
     }
 
-    /// The seed of the game, which all seats share.
-    pub fn game_seed(&self) -> u64 {
-        self.seed.derive("game", 0).0
+    /// The game, which all seats share.
+    pub fn rules(&self) -> Rules {
+        Rules {
+            seats: self.roster.seats().len(),
+            seconds: self.scenario.seconds.round() as u32,
+            state_bytes: self.scenario.game.state_bytes,
+            seed: self.seed.derive("game", 0).0,
+        }
     }
 }
 

@@ -1,16 +1,14 @@
 //! One process of `skidline race`: a peer behind the scenario's network, switched by the launcher.
 
-use std::fs;
 use std::io;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 use skidline_lab::network::Network;
 use skidline_lab::plan::Plan;
-use skidline_lab::record::{FAULTS_FILE, FaultLine, SCENARIO_FILE, trace_file};
+use skidline_lab::record::{SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Route, Udp, now};
@@ -19,7 +17,7 @@ use skidline_sync::{Frame, PerSeat, Tick, Time};
 use super::impaired::{Holder, Stamper};
 use super::traced::{TraceFile, Traced};
 use super::{Flag, Host, drive};
-use crate::wire::{News, ORDERS, Orders, READ_FAULTS, Report, Who};
+use crate::wire::{FaultLog, News, ORDERS, Orders, READ_FAULTS, Report, Who};
 
 /// Frames between two reports of progress.
 const REPORT_EVERY: i32 = 60;
@@ -57,9 +55,8 @@ pub fn launched() -> Result<ExitCode> {
 /// This process's end of the [wire](crate::wire).
 struct Launcher {
     who: Who,
-    faults_file: PathBuf,
+    faults: FaultLog,
     faults_changed: Flag,
-    faults_applied: usize,
     next_report: Frame,
     finished: bool,
 }
@@ -68,9 +65,8 @@ impl Launcher {
     fn new(orders: &Orders) -> Result<Launcher> {
         Ok(Launcher {
             who: orders.who,
-            faults_file: orders.folder.join(FAULTS_FILE),
+            faults: FaultLog::of(orders),
             faults_changed: Flag::on(&[READ_FAULTS])?,
-            faults_applied: 0,
             next_report: Frame(0),
             finished: false,
         })
@@ -81,16 +77,11 @@ impl Launcher {
     }
 
     fn read_faults(&mut self, racer: &mut Traced) -> Result<()> {
-        let text = fs::read_to_string(&self.faults_file)?;
-        // A line that is still being written has a signal of its own to come.
-        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-        for line in whole.skip(self.faults_applied) {
-            let line: FaultLine = serde_json::from_str(line)?;
+        for line in self.faults.fresh_lines()? {
             racer.racer.apply(&line);
             if let Some(stamper) = &mut racer.stamper {
                 stamper.network.set_fault(line.fault, line.on);
             }
-            self.faults_applied += 1;
         }
         Ok(())
     }

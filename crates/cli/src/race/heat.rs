@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
+use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -75,6 +76,12 @@ impl Heat {
             Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news };
         heat.schedule(|onset| (onset == Onset::Launch).then_some(launched));
         Ok(heat)
+    }
+
+    /// Leaves `seat` to the caller, with what its process would have been given.
+    pub fn vacate(&mut self, seat: Seat) -> Option<(Orders, UdpSocket)> {
+        self.awaited.remove(seat);
+        self.stations[seat.index()].vacate()
     }
 
     /// When [`step`](Heat::step) next has something to do.

@@ -52,7 +52,7 @@ impl Spawner {
         Ok((Spawner { program, reports, running: HashMap::new() }, receiver))
     }
 
-    /// Starts a peer. Call it from the main thread: a process dies with the thread that started it.
+    /// Starts a peer. A process dies with the thread that started it.
     pub fn spawn(&mut self, orders: &Orders, socket: &UdpSocket) -> Result<Pid> {
         let mut command = Command::new(&self.program);
         command.arg0("skidline").arg("race-peer").env(ORDERS, serde_json::to_string(orders)?);

@@ -61,6 +61,11 @@ impl Station {
         Ok(())
     }
 
+    /// Gives up its orders and its socket, and so never starts a process.
+    pub fn vacate(&mut self) -> Option<(Orders, UdpSocket)> {
+        Some((self.orders.clone(), self.socket.take()?))
+    }
+
     /// The process that followed `restarts` others is ready: it gets the signals that waited.
     pub fn ready(&mut self, restarts: usize, spawner: &Spawner) {
         let current = restarts + 1 == self.orders.who.restarts;

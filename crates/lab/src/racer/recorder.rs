@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_kart::{Race, Rules, Skidline};
+use skidline_kart::{Race, Skidline};
 use skidline_sync::{Config, Event, Frame, Game, Hash, Seat};
 
 use super::Machine;
@@ -43,19 +43,13 @@ struct Glitch {
 
 impl<M: Machine> Recorder<M> {
     pub fn new(plan: &Plan, seat: Seat, machine: M) -> Recorder<M> {
-        let rules = Rules {
-            seats: plan.roster.seats().len(),
-            seconds: plan.scenario.seconds.round() as u32,
-            state_bytes: plan.scenario.game.state_bytes,
-            seed: plan.game_seed(),
-        };
         Recorder {
             machine,
             lines: Vec::new(),
             finished: false,
             keeps_checkpoints: false,
             checkpoint: None,
-            game: Skidline::new(rules),
+            game: Skidline::new(plan.rules()),
             step_cost: plan.scenario.step_cost(seat),
             newest: Frame::START,
             deepest_rewind: 0,

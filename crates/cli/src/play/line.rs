@@ -1,0 +1,65 @@
+//! The player's connection: the scenario's network, just as a bot in that seat would have it.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use skidline_lab::network::{Lane, Network};
+use skidline_lab::plan::Plan;
+use skidline_net::{Arrival, Route, Transport, Udp, now};
+use skidline_sync::{PerSeat, Seat, Time, Wake};
+
+use crate::peer::impaired::{Holder, Stamper};
+use crate::wire::{FaultLog, Orders};
+
+/// The launcher signals only its children, so this seat has to look for cuts and delays itself.
+const READ_FAULTS_EVERY: Duration = Duration::from_millis(15);
+
+pub struct Line {
+    stamper: Stamper,
+    holder: Holder,
+    faults: FaultLog,
+    next_read: Time,
+}
+
+impl Line {
+    pub fn new(plan: &Plan, orders: &Orders, socket: UdpSocket) -> io::Result<Line> {
+        let network = Network::new(plan, orders.who.seat, 0);
+        Ok(Line {
+            stamper: Stamper::new(network, Time(orders.launched_us)),
+            holder: Holder::new(Udp::new(socket, PerSeat(orders.addresses.0.map(Route::Roaming)))?),
+            faults: FaultLog::of(orders),
+            next_read: now(),
+        })
+    }
+}
+
+impl Transport for Line {
+    type Source = SocketAddr;
+
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        self.stamper.stamp(Lane::Uplink, to, datagram, |envelope| self.holder.send(to, envelope));
+    }
+
+    fn flush(&mut self) {
+        self.holder.flush();
+    }
+
+    fn receive(&mut self, deliver: impl FnMut(Arrival<SocketAddr>)) -> io::Result<bool> {
+        if now() >= self.next_read {
+            self.next_read = now() + READ_FAULTS_EVERY;
+            for line in self.faults.fresh_lines()? {
+                self.stamper.network.set_fault(line.fault, line.on);
+            }
+        }
+        self.holder.receive(deliver)
+    }
+
+    fn follow(&mut self, seat: Seat, source: SocketAddr) {
+        self.holder.follow(seat, source);
+    }
+
+    fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        self.holder.wait(wake)
+    }
+}
