@@ -1,7 +1,7 @@
 //! Whole races, through the interface that a session uses.
 
 use skidline_kart::{Bot, Kart, Race, Rules, Skidline};
-use skidline_sync::{Frame, Game, Hash, Time};
+use skidline_sync::{Frame, Game, Hash, Time, check_determinism};
 
 const RULES: Rules = Rules { seats: 8, seconds: 60, state_bytes: 0, seed: 1 };
 
@@ -190,4 +190,14 @@ fn copying_a_race_reuses_its_memory() {
     let later = Table::new(RULES).play(10, bots(1, 3.0)).race;
     copy.clone_from(&later);
     assert_eq!((copy.karts().as_ptr(), &copy), (karts, &later));
+}
+
+#[test]
+fn no_rollback_or_reload_changes_a_race() {
+    let mut game = Skidline::new(Rules { seconds: 20, state_bytes: 4096, ..RULES });
+    let last = check_determinism(&mut game, RULES.seats, u32::MAX, |frame, seat| {
+        let turn = frame.0 as usize / (7 + seat.index());
+        (!turn.is_multiple_of(23)).then_some(turn.is_multiple_of(2))
+    });
+    assert!(last.unwrap() > Frame(1000));
 }

@@ -169,6 +169,11 @@ impl<M: Machine> Racer<M> {
         self.session.stats()
     }
 
+    /// As [`Session::last_divergence`].
+    pub fn last_divergence(&self) -> Option<&skidline_sync::Divergence> {
+        self.session.last_divergence()
+    }
+
     /// As [`Session::ending`].
     pub fn ending(&self) -> Option<&Ending> {
         self.session.ending()

@@ -8,7 +8,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{Bytes, Life, PerSeat, RaceResult, Roster, Seat, SecretKey, Statement};
+use skidline_sync::{
+    Bytes, Divergence, Life, PerSeat, RaceResult, Roster, Seat, SecretKey, Statement,
+};
 
 use crate::Route;
 
@@ -101,6 +103,8 @@ impl RosterFile {
 }
 
 /// The folder where one peer keeps the result of one race.
+///
+/// After a [`Divergence`] it also has `diverged-FRAME.own` and `diverged-FRAME.certified`.
 #[derive(Clone, Debug)]
 pub struct DataFolder(PathBuf);
 
@@ -120,6 +124,12 @@ impl DataFolder {
     pub fn saved_result(&self, roster: &Roster) -> Option<Statement> {
         let json = fs::read_to_string(self.result_path()).ok()?;
         RaceResult::from_json(&json).ok()?.verify(roster).ok()
+    }
+
+    pub(crate) fn save_divergence(&self, divergence: &Divergence) -> io::Result<()> {
+        let path = |whose| self.0.join(format!("diverged-{}.{whose}", divergence.frame));
+        fs::write(path("own"), &divergence.own)?;
+        divergence.certified.iter().try_for_each(|state| fs::write(path("certified"), state))
     }
 
     /// Stores the result so that a power cut leaves all of it or none, and on return all of it.

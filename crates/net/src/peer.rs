@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use skidline_sync::{Ending, Game, PerSeat, Seat, Session, Tick, Time, Wake};
+use skidline_sync::{Divergence, Ending, Frame, Game, PerSeat, Seat, Session, Tick, Time, Wake};
 
 use crate::{DataFolder, Transport, now};
 
@@ -20,6 +20,10 @@ pub trait Endpoint {
     fn tick(&mut self, now: Time, input: Self::Input, send: impl FnMut(Seat, &[u8])) -> Tick;
     /// As [`Session::ending`].
     fn ending(&self) -> Option<&Ending>;
+    /// As [`Session::last_divergence`].
+    fn last_divergence(&self) -> Option<&Divergence> {
+        None
+    }
 }
 
 impl<G: Game> Endpoint for Session<G> {
@@ -35,6 +39,10 @@ impl<G: Game> Endpoint for Session<G> {
 
     fn ending(&self) -> Option<&Ending> {
         Session::ending(self)
+    }
+
+    fn last_divergence(&self) -> Option<&Divergence> {
+        Session::last_divergence(self)
     }
 }
 
@@ -62,12 +70,14 @@ pub struct Peer<E, T> {
     data: DataFolder,
     /// The race is over, and its result, if it has one, is on disk.
     saved: bool,
+    /// The frame of the last divergence that was saved.
+    diverged: Option<Frame>,
 }
 
 impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// Joins the parts. The session must have been made with the time of [`now`].
     pub fn new(session: E, transport: T, data: DataFolder) -> Self {
-        Peer { session, transport, data, saved: false }
+        Peer { session, transport, data, saved: false, diverged: None }
     }
 
     /// Takes in what has arrived, advances the race with the controls as they are now, and sends.
@@ -125,6 +135,12 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
     }
 
     fn save(&mut self) -> io::Result<()> {
+        if let Some(divergence) = self.session.last_divergence()
+            && self.diverged.replace(divergence.frame) != Some(divergence.frame)
+        {
+            // These files are for debugging, and not worth ending a race for.
+            let _ = self.data.save_divergence(divergence);
+        }
         if let Some(ending) = self.session.ending().filter(|_| !self.saved) {
             ending.result().map(|result| self.data.save(result)).transpose()?;
             self.saved = true;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Frame, Hash, Seat, Seats};
+use crate::{Divergence, Frame, Hash, Seat, Seats};
 
 /// What one player does in one frame: anything that fits 64 bits.
 ///
@@ -110,6 +110,8 @@ pub enum Event<I> {
         /// The reason.
         why: LoadReason,
     },
+    /// This peer's physics went wrong. It repairs itself; this is the evidence, to find the bug with.
+    Diverged(Divergence),
 }
 
 /// A state that a quorum has signed.

@@ -9,6 +9,8 @@ mod bytes;
 #[allow(missing_docs)]
 mod checkpoints;
 mod config;
+mod determinism;
+mod divergence;
 mod game;
 #[allow(missing_docs)]
 mod inputs;
@@ -34,6 +36,8 @@ pub mod wire;
 
 pub use bytes::{Bytes, Hash};
 pub use config::Config;
+pub use determinism::{Detour, Nondeterminism, check_determinism};
+pub use divergence::Divergence;
 pub use game::{Certified, Change, Event, Game, Input, LoadReason, Why};
 pub use link::packet::MAX_DATAGRAM;
 pub use result::{InvalidResult, MalformedResult, Outcome, RaceResult, Statement};

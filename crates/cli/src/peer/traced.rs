@@ -11,7 +11,7 @@ use skidline_lab::plan::Plan;
 use skidline_lab::racer::{Racer, Setup};
 use skidline_lab::trace::{End, Entry, Line, Outcome, Writer};
 use skidline_net::{Endpoint, FileError, fresh_life, now};
-use skidline_sync::{Ending, Seat, Statement, Tick, Time};
+use skidline_sync::{Divergence, Ending, Seat, Statement, Tick, Time};
 
 use super::impaired::Stamper;
 use super::machine::{Lateness, RealMachine, cpu_time, peak_rss_kb};
@@ -108,5 +108,9 @@ impl Endpoint for Traced {
 
     fn ending(&self) -> Option<&Ending> {
         self.racer.ending()
+    }
+
+    fn last_divergence(&self) -> Option<&Divergence> {
+        self.racer.last_divergence()
     }
 }

@@ -127,9 +127,15 @@ impl Station {
         if self.kills == 0 && had_a_process { self.start(spawner) } else { Ok(()) }
     }
 
-    /// Ends the process, if there is one, and leaves only the trace and the result.
+    /// Ends the process, if there is one, and leaves only the trace, the result and any divergent states.
     pub fn close(mut self, spawner: &mut Spawner) -> Result<()> {
         self.stop(spawner)?;
+        for file in fs::read_dir(&self.orders.data)? {
+            let (file, seat) = (file?, self.orders.who.seat);
+            if let Some(name) = file.file_name().to_str().filter(|it| it.starts_with("diverged-")) {
+                fs::rename(file.path(), self.orders.folder.join(format!("seat-{seat}.{name}")))?;
+            }
+        }
         Ok(fs::remove_dir_all(&self.orders.data)?)
     }
 

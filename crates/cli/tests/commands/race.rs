@@ -79,6 +79,22 @@ fn absent_quitting_and_divergent_seats_are_removed_and_a_glitch_is_repaired() {
 }
 
 #[test]
+fn a_glitch_leaves_both_states_for_comparing() {
+    let bench = race(6, &["at_s = 0.5, kind = 'glitch', seats = [4]"]);
+    let frame = events(&bench, 4, "load")[0]["frame"].clone();
+    let settled = |seat| {
+        let line = events(&bench, seat, "settle").into_iter().find(|line| line["frame"] == frame);
+        line.unwrap()["hash"].take()
+    };
+    let saved = |whose| {
+        let path = bench.path(&format!("race-0000/seat-4.diverged-{frame}.{whose}"));
+        skidline_sync::Hash::of(&std::fs::read(path).unwrap()).to_string()
+    };
+    assert_eq!([settled(4), settled(0)], [saved("own"), saved("certified")]);
+    assert_ne!(settled(4), settled(0));
+}
+
+#[test]
 fn faults_strike_at_the_start_and_at_the_finish() {
     let bench = race(
         3,

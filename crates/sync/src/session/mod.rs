@@ -3,6 +3,7 @@
 //!
 //! The rules live in the other modules. This one owns them and passes things between them.
 
+mod autopsy;
 mod docket;
 mod ending;
 pub mod insight;
@@ -153,6 +154,7 @@ pub struct Session<G: Game> {
     voted: Frame,
     shelf: Shelf,
     recovery: recover::Recovery,
+    autopsy: autopsy::Autopsy,
     door: Door,
     windows: Windows,
 
@@ -214,6 +216,7 @@ impl<G: Game> Session<G> {
             voted: Frame::START,
             shelf: Shelf::new(start),
             recovery: recover::Recovery::default(),
+            autopsy: autopsy::Autopsy::default(),
             door: Door::default(),
             windows: Windows::new(rejoin_window),
             finale: ending::Finale::new(now.session),
@@ -242,6 +245,7 @@ impl<G: Game> Session<G> {
         // A transport that batches flushes on this, so that no datagram waits for the physics.
         drop(send);
         self.watch_links();
+        self.compare_states();
         let show = self.simulate();
         Tick { show, status: self.status(), wake: self.wake() }
     }

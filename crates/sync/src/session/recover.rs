@@ -159,6 +159,7 @@ impl<G: Game> Session<G> {
             self.divergence().filter(|&frame| frame > self.recovery.repaired)
         {
             self.recovery.repaired = frame;
+            self.keep_divergent(frame);
             self.recovery.begin(LoadReason::Repair);
         }
     }
@@ -274,6 +275,9 @@ impl<G: Game> Session<G> {
         self.timeline.load(&self.game, frame, state, inputs);
         if Seats::ALL.iter().any(|seat| self.streams.0[seat].held() < frame) {
             self.forget_inputs_before(frame + 1);
+        }
+        if why == LoadReason::Repair && self.shelf.matching(&snapshot.checkpoint).is_none() {
+            self.keep_divergent(frame);
         }
         self.shelf.restart_from(snapshot);
         (self.recovery.need, self.recovery.loaded) = (None, frame);

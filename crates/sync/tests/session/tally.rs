@@ -14,6 +14,10 @@ pub struct Tally {
     pub events: Vec<Event<u64>>,
     /// The furthest that a simulated frame was beyond the settled ones, when it was shown.
     pub most_guessed: i32,
+    /// Bytes added to each saved state after the first.
+    pub padding: usize,
+    /// A frame in which a bit flips, until it has been settled so many times.
+    pub glitch: Option<(Frame, u32)>,
 }
 
 impl Tally {
@@ -41,10 +45,12 @@ impl Game for Tally {
         for (number, input) in state.1.iter_mut().zip(inputs) {
             *number = number.rotate_left(5) ^ input.unwrap_or(1);
         }
+        state.1[0] ^= u64::from(self.glitch.is_some_and(|(at, times)| at == frame && times > 0));
     }
 
     fn save(&self, state: &Self::State, out: &mut Vec<u8>) {
         out.extend(postcard::to_stdvec(state).unwrap());
+        out.resize(out.len() + self.padding, 0);
     }
 
     fn load(&self, bytes: &[u8]) -> Option<Self::State> {
@@ -59,6 +65,9 @@ impl Game for Tally {
 
     fn settled(&mut self, frame: Frame, inputs: &[Option<u64>], _state: &Self::State) {
         self.settled.insert(frame, inputs.to_vec());
+        if let Some((_, times)) = self.glitch.as_mut().filter(|(at, _)| *at == frame) {
+            *times = times.saturating_sub(1);
+        }
     }
 
     fn notice(&mut self, event: Event<u64>) {

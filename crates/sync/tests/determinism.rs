@@ -1,0 +1,114 @@
+//! The determinism test finds each classic mistake, at the frame where it first matters.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use skidline_sync::{Detour, Frame, Game, Nondeterminism, Seat, check_determinism};
+
+/// The frame from which each mistake has an effect.
+const STRIKES: Frame = Frame(17);
+const LAST: Frame = Frame(40);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mistake {
+    None,
+    UnseededStart,
+    DiceOutsideState,
+    RemembersLastInput,
+    SharedBetweenCopies,
+    UnsavedField,
+    UnsavedWinner,
+    RefusesOwnSave,
+}
+
+struct Sum {
+    mistake: Mistake,
+    outside: u8,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    frames: u8,
+    sum: u8,
+    unsaved: u8,
+    shared: Rc<Cell<u8>>,
+}
+
+impl Game for Sum {
+    type State = State;
+    type Input = u8;
+
+    fn start(&mut self) -> State {
+        self.outside += u8::from(self.mistake == Mistake::UnseededStart);
+        State { sum: self.outside, ..State::default() }
+    }
+
+    fn step(&mut self, state: &mut State, frame: Frame, inputs: &[Option<u8>]) {
+        assert!(frame == Frame(state.frames.into()) && frame <= LAST && inputs.len() == 2);
+        let input = inputs[0].unwrap();
+        let stray = match self.mistake {
+            _ if frame < STRIKES => 0,
+            Mistake::DiceOutsideState => {
+                self.outside += 1;
+                self.outside
+            }
+            Mistake::RemembersLastInput => std::mem::replace(&mut self.outside, input),
+            Mistake::SharedBetweenCopies => state.shared.replace(input),
+            Mistake::UnsavedField => state.unsaved,
+            _ => 0,
+        };
+        (state.frames, state.unsaved) = (state.frames + 1, state.unsaved + 1);
+        state.sum = state.sum.wrapping_add(input).wrapping_add(stray);
+    }
+
+    fn save(&self, state: &State, out: &mut Vec<u8>) {
+        out.extend([state.frames, state.sum]);
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<State> {
+        let refuses = self.mistake == Mistake::RefusesOwnSave && STRIKES < Frame(bytes[0].into());
+        (!refuses).then(|| State { frames: bytes[0], sum: bytes[1], ..State::default() })
+    }
+
+    fn ranking(&self, state: &State) -> Option<Vec<Seat>> {
+        let upset = self.mistake == Mistake::UnsavedWinner && state.unsaved > 1;
+        let order = if upset { [1, 0] } else { [0, 1] };
+        (LAST < Frame(state.frames.into()))
+            .then(|| order.into_iter().filter_map(Seat::new).collect())
+    }
+}
+
+fn check(mistake: Mistake, frames: u32) -> Result<Frame, Nondeterminism> {
+    let input = |frame: Frame, seat: Seat| (seat.index() == 0).then_some(frame.0 as u8);
+    check_determinism(&mut Sum { mistake, outside: 0 }, 2, frames, input)
+}
+
+#[test]
+fn a_sound_game_passes_to_its_end_or_to_the_limit() {
+    assert_eq!(check(Mistake::None, 1000), Ok(LAST));
+    assert_eq!(check(Mistake::None, 10), Ok(Frame(9)));
+}
+
+#[test]
+fn each_mistake_is_found_at_its_first_frame() {
+    for (mistake, frame, detour) in [
+        (Mistake::UnseededStart, Frame::START, Detour::Start),
+        (Mistake::DiceOutsideState, STRIKES, Detour::Rollback),
+        (Mistake::RemembersLastInput, STRIKES, Detour::Rollback),
+        (Mistake::SharedBetweenCopies, STRIKES, Detour::Rollback),
+        (Mistake::UnsavedField, STRIKES, Detour::Reload),
+        (Mistake::UnsavedWinner, LAST, Detour::Reload),
+        (Mistake::RefusesOwnSave, STRIKES, Detour::Reload),
+    ] {
+        let found = check(mistake, 1000).unwrap_err();
+        assert_eq!((found.frame, found.detour), (frame, detour), "{found}");
+    }
+}
+
+#[test]
+fn the_report_has_both_states_and_says_where_they_part() {
+    let found = check(Mistake::UnsavedField, 1000).unwrap_err();
+    assert_eq!((&found.expected[..], &found.found[..]), (&[18, 170][..], &[18, 153][..]));
+    let said = "frame 17 differs after saving and loading, from byte 1: [aa] became [99]";
+    assert_eq!(found.to_string(), said);
+}

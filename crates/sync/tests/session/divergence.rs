@@ -1,0 +1,40 @@
+//! After a divergence the game gets both states.
+
+use skidline_sync::{Config, Divergence, Event, Frame, Game, Hash};
+
+use crate::table::Table;
+
+/// A race in which seat 0 alone gets frame 170 wrong, `times` times over.
+fn glitched(padding: usize, times: u32) -> (Table, Divergence) {
+    let mut table = Table::new(4, &Config::default());
+    table.peers.iter_mut().for_each(|peer| peer.session.game_mut().padding = padding);
+    table.peers[0].session.game_mut().glitch = Some((Frame(170), times));
+    table.finish(0..4);
+    let mut events = table.game(0).events.iter();
+    let first = events.find_map(|it| if let Event::Diverged(it) = it { Some(it) } else { None });
+    let first = first.unwrap().clone();
+    assert!(table.peers[1..].iter().all(|peer| peer.session.last_divergence().is_none()));
+    (table, first)
+}
+
+#[test]
+fn both_states_are_of_one_frame_whether_fetched_or_played_again() {
+    for padding in [0, 40_000] {
+        let (table, divergence) = glitched(padding, 1);
+        assert_eq!(table.peers[0].session.last_divergence(), Some(&divergence));
+        let Divergence { frame, own, certified } = divergence;
+        let (certified, game) = (certified.unwrap(), table.game(0));
+        let signed = (frame, Hash::of(&certified));
+        let signs = |it: &_| matches!(it, Event::Certified(it) if (it.frame, it.hash) == signed);
+        assert!(table.game(1).events.iter().any(signs));
+        let (own, right) = (game.load(&own).unwrap(), game.load(&certified).unwrap());
+        assert_eq!((own.0, right.0, &own.1[1..]), (240, 240, &right.1[1..]));
+        assert_eq!((own.1[0] ^ right.1[0]).count_ones(), 1);
+    }
+}
+
+#[test]
+fn a_big_state_that_is_wrong_again_is_reported_alone() {
+    let (_, divergence) = glitched(40_000, u32::MAX);
+    assert_eq!((divergence.frame, divergence.certified.is_some()), (Frame(240), false));
+}
