@@ -3,6 +3,7 @@
 //! Exit status: 0 all is well, 1 a promise is broken or a result is invalid, 2 bad usage or a bad file.
 
 mod flag;
+mod fleet;
 mod keys;
 mod peer;
 mod play;
@@ -29,6 +30,9 @@ enum Command {
     Search(search::SearchArgs),
     /// Runs one peer, with a bot at the button. Ctrl-C leaves the race politely.
     Peer(peer::PeerArgs),
+    /// Runs many races across several hosts, with one seat of every race on each.
+    #[command(subcommand)]
+    Fleet(fleet::Step),
     /// Holds recorded traces against every promise.
     Check(run::CheckArgs),
     /// Checks a result offline, trusting the roster alone.
@@ -49,6 +53,7 @@ fn main() -> ExitCode {
         Command::Sim(args) => run::sim(args),
         Command::Search(args) => search::search(args),
         Command::Peer(args) => peer::by_hand(args),
+        Command::Fleet(step) => fleet::fleet(step),
         Command::Check(args) => run::check(args),
         Command::Verify(args) => keys::verify(args),
         Command::Keygen(args) => keys::keygen(args),

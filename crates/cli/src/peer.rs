@@ -4,6 +4,7 @@ mod by_hand;
 pub mod impaired;
 mod launched;
 mod machine;
+mod settings;
 mod traced;
 
 use anyhow::{Context, Result};
@@ -16,6 +17,7 @@ use crate::flag::Flag;
 pub use by_hand::{PeerArgs, by_hand};
 pub use launched::launched;
 use machine::Lateness;
+pub use settings::Settings;
 use traced::Traced;
 
 /// What one kind of peer does around each tick.

@@ -15,6 +15,7 @@ use skidline_lab::report::Summary;
 
 use crate::flag::Flag;
 use crate::run::{Findings, Run, RunArgs};
+pub use spawner::{explain, raise_limits};
 
 /// What a shell reports for a program ended by Ctrl-C.
 const INTERRUPTED: u8 = 130;

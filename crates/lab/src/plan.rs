@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_kart::Rules;
-use skidline_sync::{PerSeat, Roster, Seat, SecretKey, Time};
+use skidline_sync::{Config, PerSeat, Roster, Seat, SecretKey, Time};
 
 use crate::scenario::Scenario;
 use crate::seed::Seed;
@@ -21,6 +21,7 @@ pub struct Plan {
     pub seed: Seed,
     pub roster: Roster,
     pub keys: PerSeat<SecretKey>,
+    pub config: Config,
 }
 
 impl Plan {
@@ -42,7 +43,7 @@ impl Plan {
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
         let roster = Roster::new(name, &keys.0.each_ref().map(SecretKey::public))
             .expect("keys made from different seeds are good and distinct");
-        Plan { scenario, seed, roster, keys }
+        Plan { scenario, seed, roster, keys, config: Config::default() }
     }
 
     /// How long after the launch the first process of `seat` starts.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use skidline_kart::{Bot, Race};
 use skidline_sync::{
-    CheckedSignatures, Config, Ending, Frame, Life, Seat, Session, SetupError, Tick, Time, Wake,
+    CheckedSignatures, Ending, Frame, Life, Seat, Session, SetupError, Tick, Time, Wake,
 };
 
 use crate::liar::Liar;
@@ -73,7 +73,8 @@ impl<M: Machine> Racer<M> {
         let (scenario, started) = (&plan.scenario, machine.now());
         let origin = plan.clock_origin(seat, restarts);
         let (roster, key) = (plan.roster.clone(), plan.keys[seat].clone());
-        let setup = skidline_sync::Setup { roster, key, life, config: Config::default(), checked };
+        let setup =
+            skidline_sync::Setup { roster, key, life, config: plan.config.clone(), checked };
         let own = |fault: &Fault| fault.seats.contains(seat).then(|| fault.clone());
         let mut session = Session::new(Recorder::new(plan, seat, machine), setup, origin)?;
         let liar = Liar::new(plan, seat, session.insight());

@@ -8,15 +8,14 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::Signal;
 use skidline_lab::plan::Plan;
-use skidline_lab::scenario::{GameSpec, Scenario};
 use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, read_key};
 use skidline_sync::{Roster, Seat, SecretKey};
 
-use super::machine::clock_name;
+use super::machine::{clock_name, die_with};
 use super::traced::{TraceFile, Traced};
-use super::{Flag, Host, drive};
+use super::{Flag, Host, Settings, drive};
 use crate::keys::describe;
 
 #[derive(clap::Args)]
@@ -40,15 +39,11 @@ pub struct PeerArgs {
     /// address, and followed if they move.
     #[arg(long = "peer", value_name = "SEAT=IP:PORT", value_parser = pin, value_delimiter = ',')]
     pinned: Vec<(Seat, SocketAddr)>,
-    /// About how long the race lasts. The same on every peer.
-    #[arg(long, default_value_t = 60)]
-    seconds: u32,
-    /// Extra game state. The same on every peer.
-    #[arg(long, default_value_t = 0)]
-    state_bytes: usize,
-    /// The bot's mean rate of presses.
-    #[arg(long, default_value_t = GameSpec::default().presses_per_s)]
-    presses_per_s: f64,
+    #[command(flatten)]
+    settings: Settings,
+    /// The process to die with.
+    #[arg(long, hide = true)]
+    launcher: Option<u32>,
 }
 
 fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
@@ -57,6 +52,7 @@ fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
 }
 
 pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
+    args.launcher.map(die_with).transpose()?;
     let quit = Flag::on(&[Signal::SIGINT])?;
     let (key, file) = (read_key(&args.key)?, RosterFile::read(&args.roster)?);
     let roster = &file.roster;
@@ -87,12 +83,8 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
 
 /// A plan with the real roster and key. The track comes from the race's name, which all peers share.
 fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<Plan> {
-    let PeerArgs { state_bytes, presses_per_s, .. } = *args;
-    let game = GameSpec { state_bytes, presses_per_s, step_us: 0 };
-    let scenario = Scenario { seconds: args.seconds.into(), game, ..Scenario::default() };
-    // The flags get the same checks as a scenario file.
-    let mut plan =
-        Plan::new(Scenario::parse(&scenario.to_toml())?, Seed(0).derive(roster.race(), 0));
+    let mut plan = Plan::new(args.settings.scenario()?, Seed(0).derive(roster.race(), 0));
+    plan.config = args.settings.config();
     plan.roster = roster.clone();
     plan.keys[seat] = key;
     Ok(plan)

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
 use skidline_lab::network::Network;
 use skidline_lab::plan::Plan;
@@ -15,6 +15,7 @@ use skidline_net::{DataFolder, Peer, Route, Udp, now};
 use skidline_sync::{Frame, PerSeat, Tick, Time};
 
 use super::impaired::{Holder, Stamper};
+use super::machine::die_with;
 use super::traced::{TraceFile, Traced};
 use super::{Flag, Host, drive};
 use crate::wire::{FaultLog, News, ORDERS, Orders, READ_FAULTS, Report, Who};
@@ -25,10 +26,7 @@ const REPORT_EVERY: i32 = 60;
 pub fn launched() -> Result<ExitCode> {
     let orders = std::env::var(ORDERS).context("only `skidline race` starts this command")?;
     let orders: Orders = serde_json::from_str(&orders)?;
-    // SIGKILL ends even a stopped process. Elsewhere, the next report finds the pipe broken.
-    #[cfg(target_os = "linux")]
-    nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
-    ensure!(std::os::unix::process::parent_id() == orders.launcher_pid, "the launcher is gone");
+    die_with(orders.launcher_pid)?;
 
     let Who { seat, restarts, .. } = orders.who;
     let quit = Flag::on(&[Signal::SIGINT])?;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
 use nix::time::ClockId;
 use skidline_lab::racer::Machine;
@@ -36,6 +37,15 @@ pub fn peak_rss_kb() -> Option<u64> {
 /// A name for the monotonic clock: the same for all processes of one boot of one machine.
 pub fn clock_name() -> Option<String> {
     Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().into())
+}
+
+/// Makes sure that this process doesn't outlive its parent, `launcher`.
+pub fn die_with(launcher: u32) -> Result<()> {
+    // SIGKILL ends even a stopped process. Elsewhere, the next report finds the pipe broken.
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
+    ensure!(std::os::unix::process::parent_id() == launcher, "the launcher is gone");
+    Ok(())
 }
 
 /// Scheduling delay: how much later than it asked for the process was woken.

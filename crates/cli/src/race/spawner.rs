@@ -28,10 +28,7 @@ pub struct Spawner {
 impl Spawner {
     /// Also raises this process's limits as far as it may, and starts listening for reports.
     pub fn new() -> Result<(Spawner, Receiver<Report>)> {
-        for resource in [Resource::RLIMIT_NOFILE, Resource::RLIMIT_NPROC] {
-            // If this fails the old limit may still do, and `explain` speaks up if it doesn't.
-            let _ = getrlimit(resource).and_then(|(_, hard)| setrlimit(resource, hard, hard));
-        }
+        raise_limits();
         let (reader, reports) = io::pipe()?;
         let (sender, receiver) = mpsc::channel();
         // In a thread, so that a busy launcher never lets the pipe fill and hold up a peer.
@@ -102,6 +99,14 @@ impl Drop for Spawner {
         let pids: Vec<_> = self.running.keys().copied().collect();
         pids.iter().for_each(|&pid| self.signal(pid, Signal::SIGKILL));
         pids.iter().for_each(|&pid| self.kill(pid));
+    }
+}
+
+/// Raises the limits on files and processes as far as this process may.
+pub fn raise_limits() {
+    for resource in [Resource::RLIMIT_NOFILE, Resource::RLIMIT_NPROC] {
+        // If this fails the old limit may still do, and `explain` speaks up if it doesn't.
+        let _ = getrlimit(resource).and_then(|(_, hard)| setrlimit(resource, hard, hard));
     }
 }
 

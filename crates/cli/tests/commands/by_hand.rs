@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 use crate::{Bench, Running, wait_until};
 
 /// A loopback address that no other run of these tests has, so that fixed ports are safe.
-fn host() -> Ipv4Addr {
+pub fn host() -> Ipv4Addr {
     Ipv4Addr::from(127 << 24 | 1 << 23 | std::process::id())
 }
 

@@ -7,14 +7,14 @@ use nix::sys::signal::Signal;
 use crate::{Bench, wait_until};
 
 /// The state and the parent of a process, unless it is dead.
-fn status(pid: u32) -> Option<(char, u32)> {
+pub fn status(pid: u32) -> Option<(char, u32)> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let mut fields = stat.rsplit_once(") ")?.1.split(' ');
     let state = fields.next()?.chars().next().filter(|state| !"ZX".contains(*state))?;
     Some((state, fields.next()?.parse().ok()?))
 }
 
-fn children(parent: u32) -> Vec<u32> {
+pub fn children(parent: u32) -> Vec<u32> {
     let all = fs::read_dir("/proc").unwrap().flatten();
     let pids = all.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     pids.filter(|&pid| status(pid).is_some_and(|(_, of)| of == parent)).collect()

@@ -1,0 +1,62 @@
+//! `fleet gather`: the hosts' records, merged into the folder of one run.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use skidline_lab::record::{ROSTER_FILE, SCENARIO_FILE, race_folders, result_file, trace_file};
+use skidline_lab::scenario::Scenario;
+use skidline_net::{FileError, RosterFile};
+
+use crate::run::Findings;
+
+#[derive(clap::Args)]
+pub struct GatherArgs {
+    /// The `--out` folder of each host's `fleet run`, in any order.
+    #[arg(required = true, value_name = "HOST_DIR")]
+    hosts: Vec<PathBuf>,
+    /// What the network was like, and what was done to which seats. With it the figures are those
+    /// of the steady seats, and progress is demanded as well as safety.
+    #[arg(long, value_name = "SCENARIO.toml")]
+    scenario: Option<PathBuf>,
+    /// The folder of the run, to make.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+pub fn gather(args: GatherArgs) -> Result<ExitCode> {
+    args.scenario.as_deref().map(Scenario::load).transpose()?;
+    for host in &args.hosts {
+        for from in race_folders(host)? {
+            let to = args.out.join(from.file_name().unwrap_or_default());
+            let seats = enter(&from.join(ROSTER_FILE), &to)?.roster.seats();
+            let names = seats.iter().flat_map(|seat| [trace_file(seat), result_file(seat)]);
+            for name in names.filter(|name| from.join(name).exists()) {
+                copy(&from.join(&name), &to.join(&name))?;
+            }
+        }
+    }
+    let races = race_folders(&args.out)?;
+    if let Some(scenario) = &args.scenario {
+        races.iter().try_for_each(|race| copy(scenario, &race.join(SCENARIO_FILE)))?;
+    }
+    Findings::read(&races)?.announce(Some(&args.out))
+}
+
+/// Makes `folder` a record of the race with this roster, unless it is one of another race.
+pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
+    let (file, kept) = (RosterFile::read(roster)?, folder.join(ROSTER_FILE));
+    // One that can't be read was being written when the power went.
+    let other = RosterFile::read(&kept).is_ok_and(|kept| kept.roster.race() != file.roster.race());
+    ensure!(!other, "{} holds a race of another plan", folder.display());
+    fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
+    file.write(&kept)?;
+    Ok(file)
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    // Reading it whole first is safe even if the two are one file.
+    let bytes = fs::read(from).map_err(FileError::about("file", from))?;
+    Ok(fs::write(to, bytes).map_err(FileError::about("file", to))?)
+}

@@ -1,0 +1,51 @@
+//! What all the peers of a race by hand must be told alike.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use skidline_lab::scenario::{GameSpec, Scenario};
+use skidline_sync::Config;
+
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct Settings {
+    /// About how long the race lasts. The same on every peer.
+    #[arg(long, default_value_t = 60)]
+    seconds: u32,
+    /// Extra game state. The same on every peer.
+    #[arg(long, default_value_t = 0)]
+    state_bytes: usize,
+    /// The bot's mean rate of presses.
+    #[arg(long, default_value_t = GameSpec::default().presses_per_s)]
+    presses_per_s: f64,
+    /// How long to wait for every seat before starting without some. At most 25, as a peer gives
+    /// up on a race that has not begun after 30.
+    #[arg(long, default_value_t = Config::default().lobby_wait.as_secs())]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=25))]
+    lobby_seconds: u64,
+}
+
+impl Settings {
+    /// The flags get the same checks as a scenario file.
+    pub fn scenario(&self) -> Result<Scenario> {
+        let Settings { state_bytes, presses_per_s, .. } = *self;
+        let game = GameSpec { state_bytes, presses_per_s, step_us: 0 };
+        let scenario = Scenario { seconds: self.seconds.into(), game, ..Scenario::default() };
+        Ok(Scenario::parse(&scenario.to_toml())?)
+    }
+
+    pub fn config(&self) -> Config {
+        Config { lobby_wait: Duration::from_secs(self.lobby_seconds), ..Config::default() }
+    }
+
+    /// The flags that give a `peer` these settings.
+    pub fn flags(&self) -> [String; 4] {
+        let Settings { seconds, state_bytes, presses_per_s, lobby_seconds } = self;
+        [
+            format!("--seconds={seconds}"),
+            format!("--state-bytes={state_bytes}"),
+            format!("--presses-per-s={presses_per_s}"),
+            format!("--lobby-seconds={lobby_seconds}"),
+        ]
+    }
+}

@@ -1,0 +1,57 @@
+//! `fleet`, with every host on loopback.
+
+use nix::sys::signal::Signal;
+
+use crate::by_hand::host;
+use crate::orphans::{children, status};
+use crate::{Bench, Running, wait_until};
+
+fn plan(bench: &Bench, first_port: u16, hosts: u16, more: &str) {
+    let address = |seat| format!("{}:{} ", host(), first_port + 10 * seat);
+    bench.ok(&format!("fleet plan {} {more}", (0..hosts).map(address).collect::<String>()));
+}
+
+fn run(bench: &Bench, seat: usize) -> Running {
+    bench.start(&format!("fleet run plan/seat-{seat} --data data-{seat} --out host-{seat}"))
+}
+
+#[test]
+fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
+    let bench = Bench::new();
+    plan(&bench, 7100, 4, "--races 2 --seconds 10 --lobby-seconds 25 --out plan");
+    let mut hosts: Vec<_> = (0..4).map(|seat| run(&bench, seat)).collect();
+    let traces = [0, 1].map(|race| format!("host-3/race-000{race}/seat-3.jsonl"));
+    wait_until("seat 3 races", || traces.iter().all(|it| !bench.events(it, "show").is_empty()));
+
+    let crashed = hosts.pop().unwrap();
+    let peers = children(crashed.pid());
+    assert_eq!(peers.len(), 2);
+    crashed.signal(Signal::SIGKILL);
+    wait_until("its peers are gone", || peers.iter().all(|&pid| status(pid).is_none()));
+    hosts.push(run(&bench, 3));
+    for said in hosts.into_iter().map(Running::ok) {
+        assert!(said.contains("race-0000: finished") && said.contains("race-0001: finished"));
+    }
+
+    let said = bench.ok("fleet gather host-0 host-1 host-2 host-3 --out run");
+    assert_eq!(bench.ok("check run"), said);
+    assert_eq!(bench.events("run/race-0001/seat-3.jsonl", "start").len(), 2);
+    assert_eq!(bench.events("run/race-0001/seat-3.jsonl", "load")[0]["why"], "rejoin");
+    bench.ok("verify run/race-0001/seat-3.result.json --roster plan/seat-0/race-0001/roster.json");
+
+    // A host whose record is missing can't pass for steady.
+    bench.write("calm.toml", "seconds = 10");
+    let gather = bench.start("fleet gather host-0 host-1 host-2 --scenario calm.toml --out part");
+    assert_eq!(gather.finish().status.code(), Some(1));
+}
+
+#[test]
+fn plans_are_not_mixed_up() {
+    let bench = Bench::new();
+    plan(&bench, 7200, 2, "--out plan");
+    plan(&bench, 7200, 2, "--out other");
+    bench.fails("fleet gather plan/seat-0 other/seat-1 --out run", 2, "another plan");
+    bench.fails("fleet run plan/seat-0 --data data --out other/seat-0", 2, "another plan");
+    bench.fails("fleet plan 127.0.0.1:1 127.0.0.1:2 --out plan", 2, "key file");
+    bench.fails("fleet plan 127.0.0.1:1 127.0.0.1:65535 --races 2 --out new", 2, "too few ports");
+}
