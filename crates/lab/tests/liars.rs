@@ -233,6 +233,19 @@ fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
     }
 }
 
+/// The returning seat had no room on its uplink for the inputs that everyone was waiting for, and
+/// the liars' seals left too few to suspend it.
+#[test]
+fn a_seat_that_returns_to_a_frozen_race_gets_its_backlog_through() {
+    let world = include_str!("../../../scenarios/world.toml");
+    let network = &world[world.find("[network]").unwrap()..];
+    for seed in 1..=5 {
+        let dropout = "{ kind = 'cut', seats = [2], at_s = 4.5, for_s = 3 }";
+        let race = Race::run(network, 14, seed, &[&lie("frame_ahead", THREE, "at_s = 1"), dropout]);
+        race.assert_finished_by_all_honest();
+    }
+}
+
 /// A peer that no longer had the certified checkpoint on its shelf thought that it had diverged.
 #[test]
 fn a_certificate_that_comes_three_checkpoints_late_causes_no_repair() {
