@@ -1,0 +1,52 @@
+# Liars
+
+The library must have no switch that makes it cheat, yet each lie must be the real attack, the same in
+`sim` and between processes. So a liar (`crates/lab/src/liar`) wraps an honest session inside the racer.
+It opens the session's datagrams with the link keys, rewrites them, signs with the seat's key and seals
+them again. Its one window into the session is `wire::Insight`, which is read-only. It writes `lie`
+lines into its trace, and every test demands them.
+
+## What it took to make the attacks strong
+
+An honest session keeps giving its liar away, so most of the work is in covering up.
+
+- What each peer is shown of a signed message is chosen once and kept for every resend. Otherwise a lie
+  that switches on or off would sign two seals by accident, and void the race.
+- The session never hears its own forgeries, or it would publish the proof against itself.
+- `equivocate` keeps up a second stream for its victims, sends them no digests, and neither spreads the
+  proof nor votes for the void. `at_finish` it contradicts a frame already sent: a new one would not count.
+- `frame_ahead` that acknowledged everything would be sent nothing, and its inputs would stop. It tells
+  the truth about one stream when it is 14 frames short of it. The only time that a peer reports is the
+  round trip, so that is what it lies about, up to the 2 s that the field holds. Checkpoint votes stay true.
+- `double_vote` echoes each voter's own choice back at it, votes two hashes at every other checkpoint
+  (two in a row would get it removed), and signs two seals for half the rulings (that voids the race,
+  which would hide the other attacks).
+- `bad_result` works on the wire. The liar's own result file is its honest session's.
+
+## Bugs they found
+
+All in `sim`, in races of 14 s. Each has a test that failed without a fix, in
+`crates/lab/tests/liars.rs`; the clock also has one in `pacing.rs`.
+
+| Seen with | What was wrong | Fix |
+|---|---|---|
+| `flood`, `bad_result` | One bad signature stopped all checks on a link for 250 ms, but the link still counted as direct, so nobody relayed. Stall on `metro`: 13.3% with one flooder, 25.2% with three, 3.5% with `bad_result`. | A link has three bad signatures to spend, and a suspect link's inputs are relayed. 0.0% in all three. |
+| three `frame_ahead`, a pause | After a freeze, the first four seats to be measured again could be three liars and one honest seat. Clocks jumped some 37 frames, and all eight seats were suspended in turn. | A jump goes only as far as a majority of all seats shows. |
+| `bad_result`, a kill | A junk vote split a readmission. Three honest seats stopped at the frame they had promised; the rest raced on, lost them and suspended them. | Every clock waits for a seat that keeps a promise, unless it has been petitioning in vain. |
+| the same race | A peer timed its own rejoin window from the start. Suspended after 11 s, it voted for its own removal and never for the finish. Three steady seats were removed. | Signing an input resets the peer's own window. |
+| three `frame_ahead`, a cut | Inflated seals held up a ruling for 4 s. An honest peer then voted to remove another, which had missed two checkpoints only because it was sealed. | A seat is excused from voting during a long hearing that it has sealed in, and for 1 s after. |
+| the same | A certificate came after its snapshot had left the shelf, and a healthy peer repaired itself. | That is not divergence. |
+| `lag_switch`, a kill | The restarted peer knew nothing of the liar's penalty, and moved alone to readmit it five times in a row, each time holding a promise. | Seats that raced through the first suspension vote first. |
+| three `frame_ahead`, a cut | The returning seat found no room on its uplink for its backlog, and the liars' seals left too few to suspend it: `no_quorum` with five honest seats in touch. | The uplink keeps a reserve for votes and backlogs. |
+
+## What liars can still do
+
+- Three that inflate their seals while a fourth seat is out leave too few good seals. The race has been
+  seen to freeze for 4.7 s before a ruling, and it ends `no_quorum` if the fourth never votes again.
+- Noise costs stall on long links. One race each on `world`: 0.7% with no attack, 2.9% with `accuse`,
+  2.6% with `bad_result`. Three accusers stretched the wait for the result from 0.4 s to 1.8 s.
+- Three `frame_behind` make an honest peer use all its uplink on inputs they say they lack: 1,030 kbit/s
+  against 674, counting what it sent before frame 0.
+- Seen once, in the cascade that the clock bug caused, and not since: with one seat racing and seven
+  suspended, a quorum of suspended seats readmitted another from a frame that the racing seat had not
+  promised. It settled frames that did not stand, dropped out and rejoined. Nothing rules that out yet.
