@@ -14,6 +14,10 @@ pub const FRAME: Duration = Duration::from_micros(16_667);
 const GAIN: i64 = 48;
 /// The most that one beat is stretched or shortened, in microseconds.
 const MAX_SLEW: i64 = 400;
+/// The most that the mean adds to that: 0.15% of a frame.
+const MAX_NUDGE: i64 = 25;
+/// Uneven routes can make an honest seat look this far ahead or behind, in microseconds.
+const PLAUSIBLE: i64 = 90_000;
 /// A gap wider than this is jumped, in microseconds. It shows as a stall or a skip.
 const JUMP: i64 = 25_000;
 /// Nobody sees the countdown, so smaller gaps are jumped there.
@@ -135,14 +139,23 @@ impl Clock {
         let blind = gaps.is_empty();
         gaps.extend(std::iter::repeat_n(0, abstaining));
         gaps.sort_unstable();
+        if now < self.deaf_until {
+            return;
+        }
         self.gap = (!blind).then(|| (gaps[(gaps.len() - 1) / 2] + gaps[gaps.len() / 2]) / 2);
         let Some(gap) = self.gap else { return };
         if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
             self.origin += proven;
+            self.gap = Some(gap - proven);
             self.phases = PerSeat::default();
             self.deaf_until = now + SETTLE;
         } else {
-            self.origin += (gap / GAIN).clamp(-MAX_SLEW, MAX_SLEW);
+            // Uneven routes can leave the median content with clocks that are far apart. The mean
+            // is not, but a liar can move it, so it gets only a very light touch.
+            let plausible = gaps.iter().filter(|gap| gap.abs() < PLAUSIBLE);
+            let nudge =
+                (plausible.sum::<i64>() / gaps.len() as i64 / GAIN).clamp(-MAX_NUDGE, MAX_NUDGE);
+            self.origin += (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
         }
     }
 

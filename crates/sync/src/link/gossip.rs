@@ -71,6 +71,8 @@ impl Topic {
 
 /// One seat can replace a message no more often than this, so it can't keep everyone relaying.
 const REPLACE: Duration = Duration::from_millis(80);
+/// Beats in which a pressing message is repeated, enough to outlast most outages.
+const PRESSING_REPEATS: u32 = 5;
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
 
@@ -235,7 +237,7 @@ impl Post {
         let wait = match sends {
             0 if first_hand => Duration::ZERO,
             0 => answer_due + 3 * FRAME,
-            1 if first_hand && pressing => FRAME / 2,
+            1..=PRESSING_REPEATS if first_hand && pressing => FRAME * 3 / 4,
             sends => answer_due * (1 + sends.min(12) / 4),
         };
         now - since >= wait

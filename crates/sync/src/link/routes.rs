@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::packet::Relays;
 use super::{Link, Links};
+use crate::screen::TOLERANCE;
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// A seat whose inputs haven't come straight from it for this long needs relaying.
@@ -17,6 +18,7 @@ const RELAYS: usize = 2;
 const ROOMY: i64 = 65_000;
 /// A relay that is usually later than this would not shorten a stall by much.
 const TOO_SLOW: i64 = 45_000;
+const IN_TIME: i64 = TOLERANCE.as_micros() as i64;
 /// How much faster another relay must be to take over.
 const LOYALTY: i64 = 4_000;
 
@@ -97,7 +99,10 @@ impl Routes {
             let heard = links
                 .seats(|link| link.seat != seat && link.silence(now) < 2 * QUIET && sound(link));
             route.choose_standby(heard);
-            route.standby.iter().for_each(|&relay| requests[relay].standby.insert(seat));
+            if let Some(relay) = route.standby {
+                let Relays { needed, standby } = &mut requests[relay];
+                if route.is_detoured() { needed } else { standby }.insert(seat);
+            }
             let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
             if direct && links.get(seat).is_some_and(sound) {
                 continue;
@@ -118,6 +123,12 @@ impl Routes {
 }
 
 impl Route {
+    /// Whether the direct link is usually too late, and the standby usually in time.
+    fn is_detoured(&self) -> bool {
+        let relayed = self.standby.and_then(|relay| self.relayed_wait[relay]);
+        self.direct_wait > Some(IN_TIME) && relayed.is_some_and(|wait| wait < IN_TIME)
+    }
+
     /// A second datagram is lost in the same outage as the first. A link with little margin needs
     /// a second path, and needs it before the outage begins.
     fn choose_standby(&mut self, heard: Seats) {

@@ -21,8 +21,11 @@ const QUEUEING: Duration = Duration::from_millis(6);
 /// How long after slowing down it takes for the round trips to show it.
 const REACTION: Duration = Duration::from_millis(1200);
 /// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.
-const SLOWEST: f64 = 25_000.0;
+const SLOWEST: f64 = 44_000.0;
 const RECOVERY: f64 = 500.0;
+
+/// With fewer bytes left than this, the rest of a beat's datagrams won't fit in it.
+const RESERVE: f64 = 450.0;
 
 #[derive(Debug)]
 pub struct Uplink {
@@ -59,7 +62,7 @@ impl Uplink {
         if queueing < QUEUEING {
             self.rate = (self.rate + RECOVERY * elapsed).min(self.limit);
         } else if now - self.slowed >= REACTION {
-            (self.rate, self.slowed) = ((self.rate * 0.85).min(self.used).max(SLOWEST), now);
+            (self.rate, self.slowed) = ((self.rate * 0.85).min(self.used * 0.92).max(SLOWEST), now);
         }
         self.used *= 1.0 - elapsed.min(1.0);
         let (earned, depth) = (self.rate * elapsed, self.depth());
@@ -89,6 +92,11 @@ impl Uplink {
     /// The bytes left for inputs that a peer has no other way to get.
     pub fn for_relaying(&self) -> usize {
         (self.line + self.depth() / 2.0) as usize
+    }
+
+    /// Whether this beat's datagrams are about to spill into the next beat.
+    pub fn is_overdrawn(&self) -> bool {
+        self.line < RESERVE
     }
 
     /// The bytes left for what is bulky and can wait.

@@ -93,6 +93,18 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.prevotes[self.me].is_some()
     }
 
+    /// Whether this round's prevotes are so split that those still to come from `hoped_for` can't
+    /// make a polka.
+    pub fn is_split(&self, hoped_for: Seats) -> bool {
+        let vote = |seat: Seat| {
+            self.prevotes[seat].as_ref().filter(|vote| vote.0 == self.round).map(|vote| &vote.1)
+        };
+        let voted = self.voters.filter(|seat| vote(seat).is_some());
+        let alike = |seat| voted.filter(|other| vote(other) == vote(seat)).len();
+        let most = voted.iter().map(alike).max().unwrap_or(0);
+        most < voted.len() && most + (hoped_for - voted).len() < self.quorum
+    }
+
     /// The polka of the highest round.
     pub fn polka(&self) -> Option<(Round, &Certificate<V, S>)> {
         self.polkas.last_key_value().map(|(round, polka)| (*round, polka))

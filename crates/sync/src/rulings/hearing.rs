@@ -102,7 +102,8 @@ impl Hearing {
         self.round_began = Some((round, began));
         let leaderless = self.court.agreement.leader().is_some_and(|seat| !in_touch.contains(seat));
         let slack = ROUND_SLACK.saturating_mul(round.saturating_add(1)).min(LONGEST_ROUND);
-        now - began >= if leaderless { slack / 2 } else { 2 * round_trip + slack }
+        let allowed = if leaderless { slack / 2 } else { 2 * round_trip + slack };
+        now - began >= allowed || self.court.agreement.is_split(in_touch)
     }
 
     pub fn polka(&self) -> Option<Certificate<Vote>> {

@@ -11,6 +11,8 @@ use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
 
 /// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
 const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
+/// What is assumed of a link that hasn't been measured yet.
+const FARTHEST_ROUND_TRIP: Duration = Duration::from_millis(270);
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
 const LAST_WORD: Duration = Duration::from_millis(1500);
@@ -84,8 +86,11 @@ impl<G: Game> Session<G> {
     /// A frame that a ruling proposed now will have been decided before.
     pub(super) fn frame_after_ruling(&self) -> Frame {
         // The request, the prevotes and the precommits each cross once, and any may need resending.
-        let wait =
-            self.links.longest_round_trip(self.now.session) * 7 / 4 + Duration::from_millis(170);
+        let unmeasured =
+            self.links.seats(|link| link.round_trip().is_none()) & self.log.lineup().active();
+        let unknown = if unmeasured.is_empty() { Duration::ZERO } else { FARTHEST_ROUND_TRIP };
+        let wait = self.links.longest_round_trip(self.now.session).max(unknown) * 3 / 2
+            + Duration::from_millis(120);
         self.clock.frame()
             + (self.input_delay() + (wait.as_millis() as i32 * FRAMES_PER_SECOND / 1000))
     }

@@ -1,6 +1,7 @@
 //! What goes out, and in which order: inputs, then gossip, then whatever is bulky and can wait.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use super::Session;
 use crate::link::margin::Care;
@@ -10,6 +11,8 @@ use crate::{Game, PerSeat, Seat, Seats};
 
 /// A peer that is silent and not racing gets a datagram in one beat of this many.
 const IDLE_BEATS: u32 = 4;
+/// A link with a shorter round trip has a beat to spare.
+const NEAR: Duration = Duration::from_millis(150);
 /// Beats between two digests of the settled inputs.
 const DIGEST_BEATS: u32 = 20;
 
@@ -64,6 +67,9 @@ impl<G: Game> Session<G> {
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
         let (far, near) = order.split_at(split);
         let send_first = |session: &mut Self, to: Seat, packet: &mut Packet, send: &mut _| {
+            if session.can_wait_a_beat(to) {
+                return;
+            }
             session.write_first(to, Report { relays: relays[to], ..report }, packet);
             if !doubled.contains(to) {
                 session.write_standby(to, packet);
@@ -82,6 +88,14 @@ impl<G: Game> Session<G> {
             }
         }
         near.iter().for_each(|&to| send_first(self, to, packet, send));
+    }
+
+    /// On a full line, a near peer gets every other beat, so that the far ones don't queue behind it.
+    fn can_wait_a_beat(&self, to: Seat) -> bool {
+        let near = self.links.get(to).and_then(Link::round_trip).is_some_and(|time| time < NEAR);
+        near && self.asked_care(to) != Care::Double
+            && self.uplink.is_overdrawn()
+            && self.beats.wrapping_add(to.index() as u32) % 2 == 1
     }
 
     fn is_worth_sending(&self, link: &Link) -> bool {
