@@ -24,8 +24,10 @@ const REACTION: Duration = Duration::from_millis(1200);
 const SLOWEST: f64 = 44_000.0;
 const RECOVERY: f64 = 500.0;
 
+/// In bytes a second: below this, one signed run to every peer is more than a beat can take.
+const THIN: f64 = 85_000.0;
 /// With fewer bytes left than this, the rest of a beat's datagrams won't fit in it.
-const RESERVE: f64 = 450.0;
+const NEARLY_FULL: f64 = 450.0;
 
 #[derive(Debug)]
 pub struct Uplink {
@@ -94,9 +96,9 @@ impl Uplink {
         (self.line + self.depth() / 2.0) as usize
     }
 
-    /// Whether this beat's datagrams are about to spill into the next beat.
+    /// Whether the line is thin, and this beat's datagrams are about to spill into the next beat.
     pub fn is_overdrawn(&self) -> bool {
-        self.line < RESERVE
+        self.rate < THIN && self.line < NEARLY_FULL
     }
 
     /// The bytes left for what is bulky and can wait.

@@ -226,11 +226,22 @@ impl<G: Game> Session<G> {
             .is_none()
             .then(|| self.shelf.start())
             .and_then(|start| Some((start.clone(), self.proof_of(start)?)));
+        // After a short spike its own snapshot is as new as any, and waiting would prolong the stall.
+        let stale_at = newest.map_or(Frame(0), |newest| newest.body.frame)
+            + i32::from(self.config.checkpoint_interval) * 3 / 2;
+        let current = self.links.seats(|link| {
+            link.in_touch(now)
+                && link.report().is_some_and(|its| {
+                    its.height + 1 >= self.log.height() && its.held.of(link.seat) < stale_at
+                })
+        });
+        let up_to_date = own.is_some() && (current & lineup.active()).len() >= lineup.quorum() - 1;
         let need = self.recovery.need.as_mut()?;
         // Any quorum has an honest peer in it, and so do this many.
         let offers = (lineup.members().len() - lineup.quorum() + 1)
             .min(lineup.members().len().saturating_sub(1));
         let informed = why == LoadReason::Repair
+            || up_to_date
             || need.offered_by.len() >= offers
             || need.first_offer.is_some_and(|first| now - first >= OFFER_WAIT);
         if let Some(at_hand) = own.or(start) {
