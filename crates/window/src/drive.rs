@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use skidline_net::{Peer, Transport, now};
-use skidline_sync::{Event, FRAMES_PER_SECOND, Roster, Session, Status, Tick, Time};
+use skidline_sync::{Event, PerSeat, Roster, Session, Status, Tick, Time};
 
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
@@ -59,8 +59,10 @@ pub fn drive(
 fn update(scene: &mut Scene, session: &mut Session<Watched>, tick: &Tick, pulse: &Pulse) {
     if let (Some(_), Some((_, race))) = (tick.show, session.screen()) {
         scene.race.clone_from(race);
-        let rollbacks = session.game().rollbacks;
-        scene.readout = Some(Readout { rollbacks, stall: pulse.stall(), ..Readout::default() });
+        let stats = session.stats();
+        let round_trips = PerSeat(stats.links.0.map(|link| link?.round_trip));
+        let stall = stats.stalled_frames as f64 / (stats.stalled_frames + pulse.shown) as f64;
+        scene.readout = Some(Readout { round_trips, rollbacks: stats.rollbacks, stall });
     }
     for event in session.game_mut().events.drain(..) {
         if let Event::Ruled { seat, change, why, .. } = event {
@@ -75,7 +77,6 @@ struct Pulse {
     countdown_began: Option<Time>,
     last_show: Option<Time>,
     shown: u64,
-    missed: u64,
 }
 
 impl Pulse {
@@ -84,14 +85,9 @@ impl Pulse {
             self.countdown_began.get_or_insert(now);
         }
         if tick.show.is_some() {
-            let gap = self.last_show.replace(now).map_or(0.0, |last| (now - last).as_secs_f64());
-            self.missed += ((gap * f64::from(FRAMES_PER_SECOND)).round() as u64).saturating_sub(1);
+            self.last_show = Some(now);
             self.shown += 1;
         }
-    }
-
-    fn stall(&self) -> f64 {
-        self.missed as f64 / (self.missed + self.shown).max(1) as f64
     }
 
     fn stage(&self, status: Status, now: Time) -> Stage {

@@ -7,14 +7,12 @@ use skidline_sync::{Event, Frame, Game, Seat};
 pub struct Watched {
     game: Skidline,
     pub(crate) events: Vec<Event<bool>>,
-    pub(crate) rollbacks: u64,
-    last_step: Frame,
 }
 
 impl Watched {
     /// Wraps the game. Its physics stay as they are.
     pub fn new(game: Skidline) -> Watched {
-        Watched { game, events: Vec::new(), rollbacks: 0, last_step: Frame::START }
+        Watched { game, events: Vec::new() }
     }
 }
 
@@ -27,7 +25,6 @@ impl Game for Watched {
     }
 
     fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
-        self.rollbacks += u64::from(frame <= std::mem::replace(&mut self.last_step, frame));
         self.game.step(race, frame, inputs);
     }
 
