@@ -1,0 +1,102 @@
+//! The connections to the other seats, and the datagrams that wait for the game's thread.
+
+use std::collections::VecDeque;
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use iroh::endpoint::Connection;
+use skidline_net::{Arrival, now};
+use skidline_sync::{PerSeat, Seat, Seats, Time};
+
+/// Two seats may dial each other at the same moment, and both connections then stay open.
+const MOST_CONNECTIONS: usize = 2;
+/// For each seat apart, so that one seat's flood loses only its own datagrams.
+const MOST_WAITING: usize = 256;
+/// How many of one seat's datagrams a batch takes.
+const TURN: usize = 4;
+
+/// How datagrams get to a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Path {
+    /// Straight there.
+    Direct,
+    /// Through the relay.
+    Relayed,
+}
+
+/// What a [`Mesh`](crate::Mesh) shares with its tasks.
+#[derive(Default)]
+pub struct Links {
+    links: Mutex<PerSeat<Link>>,
+    arrived: Condvar,
+}
+
+#[derive(Default)]
+struct Link {
+    /// The one to send on is last.
+    connections: Vec<Connection>,
+    waiting: VecDeque<(Time, usize, Bytes)>,
+}
+
+impl Links {
+    /// The path to `seat`, if it is connected.
+    pub fn path(&self, seat: Seat) -> Option<Path> {
+        let connection = self.connection(seat)?;
+        let direct = connection.paths().iter().any(|path| path.is_selected() && path.is_ip());
+        Some(if direct { Path::Direct } else { Path::Relayed })
+    }
+
+    pub(crate) fn connection(&self, seat: Seat) -> Option<Connection> {
+        self.lock()[seat].connections.last().cloned()
+    }
+
+    /// Uses `connection` for `seat` until it closes. The newest wins: the seat may have restarted.
+    pub(crate) async fn carry(&self, seat: Seat, connection: Connection) {
+        let id = connection.stable_id();
+        {
+            let connections = &mut self.lock()[seat].connections;
+            connections.push(connection.clone());
+            if connections.len() > MOST_CONNECTIONS {
+                connections.remove(0).close(0u8.into(), b"replaced");
+            }
+        }
+        while let Ok(datagram) = connection.read_datagram().await {
+            let waiting = &mut self.lock()[seat].waiting;
+            if waiting.len() == MOST_WAITING {
+                waiting.pop_front();
+            }
+            waiting.push_back((now(), id, datagram));
+            self.arrived.notify_one();
+        }
+        self.lock()[seat].connections.retain(|open| open.stable_id() != id);
+    }
+
+    /// Sends to `seat` on the connection with this id from now on.
+    pub(crate) fn prefer(&self, seat: Seat, id: usize) {
+        self.lock()[seat].connections.sort_by_key(|open| open.stable_id() == id);
+    }
+
+    /// Delivers a few datagrams of each seat, and says whether any are left.
+    pub(crate) fn take(&self, mut deliver: impl FnMut(Arrival<usize>)) -> bool {
+        for seat in Seats::ALL {
+            let next = || self.lock()[seat].waiting.pop_front();
+            for (at, source, bytes) in std::iter::from_fn(next).take(TURN) {
+                deliver(Arrival { bytes: &bytes, at, source });
+            }
+        }
+        any_waiting(&self.lock())
+    }
+
+    pub(crate) fn wait_for_datagram(&self, at_most: Duration) {
+        drop(self.arrived.wait_timeout_while(self.lock(), at_most, |links| !any_waiting(links)));
+    }
+
+    fn lock(&self) -> MutexGuard<'_, PerSeat<Link>> {
+        self.links.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn any_waiting(links: &PerSeat<Link>) -> bool {
+    links.0.iter().any(|link| !link.waiting.is_empty())
+}

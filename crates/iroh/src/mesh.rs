@@ -1,0 +1,128 @@
+//! The transport: a connection to each other seat, dialled again whenever it is lost.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use iroh::endpoint::Connection;
+use iroh::{Endpoint, EndpointAddr, EndpointId};
+use skidline_net::{Arrival, Transport, now};
+use skidline_sync::{Roster, Seat, Wake};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::node::RACE_ALPN;
+use crate::{Links, Node};
+
+/// The pause between dials. The higher seat of a pair begins with one, so usually only one dials.
+const REDIAL: Duration = Duration::from_millis(200);
+/// A fresh dial is quicker than QUIC's ever longer waits for an answer.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A [`Transport`] over iroh. Only the keys in the roster can connect to it.
+pub struct Mesh {
+    me: Seat,
+    links: Arc<Links>,
+    /// Stopped when dropped.
+    _tasks: JoinSet<()>,
+}
+
+impl Mesh {
+    /// Starts connecting to the seats of `roster`, at the [`Node::address`] of each.
+    ///
+    /// Fails if the node's key is not in the roster, or it has had a mesh before.
+    pub fn new(node: &mut Node, roster: &Roster, addresses: &[EndpointAddr]) -> io::Result<Mesh> {
+        let me = seat_of(roster, node.endpoint.id());
+        let me = me.ok_or_else(|| io::Error::other("the node's key is not in the roster"))?;
+        let racers =
+            node.racers.take().ok_or_else(|| io::Error::other("the node has raced before"))?;
+        let (links, mut tasks) = (Arc::<Links>::default(), JoinSet::new());
+        tasks.spawn_on(answer(links.clone(), roster.clone(), racers), node.runtime());
+        for address in addresses {
+            if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
+                let dial =
+                    dial(links.clone(), node.endpoint.clone(), seat, address.clone(), me < seat);
+                tasks.spawn_on(dial, node.runtime());
+            }
+        }
+        Ok(Mesh { me, links, _tasks: tasks })
+    }
+
+    /// A view of the connections, to keep once a peer owns the mesh.
+    pub fn links(&self) -> Arc<Links> {
+        self.links.clone()
+    }
+}
+
+fn seat_of(roster: &Roster, id: EndpointId) -> Option<Seat> {
+    roster.seat_of(&skidline_sync::Bytes(*id.as_bytes()))
+}
+
+async fn answer(links: Arc<Links>, roster: Roster, mut racers: mpsc::Receiver<Connection>) {
+    let mut carriers = JoinSet::new();
+    while let Some(connection) = racers.recv().await {
+        while carriers.try_join_next().is_some() {}
+        if let Some(seat) = seat_of(&roster, connection.remote_id()) {
+            let links = links.clone();
+            carriers.spawn(async move { links.carry(seat, connection).await });
+        }
+    }
+}
+
+async fn dial(
+    links: Arc<Links>,
+    endpoint: Endpoint,
+    seat: Seat,
+    address: EndpointAddr,
+    first: bool,
+) {
+    if !first {
+        sleep(REDIAL).await;
+    }
+    loop {
+        if let Some(connection) = links.connection(seat) {
+            connection.closed().await;
+        } else if let Ok(Ok(connection)) =
+            timeout(DIAL_TIMEOUT, endpoint.connect(address.clone(), RACE_ALPN)).await
+        {
+            links.carry(seat, connection).await;
+        }
+        sleep(REDIAL).await;
+    }
+}
+
+impl Transport for Mesh {
+    /// Which connection.
+    type Source = usize;
+
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        if let Some(connection) = self.links.connection(to) {
+            let _ = connection.send_datagram(Bytes::copy_from_slice(datagram));
+        }
+    }
+
+    /// The node's thread has been sending all along.
+    fn flush(&mut self) {}
+
+    fn receive(&mut self, deliver: impl FnMut(Arrival<usize>)) -> io::Result<bool> {
+        Ok(self.links.take(deliver))
+    }
+
+    /// Only the higher seat follows. If both did, they could swap connections for ever.
+    fn follow(&mut self, seat: Seat, source: usize) {
+        if seat < self.me {
+            self.links.prefer(seat, source);
+        }
+    }
+
+    fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        if wake.on_datagram {
+            self.links.wait_for_datagram(wake.at - now());
+        } else {
+            std::thread::sleep(wake.at - now());
+        }
+        Ok(())
+    }
+}

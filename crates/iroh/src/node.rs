@@ -1,0 +1,129 @@
+//! One player's iroh endpoint, and the thread that runs it.
+
+use std::io;
+use std::time::Duration;
+
+use iroh::endpoint::{Connection, presets};
+use iroh::tls::CaTlsConfig;
+use iroh::{Endpoint, EndpointAddr, RelayMode, RelayUrl};
+use skidline_sync::SecretKey;
+use tokio::runtime::{self, Handle, Runtime};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::quic;
+
+pub(crate) const RACE_ALPN: &[u8] = b"skidline/race/1";
+const LOBBY_ALPN: &[u8] = b"skidline/lobby/1";
+/// Connections that nobody has taken up yet. Any more are closed, and their owners try again.
+const BACKLOG: usize = 16;
+const GOODBYE: Duration = Duration::from_millis(500);
+
+/// Who introduces the players, and carries the datagrams of pairs that can't reach each other.
+///
+/// A relay sees only encrypted packets. No other service is ever contacted.
+#[derive(Clone, Debug)]
+pub enum Relay {
+    /// Nobody. It works where players can reach each other directly, as on one LAN.
+    None,
+    /// The nearest of the public relays that iroh's makers run.
+    Public,
+    /// This one.
+    At {
+        /// Where it is. Holes can be punched only with the help of an `https` one.
+        url: RelayUrl,
+        /// A root to trust for it, in DER, if it has no certificate from a public authority.
+        certificate: Option<Vec<u8>>,
+    },
+}
+
+/// An endpoint whose identity is the player's key. It must outlive its [`Mesh`](crate::Mesh).
+pub struct Node {
+    pub(crate) endpoint: Endpoint,
+    pub(crate) racers: Option<mpsc::Receiver<Connection>>,
+    guests: Option<mpsc::Receiver<Connection>>,
+    relay: Relay,
+    runtime: Runtime,
+}
+
+impl Node {
+    /// Binds the sockets and starts a thread.
+    pub fn bind(key: &SecretKey, relay: &Relay) -> io::Result<Node> {
+        let runtime =
+            runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let builder = Endpoint::builder(presets::Minimal)
+            .secret_key(iroh::SecretKey::from_bytes(&key.expose_seed()))
+            .alpns(vec![RACE_ALPN.into(), LOBBY_ALPN.into()])
+            .transport_config(quic::config());
+        let builder = match relay.clone() {
+            Relay::None => builder.relay_mode(RelayMode::Disabled),
+            Relay::Public => builder.relay_mode(RelayMode::Default),
+            Relay::At { url, certificate } => {
+                let roots = CaTlsConfig::default().with_extra_roots(certificate.map(Into::into));
+                builder.relay_mode(RelayMode::custom([url])).ca_tls_config(roots)
+            }
+        };
+        let endpoint = runtime.block_on(builder.bind()).map_err(io::Error::other)?;
+        let [(to_race, racers), (to_lobby, guests)] = [(); 2].map(|()| mpsc::channel(BACKLOG));
+        runtime.spawn(accept(endpoint.clone(), to_race, to_lobby));
+        Ok(Node { endpoint, racers: Some(racers), guests: Some(guests), relay: relay.clone(), runtime })
+    }
+
+    /// Waits at most `patience` for a relay to take this node on, and says whether one did.
+    pub fn reach_relay(&self, patience: Duration) -> bool {
+        self.runtime.block_on(async { timeout(patience, self.endpoint.online()).await.is_ok() })
+    }
+
+    /// What others need to reach it. Its `id` is the player's public key.
+    ///
+    /// With [`Relay::Public`], call [`reach_relay`](Node::reach_relay) first.
+    pub fn address(&self) -> EndpointAddr {
+        match &self.relay {
+            // The endpoint names its relay only once it has got through, which may be too late.
+            Relay::At { url, .. } => self.endpoint.addr().with_relay_url(url.clone()),
+            Relay::None | Relay::Public => self.endpoint.addr(),
+        }
+    }
+
+    /// For a game's own lobby: connects to another node, which gets the other end from
+    /// [`guests`](Node::guests).
+    pub fn visit(
+        &self,
+        host: EndpointAddr,
+    ) -> impl Future<Output = io::Result<Connection>> + use<> {
+        let endpoint = self.endpoint.clone();
+        async move { endpoint.connect(host, LOBBY_ALPN).await.map_err(io::Error::other) }
+    }
+
+    /// The connections of nodes that [`visit`](Node::visit) this one. Only the first call gets them.
+    pub fn guests(&mut self) -> Option<mpsc::Receiver<Connection>> {
+        self.guests.take()
+    }
+
+    /// Where to run a lobby's tasks.
+    pub fn runtime(&self) -> &Handle {
+        self.runtime.handle()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.runtime.block_on(async { timeout(GOODBYE, self.endpoint.close()).await });
+    }
+}
+
+async fn accept(
+    endpoint: Endpoint,
+    race: mpsc::Sender<Connection>,
+    lobby: mpsc::Sender<Connection>,
+) {
+    while let Some(incoming) = endpoint.accept().await {
+        let (race, lobby) = (race.clone(), lobby.clone());
+        tokio::spawn(async move {
+            if let Ok(connection) = incoming.await {
+                let queue = if connection.alpn() == RACE_ALPN { race } else { lobby };
+                let _ = queue.try_send(connection);
+            }
+        });
+    }
+}
