@@ -5,6 +5,7 @@
 mod flag;
 mod fleet;
 mod keys;
+mod online;
 mod peer;
 mod play;
 mod race;
@@ -22,6 +23,10 @@ use clap::Parser;
 enum Command {
     /// Opens a window and races you against seven bots, each a real peer.
     Play(play::PlayArgs),
+    /// Opens a race and prints a ticket for friends to join with. Bots fill the empty seats.
+    Host(online::OnlineArgs),
+    /// Joins a friend's race with its ticket, or rejoins it after a crash.
+    Join(online::OnlineArgs),
     /// Runs races in real time: one process for each peer, real UDP, real signals for faults.
     Race(run::RunArgs),
     /// Runs races on a virtual clock and network, on all cores.
@@ -49,6 +54,8 @@ enum Command {
 fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Play(args) => play::play(args),
+        Command::Host(args) => online::hand_over("host", args),
+        Command::Join(args) => online::hand_over("join", args),
         Command::Race(args) => race::race(args),
         Command::Sim(args) => run::sim(args),
         Command::Search(args) => search::search(args),

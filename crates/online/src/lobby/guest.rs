@@ -1,0 +1,66 @@
+//! A guest's end of the lobby.
+
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use skidline_iroh::Node;
+use skidline_iroh::iroh::endpoint::Connection;
+
+use super::{Hello, LONGEST_NOTICE, Lobby, Notice, receive, send};
+use crate::card::Player;
+use crate::ticket::Ticket;
+
+const PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Guest {
+    notices: Receiver<Result<Notice>>,
+    newest: Option<Notice>,
+}
+
+impl Guest {
+    pub fn knock(node: &Node, ticket: &Ticket, player: Player) -> Guest {
+        let (visit, hello) =
+            (node.visit(ticket.host.clone()), Hello { secret: ticket.secret, player });
+        let (sender, notices) = mpsc::sync_channel(64);
+        node.runtime().spawn(async move {
+            let stay = async {
+                let connection =
+                    tokio::time::timeout(PATIENCE, visit).await.ok().and_then(Result::ok);
+                let connection =
+                    connection.context("the host can't be reached: is the lobby still open?")?;
+                listen(&connection, &hello, &sender).await.context("the host has gone")
+            };
+            if let Err(error) = stay.await {
+                let _ = sender.try_send(Err(error));
+            }
+        });
+        Guest { notices, newest: None }
+    }
+}
+
+async fn listen(
+    connection: &Connection,
+    hello: &Hello,
+    sender: &SyncSender<Result<Notice>>,
+) -> Result<()> {
+    send(connection, hello).await?;
+    loop {
+        let notice = receive(connection, LONGEST_NOTICE).await?;
+        let last = matches!(notice, Notice::Start(_) | Notice::Refused(_));
+        if sender.try_send(Ok(notice)).is_err() || last {
+            return Ok(());
+        }
+    }
+}
+
+impl Lobby for Guest {
+    const PROMPT: &str = "The host starts the race          ESC  quit";
+
+    fn poll(&mut self, _start: bool) -> Result<Option<Notice>> {
+        if let Ok(notice) = self.notices.try_recv() {
+            self.newest = Some(notice?);
+        }
+        Ok(self.newest.clone())
+    }
+}

@@ -1,0 +1,162 @@
+//! `skidline host` and `skidline join`: a race between friends, wherever they are.
+//!
+//! It is a program of its own, which `skidline` hands over to, so that the other commands neither
+//! wait for iroh to build nor carry it in every peer's memory.
+
+mod card;
+mod lobby;
+mod locker;
+mod race;
+mod screen;
+mod ticket;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use rustls_pki_types::CertificateDer;
+use rustls_pki_types::pem::PemObject;
+use skidline_iroh::iroh::RelayUrl;
+use skidline_iroh::{Node, Relay};
+
+use card::Player;
+use lobby::{Guest, Host};
+use locker::{Locker, Role};
+use screen::Screen;
+use ticket::{Secret, Ticket};
+
+const RELAY_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Parser)]
+#[command(name = "skidline", bin_name = "skidline", version)]
+enum Command {
+    /// Opens a race and prints a ticket for friends to join with. Bots fill the empty seats.
+    Host(HostArgs),
+    /// Joins a friend's race. After a crash the same command rejoins it, for the host too.
+    Join(JoinArgs),
+}
+
+#[derive(clap::Args)]
+struct HostArgs {
+    /// Start as soon as this many people are in, yourself included. Enter starts sooner.
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..=8))]
+    players: u8,
+    /// About how long the race lasts.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=3600))]
+    seconds: u32,
+    /// The iroh relay for the whole race [default: the nearest of iroh's public relays]
+    #[arg(long, value_name = "URL")]
+    relay: Option<RelayUrl>,
+    /// The relay's certificate, if it is self-signed. It travels in the ticket.
+    #[arg(long, value_name = "FILE.pem", requires = "relay")]
+    relay_cert: Option<PathBuf>,
+    /// Use no relay, and so contact nobody but the players. For one LAN.
+    #[arg(long, conflicts_with = "relay")]
+    no_relay: bool,
+    #[command(flatten)]
+    player: PlayerArgs,
+}
+
+#[derive(clap::Args)]
+struct JoinArgs {
+    /// What `skidline host` printed.
+    ticket: String,
+    /// Fill an empty seat, as the lobby has asked this machine to.
+    #[arg(long, hide = true)]
+    bot: bool,
+    #[command(flatten)]
+    player: PlayerArgs,
+}
+
+#[derive(clap::Args)]
+struct PlayerArgs {
+    /// What the others see you as [default: your login]
+    #[arg(long)]
+    name: Option<String>,
+    /// No window: a bot drives your kart, and the race is told in lines of text.
+    #[arg(long)]
+    headless: bool,
+    /// Where keys, rosters and results are kept [default: ~/.skidline]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+impl PlayerArgs {
+    fn data(&self) -> Result<PathBuf> {
+        let default = || Some(std::env::home_dir()?.join(".skidline"));
+        self.data.clone().or_else(default).context("you have no home folder, so give --data")
+    }
+
+    fn at(&self, node: &Node, bot: bool) -> Player {
+        let name = self.name.clone().or(std::env::var("USER").ok()).unwrap_or_default();
+        Player { name, bot, address: node.address() }
+    }
+}
+
+impl HostArgs {
+    fn relay(&self) -> Result<Relay> {
+        let Some(url) = self.relay.clone() else {
+            return Ok(if self.no_relay { Relay::None } else { Relay::Public });
+        };
+        let read = |path: &PathBuf| {
+            CertificateDer::from_pem_file(path)
+                .with_context(|| format!("certificate {}", path.display()))
+        };
+        let certificate = self.relay_cert.as_ref().map(read).transpose()?;
+        Ok(Relay::At { url, certificate: certificate.map(|der| der.to_vec()) })
+    }
+}
+
+fn main() -> ExitCode {
+    let done = match Command::parse() {
+        Command::Host(args) => host(args),
+        Command::Join(args) => join(args),
+    };
+    done.map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
+        eprintln!("skidline: {}", format!("{error:#}").replace('\n', " "));
+        ExitCode::from(2)
+    })
+}
+
+fn host(args: HostArgs) -> Result<()> {
+    let (mut relay, secret, data) = (args.relay()?, Secret::draw()?, args.player.data()?);
+    let mut screen = Screen::open(args.player.headless)?;
+    let locker = Locker::open(&data, &secret, Role::Host)?;
+    let mut node = Node::bind(&locker.key, &relay)?;
+    if !args.no_relay && !node.reach_relay(RELAY_PATIENCE) {
+        ensure!(
+            args.relay.is_none(),
+            "the relay does not answer, or its certificate is not trusted"
+        );
+        eprintln!("note: no public relay answers, so only players on your own network can join");
+        relay = Relay::None;
+    }
+    let ticket = Ticket::new(secret, node.address(), relay);
+    println!("Friends join with:\n\n    skidline join {ticket}\n");
+    println!("Press Enter to start. Bots take the empty seats.");
+
+    let me = args.player.at(&node, false);
+    let mut lobby = Host::open(&mut node, secret, me, args.players.into(), args.seconds)?;
+    screen.listen_for_enter();
+    let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { return Ok(()) };
+    locker.keep(&card)?;
+    race::run(&mut node, &locker, &card, &mut screen)
+}
+
+fn join(args: JoinArgs) -> Result<()> {
+    let (ticket, data) = (args.ticket.parse::<Ticket>()?, args.player.data()?);
+    let mut screen = Screen::open(args.player.headless)?;
+    let locker =
+        Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest })?;
+    let mut node = Node::bind(&locker.key, &ticket.relay())?;
+    // With the card from an earlier process, the host is not needed.
+    if let Some(card) = locker.card()? {
+        return race::run(&mut node, &locker, &card, &mut screen);
+    }
+    let mut lobby = Guest::knock(&node, &ticket, args.player.at(&node, args.bot));
+    let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { return Ok(()) };
+    locker.keep(&card)?;
+    race::run(&mut node, &locker, &card, &mut screen)
+}

@@ -1,0 +1,106 @@
+//! The race itself, in which the host is a peer like any other.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use skidline_iroh::{Links, Mesh, Node, Path};
+use skidline_kart::Bot;
+use skidline_net::{DataFolder, Peer, fresh_life, now};
+use skidline_sync::{Config, RaceResult, Roster, Seats, Session, Setup};
+use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
+
+use crate::card::Card;
+use crate::locker::Locker;
+use crate::screen::Screen;
+
+/// Longer than usual, because connections are still being made.
+const LOBBY_WAIT: Duration = Duration::from_secs(8);
+const PRESSES_PER_S: f64 = 3.0;
+
+pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -> Result<()> {
+    let (roster, data) = (card.roster()?, DataFolder::open(&locker.folder)?);
+    let seat = roster.seat_of(&locker.key.public()).context("the host gave you no seat")?;
+    let mut scene = Scene { names: card.names(), ..Scene::new(card.game(), seat) };
+    if let Some(verdict) = saved_verdict(&data, &roster, &scene) {
+        println!("{}", verdict.to_text(&scene.names));
+        return Ok(());
+    }
+    println!(
+        "You have seat {seat}. The roster and the result are kept in {}",
+        locker.folder.display()
+    );
+
+    let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
+    let mesh = Mesh::new(node, &roster, &addresses)?;
+    let links = mesh.links();
+    let (life, config) = (fresh_life(), Config { lobby_wait: LOBBY_WAIT, ..Config::default() });
+    let setup =
+        Setup { roster: roster.clone(), key: locker.key.clone(), life, config, checked: None };
+    let peer = Peer::new(Session::new(Watched::new(card.game()), setup, now())?, mesh, data);
+    match &mut screen.window {
+        Some(window) => drop(window.race(|| Ok(peer), &roster, &mut scene)?),
+        None => {
+            let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
+            let mut driver = Headless {
+                bot,
+                quit: &screen.quit,
+                links,
+                news_told: 0,
+                status_told: String::new(),
+            };
+            drive(peer, &roster, &mut scene, &mut driver)?;
+        }
+    }
+    if let Some(readout) = scene.readout {
+        println!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
+    }
+    if let Stage::Over(verdict) = &scene.stage {
+        println!("{}", verdict.to_text(&scene.names));
+    }
+    Ok(())
+}
+
+fn saved_verdict(data: &DataFolder, roster: &Roster, scene: &Scene) -> Option<Verdict> {
+    let result = RaceResult::from_json(&std::fs::read_to_string(data.result_path()).ok()?).ok()?;
+    Some(Verdict::of_result(&result, roster, &scene.names)).filter(|verdict| verdict.verified)
+}
+
+/// A bot at the button, and a commentary in the terminal.
+struct Headless<'a> {
+    bot: Bot,
+    quit: &'a AtomicBool,
+    links: Arc<Links>,
+    news_told: usize,
+    status_told: String,
+}
+
+impl Driver for Headless<'_> {
+    fn button(&mut self) -> bool {
+        self.bot.button(now())
+    }
+
+    fn quits(&mut self) -> bool {
+        self.quit.load(Ordering::Relaxed)
+    }
+
+    fn see(&mut self, scene: &Scene) {
+        scene.news[self.news_told..].iter().for_each(|(_, news)| println!("{news}"));
+        self.news_told = scene.news.len();
+        let status = match scene.stage {
+            Stage::Waiting(reason) => reason.into(),
+            Stage::Racing => {
+                let paths: Vec<_> =
+                    Seats::ALL.iter().filter_map(|seat| self.links.path(seat)).collect();
+                let direct = paths.iter().filter(|&&path| path == Path::Direct).count();
+                format!("Racing: {direct} links direct, {} relayed", paths.len() - direct)
+            }
+            _ => return,
+        };
+        if status != self.status_told {
+            println!("{status}");
+            self.status_told = status;
+        }
+    }
+}

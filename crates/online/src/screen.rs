@@ -1,0 +1,67 @@
+//! Where the player looks and types: a window, or only the terminal.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use skidline_kart::{Rules, Skidline};
+use skidline_sync::{MAX_SEATS, Seat};
+use skidline_window::{Key, Scene, Stage, Window};
+
+const POLL: Duration = Duration::from_millis(20);
+
+pub struct Screen {
+    pub window: Option<Window>,
+    /// Raised by Ctrl-C, and by closing the window.
+    pub quit: Arc<AtomicBool>,
+    enter: Arc<AtomicBool>,
+    backdrop: Scene,
+    said: String,
+}
+
+impl Screen {
+    pub fn open(headless: bool) -> Result<Screen> {
+        let quit = Arc::<AtomicBool>::default();
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, quit.clone())?;
+        }
+        let window = (!headless).then(|| Window::open(quit.clone())).transpose();
+        let window = window.map_err(|error| anyhow!("{error}: add --headless to do without"))?;
+        let game = Skidline::new(Rules { seats: MAX_SEATS, seconds: 50, state_bytes: 0, seed: 0 });
+        let backdrop = Scene::new(game, Seat::new(0).expect("every race has a seat 0"));
+        Ok(Screen { window, quit, enter: Arc::default(), backdrop, said: String::new() })
+    }
+
+    /// Makes Enter in the terminal count as it does in the window.
+    pub fn listen_for_enter(&self) {
+        // A background job that reads its terminal would be stopped.
+        let foreground = nix::unistd::tcgetpgrp(std::io::stdin());
+        if foreground.is_ok_and(|group| group != nix::unistd::getpgrp()) {
+            return;
+        }
+        let enter = self.enter.clone();
+        std::thread::spawn(move || {
+            enter.store(std::io::stdin().lines().next().is_some_and(|line| line.is_ok()), Relaxed);
+        });
+    }
+
+    /// Shows the lobby for a moment.
+    pub fn lobby(&mut self, text: &str, prompt: &str) -> Result<Option<Key>> {
+        if self.said != text {
+            println!("{text}");
+            self.said = text.into();
+            (self.backdrop.stage, self.backdrop.prompt) =
+                (Stage::Lobby(vec![text.into()]), prompt.into());
+        }
+        let key = match &mut self.window {
+            Some(window) => window.show(&self.backdrop)?,
+            None => {
+                std::thread::sleep(POLL);
+                self.quit.load(Relaxed).then_some(Key::Quit)
+            }
+        };
+        Ok(key.or(self.enter.swap(false, Relaxed).then_some(Key::Start)))
+    }
+}
