@@ -66,7 +66,13 @@ impl Node {
         let endpoint = runtime.block_on(builder.bind()).map_err(io::Error::other)?;
         let [(to_race, racers), (to_lobby, guests)] = [(); 2].map(|()| mpsc::channel(BACKLOG));
         runtime.spawn(accept(endpoint.clone(), to_race, to_lobby));
-        Ok(Node { endpoint, racers: Some(racers), guests: Some(guests), relay: relay.clone(), runtime })
+        Ok(Node {
+            endpoint,
+            racers: Some(racers),
+            guests: Some(guests),
+            relay: relay.clone(),
+            runtime,
+        })
     }
 
     /// Waits at most `patience` for a relay to take this node on, and says whether one did.
