@@ -41,9 +41,14 @@ pub fn fresh_life() -> Life {
     Bytes(random())
 }
 
+/// Draws a key that is kept only in memory. A player who crashes can't rejoin without it.
+pub fn fresh_key() -> SecretKey {
+    SecretKey::from_seed(random())
+}
+
 /// Draws a key and stores its seed, as hex, in a new file that only its owner can read.
 pub fn create_key(path: &Path) -> Result<SecretKey, FileError> {
-    let key = SecretKey::from_seed(random());
+    let key = fresh_key();
     let mut options = File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);

@@ -46,24 +46,7 @@ impl<G: Game> Endpoint for Session<G> {
     }
 }
 
-/// One player's end of a race, on a real network.
-///
-/// ```no_run
-/// # use skidline_net::{Peer, Udp};
-/// # use skidline_sync::{Game, Session};
-/// # fn race<G: Game>(mut peer: Peer<Session<G>, Udp>, controls: fn() -> G::Input, draw: fn(&G::State))
-/// # -> std::io::Result<()> {
-/// loop {
-///     let tick = peer.tick(controls())?;
-///     if let (Some(_), Some((_, state))) = (tick.show, peer.session().screen()) {
-///         draw(state);
-///     }
-///     let Some(wake) = tick.wake else { break };
-///     peer.wait(wake)?;
-/// }
-/// println!("{:?}", peer.ending());
-/// # Ok(()) }
-/// ```
+/// One player's end of a race, on a real network. Start with [`Peer::join`].
 pub struct Peer<E, T> {
     session: E,
     transport: T,

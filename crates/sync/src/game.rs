@@ -68,7 +68,8 @@ pub trait Game {
 
     /// `frame` is final and will not be rolled back: the place for sounds and effects.
     ///
-    /// Called for every frame in order, except that after [`Event::Loaded`] it goes on from there.
+    /// Called for every frame in order, except that after [`Event::Loaded`] it goes on from there,
+    /// which may skip frames or repeat some: play no sounds for a frame that has had them.
     fn settled(&mut self, _frame: Frame, _inputs: &[Option<Self::Input>], _state: &Self::State) {}
 
     /// Something happened that a game may want to show or record.

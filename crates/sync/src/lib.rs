@@ -1,8 +1,4 @@
-//! Peer-to-peer rollback netcode that survives dropouts and cheaters.
-//!
-//! Implement [`Game`], make a [`Session`], and pass it the time and the datagrams. It has no
-//! sockets, clock, threads or randomness of its own.
-
+#![doc = include_str!("../README.md")]
 #![deny(missing_docs)]
 
 mod bytes;

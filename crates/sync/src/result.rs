@@ -105,27 +105,40 @@ pub struct MalformedResult(serde_json::Error);
 
 /// Why a well-formed result proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
 #[non_exhaustive]
 pub enum InvalidResult {
+    /// The ruling at this index is forged, or from another race.
     #[error("ruling {0} of the log is not signed by a quorum of this roster")]
     UnprovedRuling(usize),
+    /// The log is cut short.
     #[error("the log does not end with an outcome")]
     NoOutcome,
+    /// The statement has been changed.
     #[error("the statement is not the one that the log leads to")]
     OtherStatement,
+    /// A seat is missing from the ranking, or in it twice.
     #[error("the ranking does not have every seat once")]
     BadRanking,
+    /// It is void, but lacks a good proof against this seat.
     #[error("nothing proves that seat {0} cheated")]
     UnprovedCheat(Seat),
+    /// This seat is among the signers twice.
     #[error("seat {0} signs twice")]
     RepeatedSigner(Seat),
+    /// This signer was removed, or never had a seat.
     #[error("seat {0} signs, but is not in the race")]
     Outsider(Seat),
+    /// This seat did not sign the statement.
     #[error("the signature of seat {0} is not good")]
     BadSignature(Seat),
+    /// The signers are not a quorum.
     #[error("{signed} seats signed, and it takes {needed}")]
-    TooFewSigners { signed: usize, needed: usize },
+    TooFewSigners {
+        /// How many signed.
+        signed: usize,
+        /// How many make a quorum.
+        needed: usize,
+    },
 }
 
 impl RaceResult {

@@ -71,12 +71,14 @@ pub struct Roster {
 
 /// Why some keys don't make a roster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
 pub enum RosterError {
+    /// There are this many, which is too few or too many.
     #[error("a roster needs 2 to {MAX_SEATS} keys, not {0}")]
     Size(usize),
+    /// The key at this index is malformed, or one that anyone could sign for.
     #[error("the key of seat {0} is not a usable Ed25519 public key")]
     BadKey(usize),
+    /// The key at this index is there twice.
     #[error("the key of seat {0} is also an earlier seat's")]
     RepeatedKey(usize),
 }

@@ -31,6 +31,11 @@ pub(super) struct Socket {
     emptied: Time,
 }
 
+// SAFETY: only the headers' raw pointers keep it from being `Send`. Those point into the headers' own
+// boxes, or are set anew by each call before the kernel reads them.
+#[allow(unsafe_code)]
+unsafe impl Send for Socket {}
+
 impl Socket {
     pub(super) fn new(socket: UdpSocket) -> io::Result<Socket> {
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;

@@ -53,16 +53,24 @@ pub struct Setup {
     pub life: Life,
     /// The settings.
     pub config: Config,
-    /// Give clones of one to sessions that share a process, and they share their signature checks.
+    /// `None` for a game. A simulator gives clones of one to its sessions, which then share checks.
     pub checked: Option<CheckedSignatures>,
+}
+
+impl Setup {
+    /// A setup with the default settings.
+    pub fn new(roster: Roster, key: SecretKey, life: Life) -> Setup {
+        Setup { roster, key, life, config: Config::default(), checked: None }
+    }
 }
 
 /// Why a session could not be made.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)]
 pub enum SetupError {
+    /// [`Setup::key`] has no seat.
     #[error("the key is not in the roster")]
     NotInRoster,
+    /// A value of [`Setup::config`] is out of its range.
     #[error("bad settings: {0}")]
     Config(&'static str),
 }
@@ -261,6 +269,11 @@ impl<G: Game> Session<G> {
         self.me
     }
 
+    /// Who is racing.
+    pub fn roster(&self) -> &Roster {
+        self.notary.roster()
+    }
+
     /// The game that was given to [`new`](Session::new).
     pub fn game(&self) -> &G {
         &self.game
@@ -272,6 +285,7 @@ impl<G: Game> Session<G> {
     }
 
     /// How many signatures it has made or checked.
+    #[doc(hidden)]
     pub fn public_key_operations(&self) -> u64 {
         self.notary.operations()
     }

@@ -1,0 +1,46 @@
+//! The usual way into a race: one call that leaves nothing to get in the wrong order.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::UdpSocket;
+
+use skidline_sync::{Config, Game, SecretKey, Session, Setup, SetupError, Statement};
+
+use crate::{DataFolder, Peer, RosterFile, Udp, fresh_life, now};
+
+/// Why [`Peer::join`] gave no peer.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum JoinError {
+    /// The data folder has this race's verified result, saved by an earlier process.
+    #[error("the race is over, and its result is in the data folder")]
+    AlreadyOver(Statement),
+    /// The key or the settings are wrong.
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    /// The socket can't be set up.
+    #[error("the socket can't be used: {0}")]
+    Socket(#[from] io::Error),
+}
+
+impl<G: Game> Peer<Session<G>, Udp> {
+    /// Joins a race over plain UDP, or after a crash rejoins it: the call is the same.
+    ///
+    /// `socket` should be bound to this seat's address in `roster`. The wait for the other players
+    /// begins now, so load the game first and [`tick`](Peer::tick) straight away.
+    pub fn join(
+        game: G,
+        config: Config,
+        key: SecretKey,
+        roster: &RosterFile,
+        socket: UdpSocket,
+        data: DataFolder,
+    ) -> Result<Self, JoinError> {
+        if let Some(statement) = data.saved_result(&roster.roster) {
+            return Err(JoinError::AlreadyOver(statement));
+        }
+        let udp = Udp::new(socket, roster.routes(&BTreeMap::new()))?;
+        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, fresh_life()) };
+        Ok(Peer::new(Session::new(game, setup, now())?, udp, data))
+    }
+}

@@ -1,0 +1,63 @@
+//! Joining a race, and the ways that is refused.
+
+use std::net::UdpSocket;
+
+use skidline_net::{DataFolder, JoinError, Peer, RosterFile, Udp, fresh_key};
+use skidline_sync::{Config, Frame, Game, Roster, Seat, Seats, SecretKey, Session, SetupError};
+
+/// Over after one frame.
+struct Blink;
+
+impl Game for Blink {
+    type State = bool;
+    type Input = bool;
+
+    fn start(&mut self) -> bool {
+        false
+    }
+    fn step(&mut self, over: &mut bool, _: Frame, _: &[Option<bool>]) {
+        *over = true;
+    }
+    fn save(&self, over: &bool, out: &mut Vec<u8>) {
+        out.push((*over).into());
+    }
+    fn load(&self, bytes: &[u8]) -> Option<bool> {
+        Some(bytes == [1])
+    }
+    fn ranking(&self, over: &bool) -> Option<Vec<Seat>> {
+        over.then(|| Seats::first(2).iter().collect())
+    }
+}
+
+fn socket() -> UdpSocket {
+    UdpSocket::bind("127.0.0.1:0").unwrap()
+}
+
+#[test]
+fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (keys, sockets) = ([fresh_key(), fresh_key()], [socket(), socket()]);
+    let roster = RosterFile {
+        roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public)).unwrap(),
+        addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
+    };
+    let join = |key: &SecretKey, socket| -> Result<Peer<Session<Blink>, Udp>, JoinError> {
+        let data = DataFolder::open(&folder.path().join(key.public().to_string())).unwrap();
+        Peer::join(Blink, Config::default(), key.clone(), &roster, socket, data)
+    };
+    let stranger = join(&fresh_key(), socket());
+    assert!(matches!(stranger, Err(JoinError::Setup(SetupError::NotInRoster))));
+
+    std::thread::scope(|scope| {
+        for (key, socket) in keys.iter().zip(sockets) {
+            let mut peer = join(key, socket).unwrap();
+            scope.spawn(move || {
+                while let Some(wake) = peer.tick(false).unwrap().wake {
+                    peer.wait(wake).unwrap();
+                }
+            });
+        }
+    });
+    let again = join(&keys[0], socket());
+    assert!(matches!(again, Err(JoinError::AlreadyOver(statement)) if statement.race == "blink"));
+}
