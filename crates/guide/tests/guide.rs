@@ -1,0 +1,23 @@
+//! The guide does what it says.
+
+use std::process::Command;
+
+#[test]
+fn it_is_under_a_hundred_lines() {
+    let lines = include_str!(concat!(env!("OUT_DIR"), "/guide.rs")).lines().count();
+    assert!(lines < 100, "{lines}");
+}
+
+#[test]
+fn three_players_verify_the_same_result() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut guide = Command::new(env!("CARGO_BIN_EXE_skidline-guide"));
+    let output = guide.current_dir(&folder).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8(output.stdout).unwrap();
+    let outcomes: Vec<_> =
+        said.lines().filter_map(|line| Some(line.split_once(" verified ")?.1)).collect();
+    assert_eq!(outcomes, [outcomes[0]; 3]);
+    assert!(outcomes[0].starts_with("Finished") && said.contains("ding!"), "{said}");
+    assert!(folder.path().join("coins/seat-2/result.json").exists());
+}
