@@ -1,0 +1,104 @@
+// One player in a race of rowing boats: race KEY ROSTER DATA
+//
+// Each seat's input is how hard it pulls, and the first boat past the line ends the race.
+
+#include <stdio.h>
+#include <stdlib.h>
+
+#include "skidline.h"
+
+enum { SEATS = 4, LINE = 400000, STRONGEST = 2000 };
+
+typedef struct {
+    uint32_t distance[SEATS];
+} River;
+
+static void start(void *user, void *state) {
+    (void)user, (void)state; // All zeros will do.
+}
+
+static void step(void *user, void *state, int32_t frame, const SkidlineInput *inputs) {
+    (void)user, (void)frame;
+    River *river = state;
+    for (int seat = 0; seat < SEATS; seat++)
+        river->distance[seat] += inputs[seat].bits < STRONGEST ? inputs[seat].bits : STRONGEST;
+}
+
+static bool ranking(void *user, const void *state, uint8_t *seats) {
+    (void)user;
+    const uint32_t *distance = ((const River *)state)->distance;
+    for (uint8_t seat = 0; seat < SEATS; seat++) {
+        int place = seat;
+        for (; place > 0 && distance[seats[place - 1]] < distance[seat]; place--)
+            seats[place] = seats[place - 1];
+        seats[place] = seat;
+    }
+    return distance[seats[0]] >= LINE;
+}
+
+static void settled(void *user, const void *state, int32_t frame, const SkidlineInput *inputs) {
+    (void)user, (void)state, (void)inputs;
+    if (frame % 60 == 0) printf("frame %d is final\n", frame);
+}
+
+static void notice(void *user, const SkidlineEvent *event) {
+    (void)user;
+    if (event->kind == SKIDLINE_EVENT_KIND_LINK_UP) printf("seat %d is here\n", event->seat);
+    if (event->kind == SKIDLINE_EVENT_KIND_LOADED) printf("rejoined from frame %d\n", event->frame);
+    if (event->kind == SKIDLINE_EVENT_KIND_DIVERGED) printf("diverged by frame %d\n", event->frame);
+}
+
+static uint64_t rower(void *user, int32_t frame, uint8_t seat) {
+    (void)user;
+    return 500 + 100 * seat + frame / 10 % 5 * 100;
+}
+
+static void check(SkidlineCode code) {
+    if (code == SKIDLINE_CODE_OK) return;
+    fprintf(stderr, "%s\n", skidline_last_error());
+    exit(1);
+}
+
+static void race(SkidlinePeer peer) {
+    uint8_t seat;
+    check(skidline_peer_seat(peer, &seat));
+    uint64_t pull = 0;
+    River river = {0};
+    for (SkidlineTick tick = {0}; !tick.done; check(skidline_peer_wait(peer))) {
+        check(skidline_peer_tick(peer, pull, &tick));
+        if (tick.show == SKIDLINE_NO_FRAME) continue;
+        check(skidline_peer_screen(peer, &river, sizeof river)); // A game would draw it here.
+        pull = rower(NULL, tick.show, seat);
+    }
+    SkidlineStats stats;
+    check(skidline_peer_stats(peer, &stats));
+    printf("rowed %u, and sent %llu bytes\n", river.distance[seat], (unsigned long long)stats.sent_bytes);
+}
+
+int main(int argc, char **argv) {
+    if (argc != 4) return fputs("usage: race KEY ROSTER DATA\n", stderr), 2;
+    setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
+    SkidlineGame game = {.state_size = sizeof(River), .seats = SEATS, .start = start, .step = step,
+                         .ranking = ranking, .settled = settled, .notice = notice};
+    check(skidline_check_determinism(&game, 1000, rower));
+
+    SkidlineOptions options = {.key_path = argv[1], .roster_path = argv[2], .data_path = argv[3]};
+    SkidlinePeer peer;
+    SkidlineCode joined = skidline_peer_join(&game, &options, &peer);
+    if (joined != SKIDLINE_CODE_ALREADY_OVER) {
+        check(joined);
+        race(peer);
+        check(skidline_peer_free(peer));
+    }
+
+    char result_path[4096];
+    snprintf(result_path, sizeof result_path, "%s/result.json", options.data_path);
+    SkidlineStatement result;
+    check(skidline_verify(result_path, options.roster_path, &result));
+    printf("verified: frame %d, hash ", result.frame);
+    for (size_t at = 0; at < sizeof result.hash; at++) printf("%02x", result.hash[at]);
+    printf(", ranking");
+    for (int place = 0; place < result.seats; place++) printf(" %d", result.ranking[place]);
+    puts("");
+    return result.finished ? 0 : 1;
+}

@@ -1,0 +1,90 @@
+//! What stands between C and Rust: error codes, checks on pointers, and a net under panics.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, c_char};
+use std::fmt::Display;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+
+/// How a call went.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Code {
+    Ok,
+    /// A pointer is null, or a value is out of its range.
+    BadArgument,
+    /// The handle was never given out, or has been freed.
+    BadHandle,
+    /// The peer is in another call: this one came from its callback, or from another thread.
+    Busy,
+    /// There is nothing of the kind yet.
+    NotYet,
+    /// A file or the socket can't be used.
+    Io,
+    /// The data folder already has this race's result.
+    AlreadyOver,
+    /// The result doesn't verify, or the game isn't deterministic.
+    Invalid,
+    /// A bug in the library, or a callback broke its contract. The peer can only be freed.
+    Broken,
+}
+
+pub struct Failure(pub Code, pub String);
+
+impl Code {
+    /// A failure of this kind.
+    pub fn of(self, problem: impl Display) -> Failure {
+        Failure(self, problem.to_string())
+    }
+}
+
+thread_local! {
+    static LAST_ERROR: RefCell<CString> = RefCell::default();
+}
+
+/// A sentence on this thread's last error. Never null, and good until its next failing call.
+#[unsafe(no_mangle)]
+pub extern "C" fn skidline_last_error() -> *const c_char {
+    LAST_ERROR.try_with(|text| text.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+/// Runs the body of an exported function, and turns a failure or a panic into its code.
+pub fn guard(body: impl FnOnce() -> Result<(), Failure>) -> Code {
+    let outcome = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        Err(Code::Broken.of(text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic")))
+    });
+    let Err(Failure(code, text)) = outcome else { return Code::Ok };
+    // It is gone if the thread is exiting.
+    let _ = LAST_ERROR.try_with(|last| last.replace(CString::new(text).unwrap_or_default()));
+    code
+}
+
+pub fn usable<T>(pointer: *const T, name: &str) -> Result<(), Failure> {
+    if pointer.is_null() || !pointer.is_aligned() {
+        return Err(Code::BadArgument.of(format_args!("{name} is null or misaligned")));
+    }
+    Ok(())
+}
+
+pub unsafe fn read<T: Copy>(pointer: *const T, name: &str) -> Result<T, Failure> {
+    usable(pointer, name).map(|()| unsafe { pointer.read() })
+}
+
+/// Checks `out` before `make` has any effect, and fills it only on success.
+pub unsafe fn fill<T>(out: *mut T, make: impl FnOnce() -> Result<T, Failure>) -> Code {
+    guard(|| {
+        usable(out, "out")?;
+        make().map(|value| unsafe { out.write(value) })
+    })
+}
+
+pub unsafe fn text<'a>(pointer: *const c_char, name: &str) -> Result<&'a str, Failure> {
+    usable(pointer, name)?;
+    let text = unsafe { CStr::from_ptr(pointer) }.to_str();
+    text.map_err(|_| Code::BadArgument.of(format_args!("{name} is not UTF-8")))
+}
+
+pub unsafe fn path<'a>(pointer: *const c_char, name: &str) -> Result<&'a Path, Failure> {
+    unsafe { text(pointer, name) }.map(Path::new)
+}

@@ -1,0 +1,58 @@
+//! The session's events, flattened for C.
+
+use skidline_sync::{self as sync, Change, Frame, Seat};
+
+use crate::game::NO_FRAME;
+
+/// What happened. Later versions may add kinds.
+#[repr(C)]
+pub enum EventKind {
+    /// Datagrams have begun to come straight from the seat, for the first time or again.
+    LinkUp,
+    /// None has for half a second. The seat may still be racing, through the other peers.
+    LinkDown,
+    /// From the frame, the seat's inputs don't count. It may come back.
+    Suspended,
+    /// From the frame, they count again.
+    Readmitted,
+    /// From the frame, the seat is out for good.
+    Removed,
+    /// A quorum has signed the state at the frame.
+    Certified,
+    /// This peer gave up its state for the certified one at the frame.
+    Loaded,
+    /// This peer's state at the frame was wrong. The data folder gets the evidence.
+    Diverged,
+}
+
+/// News from the session.
+#[repr(C)]
+pub struct Event {
+    pub kind: EventKind,
+    /// 0 if the kind names no seat.
+    pub seat: u8,
+    /// SKIDLINE_NO_FRAME if the kind names no frame, or for the starting state.
+    pub frame: i32,
+}
+
+impl Event {
+    pub fn of(event: &sync::Event<u64>) -> Option<Event> {
+        let (kind, seat, frame): (_, Option<Seat>, _) = match *event {
+            sync::Event::LinkUp(seat) => (EventKind::LinkUp, Some(seat), Frame(NO_FRAME)),
+            sync::Event::LinkDown(seat) => (EventKind::LinkDown, Some(seat), Frame(NO_FRAME)),
+            sync::Event::Ruled { seat, change, frame, .. } => {
+                let kind = match change {
+                    Change::Suspend => EventKind::Suspended,
+                    Change::Readmit => EventKind::Readmitted,
+                    Change::Remove => EventKind::Removed,
+                };
+                (kind, Some(seat), frame)
+            }
+            sync::Event::Certified(certified) => (EventKind::Certified, None, certified.frame),
+            sync::Event::Loaded { snapshot, .. } => (EventKind::Loaded, None, snapshot.frame),
+            sync::Event::Diverged(ref divergence) => (EventKind::Diverged, None, divergence.frame),
+            _ => return None,
+        };
+        Some(Event { kind, seat: seat.map_or(0, u8::from), frame: frame.0 })
+    }
+}

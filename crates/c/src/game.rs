@@ -1,0 +1,179 @@
+//! A game made of C callbacks, whose state is one flat block of bytes.
+
+use std::ffi::c_void;
+
+use skidline_sync::{self as sync, Frame, Seat, Seats};
+
+use crate::boundary::{Code, Failure, guard, read};
+use crate::event::Event;
+
+/// The most seats a race can have.
+pub const MAX_SEATS: usize = 8;
+const _: () = assert!(MAX_SEATS == sync::MAX_SEATS);
+/// Stands for no frame at all.
+pub const NO_FRAME: i32 = -1;
+const LARGEST_STATE: usize = 1 << 28;
+
+/// What one seat does in one frame.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct Input {
+    /// What the seat gave skidline_peer_tick, or a guess at it. A cheater can send any bits.
+    pub bits: u64,
+    /// False, with bits of 0, while the seat has dropped out.
+    pub counts: bool,
+}
+
+/// A deterministic game. Its callbacks run inside calls to the library, and must return normally.
+///
+/// The state is copied, hashed and sent as it is. So it holds no pointers, its padding stays zero,
+/// and every platform in a race must lay it out alike. It is aligned to 16 bytes.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Game {
+    /// Passed to each callback. It must outlive the peer.
+    pub user: *mut c_void,
+    /// From 1 byte to 256 MiB.
+    pub state_size: usize,
+    /// How many seats the game has, as the roster must.
+    pub seats: usize,
+    /// Fills in the state before frame 0, which comes zeroed.
+    pub start: Option<unsafe extern "C" fn(user: *mut c_void, state: *mut c_void)>,
+    /// Simulates a frame, with an input for each seat. It may be rolled back, so play no sounds.
+    pub step: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *mut c_void,
+            frame: i32,
+            inputs: *const Input,
+        ),
+    >,
+    /// False until the race is over. Then it writes every seat once, winner first.
+    pub ranking: Option<
+        unsafe extern "C" fn(user: *mut c_void, state: *const c_void, seats: *mut u8) -> bool,
+    >,
+    /// Optional: the frame in which a seat crossed the line, or SKIDLINE_NO_FRAME. It keeps its
+    /// place if it drops out after that.
+    pub finished_at:
+        Option<unsafe extern "C" fn(user: *mut c_void, state: *const c_void, seat: u8) -> i32>,
+    /// Optional: this frame is final. After a load it goes on from there, so may skip or repeat.
+    pub settled: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *const c_void,
+            frame: i32,
+            inputs: *const Input,
+        ),
+    >,
+    /// Optional: news to show.
+    pub notice: Option<unsafe extern "C" fn(user: *mut c_void, event: *const Event)>,
+}
+
+// SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from.
+unsafe impl Send for Game {}
+
+#[repr(C, align(16))]
+#[derive(Clone, Copy)]
+pub struct Block([u8; 16]);
+
+impl Game {
+    pub unsafe fn checked(game: *const Game) -> Result<Game, Failure> {
+        let game = unsafe { read(game, "game") }?;
+        let problem = if game.start.is_none() || game.step.is_none() || game.ranking.is_none() {
+            "the game needs start, step and ranking"
+        } else if !(1..=LARGEST_STATE).contains(&game.state_size) {
+            "state_size is not between 1 byte and 256 MiB"
+        } else if !(2..=MAX_SEATS).contains(&game.seats) {
+            "seats is not between 2 and 8"
+        } else {
+            return Ok(game);
+        };
+        Err(Code::BadArgument.of(problem))
+    }
+
+    fn zeroed(&self) -> Vec<Block> {
+        vec![Block([0; _]); self.state_size.div_ceil(size_of::<Block>())]
+    }
+}
+
+fn flatten(inputs: &[Option<u64>]) -> [Input; MAX_SEATS] {
+    let input = |seat| inputs.get(seat).copied().flatten();
+    std::array::from_fn(|at| Input { bits: input(at).unwrap_or(0), counts: input(at).is_some() })
+}
+
+// SAFETY, throughout: a state has `state_size` bytes or more, and an array has `MAX_SEATS` items.
+impl sync::Game for Game {
+    type State = Vec<Block>;
+    type Input = u64;
+
+    fn start(&mut self) -> Vec<Block> {
+        let mut state = self.zeroed();
+        unsafe { self.start.expect("checked")(self.user, state.as_mut_ptr().cast()) };
+        state
+    }
+
+    fn step(&mut self, state: &mut Vec<Block>, frame: Frame, inputs: &[Option<u64>]) {
+        let (step, inputs) = (self.step.expect("checked"), flatten(inputs));
+        unsafe { step(self.user, state.as_mut_ptr().cast(), frame.0, inputs.as_ptr()) };
+    }
+
+    fn save(&self, state: &Vec<Block>, out: &mut Vec<u8>) {
+        out.extend(unsafe {
+            std::slice::from_raw_parts(state.as_ptr().cast::<u8>(), self.state_size)
+        });
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<Vec<Block>> {
+        let mut state = self.zeroed();
+        for (block, bytes) in state.iter_mut().zip(bytes.chunks(size_of::<Block>())) {
+            block.0[..bytes.len()].copy_from_slice(bytes);
+        }
+        (bytes.len() == self.state_size).then_some(state)
+    }
+
+    fn ranking(&self, state: &Vec<Block>) -> Option<Vec<Seat>> {
+        let (ranking, mut seats) = (self.ranking.expect("checked"), [u8::MAX; MAX_SEATS]);
+        unsafe { ranking(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) }.then(|| {
+            let ranked = seats[..self.seats].iter().filter_map(|&seat| Seat::new(seat.into()));
+            let whole = ranked.clone().collect::<Seats>() == Seats::first(self.seats);
+            assert!(whole, "the game's ranking does not have every seat once");
+            ranked.collect()
+        })
+    }
+
+    fn finished_at(&self, state: &Vec<Block>, seat: Seat) -> Option<Frame> {
+        let frame = unsafe { self.finished_at?(self.user, state.as_ptr().cast(), seat.into()) };
+        (frame > NO_FRAME).then_some(Frame(frame))
+    }
+
+    fn settled(&mut self, frame: Frame, inputs: &[Option<u64>], state: &Vec<Block>) {
+        if let Some(settled) = self.settled {
+            unsafe { settled(self.user, state.as_ptr().cast(), frame.0, flatten(inputs).as_ptr()) };
+        }
+    }
+
+    fn notice(&mut self, event: sync::Event<u64>) {
+        if let Some((notice, event)) = self.notice.zip(Event::of(&event)) {
+            unsafe { notice(self.user, &event) };
+        }
+    }
+}
+
+/// Plays the game alone, rolling it back on every frame, with inputs that `input` makes up.
+///
+/// If a frame comes out differently, the code is INVALID and the error names the frame and byte.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn skidline_check_determinism(
+    game: *const Game,
+    frames: u32,
+    input: Option<unsafe extern "C" fn(user: *mut c_void, frame: i32, seat: u8) -> u64>,
+) -> Code {
+    guard(|| {
+        let mut game = unsafe { Game::checked(game) }?;
+        let input = input.ok_or_else(|| Code::BadArgument.of("input is null"))?;
+        let Game { user, seats, .. } = game;
+        let input = |frame: Frame, seat: Seat| Some(unsafe { input(user, frame.0, seat.into()) });
+        let checked = sync::check_determinism(&mut game, seats, frames, input);
+        checked.map(drop).map_err(|found| Code::Invalid.of(found))
+    })
+}

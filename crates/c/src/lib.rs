@@ -1,0 +1,18 @@
+//! A C interface, for engines not written in Rust. `include/skidline.h` is generated from it.
+//!
+//! Each function only checks its arguments and converts, inside [`boundary::guard`].
+
+#![allow(unsafe_code)]
+// The header's first lines give the one rule for all pointers.
+#![allow(clippy::missing_safety_doc)]
+
+#[cfg(panic = "abort")]
+compile_error!("panics are caught at the boundary, so they must unwind");
+
+mod boundary;
+mod event;
+mod game;
+mod handles;
+mod peer;
+mod race;
+mod stats;

@@ -1,0 +1,139 @@
+//! What comes before and after a race: keys, settings, and verifying the result.
+
+use std::ffi::c_char;
+use std::time::Duration;
+
+use skidline_net::{RosterFile, create_key};
+use skidline_sync::{self as sync, Outcome, RaceResult};
+
+use crate::boundary::{Code, Failure, fill, path};
+use crate::game::{MAX_SEATS, NO_FRAME};
+
+/// A public key as a roster has it: 64 hex digits, and a zero.
+#[repr(C)]
+pub struct PublicKey {
+    pub hex: [c_char; 65],
+}
+
+/// Draws a secret key into a new file that only its owner can read.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn skidline_create_key(key_path: *const c_char, out: *mut PublicKey) -> Code {
+    let create = || {
+        let key =
+            create_key(unsafe { path(key_path, "key_path") }?).map_err(|it| Code::Io.of(it))?;
+        let mut digits = key.public().to_string().into_bytes().into_iter();
+        Ok(PublicKey { hex: std::array::from_fn(|_| digits.next().unwrap_or(0) as c_char) })
+    };
+    unsafe { fill(out, create) }
+}
+
+/// How a race is run. Every peer must use the same first four values.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Config {
+    /// Frames from reading the controls to the frame they count in. At most 30.
+    pub input_delay: u8,
+    /// The deepest rollback. At most 16.
+    pub max_rollback: u8,
+    /// Frames between checkpoints. From 60 to 600.
+    pub checkpoint_interval: u16,
+    /// How long a peer may be away and still come back.
+    pub rejoin_window_ms: u32,
+    /// How long to wait for every seat before starting without some.
+    pub lobby_wait_ms: u32,
+    /// How long to go on without a quorum before giving up.
+    pub quorum_wait_ms: u32,
+    /// The most that this peer may upload. At least 100.
+    pub uplink_kbit: u32,
+}
+
+impl From<Config> for sync::Config {
+    fn from(config: Config) -> sync::Config {
+        let span = |ms: u32| Duration::from_millis(ms.into());
+        sync::Config {
+            input_delay: config.input_delay,
+            max_rollback: config.max_rollback,
+            checkpoint_interval: config.checkpoint_interval,
+            rejoin_window: span(config.rejoin_window_ms),
+            lobby_wait: span(config.lobby_wait_ms),
+            quorum_wait: span(config.quorum_wait_ms),
+            uplink_kbit: config.uplink_kbit,
+        }
+    }
+}
+
+/// Gives the default settings.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn skidline_default_config(out: *mut Config) -> Code {
+    let default = || {
+        let config = sync::Config::default();
+        Ok(Config {
+            input_delay: config.input_delay,
+            max_rollback: config.max_rollback,
+            checkpoint_interval: config.checkpoint_interval,
+            rejoin_window_ms: config.rejoin_window.as_millis() as u32,
+            lobby_wait_ms: config.lobby_wait.as_millis() as u32,
+            quorum_wait_ms: config.quorum_wait.as_millis() as u32,
+            uplink_kbit: config.uplink_kbit,
+        })
+    };
+    unsafe { fill(out, default) }
+}
+
+/// What a result proves.
+#[repr(C)]
+#[derive(Default)]
+pub struct Statement {
+    /// The race was run to the end. If not, it is void.
+    pub finished: bool,
+    /// If void, the seat that is proved to have cheated.
+    pub cheater: u8,
+    /// How many seats `ranking` has: none if void.
+    pub seats: u8,
+    /// Winner first.
+    pub ranking: [u8; MAX_SEATS],
+    /// By seat, whether it was removed.
+    pub removed: [bool; MAX_SEATS],
+    /// The last frame, or SKIDLINE_NO_FRAME if void.
+    pub frame: i32,
+    /// The BLAKE3 hash of the state at that frame.
+    pub hash: [u8; 32],
+}
+
+impl From<sync::Statement> for Statement {
+    fn from(proved: sync::Statement) -> Statement {
+        let mut out = Statement { frame: NO_FRAME, ..Statement::default() };
+        proved.removed.iter().for_each(|seat| out.removed[seat.index()] = true);
+        match proved.outcome {
+            Outcome::Void { cheater } => out.cheater = cheater.into(),
+            Outcome::Finished { frame, hash, ranking } => {
+                (out.finished, out.frame, out.hash) = (true, frame.0, hash.0);
+                out.seats = ranking.len() as u8;
+                out.ranking.iter_mut().zip(ranking).for_each(|(place, seat)| *place = seat.into());
+            }
+        }
+        out
+    }
+}
+
+pub unsafe fn read_roster(roster_path: *const c_char) -> Result<RosterFile, Failure> {
+    RosterFile::read(unsafe { path(roster_path, "roster_path") }?).map_err(|it| Code::Io.of(it))
+}
+
+/// Checks a result file, such as result.json in a data folder, trusting only the roster.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn skidline_verify(
+    result_path: *const c_char,
+    roster_path: *const c_char,
+    out: *mut Statement,
+) -> Code {
+    let verify = || {
+        let (file, roster) =
+            unsafe { (path(result_path, "result_path")?, read_roster(roster_path)?) };
+        let json = std::fs::read_to_string(file)
+            .map_err(|error| Code::Io.of(format_args!("result {}: {error}", file.display())))?;
+        let result = RaceResult::from_json(&json).map_err(|it| Code::Invalid.of(it))?;
+        Ok(result.verify(&roster.roster).map_err(|it| Code::Invalid.of(it))?.into())
+    };
+    unsafe { fill(out, verify) }
+}

@@ -1,0 +1,57 @@
+//! Figures for a network readout.
+
+use crate::boundary::{Code, fill};
+use crate::game::MAX_SEATS;
+use crate::handles::{self, Peer};
+
+/// The link to one other seat. All zero for this peer's own seat.
+#[repr(C)]
+pub struct LinkStats {
+    /// The least recent round trip, or 0 until it has been measured.
+    pub round_trip_us: u32,
+    /// The share of recent frames whose datagram never came, from 0 to 1.
+    pub loss: f32,
+    /// A datagram has come straight from the seat in the last half second.
+    pub in_touch: bool,
+    /// The seat is asked to send its inputs twice.
+    pub doubled: bool,
+    /// Other peers are asked to pass on its inputs.
+    pub relayed: bool,
+}
+
+/// Each link by seat, and totals since joining.
+#[repr(C)]
+pub struct Stats {
+    pub links: [LinkStats; MAX_SEATS],
+    pub rollbacks: u64,
+    pub rolled_back_frames: u64,
+    pub stalls: u64,
+    pub stalled_frames: u64,
+    /// Without UDP and IP headers.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// Gives the figures. Cheap enough for every frame.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn skidline_peer_stats(peer: Peer, out: *mut Stats) -> Code {
+    let stats = || {
+        let stats = handles::with(peer, |seated| Ok(seated.peer.session().stats()))?;
+        Ok(Stats {
+            links: stats.links.0.map(Option::unwrap_or_default).map(|link| LinkStats {
+                round_trip_us: link.round_trip.unwrap_or_default().as_micros() as u32,
+                loss: link.loss,
+                in_touch: link.in_touch,
+                doubled: link.doubled,
+                relayed: link.relayed,
+            }),
+            rollbacks: stats.rollbacks,
+            rolled_back_frames: stats.rolled_back_frames,
+            stalls: stats.stalls,
+            stalled_frames: stats.stalled_frames,
+            sent_bytes: stats.sent_bytes,
+            received_bytes: stats.received_bytes,
+        })
+    };
+    unsafe { fill(out, stats) }
+}

@@ -1,0 +1,160 @@
+// Every wrong call gets an error, and none crashes. Run in an empty folder.
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "skidline.h"
+
+#define EXPECT(code, call) expect(SKIDLINE_CODE_##code == (call), #call)
+#define SAYS(words) expect(strstr(skidline_last_error(), words) != NULL, words)
+
+static void expect(bool holds, const char *what) {
+    if (holds) return;
+    fprintf(stderr, "unexpected: %s (last error: %s)\n", what, skidline_last_error());
+    exit(1);
+}
+
+static SkidlinePeer peer;
+static int meddled;
+static uint8_t outside;
+
+static void start(void *user, void *state) {
+    (void)user;
+    expect((uintptr_t)state % 16 == 0 && *(uint8_t *)state == 0, "an aligned, zeroed state");
+}
+
+static void step(void *user, void *state, int32_t frame, const SkidlineInput *inputs) {
+    (void)inputs;
+    *(uint8_t *)state = frame + (user && frame >= 3 ? outside++ % 2 : 0);
+}
+
+// After ten frames, seat 0 comes both first and second.
+static bool ranking(void *user, const void *state, uint8_t *seats) {
+    (void)user;
+    seats[0] = seats[1] = 0;
+    return *(const uint8_t *)state >= 10;
+}
+
+static void meddle(void *user, const SkidlineEvent *event) {
+    (void)user, (void)event;
+    SkidlineTick tick;
+    EXPECT(BUSY, skidline_peer_tick(peer, 0, &tick));
+    EXPECT(BUSY, skidline_peer_free(peer));
+    meddled++;
+}
+
+static uint64_t idle(void *user, int32_t frame, uint8_t seat) {
+    (void)user, (void)frame, (void)seat;
+    return 0;
+}
+
+static const SkidlineGame GAME = {.state_size = 1, .seats = 2, .start = start, .step = step, .ranking = ranking};
+static const SkidlineOptions OPTIONS = {.key_path = "0.key", .roster_path = "roster.json", .data_path = "0"};
+
+static void write_roster(const char *address) {
+    SkidlinePublicKey keys[2];
+    EXPECT(BAD_ARGUMENT, skidline_create_key("0.key", NULL));
+    EXPECT(BAD_ARGUMENT, skidline_create_key(NULL, &keys[0]));
+    EXPECT(BAD_ARGUMENT, skidline_create_key("\xff", &keys[0]));
+    EXPECT(OK, skidline_create_key("0.key", &keys[0]));
+    EXPECT(IO, skidline_create_key("0.key", &keys[1]));
+    EXPECT(OK, skidline_create_key("1.key", &keys[1]));
+    FILE *file = fopen("roster.json", "w");
+    fprintf(file, "{\"race\": \"misuse\", \"keys\": [\"%s\", \"%s\"], \"addresses\": [\"%s\"]}", keys[0].hex,
+            keys[1].hex, address);
+    fclose(file);
+}
+
+#define REFUSED(code, change)                                     \
+    do {                                                          \
+        SkidlineGame game = GAME;                                 \
+        SkidlineOptions options = OPTIONS;                        \
+        change;                                                   \
+        EXPECT(code, skidline_peer_join(&game, &options, &peer)); \
+    } while (0)
+
+static void bad_joins(void) {
+    SkidlineConfig config;
+    EXPECT(BAD_ARGUMENT, skidline_default_config(NULL));
+    EXPECT(OK, skidline_default_config(&config));
+    config.input_delay = 200;
+    EXPECT(BAD_ARGUMENT, skidline_peer_join(NULL, &OPTIONS, &peer));
+    EXPECT(BAD_ARGUMENT, skidline_peer_join(&GAME, NULL, &peer));
+    EXPECT(BAD_ARGUMENT, skidline_peer_join(&GAME, &OPTIONS, NULL));
+    REFUSED(BAD_ARGUMENT, game.step = NULL);
+    REFUSED(BAD_ARGUMENT, game.state_size = 0);
+    REFUSED(BAD_ARGUMENT, game.state_size = SIZE_MAX);
+    REFUSED(BAD_ARGUMENT, game.seats = 3);
+    REFUSED(BAD_ARGUMENT, options.data_path = NULL);
+    REFUSED(BAD_ARGUMENT, options.listen = "nowhere");
+    REFUSED(BAD_ARGUMENT, options.key_path = "1.key");
+    REFUSED(IO, options.roster_path = "missing");
+    REFUSED(BAD_ARGUMENT, options.config = &config);
+    SAYS("input_delay");
+}
+
+static void all_refuse(SkidlineCode code, SkidlinePeer handle) {
+    SkidlineTick tick;
+    SkidlineStats stats;
+    uint8_t byte;
+    SkidlineCode codes[] = {skidline_peer_tick(handle, 0, &tick),  skidline_peer_wait(handle),
+                            skidline_peer_stats(handle, &stats),   skidline_peer_seat(handle, &byte),
+                            skidline_peer_screen(handle, &byte, 1), skidline_peer_leave(handle)};
+    for (size_t at = 0; at < sizeof codes / sizeof *codes; at++) expect(codes[at] == code, "a refusal");
+}
+
+// Two peers race until the first finds the bad ranking, which panics deep inside its tick.
+static void bad_calls(void) {
+    SkidlineGame meddler = GAME;
+    meddler.notice = meddle;
+    SkidlineOptions options = {.key_path = "1.key", .roster_path = "roster.json", .data_path = "1", .listen = "127.0.0.1:0"};
+    SkidlinePeer other;
+    EXPECT(OK, skidline_peer_join(&meddler, &OPTIONS, &peer));
+    EXPECT(OK, skidline_peer_join(&GAME, &options, &other));
+    uint8_t state[2];
+    EXPECT(OK, skidline_peer_wait(peer));
+    EXPECT(NOT_YET, skidline_peer_screen(peer, state, 1));
+    EXPECT(BAD_ARGUMENT, skidline_peer_screen(peer, state, 2));
+    EXPECT(BAD_ARGUMENT, skidline_peer_screen(peer, NULL, 1));
+    EXPECT(BAD_ARGUMENT, skidline_peer_tick(peer, 0, NULL));
+    EXPECT(BAD_ARGUMENT, skidline_peer_stats(peer, NULL));
+    EXPECT(BAD_ARGUMENT, skidline_peer_seat(peer, NULL));
+
+    SkidlineTick tick;
+    SkidlineCode code;
+    while ((code = skidline_peer_tick(peer, 0, &tick)) == SKIDLINE_CODE_OK && !tick.done) {
+        skidline_peer_tick(other, 0, &tick);
+        EXPECT(OK, skidline_peer_wait(peer));
+    }
+    EXPECT(BROKEN, code);
+    SAYS("every seat once");
+    expect(meddled > 0, "calls from a callback");
+    all_refuse(SKIDLINE_CODE_BROKEN, peer);
+    EXPECT(OK, skidline_peer_free(peer));
+    EXPECT(OK, skidline_peer_free(other));
+    EXPECT(BAD_HANDLE, skidline_peer_free(peer));
+    all_refuse(SKIDLINE_CODE_BAD_HANDLE, peer);
+    all_refuse(SKIDLINE_CODE_BAD_HANDLE, 0);
+}
+
+int main(int argc, char **argv) {
+    expect(argc == 2, "usage: misuse IP:PORT");
+    expect(*skidline_last_error() == 0, "no error yet");
+    write_roster(argv[1]);
+    bad_joins();
+    bad_calls();
+
+    SkidlineStatement statement;
+    EXPECT(BAD_ARGUMENT, skidline_verify(NULL, "roster.json", &statement));
+    EXPECT(IO, skidline_verify("missing", "roster.json", &statement));
+    EXPECT(INVALID, skidline_verify("roster.json", "roster.json", &statement));
+
+    SkidlineGame leaky = GAME;
+    leaky.user = &leaky;
+    EXPECT(BAD_ARGUMENT, skidline_check_determinism(&GAME, 5, NULL));
+    EXPECT(OK, skidline_check_determinism(&GAME, 5, idle));
+    EXPECT(INVALID, skidline_check_determinism(&leaky, 5, idle));
+    SAYS("differs after a rollback");
+    return 0;
+}
