@@ -71,8 +71,6 @@ impl Topic {
 
 /// One seat can replace a message no more often than this, so it can't keep everyone relaying.
 const REPLACE: Duration = Duration::from_millis(80);
-/// Beats in which a pressing message is repeated, enough to outlast most outages.
-const PRESSING_REPEATS: u32 = 5;
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
 
@@ -208,13 +206,25 @@ impl Board {
     }
 
     /// Adds what is due on `link`, this peer's own messages first, until the packet has `limit` bytes.
-    pub fn write(&mut self, link: &Link, packet: &mut Packet, limit: usize, now: Time) {
+    ///
+    /// Seals and votes go again in each of the next `repeats` beats.
+    pub fn write(
+        &mut self,
+        link: &Link,
+        packet: &mut Packet,
+        limit: usize,
+        repeats: u32,
+        now: Time,
+    ) {
         for own in [true, false] {
             for post in self.posts.iter_mut().filter(|post| post.own == own) {
                 // A peer that never gets its own vote out is removed, so a full line can't stop that.
                 let affordable =
                     packet.len() < limit || own && post.deliveries[link.seat].sends == 0;
-                if affordable && post.is_due(link, now) && packet.push_encoded(&post.encoded) {
+                if affordable
+                    && post.is_due(link, repeats, now)
+                    && packet.push_encoded(&post.encoded)
+                {
                     let delivery = &mut post.deliveries[link.seat];
                     (delivery.sends, delivery.since) = (delivery.sends.saturating_add(1), now);
                 }
@@ -224,7 +234,7 @@ impl Board {
 }
 
 impl Post {
-    fn is_due(&self, link: &Link, now: Time) -> bool {
+    fn is_due(&self, link: &Link, repeats: u32, now: Time) -> bool {
         if !self.lacking.contains(link.seat) {
             return false;
         }
@@ -237,7 +247,7 @@ impl Post {
         let wait = match sends {
             0 if first_hand => Duration::ZERO,
             0 => answer_due + 3 * FRAME,
-            1..=PRESSING_REPEATS if first_hand && pressing => FRAME * 3 / 4,
+            sends if sends <= repeats && first_hand && pressing => FRAME * 3 / 4,
             sends => answer_due * (1 + sends.min(12) / 4),
         };
         now - since >= wait

@@ -60,6 +60,8 @@ pub struct Link {
     distrusted_until: Time,
     far: Option<FarEnd>,
     pub owed: Owed,
+    /// When the old inputs sent so far will have been paid for. A new life doesn't clear the debt.
+    pub backlog_paid: Time,
     pub margin: Margin,
     pub passed: PerSeat<Passed>,
 }
@@ -126,6 +128,7 @@ impl Link {
             distrusted_until: Time::default(),
             far: None,
             owed: Owed::default(),
+            backlog_paid: Time::default(),
             margin: Margin::default(),
             passed: PerSeat::default(),
         }

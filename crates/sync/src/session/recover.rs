@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use super::Session;
 use crate::checkpoints::{Checkpoint, CheckpointCertificate};
+use crate::link::Link;
 use crate::link::gossip::Message;
 use crate::pacing::FRAME;
 use crate::rejoin::fetch::{Fetch, WINDOW};
 use crate::rejoin::knock::Knock;
 use crate::rejoin::snapshot::{PieceId, Snapshot};
-use crate::{Certified, Event, Frame, Game, LoadReason, Seat, Seats, Time};
+use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, Seats, Time};
 
 /// If fewer peers than it would like have offered a snapshot, a peer waits this long for more.
 const OFFER_WAIT: Duration = Duration::from_millis(1500);
@@ -295,6 +296,25 @@ impl<G: Game> Session<G> {
         self.game.notice(Event::Loaded { snapshot: certified, why });
     }
 
+    /// How far the middle one of the racing peers says that it has signed beyond this peer's clock.
+    ///
+    /// A clock that has only just found the race can be slow, and a frame offered by it too soon.
+    fn frames_behind_reports(&self) -> i32 {
+        let (now, active) = (self.now.session, self.log.lineup().active());
+        let signed = |link: &Link| {
+            let age = link.silence(now) + link.round_trip_or_guess() / 2;
+            Some(link.report()?.held.of(link.seat) + (age.as_micros() / FRAME.as_micros()) as i32)
+        };
+        let heard =
+            self.links.iter().filter(|link| link.in_touch(now) && active.contains(link.seat));
+        let mut frames: Vec<_> = heard.filter_map(signed).collect();
+        frames.sort_unstable();
+        let due = self.clock.frame() + self.input_delay();
+        frames
+            .get(frames.len() / 2)
+            .map_or(0, |&frame| (frame - due).clamp(0, FRAMES_PER_SECOND / 2))
+    }
+
     /// Tells everyone that this life wants to race and, once it has caught up, from which frame.
     pub(super) fn knock(&mut self) {
         let (now, lineup) = (self.now.session, self.log.lineup());
@@ -314,7 +334,8 @@ impl<G: Game> Session<G> {
             .filter(|&from| from > self.clock.frame() + self.input_delay());
         let earliest =
             lineup.latest(self.me).map_or(Frame::START, |term| term.until).max(self.signed) + 1;
-        let from = standing.or_else(|| ready.then(|| self.frame_after_ruling().max(earliest)));
+        let offer = || (self.frame_after_ruling() + self.frames_behind_reports()).max(earliest);
+        let from = standing.or_else(|| ready.then(offer));
         if last.is_some_and(|(at, knock)| {
             now - at < if knock.from == from { KNOCK_EVERY } else { 6 * FRAME }
         }) {

@@ -13,6 +13,10 @@ use crate::{Game, PerSeat, Seat, Seats};
 const IDLE_BEATS: u32 = 4;
 /// A link with a shorter round trip has a beat to spare.
 const NEAR: Duration = Duration::from_millis(150);
+/// The streams that one peer can have relayed in a beat at the cost of everyone's redundancy.
+const RELAY_SHARE: usize = 2;
+/// Beats in which a frozen peer repeats its seal and votes: enough to outlast most outages.
+const FROZEN_REPEATS: u32 = 5;
 /// Beats between two digests of the settled inputs.
 const DIGEST_BEATS: u32 = 20;
 
@@ -184,8 +188,13 @@ impl<G: Game> Session<G> {
             return;
         }
         own.map(|part| packet.push(&part));
-        for seat in relayed.without(self.me) {
-            if packet.len() < self.uplink.for_relaying()
+        let relayed = relayed.without(self.me);
+        let in_turn =
+            relayed.iter().cycle().skip(turn as usize % relayed.len().max(1)).take(relayed.len());
+        for (count, seat) in in_turn.enumerate() {
+            let affordable = count < RELAY_SHARE || self.uplink.allows_standby();
+            if affordable
+                && packet.len() < self.uplink.for_relaying()
                 && let Some(part) = self.newest_input(seat, to, true)
             {
                 packet.push(&part);
@@ -239,7 +248,8 @@ impl<G: Game> Session<G> {
 
     fn write_gossip(&mut self, to: Seat, packet: &mut Packet, limit: usize) {
         if let Some(link) = self.links.get(to) {
-            self.board.write(link, packet, limit, self.now.session);
+            let repeats = if self.hearing.court.own_seal().is_some() { FROZEN_REPEATS } else { 1 };
+            self.board.write(link, packet, limit, repeats, self.now.session);
         }
     }
 }

@@ -13,6 +13,10 @@ use crate::{Frame, Game, Seat};
 
 /// A snapshot that nobody has asked for in this long is no longer being served.
 const SERVING: Duration = Duration::from_secs(3);
+/// What each byte of old inputs costs a peer, and how far it may run into debt. One that only
+/// pretends to be behind gets 32 kbit/s.
+const BACKLOG_BYTE: Duration = Duration::from_micros(250);
+const BACKLOG_CREDIT: Duration = Duration::from_secs(4);
 /// With less room than this, a piece would keep the next beat's inputs waiting on the line.
 const LEAST_BULK: usize = PIECE / 4;
 
@@ -45,7 +49,7 @@ impl<G: Game> Session<G> {
         let Some(link) = self.links.get_mut(to).filter(|link| link.in_touch(now)) else { return };
         let Some(&report) = link.report().filter(|its| its.need != Need::Nothing) else { return };
         let (lineup, answer_due) = (self.log.lineup(), link.round_trip_or_guess() + 3 * FRAME);
-        let owed = &mut link.owed;
+        let (owed, paid) = (&mut link.owed, &mut link.backlog_paid);
         if report.height < self.log.height() && self.uplink.for_urgent() > 0 {
             let (next, sent) = &mut owed.ruling;
             if *next <= report.height || now - *sent >= answer_due {
@@ -67,7 +71,7 @@ impl<G: Game> Session<G> {
                 owed.offered = now;
             }
         }
-        if now - owed.backlog_sent >= answer_due / 2 {
+        if now - owed.backlog_sent >= answer_due / 2 && *paid - now < BACKLOG_CREDIT {
             let before = packet.len();
             // A peer that is about to load a snapshot has no use for what came before it.
             let floor = if report.need == Need::Snapshot {
@@ -82,6 +86,7 @@ impl<G: Game> Session<G> {
             }
             if packet.len() > before {
                 owed.backlog_sent = now;
+                *paid = now.max(*paid) + BACKLOG_BYTE * (packet.len() - before) as u32;
             }
         }
         owed.snapshot.take_if(|(_, asked)| now - *asked > SERVING);
