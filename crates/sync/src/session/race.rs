@@ -14,7 +14,7 @@ use crate::timeline::{Limits, Progress};
 use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
-const LEAD: i32 = 0;
+const LEAD: i32 = 40;
 /// Settled inputs are kept this long for peers that fall behind.
 const BACKLOG: i32 = 15 * FRAMES_PER_SECOND;
 
