@@ -7,7 +7,7 @@ use super::lineup::Lineup;
 use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
 /// Refreshes missed for a seat before it is lost. This is most of the freeze when someone drops.
-const LOST: i32 = 30;
+const LOST: i32 = 14;
 /// A peer says that a seat is late this far in, so that the word has crossed by the time it is lost.
 const COMPLAIN: i32 = 6;
 /// Seats that are this close to being lost go into the same seal.
