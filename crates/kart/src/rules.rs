@@ -1,18 +1,20 @@
 //! The game as a session sees it: the start, a step, the finish, saving and loading.
 
+use serde::{Deserialize, Serialize};
 use skidline_sync::{FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Seat};
 
 use crate::dice::Dice;
 use crate::{Kart, METRE, PACE, Race, Track, ballast, contact};
 
 const MAX_SECONDS: u32 = 24 * 60 * 60;
+const MAX_STATE_BYTES: usize = 1 << 20;
 /// The longest that a race goes on after its winner.
 const MAX_RUN_OUT_FRAMES: i32 = 3 * FRAMES_PER_SECOND;
 /// A kart this far behind the leader gets the most help: a quarter more speed.
 const FULL_CATCH_UP: i64 = 160 * METRE;
 
 /// What every peer must agree on before a race.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
     /// How many karts, 2 to 8.
     pub seats: usize,
@@ -22,6 +24,15 @@ pub struct Rules {
     pub state_bytes: usize,
     /// Shapes the track and draws the grid.
     pub seed: u64,
+}
+
+impl Rules {
+    /// Reads what [`Game::rules`] wrote, if a race can have such rules.
+    pub fn from_text(text: &str) -> Option<Rules> {
+        let rules: Rules = serde_json::from_str(text).ok()?;
+        let fits = (1..=MAX_SEATS).contains(&rules.seats) && rules.state_bytes <= MAX_STATE_BYTES;
+        fits.then_some(rules)
+    }
 }
 
 /// The kart game: the rules and the track, which never change during a race.
@@ -86,6 +97,10 @@ impl Skidline {
 impl Game for Skidline {
     type State = Race;
     type Input = bool;
+
+    fn rules(&self) -> String {
+        serde_json::to_string(&self.rules).expect("plain numbers always encode")
+    }
 
     fn start(&mut self) -> Race {
         let Rules { seats, state_bytes, seed, .. } = self.rules;

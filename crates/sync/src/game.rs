@@ -44,6 +44,13 @@ pub trait Game {
     /// One player's controls for one frame.
     type Input: Input;
 
+    /// What this game was made from (a track, a seed, a version), in any form that you can read back.
+    ///
+    /// Peers start together only if theirs are the same, and a [replay](crate::Replayed) hands it back.
+    fn rules(&self) -> String {
+        String::new()
+    }
+
     /// The state before frame 0. It must be the same on every peer.
     fn start(&mut self) -> Self::State;
 

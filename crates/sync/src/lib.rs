@@ -15,6 +15,7 @@ mod link;
 mod pacing;
 #[allow(missing_docs)]
 mod rejoin;
+mod replay;
 mod result;
 mod roster;
 #[allow(missing_docs)]
@@ -36,6 +37,7 @@ pub use determinism::{Detour, Nondeterminism, check_determinism};
 pub use divergence::Divergence;
 pub use game::{Certified, Change, Event, Game, Input, LoadReason, Why};
 pub use link::packet::MAX_DATAGRAM;
+pub use replay::{InvalidReplay, MalformedReplay, Replay, Replayed};
 pub use result::{InvalidResult, MalformedResult, Outcome, RaceResult, Statement};
 pub use roster::{Life, PublicKey, Roster, RosterError, SecretKey, Signature};
 pub use seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter};

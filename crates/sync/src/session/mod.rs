@@ -31,12 +31,14 @@ use crate::pacing::{Clock, Stopwatch};
 use crate::rejoin::knock::{Door, Farewell};
 use crate::rejoin::snapshot::{Shelf, Snapshot};
 use crate::rejoin::window::Windows;
+use crate::replay::Conditions;
+use crate::replay::tape::Tape;
 use crate::rulings::hearing::{Hearing, Petitions};
 use crate::rulings::lateness::Lateness;
 use crate::rulings::lineup::Lineup;
 use crate::rulings::log::Log;
 use crate::screen::Screen;
-use crate::signing::{Notary, encode};
+use crate::signing::Notary;
 use crate::timeline::{Digest, Timeline};
 use crate::{CheckedSignatures, Config, Frame, Game, Hash, Input, Life, PerSeat, Roster};
 use crate::{Seat, Seats, SecretKey, Time};
@@ -125,7 +127,7 @@ pub struct Session<G: Game> {
     life: Life,
     key: SecretKey,
     config: Config,
-    /// The hash of what every peer must have the same: the settings and the starting state.
+    /// The hash of what every peer must have the same: its [`Conditions`].
     setup: Hash,
     notary: Notary,
     stopwatch: Stopwatch,
@@ -167,6 +169,7 @@ pub struct Session<G: Game> {
     windows: Windows,
 
     finale: ending::Finale,
+    tape: Tape,
     readout: readout::Readout,
 }
 
@@ -187,14 +190,13 @@ impl<G: Game> Session<G> {
         game.save(&state, &mut saved);
         let start = Snapshot::new(Frame::START, Digest::default(), saved);
         let Config { input_delay, max_rollback, checkpoint_interval, rejoin_window, .. } = config;
-        let shared =
-            (input_delay, max_rollback, checkpoint_interval, rejoin_window.as_millis() as u64);
+        let conditions = Conditions::new(&config, game.rules(), start.checkpoint.state);
         let log = Log::new(seats);
         Ok(Session {
             game,
             me,
             life,
-            setup: Hash::of(&encode(&(shared, start.checkpoint.state))),
+            setup: conditions.hash(),
             stopwatch,
             now,
             links: Links::new(|seat| {
@@ -229,6 +231,7 @@ impl<G: Game> Session<G> {
             windows: Windows::new(rejoin_window),
             finale: ending::Finale::new(now.session),
             readout: readout::Readout::default(),
+            tape: Tape::new(conditions),
             notary,
             key,
             config,
@@ -262,6 +265,13 @@ impl<G: Game> Session<G> {
     pub fn screen(&self) -> Option<(Frame, &G::State)> {
         let head = self.timeline.head();
         (head > Frame::START).then(|| (head, self.timeline.head_state()))
+    }
+
+    /// The next lines of this peer's [replay](crate::Replay) file: some every two seconds, and the
+    /// rest once it has its [ending](Session::ending). Call it after each tick, or never.
+    pub fn take_replay(&mut self) -> Vec<u8> {
+        let settled = if self.ending().is_some() { Frame::NEVER } else { self.timeline.settled() };
+        self.tape.wind(settled, &self.streams, &self.log)
     }
 
     /// This player's seat.

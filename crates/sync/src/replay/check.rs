@@ -1,0 +1,155 @@
+//! Running a race again from its replay, trusting only the roster.
+
+use super::footage::Footage;
+use super::{Conditions, Header, Replay};
+use crate::inputs::FIRST_FRAME;
+use crate::result::final_ranking;
+use crate::rulings::Ruling;
+use crate::rulings::log::Log;
+use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
+use crate::{Seat, Seats, Statement, Why};
+
+/// Why well-formed replays don't confirm a result. A `file` is an index into those given.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+#[non_exhaustive]
+pub enum InvalidReplay {
+    #[error("the result is invalid: {0}")]
+    Result(#[from] InvalidResult),
+    #[error("no inputs were recorded")]
+    Empty,
+    #[error("it is of another race, or its rules were changed")]
+    OtherRace { file: usize },
+    #[error("the race was of another game, or another version of it")]
+    OtherGame,
+    #[error(
+        "frame {frame}, seat {seat}: the seat did not sign these inputs, up to frame {through}"
+    )]
+    Forged { file: usize, seat: Seat, frame: Frame, through: Frame },
+    #[error("frame {frame}, seat {seat}: its inputs are missing, up to frame {through}")]
+    Missing { seat: Seat, frame: Frame, through: Frame },
+    #[error("frame {frame}, seat {seat}: the seat signed two different inputs")]
+    Forked { seat: Seat, frame: Frame },
+    #[error(
+        "frame {frame}: the inputs are all signed, but lead to another {what} than the result's"
+    )]
+    OtherEnd { frame: Frame, what: &'static str },
+}
+
+/// A race that was run again from its signed inputs, and came to its signed result.
+#[derive(Debug)]
+pub struct Replayed<G> {
+    /// The game, as made from the race's rules.
+    pub game: G,
+    /// What the result says.
+    pub statement: Statement,
+    /// The last frame. A void race has no agreed one, and goes as far as its inputs are undisputed.
+    pub last: Frame,
+    /// Who dropped out or came back and why, in order of the first frame that it applies to.
+    pub changes: Vec<(Frame, Seat, Change, Why)>,
+    seats: usize,
+    footage: Footage,
+}
+
+impl<G: Game> Replayed<G> {
+    /// Verifies `result` and every input in `files`, and runs the race to confirm its last frame,
+    /// state and ranking. The file of a peer that was away has a gap, which any other can fill.
+    ///
+    /// `make_game` gets the race's [`Game::rules`], once it is proved that a quorum started with them.
+    pub fn check(
+        roster: &Roster,
+        result: &RaceResult,
+        files: &[Replay],
+        make_game: impl FnOnce(&str) -> Option<G>,
+    ) -> Result<Self, InvalidReplay> {
+        let statement = result.verify(roster)?;
+        let (log, notary) = result.follow_log(roster)?;
+        let conditions = conditions(files, &log)?;
+        let footage = Footage::merge(files, log.lineup().clone(), &notary)?;
+        let last = footage.reach(match statement.outcome {
+            Outcome::Finished { frame, .. } => Some(frame),
+            Outcome::Void { .. } => None,
+        })?;
+        let game = make_game(&conditions.rules).ok_or(InvalidReplay::OtherGame)?;
+        let (changes, seats) = (changes(&log, roster.seats()), roster.seats().len());
+        let mut race = Replayed { game, statement, last, changes, seats, footage };
+        race.run(conditions.state)?;
+        Ok(race)
+    }
+
+    /// What to give [`Game::step`] for `frame`, from 0 to [`last`](Self::last).
+    pub fn inputs(&self, frame: Frame) -> Vec<Option<G::Input>> {
+        let bits = self.footage.inputs(frame).0;
+        bits[..self.seats].iter().map(|bits| bits.map(G::Input::from_bits)).collect()
+    }
+
+    fn run(&mut self, start: Hash) -> Result<(), InvalidReplay> {
+        let mut state = self.game.start();
+        if self.hash(&state) != start {
+            return Err(InvalidReplay::OtherGame);
+        }
+        let mut frame = Frame::START;
+        while frame < self.last && self.game.ranking(&state).is_none() {
+            frame = frame + 1;
+            let inputs = self.inputs(frame);
+            self.game.step(&mut state, frame, &inputs);
+        }
+        let Outcome::Finished { hash, ranking, .. } = &self.statement.outcome else {
+            self.last = frame;
+            return Ok(());
+        };
+        let other = |what| InvalidReplay::OtherEnd { frame, what };
+        let by_game = self.game.ranking(&state).filter(|_| frame == self.last);
+        let by_game = by_game.ok_or(other("last frame"))?;
+        let finished_at = |seat| self.game.finished_at(&state, seat);
+        if self.hash(&state) != *hash {
+            Err(other("state"))
+        } else if final_ranking(by_game, &self.footage.lineup, finished_at) != *ranking {
+            Err(other("ranking"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn hash(&self, state: &G::State) -> Hash {
+        let mut saved = Vec::new();
+        self.game.save(state, &mut saved);
+        Hash::of(&saved)
+    }
+}
+
+/// The conditions that the race of `log` began with. Every file must name them.
+fn conditions<'a>(files: &'a [Replay], log: &Log) -> Result<&'a Conditions, InvalidReplay> {
+    let foreign = |header: &Header| Header::of(log, &header.conditions).as_ref() != Some(header);
+    if let Some(file) = files.iter().position(|replay| replay.headers.iter().any(foreign)) {
+        return Err(InvalidReplay::OtherRace { file });
+    }
+    let header = files.iter().find_map(|replay| replay.headers.first());
+    Ok(&header.ok_or(InvalidReplay::Empty)?.conditions)
+}
+
+fn changes(log: &Log, seats: Seats) -> Vec<(Frame, Seat, Change, Why)> {
+    let (lineup, mut changes) = (log.lineup(), Vec::new());
+    for seat in seats {
+        let mut note =
+            |frame: Frame, change, why| changes.push((frame.max(Frame(0)), seat, change, why));
+        if lineup.terms(seat).first().is_none_or(|term| term.from > FIRST_FRAME) {
+            note(Frame(0), Change::Suspend, Why::NoShow);
+        }
+        for term in lineup.terms(seat) {
+            if term.from > FIRST_FRAME {
+                note(term.from, Change::Readmit, Why::Returned);
+            }
+            if term.cut {
+                note(term.until, Change::Suspend, Why::Late);
+            }
+        }
+    }
+    for ruling in (0..log.height()).filter_map(|height| log.ruling(height)) {
+        if let Ruling::Remove { seat, frame, why } = *ruling {
+            changes.push((frame.max(lineup.absent_from(seat)), seat, Change::Remove, why));
+        }
+    }
+    changes.sort_by_key(|&(frame, ..)| frame);
+    changes
+}
