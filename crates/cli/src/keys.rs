@@ -1,7 +1,7 @@
 //! `keygen`, `roster` and `verify`: the commands about keys and what they sign.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
@@ -58,9 +58,7 @@ fn player(text: &str) -> Result<(PublicKey, Option<SocketAddr>)> {
 
 pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     let roster = RosterFile::read(&args.roster)?.roster;
-    let path = &args.result;
-    let json = std::fs::read_to_string(path).map_err(FileError::about("result", path))?;
-    let result = RaceResult::from_json(&json).map_err(FileError::about("result", path))?;
+    let result = read_result(&args.result)?;
     match result.verify(&roster) {
         Ok(statement) => {
             println!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
@@ -71,6 +69,11 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
             Ok(ExitCode::FAILURE)
         }
     }
+}
+
+pub fn read_result(path: &Path) -> Result<RaceResult> {
+    let json = std::fs::read_to_string(path).map_err(FileError::about("result", path))?;
+    Ok(RaceResult::from_json(&json).map_err(FileError::about("result", path))?)
 }
 
 /// A result in one line.

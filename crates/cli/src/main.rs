@@ -9,6 +9,7 @@ mod online;
 mod peer;
 mod play;
 mod race;
+mod replay;
 mod run;
 mod search;
 mod wire;
@@ -42,6 +43,8 @@ enum Command {
     Check(run::CheckArgs),
     /// Checks a result offline, trusting the roster alone.
     Verify(keys::VerifyArgs),
+    /// Runs a race again from its signed inputs, and confirms its result.
+    Replay(replay::ReplayArgs),
     /// Makes a player's key.
     Keygen(keys::KeygenArgs),
     /// Makes the roster of a race from its players' public keys.
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
         Command::Fleet(step) => fleet::fleet(step),
         Command::Check(args) => run::check(args),
         Command::Verify(args) => keys::verify(args),
+        Command::Replay(args) => replay::replay(args),
         Command::Keygen(args) => keys::keygen(args),
         Command::Roster(args) => keys::roster(args),
         Command::RacePeer => peer::launched(),

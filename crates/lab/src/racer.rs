@@ -155,6 +155,11 @@ impl<M: Machine> Racer<M> {
         self.session.game_mut().lines.drain(..)
     }
 
+    /// As [`Session::take_replay`].
+    pub fn take_replay(&mut self) -> Vec<u8> {
+        self.session.take_replay()
+    }
+
     /// Whether it has settled the last frame.
     pub fn has_finished(&self) -> bool {
         self.session.game().finished

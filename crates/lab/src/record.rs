@@ -23,6 +23,11 @@ pub fn result_file(seat: Seat) -> String {
     format!("seat-{seat}.result.json")
 }
 
+/// The name of a seat's replay in a race's folder.
+pub fn replay_file(seat: Seat) -> String {
+    format!("seat-{seat}.replay")
+}
+
 /// The name of a race's folder in a run's.
 pub fn race_name(index: usize) -> String {
     format!("race-{index:04}")
@@ -44,6 +49,8 @@ pub struct Record {
     pub traces: PerSeat<Vec<Line>>,
     /// The text of each result file.
     pub results: PerSeat<Option<String>>,
+    /// Each seat's replay file, if the simulator was asked to keep them. The checks don't read them.
+    pub replays: Option<PerSeat<Vec<u8>>>,
 }
 
 /// A fault really began or ended: one line of `faults.jsonl`.
@@ -76,7 +83,7 @@ impl Record {
     /// A race in which nothing has happened yet.
     pub fn new(roster: Roster, scenario: Option<String>) -> Record {
         let (faults, traces, results) = Default::default();
-        Record { roster, scenario, faults, traces, results }
+        Record { roster, scenario, faults, traces, results, replays: None }
     }
 
     /// Reads one race's folder. Only the roster must be there.
@@ -107,6 +114,8 @@ impl Record {
             lines.iter().for_each(|line| line.encode(&mut trace));
             put(&trace_file(seat), self.roster.seats().contains(seat).then_some(&trace))?;
             put(&result_file(seat), self.results[seat].as_deref().map(str::as_bytes))?;
+            let replay = self.replays.as_ref().map(|replays| &replays[seat][..]);
+            put(&replay_file(seat), replay.filter(|bytes| !bytes.is_empty()))?;
         }
         Ok(())
     }

@@ -70,6 +70,12 @@ impl<'a> Sim<'a> {
         sim
     }
 
+    /// Has the record keep each seat's replay. That changes nothing in the race.
+    pub fn with_replays(mut self) -> Sim<'a> {
+        self.record.replays = Some(PerSeat::default());
+        self
+    }
+
     /// Shows `tap` every datagram as it is sent, before the network model has its say.
     pub fn tap(&mut self, tap: impl FnMut(Packet) -> Passage + 'a) {
         self.post.tap = Some(Box::new(tap));

@@ -107,7 +107,7 @@ impl RosterFile {
     }
 }
 
-/// The folder where one peer keeps the result of one race.
+/// The folder where one peer keeps the result and the replay of one race.
 ///
 /// After a [`Divergence`] it also has `diverged-FRAME.own` and `diverged-FRAME.certified`.
 #[derive(Clone, Debug)]
@@ -123,6 +123,11 @@ impl DataFolder {
     /// Where the result is, or will be.
     pub fn result_path(&self) -> PathBuf {
         self.0.join("result.json")
+    }
+
+    /// Where the [replay](skidline_sync::Replay) is, or will be.
+    pub fn replay_path(&self) -> PathBuf {
+        self.0.join("inputs.replay")
     }
 
     /// The result that an earlier process saved, if it verifies. Nothing else on disk is trusted.

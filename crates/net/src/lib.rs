@@ -5,6 +5,7 @@ mod clock;
 mod files;
 mod join;
 mod peer;
+mod replay;
 mod transport;
 mod udp;
 

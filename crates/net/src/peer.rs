@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use skidline_sync::{Divergence, Ending, Frame, Game, PerSeat, Seat, Session, Tick, Time, Wake};
 
+use crate::replay::ReplayFile;
 use crate::{DataFolder, Transport, now};
 
 /// How long one tick may spend reading datagrams before the game gets its turn.
@@ -24,6 +25,8 @@ pub trait Endpoint {
     fn last_divergence(&self) -> Option<&Divergence> {
         None
     }
+    /// As [`Session::take_replay`].
+    fn take_replay(&mut self) -> Vec<u8>;
 }
 
 impl<G: Game> Endpoint for Session<G> {
@@ -44,6 +47,10 @@ impl<G: Game> Endpoint for Session<G> {
     fn last_divergence(&self) -> Option<&Divergence> {
         Session::last_divergence(self)
     }
+
+    fn take_replay(&mut self) -> Vec<u8> {
+        Session::take_replay(self)
+    }
 }
 
 /// One player's end of a race, on a real network. Start with [`Peer::join`].
@@ -51,6 +58,7 @@ pub struct Peer<E, T> {
     session: E,
     transport: T,
     data: DataFolder,
+    replay: ReplayFile,
     /// The race is over, and its result, if it has one, is on disk.
     saved: bool,
     /// The frame of the last divergence that was saved.
@@ -60,18 +68,24 @@ pub struct Peer<E, T> {
 impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// Joins the parts. The session must have been made with the time of [`now`].
     pub fn new(session: E, transport: T, data: DataFolder) -> Self {
-        Peer { session, transport, data, saved: false, diverged: None }
+        let replay = ReplayFile::new(data.replay_path());
+        Peer { session, transport, data, replay, saved: false, diverged: None }
     }
 
     /// Takes in what has arrived, advances the race with the controls as they are now, and sends.
     ///
     /// Go on until [`Tick::wake`] is `None`: after the end a peer lingers for stragglers.
-    /// It fails only if the socket is broken or the result can't be saved.
+    /// It fails only if the socket is broken or the result can't be saved, or at the very last if
+    /// the replay could not be written.
     pub fn tick(&mut self, input: E::Input) -> io::Result<Tick> {
         let backlog = self.drain()?;
         let mut outbox = Outbox(&mut self.transport);
         let mut tick = self.session.tick(now(), input, move |to, bytes| outbox.send(to, bytes));
+        self.replay.append(&self.session.take_replay());
         self.save()?;
+        if tick.wake.is_none() {
+            self.replay.check()?;
+        }
         if backlog && let Some(wake) = &mut tick.wake {
             wake.at = now();
         }
@@ -125,6 +139,8 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
             let _ = self.data.save_divergence(divergence);
         }
         if let Some(ending) = self.session.ending().filter(|_| !self.saved) {
+            // First, because a process that finds the result does not race again.
+            self.replay.sync();
             ending.result().map(|result| self.data.save(result)).transpose()?;
             self.saved = true;
         }

@@ -20,6 +20,10 @@ impl Game for Watched {
     type State = Race;
     type Input = bool;
 
+    fn rules(&self) -> String {
+        self.game.rules()
+    }
+
     fn start(&mut self) -> Race {
         self.game.start()
     }

@@ -7,7 +7,6 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
-use skidline_kart::Race;
 use skidline_net::{Peer, Transport};
 use skidline_sync::{FRAMES_PER_SECOND, Roster, Seat, Session};
 
@@ -94,18 +93,17 @@ impl Window {
         }
     }
 
-    /// Plays `states`, one a frame, and then shows `verdict` until a key is pressed.
+    /// Calls `advance` once a frame while it says there is more, then shows `verdict` until a key.
     ///
     /// The space bar moves the camera to the next kart.
     pub fn watch(
         &mut self,
         mut scene: Scene,
-        states: impl IntoIterator<Item = Race>,
+        mut advance: impl FnMut(&mut Scene) -> bool,
         verdict: Option<Verdict>,
     ) -> io::Result<()> {
         let mut due = Instant::now();
-        for race in states {
-            scene.race = race;
+        while advance(&mut scene) {
             if self.keys.space_hit.swap(false, Relaxed) {
                 let next = (scene.seat.index() + 1) % scene.race.karts().len();
                 scene.seat = Seat::new(next).unwrap_or(scene.seat);

@@ -113,4 +113,8 @@ impl Endpoint for Traced {
     fn last_divergence(&self) -> Option<&Divergence> {
         self.racer.last_divergence()
     }
+
+    fn take_replay(&mut self) -> Vec<u8> {
+        self.racer.take_replay()
+    }
 }

@@ -1,6 +1,7 @@
 //! One seat's machine as the launcher sees it: an address, a disk, and at most one process.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::net::UdpSocket;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
-use skidline_lab::record::result_file;
+use skidline_lab::record::{replay_file, result_file};
 use skidline_lab::scenario::{Disk, Fault};
 use skidline_net::{DataFolder, Transport, Udp};
 
@@ -110,7 +111,7 @@ impl Station {
             Disk::Old => age < Disk::OLD_BY,
             Disk::Empty => true,
         };
-        // The result is the only thing in the folder, so without it the folder is as it first was.
+        // The result is the only thing left in the folder, so without it the folder is as it first was.
         if age.is_ok_and(|age| forgotten(age.unwrap_or_default())) {
             fs::remove_dir_all(&self.orders.data)?;
         }
@@ -127,7 +128,7 @@ impl Station {
         if self.kills == 0 && had_a_process { self.start(spawner) } else { Ok(()) }
     }
 
-    /// Ends the process, if there is one, and leaves only the trace, the result and any divergent states.
+    /// Ends the process, if there is one, and leaves only what belongs in the race's record.
     pub fn close(mut self, spawner: &mut Spawner) -> Result<()> {
         self.stop(spawner)?;
         for file in fs::read_dir(&self.orders.data)? {
@@ -139,14 +140,23 @@ impl Station {
         Ok(fs::remove_dir_all(&self.orders.data)?)
     }
 
-    /// Kills the process and copies any result into the race's record. Returns the original's path.
+    /// Kills the process, and puts its replay and any result in the race's record. Returns the path
+    /// of the result's original.
     fn stop(&mut self, spawner: &mut Spawner) -> Result<PathBuf> {
         if let Some(process) = self.process.take() {
             spawner.kill(process.pid);
         }
-        let result = DataFolder::open(&self.orders.data)?.result_path();
+        let (data, Orders { folder, who, .. }) =
+            (DataFolder::open(&self.orders.data)?, &self.orders);
+        let (result, replay) = (data.result_path(), data.replay_path());
         if result.exists() {
-            fs::copy(&result, self.orders.folder.join(result_file(self.orders.who.seat)))?;
+            fs::copy(&result, folder.join(result_file(who.seat)))?;
+        }
+        if replay.exists() {
+            let kept = folder.join(replay_file(who.seat));
+            let mut kept = File::options().create(true).append(true).open(kept)?;
+            io::copy(&mut File::open(&replay)?, &mut kept)?;
+            fs::remove_file(replay)?;
         }
         Ok(result)
     }

@@ -33,6 +33,7 @@ fn peers_race_to_one_result_which_a_later_process_reports() {
     let said = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 3")).map(Running::ok);
     assert!(said[0].contains("finished") && said.iter().all(|text| *text == said[0]), "{said:?}");
     bench.ok("verify data-1/result.json --roster roster.json");
+    assert!(bench.ok("replay data-1 --roster roster.json").contains(said[0].trim()));
     assert!(!bench.read("seat-0.jsonl").contains(bench.read("0.key").trim()));
 
     assert_eq!(peer(&bench, 0, "--seconds 3").ok(), said[0]);

@@ -7,6 +7,7 @@ mod by_hand;
 mod fleet;
 mod orphans;
 mod race;
+mod replay;
 
 use std::fs;
 use std::path::PathBuf;

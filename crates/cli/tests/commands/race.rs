@@ -32,6 +32,7 @@ fn ruled(bench: &Bench, kind: &str, seat: usize) -> bool {
 fn a_race_leaves_a_record_that_checks_and_verifies() {
     let bench = race(3, &[]);
     bench.ok("check .");
+    bench.ok("replay race-0000/seat-4.replay");
     for seat in 0..8 {
         assert_eq!(outcome(&bench, seat), "finished");
         bench.ok(&format!(
@@ -53,6 +54,7 @@ fn killed_paused_and_cut_off_seats_come_back() {
     );
     assert_eq!(bench.lines("race-0000/faults.jsonl").len(), 6);
     assert_eq!(events(&bench, 1, "start").len(), 2);
+    bench.ok("replay .");
     for seat in 1..=3 {
         assert!(ruled(&bench, "suspend", seat) && ruled(&bench, "readmit", seat), "seat {seat}");
         assert_eq!(outcome(&bench, seat), "finished");

@@ -93,6 +93,10 @@ impl<M: Machine> Game for Recorder<M> {
     type State = Race;
     type Input = bool;
 
+    fn rules(&self) -> String {
+        self.game.rules()
+    }
+
     fn start(&mut self) -> Race {
         self.game.start()
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::{panic, thread};
 
+use super::Sim;
 use crate::check::{Promise, Violation};
 use crate::plan::Plan;
 use crate::record::{BadFile, race_name};
@@ -64,7 +65,11 @@ pub fn run_many(
 
 /// Runs and checks race number `race` of a run.
 pub fn run_one(race: usize, plan: &Plan, out: Option<&Path>) -> Result<Report, RunError> {
-    let finished = panic::catch_unwind(|| super::run(plan)).map_err(|_| RunError::Panic {
+    let run = || match out {
+        Some(_) => Sim::new(plan).with_replays().finish(),
+        None => super::run(plan),
+    };
+    let finished = panic::catch_unwind(run).map_err(|_| RunError::Panic {
         race,
         scenario: plan.scenario.name.clone(),
         seed: plan.seed.0,

@@ -67,6 +67,9 @@ impl Station {
         let tick = process.run(now, post);
         let (at, racer) = (process.busy_until(), &mut process.racer);
         record.traces[seat].extend(racer.lines());
+        if let Some(replays) = &mut record.replays {
+            replays[seat].extend(racer.take_replay());
+        }
         if let Some(end) = racer.end().filter(|_| !process.ended) {
             process.ended = true;
             if let Some(result) = racer.ending().and_then(|ending| ending.result()) {
