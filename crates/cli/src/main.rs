@@ -10,6 +10,7 @@ mod peer;
 mod play;
 mod race;
 mod replay;
+mod report;
 mod run;
 mod search;
 mod wire;
@@ -41,6 +42,8 @@ enum Command {
     Fleet(fleet::Step),
     /// Holds recorded traces against every promise.
     Check(run::CheckArgs),
+    /// Draws recorded races as one HTML page: verdicts, figures, and why each player froze.
+    Report(report::ReportArgs),
     /// Checks a result offline, trusting the roster alone.
     Verify(keys::VerifyArgs),
     /// Runs a race again from its signed inputs, and confirms its result.
@@ -65,6 +68,7 @@ fn main() -> ExitCode {
         Command::Peer(args) => peer::by_hand(args),
         Command::Fleet(step) => fleet::fleet(step),
         Command::Check(args) => run::check(args),
+        Command::Report(args) => report::report(args),
         Command::Verify(args) => keys::verify(args),
         Command::Replay(args) => replay::replay(args),
         Command::Keygen(args) => keys::keygen(args),

@@ -7,6 +7,7 @@ pub mod figures;
 mod fixture;
 mod liar;
 pub mod network;
+pub mod page;
 pub mod plan;
 pub mod racer;
 pub mod record;

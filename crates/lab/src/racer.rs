@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use skidline_kart::{Bot, Race};
 use skidline_sync::{
-    CheckedSignatures, Ending, Frame, Life, Seat, Session, SetupError, Tick, Time, Wake,
+    CheckedSignatures, Ending, Frame, Life, Seat, Seats, Session, SetupError, Status, Tick, Time,
+    Wake,
 };
 
 use crate::liar::Liar;
@@ -19,7 +20,7 @@ use crate::network::{HEADER_BYTES, Lane};
 use crate::plan::Plan;
 use crate::record::FaultLine;
 use crate::scenario::{Fault, FaultKind};
-use crate::trace::{End, Line, Outcome};
+use crate::trace::{End, Entry, Line, Outcome};
 use clock::SeatClock;
 use recorder::Recorder;
 
@@ -54,6 +55,8 @@ pub struct Racer<M: Machine> {
     faults: Vec<Option<Fault>>,
     work: Work,
     sent_bytes: u64,
+    /// The last `wait` in the trace, while its stall lasts.
+    waiting: Option<(Frame, Seats)>,
 }
 
 /// The time spent in calls to the session.
@@ -88,6 +91,7 @@ impl<M: Machine> Racer<M> {
             faults: scenario.faults.iter().map(own).collect(),
             work: Work::default(),
             sent_bytes: 0,
+            waiting: None,
         })
     }
 
@@ -121,6 +125,7 @@ impl<M: Machine> Racer<M> {
         });
         self.account(began);
         self.close_wake_up(tick.show);
+        self.note_wait(tick.status);
         self.brief_liar(now);
         tick.wake = tick.wake.map(|wake| self.machine_wake(now, wake));
         tick
@@ -221,6 +226,14 @@ impl<M: Machine> Racer<M> {
         self.work.longest_since_show = self.work.longest_since_show.max(took);
         if let Some(frame) = shown {
             self.session.game_mut().show(frame, std::mem::take(&mut self.work.longest_since_show));
+        }
+    }
+
+    fn note_wait(&mut self, status: Status) {
+        let waiting = (status == Status::Stalled).then(|| self.session.waiting_for());
+        let before = std::mem::replace(&mut self.waiting, waiting);
+        if let Some((frame, seats)) = waiting.filter(|_| waiting != before) {
+            self.session.game_mut().record(Entry::Wait { frame, seats });
         }
     }
 

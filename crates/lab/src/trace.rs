@@ -6,7 +6,7 @@ mod tests;
 mod write;
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{Certified, Change, Event, Frame, Hash, LoadReason, PerSeat, Seat, Why};
+use skidline_sync::{Certified, Change, Event, Frame, Hash, LoadReason, PerSeat, Seat, Seats, Why};
 
 use crate::scenario::Lie;
 pub use read::{BadLine, parse};
@@ -32,6 +32,8 @@ pub enum Entry {
     Input { frame: Frame, value: bool },
     /// A tick ended with a newer frame for the screen.
     Show { frame: Frame, rollback: u32, work_us: u64 },
+    /// The screen is stalled, and `frame` can't be settled for want of the inputs of `seats`.
+    Wait { frame: Frame, seats: Seats },
     /// `frame` was simulated with all its real inputs.
     Settle { frame: Frame, inputs: Inputs, hash: Hash },
     /// The seat holds a majority's signatures on a state.

@@ -50,14 +50,20 @@ impl Spread {
         self.worst.1.0
     }
 
+    /// Each value and how many races had it, best first.
+    pub fn values(&self) -> impl Iterator<Item = (f64, usize)> {
+        let value = |millionths: i64| self.figure.badness(millionths as f64 / 1e6);
+        self.counts.iter().map(move |(&millionths, &races)| (value(millionths), races))
+    }
+
     fn percentile(&self, share: f64) -> f64 {
         let wanted = rank(self.counts.values().sum(), share);
         let mut passed = 0;
-        let found = self.counts.iter().find(|&(_, count)| {
+        let found = self.values().find(|&(_, count)| {
             passed += count;
             passed > wanted
         });
-        found.map_or(0.0, |(&millionths, _)| self.figure.badness(millionths as f64 / 1e6))
+        found.map_or(0.0, |(value, _)| value)
     }
 }
 

@@ -159,7 +159,7 @@ impl fmt::Display for Tally {
 }
 
 /// About four digits.
-fn short(value: f64) -> String {
+pub(crate) fn short(value: f64) -> String {
     let decimals = [1000.0, 100.0, 10.0].iter().filter(|&&limit| value < limit).count();
     format!("{value:.decimals$}")
 }

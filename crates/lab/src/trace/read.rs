@@ -58,8 +58,8 @@ fn start_after_tear(row: &[u8]) -> Option<Line> {
 
 /// `None` for an event that this version doesn't know.
 fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
-    const KNOWN: [&str; 9] =
-        ["start", "input", "show", "settle", "checkpoint", "ruling", "load", "lie", "end"];
+    const KNOWN: [&str; 10] =
+        ["start", "input", "show", "wait", "settle", "checkpoint", "ruling", "load", "lie", "end"];
     match serde_json::from_slice::<Fields>(row) {
         Ok(fields) => fields.line(),
         // An unknown event may use a known field's name for something else.
@@ -90,6 +90,7 @@ struct Fields<'a> {
     #[serde(default, deserialize_with = "any_hash")]
     hash: Option<Hash>,
     signers: Option<Vec<Seat>>,
+    seats: Option<Vec<Seat>>,
     kind: Option<Change>,
     seat: Option<Seat>,
     why: Option<String>,
@@ -114,6 +115,10 @@ impl Fields<'_> {
                 frame: frame()?,
                 rollback: needed(self.rollback, "rollback")?,
                 work_us: needed(self.work_us, "work_us")?,
+            },
+            "wait" => Entry::Wait {
+                frame: frame()?,
+                seats: needed(self.seats.as_ref(), "seats")?.iter().copied().collect(),
             },
             "settle" => Entry::Settle {
                 frame: frame()?,

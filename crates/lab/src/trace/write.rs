@@ -14,7 +14,7 @@ const BUFFER: usize = 8192;
 
 /// Writes whole lines, so that killing the process tears at most one.
 ///
-/// `input`, `show` and `settle` wait for [`flush`](Writer::flush) or a full buffer. Every other
+/// `input`, `show`, `wait` and `settle` wait for [`flush`](Writer::flush) or a full buffer. Every other
 /// line goes out at once, with all before it.
 pub struct Writer<W: Write = File> {
     out: W,
@@ -45,8 +45,10 @@ impl<W: Write> Writer<W> {
     /// Adds one line.
     pub fn write(&mut self, line: &Line) -> io::Result<()> {
         line.encode(&mut self.waiting);
-        let common =
-            matches!(line.entry, Entry::Input { .. } | Entry::Show { .. } | Entry::Settle { .. });
+        let common = matches!(
+            line.entry,
+            Entry::Input { .. } | Entry::Show { .. } | Entry::Wait { .. } | Entry::Settle { .. }
+        );
         if common && self.waiting.len() < BUFFER { Ok(()) } else { self.flush() }
     }
 
@@ -77,6 +79,9 @@ impl Line {
             }
             Entry::Show { frame, rollback, work_us } => {
                 json.ev("show").frame(*frame).field("rollback", rollback).field("work_us", work_us)
+            }
+            Entry::Wait { frame, seats } => {
+                json.ev("wait").frame(*frame).field("seats", &Vec::from_iter(*seats))
             }
             Entry::Settle { frame, inputs, hash } => {
                 json.ev("settle").frame(*frame).inputs(inputs).hash(hash)

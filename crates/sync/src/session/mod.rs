@@ -274,6 +274,15 @@ impl<G: Game> Session<G> {
         self.tape.wind(settled, &self.streams, &self.log)
     }
 
+    /// The next frame to settle, and the seats whose inputs it still lacks: whom a stall is waiting for.
+    ///
+    /// If the screen is [stalled](Status::Stalled) and there are none, it is waiting for a ruling.
+    pub fn waiting_for(&self) -> (Frame, Seats) {
+        let (next, lineup) = (self.timeline.settled() + 1, self.racing_lineup());
+        let lacks = |seat| lineup.counts(seat, next) && self.streams.0[seat].held() < next;
+        (next, Seats::ALL.filter(lacks))
+    }
+
     /// This player's seat.
     pub fn seat(&self) -> Seat {
         self.me

@@ -1,0 +1,32 @@
+//! `report`: recorded races as one HTML page.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use skidline_lab::page;
+use skidline_lab::record::{BadFile, race_folders};
+
+use crate::run::Findings;
+
+#[derive(clap::Args)]
+pub struct ReportArgs {
+    /// The folder of a run, or of one race.
+    dir: PathBuf,
+    /// The file to write [default: DIR/report.html]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub fn report(ReportArgs { dir, out }: ReportArgs) -> Result<ExitCode> {
+    let folders = race_folders(&dir)?;
+    let summary = Findings::read(&folders)?.summary;
+    // The page may be passed around, so it has only the folder's own name.
+    let whole = dir.canonicalize()?;
+    let page =
+        page::render(&whole.file_name().unwrap_or_default().to_string_lossy(), &summary, &folders)?;
+    let out = out.unwrap_or(dir.join("report.html"));
+    std::fs::write(&out, page).map_err(|error| BadFile::new(&out, error))?;
+    println!("{}", out.display());
+    Ok(if summary.all_held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

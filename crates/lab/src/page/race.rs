@@ -1,0 +1,132 @@
+//! One race's part of the page: its verdict, its timeline, and its freezes in words.
+
+use maud::{Markup, html};
+use skidline_sync::{Outcome, Statement};
+
+use super::badge;
+use super::freeze::{Incident, incidents};
+use super::story::Story;
+use super::timeline::timeline;
+use super::words::{self, clip};
+use crate::check::Promise;
+use crate::record::{Record, race_name};
+use crate::report::{Report, short};
+use crate::scenario::{Scenario, ScenarioError};
+
+const MOST_VIOLATIONS: usize = 10;
+const MOST_EVENTS: usize = 60;
+
+pub fn section(
+    index: Option<usize>,
+    chosen_for: Option<&str>,
+    record: &Record,
+) -> Result<Markup, ScenarioError> {
+    let report = Report::of(record)?;
+    let scenario = record.scenario.as_deref().map(Scenario::parse).transpose()?;
+    let story = Story::new(record, scenario.as_ref());
+    let (name, incidents) = (index.map_or("race".into(), race_name), incidents(&story));
+    Ok(html! {
+        section.race id=(name) {
+            h2 {
+                (name) " "
+                small { (clip(&report.scenario)) @if let Some(why) = chosen_for { " · " (why) } }
+            }
+            p { (result(report.statement.as_ref())) }
+            (verdict(&report))
+            (timeline(&story, &incidents, &name))
+            h3 { "Why did they freeze?" }
+            (answers(&incidents, &name))
+            (chronicle(&story))
+            (figures(&report))
+        }
+    })
+}
+
+fn result(statement: Option<&Statement>) -> String {
+    let Some(Statement { outcome, removed, .. }) = statement else {
+        return "No honest seat has a valid result.".into();
+    };
+    let mut text = match outcome {
+        Outcome::Finished { frame, ranking, .. } => {
+            let ranking: Vec<_> = ranking.iter().map(ToString::to_string).collect();
+            format!("Finished at frame {frame}. Ranking: {}.", ranking.join(", "))
+        }
+        Outcome::Void { cheater } => format!("Void: seat {cheater} is proved to have equivocated."),
+    };
+    if !removed.is_empty() {
+        text += &format!(" Removed: {}.", words::seats(removed.iter().copied().collect()));
+    }
+    text
+}
+
+fn verdict(Report { verdict, .. }: &Report) -> Markup {
+    html! {
+        p.badges {
+            @for promise in Promise::ALL {
+                @let held = verdict.held(promise);
+                span title=(promise.meaning()) {
+                    (badge(held, &format!("{promise} {}", if held { "held" } else { "broken" })))
+                }
+            }
+        }
+        ul.violations {
+            @for violation in verdict.violations.iter().take(MOST_VIOLATIONS) {
+                li { (clip(&violation.to_string())) }
+            }
+        }
+    }
+}
+
+fn answers(incidents: &[Incident], anchor: &str) -> Markup {
+    if incidents.is_empty() {
+        return html! { p { "Nobody did: no screen missed two refreshes in a row." } };
+    }
+    html! {
+        table.answers {
+            tr { th {} th { "When" } th { "Who" } th { "Longest" } th { "Why" } }
+            @for (incident, number) in incidents.iter().zip(1..) {
+                tr id={ (anchor) "-" (number) } {
+                    td { span.number { (number) } }
+                    td { (words::time(incident.worst().from)) }
+                    td { (words::capital(&words::seats(incident.seats()))) }
+                    td { (words::length(incident.worst().length())) }
+                    td { (incident.why) }
+                }
+            }
+        }
+    }
+}
+
+/// The faults and rulings, in order.
+fn chronicle(story: &Story) -> Markup {
+    let faults = story.faults.iter().map(|spell| (spell.from, spell.words()));
+    let rulings = story.rulings.iter().map(|(at, ruling)| (*at, words::ruling(ruling)));
+    let mut events: Vec<_> = faults.chain(rulings).collect();
+    events.sort_by(|a, b| a.0.total_cmp(&b.0));
+    html! {
+        @if !events.is_empty() {
+            details {
+                summary { "Faults and rulings (" (events.len()) ")" }
+                table.events {
+                    @for (at, what) in events.iter().take(MOST_EVENTS) {
+                        tr { td { (words::time(*at)) } td { (words::capital(what)) } }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn figures(report: &Report) -> Markup {
+    html! {
+        h3 { "Figures of the worst steady seat" }
+        dl.figures {
+            @for (figure, value) in &report.figures.worst {
+                div { dt { (figure.label()) } dd { (short(*value)) } }
+            }
+        }
+        @if let Some(why) = report.stall_caveat() {
+            p.note { "The stall figure does not stand: " (why) "." }
+        }
+    }
+}

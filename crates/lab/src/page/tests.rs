@@ -1,0 +1,81 @@
+//! The answers, on simulated races whose faults are known.
+
+use skidline_sync::Seat;
+
+use super::story::Story;
+use super::*;
+use crate::plan::Plan;
+use crate::report::Report;
+use crate::scenario::Scenario;
+use crate::seed::Seed;
+use crate::sim;
+
+fn race(keys: &str) -> (Scenario, Record) {
+    let text = format!("seconds = 10\nnetwork = {{ delay_ms = [[20]] }}\n{keys}");
+    let scenario = Scenario::parse(&text).unwrap();
+    (scenario.clone(), sim::run(&Plan::new(scenario, Seed(1))).record)
+}
+
+/// Checks the answer for the longest freeze of each of the `cases`' seats.
+fn answers(keys: &str, cases: &[(usize, &[&str])]) {
+    let (scenario, record) = race(keys);
+    let story = Story::new(&record, Some(&scenario));
+    let incidents = freeze::incidents(&story);
+    for &(seat, phrases) in cases {
+        let own = incidents.iter().filter(|it| it.seats().contains(Seat::new(seat).unwrap()));
+        let why =
+            &own.max_by(|a, b| a.worst().length().total_cmp(&b.worst().length())).unwrap().why;
+        assert!(phrases.iter().all(|phrase| why.contains(phrase)), "seat {seat}: {why}");
+    }
+}
+
+#[test]
+fn a_kill_is_told_from_both_sides() {
+    let killed = "Seat 3 was killed at 3.0 s, for 2.0 s.";
+    let others = ["Waited for the input of seat 3.", killed, "suspended seat 3 from frame"];
+    let own = ["Its own process was not running.", killed, "loaded the snapshot"];
+    answers(
+        "fault = [{ at_s = 3, kind = 'kill', seats = [3], for_s = 2 }]",
+        &[(0, &others), (3, &own)],
+    );
+}
+
+#[test]
+fn a_seat_that_is_cut_off_waits_for_everyone() {
+    let own = ["input of seats 0, 1, 2, 3, 4, 6 and 7.", "Seat 5 was cut off from the rest"];
+    let cases: [(_, &[_]); 2] = [(5, &own), (1, &["input of seat 5.", own[1]])];
+    answers("fault = [{ at_s = 3, kind = 'cut', seats = [5], for_s = 2 }]", &cases);
+}
+
+#[test]
+fn bad_wifi_is_put_down_to_the_network_and_not_to_a_fault_elsewhere() {
+    let keys = "seat = [{ seat = 2, spike_every_s = 3, spike_ms = 150 }]\n\
+        fault = [{ at_s = 0, kind = 'lie', lie = 'bad_snapshot', seats = [2] }]";
+    answers(keys, &[(0, &["input of seat 2. It was signed in time, and lost or delayed"])]);
+}
+
+#[test]
+fn a_void_race_names_the_cheat() {
+    let keys = "fault = [{ at_s = 3, kind = 'lie', lie = 'equivocate', seats = [6] }]";
+    answers(keys, &[(0, &["Seat 6 cheated (two inputs for one frame)", "the race was void"])]);
+}
+
+#[test]
+fn a_calm_race_has_nothing_to_explain() {
+    let page = race::section(None, None, &race("").1).unwrap().into_string();
+    assert!(page.contains("Nobody did") && !page.contains("broken"));
+}
+
+#[test]
+fn thousands_of_races_and_scenarios_make_a_small_page_with_no_foreign_markup() {
+    let mut report = Report::of(&race("").1).unwrap();
+    let mut summary = Summary::default();
+    for race in 0..20_000 {
+        report.scenario = format!("<script>{}{}", race % 500, "x".repeat(1000));
+        report.figures.worst.values_mut().for_each(|value| *value += 0.01);
+        summary.add(race, &report);
+    }
+    let page = document("<script>", run::overview(&summary, &run::worst_races(&summary)));
+    assert!(page.contains("in all 20000 races") && page.contains("488 more scenarios"));
+    assert!(page.len() < 200_000 && !page.contains("<script"), "{} bytes", page.len());
+}

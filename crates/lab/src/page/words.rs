@@ -1,0 +1,107 @@
+//! Seats, times, faults and rulings, as a person would say them.
+
+use skidline_sync::{Change, LoadReason, Seats, Why};
+
+use crate::scenario::{Direction, Fault, FaultKind, Lie};
+use crate::trace::{Outcome, Ruling};
+
+/// Text from a file, cut to a length that a page can afford.
+pub fn clip(text: &str) -> String {
+    text.char_indices().nth(300).map_or(text.into(), |(at, _)| format!("{}…", &text[..at]))
+}
+
+pub fn capital(text: &str) -> String {
+    let mut letters = text.chars();
+    letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
+}
+
+pub fn seats(seats: Seats) -> String {
+    let numbers: Vec<_> = seats.iter().map(|seat| seat.to_string()).collect();
+    match &numbers[..] {
+        [] => "nobody".into(),
+        [one] => format!("seat {one}"),
+        [most @ .., last] => format!("seats {} and {last}", most.join(", ")),
+    }
+}
+
+/// A moment of the race.
+pub fn time(seconds: f64) -> String {
+    format!("{seconds:.1} s")
+}
+
+pub fn length(seconds: f64) -> String {
+    if seconds < 1.0 { format!("{:.0} ms", seconds * 1e3) } else { time(seconds) }
+}
+
+pub fn fault(fault: &Fault) -> String {
+    let (who, others) = (seats(fault.seats), seats(fault.others()));
+    let (was, ms) = (if fault.seats.len() == 1 { "was" } else { "were" }, fault.span().as_millis());
+    let rest = if fault.others.is_none() { "the rest" } else { &others };
+    match (fault.kind, fault.direction) {
+        (FaultKind::Pause, _) => format!("{who} {was} paused"),
+        (FaultKind::Kill, _) => format!("{who} {was} killed"),
+        (FaultKind::Quit, _) => format!("{who} quit"),
+        (FaultKind::Absent, _) => format!("{who} {was} absent"),
+        (FaultKind::Cut, Direction::Both) => format!("{who} {was} cut off from {rest}"),
+        (FaultKind::Cut, Direction::Out) => format!("{who} could not reach {rest}"),
+        (FaultKind::Cut, Direction::In) => format!("{who} could not hear {rest}"),
+        (FaultKind::Delay, _) => format!("the packets of {who} took {ms} ms longer"),
+        (FaultKind::Clock, _) => format!("the clock of {who} jumped {ms} ms"),
+        (FaultKind::Glitch, _) => format!("a bit flipped in the state of {who}"),
+        (FaultKind::Diverge, _) => format!("the physics of {who} went wrong"),
+        (FaultKind::Lie, _) => format!("{who} cheated ({})", fault.lie.map_or("", lie)),
+    }
+}
+
+fn lie(lie: Lie) -> &'static str {
+    match lie {
+        Lie::Equivocate => "two inputs for one frame",
+        Lie::FrameAhead => "claiming to be ahead",
+        Lie::FrameBehind => "claiming to be behind",
+        Lie::BadSnapshot => "altered snapshots",
+        Lie::StaleSnapshot => "stale snapshots",
+        Lie::BadHash => "wrong hashes",
+        Lie::NoVotes => "never voting",
+        Lie::Withhold => "withholding packets",
+        Lie::LagSwitch => "a lag switch",
+        Lie::Accuse => "false accusations",
+        Lie::DoubleVote => "double votes",
+        Lie::BadResult => "a forged result",
+        Lie::Flood => "a flood of junk",
+    }
+}
+
+pub fn ruling(ruling: &Ruling) -> String {
+    let did = match ruling.kind {
+        Change::Suspend => "suspended",
+        Change::Readmit => "readmitted",
+        Change::Remove => "removed",
+    };
+    let why = match ruling.why {
+        Some(Why::NoShow) => " for missing the start",
+        Some(Why::Late) => " for being late",
+        Some(Why::TimedOut) => " for staying away",
+        Some(Why::Divergent) => " for diverging",
+        Some(Why::Left) => " at its own wish",
+        Some(Why::Returned) | None => "",
+    };
+    format!("a quorum {did} seat {} from frame {}{why}", ruling.seat, ruling.frame)
+}
+
+pub fn load(frame: skidline_sync::Frame, why: LoadReason) -> String {
+    let why = match why {
+        LoadReason::Rejoin => "rejoin",
+        LoadReason::Repair => "repair its state",
+    };
+    format!("loaded the snapshot of frame {frame} to {why}")
+}
+
+pub fn ending(outcome: Outcome) -> &'static str {
+    match outcome {
+        Outcome::Finished => "the race was finished",
+        Outcome::Void => "the race was void",
+        Outcome::Removed => "it was removed",
+        Outcome::Left => "it left",
+        Outcome::NoQuorum => "it gave up for want of a quorum",
+    }
+}
