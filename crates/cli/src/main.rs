@@ -30,7 +30,7 @@ enum Command {
     /// Joins a friend's race with its ticket, or rejoins it after a crash.
     Join(online::OnlineArgs),
     /// Runs races in real time: one process for each peer, real UDP, real signals for faults.
-    Race(run::RunArgs),
+    Race(race::RaceArgs),
     /// Runs races on a virtual clock and network, on all cores.
     Sim(run::RunArgs),
     /// Draws random networks, faults and lies, and holds each simulated race to every promise.
@@ -55,6 +55,10 @@ enum Command {
     /// One peer as `race` starts it.
     #[command(hide = true)]
     RacePeer,
+    /// One bare UDP peer as `race --floor` starts it.
+    #[cfg(target_os = "linux")]
+    #[command(hide = true)]
+    BarePeer(race::floor::BareArgs),
 }
 
 fn main() -> ExitCode {
@@ -74,6 +78,8 @@ fn main() -> ExitCode {
         Command::Keygen(args) => keys::keygen(args),
         Command::Roster(args) => keys::roster(args),
         Command::RacePeer => peer::launched(),
+        #[cfg(target_os = "linux")]
+        Command::BarePeer(args) => race::floor::bare_peer(args),
     };
     done.unwrap_or_else(|error| {
         eprintln!("skidline: {}", format!("{error:#}").replace('\n', " "));

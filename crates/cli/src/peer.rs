@@ -3,7 +3,7 @@
 mod by_hand;
 pub mod impaired;
 mod launched;
-mod machine;
+pub mod machine;
 mod settings;
 mod traced;
 

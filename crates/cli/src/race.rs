@@ -1,5 +1,7 @@
 //! `skidline race`: races in real time, with a process for each peer.
 
+#[cfg(target_os = "linux")]
+pub mod floor;
 pub mod heat;
 mod launcher;
 pub mod spawner;
@@ -22,8 +24,18 @@ const INTERRUPTED: u8 = 130;
 /// A peer woken this late once in a hundred times misses refreshes whatever the network does.
 const OVERLOADED_MS: f64 = 4.0;
 
-pub fn race(args: RunArgs) -> Result<ExitCode> {
-    let run = Run::prepare(args)?;
+#[derive(clap::Args)]
+pub struct RaceArgs {
+    #[command(flatten)]
+    run: RunArgs,
+    /// Also run bare UDP peers, and compare the CPU of the real ones with theirs.
+    #[cfg(target_os = "linux")]
+    #[arg(long)]
+    floor: bool,
+}
+
+pub fn race(args: RaceArgs) -> Result<ExitCode> {
+    let run = Run::prepare(args.run)?;
     let interrupt = Flag::on(&[Signal::SIGINT, Signal::SIGTERM])?;
     let scratch;
     let folder = match &run.out {
@@ -33,7 +45,9 @@ pub fn race(args: RunArgs) -> Result<ExitCode> {
             scratch.path()
         }
     };
-    let plans = (0..run.races).map(|race| run.plan(race)).collect();
+    let plans: Vec<_> = (0..run.races).map(|race| run.plan(race)).collect();
+    #[cfg(target_os = "linux")]
+    let floor = args.floor.then(|| floor::Floor::start(&plans)).transpose()?;
     let Some(troubles) = launcher::run(plans, folder, &interrupt)? else {
         eprintln!("interrupted: every peer is stopped");
         return Ok(INTERRUPTED.into());
@@ -42,6 +56,8 @@ pub fn race(args: RunArgs) -> Result<ExitCode> {
     let folders: Vec<_> = (0..run.races).map(|race| folder.join(race_name(race))).collect();
     let findings = Findings::read(&folders)?;
     let status = findings.announce(run.out.as_deref())?;
+    #[cfg(target_os = "linux")]
+    floor.map(|floor| floor.announce(&findings.summary)).transpose()?;
     warn_of_overload(&findings.summary);
     troubles.iter().for_each(|trouble| eprintln!("skidline: {trouble}"));
     Ok(if troubles.is_empty() { status } else { ExitCode::FAILURE })

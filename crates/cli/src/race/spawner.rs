@@ -5,7 +5,6 @@ use std::io::{self, BufRead, BufReader, PipeWriter};
 use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 
@@ -20,7 +19,6 @@ use crate::wire::{ORDERS, Orders, Report, Who};
 
 /// Kills whatever still runs when dropped. If it never gets to, the processes see to it themselves.
 pub struct Spawner {
-    program: PathBuf,
     reports: PipeWriter,
     running: HashMap<Pid, Who>,
 }
@@ -40,23 +38,16 @@ impl Spawner {
                     .try_for_each(|report| sender.send(report))
             })
             .map_err(explain)?;
-        // The link stays good even if the program is rebuilt during a run.
-        let program = if cfg!(target_os = "linux") {
-            "/proc/self/exe".into()
-        } else {
-            std::env::current_exe()?
-        };
-        Ok((Spawner { program, reports, running: HashMap::new() }, receiver))
+        Ok((Spawner { reports, running: HashMap::new() }, receiver))
     }
 
     /// Starts a peer. A process dies with the thread that started it.
     pub fn spawn(&mut self, orders: &Orders, socket: &UdpSocket) -> Result<Pid> {
-        let mut command = Command::new(&self.program);
-        command.arg0("skidline").arg("race-peer").env(ORDERS, serde_json::to_string(orders)?);
+        let mut command = this_program("race-peer")?;
+        command.env(ORDERS, serde_json::to_string(orders)?);
         command.stdin(OwnedFd::from(socket.try_clone().map_err(explain)?));
         command.stdout(self.reports.try_clone().map_err(explain)?);
-        // Out of the terminal's group, or Ctrl-C would reach it as a `quit` fault.
-        let child = command.process_group(0).spawn().map_err(explain)?;
+        let child = command.spawn().map_err(explain)?;
         let pid = Pid::from_raw(child.id() as i32);
         self.running.insert(pid, orders.who);
         Ok(pid)
@@ -80,13 +71,14 @@ impl Spawner {
     /// A process that has ended on its own, and what was wrong with its end if anything.
     pub fn reap(&mut self) -> Option<(Who, Option<String>)> {
         let status = waitpid(None, Some(WaitPidFlag::WNOHANG)).ok()?;
+        let Some(who) = self.running.remove(&status.pid()?) else { return self.reap() };
         let trouble = match status {
             WaitStatus::Exited(_, 0) => None,
             WaitStatus::Exited(_, code) => Some(format!("exited with status {code}")),
             WaitStatus::Signaled(_, signal, _) => Some(format!("died of {signal}")),
             _ => return None,
         };
-        Some((self.running.remove(&status.pid()?)?, trouble))
+        Some((who, trouble))
     }
 
     pub fn count(&self) -> usize {
@@ -100,6 +92,17 @@ impl Drop for Spawner {
         pids.iter().for_each(|&pid| self.signal(pid, Signal::SIGKILL));
         pids.iter().for_each(|&pid| self.kill(pid));
     }
+}
+
+/// The command that runs this program again.
+pub fn this_program(subcommand: &str) -> io::Result<Command> {
+    // The link stays good even if the program is rebuilt during a run.
+    let program =
+        if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut command = Command::new(program);
+    // Out of the terminal's group, or Ctrl-C would reach a peer as a `quit` fault.
+    command.arg0("skidline").arg(subcommand).process_group(0);
+    Ok(command)
 }
 
 /// Raises the limits on files and processes as far as this process may.
