@@ -8,6 +8,7 @@ mod rejoin;
 mod result;
 mod rollback;
 mod state;
+mod survivors;
 #[cfg(test)]
 mod tests;
 

@@ -4,6 +4,7 @@ use skidline_sync::{Outcome, Seat};
 
 use super::Found;
 use super::owed::Owed;
+use super::survivors::gave_up_in_touch;
 use crate::evidence::Evidence;
 use crate::scenario::FaultKind;
 use crate::trace::Outcome::{Finished, Left, Removed, Void};
@@ -16,7 +17,13 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         None if owed.result => {
             found.add(None, race.history.reach(), "no result, though a quorum stayed in touch");
         }
-        _ => {}
+        None => {
+            if let Some(seats) = gave_up_in_touch(race, owed) {
+                let what = format_args!("no result, though the quorum {seats:?} ended up in touch");
+                found.add(None, race.history.reach(), what);
+            }
+        }
+        Some(_) => {}
     }
     if race.scenario.is_none() && race.all_lives().next().is_none() {
         found.add(None, None, "no seat left a trace");
