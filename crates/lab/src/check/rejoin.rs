@@ -8,6 +8,7 @@ use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 use super::owed::{Owed, WINDOW, begun_by, frames_in, loading_time};
 use super::{Found, certificates};
 use crate::evidence::{Befell, Evidence};
+use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
 
@@ -17,8 +18,6 @@ const TOO_LONG: Duration = Duration::from_secs(12);
 const LOBBY: Duration = Duration::from_secs(6);
 /// Ample time for a returning seat to be heard and ruled on.
 const RETURN: Duration = Duration::from_secs(5);
-/// Ample time for a peer that quits to have said so.
-const FAREWELL: Duration = Duration::from_millis(500);
 /// How much longer than the scenario says a real fault may last, and still be what it says.
 const SIGNAL_SLACK: Duration = Duration::from_millis(100);
 
@@ -86,12 +85,22 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let Some(last) = race.rulings.absences(seat).pop().filter(|a| a.until == Frame::NEVER) else {
         return;
     };
+    // Its line may have put it out before any fault did. That time is not the fault's.
+    let struck = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();
+    let since = struck.map_or(last.from, |frame| frame.max(last.from));
     let away = away.as_secs_f64();
     if race.rulings.removed().contains(seat) {
         found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
-    } else if all_ended && race.history.reach().min(race.history.split) - last.from > allowed {
+    } else if all_ended && race.history.reach().min(race.history.split) - since > allowed {
         found.add(seat, last.from, format_args!("was never readmitted after {away:.1} s away"));
     }
+}
+
+/// The newest frame on any screen when a fault switched, as far as clocks can be compared.
+fn shown_by(race: &Evidence, line: &FaultLine) -> Option<Frame> {
+    let lives = race.all_lives().filter(|life| race.same_clock(line, life));
+    lives.flat_map(|life| life.shows()).filter(|&(t, _)| t <= line.t).map(|(_, frame)| frame).max()
 }
 
 /// Whether nobody outside the fault's seats hears them until their window has surely closed.
@@ -104,20 +113,22 @@ fn away_too_long(befell: &Befell) -> bool {
         Cut => fault.seats.iter().all(|from| rest.iter().all(|to| fault.cuts(from, to))),
         _ => false,
     };
-    let limit = if fault.onset() == Onset::Start { TOO_LONG + LOBBY } else { TOO_LONG };
-    let long = |span: Duration| span + SIGNAL_SLACK >= limit;
+    let long = |span: Duration| span + SIGNAL_SLACK >= too_long(befell);
     unheard && (befell.began.is_some() || fault.kind == Absent) && befell.lasted().is_none_or(long)
 }
 
-/// Whether a `quit` found no process, or one that was killed before it could go, and a new one came.
+/// Whether a `quit` did not keep the seat away for long, because a `kill` brought it a new process.
 fn quit_cut_short(quit: &Befell, faults: &[Befell]) -> bool {
     let Some(told) = quit.began.filter(|_| quit.fault.kind == FaultKind::Quit) else {
         return false;
     };
+    let soon = told.t..told.t + too_long(quit).as_micros() as u64;
     let kills = faults.iter().filter(|befell| befell.fault.kind == FaultKind::Kill);
-    kills.filter_map(|kill| kill.began.zip(kill.ended)).any(|(killed, restarted)| {
-        killed.t <= told.t + FAREWELL.as_micros() as u64 && told.t <= restarted.t
-    })
+    kills.filter_map(|kill| kill.ended).any(|restarted| soon.contains(&restarted.t))
+}
+
+fn too_long(befell: &Befell) -> Duration {
+    if befell.fault.onset() == Onset::Start { TOO_LONG + LOBBY } else { TOO_LONG }
 }
 
 /// A frame before which no kart has crossed the line. Traces don't say when each one did.
