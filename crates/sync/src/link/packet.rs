@@ -77,6 +77,8 @@ pub struct Report {
     pub relays: Relays,
     /// The seats whose newest run it lacks, so that their links are of no use to it.
     pub unanchored: Seats,
+    /// The members whose admitted process the sender hears directly.
+    pub heard: Seats,
     pub held: Held,
 }
 

@@ -323,15 +323,24 @@ impl<G: Game> Session<G> {
         self.is_admitted() && self.log.lineup().active().contains(self.me)
     }
 
-    /// The members whose admitted process this peer hears from, directly or through its inputs.
-    fn in_touch(&self) -> Seats {
+    /// The seats whose admitted process this peer hears directly.
+    fn heard(&self) -> Seats {
         let (now, lineup) = (self.now.session, self.log.lineup());
         let admitted = |link: &Link| match lineup.latest(link.seat) {
             Some(term) => link.is_life(term.life),
             None => !self.log.started(),
         };
-        let heard = self.links.seats(|link| link.in_touch(now) && admitted(link));
-        let others = (heard | self.routes.flowing(now)).without(self.me);
+        self.links.seats(|link| link.in_touch(now) && admitted(link))
+    }
+
+    /// The members whose admitted process this peer hears from, directly or through another.
+    ///
+    /// Relayed inputs aren't enough to go by: they stop when the race stalls.
+    fn in_touch(&self) -> Seats {
+        let (heard, lineup) = (self.heard(), self.log.lineup());
+        let reports = heard.iter().filter_map(|seat| self.links.get(seat)?.report());
+        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
+        let others = (heard | second_hand | self.routes.flowing(self.now.session)).without(self.me);
         lineup.members() & if self.is_admitted() { others.with(self.me) } else { others }
     }
 

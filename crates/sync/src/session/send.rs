@@ -146,6 +146,7 @@ impl<G: Game> Session<G> {
             late: self.lateness.complaints(),
             relays: Relays::default(),
             unanchored: self.routes.unanchored,
+            heard: self.heard(),
             held,
         }
     }
