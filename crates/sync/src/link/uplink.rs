@@ -16,6 +16,8 @@ const STEADY_SHARE: f64 = 0.75;
 /// In bytes a second, and bytes: what is left for bursts however full the line is.
 const RESERVE_RATE: f64 = 8_000.0;
 const RESERVE: f64 = 1_000.0;
+/// Votes can use up the reserve, so bulk gets a datagram this often whatever is left.
+const BULK_EVERY: Duration = Duration::from_millis(500);
 /// When even the least delayed link is this much slower than usual, the queue is on this side.
 const QUEUEING: Duration = Duration::from_millis(6);
 /// How long after slowing down it takes for the round trips to show it.
@@ -41,6 +43,7 @@ pub struct Uplink {
     reserve: f64,
     updated: Time,
     slowed: Time,
+    last_bulk: Time,
 }
 
 impl Uplink {
@@ -55,6 +58,7 @@ impl Uplink {
             reserve: 0.0,
             updated: now,
             slowed: now,
+            last_bulk: now,
         }
     }
 
@@ -103,7 +107,13 @@ impl Uplink {
 
     /// The bytes left for what is bulky and can wait.
     pub fn for_bulk(&self) -> usize {
-        self.line.max(if self.reserve < RESERVE { 0.0 } else { RESERVE / 2.0 }) as usize
+        let its_turn = self.reserve >= RESERVE || self.updated - self.last_bulk >= BULK_EVERY;
+        self.line.max(if its_turn { RESERVE / 2.0 } else { 0.0 }) as usize
+    }
+
+    /// Notes that something bulky has had its turn.
+    pub fn served_bulk(&mut self) {
+        self.last_bulk = self.updated;
     }
 
     /// The bytes left for what someone is waiting for, borrowing from the next frame.

@@ -65,6 +65,7 @@ impl<G: Game> Session<G> {
         if !lineup.members().contains(to) || self.uplink.for_bulk() < LEAST_BULK {
             return;
         }
+        let rulings_end = packet.len();
         if report.need == Need::Snapshot && now - owed.offered >= answer_due {
             let newest = self.checkpoints.newest().cloned().map(Box::new);
             if !self.recovery.is_rejoining() && packet.push(&Part::Offer(newest)) {
@@ -103,6 +104,9 @@ impl<G: Game> Session<G> {
             owed.pieces.pop_front();
         }
         self.write_audit(to, packet);
+        if packet.len() > rulings_end {
+            self.uplink.served_bulk();
+        }
     }
 
     /// If `to` has settled other inputs, sends it the signed originals. Two of them will make a proof.
