@@ -1,0 +1,55 @@
+# The fault search
+
+Scenarios written by hand test the faults that their author thought of. `skidline search` draws them instead, runs each
+in the simulator and holds it to everything in `docs/checking.md`.
+
+## Choices
+
+- **Faults are timed from each other.** Half of those after the first begin just after an earlier one begins or ends, or as
+  its window closes, so that they land in a ruling or a rejoin. A fifth hit the start or the finish.
+- **Networks go to the edge of what the checker calls workable:** 200 ms one way, 15% loss, uplinks of 400 kbit/s, twelve
+  presses a second. That paid: several of the worst failures needed no fault at all.
+- **Liars stay within what can be survived:** one of any kind with three honest seats untouched, or two or three who don't
+  double-vote, with more untouched honest seats than liars. Without liars, anything goes.
+- **A failure is shrunk** by leaving out faults, seats and network features while the same promise still breaks. That is how
+  the fault-free failures showed themselves as such.
+
+## What it found
+
+The first 300 races broke a promise in 19, four of them only because lies did nothing yet. Each bug has a race in
+`crates/lab/tests/faults/found/`. A seed stops reaching its bug as timing changes, so only `release-before-start` and
+`quorum-through-relays`, which don't depend on luck, are sure to stay sharp.
+
+| Race | What broke | Why | The fix |
+|---|---|---|---|
+| `release-before-start` | One no-show, and no result | Peers still waiting in the lobby answered an early vote with a release, which became the first ruling and admitted nobody | No release before the start |
+| `return-held-up-by-own-promise` | Five of eight removed, with no fault, on 188 ms links | A suspended peer didn't know of its penalty and voted for its own return. That promise stopped its clock, so its offer never lapsed and it voted for it for ever | A promise doesn't stop a suspended peer's clock, and it leaves the first vote to those who race |
+| `voting-for-own-timeout` | Steady seats removed at the finish | A peer never heard its own inputs, so its own window had closed the moment it was suspended, and it refused to finish | Signing counts as being heard |
+| `two-quit-at-once` | A 3 s wait, two bystanders suspended, the leavers ranked in the wrong order | The second leaver was removed from a later frame than it had signed up to | Wait for its suspension instead; rank by the frame that the removal names |
+| `forgotten-votes` | An honest seat removed in a 4–4 divergence | With no new certificates, later votes pushed out old ones, and those then counted as never cast | Silence convicts only while the vote would still be kept |
+| `late-certificate` | Healthy peers went back 420 frames | A certificate older than the shelf matched nothing, which was taken for divergence | Nothing to compare is no divergence |
+| `three-divergent-on-long-links` | The third of three was removed 60 frames late | Rulings come one at a time, and 75 frames were left for three | Nobody signs a convicted seat's third checkpoint before its ruling |
+| `starved-rejoin`, `starved-ruling` | On 500 kbit/s: no result, honest seats removed, and one seat that never learned of a ruling | Inputs always go. Once the estimate of the line fell below what they take, nothing else was ever sent | A reserve of 8 kB/s for bursts |
+| `backlog-behind-votes` | Three flooded peers never caught up, and no result | Most likely, endless votes used up that reserve | Bulk gets a datagram every 500 ms regardless |
+| `quorum-through-relays` | Five in touch, two pairs of them by relay, and no result | A relayed peer counted as in touch only while its inputs flowed. A stall stops those, and nobody seals without a quorum in touch | Reports say whom their sender hears |
+
+The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
+`world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in
+`backlog-behind-votes` (median of ten seeds: 27% before, 58% at 100 ms, 26% at 500 ms).
+
+One more came from the session's own tests. With a 64-bit input that changes every frame, a peer that had been away never
+caught up: its old acknowledgement made every run to everyone as long as a run can be, which left no room for its backlog.
+Acknowledgements over 32 frames old no longer lengthen runs.
+
+## What it found in the checker
+
+- **Too lenient.** A result was owed only where the scenario left no doubt, which excused every race that needed a restarted
+  seat or a relay for its quorum. The traces can remove the doubt (`check/survivors.rs`). `quorum-through-relays` passed
+  before that clause.
+- **Wrong.** It took a `quit` for a departure even when a `kill` gave the seat a new process seconds later
+  (`quit-with-no-process`). And it blamed a short fault for a suspension that the seat's line had earned long before.
+
+## Still open
+
+Three honest seats about 160 ms from the other five were suspended as nuisances again and again, and sat out most of the
+race. No promise forbids it, so the search does not report it.
