@@ -24,6 +24,9 @@ use crate::trace::{End, Entry, Line, Outcome};
 use clock::SeatClock;
 use recorder::Recorder;
 
+/// A frame and a half.
+const MISSED_REFRESH: Duration = Duration::from_millis(25);
+
 /// The machine under a racer: a real one, or the simulator's.
 pub trait Machine {
     /// Its monotonic clock.
@@ -55,8 +58,8 @@ pub struct Racer<M: Machine> {
     faults: Vec<Option<Fault>>,
     work: Work,
     sent_bytes: u64,
-    /// The last `wait` in the trace, while its stall lasts.
-    waiting: Option<(Frame, Seats)>,
+    /// When the last frame was shown, and the last `wait` since.
+    shown: Option<(Time, Option<(Frame, Seats)>)>,
 }
 
 /// The time spent in calls to the session.
@@ -91,7 +94,7 @@ impl<M: Machine> Racer<M> {
             faults: scenario.faults.iter().map(own).collect(),
             work: Work::default(),
             sent_bytes: 0,
-            waiting: None,
+            shown: None,
         })
     }
 
@@ -125,7 +128,7 @@ impl<M: Machine> Racer<M> {
         });
         self.account(began);
         self.close_wake_up(tick.show);
-        self.note_wait(tick.status);
+        self.note_wait(began, &tick);
         self.brief_liar(now);
         tick.wake = tick.wake.map(|wake| self.machine_wake(now, wake));
         tick
@@ -229,11 +232,18 @@ impl<M: Machine> Racer<M> {
         }
     }
 
-    fn note_wait(&mut self, status: Status) {
-        let waiting = (status == Status::Stalled).then(|| self.session.waiting_for());
-        let before = std::mem::replace(&mut self.waiting, waiting);
-        if let Some((frame, seats)) = waiting.filter(|_| waiting != before) {
-            self.session.game_mut().record(Entry::Wait { frame, seats });
+    /// Goes by the time, because a screen can stand still without [`Status::Stalled`].
+    fn note_wait(&mut self, now: Time, tick: &Tick) {
+        if tick.show.is_some() {
+            self.shown = Some((now, None));
+        } else if let Some((shown, noted)) = &mut self.shown
+            && now - *shown >= MISSED_REFRESH
+            && !matches!(tick.status, Status::Finishing | Status::Ended)
+        {
+            let (frame, seats) = self.session.waiting_for();
+            if noted.replace((frame, seats)) != Some((frame, seats)) {
+                self.session.game_mut().record(Entry::Wait { frame, seats });
+            }
         }
     }
 

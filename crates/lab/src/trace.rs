@@ -32,7 +32,7 @@ pub enum Entry {
     Input { frame: Frame, value: bool },
     /// A tick ended with a newer frame for the screen.
     Show { frame: Frame, rollback: u32, work_us: u64 },
-    /// The screen is stalled, and `frame` can't be settled for want of the inputs of `seats`.
+    /// The screen has missed a refresh, and `frame` can't be settled for want of the inputs of `seats`.
     Wait { frame: Frame, seats: Seats },
     /// `frame` was simulated with all its real inputs.
     Settle { frame: Frame, inputs: Inputs, hash: Hash },

@@ -68,9 +68,7 @@ pub fn incidents<'a>(story: &'a Story) -> Vec<Incident<'a>> {
     let mut incidents: Vec<Incident> = Vec::new();
     for freeze in long.into_iter().take(MOST_FREEZES) {
         let why = freeze.explain(story);
-        let same = |it: &&mut Incident| {
-            it.why == why && it.worst().from <= freeze.until && freeze.from <= it.worst().until
-        };
+        let same = |it: &&mut Incident| it.why == why && it.worst().overlaps(&freeze);
         match incidents.iter_mut().find(same) {
             Some(incident) => incident.freezes.push(freeze),
             None => incidents.push(Incident { freezes: vec![freeze], why }),
@@ -103,6 +101,7 @@ impl Freeze<'_> {
         }];
         if faults.is_empty() && !awaited.is_empty() {
             sentences.extend(self.why_late(story, awaited));
+            sentences.extend(self.odd_one_out(story));
         }
         sentences.extend(faults);
         sentences.extend(self.rulings(story, awaited));
@@ -140,8 +139,10 @@ impl Freeze<'_> {
                 "its own computer was busy with one long call"
             }
             Some((_, Entry::End(_))) => "it had stopped racing",
-            _ if !self.waits().is_empty() => "it lacked no input, and was held for a ruling",
             _ if !self.aftermath().is_empty() => "it had lost step with the rest",
+            _ if !self.waits().is_empty() => {
+                "it lacked no input, so it was catching up or held for a ruling"
+            }
             _ => "its trace names no missing input, so its process was probably woken late",
         }
         .into()
@@ -164,7 +165,22 @@ impl Freeze<'_> {
         awaited
             .iter()
             .all(|seat| signed_in_time(seat).is_some())
-            .then(|| "it was signed in time, and lost or delayed on the way".into())
+            .then(|| "that was signed in time, and lost or delayed on the way".into())
+    }
+
+    /// A seat whose own line is down waits for others, while most of them wait for it.
+    fn odd_one_out(&self, story: &Story) -> Option<String> {
+        let alone = Seats::NONE.with(self.seat);
+        let for_it = |it: &Freeze| it.overlaps(self) && it.awaited() == alone;
+        let waiting = story.seats.filter(|other| freezes(story, other).iter().any(for_it));
+        (2 * waiting.len() > story.seats.len()).then(|| {
+            let seat = self.seat;
+            format!("most others waited for seat {seat} alone, which points to its own connection")
+        })
+    }
+
+    fn overlaps(&self, other: &Freeze) -> bool {
+        self.from <= other.until && other.from <= self.until
     }
 
     /// The faults that were on, and are of a kind that holds up this seat or the awaited ones.
@@ -210,13 +226,16 @@ impl Freeze<'_> {
 
 impl Spell<'_> {
     pub fn words(&self) -> String {
-        let (what, from, lasted) =
-            (words::fault(self.fault), words::time(self.from), self.until - self.from);
+        let (what, lasted) = (words::fault(self.fault), self.until - self.from);
+        let when = match self.from {
+            ..0.0 => "before the start".into(),
+            from => format!("at {}", words::time(from)),
+        };
         match self.fault.kind {
             FaultKind::Absent => what,
-            _ if lasted == 0.0 => format!("{what} at {from}"),
-            _ if lasted.is_finite() => format!("{what} at {from}, for {}", words::length(lasted)),
-            _ => format!("{what} at {from}, for good"),
+            _ if lasted == 0.0 => format!("{what} {when}"),
+            _ if lasted.is_finite() => format!("{what} {when}, for {}", words::length(lasted)),
+            _ => format!("{what} {when}, for good"),
         }
     }
 }

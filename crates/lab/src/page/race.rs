@@ -1,7 +1,7 @@
 //! One race's part of the page: its verdict, its timeline, and its freezes in words.
 
 use maud::{Markup, html};
-use skidline_sync::{Outcome, Statement};
+use skidline_sync::{Outcome, Seats, Statement};
 
 use super::badge;
 use super::freeze::{Incident, incidents};
@@ -35,7 +35,7 @@ pub fn section(
             (verdict(&report))
             (timeline(&story, &incidents, &name))
             h3 { "Why did they freeze?" }
-            (answers(&incidents, &name))
+            (answers(&incidents, story.seats, &name))
             (chronicle(&story))
             (figures(&report))
         }
@@ -77,7 +77,7 @@ fn verdict(Report { verdict, .. }: &Report) -> Markup {
     }
 }
 
-fn answers(incidents: &[Incident], anchor: &str) -> Markup {
+fn answers(incidents: &[Incident], all: Seats, anchor: &str) -> Markup {
     if incidents.is_empty() {
         return html! { p { "Nobody did: no screen missed two refreshes in a row." } };
     }
@@ -88,12 +88,20 @@ fn answers(incidents: &[Incident], anchor: &str) -> Markup {
                 tr id={ (anchor) "-" (number) } {
                     td { span.number { (number) } }
                     td { (words::time(incident.worst().from)) }
-                    td { (words::capital(&words::seats(incident.seats()))) }
+                    td { (who(incident.seats(), all)) }
                     td { (words::length(incident.worst().length())) }
                     td { (incident.why) }
                 }
             }
         }
+    }
+}
+
+fn who(seats: Seats, all: Seats) -> String {
+    match (all - seats).len() {
+        0 => "Everyone".into(),
+        rest if 2 * rest < seats.len() => format!("All but {}", words::seats(all - seats)),
+        _ => words::capital(&words::seats(seats)),
     }
 }
 

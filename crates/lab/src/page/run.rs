@@ -68,8 +68,8 @@ pub fn overview(summary: &Summary, chosen: &[Chosen]) -> Markup {
                 }
             }
             p.note {
-                "Timelines: "
-                @for (race, why) in chosen { (link(*race, chosen)) " (" (why) ") " }
+                "Timelines"
+                @for (race, why) in chosen { " · " (link(*race, chosen)) ", " (why) }
             }
         }
         @for (name, tally) in scenarios.iter().take(MOST_SCENARIOS) { (scenario(name, tally, chosen)) }
@@ -101,7 +101,10 @@ fn scenario(name: &str, tally: &Tally, chosen: &[Chosen]) -> Markup {
             div.spreads {
                 @for (figure, spread) in &tally.figures {
                     figure {
-                        figcaption { (figure.label()) span { (link(spread.worst_race(), chosen)) } }
+                        figcaption {
+                            (figure.label())
+                            span title="The worst race" { (link(spread.worst_race(), chosen)) }
+                        }
                         (histogram(spread))
                         dl {
                             div { dt { "median" } dd { (short(spread.median())) } }

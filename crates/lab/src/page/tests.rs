@@ -51,7 +51,8 @@ fn a_seat_that_is_cut_off_waits_for_everyone() {
 fn bad_wifi_is_put_down_to_the_network_and_not_to_a_fault_elsewhere() {
     let keys = "seat = [{ seat = 2, spike_every_s = 3, spike_ms = 150 }]\n\
         fault = [{ at_s = 0, kind = 'lie', lie = 'bad_snapshot', seats = [2] }]";
-    answers(keys, &[(0, &["input of seat 2. It was signed in time, and lost or delayed"])]);
+    let others = ["input of seat 2. That was signed in time, and lost or delayed"];
+    answers(keys, &[(0, &others), (2, &["points to its own connection"])]);
 }
 
 #[test]

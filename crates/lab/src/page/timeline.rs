@@ -117,10 +117,12 @@ impl Picture<'_> {
         self.strokes(depths, 26, 9.0, 1.0)
     }
 
-    /// The same for gaps on the screen, which fill the lane at four missed refreshes.
+    /// The same for the gaps on the screen that get no answer. They fill the lane at four missed refreshes.
     fn stalls(&self, seat: Seat) -> String {
-        let gaps = freezes(self.story, seat).into_iter();
-        self.strokes(gaps.map(|gap| (gap.from, 3.6 * gap.length() / T)), 25, 18.0, -1.0)
+        let answered = || self.incidents.iter().flat_map(|incident| &incident.freezes);
+        let mut gaps = freezes(self.story, seat);
+        gaps.retain(|gap| answered().all(|it| (it.seat, it.from) != (seat, gap.from)));
+        self.strokes(gaps.iter().map(|gap| (gap.from, 3.6 * gap.length() / T)), 25, 18.0, -1.0)
     }
 
     fn strokes(
@@ -218,6 +220,7 @@ fn legend() -> Markup {
         (LOAD, "loaded a snapshot"),
         (READMIT, "readmitted"),
         (REMOVE, "removed"),
+        (END, "ended"),
     ];
     html! {
         ul.legend {
