@@ -32,6 +32,7 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `starved-rejoin`, `starved-ruling` | On 500 kbit/s: no result, honest seats removed, and one seat that never learned of a ruling | Inputs always go. Once the estimate of the line fell below what they take, nothing else was ever sent | A reserve of 8 kB/s for bursts |
 | `backlog-behind-votes` | Three flooded peers never caught up, and no result | Most likely, endless votes used up that reserve | Bulk gets a datagram every 500 ms regardless |
 | `quorum-through-relays` | Five in touch, two pairs of them by relay, and no result | A relayed peer counted as in touch only while its inputs flowed. A stall stops those, and nobody seals without a quorum in touch | Reports say whom their sender hears |
+| `clock-set-by-backlog` | A seat away for 0.2 s timed out | Its new process read the others' clocks from their backlog, set its own back 11 s, and slept that long | Old inputs are no reading, and one setback is at most 300 ms |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in

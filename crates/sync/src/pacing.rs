@@ -22,6 +22,8 @@ const PLAUSIBLE: i64 = 90_000;
 const JUMP: i64 = 25_000;
 /// Nobody sees the countdown, so smaller gaps are jumped there.
 const COUNTDOWN_JUMP: i64 = 2_000;
+/// A clock that is set back has no beats meanwhile, and its peer says nothing. In microseconds.
+const LONGEST_SETBACK: i64 = 300_000;
 /// After a jump, inputs still in flight tell of the time before it.
 const SETTLE: Duration = Duration::from_millis(250);
 
@@ -133,7 +135,7 @@ impl Clock {
         };
         let mut gaps: Vec<i64> = racing.iter().filter_map(gap_to).collect();
         let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
-        let proven = proven_gap(&gaps, racing.len() + abstaining);
+        let proven = proven_gap(&gaps, racing.len() + abstaining).min(LONGEST_SETBACK);
         // With few links to go by, only the gentle steering is safe.
         let abstaining = if informed { abstaining } else { abstaining.max(gaps.len()) };
         let blind = gaps.is_empty();

@@ -4,7 +4,7 @@ use super::Session;
 use crate::inputs::chain::ChainLink;
 use crate::inputs::frontier;
 use crate::inputs::proof::Proof;
-use crate::inputs::run::Claim;
+use crate::inputs::run::{Claim, MAX_RUN};
 use crate::inputs::stream::Fit;
 use crate::link::Arrival;
 use crate::link::gossip::Message;
@@ -171,7 +171,11 @@ impl<G: Game> Session<G> {
     /// Learns about a seat's clock and link from an input of its own that is known to be signed.
     fn note_arrival(&mut self, from: Seat, seat: Seat, frame: Frame, arrived: Time) {
         let signed = frame <= self.streams.0[seat].held();
-        if from == seat && signed && self.routes.came_direct(seat, frame, self.now.session) {
+        // When a backlog arrives says nothing of its signer's clock.
+        let report = self.links.get(from).and_then(|link| link.report());
+        let live = report.is_none_or(|its| its.held.of(seat) - frame < MAX_RUN);
+        if from == seat && signed && self.routes.came_direct(seat, frame, self.now.session) && live
+        {
             self.clock.heard(seat, frame - self.input_delay(), arrived, self.now.session);
         }
     }
