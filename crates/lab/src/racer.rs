@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use skidline_kart::{Bot, Race};
 use skidline_sync::{
-    CheckedSignatures, Ending, Frame, Life, Seat, Seats, Session, SetupError, Status, Tick, Time,
-    Wake,
+    CheckedSignatures, Ending, Frame, Life, Roster, Seat, Seats, Session, SetupError, Status, Tick,
+    Time, Wake,
 };
 
 use crate::liar::Liar;
@@ -151,6 +151,16 @@ impl<M: Machine> Racer<M> {
             }
             _ => {}
         }
+    }
+
+    /// As [`Session::roster`].
+    pub fn roster(&self) -> &Roster {
+        self.session.roster()
+    }
+
+    /// As [`Session::recall_start`].
+    pub fn recall_start(&mut self) {
+        self.session.recall_start();
     }
 
     /// The player quits politely. Keep ticking.

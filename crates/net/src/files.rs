@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use skidline_sync::{
-    Bytes, Divergence, Life, PerSeat, RaceResult, Roster, Seat, SecretKey, Statement,
+    Bytes, Divergence, Hash, Life, PerSeat, RaceResult, Roster, Seat, SecretKey, Statement,
 };
 
 use crate::Route;
@@ -107,7 +107,7 @@ impl RosterFile {
     }
 }
 
-/// The folder where one peer keeps the result and the replay of one race.
+/// The folder where one peer keeps the result and the replay of one race, and a note that it has begun.
 ///
 /// After a [`Divergence`] it also has `diverged-FRAME.own` and `diverged-FRAME.certified`.
 #[derive(Clone, Debug)]
@@ -149,10 +149,23 @@ impl DataFolder {
         file.write_all(result.to_json().as_bytes())?;
         file.sync_all()?;
         fs::rename(partial, self.result_path())?;
+        self.sync()
+    }
+
+    /// An empty file that says that this race has begun. A folder may be used again for another.
+    pub(crate) fn start_note_path(&self, roster: &Roster) -> PathBuf {
+        let race = Hash::of(roster.race().as_bytes()).to_string();
+        self.0.join(format!("begun-{}", &race[..16]))
+    }
+
+    /// Makes the names in the folder outlast a power cut.
+    pub(crate) fn sync(&self) -> io::Result<()> {
         if cfg!(unix) {
-            // The folder may be as new as the file, so its own name is synced too.
             File::open(&self.0)?.sync_all()?;
-            File::open(self.0.join(".."))?.sync_all()?;
+            // Any folder above may be as new as this one. One that can't be synced is not ours.
+            for above in self.0.canonicalize()?.ancestors().skip(1) {
+                let _ = File::open(above).and_then(|folder| folder.sync_all());
+            }
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ mod files;
 mod join;
 mod peer;
 mod replay;
+mod start_note;
 mod transport;
 mod udp;
 

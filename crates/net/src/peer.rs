@@ -3,9 +3,12 @@
 use std::io;
 use std::time::Duration;
 
-use skidline_sync::{Divergence, Ending, Frame, Game, PerSeat, Seat, Session, Tick, Time, Wake};
+use skidline_sync::{
+    Divergence, Ending, Frame, Game, PerSeat, Roster, Seat, Session, Tick, Time, Wake,
+};
 
 use crate::replay::ReplayFile;
+use crate::start_note::StartNote;
 use crate::{DataFolder, Transport, now};
 
 /// How long one tick may spend reading datagrams before the game gets its turn.
@@ -15,6 +18,10 @@ const DRAIN_BUDGET: Duration = Duration::from_millis(2);
 pub trait Endpoint {
     /// The local controls.
     type Input;
+    /// As [`Session::roster`].
+    fn roster(&self) -> &Roster;
+    /// As [`Session::recall_start`].
+    fn recall_start(&mut self);
     /// As [`Session::receive`].
     fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat>;
     /// As [`Session::tick`]. The datagrams hit the wire when `send` is dropped.
@@ -31,6 +38,14 @@ pub trait Endpoint {
 
 impl<G: Game> Endpoint for Session<G> {
     type Input = G::Input;
+
+    fn roster(&self) -> &Roster {
+        Session::roster(self)
+    }
+
+    fn recall_start(&mut self) {
+        Session::recall_start(self)
+    }
 
     fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
         Session::receive(self, now, arrived, datagram)
@@ -59,6 +74,7 @@ pub struct Peer<E, T> {
     transport: T,
     data: DataFolder,
     replay: ReplayFile,
+    start: StartNote,
     /// The race is over, and its result, if it has one, is on disk.
     saved: bool,
     /// The frame of the last divergence that was saved.
@@ -67,21 +83,26 @@ pub struct Peer<E, T> {
 
 impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// Joins the parts. The session must have been made with the time of [`now`].
-    pub fn new(session: E, transport: T, data: DataFolder) -> Self {
+    pub fn new(mut session: E, transport: T, data: DataFolder) -> Self {
+        let start = StartNote::new(&data, session.roster());
+        if start.is_on_disk() {
+            session.recall_start();
+        }
         let replay = ReplayFile::new(data.replay_path());
-        Peer { session, transport, data, replay, saved: false, diverged: None }
+        Peer { session, transport, data, replay, start, saved: false, diverged: None }
     }
 
     /// Takes in what has arrived, advances the race with the controls as they are now, and sends.
     ///
     /// Go on until [`Tick::wake`] is `None`: after the end a peer lingers for stragglers.
-    /// It fails only if the socket is broken or the result can't be saved, or at the very last if
-    /// the replay could not be written.
+    /// It fails only if the socket is broken or the disk can't take the result or the note
+    /// of the start, or at the very last if the replay could not be written.
     pub fn tick(&mut self, input: E::Input) -> io::Result<Tick> {
         let backlog = self.drain()?;
         let mut outbox = Outbox(&mut self.transport);
         let mut tick = self.session.tick(now(), input, move |to, bytes| outbox.send(to, bytes));
         self.replay.append(&self.session.take_replay());
+        self.start.follow(tick.status)?;
         self.save()?;
         if tick.wake.is_none() {
             self.replay.check()?;

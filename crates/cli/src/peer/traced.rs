@@ -11,7 +11,7 @@ use skidline_lab::plan::Plan;
 use skidline_lab::racer::{Racer, Setup};
 use skidline_lab::trace::{End, Entry, Line, Outcome, Writer};
 use skidline_net::{Endpoint, FileError, fresh_life, now};
-use skidline_sync::{Divergence, Ending, Seat, Statement, Tick, Time};
+use skidline_sync::{Divergence, Ending, Roster, Seat, Statement, Tick, Time};
 
 use super::impaired::Stamper;
 use super::machine::{Lateness, RealMachine, cpu_time, peak_rss_kb};
@@ -83,6 +83,14 @@ impl Traced {
 /// The racer reads the clock for itself, and has a bot at the controls.
 impl Endpoint for Traced {
     type Input = ();
+
+    fn roster(&self) -> &Roster {
+        self.racer.roster()
+    }
+
+    fn recall_start(&mut self) {
+        self.racer.recall_start();
+    }
 
     fn receive(&mut self, _now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
         self.racer.receive(arrived, datagram)

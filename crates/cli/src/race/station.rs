@@ -3,14 +3,12 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::UdpSocket;
-use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
 use skidline_lab::record::{replay_file, result_file};
-use skidline_lab::scenario::{Disk, Fault};
+use skidline_lab::scenario::Fault;
 use skidline_net::{DataFolder, Transport, Udp};
 
 use super::spawner::{Spawner, bind};
@@ -104,16 +102,13 @@ impl Station {
     /// Begins a `kill` fault.
     pub fn kill(&mut self, fault: &Fault, spawner: &mut Spawner) -> Result<()> {
         self.kills += 1;
-        let result = self.stop(spawner)?;
-        let age = fs::metadata(&result).and_then(|file| file.modified()).map(|at| at.elapsed());
-        let forgotten = |age: Duration| match fault.disk {
-            Disk::Keep => false,
-            Disk::Old => age < Disk::OLD_BY,
-            Disk::Empty => true,
-        };
-        // The result is the only thing left in the folder, so without it the folder is as it first was.
-        if age.is_ok_and(|age| forgotten(age.unwrap_or_default())) {
-            fs::remove_dir_all(&self.orders.data)?;
+        self.stop(spawner)?;
+        for file in fs::read_dir(&self.orders.data)? {
+            let file = file?;
+            let age = file.metadata()?.modified()?.elapsed().unwrap_or_default();
+            if fault.disk.forgets(age) {
+                fs::remove_file(file.path())?;
+            }
         }
         if fault.new_address {
             self.former_sockets.extend(self.socket.replace(bind()?));
@@ -140,9 +135,8 @@ impl Station {
         Ok(fs::remove_dir_all(&self.orders.data)?)
     }
 
-    /// Kills the process, and puts its replay and any result in the race's record. Returns the path
-    /// of the result's original.
-    fn stop(&mut self, spawner: &mut Spawner) -> Result<PathBuf> {
+    /// Kills the process, and puts its replay and any result in the race's record.
+    fn stop(&mut self, spawner: &mut Spawner) -> Result<()> {
         if let Some(process) = self.process.take() {
             spawner.kill(process.pid);
         }
@@ -158,7 +152,7 @@ impl Station {
             io::copy(&mut File::open(&replay)?, &mut kept)?;
             fs::remove_file(replay)?;
         }
-        Ok(result)
+        Ok(())
     }
 
     fn signal(&self, signal: Signal, spawner: &Spawner) {

@@ -42,6 +42,19 @@ fn peers_race_to_one_result_which_a_later_process_reports() {
 }
 
 #[test]
+#[ignore = "waits out the 30 s without a quorum"]
+fn a_race_that_has_begun_is_not_run_again_from_the_same_disks() {
+    let bench = enrol(&[7031, 7032]);
+    let peers = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60"));
+    let checkpoints = |seat| bench.events(&format!("seat-{seat}.jsonl"), "checkpoint").len();
+    let noted = |seat| bench.path(&format!("data-{seat}")).read_dir().unwrap().count() > 0;
+    wait_until("both race", || (0..2).all(|seat| checkpoints(seat) > 0 && noted(seat)));
+    drop(peers);
+    let said = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60")).map(Running::ok);
+    assert_eq!(said, ["no_quorum; no result\n"; 2]);
+}
+
+#[test]
 fn ctrl_c_leaves_politely_and_the_rest_finish() {
     let bench = enrol(&[7011, 7012, 7013, 7014, 7015]);
     let peers = [0, 1, 2, 3, 4].map(|seat| peer(&bench, seat, "--seconds 8"));

@@ -110,6 +110,11 @@ pub enum Disk {
 impl Disk {
     /// The age of an old disk.
     pub const OLD_BY: Duration = Duration::from_secs(5);
+
+    /// Whether it has lost what was written this long before the kill.
+    pub fn forgets(self, age: Duration) -> bool {
+        self == Disk::Empty || self == Disk::Old && age < Disk::OLD_BY
+    }
 }
 
 /// Which packets a cut loses, as its `seats` see it.

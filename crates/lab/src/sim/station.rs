@@ -1,6 +1,6 @@
 //! One seat's simulated machine: a disk, and at most one process.
 
-use skidline_sync::{Bytes, CheckedSignatures, RaceResult, Seat, Time};
+use skidline_sync::{Bytes, CheckedSignatures, RaceResult, Seat, Status, Time};
 
 use super::post::Post;
 use super::process::Process;
@@ -17,6 +17,8 @@ pub(super) struct Station {
     lives: usize,
     /// The result on its disk, and since when.
     disk: Option<(Time, String)>,
+    /// Since when its disk has said that the race has begun.
+    start_note: Option<Time>,
     /// How many faults of each of these kinds are on.
     kills: u32,
     pauses: u32,
@@ -57,6 +59,9 @@ impl Station {
         let life = Bytes(plan.seed.derive("life", seat.index()).bytes("restart", restarts));
         let setup = Setup { seat, restarts, life, checked: Some(checked.clone()) };
         let mut process = Process::new(now, plan, setup);
+        if self.start_note.is_some() {
+            process.racer.recall_start();
+        }
         record.faults.iter().for_each(|line| process.tell(now, line));
         self.process = Some(Box::new(process));
     }
@@ -69,6 +74,9 @@ impl Station {
         record.traces[seat].extend(racer.lines());
         if let Some(replays) = &mut record.replays {
             replays[seat].extend(racer.take_replay());
+        }
+        if !matches!(tick.status, Status::Lobby | Status::Ended) {
+            self.start_note.get_or_insert(at);
         }
         if let Some(end) = racer.end().filter(|_| !process.ended) {
             process.ended = true;
@@ -105,11 +113,8 @@ impl Station {
     pub fn kill(&mut self, now: Time, disk: Disk) {
         self.kills += 1;
         self.process = None;
-        self.disk.take_if(|(since, _)| match disk {
-            Disk::Keep => false,
-            Disk::Old => now - *since < Disk::OLD_BY,
-            Disk::Empty => true,
-        });
+        self.disk.take_if(|(since, _)| disk.forgets(now - *since));
+        self.start_note.take_if(|since| disk.forgets(now - *since));
     }
 
     /// Ends a `kill` fault, and says whether a new process is to start.

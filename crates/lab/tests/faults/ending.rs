@@ -31,6 +31,19 @@ fn restarted_processes_do_not_make_a_quorum() {
 }
 
 #[test]
+fn a_race_is_not_run_again_when_most_seats_restart_together() {
+    for seats in ["[0, 1, 2, 3, 4, 5, 6, 7]", "[0, 1, 2, 3, 4, 5]"] {
+        let race = race(6, &format!("{{ at_s = 2, kind = 'kill', seats = {seats}, for_s = 1 }}"));
+        assert_eq!(race.ended(Outcome::NoQuorum), Seats::ALL);
+    }
+    let race = race(
+        12,
+        "{ at_s = 8, kind = 'kill', seats = [0, 1, 2, 3, 4, 5, 6, 7], for_s = 1, disk = 'old' }",
+    );
+    assert_eq!(race.ended(Outcome::NoQuorum), Seats::ALL);
+}
+
+#[test]
 fn five_seats_do_not_start() {
     let race = race(6, "{ kind = 'absent', seats = [0, 3, 5] }");
     assert_eq!(race.ended(Outcome::NoQuorum), seats(&[1, 2, 4, 6, 7]));

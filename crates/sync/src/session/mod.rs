@@ -125,6 +125,8 @@ pub struct Session<G: Game> {
     game: G,
     me: Seat,
     life: Life,
+    /// An earlier process of this seat saw the race begin.
+    begun: bool,
     key: SecretKey,
     config: Config,
     /// The hash of what every peer must have the same: its [`Conditions`].
@@ -196,6 +198,7 @@ impl<G: Game> Session<G> {
             game,
             me,
             life,
+            begun: false,
             setup: conditions.hash(),
             stopwatch,
             now,
@@ -236,6 +239,15 @@ impl<G: Game> Session<G> {
             key,
             config,
         })
+    }
+
+    /// Says, before the first tick, that an earlier process of this seat got past [`Status::Lobby`].
+    ///
+    /// This one will then rejoin the race, but never help to start it. Otherwise, if three quarters
+    /// of the seats restart together, they run it a second time and can sign a second result. So
+    /// note on disk when the lobby ends, and have the note synced by [`Status::Finishing`].
+    pub fn recall_start(&mut self) {
+        self.begun = true;
     }
 
     /// Does whatever is due. `input` is the state of the controls right now.
@@ -316,7 +328,7 @@ impl<G: Game> Session<G> {
     /// Whether this process may sign for its seat. A restarted one has forgotten what it signed,
     /// so it may not until a ruling names its new life.
     fn is_admitted(&self) -> bool {
-        !self.log.started() || self.log.lineup().admits(self.me, self.life)
+        if self.log.started() { self.log.lineup().admits(self.me, self.life) } else { !self.begun }
     }
 
     fn is_active(&self) -> bool {
