@@ -25,6 +25,8 @@ pub struct Scenario {
     /// About how long the race lasts.
     pub seconds: f64,
     pub game: GameSpec,
+    #[serde(skip_serializing_if = "is_default")]
+    pub machine: MachineSpec,
     pub network: NetworkSpec,
     #[serde(rename = "seat", skip_serializing_if = "Vec::is_empty")]
     pub seats: Vec<SeatSpec>,
@@ -42,6 +44,14 @@ pub struct GameSpec {
     pub state_bytes: usize,
     /// Each bot's mean rate of presses.
     pub presses_per_s: f64,
+}
+
+/// The `[machine]` table: what the simulator takes every seat's machine to be like.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct MachineSpec {
+    /// The 99th percentile of scheduling delay, which is exponential.
+    pub wake_late_ms: f64,
 }
 
 /// The `[network]` table.
@@ -220,6 +230,7 @@ impl Default for Scenario {
             weight: 1.0,
             seconds: 0.0,
             game: GameSpec::default(),
+            machine: MachineSpec::default(),
             network: NetworkSpec::default(),
             seats: Vec::new(),
             faults: Vec::new(),

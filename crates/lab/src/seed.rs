@@ -1,6 +1,6 @@
 //! Seeds. Each use of chance has its own named stream, so that one use never disturbs another.
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 
 /// The generator behind every draw. Its output is the same on all machines.
 pub type Dice = rand_xoshiro::Xoshiro256PlusPlus;
@@ -37,4 +37,9 @@ impl Seed {
     pub fn dice(self, purpose: &str, index: usize) -> Dice {
         Dice::from_seed(self.bytes(purpose, index))
     }
+}
+
+/// An exponential draw with this mean, rounded up.
+pub(crate) fn exponential(dice: &mut Dice, mean: f64) -> u64 {
+    (-mean * (1.0 - dice.random::<f64>()).ln()) as u64 + 1
 }

@@ -149,3 +149,13 @@ fn a_tap_sees_every_datagram_and_can_drop_them() {
     assert_eq!(end.outcome, Outcome::NoQuorum);
     assert!((end.sent_bytes..end.sent_bytes * 3 / 2).contains(&bytes.get()));
 }
+
+#[test]
+fn a_busy_machine_wakes_its_peer_late() {
+    let widest_gap = |keys| {
+        let reads = times(&race(keys), 0, |entry| matches!(entry, Entry::Input { .. }));
+        reads.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+    };
+    assert!(widest_gap("") < 18_000);
+    assert!((22_000..45_000).contains(&widest_gap("machine = { wake_late_ms = 10 }")));
+}

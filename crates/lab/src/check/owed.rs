@@ -87,6 +87,7 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
         && Seats::ALL.iter().all(near)
         && network.jitter_ms <= 100.0
         && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 400.0
+        && scenario.machine.wake_late_ms <= 20.0
         && own.clock_ppm.abs() <= 5000.0
         && scenario.step_cost(seat) <= Duration::from_millis(5)
 }

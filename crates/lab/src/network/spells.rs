@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use rand::RngExt;
 use skidline_sync::Time;
 
-use crate::seed::Dice;
+use crate::seed::{Dice, exponential};
 
 /// An endless row of spells, drawn in order from the launch on.
 ///
@@ -45,8 +44,4 @@ impl Spells {
         let next = self.drawn.iter().find(|spell| at.0 < spell.end)?;
         next.contains(&at.0).then_some(Time(next.end))
     }
-}
-
-fn exponential(dice: &mut Dice, mean: f64) -> u64 {
-    (-mean * (1.0 - dice.random::<f64>()).ln()) as u64 + 1
 }

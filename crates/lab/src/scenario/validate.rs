@@ -21,6 +21,7 @@ impl Scenario {
         within("weight", self.weight, 0.0..=1e9)?;
         within("seconds", self.seconds, 1.0..=*SECONDS.end())?;
         inside("game", game(&self.game))?;
+        inside("machine", within("wake_late_ms", self.machine.wake_late_ms, MILLISECONDS))?;
         inside("network", network(&self.network))?;
         for (index, spec) in self.seats.iter().enumerate() {
             inside(&format!("seat[{index}]"), seat(spec, &self.seats[..index]))?;

@@ -9,6 +9,7 @@ use crate::network::Network;
 use crate::plan::Plan;
 use crate::racer::{Machine, Racer, Setup};
 use crate::record::FaultLine;
+use crate::seed::{Dice, exponential};
 
 /// What one public-key operation costs.
 const KEY_OPERATION: Duration = Duration::from_micros(50);
@@ -51,7 +52,31 @@ pub(super) struct Process {
     /// Where it believes each seat lives.
     routes: PerSeat<Address>,
     wake: Wake,
+    scheduler: Scheduler,
     outbox: Vec<Outgoing>,
+}
+
+/// How late a busy machine is in waking a process.
+struct Scheduler {
+    dice: Dice,
+    mean_us: f64,
+    /// Of the next wake-up.
+    delay: Duration,
+}
+
+impl Scheduler {
+    fn new(plan: &Plan, setup: &Setup) -> Scheduler {
+        let dice =
+            plan.seed.derive("scheduler", setup.seat.index()).dice("restart", setup.restarts);
+        let mean_us = plan.scenario.machine.wake_late_ms * 1e3 / f64::ln(100.0);
+        Scheduler { dice, mean_us, delay: Duration::ZERO }
+    }
+
+    fn draw(&mut self) {
+        if self.mean_us > 0.0 {
+            self.delay = Duration::from_micros(exponential(&mut self.dice, self.mean_us));
+        }
+    }
 }
 
 impl Process {
@@ -63,6 +88,7 @@ impl Process {
             network: Network::new(plan, setup.seat, setup.restarts),
             routes: PerSeat::from_fn(Address::original),
             wake: Wake { at: now, on_datagram: false },
+            scheduler: Scheduler::new(plan, &setup),
             outbox: Vec::new(),
             racer: Racer::new(plan, setup, machine).expect("a plan's keys are in its roster"),
         }
@@ -76,7 +102,7 @@ impl Process {
     /// When it next runs, given when its socket has or will have a datagram.
     pub fn due(&self, arrival: Option<Time>) -> Time {
         let early = arrival.filter(|&at| self.wake.on_datagram && at < self.wake.at);
-        early.unwrap_or(self.wake.at).max(self.busy_until() + TURNAROUND)
+        early.unwrap_or(self.wake.at).max(self.busy_until() + TURNAROUND) + self.scheduler.delay
     }
 
     /// Cuts its sleep short, as a signal does.
@@ -109,6 +135,7 @@ impl Process {
             post.send(now, sent, self.seat, route, outgoing, &mut self.network);
         }
         self.wake = tick.wake.unwrap_or(self.wake);
+        self.scheduler.draw();
         if backlog {
             self.interrupt(now);
         }
