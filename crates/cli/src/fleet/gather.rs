@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use skidline_lab::record::{ROSTER_FILE, SCENARIO_FILE, race_folders, result_file, trace_file};
+use skidline_lab::record::{
+    ROSTER_FILE, SCENARIO_FILE, race_folders, replay_file, result_file, trace_file,
+};
 use skidline_lab::scenario::Scenario;
 use skidline_net::{FileError, RosterFile};
 
@@ -31,7 +33,9 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
         for from in race_folders(host)? {
             let to = args.out.join(from.file_name().unwrap_or_default());
             let seats = enter(&from.join(ROSTER_FILE), &to)?.roster.seats();
-            let names = seats.iter().flat_map(|seat| [trace_file(seat), result_file(seat)]);
+            let names = seats
+                .iter()
+                .flat_map(|seat| [trace_file(seat), result_file(seat), replay_file(seat)]);
             for name in names.filter(|name| from.join(name).exists()) {
                 copy(&from.join(&name), &to.join(&name))?;
             }
@@ -55,7 +59,7 @@ pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
     Ok(file)
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     // Reading it whole first is safe even if the two are one file.
     let bytes = fs::read(from).map_err(FileError::about("file", from))?;
     Ok(fs::write(to, bytes).map_err(FileError::about("file", to))?)

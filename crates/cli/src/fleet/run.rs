@@ -9,10 +9,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_lab::record::{ROSTER_FILE, race_folders, result_file, trace_file};
+use skidline_lab::record::{ROSTER_FILE, race_folders, replay_file, result_file, trace_file};
 use skidline_net::{DataFolder, FileError, RosterFile, read_key};
-use skidline_sync::PublicKey;
+use skidline_sync::{PublicKey, Seat};
 
+use super::gather::{copy, enter};
 use super::plan::{KEY_FILE, SETTINGS_FILE};
 use crate::peer::Settings;
 use crate::race::{explain, raise_limits};
@@ -27,7 +28,7 @@ pub struct RunArgs {
     /// The folder that the peers save their results in.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// The folder for the traces and copies of the results, to take to `fleet gather`.
+    /// The folder for the traces and copies of the results and replays, to take to `fleet gather`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// The interface to listen on [default: that of this host's address in the plan]
@@ -58,7 +59,9 @@ struct Entrant {
     race: String,
     process: Child,
     data: DataFolder,
-    result_copy: PathBuf,
+    /// Its folder in the record.
+    out: PathBuf,
+    seat: Seat,
 }
 
 impl Entrant {
@@ -71,29 +74,32 @@ impl Entrant {
         let seat = file.roster.seat_of(key).context("this host's key is not in the roster")?;
         let address = file.address(seat).context("the roster has no address for this host")?;
         let listen = SocketAddr::new(args.listen.unwrap_or(address.ip()), address.port());
-        super::gather::enter(&roster, &out)?;
+        enter(&roster, &out)?;
 
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("peer").args(settings.flags());
         command.arg("--key").arg(args.plan.join(KEY_FILE)).arg("--roster").arg(roster);
         command.arg("--data").arg(&data).arg("--trace").arg(out.join(trace_file(seat)));
         command.args([format!("--listen={listen}"), format!("--launcher={}", process::id())]);
-        let (data, result_copy) = (DataFolder::open(&data)?, out.join(result_file(seat)));
+        let data = DataFolder::open(&data)?;
         let process = command.stdout(Stdio::piped()).spawn().map_err(explain)?;
-        Ok(Entrant { race, process, data, result_copy })
+        Ok(Entrant { race, process, data, out, seat })
     }
 
     /// Passes on how the race ended, which the peer says once any result is safely on disk.
     fn watch(mut self) -> Result<()> {
         for line in BufReader::new(self.process.stdout.take().expect("it was piped")).lines() {
-            if self.data.result_path().exists() {
-                fs::copy(self.data.result_path(), &self.result_copy)
-                    .map_err(FileError::about("result", &self.result_copy))?;
-            }
+            self.keep(self.data.result_path(), result_file(self.seat))?;
             println!("{}: {}", self.race, line?);
         }
         let status = self.process.wait()?;
+        self.keep(self.data.replay_path(), replay_file(self.seat))?;
         ensure!(status.success(), "{}: the peer ended with {status}", self.race);
         Ok(())
+    }
+
+    /// Copies a file of the peer's into the record, if there is one.
+    fn keep(&self, file: PathBuf, name: String) -> Result<()> {
+        if file.exists() { copy(&file, &self.out.join(name)) } else { Ok(()) }
     }
 }

@@ -47,7 +47,14 @@ fn a_race_that_has_begun_is_not_run_again_from_the_same_disks() {
     let bench = enrol(&[7031, 7032]);
     let peers = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60"));
     let checkpoints = |seat| bench.events(&format!("seat-{seat}.jsonl"), "checkpoint").len();
-    let noted = |seat| bench.path(&format!("data-{seat}")).read_dir().unwrap().count() > 0;
+    let noted = |seat| {
+        bench
+            .path(&format!("data-{seat}"))
+            .read_dir()
+            .unwrap()
+            .flatten()
+            .any(|file| file.file_name().to_string_lossy().starts_with("begun-"))
+    };
     wait_until("both race", || (0..2).all(|seat| checkpoints(seat) > 0 && noted(seat)));
     drop(peers);
     let said = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60")).map(Running::ok);

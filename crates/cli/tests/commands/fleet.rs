@@ -38,6 +38,7 @@ fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
     assert_eq!(bench.events("run/race-0001/seat-3.jsonl", "start").len(), 2);
     assert_eq!(bench.events("run/race-0001/seat-3.jsonl", "load")[0]["why"], "rejoin");
     bench.ok("verify run/race-0001/seat-3.result.json --roster plan/seat-0/race-0001/roster.json");
+    assert!(bench.path("run/race-0001/seat-3.replay").exists());
 
     // A host whose record is missing can't pass for steady.
     bench.write("calm.toml", "seconds = 10");
