@@ -12,7 +12,7 @@ use skidline_sync::{MAX_SEATS, Seat, Seats};
 use crate::{Presence, Scene, Stage};
 use camera::Camera;
 use canvas::{Canvas, Colour};
-use land::SkidMarks;
+use land::{Prop, SkidMarks};
 
 pub const WIDTH: usize = 1024;
 pub const HEIGHT: usize = 576;
@@ -35,7 +35,7 @@ fn livery(seat: Seat) -> Colour {
 /// Something that stands on the ground, and so hides what is behind it.
 enum Upright {
     Kart(Seat),
-    Prop(land::Prop),
+    Prop(Prop),
 }
 
 pub struct Painter {
@@ -58,7 +58,11 @@ impl Painter {
 
         let seats = Seats::first(karts.len()).iter();
         let karts = seats.map(|seat| (track.pose(&karts[seat.index()]), Upright::Kart(seat)));
-        let props = land::props(track).map(|(pose, prop)| (pose, Upright::Prop(prop)));
+        let has_curtain = matches!(scene.stage, Stage::Lobby(_) | Stage::Over(_));
+        // The gantry's lettering would show through a title.
+        let shown = |(_, prop): &(_, Prop)| !(has_curtain && matches!(prop, Prop::Gantry));
+        let props =
+            land::props(track).filter(shown).map(|(pose, prop)| (pose, Upright::Prop(prop)));
         let mut uprights: Vec<_> =
             karts.chain(props).map(|(pose, it)| (camera.stand(pose), it)).collect();
         uprights.retain(|(stand, _)| stand.is_in_view());
@@ -69,7 +73,7 @@ impl Painter {
                 Upright::Kart(seat) => kart::draw(canvas, stand, scene, *seat),
             }
         }
-        if !matches!(scene.stage, Stage::Lobby(_) | Stage::Over(_)) {
+        if !has_curtain {
             for (stand, upright) in &uprights {
                 if let Upright::Kart(seat) = upright {
                     kart::tag(canvas, stand, scene, *seat);
