@@ -43,7 +43,7 @@ impl Links {
     /// The path to `seat`, if it is connected.
     pub fn path(&self, seat: Seat) -> Option<Path> {
         let connection = self.connection(seat)?;
-        let direct = connection.paths().iter().any(|path| path.is_selected() && path.is_ip());
+        let direct = connection.paths().iter().find(|path| path.is_selected())?.is_ip();
         Some(if direct { Path::Direct } else { Path::Relayed })
     }
 
