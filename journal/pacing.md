@@ -29,3 +29,6 @@ more than 25 ms out.
   up to 20 frames behind. In 1 to 2% of rejoins the frame had nearly gone by when the request arrived, the vote split,
   and everyone froze for up to 860 ms on their promise. The offer now also goes by what the middle peer reports, and a
   round that is hopelessly split is given up at once.
+- **That a jump should need more than half of the seats.** Two groups of four never have that, so on `edge` they could
+  start 30 ms apart, and after a partition one race in six stalled for the rest of its length. The median of all eight,
+  with those not heard counted as in step, is still within the honest range.

@@ -60,3 +60,14 @@ once, and the median is 0.81% at 14.
 A stall of three refreshes on one seat's account is an offence, and one is forgiven every 5 s. A fourth outstanding
 offence gets it sealed on, for 4 s, then 8, 16…, and it returns on probation. On `scenarios/more/lag-switch.toml` the
 others stall 1.3%. A lone player at 133 ms (`loner.toml`) and the Wi-Fi seats never reach it.
+
+## Found by trying each fault on each network
+
+- **A healed partition froze for 1.2 s more.** Both sides sealed on each other in the moment between hearing a datagram
+  and getting the backlog. Nobody is lost now until a quorum has been back in touch for 40 beats: 0.3 s.
+- **Three seats returning together split the vote**, each voter taking the offer that came first, and everyone froze on
+  their promises for 1.35 s. They now take turns, lowest seat first, and the longest freeze is the suspension's.
+- **A 1 MiB snapshot took 6 s on `world`**, by when the peer thought itself left behind and fetched a newer one, for
+  ever. It now replays whatever it has the inputs for, and is back in 7.3 s.
+
+The commits `29804ed` and `86d1860` build the `skidline` command only with the one-line fix of `f80e72c`.

@@ -144,7 +144,7 @@ impl Clock {
         if now < self.deaf_until {
             return;
         }
-        self.gap = (!blind).then(|| (gaps[(gaps.len() - 1) / 2] + gaps[gaps.len() / 2]) / 2);
+        self.gap = (!blind).then(|| median(&gaps));
         let Some(gap) = self.gap else { return };
         if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
             self.origin += proven;
@@ -167,12 +167,16 @@ impl Clock {
     }
 }
 
-/// The widest gap that more than half of `seats` show, so that liars alone can't cause a jump.
+fn median(sorted: &[i64]) -> i64 {
+    (sorted[(sorted.len() - 1) / 2] + sorted[sorted.len() / 2]) / 2
+}
+
+/// The median gap of all `seats`, counting those not heard as none, so that liars alone can't cause a jump.
 fn proven_gap(known: &[i64], seats: usize) -> i64 {
     let mut gaps = known.to_vec();
     gaps.resize(seats.max(1), 0);
     gaps.sort_unstable();
-    0.clamp(gaps[(gaps.len() - 1) / 2], gaps[gaps.len() / 2])
+    median(&gaps)
 }
 
 /// The session's own time: the caller's, less any long gap between two calls.

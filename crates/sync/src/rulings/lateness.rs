@@ -16,6 +16,9 @@ const NEARLY_LOST: i32 = LOST - 4;
 /// Beats that a peer waits for a quorum's complaints before it seals without: they aren't relayed.
 const UNSECONDED: i32 = FRAMES_PER_SECOND;
 
+/// After a partition heals, everyone on its far side is overdue until their backlog has come.
+const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
+
 /// A stall this long, on one seat's account, is an offence.
 const OFFENCE: i32 = 3;
 /// A seat that stays late offends again this often.
@@ -37,6 +40,8 @@ struct Watch {
 #[derive(Debug, Default)]
 pub struct Lateness {
     seats: PerSeat<Watch>,
+    /// Beats left in which nobody is lost, because a quorum has only just come back in touch.
+    beats_wary: i32,
 }
 
 impl Lateness {
@@ -51,7 +56,8 @@ impl Lateness {
     }
 
     /// Keeps each seat's record. Called once a beat.
-    pub fn beat(&mut self, lineup: &Lineup) {
+    pub fn beat(&mut self, lineup: &Lineup, has_quorum: bool) {
+        self.beats_wary = if has_quorum { (self.beats_wary - 1).max(0) } else { RECONNECTING };
         // When many are late at once, the fault is more likely on this peer's own line.
         let blameable = self.overdue_by(OFFENCE).len() + lineup.quorum() <= lineup.members().len();
         for seat in lineup.streaming() {
@@ -89,12 +95,16 @@ impl Lateness {
         self.overdue_by(2) | self.nuisances()
     }
 
-    /// The seats to seal on, if it is time. `seconded` are those that a quorum complains of.
+    /// The seats to seal on, if it is time and there is a quorum to hear it. `seconded` are those that a quorum complains of.
     pub fn lost(&self, seconded: Seats) -> Seats {
         let ripe = (self.overdue_by(LOST) | self.nuisances()) & seconded;
         let stale = Seats::ALL.filter(|seat| self.seats[seat].beats_lost > UNSECONDED);
         let lost = ripe | (stale & self.overdue_by(LOST));
-        if lost.is_empty() { lost } else { lost | self.overdue_by(NEARLY_LOST) }
+        if lost.is_empty() || self.beats_wary > 0 {
+            Seats::NONE
+        } else {
+            lost | self.overdue_by(NEARLY_LOST)
+        }
     }
 
     fn nuisances(&self) -> Seats {

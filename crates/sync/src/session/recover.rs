@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Session;
 use crate::checkpoints::{Checkpoint, CheckpointCertificate};
+use crate::inputs::frontier;
 use crate::link::Link;
 use crate::link::gossip::Message;
 use crate::pacing::FRAME;
@@ -22,6 +23,15 @@ const KNOCK_EVERY: Duration = Duration::from_millis(500);
 /// checkpoint, so the peer goes back to its own last certified one and plays forward again.
 const QUICK_FETCH: u32 = 32 * 1024;
 
+/// The most frames of inputs that are asked for instead of such a snapshot. Peers keep somewhat more.
+const LONG_REPLAY: i32 = 12 * FRAMES_PER_SECOND;
+/// How long a peer that is ready to return lets each other one go first.
+const TURN: Duration = Duration::from_millis(700);
+
+fn is_slow(checkpoint: &Checkpoint) -> bool {
+    checkpoint.outline.is_some_and(|outline| outline.bytes > QUICK_FETCH)
+}
+
 #[derive(Debug)]
 pub(super) struct Recovery {
     need: Option<Need>,
@@ -30,6 +40,8 @@ pub(super) struct Recovery {
     /// The newest checkpoint that a repair was made for.
     repaired: Frame,
     knocked: Option<(Time, Knock)>,
+    /// Since when it has been caught up and waiting to be readmitted.
+    ready_since: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -42,7 +54,13 @@ struct Need {
 
 impl Default for Recovery {
     fn default() -> Recovery {
-        Recovery { need: None, loaded: Frame::START, repaired: Frame::START, knocked: None }
+        Recovery {
+            need: None,
+            loaded: Frame::START,
+            repaired: Frame::START,
+            knocked: None,
+            ready_since: None,
+        }
     }
 }
 
@@ -152,7 +170,11 @@ impl<G: Game> Session<G> {
         if self.recovery.is_rejoining() {
             return;
         }
-        let far = self.timeline.settled() + 2 * i32::from(self.config.checkpoint_interval);
+        // Frames whose inputs are here can be replayed, and a big snapshot is worth a long replay.
+        let replayable = frontier(&self.streams.held(), Seats::ALL, self.log.lineup());
+        let big = is_slow(&self.shelf.trusted().checkpoint);
+        let far = replayable
+            + if big { LONG_REPLAY } else { 2 * i32::from(self.config.checkpoint_interval) };
         let left_behind = self.checkpoints.newest().is_some_and(|newest| newest.body.frame > far);
         if left_behind && !self.is_active() {
             self.recovery.rejoin();
@@ -206,16 +228,13 @@ impl<G: Game> Session<G> {
         let newest = self.checkpoints.newest();
         let trusted = self.shelf.trusted();
         if why == LoadReason::Repair {
-            let slow = |checkpoint: &Checkpoint| {
-                checkpoint.outline.is_some_and(|it| it.bytes > QUICK_FETCH)
-            };
             let behind = newest.is_none_or(|newest| newest.body.frame < self.recovery.repaired);
             let replayable = Seats::ALL
                 .iter()
                 .all(|seat| self.streams.0[seat].oldest() <= trusted.checkpoint.frame + 1);
             if let Some(certified) = self
                 .proof_of(trusted)
-                .filter(|_| replayable && (behind || slow(&trusted.checkpoint)))
+                .filter(|_| replayable && (behind || is_slow(&trusted.checkpoint)))
             {
                 return Some((trusted.clone(), certified));
             }
@@ -296,6 +315,14 @@ impl<G: Game> Session<G> {
         self.game.notice(Event::Loaded { snapshot: certified, why });
     }
 
+    /// The other returning seats that go first. Offers made together split the vote on them.
+    fn ahead_in_line(&self) -> Seats {
+        let goes_first =
+            |seat| self.knock_of(seat).is_some_and(|knock| seat < self.me || knock.from.is_some());
+        let others = self.log.lineup().suspended().without(self.me);
+        others.filter(|seat| self.windows.is_back_in_touch(seat) && goes_first(seat))
+    }
+
     /// How far the middle one of the racing peers says that it has signed beyond this peer's clock.
     ///
     /// A clock that has only just found the race can be slow, and a frame offered by it too soon.
@@ -319,6 +346,7 @@ impl<G: Game> Session<G> {
     pub(super) fn knock(&mut self) {
         let (now, lineup) = (self.now.session, self.log.lineup());
         let waiting = lineup.suspended().contains(self.me) && self.log.outcome().is_none();
+        let ready_since = self.recovery.ready_since.take().unwrap_or(now);
         if !waiting || self.farewells[self.me].is_some() || self.ending().is_some() {
             return;
         }
@@ -328,6 +356,8 @@ impl<G: Game> Session<G> {
             self.clock.in_step() || lineup.active().is_empty() || self.routes.all_relayed(now);
         let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
         let ready = self.log.started() && !self.recovery.is_needed() && in_step && caught_up;
+        self.recovery.ready_since = ready.then_some(ready_since);
+        let ready = ready && now - ready_since >= TURN * self.ahead_in_line().len() as u32;
         // An offer stands until its frame has gone by.
         let standing = last
             .and_then(|(_, knock)| knock.from)

@@ -79,13 +79,12 @@ impl<G: Game> Session<G> {
         lineup.streaming().filter(|seat| complaints[seat] >= lineup.quorum())
     }
 
-    /// The seats to seal on, unless too few are left for a seal to lead anywhere.
+    /// The seats to seal on.
     fn lost(&self) -> Seats {
         if self.lateness.complaints().is_empty() || self.has_failed_closed() {
             return Seats::NONE;
         }
-        let lost = self.lateness.lost(self.seconded());
-        if self.in_touch().len() >= self.log.quorum() { lost } else { Seats::NONE }
+        self.lateness.lost(self.seconded())
     }
 
     fn say(&mut self, say: Say) {
