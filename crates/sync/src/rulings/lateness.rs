@@ -33,6 +33,7 @@ struct Watch {
     overdue: i32,
     beats_offending: i32,
     beats_lost: i32,
+    beats_seconded: i32,
     /// Offences, in beats still needed to forgive them.
     record: i32,
 }
@@ -56,7 +57,7 @@ impl Lateness {
     }
 
     /// Keeps each seat's record. Called once a beat.
-    pub fn beat(&mut self, lineup: &Lineup, has_quorum: bool) {
+    pub fn beat(&mut self, lineup: &Lineup, has_quorum: bool, seconded: Seats) {
         self.beats_wary = if has_quorum { (self.beats_wary - 1).max(0) } else { RECONNECTING };
         // When many are late at once, the fault is more likely on this peer's own line.
         let blameable = self.overdue_by(OFFENCE).len() + lineup.quorum() <= lineup.members().len();
@@ -64,6 +65,7 @@ impl Lateness {
             let watch = &mut self.seats[seat];
             let count = |beats: i32, on: bool| if on { beats.saturating_add(1) } else { 0 };
             watch.beats_lost = count(watch.beats_lost, watch.overdue >= LOST);
+            watch.beats_seconded = count(watch.beats_seconded, seconded.contains(seat));
             watch.beats_offending = count(watch.beats_offending, watch.overdue >= OFFENCE);
             let offends = blameable && watch.beats_offending % REOFFEND == 1;
             let change = if offends { FORGIVEN } else { -1 };
@@ -97,7 +99,9 @@ impl Lateness {
 
     /// The seats to seal on, if it is time and there is a quorum to hear it. `seconded` are those that a quorum complains of.
     pub fn lost(&self, seconded: Seats) -> Seats {
-        let ripe = (self.overdue_by(LOST) | self.nuisances()) & seconded;
+        // Complaints that outlast any one stall come from peers who find it a nuisance too.
+        let lasting = |seat: Seat| self.seats[seat].beats_seconded > LOST - COMPLAIN + 2;
+        let ripe = (self.overdue_by(LOST) | self.nuisances().filter(lasting)) & seconded;
         let stale = Seats::ALL.filter(|seat| self.seats[seat].beats_lost > UNSECONDED);
         let lost = ripe | (stale & self.overdue_by(LOST));
         if lost.is_empty() || self.beats_wary > 0 {

@@ -34,7 +34,9 @@ impl<G: Game> Session<G> {
         }
         self.beats = self.beats.wrapping_add(1);
         self.screen.beat(self.clock.time_of(self.clock.frame()), self.clock.frame());
-        self.lateness.beat(self.log.lineup(), self.in_touch().len() >= self.log.quorum());
+        let seconded =
+            if self.lateness.complaints().is_empty() { Seats::NONE } else { self.seconded() };
+        self.lateness.beat(self.log.lineup(), self.in_touch().len() >= self.log.quorum(), seconded);
         let (active, flowing) = (self.log.lineup().active(), self.routes.flowing(now));
         // A link is judged only while there is something to send over it.
         let judged = active & flowing & self.links.seats(|link| link.silence(now) < 4 * FRAME);

@@ -67,7 +67,7 @@ impl<G: Game> Session<G> {
     }
 
     /// The seats that a quorum complains of.
-    fn seconded(&self) -> Seats {
+    pub(super) fn seconded(&self) -> Seats {
         let (now, lineup) = (self.now.session, self.log.lineup());
         let mut complaints = crate::PerSeat::<usize>::default();
         let heard = self
