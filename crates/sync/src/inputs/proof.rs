@@ -44,3 +44,25 @@ impl Proof {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::inputs::run::{MAX_RUN, Run, Span};
+    use crate::link::gossip::Message;
+    use crate::link::packet::{Packet, Part};
+
+    #[test]
+    fn any_two_well_formed_claims_fit_one_datagram() {
+        let longest = |spans: i32| {
+            let spans = vec![Span { value: u64::MAX, frames: 1 }; spans as usize];
+            let (term, news, last) = (u16::MAX, u32::MAX, Frame::NEVER);
+            let body = Run { term, news, last, spans, anchor: Default::default() };
+            let run = Signed { seat: Seat::new(7).unwrap(), body, signature: Default::default() };
+            Claim { run, same: Some((1, Default::default())) }
+        };
+        let claim = (1..=MAX_RUN).map(longest).rfind(Claim::is_well_formed).unwrap();
+        let proof = Message::Proof(Proof::Inputs(claim.clone(), claim));
+        assert!(Packet::default().push(&Part::Gossip(Box::new(proof))));
+    }
+}

@@ -9,6 +9,9 @@ use crate::{Frame, Seat};
 
 /// The most frames that one run may cover.
 pub const MAX_RUN: i32 = 64;
+/// The most spans in one run. Any two claims must fit one datagram, or a cheater could stop a peer
+/// with a proof too long for it to pass on.
+pub const MAX_SPANS: usize = 40;
 
 /// One value, held for some frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,7 @@ impl Claim {
 
     pub fn is_well_formed(&self) -> bool {
         (1..=MAX_RUN).contains(&self.signed_frames())
+            && self.run.body.spans.len() <= MAX_SPANS
             && self.run.body.spans.iter().all(|span| span.frames > 0)
             && self.same.is_none_or(|(frames, _)| (1..=CHAIN).contains(&frames))
     }

@@ -1,7 +1,7 @@
 //! This peer's own controls, on their way into its stream.
 
 use super::chain::{Chain, ChainLink};
-use super::run::{Claim, MAX_RUN, Run, Span};
+use super::run::{Claim, MAX_RUN, MAX_SPANS, Run, Span};
 use super::stream::Stream;
 use crate::rulings::Height;
 use crate::rulings::lineup::Term;
@@ -104,7 +104,7 @@ fn spans(stream: &Stream, values: &[u64], place: Place) -> Vec<Span> {
     let needed = place.unacknowledged.min(stream.held() + 1);
     let mut spans: Vec<Span> = Vec::new();
     for (frame, value) in (0..MAX_RUN).map(|back| last - back).zip(newest_first) {
-        let wanted = frame >= needed || spans.len() < CHEAP_SPANS;
+        let wanted = spans.len() < if frame >= needed { MAX_SPANS } else { CHEAP_SPANS };
         match spans.last_mut() {
             _ if frame < place.term.from => break,
             Some(span) if span.value == value => span.frames += 1,
