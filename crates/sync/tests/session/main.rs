@@ -1,6 +1,7 @@
 //! The session on its own, with a tiny game and a plain network, in virtual time.
 
 mod divergence;
+mod protocol;
 mod stats;
 mod table;
 mod tally;
