@@ -1,0 +1,112 @@
+//! One scenario's contest: trials pick GGRS's best set-up, and then both sides run the same races.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use skidline_lab::figures::Figure;
+use skidline_lab::plan::Plan;
+use skidline_lab::report::{Report, Spread, Summary, Tally};
+use skidline_lab::scenario::Scenario;
+use skidline_lab::seed::Seed;
+use skidline_lab::sim;
+
+use crate::rival::{self, Pacing, SETUPS, Setup};
+
+/// The median lag, in frames, up to which a stall figure stands.
+const LAG_LIMIT: f64 = 6.5;
+/// Trials are cut short, because GGRS takes seconds of CPU time for a whole race.
+pub const TRIAL_SECONDS: f64 = 20.0;
+
+pub struct Contest {
+    pub scenario: String,
+    pub ours: Side,
+    pub theirs: Side,
+    pub chosen: Setup,
+    /// One for each of [`SETUPS`].
+    pub trials: Vec<Side>,
+}
+
+/// What one library made of some races.
+pub struct Side {
+    pub tally: Tally,
+    /// How many races had each thing go wrong.
+    pub mishaps: BTreeMap<String, usize>,
+    /// Of GGRS only: ours is held to its limit by the checker.
+    pub deepest_rollback: u32,
+}
+
+impl Contest {
+    /// The trials are on other seeds than the races, so that choosing doesn't flatter the choice.
+    pub fn hold(scenario: &Scenario, seed: Seed, races: usize, trials: usize) -> Result<Contest> {
+        let plans = |scenario: &Scenario, indices: Range<usize>| -> Vec<Plan> {
+            indices.map(|index| Plan::new(scenario.clone(), seed.of_race(index))).collect()
+        };
+        let short = Scenario { seconds: scenario.seconds.min(TRIAL_SECONDS), ..scenario.clone() };
+        let race_plans = plans(scenario, 0..races);
+        let trial_plans = plans(&short, races..races + trials);
+        let ours = Side::ours(&race_plans)?;
+        let trials = SETUPS.par_iter().map(|&setup| Side::theirs(&trial_plans, setup));
+        let trials: Vec<Side> = trials.collect::<Result<_>>()?;
+        let chosen = choose(scenario, &trials, &ours);
+        let theirs = Side::theirs(&race_plans, chosen)?;
+        Ok(Contest { scenario: scenario.name.clone(), ours, theirs, chosen, trials })
+    }
+}
+
+/// The least median stall, and of equals the one with least lag, then the fastest.
+fn choose(scenario: &Scenario, trials: &[Side], ours: &Side) -> Setup {
+    let (we_lag, delay) = (ours.median(Figure::LagMedianFrames) > LAG_LIMIT, SETUPS[0].input_delay);
+    let fair = |&(setup, side): &(&Setup, &Side)| {
+        // Throwing a steady player out of a race without faults is no way to be smooth.
+        let sound = side.mishaps.is_empty() || !scenario.faults.is_empty();
+        sound && setup.pacing != Pacing::Perfect && (we_lag || setup.input_delay == delay)
+    };
+    let rank = |(_, side): &(&Setup, &Side)| {
+        [Figure::StallPercent, Figure::LagMedianFrames, Figure::Pace]
+            .map(|figure| (figure.badness(side.median(figure)) * 100.0).round() as i64)
+    };
+    SETUPS.iter().zip(trials).filter(fair).min_by_key(rank).map_or(SETUPS[0], |(&setup, _)| setup)
+}
+
+impl Side {
+    fn ours(plans: &[Plan]) -> Result<Side> {
+        let reports = plans.par_iter().enumerate().map(|(n, plan)| sim::run_one(n, plan, None));
+        let reports: Vec<Report> = reports.collect::<Result<_, _>>()?;
+        let broken =
+            |report: &Report| (!report.verdict.all_held()).then(|| "a broken promise".into());
+        Ok(Side::of(reports.iter().map(|report| (report, broken(report))), 0))
+    }
+
+    fn theirs(plans: &[Plan], setup: Setup) -> Result<Side> {
+        let races: Vec<_> =
+            plans.par_iter().map(|plan| rival::run(plan, setup)).collect::<Result<_>>()?;
+        let deepest = races.iter().map(|race| race.deepest_rollback).max().unwrap_or(0);
+        Ok(Side::of(races.iter().map(|race| (&race.report, race.mishap.clone())), deepest))
+    }
+
+    fn of<'a>(
+        races: impl Iterator<Item = (&'a Report, Option<String>)>,
+        deepest_rollback: u32,
+    ) -> Side {
+        let (mut summary, mut mishaps) = (Summary::default(), BTreeMap::new());
+        for (index, (report, mishap)) in races.enumerate() {
+            summary.add(index, report);
+            if let Some(mishap) = mishap {
+                *mishaps.entry(mishap).or_default() += 1;
+            }
+        }
+        let tally = summary.scenarios.into_values().next().expect("there is at least one race");
+        Side { tally, mishaps, deepest_rollback }
+    }
+
+    /// Not a number if no race had that figure.
+    pub fn median(&self, figure: Figure) -> f64 {
+        self.tally.figures.get(&figure).map_or(f64::NAN, Spread::median)
+    }
+
+    pub fn p99(&self, figure: Figure) -> f64 {
+        self.tally.figures.get(&figure).map_or(f64::NAN, Spread::p99)
+    }
+}

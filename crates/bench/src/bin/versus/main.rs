@@ -1,0 +1,70 @@
+//! Races the published GGRS crate and this library side by side. `docs/versus.md` is its output.
+
+mod contest;
+mod plot;
+mod rival;
+mod table;
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use rayon::prelude::*;
+use skidline_lab::scenario::Scenario;
+use skidline_lab::seed::Seed;
+
+use contest::Contest;
+
+/// Races GGRS and Skidline through the same network, and prints a Markdown page.
+#[derive(Parser)]
+struct Arguments {
+    #[arg(required = true)]
+    scenarios: Vec<PathBuf>,
+    /// Races of each scenario, for each library.
+    #[arg(long, default_value = "30")]
+    races: NonZeroUsize,
+    /// Races of each scenario that each GGRS set-up is tried on.
+    #[arg(long, default_value = "3")]
+    trials: NonZeroUsize,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Also write versus.md and images/versus.svg in this folder.
+    #[arg(long)]
+    out: Option<PathBuf>,
+}
+
+fn main() -> Result<()> {
+    let Arguments { scenarios: files, races, trials, seed, out } = Arguments::parse();
+    ensure!(rival::clock::is_virtual(), "GGRS can't be given virtual time on this platform");
+    rival::catch_panics();
+    let scenarios = Scenario::load_all(&files)?;
+    scenarios.iter().try_for_each(rival::check_supported)?;
+
+    let hold = |scenario| Contest::hold(scenario, Seed(seed), races.get(), trials.get());
+    let contests: Vec<Contest> = scenarios.par_iter().map(hold).collect::<Result<_>>()?;
+
+    let arguments = std::env::args().skip(1).collect::<Vec<_>>().join(" ");
+    let command = format!("cargo run --release -p skidline-bench --bin versus -- {arguments}");
+    let page = table::page(&contests, &command);
+    print!("{page}");
+    if let Some(out) = out {
+        fs::create_dir_all(out.join("images"))?;
+        fs::write(out.join("versus.md"), page)?;
+        fs::write(out.join("images/versus.svg"), plot::svg(&contests))?;
+    }
+    scenarios.iter().zip(&contests).try_for_each(|(scenario, it)| check_sound(scenario, it))
+}
+
+/// Without faults GGRS must agree with itself and keep to the rollback, or it was driven wrongly.
+fn check_sound(scenario: &Scenario, Contest { ours, theirs, .. }: &Contest) -> Result<()> {
+    let name = &scenario.name;
+    ensure!(ours.mishaps.is_empty(), "{name}: Skidline broke a promise");
+    let sound = theirs.mishaps.is_empty() && theirs.deepest_rollback <= 2;
+    ensure!(
+        sound || !scenario.faults.is_empty(),
+        "{name}: the comparison is unsound, as its note says"
+    );
+    Ok(())
+}

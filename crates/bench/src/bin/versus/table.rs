@@ -1,0 +1,106 @@
+//! The contests as a Markdown page.
+
+use skidline_lab::figures::Figure;
+
+use crate::contest::{Contest, Side, TRIAL_SECONDS};
+use crate::rival::SETUPS;
+
+const INTRODUCTION: &str = "\
+The published `ggrs` 0.13.0 and this library race the same seeds through the same network model, game,
+bots and figures, both in virtual time, with an input delay of 6 and a rollback of 2. A race's figure is
+that of its worst steady seat ([formats.md](formats.md) defines them). Lag, pace and upload are medians
+over the races; with under 100 races, p99 is the worst. GGRS signs nothing and is charged no CPU time.";
+
+const CHOICE: &str = "\
+For each scenario GGRS gets the set-up with the least median stall in trials on other seeds, whatever its
+lag; `late` may be chosen only where our own median lag is over 6.5 frames. Each cell is the median stall,
+then the median lag. [The journal](../journal/ggrs.md) has the reasoning.";
+
+pub fn page(contests: &[Contest], command: &str) -> String {
+    let count = |side: &Side| side.tally.races;
+    let (races, trials) = (count(&contests[0].ours), count(&contests[0].trials[0]));
+    let setups = SETUPS.map(|setup| format!("- `{}`: {}.\n", setup.name, setup.about)).concat();
+    format!(
+        "# Side by side with GGRS\n\n{INTRODUCTION}\n\n\
+         This page and its plot, with {races} races of each scenario and {trials} of {TRIAL_SECONDS} s for each trial, are written by:\n\n\
+         ```sh\n{command}\n```\n\n\
+         ![Stall and freeze of both libraries](images/versus.svg)\n\n{}\n{}\n\
+         ## GGRS's set-ups\n\n{CHOICE}\n\n{}\n{setups}",
+        results(contests),
+        contests.iter().map(notes).collect::<String>(),
+        trial_results(contests),
+    )
+}
+
+fn results(contests: &[Contest]) -> String {
+    let head = "scenario,library,median stall,p99 stall,median freeze,p99 freeze,lag in frames,\
+                frames/s,upload kbit/s";
+    let rows = contests.iter().flat_map(|contest| {
+        let ggrs = format!("GGRS `{}`", contest.chosen.name);
+        [row(&contest.scenario, "Skidline", &contest.ours), row("", &ggrs, &contest.theirs)]
+    });
+    table(head.split(',').map(String::from).collect(), rows)
+}
+
+fn row(scenario: &str, library: &str, side: &Side) -> Vec<String> {
+    vec![
+        scenario.into(),
+        library.into(),
+        format!("{:.2}%", side.median(Figure::StallPercent)),
+        format!("{:.2}%", side.p99(Figure::StallPercent)),
+        format!("{:.0} ms", side.median(Figure::FreezeMs)),
+        format!("{:.0} ms", side.p99(Figure::FreezeMs)),
+        format!("{:.2}", side.median(Figure::LagMedianFrames)),
+        format!("{:.1}", side.median(Figure::Pace)),
+        format!("{:.0}", side.median(Figure::UploadKbit)),
+    ]
+}
+
+/// What the table doesn't show: what went wrong, and what a stall figure cost.
+fn notes(Contest { scenario, ours, theirs, .. }: &Contest) -> String {
+    let mut notes = Vec::new();
+    for (library, side) in [("Skidline", ours), ("GGRS", theirs)] {
+        let races = side.tally.races;
+        let had = |(what, count)| format!("{library} had {what} in {count} of {races} races.");
+        notes.extend(side.mishaps.iter().map(had));
+    }
+    if theirs.deepest_rollback > 2 {
+        notes.push(format!("GGRS rolled back up to {} frames.", theirs.deepest_rollback));
+    }
+    let dropped = ours.tally.mean_dropped_percent.get();
+    if dropped > 0.0 {
+        notes.push(format!("Skidline dropped {dropped:.3}% of the steady seats' inputs."));
+    }
+    let (back, failed) = (ours.tally.rejoins, ours.tally.failed_rejoins);
+    if back + failed > 0 {
+        let p99 = ours.p99(Figure::RejoinMs);
+        notes.push(format!(
+            "With Skidline {back} of {} rejoins worked (p99 {p99:.0} ms); GGRS has no rejoin.",
+            back + failed
+        ));
+    }
+    if notes.is_empty() {
+        String::new()
+    } else {
+        format!("- **{scenario}**: {}\n", notes.join(" "))
+    }
+}
+
+fn trial_results(contests: &[Contest]) -> String {
+    let head = ["set-up".into()].into_iter().chain(contests.iter().map(|it| it.scenario.clone()));
+    let rows = SETUPS.iter().enumerate().map(|(index, setup)| {
+        let cell = |contest: &Contest| {
+            let side = &contest.trials[index];
+            let bold = if contest.chosen.name == setup.name { "**" } else { "" };
+            let (stall, lag) = (Figure::StallPercent, Figure::LagMedianFrames);
+            format!("{bold}{:.2}%{bold}, {:.1}", side.median(stall), side.median(lag))
+        };
+        [format!("`{}`", setup.name)].into_iter().chain(contests.iter().map(cell)).collect()
+    });
+    table(head.collect(), rows)
+}
+
+fn table(head: Vec<String>, rows: impl Iterator<Item = Vec<String>>) -> String {
+    let rule = vec!["---".into(); head.len()];
+    [head, rule].into_iter().chain(rows).map(|row| format!("| {} |\n", row.join(" | "))).collect()
+}
