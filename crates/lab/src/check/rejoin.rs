@@ -33,7 +33,7 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(&faults) {
             readmitted(race, scenario, seat, found);
         }
-        let lasting = |befell: &&Befell| !quit_cut_short(befell, &faults);
+        let lasting = |it: &&Befell| !quit_cut_short(it, &faults) && !mostly_in_lobby(race, it);
         for befell in faults.iter().filter(|befell| away_too_long(befell)).filter(lasting) {
             refused(race, scenario, seat, befell, faults.len() == 1, found);
         }
@@ -125,6 +125,16 @@ fn quit_cut_short(quit: &Befell, faults: &[Befell]) -> bool {
     let soon = told.t..told.t + too_long(quit).as_micros() as u64;
     let kills = faults.iter().filter(|befell| befell.fault.kind == FaultKind::Kill);
     kills.filter_map(|kill| kill.ended).any(|restarted| soon.contains(&restarted.t))
+}
+
+/// Whether the start was held up so long that the fault ended before any window could have closed.
+fn mostly_in_lobby(race: &Evidence, befell: &Befell) -> bool {
+    let Some(ended) = befell.ended.filter(|_| befell.fault.onset() == Onset::Start) else {
+        return false;
+    };
+    let lives = race.all_lives().filter(|life| race.same_clock(ended, life));
+    let began = lives.filter_map(|life| life.shows().next()).map(|(t, _)| t).min();
+    began.is_some_and(|began| ended.t < began + WINDOW.as_micros() as u64)
 }
 
 fn too_long(befell: &Befell) -> Duration {
