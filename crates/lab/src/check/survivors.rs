@@ -35,11 +35,12 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
                     .is_none_or(|line| line.t + befell.fault.span().as_micros() as u64 > from)
         };
         let faults: Vec<_> = race.faults().filter(on).map(|befell| befell.fault).collect();
-        let slowed =
-            faults.iter().filter(|f| matches!(f.kind, FaultKind::Pause | FaultKind::Delay));
+        let hindered = faults
+            .iter()
+            .filter(|f| matches!(f.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Delay));
         let present =
             sound.filter(|seat| span(seat).is_some_and(|it| it.start <= from && it.end >= until));
-        let present = present - slowed.flat_map(|fault| fault.seats).collect();
+        let present = present - hindered.flat_map(|fault| fault.seats).collect();
         let linked = |a, b| faults.iter().all(|fault| !fault.cuts(a, b) && !fault.cuts(b, a));
         let reaches = |a, b| present.iter().any(|relay| linked(a, relay) && linked(relay, b));
         let in_touch = present.filter(|a| present.iter().all(|b| reaches(a, b)));
