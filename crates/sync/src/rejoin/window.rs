@@ -77,12 +77,13 @@ impl Windows {
         self.seats[seat].expired
     }
 
-    pub fn may_return(&self, seat: Seat) -> bool {
-        !self.expired(seat) && self.seats[seat].out >= self.seats[seat].penalty
+    /// A voter that is `lenient` lets a seat return whose window has closed by its own clock.
+    pub fn may_return(&self, seat: Seat, lenient: bool) -> bool {
+        (lenient || !self.expired(seat)) && self.seats[seat].out >= self.seats[seat].penalty
     }
 
-    pub fn is_back_in_touch(&self, seat: Seat) -> bool {
+    pub fn is_back_in_touch(&self, seat: Seat, lenient: bool) -> bool {
         let window = &self.seats[seat];
-        window.knocked && !window.expired && window.silent < RECENT
+        window.knocked && (lenient || !window.expired) && window.silent < RECENT
     }
 }

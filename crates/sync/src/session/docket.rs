@@ -6,7 +6,7 @@ use super::Session;
 use crate::rejoin::knock::Knock;
 use crate::result::final_ranking;
 use crate::rulings::Ruling;
-use crate::rulings::agreement::Opinion;
+use crate::rulings::agreement::{Opinion, Round};
 use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
 
 /// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
@@ -16,6 +16,10 @@ const FARTHEST_ROUND_TRIP: Duration = Duration::from_millis(270);
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
 const LAST_WORD: Duration = Duration::from_millis(1500);
+
+/// Voters can disagree on whether a seat came back in time, with neither side a quorum. From this
+/// round on, those who say it didn't go along with a leader who says it did.
+const LENIENT_FROM: Round = 4;
 
 pub(super) struct Docket<'a, G: Game>(pub &'a Session<G>);
 
@@ -43,11 +47,12 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         };
         let returning = || lineup.suspended().iter().filter(may_lead);
         let readmission = || returning().find_map(|seat| session.readmission(seat));
-        removal.or_else(readmission).filter(|_| free && in_turn).or_else(|| session.finish())
+        removal.or_else(readmission).filter(|_| free && in_turn).or_else(|| session.finish(false))
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {
         let session = self.0;
+        let lenient = session.hearing.court.agreement.round() >= LENIENT_FROM;
         match *ruling {
             Ruling::End(Outcome::Void { cheater }) => session.proofs[cheater].is_some(),
             _ if session.has_failed_closed() => false,
@@ -57,7 +62,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
             _ if !session.log.started() => false,
             Ruling::Release => true,
             Ruling::Readmit { seat, life, frame } => {
-                session.may_readmit(seat, frame)
+                session.may_readmit(seat, frame, lenient)
                     && session.knock_of(seat).is_some_and(|knock| knock.life == life)
             }
             Ruling::Remove { seat, frame, why } => {
@@ -68,7 +73,9 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
                 };
                 timely && session.has_grounds(seat, why)
             }
-            Ruling::End(Outcome::Finished { .. }) => session.finish().as_ref() == Some(ruling),
+            Ruling::End(Outcome::Finished { .. }) => {
+                session.finish(lenient).as_ref() == Some(ruling)
+            }
             Ruling::Suspend { .. } => false,
         }
     }
@@ -173,7 +180,7 @@ impl<G: Game> Session<G> {
         Some(Ruling::Remove { seat, frame, why })
     }
 
-    fn may_readmit(&self, seat: Seat, frame: Frame) -> bool {
+    fn may_readmit(&self, seat: Seat, frame: Frame, lenient: bool) -> bool {
         let lineup = self.log.lineup();
         // Only a racing seat's promise holds the race back. Where a quorum needn't include an
         // honest one, the suspended vote only after they have seen one.
@@ -184,7 +191,7 @@ impl<G: Game> Session<G> {
             || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame);
         lineup.suspended().contains(seat)
             && held_back
-            && self.windows.may_return(seat)
+            && self.windows.may_return(seat, lenient)
             && !self.timeline.is_over()
             && lineup.latest(seat).is_none_or(|term| frame > term.until)
             && self.can_promise(frame)
@@ -199,18 +206,18 @@ impl<G: Game> Session<G> {
 
     fn readmission(&self, seat: Seat) -> Option<Ruling> {
         let knock = self.knock_of(seat)?;
-        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame))?;
+        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, false))?;
         Some(Ruling::Readmit { seat, life: knock.life, frame })
     }
 
-    fn finish(&self) -> Option<Ruling> {
+    fn finish(&self, lenient: bool) -> Option<Ruling> {
         let over_for = self.now.session - self.finale.over_since()?;
         let last = &self.shelf.at(self.timeline.settled())?.checkpoint;
         let (lineup, state) = (self.log.lineup(), self.timeline.settled_state());
         let finished_at = |seat| self.game.finished_at(state, seat);
         let window_open = |seat| {
             let had_finished = finished_at(seat).is_some_and(|at| at < lineup.absent_from(seat));
-            !had_finished && !self.windows.is_back_in_touch(seat)
+            !had_finished && !self.windows.is_back_in_touch(seat, lenient)
         };
         let unanimous = (lineup.active() - self.checkpoints.voters_for(last)).is_empty();
         let ready = self.timeline.is_over()

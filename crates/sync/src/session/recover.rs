@@ -320,7 +320,7 @@ impl<G: Game> Session<G> {
         let goes_first =
             |seat| self.knock_of(seat).is_some_and(|knock| seat < self.me || knock.from.is_some());
         let others = self.log.lineup().suspended().without(self.me);
-        others.filter(|seat| self.windows.is_back_in_touch(seat) && goes_first(seat))
+        others.filter(|seat| self.windows.is_back_in_touch(seat, false) && goes_first(seat))
     }
 
     /// How far the middle one of the racing peers says that it has signed beyond this peer's clock.
