@@ -15,15 +15,16 @@ const PEACE: u64 = 20_000_000;
 /// A quorum of honest, admitted processes that ended `no_quorum` with nothing keeping them apart.
 pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
     let members = race.seats - race.rulings.removed();
-    // From a process's first input, which shows that it was admitted, to its end.
+    // From a process's first input, which shows that it was admitted, to its end, unless it was killed.
     let span = |seat: Seat| {
         let life = race.lives[seat].last()?;
         let (ended, _) = life.end.filter(|(_, end)| end.outcome == Outcome::NoQuorum)?;
-        let lines = race.faults().flat_map(|befell| befell.began);
-        lines
-            .into_iter()
-            .all(|line| race.same_clock(line, life))
-            .then_some(life.inputs().next()?.0..ended)
+        let (admitted, ..) = life.inputs().next()?;
+        let in_doubt = race.faults().any(|Befell { fault, began, .. }| {
+            let kills = fault.kind == FaultKind::Kill && fault.seats.contains(seat);
+            began.is_some_and(|line| !race.same_clock(line, life) || kills && line.t > admitted)
+        });
+        (!in_doubt).then_some(admitted..ended)
     };
     let sound = (members & owed.fit) - race.unsound;
     sound.iter().filter_map(span).find_map(|first| {
@@ -35,9 +36,8 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
                     .is_none_or(|line| line.t + befell.fault.span().as_micros() as u64 > from)
         };
         let faults: Vec<_> = race.faults().filter(on).map(|befell| befell.fault).collect();
-        let hindered = faults
-            .iter()
-            .filter(|f| matches!(f.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Delay));
+        let hindered =
+            faults.iter().filter(|f| matches!(f.kind, FaultKind::Pause | FaultKind::Delay));
         let present =
             sound.filter(|seat| span(seat).is_some_and(|it| it.start <= from && it.end >= until));
         let present = present - hindered.flat_map(|fault| fault.seats).collect();
