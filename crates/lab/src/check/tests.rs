@@ -338,7 +338,18 @@ fn a_result_is_owed_exactly_while_a_quorum_stays_in_touch() {
     assert!(owed("kind='cut', seats=[0,1,2,3], at_s=5.0, for_s=20.0"));
     assert!(!owed("kind='cut', seats=[0,1,2,3], at_s=5.0"));
     assert!(owed("kind='absent', seats=[0,1]"));
-    assert!(!owed("kind='absent', seats=[0,1,2]"));
+    // Five don't start, so they sign nothing.
+    let five = no_result(Fixture::new("kind='absent', seats=[0,1,2]", &[]));
+    let five =
+        (0..8).fold(five, |race, index| race.without(index, |e| matches!(e, Entry::Input { .. })));
+    assert!(!five.verdict().to_string().contains("no result, though"));
+}
+
+#[test]
+fn a_result_is_owed_to_a_quorum_that_is_in_touch_through_relays() {
+    let faults =
+        "kind='kill', seats=[1,5,6], at_s=5.0\nkind='cut', seats=[0], others=[3], at_s=5.0";
+    breaks(no_result(Fixture::new(faults, &[])), "the quorum {0, 2, 3, 4, 7} ended up in touch");
 }
 
 #[test]
