@@ -65,3 +65,9 @@ the same rule took `jitter` from 0.06% to 0.14%, since all its peers look near.
 Any peer can ask for everything. One `accuse` liar took `world` from 0.7% to 2.9%, and three `frame_behind` liars took
 honest upload to 1,030 kbit/s. A peer now gets two relayed streams a beat at others' cost and 32 kbit/s of old inputs,
 and only a frozen peer repeats its votes: 0.5% and 840 kbit/s. Three `accuse` liars still cost 1.5%.
+
+## Jitter looks like a queue
+
+The test for a queue was "every round trip is 6 ms above its least". On `jitter` the least of a minute is that far below
+the least of a second by chance alone, so peers cut their own budgets at random and p99 stall was 0.75%. We saw it only
+when the comparison with GGRS was rerun. A fifth of each link's own jitter is now taken off first: 0.14%.

@@ -87,6 +87,8 @@ struct FarEnd {
     round_trip: Option<Duration>,
     /// The round trip with no queue: the least so far, creeping up in case the route has changed.
     unloaded: Duration,
+    /// How far above the least its datagrams' transit usually is, in stamps.
+    jitter: f32,
 }
 
 /// The bulky things that the far end is being sent, a little at a time.
@@ -154,7 +156,7 @@ impl Link {
         }
         far.stamps.truncate(STAMPS_KEPT - 1);
         far.stamps.push_front(stamp);
-        far.transit.sample(now, self::lead(transit, far.first_transit).into());
+        far.note_transit(self::lead(transit, far.first_transit).into(), now);
         if lead >= 0 {
             (far.newest, far.heard) = (stamp, now);
         }
@@ -180,6 +182,7 @@ impl Link {
             transit: Least::default(),
             round_trip: None,
             unloaded: Duration::MAX,
+            jitter: 0.0,
         };
         if let Some(old) = self.far.replace(fresh) {
             self.past_lives.truncate(LIVES_KEPT - 1);
@@ -266,6 +269,18 @@ impl Link {
 }
 
 impl FarEnd {
+    fn note_transit(&mut self, transit: i64, now: Time) {
+        self.transit.sample(now, transit);
+        let above = transit - self.transit.get(now).unwrap_or(transit);
+        self.jitter += (above.min(TOO_OLD.into()) as f32 - self.jitter) / 64.0;
+    }
+
+    /// How far the round trip is above its unloaded one, less what jitter alone could explain.
+    fn queueing(&self) -> Option<Duration> {
+        let noise = Duration::from_micros(self.jitter as u64 * STAMP_US / 5);
+        Some(self.round_trip?.saturating_sub(self.unloaded).saturating_sub(noise))
+    }
+
     fn least_transit(&self, now: Time) -> Option<u16> {
         Some(self.first_transit.wrapping_add(self.transit.get(now)? as u32) as u16)
     }
@@ -303,10 +318,7 @@ impl Links {
     pub fn queueing(&self, now: Time) -> Duration {
         let heard =
             self.iter().filter(|link| link.in_touch(now)).filter_map(|link| link.far.as_ref());
-        heard
-            .filter_map(|far| Some(far.round_trip?.saturating_sub(far.unloaded)))
-            .min()
-            .unwrap_or_default()
+        heard.filter_map(FarEnd::queueing).min().unwrap_or_default()
     }
 
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.

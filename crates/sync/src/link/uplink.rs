@@ -19,7 +19,7 @@ const RESERVE: f64 = 1_000.0;
 /// Votes can use up the reserve, so bulk gets a datagram this often whatever is left.
 const BULK_EVERY: Duration = Duration::from_millis(500);
 /// When even the least delayed link is this much slower than usual, the queue is on this side.
-const QUEUEING: Duration = Duration::from_millis(6);
+const QUEUEING: Duration = Duration::from_millis(4);
 /// How long after slowing down it takes for the round trips to show it.
 const REACTION: Duration = Duration::from_millis(1200);
 /// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.
