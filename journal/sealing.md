@@ -71,3 +71,8 @@ others stall 1.3%. A lone player at 133 ms (`loner.toml`) and the Wi-Fi seats ne
   ever. It now replays whatever it has the inputs for, and is back in 7.3 s.
 
 The commits `29804ed` and `86d1860` build the `skidline` command only with the one-line fix of `f80e72c`.
+
+**A far seat is no nuisance.** With 33 ms of jitter and 5% loss on top of 133 ms, a lone player was suspended four times
+a race and lost 12% of all inputs, and three such players 35%. A seat that is *usually* late now has two more frames
+before it offends, which is what the others' cushion absorbs: no suspension in 16 races of either. Tying the allowance
+to the cushion itself was tried first, and failed because the cushion shrinks while the seat is out.

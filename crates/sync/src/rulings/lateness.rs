@@ -21,6 +21,10 @@ const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
 
 /// A stall this long, on one seat's account, is an offence.
 const OFFENCE: i32 = 3;
+/// A seat that is usually more than `FAR` overdue is on a long link. Screens make up for this many
+/// frames of that with their cushion, so they don't count toward an offence.
+const MERELY_FAR: i32 = 2;
+const FAR: f32 = 0.6;
 /// A seat that stays late offends again this often.
 const REOFFEND: i32 = FRAMES_PER_SECOND / 2;
 /// One offence is forgiven in this many beats.
@@ -32,6 +36,8 @@ struct Watch {
     /// Refreshes that its missing input has cost; zero or less if it is in time.
     overdue: i32,
     beats_offending: i32,
+    /// How overdue it is in most beats.
+    usual: f32,
     beats_lost: i32,
     beats_seconded: i32,
     /// Offences, in beats still needed to forgive them.
@@ -66,7 +72,9 @@ impl Lateness {
             let count = |beats: i32, on: bool| if on { beats.saturating_add(1) } else { 0 };
             watch.beats_lost = count(watch.beats_lost, watch.overdue >= LOST);
             watch.beats_seconded = count(watch.beats_seconded, seconded.contains(seat));
-            watch.beats_offending = count(watch.beats_offending, watch.overdue >= OFFENCE);
+            watch.usual += (watch.overdue.clamp(0, MERELY_FAR) as f32 - watch.usual) / 16.0;
+            let offence = OFFENCE + if watch.usual > FAR { MERELY_FAR } else { 0 };
+            watch.beats_offending = count(watch.beats_offending, watch.overdue >= offence);
             let offends = blameable && watch.beats_offending % REOFFEND == 1;
             let change = if offends { FORGIVEN } else { -1 };
             watch.record = (watch.record + change).clamp(0, NUISANCE + FORGIVEN);
@@ -79,7 +87,7 @@ impl Lateness {
     pub fn suspended(&mut self, seat: Seat) -> bool {
         let nuisance = self.nuisances().contains(seat);
         let record = self.seats[seat].record.min(NUISANCE);
-        self.seats[seat] = Watch { record, ..Watch::default() };
+        self.seats[seat] = Watch { record, usual: self.seats[seat].usual, ..Watch::default() };
         nuisance
     }
 
