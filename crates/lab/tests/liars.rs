@@ -275,12 +275,16 @@ fn a_restarted_seat_does_not_move_to_readmit_a_liar_whose_penalty_it_missed() {
 /// Junk votes split a readmission. Those who had promised its frame were then lost by the rest.
 #[test]
 fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
-    for seed in 1..=8 {
-        let dropout = "{ kind = 'pause', seats = [7], at_s = 2, for_s = 1 }";
+    // Four honest seats can't suspend the fifth unless a liar helps, so not every race has a readmission.
+    let dropout = "{ kind = 'pause', seats = [7], at_s = 2, for_s = 1 }";
+    let has_readmission = |&seed: &u64| {
         let race = Race::run(FAR, 8, seed, &[&lie("accuse", THREE, "at_s = 1"), dropout]);
         let suspended = race.rulings(Change::Suspend).into_iter().map(|(seat, _)| seat);
-        assert_eq!(suspended.collect::<Seats>() - race.liars(), seat(7).into(), "seed {seed}");
-    }
+        let honest = suspended.collect::<Seats>() - race.liars();
+        assert_eq!(honest.without(seat(7)), Seats::NONE, "seed {seed}");
+        honest.contains(seat(7))
+    };
+    assert_eq!((1..=16).filter(has_readmission).take(8).count(), 8);
 }
 
 /// A peer timed its own rejoin window from the start, and so found it long over when suspended.
