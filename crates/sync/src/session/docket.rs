@@ -168,8 +168,11 @@ impl<G: Game> Session<G> {
         } else if let Some(farewell) = self.farewells[seat].filter(|it| self.can_promise(it.frame))
         {
             farewell.frame
-        } else if self.farewells[seat].is_some_and(|it| self.streams.0[seat].held() < it.frame) {
+        } else if self.farewells[seat].is_some_and(|it| self.streams.0[seat].held() < it.frame)
+            && self.conviction(seat).is_none()
+        {
             // It signs nothing past its farewell, so a later frame would only put off its suspension.
+            // A convicted seat can't be waited for: the race stops at its third checkpoint.
             return None;
         } else {
             // Too late for the frame that everyone would name, a round one is the next best guess.
