@@ -71,6 +71,8 @@ impl Topic {
 
 /// One seat can replace a message no more often than this, so it can't keep everyone relaying.
 const REPLACE: Duration = Duration::from_millis(80);
+/// A message that has only just gone to a seat's last life goes to its next as an ordinary resend.
+const RESTART: Duration = Duration::from_millis(100);
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
 
@@ -189,7 +191,12 @@ impl Board {
         self.receipts[seat] = Receipts::default();
         for post in &mut self.posts {
             post.lacking.insert(seat);
-            post.deliveries[seat] = Delivery { sends: 0, since: now, ..post.deliveries[seat] };
+            // A first sending ignores the uplink, so a stream of new lives must not earn one each.
+            let delivery = &mut post.deliveries[seat];
+            delivery.sends = delivery.sends.min(1);
+            if now - delivery.since >= RESTART {
+                (delivery.sends, delivery.since) = (0, now);
+            }
         }
     }
 
