@@ -80,9 +80,10 @@ impl<G: Game> Session<G> {
     fn take_claim(&mut self, from: Seat, claim: Claim, arrived: Time) {
         let (seat, last) = (claim.seat(), claim.last());
         let Some(&term) = self.log.lineup().terms(seat).get(claim.term()) else { return };
-        let stream = &mut self.streams.0[seat];
+        let stream = &self.streams.0[seat];
         let base = self.timeline.settled().max(stream.oldest());
-        if !claim.is_well_formed()
+        if self.ending().is_some()
+            || !claim.is_well_formed()
             || claim.run.body.news > self.log.height()
             || last - base > MOST_AHEAD
         {
