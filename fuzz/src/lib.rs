@@ -1,0 +1,11 @@
+//! What the fuzz targets do with an input. `fuzz/run` steers them by coverage; the tests use the
+//! same code with fixed inputs, and need nothing but Rust.
+
+pub mod forger;
+mod game;
+pub mod hostile;
+pub mod results;
+pub mod stranger;
+mod table;
+
+pub use table::{Phase, Table};

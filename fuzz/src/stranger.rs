@@ -1,0 +1,37 @@
+//! Someone with no key, who may have overheard the race.
+
+use skidline_sync::Seat;
+
+use crate::Table;
+use crate::table::seat;
+
+/// Sends `input` as it is, and then as changes to an overheard datagram. Neither may be noticed.
+pub fn intrude(table: &mut Table, input: &[u8]) {
+    let Some((&choice, bytes)) = input.split_first() else { return };
+    // The fuzzer watches comparisons, and so can learn a whole genuine datagram.
+    if table.overheard.iter().all(|(_, genuine)| genuine != bytes) {
+        expect_ignored(table, seat(usize::from(choice) % table.sessions.len()), bytes);
+    }
+    let (to, genuine) = table.overheard[usize::from(choice) % table.overheard.len()].clone();
+    let mut altered = genuine.clone();
+    altered.iter_mut().zip(bytes).for_each(|(byte, change)| *byte ^= change);
+    if altered != genuine {
+        expect_ignored(table, to, &altered);
+    }
+    expect_ignored(table, to, &genuine[..bytes.len() % genuine.len()]);
+    let bystander = seat((to.index() + 1) % table.sessions.len());
+    expect_ignored(table, bystander, &genuine);
+}
+
+fn expect_ignored(table: &mut Table, to: Seat, datagram: &[u8]) {
+    let state = |table: &Table| {
+        let session = &table.sessions[to.index()];
+        let insight = session.insight();
+        (insight.held, insight.log.height(), session.public_key_operations(), session.stats())
+    };
+    // Handing a session the time is not the stranger's doing.
+    table.deliver(to, &[]);
+    let before = state(table);
+    assert_eq!(table.deliver(to, datagram), None);
+    assert_eq!(state(table), before);
+}

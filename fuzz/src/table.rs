@@ -1,0 +1,159 @@
+//! A short race of real sessions in one thread. Time moves a frame at a step, and so do datagrams.
+
+use std::collections::VecDeque;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use skidline_sync::wire::{Message, Part};
+use skidline_sync::{
+    Bytes, CheckedSignatures, Config, Frame, Life, Roster, Seat, Seats, SecretKey, Session, Setup,
+    Time,
+};
+
+use crate::forger::Liar;
+use crate::game::Stir;
+
+const STEP: Duration = Duration::from_micros(16_667);
+/// Long enough for every timeout that one liar can cause, and for a race to give up.
+const MOST_STEPS: usize = 90 * 60;
+const OVERHEARD: usize = 64;
+
+/// Every race makes much the same signatures, and checking them would be most of the work.
+static CHECKED: LazyLock<CheckedSignatures> = LazyLock::new(CheckedSignatures::default);
+
+/// The moment at which an attack begins. In two of them seat 1 is in trouble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Lobby,
+    Countdown,
+    Racing,
+    /// Seat 1 has died, and the rest have begun to seal.
+    Sealed,
+    /// Seat 1 has restarted, and needs a snapshot.
+    Rejoining,
+    Finishing,
+}
+
+impl Phase {
+    pub const ALL: [Phase; 6] = {
+        use Phase::*;
+        [Lobby, Countdown, Racing, Sealed, Rejoining, Finishing]
+    };
+}
+
+pub struct Table {
+    pub roster: Roster,
+    pub sessions: Vec<Session<Stir>>,
+    pub now: Time,
+    /// These sessions don't run.
+    pub dead: Seats,
+    /// The latest datagrams, and whom they were for.
+    pub overheard: VecDeque<(Seat, Vec<u8>)>,
+    in_flight: Vec<(Seat, Vec<u8>)>,
+}
+
+pub fn seat(index: usize) -> Seat {
+    Seat::new(index).expect("a seat of the table")
+}
+
+pub fn key(seat: Seat) -> SecretKey {
+    SecretKey::from_seed([seat.into(); 32])
+}
+
+pub fn first_life(seat: Seat) -> Life {
+    Bytes([seat.into(); _])
+}
+
+fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> Session<Stir> {
+    let (lobby_wait, rejoin_window) = (Duration::from_millis(500), Duration::from_secs(1));
+    let config = Config { checkpoint_interval: 60, lobby_wait, rejoin_window, ..Config::default() };
+    let checked = Some(CHECKED.clone());
+    let setup = Setup { config, checked, ..Setup::new(roster.clone(), key(seat), life) };
+    Session::new(Stir { seats: roster.seats().len(), last }, setup, now).expect("a good setup")
+}
+
+impl Table {
+    pub fn new(race: &str, seats: usize, last: Frame) -> Table {
+        let keys: Vec<_> = Seats::first(seats).iter().map(|seat| key(seat).public()).collect();
+        let (roster, now) = (Roster::new(race, &keys).expect("good keys"), Time(1_000_000));
+        let start = |seat| session(&roster, seat, first_life(seat), last, now);
+        let sessions = roster.seats().iter().map(start).collect();
+        let (dead, overheard, in_flight) = Default::default();
+        Table { roster, sessions, now, dead, overheard, in_flight }
+    }
+
+    /// A race in `phase`, with the fewest seats that have a quorum without the last.
+    pub fn at(phase: Phase) -> Table {
+        let troubled = matches!(phase, Phase::Sealed | Phase::Rejoining);
+        let seats = if troubled || phase == Phase::Lobby { 6 } else { 4 };
+        let mut table = Table::new("fuzz", seats, Frame(200));
+        match phase {
+            Phase::Lobby => table.run_until(|table| !table.overheard.is_empty()),
+            Phase::Countdown => table.run_until(|table| table.sessions[0].insight().log.started()),
+            Phase::Finishing => table.run_to(Frame(198)),
+            Phase::Racing | Phase::Sealed | Phase::Rejoining => table.run_to(Frame(50)),
+        }
+        if troubled {
+            table.dead.insert(seat(1));
+            let ear = Liar::new(&table);
+            let is_seal = |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Stance(_)));
+            table.run_until(|table| ear.overheard(table).iter().any(is_seal));
+        }
+        if phase == Phase::Rejoining {
+            table.run_to(Frame(85));
+            table.sessions[1] =
+                session(&table.roster, seat(1), Bytes([0xee; _]), Frame(200), table.now);
+            table.dead = Seats::NONE;
+            table.step();
+        }
+        table
+    }
+
+    /// The last seat, whose key the attacks use.
+    pub fn liar(&self) -> Seat {
+        seat(self.sessions.len() - 1)
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        for (to, datagram) in std::mem::take(&mut self.in_flight) {
+            self.deliver(to, &datagram);
+        }
+        for session in self.sessions.iter_mut().filter(|it| !self.dead.contains(it.seat())) {
+            let send = |to, datagram: &[u8]| self.in_flight.push((to, datagram.to_vec()));
+            _ = session.tick(self.now, 0, send);
+        }
+        self.overheard.extend(self.in_flight.iter().cloned());
+        self.overheard.drain(..self.overheard.len().saturating_sub(OVERHEARD));
+    }
+
+    pub fn deliver(&mut self, to: Seat, datagram: &[u8]) -> Option<Seat> {
+        let session = self.sessions.get_mut(to.index()).filter(|_| !self.dead.contains(to))?;
+        session.receive(self.now, self.now, datagram)
+    }
+
+    pub fn run_until(&mut self, done: impl Fn(&Table) -> bool) {
+        for _ in 0..MOST_STEPS {
+            if done(self) {
+                return;
+            }
+            self.step();
+        }
+        panic!("the race is stuck: {:?}", self.sessions[0].insight().log.entries());
+    }
+
+    /// Runs until seat 0 shows `frame`.
+    pub fn run_to(&mut self, frame: Frame) {
+        self.run_until(|table| table.sessions[0].screen().is_some_and(|(at, _)| at >= frame));
+    }
+
+    /// The sessions that are running, other than the liar's.
+    pub fn honest(&self) -> impl Iterator<Item = &Session<Stir>> {
+        let others = self.dead.with(self.liar());
+        self.sessions.iter().filter(move |session| !others.contains(session.seat()))
+    }
+
+    pub fn finish(&mut self) {
+        self.run_until(|table| table.honest().all(|session| session.ending().is_some()));
+    }
+}

@@ -1,0 +1,82 @@
+//! Memory under a flood. The allocator counts for the whole process, so this is its only test.
+
+use arbitrary::Unstructured;
+use peak_alloc::PeakAlloc;
+use skidline_fuzz::forger::{Draw, Kind, Liar};
+use skidline_fuzz::{Table, stranger};
+use skidline_sync::wire::{MAX_SPANS, Part, encode};
+use skidline_sync::{Frame, Seat};
+
+#[global_allocator]
+static HEAP: PeakAlloc = PeakAlloc;
+
+const KIB: usize = 1024;
+/// Half a flood: a little longer than settled inputs are kept.
+const HALF: usize = 18 * 60;
+const DATAGRAMS_A_STEP: usize = 8;
+
+/// The most heap that four sessions use in each half of a flood of `attack` at one of them.
+fn peaks(mut attack: impl FnMut(&mut Table, &mut Liar, Seat)) -> ([usize; 2], Table) {
+    let before = HEAP.current_usage();
+    let mut table = Table::new("flood", 4, Frame::NEVER);
+    table.run_to(Frame(10));
+    let mut liar = Liar::new(&table);
+    let peaks = [(); 2].map(|()| {
+        HEAP.reset_peak_usage();
+        for _ in 0..HALF {
+            (0..DATAGRAMS_A_STEP)
+                .for_each(|_| attack(&mut table, &mut liar, Seat::new(0).unwrap()));
+            table.step();
+        }
+        HEAP.peak_usage().saturating_sub(before)
+    });
+    (peaks, table)
+}
+
+fn assert_bounded(name: &str, [early, late]: [usize; 2], most: usize) {
+    println!("{name}: {} KiB, then {} KiB", early / KIB, late / KIB);
+    // Keeping 8 bytes of each datagram would show.
+    assert!(late < early + 8 * HALF * DATAGRAMS_A_STEP, "{name} keeps growing");
+    assert!(late < most, "{name} takes too much");
+}
+
+#[test]
+fn no_flood_makes_a_session_keep_growing() {
+    let mut noise = blake3::Hasher::new().finalize_xof();
+    let mut noise = move || {
+        let mut bytes = [0; 256];
+        noise.fill(&mut bytes);
+        bytes
+    };
+    // The worst that is known: the longest run there is for every frame, as far ahead as is taken.
+    // It goes first because it also fills the table's memo of signatures, which is no session's.
+    let (hoard, table) = peaks(|table, liar, to| {
+        let last = table.sessions[0].insight().held[liar.seat] + 1;
+        let claim = liar.claim(0, last, &[(0, 1); MAX_SPANS], 0);
+        liar.send(table, to, &encode(&Part::Inputs(claim)));
+    });
+    let (held, shown) = (table.sessions[0].insight().held, table.sessions[0].screen().unwrap().0);
+    assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
+    let ([_, calm], _) = peaks(|_, _, _| {});
+    println!("no flood: {} KiB", calm / KIB);
+    assert_bounded("runs far ahead", hoard, calm + 8192 * KIB);
+
+    let (outsider, _) = peaks(|table, _, _| {
+        let bytes = noise();
+        stranger::intrude(table, &bytes);
+        let (to, again) = table.overheard[usize::from(bytes[0]) % table.overheard.len()].clone();
+        table.deliver(to, &again);
+    });
+    assert_bounded("junk and replays", outsider, calm + 256 * KIB);
+
+    // One kind at a time as well, or the first proof or bad signature would stop the rest.
+    for kinds in Kind::ALL.chunks(1).chain([&Kind::ALL[..]]) {
+        let (peaks, _) = peaks(|table, liar, to| {
+            let bytes = noise();
+            let kind = kinds[usize::from(bytes[0]) % kinds.len()];
+            let part = Draw { bytes: &mut Unstructured::new(&bytes[1..]), table, liar }.part(kind);
+            liar.send(table, to, &part);
+        });
+        assert_bounded(&format!("{kinds:?}"), peaks, calm + 256 * KIB);
+    }
+}
