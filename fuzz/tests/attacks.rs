@@ -88,3 +88,16 @@ fn a_new_life_in_every_datagram_does_not_fill_the_uplink() {
     }
     assert!(bytes * 8 * 5 < 950_000, "{bytes} bytes");
 }
+
+#[test]
+fn a_distant_farewell_in_its_own_name_does_not_keep_a_session_signing() {
+    let mut table = Table::at(Phase::Racing);
+    let mut liar = Liar::new(&table);
+    let farewell = liar.sign(Farewell { frame: Frame(100_000) });
+    // Coming from another life, it is passed on to the seat's own session.
+    liar.life = Bytes([9; _]);
+    liar.tell_everyone(&mut table, &gossip(Message::Farewell(farewell)));
+    table.run_to(Frame(100));
+    let signed = table.sessions[liar.seat.index()].insight().held[liar.seat];
+    assert!((Frame(200)..Frame(2000)).contains(&signed), "it signed up to {signed}");
+}

@@ -15,6 +15,8 @@ use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
 const LEAD: i32 = 40;
+/// Further ahead than a ruling may name. A farewell in this seat's name could name any frame.
+const MOST_OWED: i32 = 15 * FRAMES_PER_SECOND;
 /// Settled inputs are kept this long for peers that fall behind.
 const BACKLOG: i32 = 15 * FRAMES_PER_SECOND;
 
@@ -113,7 +115,7 @@ impl<G: Game> Session<G> {
         let out = self.farewells[me].map_or(term.until, |farewell| farewell.frame.min(term.until));
         let due =
             if out == Frame::NEVER { self.clock.frame() + self.input_delay() } else { out - 1 };
-        let due = due.min(self.signing_limit() - 1);
+        let due = due.min(self.signing_limit() - 1).min(self.clock.frame() + MOST_OWED);
         let acknowledged = self.links.iter().filter(|link| link.in_touch(self.now.session));
         let acknowledged = acknowledged.filter_map(|link| Some(link.report()?.held.of(me)));
         // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
