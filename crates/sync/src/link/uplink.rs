@@ -105,6 +105,11 @@ impl Uplink {
         self.rate < THIN && self.line < NEARLY_FULL
     }
 
+    /// Whether the inputs alone are more than the line takes.
+    pub fn is_swamped(&self) -> bool {
+        self.rate < THIN && self.line < -self.depth()
+    }
+
     /// The bytes left for what is bulky and can wait.
     pub fn for_bulk(&self) -> usize {
         let its_turn = self.reserve >= RESERVE || self.updated - self.last_bulk >= BULK_EVERY;

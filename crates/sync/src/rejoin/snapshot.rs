@@ -87,6 +87,10 @@ impl Shelf {
         self.recent.last().map(|snapshot| &snapshot.checkpoint)
     }
 
+    pub fn first_after(&self, frame: Frame) -> Option<&Checkpoint> {
+        self.recent.iter().map(|snapshot| &snapshot.checkpoint).find(|kept| kept.frame > frame)
+    }
+
     pub fn at(&self, frame: Frame) -> Option<&Arc<Snapshot>> {
         self.recent.iter().chain([&self.trusted]).find(|kept| kept.checkpoint.frame == frame)
     }

@@ -204,13 +204,11 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// Signs this peer's latest checkpoint. One beyond a seal waits for the ruling, however foregone.
+    /// Signs this peer's new checkpoints. Those beyond a seal wait for the ruling, however foregone.
     pub(super) fn vote_on_checkpoint(&mut self) {
         let may_vote =
             self.is_admitted() && self.foregone.is_none() && !self.recovery.is_rejoining();
-        if let Some(&checkpoint) =
-            self.shelf.latest().filter(|it| may_vote && it.frame > self.voted)
-        {
+        while let Some(&checkpoint) = self.shelf.first_after(self.voted).filter(|_| may_vote) {
             self.voted = checkpoint.frame;
             let vote = CheckpointVote { checkpoint, height: self.log.height() };
             self.publish(Message::Checkpoint(self.notary.sign(&self.key, self.me, vote)));

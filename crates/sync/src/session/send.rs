@@ -95,9 +95,11 @@ impl<G: Game> Session<G> {
     }
 
     /// On a full line, a near peer gets every other beat, so that the far ones don't queue behind it.
+    /// If that isn't enough they all do, which is still better than a standing queue.
     fn can_wait_a_beat(&self, to: Seat) -> bool {
         let near = self.links.get(to).and_then(Link::round_trip).is_some_and(|time| time < NEAR);
-        near && self.uplink.is_overdrawn() && self.beats.wrapping_add(to.index() as u32) % 2 == 1
+        (near && self.uplink.is_overdrawn() || self.uplink.is_swamped())
+            && self.beats.wrapping_add(to.index() as u32) % 2 == 1
     }
 
     fn is_worth_sending(&self, link: &Link) -> bool {
