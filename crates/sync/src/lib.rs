@@ -26,6 +26,8 @@ mod session;
 #[allow(missing_docs)]
 mod signing;
 mod stats;
+#[cfg(test)]
+mod tests;
 mod time;
 mod timeline;
 #[doc(hidden)]

@@ -1,0 +1,62 @@
+//! Datagrams and their tags.
+
+use super::*;
+use crate::MAX_DATAGRAM;
+
+fn keys(race: &str, me: usize, peer: usize) -> [LinkKey; 2] {
+    LinkKey::pair(&Notary::new(roster(race), None), &key(seat(me)), seat(me), seat(peer)).unwrap()
+}
+
+fn header() -> Header {
+    Header { from: seat(1), life: Bytes([3; _]), stamp: 4 }
+}
+
+fn sealed(packet: &mut Packet) -> Vec<u8> {
+    packet.seal(&header(), &keys("field", 1, 2)[0]).to_vec()
+}
+
+#[test]
+fn a_datagram_opens_only_whole_and_only_on_its_own_link() {
+    let (mut packet, part) = (Packet::default(), Part::Digest(Frame(5), Bytes([6; _])));
+    assert!(packet.push(&part) && packet.push_encoded(&encode(&Part::Extra)) && !packet.is_empty());
+    let (len, datagram) = (packet.len(), sealed(&mut packet));
+    assert!(packet.is_empty());
+    assert_eq!((datagram.len(), claimed_sender(&datagram)), (len, Some(seat(1))));
+
+    let [backwards, key] = keys("field", 2, 1);
+    let (opened, parts) = key.open(&datagram).unwrap();
+    assert_eq!((opened, parts.take(3).collect()), (header(), vec![part, Part::Extra]));
+    for other in [&backwards, &keys("field", 3, 1)[1], &keys("other", 2, 1)[1]] {
+        assert!(other.open(&datagram).is_none());
+        assert_ne!(other.receipt(&Bytes::default()), key.receipt(&Bytes::default()));
+    }
+    for at in 0..len {
+        let mut altered = datagram.clone();
+        altered[at] ^= 1;
+        assert!(key.open(&altered).is_none() && key.open(&datagram[..at]).is_none());
+    }
+}
+
+#[test]
+fn a_packet_fills_to_the_longest_datagram_and_no_further() {
+    let fills: [fn(&mut Packet) -> bool; 2] =
+        [|packet| packet.push(&Part::Extra), |packet| packet.push_encoded(&[0])];
+    for fill in fills {
+        let mut packet = Packet::default();
+        (0..MAX_DATAGRAM).for_each(|_| _ = fill(&mut packet));
+        assert!(!fill(&mut packet));
+        let datagram = sealed(&mut packet);
+        assert_eq!(datagram.len(), MAX_DATAGRAM);
+        assert!(keys("field", 2, 1)[1].open(&datagram).is_some());
+    }
+}
+
+#[test]
+fn a_part_says_how_far_it_takes_one_seats_stream() {
+    let claim = Field::after(&[]).claim(1, 10, &[(1, 3)]);
+    for part in [Part::Inputs(claim), Part::Same(seat(1), Frame(10), Bytes::default())] {
+        assert_eq!([1, 2].map(|of| part.input_of(seat(of))), [Some(Frame(10)), None]);
+    }
+    let held = held_but(100, "3", -91);
+    assert_eq!(PerSeat::from_fn(|seat| Held::new(&held).of(seat)), held);
+}

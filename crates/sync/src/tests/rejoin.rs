@@ -1,0 +1,181 @@
+//! Snapshots and fetching them, knocks, and the rejoin window.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::rejoin::fetch::{Fetch, WINDOW};
+use crate::rejoin::knock::Door;
+use crate::rejoin::snapshot::{PIECE, Shelf};
+use crate::rejoin::window::Windows;
+
+/// With this round trip, a server has 400 ms to answer.
+const ROUND_TRIP: Duration = Duration::from_millis(200);
+
+fn snapshot(frame: i32, bytes: usize) -> Snapshot {
+    Snapshot::new(Frame(frame), Bytes::default(), (0..bytes).map(|at| (at % 251) as u8).collect())
+}
+
+fn ask(fetch: &mut Fetch, server: usize, now: Time) -> Vec<PieceId> {
+    fetch.ask(seat(server), now, ROUND_TRIP)
+}
+
+fn serve(fetch: &mut Fetch, server: usize, from: &Snapshot, ids: &[PieceId], now: Time) {
+    ids.iter().for_each(|&id| fetch.receive(seat(server), id, from.piece(id).unwrap(), now));
+}
+
+fn servers(fetch: &Fetch) -> Vec<usize> {
+    let nearest_first = fetch.servers(seats("123"), |seat| ms(seat.index() as u64));
+    nearest_first.into_iter().map(Seat::index).collect()
+}
+
+/// A fetch of sixteen pieces, whose hashes seat 7 has served.
+fn under_way() -> (Fetch, Snapshot) {
+    let snapshot = snapshot(120, 16 * PIECE);
+    let mut fetch = Fetch::new(snapshot.checkpoint, at(0));
+    assert!(!fetch.is_worth_finishing(at(0)));
+    let top = ask(&mut fetch, 7, at(0));
+    serve(&mut fetch, 7, &snapshot, &top, at(0));
+    (fetch, snapshot)
+}
+
+#[test]
+fn a_snapshot_of_any_size_is_fetched_whole_a_growing_window_at_a_time() {
+    for bytes in [1, PIECE, PIECE + 1, 16 * PIECE, 16 * PIECE + 1, 257 * PIECE] {
+        let snapshot = snapshot(120, bytes);
+        assert_eq!(snapshot.checkpoint.outline.is_some(), bytes > PIECE);
+        let (mut fetch, mut most) = (Fetch::new(snapshot.checkpoint, at(0)), 0);
+        while !fetch.is_complete() {
+            let ids = ask(&mut fetch, 1, at(0));
+            assert!(!ids.is_empty());
+            most = most.max(ids.len());
+            serve(&mut fetch, 1, &snapshot, &ids, at(0));
+        }
+        assert_eq!(most == WINDOW, bytes > 100 * PIECE);
+        assert_eq!(fetch.into_snapshot().saved(), snapshot.saved());
+    }
+}
+
+#[test]
+fn whoever_serves_a_bad_piece_is_never_asked_again() {
+    let (mut fetch, snapshot) = under_way();
+    let ids = ask(&mut fetch, 1, at(0));
+    let others = ask(&mut fetch, 3, at(0));
+    fetch.receive(seat(1), ids[0], snapshot.piece(ids[1]).unwrap(), at(0));
+    serve(&mut fetch, 1, &snapshot, &ids[1..], at(0));
+    fetch.receive(seat(2), PieceId { level: 0, index: 16 }, &[], at(0));
+    assert_eq!(servers(&fetch), [2, 3]);
+    fetch.reassign(&[seat(2), seat(3)]);
+    let next = ask(&mut fetch, 2, at(0));
+    assert!(next[0] == ids[0] && !others.contains(&next[1]) && next[1] != ids[1]);
+}
+
+#[test]
+fn pieces_that_a_server_sits_on_go_to_another() {
+    for (now, timed_out) in [(at(400), false), (at(400) + MICROSECOND, true)] {
+        let (mut fetch, _) = under_way();
+        let ids = ask(&mut fetch, 1, at(0));
+        assert_eq!((ids.len(), ask(&mut fetch, 1, now)), (2, vec![]));
+        assert_eq!(ask(&mut fetch, 2, now).contains(&ids[0]), timed_out);
+        assert_eq!(servers(&fetch), if timed_out { [2, 3, 1] } else { [1, 2, 3] });
+    }
+}
+
+#[test]
+fn a_server_that_keeps_delivering_gets_eight_times_as_long() {
+    for (now, timed_out) in [(at(3200), false), (at(3200) + MICROSECOND, true)] {
+        let (mut fetch, snapshot) = under_way();
+        let ids = ask(&mut fetch, 1, at(0));
+        serve(&mut fetch, 1, &snapshot, &ids[1..], at(3000));
+        assert_eq!(ask(&mut fetch, 1, now).len(), if timed_out { 0 } else { 2 });
+        assert_eq!([4499, 4500].map(|now| fetch.is_worth_finishing(at(now))), [true, false]);
+    }
+}
+
+#[test]
+fn a_shelf_keeps_the_last_three_snapshots_and_the_trusted_one() {
+    let mut shelf = Shelf::new(snapshot(-1, 1));
+    shelf.trust(Arc::new(snapshot(0, 1)));
+    (1..=4).for_each(|frame| shelf.add(snapshot(frame, 1)));
+    let kept = |shelf: &Shelf| Vec::from_iter((-1..9).filter(|&it| shelf.at(Frame(it)).is_some()));
+    assert_eq!((kept(&shelf), shelf.latest().unwrap().frame), (vec![0, 2, 3, 4], Frame(4)));
+    let next = |frame| shelf.first_after(Frame(frame)).map(|it| it.frame.0);
+    assert_eq!([0, 2, 4].map(next), [Some(2), Some(3), None]);
+    let matches = |bytes| shelf.matching(&snapshot(3, bytes).checkpoint).is_some();
+    assert_eq!([1, 2].map(matches), [true, false]);
+    shelf.restart_from(Arc::new(snapshot(8, 1)));
+    assert_eq!((kept(&shelf), shelf.start().checkpoint.frame), (vec![8], Frame::START));
+}
+
+#[test]
+fn a_knock_is_news_only_from_a_new_life_or_as_a_later_attempt() {
+    let setup = Hash::default();
+    let knock =
+        |life, attempt| Knock { life: Bytes([life; _]), attempt, term: 0, setup, from: None };
+    let mut door = Door::default();
+    door.record(seat(1), knock(0, 5));
+    door.record(seat(1), knock(1, 0));
+    let news = [4, 5, 6].map(|attempt| door.is_news(seat(1), &knock(0, attempt)));
+    assert_eq!((news, door.is_news(seat(1), &knock(2, 0))), ([false, false, true], true));
+    door.record(seat(1), knock(0, 6));
+    assert_eq!(door.latest(seat(1)), Some(&knock(0, 6)));
+    (2..7).for_each(|life| door.record(seat(1), knock(life, 0)));
+    assert_eq!([0, 1].map(|life| door.has_knocked(seat(1), Bytes([life; _]))), [true, false]);
+}
+
+/// Seat 7 has just been suspended, for the last of these times. Each says if it was as a nuisance.
+fn suspended(times: &[bool]) -> Windows {
+    let mut windows = Windows::new(ms(10_000));
+    times.iter().for_each(|&nuisance| windows.suspend(seat(7), nuisance));
+    windows
+}
+
+#[test]
+fn the_window_runs_from_the_last_input_and_stays_shut() {
+    let mut windows = suspended(&[]);
+    windows.pass(ms(60_000), Seats::NONE);
+    assert!(!windows.expired(seat(7)));
+    windows.heard_input(seat(7));
+    windows.pass(ms(800), Seats::NONE);
+    windows.suspend(seat(7), false);
+    windows.pass(ms(10_000), seats("7"));
+    assert!(windows.may_return(seat(7), false) && !windows.is_back_in_touch(seat(7), false));
+    windows.pass(MICROSECOND, seats("7"));
+    windows.heard_knock(seat(7));
+    windows.pass(MICROSECOND, seats("7"));
+    assert!(windows.expired(seat(7)));
+    assert!(!windows.may_return(seat(7), false) && !windows.is_back_in_touch(seat(7), false));
+    assert!(windows.may_return(seat(7), true) && windows.is_back_in_touch(seat(7), true));
+}
+
+#[test]
+fn knocking_holds_the_window_open_only_so_long() {
+    for (nuisance, seconds) in [(false, 30), (true, 34)] {
+        let mut windows = suspended(&[nuisance]);
+        for _ in 0..seconds / 2 {
+            assert!(!windows.is_back_in_touch(seat(7), false));
+            windows.heard_knock(seat(7));
+            windows.pass(ms(1999), seats("7"));
+            assert!(windows.is_back_in_touch(seat(7), false));
+            windows.pass(ms(1), seats("7"));
+        }
+        assert!(!windows.expired(seat(7)));
+        windows.pass(MICROSECOND, seats("7"));
+        assert!(windows.expired(seat(7)));
+    }
+}
+
+#[test]
+fn a_nuisance_or_a_fifth_dropout_sits_out_a_penalty_that_doubles() {
+    let penalty = |times: &[bool]| {
+        let mut windows = suspended(times);
+        (0..).step_by(100).take(999).find(|_| {
+            let may_return = windows.may_return(seat(7), false);
+            windows.heard_knock(seat(7));
+            windows.pass(ms(100), seats("7"));
+            may_return
+        })
+    };
+    assert_eq!([1, 2, 3, 6].map(|n| penalty(&vec![true; n]).unwrap()), [4000, 8000, 16000, 64000]);
+    assert_eq!([4, 5, 6].map(|n| penalty(&vec![false; n]).unwrap()), [0, 500, 1000]);
+    assert_eq!(penalty(&[true, false]), Some(0));
+}

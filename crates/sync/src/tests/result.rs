@@ -1,0 +1,65 @@
+//! Results that a quorum really signed, and that still must not pass. The lab has the forged ones.
+
+use super::*;
+use crate::result::final_ranking;
+use crate::{InvalidResult, Outcome, RaceResult, Statement};
+
+fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
+    let Field { log, notary } = Field::after(rulings);
+    let statement = Statement::of(&log, notary.roster()).map_or(String::new(), |it| it.text());
+    let signatures = seats(signers).iter().map(|by| (by, key(by).sign(statement.as_bytes())));
+    RaceResult { signatures: signatures.collect(), statement, log: log.entries().to_vec(), proof }
+}
+
+fn rejection(result: &RaceResult) -> Option<InvalidResult> {
+    RaceResult::from_json(&result.to_json()).unwrap().verify(&roster("field")).err()
+}
+
+fn finished(ranking: &[usize]) -> Ruling {
+    let ranking = ranking.iter().copied().map(seat).collect();
+    Ruling::End(Outcome::Finished { frame: Frame(9), hash: Hash::default(), ranking })
+}
+
+#[test]
+fn a_ranking_has_every_seat_once() {
+    let why = |ranking: &[_]| rejection(&result(&[finished(ranking)], None, "01234"));
+    assert_eq!(why(&[7, 6, 5, 4, 3, 2, 1, 0]), None);
+    assert_eq!(why(&[7, 6, 5, 4, 3, 2, 1]), Some(InvalidResult::BadRanking));
+    assert_eq!(why(&[7, 6, 5, 4, 3, 2, 1, 0, 7]), Some(InvalidResult::BadRanking));
+    assert_eq!(rejection(&result(&[], None, "01234")), Some(InvalidResult::NoOutcome));
+}
+
+#[test]
+fn a_void_needs_a_good_proof_against_the_seat_it_names_and_a_quorum() {
+    let (field, void) = (Field::after(&[]), [Ruling::End(Outcome::Void { cheater: seat(1) })]);
+    let proved = |signers| result(&void, Some(field.equivocation(1)), signers);
+    assert_eq!((rejection(&proved("02345")), proved("02345").signers()), (None, seats("02345")));
+    let too_few = InvalidResult::TooFewSigners { signed: 4, needed: 5 };
+    assert_eq!(rejection(&proved("0234")), Some(too_few));
+    let honest = Proof::Inputs(field.claim(1, 5, &[(1, 1)]), field.claim(1, 5, &[(1, 2)]));
+    for proof in [None, Some(honest), Some(field.equivocation(2))] {
+        let why = rejection(&result(&void, proof, "02345"));
+        assert_eq!(why, Some(InvalidResult::UnprovedCheat(seat(1))));
+    }
+}
+
+#[test]
+fn signatures_that_are_no_map_of_seats_are_malformed() {
+    let read = |signatures: &str| {
+        RaceResult::from_json(&format!(r#"{{"statement":"","signatures":{signatures}}}"#))
+    };
+    assert!(read("[]").unwrap_err().to_string().contains("a map from seats to signatures"));
+    let by = |seat| read(&format!(r#"{{"{seat}":"{}"}}"#, "0".repeat(128))).is_ok();
+    assert_eq!([7, 8].map(by), [true, false]);
+}
+
+#[test]
+fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
+    let field = Field::after(&[remove(1, 50), remove(0, 60)]);
+    let ranking = |finished: Option<i32>| {
+        let finished_at = |it| finished.filter(|_| it == seat(1)).map(Frame);
+        let ranking = final_ranking(seats("012").iter().collect(), field.log.lineup(), finished_at);
+        Vec::from_iter(ranking.into_iter().map(Seat::index))
+    };
+    assert_eq!([None, Some(50), Some(49)].map(ranking), [[2, 0, 1], [2, 0, 1], [1, 2, 0]]);
+}

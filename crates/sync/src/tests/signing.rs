@@ -1,0 +1,96 @@
+//! Rosters, signatures and certificates.
+
+use super::*;
+use crate::{CheckedSignatures, RosterError};
+
+const FAREWELL: Farewell = Farewell { frame: Frame(7) };
+
+#[test]
+fn a_roster_takes_two_to_eight_different_usable_keys() {
+    let keys: Vec<_> = (0..9).map(|seed| SecretKey::from_seed([seed; 32]).public()).collect();
+    let problem = |keys: &[_]| Roster::new("race", keys).err();
+    assert_eq!([problem(&keys[..2]), problem(&keys[..8])], [None, None]);
+    assert_eq!(problem(&keys[..1]), Some(RosterError::Size(1)));
+    assert_eq!(problem(&keys), Some(RosterError::Size(9)));
+    assert_eq!(problem(&[keys[0], keys[1], keys[0]]), Some(RosterError::RepeatedKey(2)));
+    let (mut identity, mut off_curve) = (Hash::default(), Hash::default());
+    (identity.0[0], off_curve.0[0]) = (1, 2);
+    for bad in [identity, off_curve] {
+        assert_eq!(problem(&[keys[0], bad]), Some(RosterError::BadKey(1)));
+    }
+}
+
+#[test]
+fn a_roster_knows_only_its_own_seats() {
+    let roster = Roster::new("pair", &[key(seat(0)).public(), key(seat(1)).public()]).unwrap();
+    let roster: Roster = serde_json::from_str(&serde_json::to_string(&roster).unwrap()).unwrap();
+    assert_eq!((roster.race(), roster.seats()), ("pair", seats("01")));
+    assert_eq!(roster.seat_of(&key(seat(1)).public()), Some(seat(1)));
+    assert_eq!(roster.seat_of(&key(seat(2)).public()), None);
+    let signature = |by| key(seat(by)).sign(b"word");
+    assert!(roster.signed(seat(1), b"word", &signature(1)));
+    assert!(!roster.signed(seat(1), b"ward", &signature(1)));
+    assert!(!roster.signed(seat(0), b"word", &signature(1)));
+    assert!(!roster.signed(seat(2), b"word", &signature(2)));
+}
+
+#[test]
+fn a_secret_key_is_stored_by_its_seed_and_prints_only_its_public_half() {
+    let key = SecretKey::from_seed([0xab; 32]);
+    assert_eq!(key.expose_seed(), [0xab; 32]);
+    assert_eq!(format!("{key:?}"), format!("SecretKey(of {:?})", key.public()));
+}
+
+#[test]
+fn a_signature_is_bound_to_its_seat_body_race_and_start() {
+    let field = Field::after(&[]);
+    let signed = field.sign(1, FAREWELL);
+    assert!(field.notary.check(&signed));
+    assert!(!field.notary.check(&forged(signed.clone())));
+    assert!(!field.notary.check(&Signed { seat: seat(2), ..signed.clone() }));
+    assert!(!field.notary.check(&Signed { body: Farewell { frame: Frame(8) }, ..signed.clone() }));
+
+    let mut rerun = Field::lobby();
+    assert!(!Notary::new(roster("other"), None).check(&rerun.sign(1, FAREWELL)));
+    rerun.rule(start("0123456", Hash::default()));
+    assert!(!rerun.notary.check(&signed));
+}
+
+#[test]
+fn only_knocks_and_votes_on_the_start_are_good_both_before_and_after_it() {
+    let (before, after) = (Field::lobby(), Field::after(&[]));
+    let setup = Hash::default();
+    let knock = Knock { life: life(seat(1)), attempt: 0, term: 0, setup, from: None };
+    assert!(before.notary.check(&after.sign(1, knock)));
+    let vote = |height| after.sign(1, Vote { height, round: 0, ballot: Ballot::GiveUp });
+    assert_eq!([0, 1, 2].map(|height| before.notary.check(&vote(height))), [true, false, false]);
+}
+
+#[test]
+fn a_certificate_needs_enough_voters_each_once_and_nobody_else() {
+    let field = Field::after(&[]);
+    let holds = |certificate: &_| field.notary.check_quorum(certificate, seats("0123"), 3);
+    let by = |signers| field.certify(seats(signers), FAREWELL);
+    assert_eq!(["012", "0123", "01", "0124"].map(|it| holds(&by(it))), [true, true, false, false]);
+
+    let mut repeated = by("012");
+    repeated.signatures.push(repeated.signatures[0]);
+    assert!(!holds(&repeated));
+    let mut one_bad = by("0123");
+    one_bad.signatures[3].1 = one_bad.signatures[2].1;
+    assert!(!holds(&one_bad));
+}
+
+#[test]
+fn shared_checks_remember_only_what_was_good_in_that_race() {
+    let checked = CheckedSignatures::default();
+    let notary = Notary::new(roster("field"), Some(checked.clone()));
+    let signed = notary.sign(&key(seat(1)), seat(1), FAREWELL);
+    for _ in 0..2 {
+        assert!(notary.check(&signed));
+        assert!(!notary.check(&forged(signed.clone())));
+        assert!(!notary.check(&Signed { seat: seat(2), ..signed.clone() }));
+    }
+    assert!(!Notary::new(roster("other"), Some(checked)).check(&signed));
+    assert_eq!(notary.operations(), 7);
+}
