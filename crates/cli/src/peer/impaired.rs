@@ -51,6 +51,8 @@ pub struct Holder {
     held: BinaryHeap<Reverse<Held>>,
     /// Keeps datagrams that are due together in the order they came.
     count: u64,
+    /// The buffers of delivered datagrams, to be used again.
+    spare: Vec<Vec<u8>>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +65,7 @@ struct Held {
 
 impl Holder {
     pub fn new(udp: Udp) -> Holder {
-        Holder { udp, held: BinaryHeap::new(), count: 0 }
+        Holder { udp, held: BinaryHeap::new(), count: 0, spare: Vec::new() }
     }
 }
 
@@ -85,12 +87,9 @@ impl Transport for Holder {
             {
                 let due = Time(u64::from_le_bytes(*due)).max(at);
                 self.count += 1;
-                self.held.push(Reverse(Held {
-                    due,
-                    count: self.count,
-                    source,
-                    bytes: bytes.into(),
-                }));
+                let mut kept = self.spare.pop().unwrap_or_default();
+                bytes.clone_into(&mut kept);
+                self.held.push(Reverse(Held { due, count: self.count, source, bytes: kept }));
             }
         })?;
         let now = now();
@@ -100,6 +99,7 @@ impl Transport for Holder {
             };
             let Reverse(held) = PeekMut::pop(held);
             deliver(Arrival { bytes: &held.bytes, at: held.due, source: held.source });
+            self.spare.push(held.bytes);
         }
         Ok(true)
     }

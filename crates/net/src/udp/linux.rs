@@ -24,6 +24,7 @@ const RECEIVE_QUEUE_BYTES: usize = 1 << 20;
 pub(super) struct Socket {
     socket: UdpSocket,
     sending: MultiHeaders<SockaddrStorage>,
+    addresses: Vec<Option<SockaddrStorage>>,
     receiving: MultiHeaders<SockaddrStorage>,
     /// One byte longer than any good datagram, so that a cut one shows.
     buffers: Box<[[u8; LONGEST + 1]; BATCH]>,
@@ -43,6 +44,7 @@ impl Socket {
         Ok(Socket {
             socket,
             sending: MultiHeaders::preallocate(BATCH, None),
+            addresses: Vec::new(),
             receiving: MultiHeaders::preallocate(BATCH, Some(nix::cmsg_space!(TimeSpec))),
             buffers: Box::new([[0; LONGEST + 1]; BATCH]),
             emptied: now(),
@@ -50,8 +52,13 @@ impl Socket {
     }
 
     pub(super) fn send<'a>(&mut self, datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])>) {
-        let (addresses, slices): (Vec<_>, Vec<_>) =
-            datagrams.map(|(to, bytes)| (Some(to.into()), [IoSlice::new(bytes)])).unzip();
+        let mut slices = Vec::with_capacity(datagrams.size_hint().0);
+        let addresses = &mut self.addresses;
+        addresses.clear();
+        for (to, bytes) in datagrams {
+            addresses.push(Some(to.into()));
+            slices.push([IoSlice::new(bytes)]);
+        }
         let mut done = 0;
         while done < slices.len() {
             let (fd, flags) = (self.socket.as_raw_fd(), MsgFlags::empty());

@@ -93,7 +93,7 @@ impl Stream {
             term.is_some_and(|term| (term.from..term.until).contains(&frame))
                 && (claim.first()..=claim.last()).contains(&frame)
         };
-        self.claims.iter().rev().filter(|_| frame <= self.held()).find(useful)
+        if frame <= self.held() { self.claims.iter().rev().find(useful) } else { None }
     }
 
     /// Drops what a ruling has cut off.
