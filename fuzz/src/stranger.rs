@@ -8,14 +8,12 @@ use crate::table::seat;
 /// Sends `input` as it is, and then as changes to an overheard datagram. Neither may be noticed.
 pub fn intrude(table: &mut Table, input: &[u8]) {
     let Some((&choice, bytes)) = input.split_first() else { return };
-    // The fuzzer watches comparisons, and so can learn a whole genuine datagram.
-    if table.overheard.iter().all(|(_, genuine)| genuine != bytes) {
-        expect_ignored(table, seat(usize::from(choice) % table.sessions.len()), bytes);
-    }
+    expect_ignored(table, seat(usize::from(choice) % table.sessions.len()), bytes);
     let (to, genuine) = table.overheard[usize::from(choice) % table.overheard.len()].clone();
     let mut altered = genuine.clone();
     altered.iter_mut().zip(bytes).for_each(|(byte, change)| *byte ^= change);
-    if altered != genuine {
+    // Not `altered != genuine`: the fuzzer watches comparisons, and would learn the real datagram.
+    if bytes.iter().take(genuine.len()).any(|&change| change != 0) {
         expect_ignored(table, to, &altered);
     }
     expect_ignored(table, to, &genuine[..bytes.len() % genuine.len()]);
