@@ -38,6 +38,8 @@ pub struct Timeline<G: Game> {
     seats: usize,
     max_guesses: usize,
     settled: Frame,
+    /// The last frame that was settled before a load took some back.
+    given_up: Frame,
     state: G::State,
     /// The settled state ends the race.
     over: bool,
@@ -54,6 +56,7 @@ impl<G: Game> Timeline<G> {
             seats,
             max_guesses: max_rollback.into(),
             settled: Frame::START,
+            given_up: Frame::START,
             state,
             over: false,
             guesses: VecDeque::new(),
@@ -64,6 +67,11 @@ impl<G: Game> Timeline<G> {
 
     pub fn settled(&self) -> Frame {
         self.settled
+    }
+
+    /// The furthest that it has ever settled.
+    pub fn furthest(&self) -> Frame {
+        self.settled.max(self.given_up)
     }
 
     pub fn settled_state(&self) -> &G::State {
@@ -94,7 +102,7 @@ impl<G: Game> Timeline<G> {
     /// Gives up everything for a certified state.
     pub fn load(&mut self, game: &G, frame: Frame, state: G::State, digest: Digest) {
         self.over = game.ranking(&state).is_some();
-        (self.settled, self.state) = (frame, state);
+        (self.given_up, self.settled, self.state) = (self.furthest(), frame, state);
         self.guesses.clear();
         self.digests = [digest].into();
     }

@@ -17,6 +17,8 @@ use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
 const LEAD: i32 = 40;
 /// Further ahead than a ruling may name. A farewell in this seat's name could name any frame.
 const MOST_OWED: i32 = 15 * FRAMES_PER_SECOND;
+/// The same, past the settled frame, when the stall is not for want of inputs.
+const BLIND: i32 = 54;
 /// Settled inputs are kept this long for peers that fall behind.
 const BACKLOG: i32 = 15 * FRAMES_PER_SECOND;
 
@@ -74,7 +76,11 @@ impl<G: Game> Session<G> {
         let signing = lineup.streaming().contains(self.me);
         let own = if signing { self.signing_limit() } else { Frame::NEVER };
         let promised = excused.iter().map(promise).fold(own, Frame::min);
-        (floor, lead.min(promised - 1 + i32::from(self.config.max_rollback)))
+        // Inputs can keep coming while a seal or slow physics holds the screen. Signing on without
+        // bound would pass a divergent seat's third checkpoint before its second is judged.
+        let steering = signing && !self.timeline.is_over();
+        let unsettled = if steering { self.timeline.furthest() + BLIND } else { Frame::NEVER };
+        (floor, lead.min(unsettled).min(promised - 1 + i32::from(self.config.max_rollback)))
     }
 
     /// Whose inputs count, as far as this peer knows for certain.
