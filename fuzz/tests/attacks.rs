@@ -5,7 +5,9 @@ use std::time::Duration;
 use skidline_fuzz::forger::{Liar, gossip};
 use skidline_fuzz::results::Genuine;
 use skidline_fuzz::{Phase, Table, hostile, stranger};
-use skidline_sync::wire::{CheckpointVote, Farewell, MAX_RUN, Message, Part, Snapshot, encode};
+use skidline_sync::wire::{
+    CheckpointVote, Farewell, MAX_RUN, Message, Part, Report, Snapshot, encode,
+};
 use skidline_sync::{Bytes, Ending, Frame, Seat};
 
 fn result(table: &mut Table) -> String {
@@ -100,4 +102,19 @@ fn a_distant_farewell_in_its_own_name_does_not_keep_a_session_signing() {
     table.run_to(Frame(100));
     let signed = table.sessions[liar.seat.index()].insight().held[liar.seat];
     assert!((Frame(200)..Frame(2000)).contains(&signed), "it signed up to {signed}");
+}
+
+#[test]
+fn a_report_of_the_highest_height_does_not_panic_a_rejoining_peer() {
+    let mut table = Table::at(Phase::Rejoining);
+    let mut liar = Liar::new(&table);
+    let report = liar.overheard(&table).into_iter().find_map(|part| match part {
+        Part::Report(report) => Some(Report { height: u32::MAX, ..report }),
+        _ => None,
+    });
+    // Later than its own session's reports, so that this is the one that counts.
+    liar.stamp_shift = 5000;
+    liar.tell_everyone(&mut table, &Part::Report(report.unwrap()));
+    table.finish();
+    hostile::judge(&table, Phase::Rejoining);
 }

@@ -252,7 +252,8 @@ impl<G: Game> Session<G> {
         let current = self.links.seats(|link| {
             link.in_touch(now)
                 && link.report().is_some_and(|its| {
-                    its.height + 1 >= self.log.height() && its.held.of(link.seat) < stale_at
+                    its.height.saturating_add(1) >= self.log.height()
+                        && its.held.of(link.seat) < stale_at
                 })
         });
         let up_to_date = own.is_some() && (current & lineup.active()).len() >= lineup.quorum() - 1;
