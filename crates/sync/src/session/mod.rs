@@ -15,6 +15,8 @@ mod recover;
 mod rule;
 mod send;
 mod serve;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

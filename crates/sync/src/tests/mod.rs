@@ -11,7 +11,7 @@ mod packet;
 mod rejoin;
 mod result;
 mod signing;
-mod timeline;
+pub mod timeline;
 
 use std::time::Duration;
 

@@ -8,12 +8,14 @@ use crate::timeline::{Limits, Progress, Timeline};
 /// A game whose state is the list of seat 0's inputs so far.
 pub struct Diary {
     pub frames: usize,
+    /// When every seat crossed the line, if that is to matter.
+    pub crossed: Option<Frame>,
     pub events: Vec<crate::Event<u8>>,
 }
 
 impl Diary {
     pub fn of(frames: usize) -> Diary {
-        Diary { frames, events: Vec::new() }
+        Diary { frames, crossed: None, events: Vec::new() }
     }
 }
 
@@ -36,6 +38,9 @@ impl Game for Diary {
     }
     fn ranking(&self, state: &Vec<u8>) -> Option<Vec<Seat>> {
         (state.len() >= self.frames).then(|| Seats::ALL.iter().collect())
+    }
+    fn finished_at(&self, _: &Vec<u8>, _: Seat) -> Option<Frame> {
+        self.crossed
     }
     fn notice(&mut self, event: crate::Event<u8>) {
         self.events.push(event);

@@ -1,0 +1,106 @@
+//! Signing the result, the ways to end, and lingering.
+
+use super::*;
+use crate::Ending;
+
+impl Rig {
+    fn endorsed_by(&mut self, by: &str) -> &mut Rig {
+        let text = self.session.finale.statement().unwrap().to_owned();
+        for by in seats(by) {
+            self.session.publish(Message::Endorsement(by, key(by).sign(text.as_bytes())));
+        }
+        self
+    }
+
+    /// The ending, once this many more milliseconds have passed.
+    fn ending_in(&mut self, wait: u64) -> Option<Ending> {
+        self.pass(ms(wait)).session.conclude();
+        self.session.ending().cloned()
+    }
+}
+
+#[test]
+fn a_peer_signs_only_an_outcome_that_it_saw_for_itself() {
+    let signs = |rig: &mut Rig, ruling| {
+        rig.rule(ruling).ending_in(0);
+        rig.session.finale.is_endorsed_by(seat(0))
+    };
+    let finished = |checkpoint: Checkpoint| {
+        let (frame, hash) = (checkpoint.frame, checkpoint.state);
+        Ruling::End(Outcome::Finished { frame, hash, ranking: Vec::new() })
+    };
+    let own = finished(Rig::racing(120).own(120));
+    assert!(signs(&mut Rig::racing(120), own.clone()));
+    assert!(!signs(&mut Rig::racing(121), own.clone()));
+    assert!(!signs(&mut Rig::racing(120), finished(checkpoint(120, 9))));
+    assert!(!signs(Rig::racing(120).rule(suspend("7", 100)), own));
+    assert!(
+        signs(Rig::racing(10).expose(2), void(2)) && !signs(Rig::racing(10).expose(3), void(2))
+    );
+    assert!(!signs(Rig::started(REBORN).expose(2), void(2)));
+}
+
+#[test]
+fn a_result_takes_a_quorum_and_a_void_takes_its_proof_too() {
+    let mut rig = Rig::racing(10);
+    assert_eq!(rig.expose(2).rule(void(2)).endorsed_by("134").ending_in(0), None);
+    let Some(Ending::Void(result)) = rig.endorsed_by("5").ending_in(0) else { panic!() };
+    assert!(result.verify(&roster("field")).is_ok());
+    assert_eq!(Rig::racing(10).rule(void(2)).endorsed_by("134567").ending_in(9000), None);
+}
+
+#[test]
+fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
+    let finished = Rig::racing(FINISH).finished();
+    for settled in [100, FINISH] {
+        let mut rig = Rig::racing(settled);
+        assert_eq!(rig.rule(finished.clone()).endorsed_by("12345").ending_in(2999), None);
+        assert!(matches!(rig.ending_in(1), Some(Ending::Finished(_))));
+    }
+    let mut rig = Rig::racing(FINISH);
+    rig.session.screen.beat(rig.session.now.session, Frame(FINISH));
+    assert_eq!(rig.session.simulate(), Some(Frame(FINISH)));
+    assert!(rig.rule(finished).endorsed_by("1234").ending_in(0).is_some());
+}
+
+#[test]
+fn a_peer_that_leaves_says_farewell_after_all_it_signed_and_stays_two_seconds() {
+    let mut rig = Rig::racing(100);
+    rig.hold("0", 200).session.leave();
+    assert_eq!([1999, 1].map(|wait| rig.ending_in(wait)), [None, Some(Ending::Left)]);
+    assert_eq!(rig.session.farewells[seat(0)], Some(Farewell { frame: Frame(201) }));
+
+    let mut lobby = Rig::lobby(REBORN);
+    lobby.session.leave();
+    assert_eq!((lobby.ending_in(0), lobby.session.farewells[seat(0)]), (Some(Ending::Left), None));
+    let mut ruled = Rig::racing(100);
+    ruled.rule(void(2)).session.leave();
+    assert_eq!((ruled.ending_in(0), ruled.session.farewells[seat(0)]), (None, None));
+    assert_eq!(Rig::racing(100).rule(remove(0, 150)).ending_in(0), Some(Ending::Left));
+}
+
+#[test]
+fn thirty_seconds_without_a_quorum_or_without_progress_end_the_race() {
+    for (in_touch, window_closes) in [("123", false), ("1234", true)] {
+        let mut rig = Rig::racing(100);
+        rig.pass(ms(20_000)).report(in_touch, |_| {}).session.keep_time();
+        rig.rule(suspend("7", 100));
+        for (wait, ending) in [(29_999, None), (1, Some(Ending::NoQuorum))] {
+            rig.pass(ms(wait)).report(in_touch, |_| {}).session.keep_time();
+            assert_eq!(rig.ending_in(0), ending);
+        }
+        assert_eq!(rig.session.windows.expired(seat(7)), window_closes);
+    }
+}
+
+#[test]
+fn a_peer_lingers_only_with_a_result_and_only_while_someone_may_come_for_it() {
+    let lingers = |rig: &mut Rig, done| {
+        assert!(rig.ending_in(0).is_some());
+        rig.report(done, |its| its.need = Need::Nothing).ending_in(0);
+        (1..200).find(|_| rig.ending_in(100).is_some() && rig.session.is_done()).map(|n| n * 100)
+    };
+    let void = |done| lingers(Rig::racing(10).expose(2).rule(void(2)).endorsed_by("1345"), done);
+    assert_eq!([void("1234567"), void("123456")], [Some(400), Some(11_400)]);
+    assert_eq!(lingers(Rig::racing(10).rule(remove(0, 50)), ""), Some(400));
+}

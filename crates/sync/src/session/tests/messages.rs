@@ -1,0 +1,117 @@
+//! Which gossip is taken in.
+
+use super::*;
+
+/// A message of each kind that is signed by one seat.
+fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
+    fn sign<T: Signable>(rig: &Rig, by: usize, forge: bool, body: T) -> Signed<T> {
+        if forge { forged(rig.field.sign(by, body)) } else { rig.field.sign(by, body) }
+    }
+    let (height, checkpoint) = (rig.field.log.height(), checkpoint(120, 1));
+    [
+        Message::Knock(sign(rig, by, forge, rig.knock_of(by, None))),
+        Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
+        Message::Stance(sign(rig, by, forge, Stance { height, answer: Answer::Refusal })),
+        Message::Farewell(sign(rig, by, forge, Farewell { frame: Frame(50) })),
+        Message::Checkpoint(sign(rig, by, forge, CheckpointVote { checkpoint, height })),
+    ]
+}
+
+#[test]
+fn nothing_forged_is_taken_in() {
+    for forge in [false, true] {
+        for message in each_kind(&Rig::racing(10), 2, forge) {
+            assert_eq!(Rig::racing(10).takes(message), !forge);
+        }
+    }
+    let mut rig = Rig::racing(10);
+    let claim = rig.field.claim(2, 5, &[(1, 1)]);
+    assert!(!rig.takes(Message::Proof(Proof::Inputs(claim.clone(), claim))));
+    assert!(rig.takes(Message::Proof(rig.field.equivocation(2))));
+}
+
+#[test]
+fn a_removed_seat_has_no_say_and_the_lobby_hears_only_knocks_and_votes() {
+    let mut rig = Rig::racing(10);
+    rig.rule(remove(2, 50));
+    assert_eq!(each_kind(&rig, 2, false).map(|message| rig.takes(message))[..4], [false; 4]);
+    let mut rig = Rig::lobby(life(seat(0)));
+    let taken = each_kind(&rig, 2, false).map(|message| rig.takes(message));
+    assert_eq!(taken, [true, true, false, false, false]);
+}
+
+#[test]
+fn a_polka_is_a_quorum_of_prevotes_and_is_taken_once_a_round() {
+    let mut rig = Rig::racing(10);
+    let mut takes = |by, ballot| {
+        let polka = rig.field.certify(seats(by), rig.field.vote(ballot));
+        rig.pass(ms(100)).takes(Message::Polka(polka))
+    };
+    assert!(!takes("1234", Ballot::Prevote(Ruling::Release)));
+    assert!(!takes("12345", Ballot::Precommit(Ruling::Release)));
+    assert!(takes("12345", Ballot::Prevote(Ruling::Release)));
+    assert!(!takes("23456", Ballot::Prevote(Ruling::Release)));
+}
+
+#[test]
+fn a_stale_vote_gets_a_receipt_and_an_early_one_must_come_again() {
+    let fate = |ruling, height| {
+        let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
+        let vote =
+            rig.rule(ruling).field.sign(2, Vote { height, round: 0, ballot: Ballot::GiveUp });
+        let taken = rig.takes(Message::Vote(vote));
+        rig.session.board.write_receipts(seat(1), &mut receipts);
+        (taken, !receipts.is_empty())
+    };
+    let fates = [1, 2, 3].map(|height| fate(Ruling::Release, height));
+    assert_eq!(fates, [(false, true), (true, true), (false, false)]);
+    assert_eq!(fate(void(3), 2), (false, true));
+}
+
+#[test]
+fn two_stances_make_a_proof_unless_an_honest_seat_could_sign_both() {
+    let second = |by, height, answer| {
+        let mut rig = Rig::racing(10);
+        let stance = rig.answer("2", Answer::Refusal).field.sign(by, Stance { height, answer });
+        (rig.takes(Message::Stance(stance)), rig.session.proofs.present())
+    };
+    let seal = seal("7", 10);
+    assert_eq!(second(2, 1, Answer::Seal(seal)), (false, seats("2")));
+    assert_eq!(second(2, 1, Answer::LateSeal(seal)), (true, seats("")));
+    assert_eq!(second(3, 1, Answer::Seal(seal)), (true, seats("")));
+    assert_eq!(second(2, 2, Answer::Seal(seal)), (false, seats("")));
+}
+
+#[test]
+fn a_farewell_is_final_and_an_old_knock_is_no_news() {
+    let mut rig = Rig::racing(10);
+    let old = rig.field.sign(2, rig.knock_of(2, Some(50)));
+    rig.farewell("2", 50).knock("2", None).knock("2", None).pass(ms(100));
+    assert!(!rig.takes(Message::Farewell(rig.field.sign(2, Farewell { frame: Frame(60) }))));
+    assert!(!rig.takes(Message::Knock(old)));
+}
+
+#[test]
+fn an_endorsement_is_a_members_signature_on_the_statement() {
+    let endorsement =
+        |by, text: &str| Message::Endorsement(seat(by), key(seat(by)).sign(text.as_bytes()));
+    let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
+    assert!(!rig.rule(remove(7, 50)).takes(endorsement(2, "")));
+    rig.session.board.write_receipts(seat(1), &mut receipts);
+    assert!(receipts.is_empty());
+    assert!(!rig.session.links.get(seat(1)).unwrap().is_suspect(rig.session.now.session - ms(1)));
+    let text = rig.rule(void(3)).session.finale.statement().unwrap().to_owned();
+    let taken =
+        [(2, ""), (7, &text), (2, &text)].map(|(by, text)| rig.takes(endorsement(by, text)));
+    assert_eq!(taken, [false, false, true]);
+}
+
+#[test]
+fn votes_from_before_the_last_two_certificates_are_no_longer_passed_on() {
+    let mut rig = Rig::racing(10);
+    let ids = [120, 240, 360].map(|frame| {
+        rig.vouch("12345", checkpoint(frame, 1));
+        Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))).id()
+    });
+    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, true, true]);
+}

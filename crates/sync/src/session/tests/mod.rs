@@ -1,0 +1,236 @@
+//! One session, seat 0 of eight, put into each situation by hand. The test plays the other seats.
+
+mod docket;
+mod ending;
+mod messages;
+mod race;
+mod receive;
+mod recover;
+mod rule;
+
+use std::time::Duration;
+
+use super::docket::Docket;
+use super::{Session, Setup};
+use crate::pacing::Clock;
+use crate::tests::timeline::Diary;
+use crate::tests::*;
+use crate::wire::*;
+use crate::{Bytes, Event, Frame, Life, Outcome, Seats, Time, Why};
+
+/// The last frame of the race.
+const FINISH: i32 = 2030;
+/// The life of a process that was not at the start.
+const REBORN: Life = Bytes([0xee; _]);
+
+struct Rig {
+    session: Session<Diary>,
+    field: Field,
+    now: Time,
+    stamp: u32,
+}
+
+impl Rig {
+    fn lobby(life: Life) -> Rig {
+        let setup = Setup::new(roster("field"), key(seat(0)), life);
+        let session = Session::new(Diary::of(FINISH as usize + 1), setup, Time(0)).unwrap();
+        Rig { session, field: Field::lobby(), now: Time(0), stamp: 0 }
+    }
+
+    fn started(life: Life) -> Rig {
+        let mut rig = Rig::lobby(life);
+        rig.rule(start("01234567", rig.session.setup));
+        rig
+    }
+
+    /// It has settled `frame`, and signed six frames more.
+    fn racing(frame: i32) -> Rig {
+        let mut rig = Rig::started(life(seat(0)));
+        rig.race_to(frame);
+        rig
+    }
+
+    fn rule(&mut self, ruling: Ruling) -> &mut Rig {
+        let entry = self.field.rule(ruling);
+        self.session.enact(entry);
+        self
+    }
+
+    fn pass(&mut self, span: Duration) -> &mut Rig {
+        self.now += span;
+        self.session.stopwatch.expect(self.session.now.session + span);
+        self.session.set_time(self.now);
+        self
+    }
+
+    /// Sets the race clock, with the next beat due at once.
+    fn clock_at(&mut self, frame: i32) -> &mut Rig {
+        self.session.clock = Clock::new(self.session.now.session, Frame(frame + 1));
+        self
+    }
+
+    /// Fills these seats' streams with inputs of 1, up to `frame` or the end of their terms.
+    fn hold(&mut self, of: &str, frame: i32) -> &mut Rig {
+        for seat in seats(of) {
+            let Some(&term) = self.field.log.lineup().latest(seat) else { continue };
+            let (stream, last) = (&mut self.session.streams.0[seat], frame.min(term.until.0 - 1));
+            while stream.held().0 < last {
+                let claim =
+                    self.field.claim(seat.index(), last.min(stream.held().0 + 64), &[(1, 64)]);
+                stream.extend(claim, &term);
+            }
+        }
+        if self.session.is_admitted() {
+            self.session.signed = self.session.streams.0[seat(0)].held();
+        }
+        self
+    }
+
+    /// Simulates as far as the clock and the inputs allow, and gives the settled frame.
+    fn catch_up(&mut self) -> i32 {
+        self.session.behind = true;
+        while self.session.behind {
+            self.session.simulate();
+        }
+        self.session.timeline.settled().0
+    }
+
+    fn race_to(&mut self, frame: i32) -> &mut Rig {
+        self.hold("0", frame + 6).hold("1234567", frame).clock_at(frame).catch_up();
+        self
+    }
+
+    fn held(&self, of: usize) -> i32 {
+        self.session.streams.0[seat(of)].held().0
+    }
+
+    fn datagram(&mut self, from: usize, life: Life, parts: &[Part]) -> Vec<u8> {
+        let (from, mut packet) = (seat(from), Packet::default());
+        let [key, _] = LinkKey::pair(&self.field.notary, &key(from), from, seat(0)).unwrap();
+        assert!(parts.iter().all(|part| packet.push(part)));
+        self.stamp += 1;
+        packet.seal(&Header { from, life: life.prefix(), stamp: self.stamp }, &key).to_vec()
+    }
+
+    fn send(&mut self, from: usize, part: Part) -> &mut Rig {
+        let datagram = self.datagram(from, life(seat(from)), &[part]);
+        self.session.receive(self.now, self.now, &datagram);
+        self
+    }
+
+    /// These seats report that they are level with this one, but for `change`.
+    fn report(&mut self, from: &str, change: impl Fn(&mut Report)) -> &mut Rig {
+        let mut report = Report {
+            transit: [0; 2],
+            height: self.field.log.height(),
+            need: Need::Inputs,
+            care: Care::Plain,
+            late: Seats::NONE,
+            relays: Relays::default(),
+            unanchored: Seats::NONE,
+            heard: Seats::NONE,
+            held: Held::new(&self.session.streams.held()),
+        };
+        change(&mut report);
+        seats(from).iter().for_each(|from| _ = self.send(from.index(), Part::Report(report)));
+        self
+    }
+
+    /// Whether `message` is taken in, when it comes from seat 1.
+    fn takes(&mut self, message: Message) -> bool {
+        self.send(1, Part::Gossip(Box::new(message.clone()))).session.board.has(&message.id())
+    }
+
+    fn hear<T: Signable + Clone>(
+        &mut self,
+        by: &str,
+        wrap: fn(Signed<T>) -> Message,
+        body: T,
+    ) -> &mut Rig {
+        for by in seats(by) {
+            self.session.publish(wrap(self.field.sign(by.index(), body.clone())));
+        }
+        self
+    }
+
+    fn prevote(&mut self, by: &str, ruling: Ruling) -> &mut Rig {
+        self.hear(by, Message::Vote, self.field.vote(Ballot::Prevote(ruling)))
+    }
+
+    fn answer(&mut self, by: &str, answer: Answer) -> &mut Rig {
+        self.hear(by, Message::Stance, Stance { height: self.field.log.height(), answer })
+    }
+
+    fn farewell(&mut self, by: &str, frame: i32) -> &mut Rig {
+        self.hear(by, Message::Farewell, Farewell { frame: Frame(frame) })
+    }
+
+    fn vouch(&mut self, by: &str, checkpoint: Checkpoint) -> &mut Rig {
+        let height = self.field.log.height();
+        self.hear(by, Message::Checkpoint, CheckpointVote { checkpoint, height })
+    }
+
+    fn knock_of(&self, by: usize, from: Option<i32>) -> Knock {
+        let (term, setup) =
+            (self.field.log.lineup().terms(seat(by)).len() as u16, self.session.setup);
+        let attempt = self.session.door.latest(seat(by)).map_or(0, |last| last.attempt + 1);
+        Knock { life: life(seat(by)), attempt, term, setup, from: from.map(Frame) }
+    }
+
+    fn knock(&mut self, by: &str, from: Option<i32>) -> &mut Rig {
+        for by in seats(by) {
+            self.hear(&by.to_string(), Message::Knock, self.knock_of(by.index(), from));
+        }
+        self
+    }
+
+    fn expose(&mut self, cheater: usize) -> &mut Rig {
+        self.session.publish(Message::Proof(self.field.equivocation(cheater)));
+        self
+    }
+
+    /// Closes the rejoin window of these suspended seats.
+    fn time_out(&mut self, of: &str) -> &mut Rig {
+        self.session.windows.pass(ms(11_000), seats(of));
+        self
+    }
+
+    fn own(&self, frame: i32) -> Checkpoint {
+        self.session.shelf.at(Frame(frame)).unwrap().checkpoint
+    }
+
+    /// Races on to these checkpoints, and has each certified with seat 7 voting for another state.
+    fn certify_against_7(&mut self, frames: [i32; 2]) -> &mut Rig {
+        for frame in frames {
+            let own = self.race_to(frame).own(frame);
+            self.vouch("1234", own).vouch("7", checkpoint(frame, 9));
+        }
+        self
+    }
+
+    fn wish(&self) -> Option<Ruling> {
+        Docket(&self.session).wish()
+    }
+
+    fn accepts(&self, ruling: Ruling) -> bool {
+        Docket(&self.session).accepts(&ruling)
+    }
+
+    /// The outcome that this peer has come to itself.
+    fn finished(&self) -> Ruling {
+        let (frame, ranking) = (Frame(FINISH), Seats::ALL.iter().collect());
+        Ruling::End(Outcome::Finished { frame, hash: self.own(FINISH).state, ranking })
+    }
+
+    fn events<T>(&self, pick: impl Fn(&Event<u8>) -> Option<T>) -> Vec<T> {
+        self.session.game.events.iter().filter_map(pick).collect()
+    }
+}
+
+fn void(cheater: usize) -> Ruling {
+    Ruling::End(Outcome::Void { cheater: seat(cheater) })
+}
+
+fn removal(of: usize, frame: i32, why: Why) -> Ruling {
+    Ruling::Remove { seat: seat(of), frame: Frame(frame), why }
+}

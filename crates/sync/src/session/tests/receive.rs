@@ -1,0 +1,96 @@
+//! Datagrams, inputs and rulings coming in.
+
+use super::*;
+
+#[test]
+fn a_claim_is_taken_only_if_signed_for_a_known_term_and_known_news() {
+    let field = Rig::racing(10).field;
+    let claim = field.claim(2, 20, &[(1, 20)]);
+    let held = |claim| Rig::racing(10).send(1, Part::Inputs(claim)).held(2);
+    assert_eq!(held(field.reworded(&claim, |run| run.news = 1)), 20);
+    assert_eq!(held(field.reworded(&claim, |run| run.news = 2)), 10);
+    assert_eq!(held(field.reworded(&claim, |run| run.term = 1)), 10);
+    assert_eq!(held(field.claim(2, 20, &[(1, 65)])), 10);
+    assert_eq!(held(Claim { run: forged(claim.run), same: None }), 10);
+}
+
+#[test]
+fn inputs_are_stored_up_to_a_minute_ahead() {
+    let mut rig = Rig::racing(10);
+    rig.hold("2", 3600);
+    for (last, held) in [(3611, 3600), (3610, 3610)] {
+        let claim = rig.field.claim(2, last, &[(1, 20)]);
+        assert_eq!(rig.send(1, Part::Inputs(claim)).held(2), held);
+    }
+}
+
+#[test]
+fn a_link_prolongs_its_own_run_with_no_signature_check() {
+    let mut rig = Rig::racing(10);
+    let claim = rig.session.streams.0[seat(2)].newest().unwrap().clone();
+    let link = |frame| chain(2, 10).link(Frame(frame)).unwrap();
+    let checks = rig.session.public_key_operations();
+    let mut after = |part| (rig.send(1, part).held(2), rig.session.routes.unanchored);
+    assert_eq!(after(Part::Same(seat(2), Frame(10), link(10))), (10, seats("")));
+    assert_eq!(after(Part::Same(seat(2), Frame(12), link(11))), (10, seats("2")));
+    assert_eq!(after(Part::Same(seat(2), Frame(12), link(12))), (12, seats("")));
+    assert_eq!(after(Part::Inputs(Claim { same: Some((4, link(14))), ..claim })), (14, seats("")));
+    assert_eq!(rig.session.public_key_operations(), checks);
+}
+
+#[test]
+fn links_beyond_the_end_of_a_term_are_no_sign_of_life() {
+    let mut rig = Rig::racing(10);
+    rig.rule(suspend("2", 10));
+    rig.send(1, Part::Same(seat(2), Frame(12), chain(2, 10).link(Frame(12)).unwrap()));
+    assert_eq!(rig.session.routes.flowing(rig.session.now.session), Seats::NONE);
+}
+
+#[test]
+fn only_a_signed_contradiction_stops_the_race() {
+    let mut rig = Rig::racing(10);
+    let claim = rig.field.claim(2, 20, &[(2, 11)]);
+    rig.send(1, Part::Inputs(Claim { run: forged(claim.run.clone()), same: None }));
+    assert!(!rig.session.has_failed_closed());
+    rig.send(1, Part::Inputs(claim));
+    assert_eq!((rig.wish(), rig.held(2)), (Some(void(2)), 10));
+}
+
+#[test]
+fn a_link_that_passed_on_three_forgeries_gets_no_checks_for_a_while() {
+    let mut rig = Rig::racing(10);
+    let good = rig.field.claim(2, 20, &[(1, 20)]);
+    let bad = Claim { run: forged(good.run.clone()), same: None };
+    (0..3).for_each(|_| _ = rig.send(1, Part::Inputs(bad.clone())));
+    assert_eq!(rig.send(1, Part::Inputs(good.clone())).held(2), 10);
+    assert_eq!(rig.pass(ms(1)).send(1, Part::Inputs(good)).held(2), 20);
+}
+
+#[test]
+fn a_ruling_is_enacted_only_with_its_quorum_and_only_once() {
+    let mut rig = Rig::racing(10);
+    let [short, full] = ["1234", "12345"].map(|by| rig.field.entry(by, Ruling::Release));
+    let mut height =
+        |entry: &Entry| rig.send(1, Part::Ruled(entry.clone().into())).session.log.height();
+    assert_eq!([&short, &full, &full].map(&mut height), [1, 2, 2]);
+}
+
+#[test]
+fn only_a_seats_newest_datagram_says_where_to_reply() {
+    let mut rig = Rig::racing(10);
+    let [first, second, third] = [(); 3].map(|()| rig.datagram(1, life(seat(1)), &[]));
+    let mut reply_to = |datagram: &Vec<u8>| rig.session.receive(rig.now, rig.now, datagram);
+    let replies = [&first, &third, &second, &third].map(&mut reply_to);
+    assert_eq!(replies, [Some(seat(1)), Some(seat(1)), None, None]);
+}
+
+#[test]
+fn only_a_new_life_is_sent_everything_again() {
+    let mut rig = Rig::racing(10);
+    assert!(rig.takes(Message::Farewell(rig.field.sign(2, Farewell { frame: Frame(50) }))));
+    for (life, pending) in [(life(seat(1)), false), (REBORN, true)] {
+        let datagram = rig.datagram(1, life, &[]);
+        rig.session.receive(rig.now, rig.now, &datagram);
+        assert_eq!(rig.session.board.is_pending(seats("1")), pending);
+    }
+}

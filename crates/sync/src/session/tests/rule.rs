@@ -1,0 +1,139 @@
+//! Taking part in rulings, and acting on them.
+
+use super::*;
+use crate::Change;
+
+fn ruled(rig: &Rig) -> Vec<(usize, Change, i32)> {
+    rig.events(|event| match *event {
+        Event::Ruled { seat, change, frame, .. } => Some((seat.index(), change, frame.0)),
+        _ => None,
+    })
+}
+
+/// Everyone else has sealed on seat 7 at frame 100, and so has this peer, which races on.
+fn past_a_foregone_cut() -> Rig {
+    let mut rig = Rig::racing(100);
+    rig.answer("123456", Answer::Seal(seal("7", 100))).session.deliberate();
+    assert_eq!(rig.hold("0123456", 130).clock_at(130).catch_up(), 130);
+    rig
+}
+
+#[test]
+fn only_the_admitted_life_of_a_member_votes() {
+    let votes = |mut rig: Rig| {
+        rig.prevote("12345", Ruling::Release).session.deliberate();
+        rig.session.hearing.court.petitioners().contains(seat(0))
+    };
+    let mut removed = Rig::racing(10);
+    removed.rule(remove(0, 50));
+    assert_eq!([Rig::racing(10), Rig::started(REBORN), removed].map(votes), [true, false, false]);
+}
+
+#[test]
+fn a_foregone_suspension_is_told_once_and_no_checkpoint_is_signed_before_it_is_ruled() {
+    let mut rig = past_a_foregone_cut();
+    rig.session.deliberate();
+    assert_eq!((ruled(&rig), rig.session.voted), (vec![(7, Change::Suspend, 101)], Frame::START));
+    rig.rule(suspend("7", 100));
+    assert_eq!((ruled(&rig).len(), rig.session.voted), (1, Frame(120)));
+    assert!(!rig.session.recovery.is_needed());
+}
+
+#[test]
+fn a_ruling_that_undoes_a_settled_frame_sends_this_peer_to_rejoin() {
+    let rejoins = |mut rig: Rig, ruling| rig.rule(ruling).session.recovery.is_rejoining();
+    assert!(rejoins(past_a_foregone_cut(), Ruling::Release));
+    assert_eq!([99, 100].map(|cut| rejoins(Rig::racing(100), suspend("7", cut))), [true, false]);
+    assert!(!rejoins(Rig::racing(-20), suspend("7", -30)));
+    assert!(Rig::started(REBORN).session.recovery.is_rejoining());
+}
+
+#[test]
+fn a_ruling_drops_the_inputs_that_no_longer_count() {
+    let mut rig = Rig::racing(100);
+    assert_eq!(rig.hold("67", 120).rule(suspend("7", 110)).held(7), 110);
+    assert_eq!(rig.rule(remove(6, 115)).held(6), 114);
+    assert_eq!(rig.rule(readmit(7, 130)).held(7), 129);
+    let told = [(7, Change::Suspend, 111), (6, Change::Remove, 115), (7, Change::Readmit, 130)];
+    assert_eq!(ruled(&rig), told);
+}
+
+#[test]
+fn a_seat_is_seconded_when_a_quorum_of_members_in_touch_complain() {
+    let mut rig = Rig::racing(100);
+    let late = |report: &mut Report| report.late = seats("7");
+    rig.rule(remove(6, 150)).report("12346", late);
+    assert_eq!(rig.session.seconded(), Seats::NONE);
+    assert_eq!(rig.report("5", late).session.seconded(), seats("7"));
+    assert_eq!(rig.pass(ms(500)).session.seconded(), Seats::NONE);
+}
+
+#[test]
+fn a_peer_seals_on_a_lost_seat_unless_it_knows_of_a_cheat() {
+    for cheat in [false, true] {
+        let mut rig = Rig::racing(100);
+        rig.hold("0123456", 120).clock_at(116).report("1234", |its| its.late = seats("7"));
+        if cheat {
+            rig.expose(2);
+        }
+        rig.session.measure_lateness();
+        rig.session.deliberate();
+        let lost = rig.session.hearing.court.own_seal().map(|seal| seal.lost);
+        assert_eq!(lost, (!cheat).then_some(seats("7")));
+    }
+}
+
+#[test]
+fn a_seal_is_not_refused_while_this_peer_or_a_quorum_has_doubts() {
+    let refuses = |clock, complainers| {
+        let mut rig = Rig::racing(100);
+        rig.hold("0123456", 120).clock_at(clock).report(complainers, |its| its.late = seats("7"));
+        rig.answer("1", Answer::Seal(seal("7", 100))).session.measure_lateness();
+        rig.session.deliberate();
+        rig.session.hearing.court.seals.refusers().contains(seat(0))
+    };
+    assert!(refuses(103, ""));
+    assert!(!refuses(104, "") && !refuses(103, "12345") && !refuses(104, "12345"));
+}
+
+#[test]
+fn only_a_long_hearing_excuses_its_sealers_from_voting_on_checkpoints() {
+    let mut rig = Rig::racing(100);
+    rig.answer("1", Answer::Seal(seal("7", 100)));
+    for (wait, excused) in [(0, false), (399, false), (1, true)] {
+        rig.pass(ms(wait)).session.deliberate();
+        assert_eq!(rig.session.petitions.is_catching_up(seat(1), rig.session.now.session), excused);
+    }
+}
+
+#[test]
+fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_on_the_board() {
+    let mut rig = Rig::racing(100);
+    rig.prevote("12345", Ruling::Release).session.deliberate();
+    let vote = |by, ballot| Message::Vote(rig.field.sign(by, rig.field.vote(ballot))).id();
+    let ids = [
+        Message::Polka(rig.session.hearing.polka().unwrap()).id(),
+        vote(1, Ballot::Prevote(Ruling::Release)),
+        vote(0, Ballot::Precommit(Ruling::Release)),
+        Message::Farewell(rig.field.sign(7, Farewell { frame: Frame(150) })).id(),
+    ];
+    rig.farewell("7", 150);
+    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [true; 4]);
+    rig.rule(Ruling::Release);
+    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, false, true, true]);
+}
+
+#[test]
+fn a_knock_is_passed_on_until_it_is_answered() {
+    let knock = |rig: &mut Rig, by: usize| {
+        let knock = Message::Knock(rig.field.sign(by, rig.knock_of(by, None)));
+        assert!(rig.takes(knock.clone()));
+        knock.id()
+    };
+    let mut rig = Rig::lobby(life(seat(0)));
+    let early = knock(&mut rig, 1);
+    assert!(!rig.rule(start("012345", rig.session.setup)).session.board.has(&early));
+    let ids = [6, 7].map(|by| knock(&mut rig, by));
+    rig.rule(readmit(7, 50));
+    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [true, false]);
+}
