@@ -36,6 +36,7 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `window-splits-the-voters` | Eight in touch, and no result | A pause left four voters with a seat's window closed and four with it open. Neither removing it nor finishing had a quorum | From round 4, a voter goes along with a leader who takes the seat back |
 | `vote-skipped-in-a-slow-ruling` | A checkpoint that nobody certified | Votes wait for a foregone ruling. This one took over 2 s on a swamped line, and only the newer checkpoint was then voted on | Vote on all of them; a swamped line sends every other beat |
 | `signed-past-the-third-checkpoint` | A silent voter still raced at its third checkpoint | Sealed for 4 s while inputs flowed, peers signed 170 frames past what they had settled, and so past that checkpoint before judging the second | The clock stops 54 frames past the settled one |
+| `repair-too-slow` | A seat removed for one glitch, twice in 4,000 races | Its snapshot took longer to fetch than the next checkpoint took to come, and it voted there on a state it knew to be wrong | No vote while repairing; with a third of the interval left, replay from its own last certified snapshot |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in

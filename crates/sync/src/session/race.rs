@@ -212,8 +212,7 @@ impl<G: Game> Session<G> {
 
     /// Signs this peer's new checkpoints. Those beyond a seal wait for the ruling, however foregone.
     pub(super) fn vote_on_checkpoint(&mut self) {
-        let may_vote =
-            self.is_admitted() && self.foregone.is_none() && !self.recovery.is_rejoining();
+        let may_vote = self.is_admitted() && self.foregone.is_none() && !self.recovery.is_needed();
         while let Some(&checkpoint) = self.shelf.first_after(self.voted).filter(|_| may_vote) {
             self.voted = checkpoint.frame;
             let vote = CheckpointVote { checkpoint, height: self.log.height() };

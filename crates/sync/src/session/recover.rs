@@ -20,7 +20,8 @@ const OFFER_WAIT: Duration = Duration::from_millis(1500);
 const CERTIFIED_BY: i32 = 30;
 const KNOCK_EVERY: Duration = Duration::from_millis(500);
 /// A repair fetches a snapshot up to this size. A bigger one would not come before the next
-/// checkpoint, so the peer goes back to its own last certified one and plays forward again.
+/// checkpoint, so the peer goes back to its own last certified one and plays forward again. So
+/// does one whose fetch is taking too long.
 const QUICK_FETCH: u32 = 32 * 1024;
 
 /// The most frames of inputs that are asked for instead of such a snapshot. Peers keep somewhat more.
@@ -229,12 +230,14 @@ impl<G: Game> Session<G> {
         let trusted = self.shelf.trusted();
         if why == LoadReason::Repair {
             let behind = newest.is_none_or(|newest| newest.body.frame < self.recovery.repaired);
+            let pressed = self.clock.frame() - self.recovery.repaired
+                > i32::from(self.config.checkpoint_interval) * 2 / 3;
             let replayable = Seats::ALL
                 .iter()
                 .all(|seat| self.streams.0[seat].oldest() <= trusted.checkpoint.frame + 1);
             if let Some(certified) = self
                 .proof_of(trusted)
-                .filter(|_| replayable && (behind || is_slow(&trusted.checkpoint)))
+                .filter(|_| replayable && (behind || pressed || is_slow(&trusted.checkpoint)))
             {
                 return Some((trusted.clone(), certified));
             }
