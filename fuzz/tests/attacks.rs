@@ -118,3 +118,17 @@ fn a_report_of_the_highest_height_does_not_panic_a_rejoining_peer() {
     table.finish();
     hostile::judge(&table, Phase::Rejoining);
 }
+
+#[test]
+fn a_farewell_in_the_countdown_does_not_deadlock_the_race() {
+    for steps in 0..40 {
+        let mut table = Table::at(Phase::Countdown);
+        (0..steps).for_each(|_| table.step());
+        let mut liar = Liar::new(&table);
+        let farewell = gossip(Message::Farewell(liar.sign(Farewell { frame: Frame(-90) })));
+        // The others hear of it later, and so name another frame.
+        liar.send(&mut table, Seat::new(0).unwrap(), &encode(&farewell));
+        table.finish();
+        hostile::judge(&table, Phase::Countdown);
+    }
+}

@@ -176,7 +176,8 @@ impl<G: Game> Session<G> {
             return None;
         } else {
             // Too late for the frame that everyone would name, a round one is the next best guess.
-            let soon = self.frame_after_ruling();
+            // Nobody accepts one in the countdown, and those who had promised it would never get out.
+            let soon = self.frame_after_ruling().max(Frame::START);
             let third_checkpoint = self.conviction(seat).filter(|&frame| self.can_promise(frame));
             third_checkpoint.unwrap_or(soon + (30 - soon.0.rem_euclid(30)))
         };
