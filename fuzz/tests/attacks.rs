@@ -65,12 +65,16 @@ fn a_distant_farewell_does_not_shield_a_divergent_seat() {
     let mut table = Table::at(Phase::Racing);
     let mut liar = Liar::new(&table);
     let farewell = liar.sign(Farewell { frame: Frame(1_000_000) });
-    let mut lies = vec![Message::Farewell(farewell)];
+    liar.tell_everyone(&mut table, &gossip(Message::Farewell(farewell)));
     for frame in [Frame(60), Frame(120)] {
+        // A vote is not taken in before its frame has been signed.
+        while table.sessions[0].insight().held[liar.seat] < frame + 3 {
+            table.step();
+        }
         let checkpoint = Snapshot::new(frame, Bytes::default(), Vec::new()).checkpoint;
-        lies.push(Message::Checkpoint(liar.sign(CheckpointVote { checkpoint, height: 1 })));
+        let vote = liar.sign(CheckpointVote { checkpoint, height: 1 });
+        liar.tell_everyone(&mut table, &gossip(Message::Checkpoint(vote)));
     }
-    lies.into_iter().for_each(|lie| liar.tell_everyone(&mut table, &gossip(lie)));
     table.finish();
     hostile::judge(&table, Phase::Racing);
     assert!(!table.sessions[0].insight().log.lineup().members().contains(liar.seat));

@@ -4,7 +4,7 @@ pub use crate::checkpoints::{Checkpoint, CheckpointCertificate, CheckpointVote};
 pub use crate::inputs::FIRST_FRAME;
 pub use crate::inputs::chain::{CHAIN, Chain, ChainLink};
 pub use crate::inputs::proof::Proof;
-pub use crate::inputs::run::{Claim, MAX_RUN, MAX_SPANS, Run, Span};
+pub use crate::inputs::run::{Claim, MAX_RUN, MAX_SPANS, MIN_RUN, Run, Span};
 pub use crate::link::gossip::Message;
 pub use crate::link::margin::Care;
 pub use crate::link::packet::{

@@ -9,6 +9,9 @@ use crate::{Frame, Seat};
 
 /// The most frames that one run may cover.
 pub const MAX_RUN: i32 = 64;
+/// The fewest frames that a claim must cover, once its term is that long. Streams of shorter ones
+/// would be too bulky to pass on, and a cheater could starve whoever depends on that.
+pub const MIN_RUN: i32 = 8;
 /// The most spans in one run. Any two claims must fit one datagram, or a cheater could stop a peer
 /// with a proof too long for it to pass on.
 pub const MAX_SPANS: usize = 40;

@@ -1,7 +1,7 @@
 //! This peer's own controls, on their way into its stream.
 
 use super::chain::{Chain, ChainLink};
-use super::run::{Claim, MAX_RUN, MAX_SPANS, Run, Span};
+use super::run::{Claim, MAX_RUN, MAX_SPANS, MIN_RUN, Run, Span};
 use super::stream::Stream;
 use crate::rulings::Height;
 use crate::rulings::lineup::Term;
@@ -101,7 +101,7 @@ fn spans(stream: &Stream, values: &[u64], place: Place) -> Vec<Span> {
     let last = stream.held() + values.len() as i32;
     let older = (0..).map_while(|back| stream.value(stream.held() - back));
     let newest_first = values.iter().rev().copied().chain(older);
-    let needed = place.unacknowledged.min(stream.held() + 1);
+    let needed = place.unacknowledged.min(stream.held() + 1).min(last - (MIN_RUN - 1));
     let mut spans: Vec<Span> = Vec::new();
     for (frame, value) in (0..MAX_RUN).map(|back| last - back).zip(newest_first) {
         let wanted = spans.len() < if frame >= needed { MAX_SPANS } else { CHEAP_SPANS };

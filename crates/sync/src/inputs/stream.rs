@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 
 use super::FIRST_FRAME;
 use super::chain::ChainLink;
-use super::run::Claim;
+use super::run::{Claim, MIN_RUN};
 use crate::rulings::lineup::{Lineup, Term};
 use crate::{Frame, Seat};
 
 /// What a claim means for a stream, if its signature turns out to be good.
 #[derive(Debug)]
 pub enum Fit<'a> {
-    /// It adds nothing, or comes after a gap.
+    /// It adds nothing, is too short, or comes after a gap.
     Useless,
     Extends,
     /// It gives another value to a frame that this earlier claim covers.
@@ -59,7 +59,9 @@ impl Stream {
                 return Fit::Contradicts(earlier);
             }
         }
-        if (first..=last).contains(&(self.held() + 1)) { Fit::Extends } else { Fit::Useless }
+        let long_enough = first == term.from || claim.last() - first >= MIN_RUN - 1;
+        let extends = long_enough && (first..=last).contains(&(self.held() + 1));
+        if extends { Fit::Extends } else { Fit::Useless }
     }
 
     /// Takes in a claim that [`fit`](Self::fit)s and holds.

@@ -137,9 +137,15 @@ impl Board {
             _ => None,
         };
         let (mut lacking, mut deliveries) = (Seats::NONE, PerSeat::<Delivery>::default());
+        // A knock takes over the wait of the one before, or fast knocks would never be passed on.
+        let replaced = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
+        let replaced = replaced.filter(|_| topic == Topic::Knock);
         for link in links {
             let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
-            deliveries[link.seat] = Delivery { receipt, sends: 0, since: now };
+            let waiting = replaced.filter(|old| old.lacking.contains(link.seat));
+            let waiting = waiting.map(|old| old.deliveries[link.seat]).filter(|it| it.sends == 0);
+            let since = waiting.map_or(now, |delivery| delivery.since);
+            deliveries[link.seat] = Delivery { receipt, sends: 0, since };
             if !receipts.early.contains(&receipt) {
                 lacking.insert(link.seat);
             }

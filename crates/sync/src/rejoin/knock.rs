@@ -44,6 +44,7 @@ pub struct Door {
 
 impl Door {
     const LIVES_KEPT: usize = 6;
+    const FICKLE: usize = 3;
 
     pub fn is_news(&self, seat: Seat, knock: &Knock) -> bool {
         self.knocks[seat].iter().all(|old| old.life != knock.life || old.attempt < knock.attempt)
@@ -60,6 +61,13 @@ impl Door {
 
     pub fn latest(&self, seat: Seat) -> Option<&Knock> {
         self.knocks[seat].last()
+    }
+
+    /// Whether the seat has asked for `term` with so many lives that voters can't be expected to
+    /// have seen the same one last. Any life will do for it then: a wrong one costs it one dropout.
+    pub fn is_fickle(&self, seat: Seat, term: usize) -> bool {
+        let lives = self.knocks[seat].iter().filter(|knock| usize::from(knock.term) == term);
+        lives.count() >= Self::FICKLE
     }
 
     pub fn has_knocked(&self, seat: Seat, life: Life) -> bool {

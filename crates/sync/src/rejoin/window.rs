@@ -79,7 +79,12 @@ impl Windows {
 
     /// A voter that is `lenient` lets a seat return whose window has closed by its own clock.
     pub fn may_return(&self, seat: Seat, lenient: bool) -> bool {
-        (lenient || !self.expired(seat)) && self.seats[seat].out >= self.seats[seat].penalty
+        lenient || !self.expired(seat)
+    }
+
+    /// Voters can disagree on a seat's penalty, so this holds back only their own motions.
+    pub fn has_served_penalty(&self, seat: Seat) -> bool {
+        self.seats[seat].out >= self.seats[seat].penalty
     }
 
     pub fn is_back_in_touch(&self, seat: Seat, lenient: bool) -> bool {

@@ -63,7 +63,8 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
             Ruling::Release => true,
             Ruling::Readmit { seat, life, frame } => {
                 session.may_readmit(seat, frame, lenient)
-                    && session.knock_of(seat).is_some_and(|knock| knock.life == life)
+                    && (session.knock_of(seat).is_some_and(|knock| knock.life == life)
+                        || session.is_fickle(seat))
             }
             Ruling::Remove { seat, frame, why } => {
                 let lineup = session.log.lineup();
@@ -82,12 +83,14 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 }
 
 impl<G: Game> Session<G> {
-    /// The seat's latest knock, if it asks for its next term in this very race.
+    /// The seat's latest knock, if it asks for its next term.
     pub(super) fn knock_of(&self, seat: Seat) -> Option<&Knock> {
         let next_term = self.log.lineup().terms(seat).len();
-        self.door
-            .latest(seat)
-            .filter(|knock| usize::from(knock.term) == next_term && knock.setup == self.setup)
+        self.door.latest(seat).filter(|knock| usize::from(knock.term) == next_term)
+    }
+
+    fn is_fickle(&self, seat: Seat) -> bool {
+        self.door.is_fickle(seat, self.log.lineup().terms(seat).len())
     }
 
     /// A frame that a ruling proposed now will have been decided before.
@@ -115,7 +118,7 @@ impl<G: Game> Session<G> {
     fn accepts_lives(&self, lives: &PerSeat<Option<crate::Life>>) -> bool {
         let fair = |(seat, life): (Seat, &Option<crate::Life>)| match *life {
             Some(life) if seat == self.me => life == self.life,
-            Some(life) => self.door.has_knocked(seat, life),
+            Some(life) => self.door.has_knocked(seat, life) || self.is_fickle(seat),
             None => seat != self.me && self.knock_of(seat).is_none(),
         };
         lives.present().len() >= self.log.quorum() && lives.iter().all(fair)
@@ -125,8 +128,13 @@ impl<G: Game> Session<G> {
     fn can_promise(&self, frame: Frame) -> bool {
         let due = self.clock.frame() + self.input_delay();
         let signed = if self.is_active() { self.streams.0[self.me].held() } else { due };
-        let furthest = due + (FURTHEST + i32::from(self.config.checkpoint_interval));
-        frame > signed.max(self.timeline.settled()) && frame <= furthest
+        frame > signed.max(self.timeline.settled()) && frame <= self.furthest()
+    }
+
+    /// The last frame that a ruling may name.
+    fn furthest(&self) -> Frame {
+        let ahead = self.input_delay() + FURTHEST + i32::from(self.config.checkpoint_interval);
+        self.clock.frame() + ahead
     }
 
     /// The first frame that this peer won't sign yet: one it has promised, or the third checkpoint
@@ -140,10 +148,18 @@ impl<G: Game> Session<G> {
             .fold(self.hearing.court.promise(), Frame::min)
     }
 
+    /// Whether any seat might be readmitted, or removed while it races.
+    pub(super) fn calls_for_a_promise(&self) -> bool {
+        let lineup = self.log.lineup();
+        let leaving = |seat| self.farewells[seat].is_some_and(|it| it.frame <= self.furthest());
+        let going = |seat| leaving(seat) || self.conviction(seat).is_some();
+        !lineup.suspended().is_empty() || lineup.active().iter().any(going)
+    }
+
     fn conviction(&self, seat: Seat) -> Option<Frame> {
         // A seat that has sealed settles nothing, and so can't vote, though its inputs go on.
         let excused = self.petitions.is_catching_up(seat, self.now.session);
-        let held = if excused { Frame::START } else { self.streams.0[seat].held() };
+        let held = if excused { Frame::START } else { self.held_so_far(seat) };
         self.checkpoints.convicts(seat, self.log.lineup(), held, self.timeline.settled())
     }
 
@@ -209,7 +225,7 @@ impl<G: Game> Session<G> {
     }
 
     fn readmission(&self, seat: Seat) -> Option<Ruling> {
-        let knock = self.knock_of(seat)?;
+        let knock = self.knock_of(seat).filter(|_| self.windows.has_served_penalty(seat))?;
         let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, false))?;
         Some(Ruling::Readmit { seat, life: knock.life, frame })
     }

@@ -3,13 +3,14 @@
 use super::Session;
 use crate::inputs::proof::Proof;
 use crate::link::gossip::{Message, Topic};
-use crate::rulings::Height;
+use crate::rejoin::knock::Knock;
 use crate::rulings::agreement::Ballot;
 use crate::rulings::court::Say;
 use crate::rulings::log::Vote;
 use crate::rulings::seals::Stance;
+use crate::rulings::{Height, Ruling};
 use crate::signing::{Certificate, Notary, Signed};
-use crate::{Event, Game, Seat};
+use crate::{Event, Frame, Game, MAX_SEATS, Outcome, Seat};
 
 /// Why a message is not taken in.
 enum Declined {
@@ -69,9 +70,7 @@ impl<G: Game> Session<G> {
     fn slot(&self, message: &Message) -> Slot {
         let members = self.log.lineup().members();
         match message {
-            Message::Knock(Signed { seat, body, .. }) => {
-                news(members.contains(*seat) && self.door.is_news(*seat, body), Topic::Knock, *seat)
-            }
+            Message::Knock(Signed { seat, body, .. }) => self.knock_slot(*seat, body),
             Message::Vote(Signed { seat, body, .. }) => self.vote_slot(*seat, body),
             Message::Polka(Certificate { body, .. }) => {
                 self.at_height(body.height)?;
@@ -92,6 +91,9 @@ impl<G: Game> Session<G> {
                 Topic::Farewell,
                 *seat,
             ),
+            Message::Checkpoint(vote) if self.is_premature(vote.body.checkpoint.frame) => {
+                Err(Declined::Early)
+            }
             Message::Checkpoint(vote) => {
                 let place = self.checkpoints.place(vote).ok_or(Declined::Stale)?;
                 Ok((Topic::Checkpoint { place }, vote.seat))
@@ -108,12 +110,34 @@ impl<G: Game> Session<G> {
         }
     }
 
+    /// Whether the race can't have come to `frame`. A vote on it would take the place of a true one
+    /// at some peers only, and they would disagree on whether its seat had voted.
+    fn is_premature(&self, frame: Frame) -> bool {
+        if self.is_active() {
+            return frame > self.signed && self.log.lineup().counts(self.me, frame);
+        }
+        let interval = i32::from(self.config.checkpoint_interval);
+        self.reported_frame().is_some_and(|reported| frame > reported + interval)
+    }
+
     fn at_height(&self, height: Height) -> Result<(), Declined> {
         match height.cmp(&self.log.height()) {
             std::cmp::Ordering::Equal if self.log.outcome().is_none() => Ok(()),
             std::cmp::Ordering::Greater => Err(Declined::Early),
             _ => Err(Declined::Stale),
         }
+    }
+
+    /// A knock that doesn't fit is not kept: it could displace one that does before that is passed on.
+    fn knock_slot(&self, seat: Seat, knock: &Knock) -> Slot {
+        let lineup = self.log.lineup();
+        let (term, next_term) = (usize::from(knock.term), lineup.terms(seat).len());
+        if term > next_term {
+            return Err(Declined::Early);
+        }
+        let fits =
+            lineup.members().contains(seat) && term == next_term && knock.setup == self.setup;
+        news(fits && self.door.is_news(seat, knock), Topic::Knock, seat)
     }
 
     fn vote_slot(&self, seat: Seat, &Vote { height, round, ref ballot }: &Vote) -> Slot {
@@ -123,7 +147,11 @@ impl<G: Game> Session<G> {
             Ballot::Precommit(_) => Topic::Precommit(height),
             Ballot::GiveUp => Topic::GiveUp(height),
         };
-        news(self.hearing.court.agreement.is_news(seat, round, ballot), topic, seat)
+        let padded = match ballot.value() {
+            Some(Ruling::End(Outcome::Finished { ranking, .. })) => ranking.len() > MAX_SEATS,
+            _ => false,
+        };
+        news(!padded && self.hearing.court.agreement.is_news(seat, round, ballot), topic, seat)
     }
 
     fn is_signed(&self, message: &Message, notary: &Notary) -> bool {
@@ -149,9 +177,7 @@ impl<G: Game> Session<G> {
         match message {
             Message::Knock(Signed { seat, body, .. }) => {
                 self.door.record(seat, body);
-                if self.knock_of(seat).is_some() {
-                    self.windows.heard_knock(seat);
-                }
+                self.windows.heard_knock(seat);
             }
             Message::Farewell(Signed { seat, body, .. }) => self.farewells[seat] = Some(body),
             Message::Stance(stance) => {

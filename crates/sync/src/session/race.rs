@@ -2,7 +2,7 @@
 
 use super::Session;
 use crate::checkpoints::CheckpointVote;
-use crate::inputs::run::MAX_RUN;
+use crate::inputs::run::{MAX_RUN, MIN_RUN};
 use crate::inputs::signer::Place;
 use crate::inputs::{FIRST_FRAME, frontier};
 use crate::link::Link;
@@ -11,7 +11,7 @@ use crate::pacing::FRAME;
 use crate::rejoin::snapshot::Snapshot;
 use crate::rulings::lineup::Lineup;
 use crate::timeline::{Limits, Progress};
-use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seats};
+use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input, Seat, Seats};
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
 const LEAD: i32 = 40;
@@ -25,6 +25,13 @@ const BACKLOG: i32 = 15 * FRAMES_PER_SECOND;
 impl<G: Game> Session<G> {
     pub(super) fn input_delay(&self) -> i32 {
         self.config.input_delay.into()
+    }
+
+    /// How much of a stream is held that the race has come to. What a seat signs far ahead must
+    /// not make it seem further on, or be more than others can fetch in time.
+    pub(super) fn held_so_far(&self, seat: Seat) -> Frame {
+        let due = self.clock.frame() + self.input_delay();
+        self.streams.0[seat].held().min(due.max(self.timeline.settled()))
     }
 
     /// Moves the race clock, and does what is done once a beat. Says whether a beat has come.
@@ -60,17 +67,19 @@ impl<G: Game> Session<G> {
             return (FIRST_FRAME - (delay + 1), FIRST_FRAME - (delay + 1));
         }
         // Every one of these seats has signed this far, and some of them are honest.
-        let begun = |&seat: &crate::Seat| lineup.counts(seat, held[seat]);
+        let begun = |&seat: &Seat| lineup.counts(seat, held[seat]);
         let slowest =
             lineup.active().without(self.me).iter().filter(begun).map(|seat| held[seat]).min();
         let floor = slowest.map_or(self.clock.frame(), |frame| frame - (delay + 2));
         let lead =
             frontier(&held, Seats::ALL, lineup) + (LEAD + i32::from(self.config.max_rollback));
         // A seat that keeps a promise is waiting for the ruling, and not late. All clocks wait for
-        // it at the same frame, unless it has been asking for rulings in vain.
+        // it at the same frame, unless it has been asking for rulings in vain, or none is called for.
         let promise = |seat| self.hearing.court.promise_of(seat);
         let excused = lineup.active().filter(|seat| {
-            held[seat] + 1 == promise(seat) && self.petitions.is_free(seat, self.now.session)
+            held[seat] + 1 == promise(seat)
+                && self.petitions.is_free(seat, self.now.session)
+                && self.calls_for_a_promise()
         });
         // A suspended peer signs nothing anyway, and its offer to return must be able to lapse.
         let signing = lineup.streaming().contains(self.me);
@@ -222,7 +231,10 @@ impl<G: Game> Session<G> {
 
     pub(super) fn forget_inputs_before(&mut self, frame: Frame) {
         for seat in Seats::ALL {
-            self.streams.0[seat].forget_before(frame);
+            // Its own next run has to repeat the last few frames.
+            let signing = seat == self.me && self.is_active();
+            let repeated = if signing { self.signed - MIN_RUN } else { Frame::NEVER };
+            self.streams.0[seat].forget_before(frame.min(repeated));
             self.streams.0[seat].skip_absence(seat, self.log.lineup());
         }
     }

@@ -327,10 +327,8 @@ impl<G: Game> Session<G> {
         others.filter(|seat| self.windows.is_back_in_touch(seat, false) && goes_first(seat))
     }
 
-    /// How far the middle one of the racing peers says that it has signed beyond this peer's clock.
-    ///
-    /// A clock that has only just found the race can be slow, and a frame offered by it too soon.
-    fn frames_behind_reports(&self) -> i32 {
+    /// How far the middle one of the racing peers says that it has signed.
+    pub(super) fn reported_frame(&self) -> Option<Frame> {
         let (now, active) = (self.now.session, self.log.lineup().active());
         let signed = |link: &Link| {
             let age = link.silence(now) + link.round_trip_or_guess() / 2;
@@ -340,10 +338,13 @@ impl<G: Game> Session<G> {
             self.links.iter().filter(|link| link.in_touch(now) && active.contains(link.seat));
         let mut frames: Vec<_> = heard.filter_map(signed).collect();
         frames.sort_unstable();
+        frames.get(frames.len() / 2).copied()
+    }
+
+    /// A clock that has only just found the race can be slow, and a frame offered by it too soon.
+    fn frames_behind_reports(&self) -> i32 {
         let due = self.clock.frame() + self.input_delay();
-        frames
-            .get(frames.len() / 2)
-            .map_or(0, |&frame| (frame - due).clamp(0, FRAMES_PER_SECOND / 2))
+        self.reported_frame().map_or(0, |frame| (frame - due).clamp(0, FRAMES_PER_SECOND / 2))
     }
 
     /// Tells everyone that this life wants to race and, once it has caught up, from which frame.

@@ -9,8 +9,8 @@ use crate::rulings::Ruling;
 use crate::rulings::court::{Patience, Say, View};
 use crate::rulings::hearing::Hearing;
 use crate::rulings::log::{Entry, Vote};
-use crate::rulings::seals::Stance;
-use crate::{Change, Event, Frame, Game, Seat, Seats, Why};
+use crate::rulings::seals::{Answer, Stance};
+use crate::{Change, Event, Frame, Game, PerSeat, Seat, Seats, Why};
 
 impl<G: Game> Session<G> {
     /// Says all that there is to say on the next ruling, and enacts it if it is decided.
@@ -69,7 +69,7 @@ impl<G: Game> Session<G> {
     /// The seats that a quorum complains of.
     pub(super) fn seconded(&self) -> Seats {
         let (now, lineup) = (self.now.session, self.log.lineup());
-        let mut complaints = crate::PerSeat::<usize>::default();
+        let mut complaints = PerSeat::<usize>::default();
         let heard = self
             .links
             .iter()
@@ -90,7 +90,10 @@ impl<G: Game> Session<G> {
     fn say(&mut self, say: Say) {
         let (notary, key, height) = (&self.notary, &self.key, self.log.height());
         self.publish(match say {
-            Say::Answer(answer) => {
+            Say::Answer(mut answer) => {
+                if let Answer::Seal(seal) | Answer::LateSeal(seal) = &mut answer {
+                    seal.holds = PerSeat::from_fn(|seat| self.held_so_far(seat));
+                }
                 Message::Stance(notary.sign(key, self.me, Stance { height, answer }))
             }
             Say::Ballot(round, ballot) => {

@@ -104,8 +104,9 @@ fn a_claim_fits_a_stream_only_where_it_meets_its_end_within_the_term() {
     let extends = |last, frames, until| {
         matches!(stream.fit(&field.claim(1, last, &[(1, frames)]), &term(0, until)), Fit::Extends)
     };
-    assert!(extends(5, 1, 6) && extends(9, 9, 99));
-    assert!(!extends(4, 2, 99) && !extends(6, 1, 99) && !extends(9, 9, 5));
+    assert!(extends(5, 6, 6) && extends(9, 9, 99));
+    assert!(extends(12, 8, 99) && !extends(11, 7, 99), "too short, and not from the term's start");
+    assert!(!extends(4, 5, 99) && !extends(13, 8, 99) && !extends(9, 9, 5));
 }
 
 #[test]
@@ -201,6 +202,6 @@ fn a_run_reaches_back_to_what_is_unacknowledged_but_not_before_its_term() {
         (own.place.term.from, own.place.unacknowledged) = (Frame(from), Frame(unacknowledged));
         own.add(60 - new..60).first().0
     };
-    assert_eq!([first(0, 59, 1), first(0, 40, 1), first(0, 0, 1)], [54, 40, 20]);
+    assert_eq!([first(0, 59, 1), first(0, 40, 1), first(0, 0, 1)], [52, 40, 20]);
     assert_eq!([first(57, 0, 1), first(0, 99, 10)], [57, 50]);
 }

@@ -169,10 +169,10 @@ fn a_nuisance_or_a_fifth_dropout_sits_out_a_penalty_that_doubles() {
     let penalty = |times: &[bool]| {
         let mut windows = suspended(times);
         (0..).step_by(100).take(999).find(|_| {
-            let may_return = windows.may_return(seat(7), false);
+            let served = windows.has_served_penalty(seat(7));
             windows.heard_knock(seat(7));
             windows.pass(ms(100), seats("7"));
-            may_return
+            served
         })
     };
     assert_eq!([1, 2, 3, 6].map(|n| penalty(&vec![true; n]).unwrap()), [4000, 8000, 16000, 64000]);

@@ -20,8 +20,8 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
 #[test]
 fn nothing_forged_is_taken_in() {
     for forge in [false, true] {
-        for message in each_kind(&Rig::racing(10), 2, forge) {
-            assert_eq!(Rig::racing(10).takes(message), !forge);
+        for message in each_kind(&Rig::racing(114), 2, forge) {
+            assert_eq!(Rig::racing(114).takes(message), !forge);
         }
     }
     let mut rig = Rig::racing(10);
@@ -109,9 +109,32 @@ fn an_endorsement_is_a_members_signature_on_the_statement() {
 #[test]
 fn votes_from_before_the_last_two_certificates_are_no_longer_passed_on() {
     let mut rig = Rig::racing(10);
+    rig.hold("0", 360);
     let ids = [120, 240, 360].map(|frame| {
         rig.vouch("12345", checkpoint(frame, 1));
         Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))).id()
     });
     assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, true, true]);
+}
+
+#[test]
+fn a_vote_on_a_frame_that_the_race_has_not_reached_waits() {
+    let takes = |rig: &mut Rig, frame| {
+        rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))))
+    };
+    assert_eq!([113, 114].map(|settled| takes(&mut Rig::racing(settled), 120)), [false, true]);
+    let mut rig = Rig::racing(130);
+    rig.rule(suspend("0", 130)).report("123", |_| {});
+    assert_eq!([360, 240].map(|frame| takes(&mut rig, frame)), [false, true]);
+}
+
+#[test]
+fn a_knock_for_another_term_or_setup_displaces_no_other() {
+    let mut rig = Rig::racing(10);
+    let fitting = rig.rule(suspend("7", 10)).knock_of(7, None);
+    let others = [0, 2].map(|term| Knock { term, ..fitting });
+    for knock in others.into_iter().chain([Knock { setup: Bytes::default(), ..fitting }]) {
+        assert!(!rig.takes(Message::Knock(rig.field.sign(7, knock))));
+    }
+    assert!(rig.takes(Message::Knock(rig.field.sign(7, fitting))));
 }

@@ -140,7 +140,7 @@ fn nobody_is_late_for_a_peer_that_has_finished_or_is_out_and_rejoining() {
 fn inputs_are_kept_for_fifteen_seconds_and_back_to_the_certificate_before_last() {
     let oldest = |certified| {
         let mut rig = Rig::racing(10);
-        rig.vouch("12345", checkpoint(certified, 1)).race_to(1200);
+        rig.hold("0", certified).vouch("12345", checkpoint(certified, 1)).race_to(1200);
         rig.session.streams.0[seat(1)].oldest().0
     };
     assert_eq!([120, 240, 1080].map(oldest), [FIRST_FRAME.0, 120, 300]);

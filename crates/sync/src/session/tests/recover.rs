@@ -182,7 +182,9 @@ fn a_state_that_differs_from_a_certified_one_is_repaired_once() {
 
 #[test]
 fn a_peer_that_finished_too_soon_is_repaired_and_one_that_forgot_its_vote_is_not() {
-    assert!(Rig::racing(FINISH).vouch("12345", checkpoint(2040, 9)).wants_snapshot());
+    assert!(
+        Rig::racing(FINISH).hold("0", 2040).vouch("12345", checkpoint(2040, 9)).wants_snapshot()
+    );
     assert!(Rig::racing(130).vouch("12345", checkpoint(125, 9)).wants_snapshot());
     assert!(!Rig::racing(480).vouch("12345", checkpoint(120, 9)).wants_snapshot());
 }
