@@ -4,14 +4,18 @@
 //! them and adds its own, and they are sealed again. The session never knows, and needs no switch.
 
 mod accuse;
+mod beg;
 mod claims;
 mod double_vote;
 mod equivocate;
 mod flood;
 mod forger;
+mod knocks;
 mod mail;
+mod motions;
 mod position;
 mod result;
+mod runs;
 mod silence;
 mod snapshot;
 mod votes;
@@ -27,6 +31,7 @@ use crate::plan::Plan;
 use crate::scenario::{Fault, FaultKind, Lie};
 use crate::trace::Entry;
 use forger::{Forger, author};
+use knocks::{Knocker, Trick};
 use mail::{Letter, Mail};
 
 /// Where a liar puts datagrams.
@@ -121,6 +126,16 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::DoubleVote => Box::new(double_vote::DoubleVote::new(plan.seed)),
         Lie::BadResult => Box::new(result::BadResult::default()),
         Lie::Flood => Box::new(flood::Flood::new(plan.seed.dice("flood", seat.index()))),
+        Lie::FalseFarewell => Box::new(motions::FalseFarewell::new(fault.frames())),
+        Lie::FalsePromise => Box::new(motions::FalsePromise::default()),
+        Lie::Churn => Box::new(motions::Churn::new(fault.frames())),
+        Lie::Crumbs => Box::new(runs::Crumbs::default()),
+        Lie::SignAhead => Box::new(runs::SignAhead::new(fault.frames(), None)),
+        Lie::LastGasp => Box::new(runs::SignAhead::new(fault.frames(), Some(fault.span()))),
+        Lie::ManyLives => Box::new(Knocker::new(Trick::ManyLives, fault.frames())),
+        Lie::Whisper => Box::new(Knocker::new(Trick::Whisper, fault.frames())),
+        Lie::YoYo => Box::new(Knocker::new(Trick::YoYo, 0)),
+        Lie::Beg => Box::new(beg::Beg),
     }
 }
 

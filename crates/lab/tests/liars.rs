@@ -1,6 +1,8 @@
 //! Every lie, alone and three together. In each race the checker must hold, and the traces must
 //! show that every liar really tried.
 
+#[path = "liars/attacks.rs"]
+mod attacks;
 #[path = "liars/race.rs"]
 mod race;
 

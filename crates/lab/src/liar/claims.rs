@@ -3,6 +3,7 @@
 use skidline_sync::wire::{Claim, MAX_RUN, Part, Run, Signed, Span};
 use skidline_sync::{Frame, Seat, Signature};
 
+use super::Letter;
 use super::forger::Forger;
 
 /// The newest of its own inputs that a liar's session has sent.
@@ -26,6 +27,10 @@ impl Sent {
         self.0.as_ref().map(Claim::last)
     }
 
+    pub fn claim(&self) -> Option<&Claim> {
+        self.0.as_ref()
+    }
+
     /// What says so.
     pub fn part(&self) -> Option<Part> {
         self.0.clone().map(Part::Inputs)
@@ -39,6 +44,19 @@ pub(super) fn stream_of(part: &Part) -> Option<Seat> {
         Part::Same(seat, ..) => Some(*seat),
         _ => None,
     }
+}
+
+/// Takes the inputs of `seat` out of a letter. Says whether it had any.
+pub(super) fn remove(letter: &mut Letter, seat: Seat) -> bool {
+    letter.parts.extract_if(.., |part| stream_of(part) == Some(seat)).count() > 0
+}
+
+/// A run of the liar's latest term, with no chain: `value`, for the `frames` that end at `last`.
+pub(super) fn run(last: Frame, value: u64, frames: u8, forger: &Forger) -> Part {
+    let term = forger.log.lineup().terms(forger.me).len().saturating_sub(1) as u16;
+    let spans = vec![Span { value, frames }];
+    let run = Run { term, news: 0, last, spans, anchor: Default::default() };
+    Part::Inputs(Claim { run: forger.sign(run), same: None })
 }
 
 /// What stands for a part of the liar's own stream in the one with the other button in `frame`.

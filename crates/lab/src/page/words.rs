@@ -68,6 +68,16 @@ fn lie(lie: Lie) -> &'static str {
         Lie::DoubleVote => "double votes",
         Lie::BadResult => "a forged result",
         Lie::Flood => "a flood of junk",
+        Lie::FalseFarewell => "a farewell that it never keeps",
+        Lie::FalsePromise => "false promises",
+        Lie::Churn => "ever new votes",
+        Lie::Crumbs => "a signature for every frame",
+        Lie::SignAhead => "signing far ahead",
+        Lie::LastGasp => "a last burst of inputs",
+        Lie::ManyLives => "knocks from ever new lives",
+        Lie::Whisper => "knocks that only some hear",
+        Lie::YoYo => "returning only to drop out",
+        Lie::Beg => "asking for everything",
     }
 }
 

@@ -94,6 +94,26 @@ pub enum Lie {
     BadResult,
     /// Sends the victims 5,000 packets a second, past any uplink cap.
     Flood,
+    /// Says that it will leave `frames` from now, and plays on.
+    FalseFarewell,
+    /// Votes for a ruling that names its next frame, and holds its inputs back meanwhile.
+    FalsePromise,
+    /// Keeps replacing its ballots with long ones, and its checkpoint votes with ones `frames` ahead.
+    Churn,
+    /// Signs each frame in a run of its own.
+    Crumbs,
+    /// Signs its inputs `frames` ahead of the race.
+    SignAhead,
+    /// Falls silent, and `ms` later gives the victims alone `frames` more inputs.
+    LastGasp,
+    /// Sends no inputs, and knocks with ever new lives, offering a frame `frames` ahead.
+    ManyLives,
+    /// The same with one life, and only to the victims.
+    Whisper,
+    /// Sends no inputs, but asks back in whenever it is suspended.
+    YoYo,
+    /// Claims to lack the log, a snapshot and every input, and keeps asking for them.
+    Beg,
 }
 
 /// What a killed seat finds on its disk when it comes back.
@@ -200,7 +220,7 @@ impl Fault {
         millis(self.ms.unwrap_or(if self.lie == Some(Lie::LagSwitch) { 200.0 } else { 0.0 }))
     }
 
-    /// By how many frames a liar misreports its position.
+    /// By how many frames a liar misreports its position, or runs ahead of the race.
     pub fn frames(&self) -> i32 {
         self.frames.unwrap_or(300) as i32
     }

@@ -1,0 +1,34 @@
+//! `beg`: every unsigned way of asking a peer to spend its uplink, all at once.
+
+use skidline_sync::wire::{Care, FIRST_FRAME, Held, Need, Part, PieceId, Relays};
+use skidline_sync::{PerSeat, Seats};
+
+use super::{Cheat, Letter, Turn};
+
+/// As many pieces as a peer will queue.
+const PIECES: u32 = 24;
+/// It admits to the streams only this far back, and so is sent the newest inputs as well as old ones.
+const DENIED: i32 = 100;
+
+pub(super) struct Beg;
+
+impl Cheat for Beg {
+    fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
+        letter.parts.retain(|part| !matches!(part, Part::Have(_) | Part::Digest(..)));
+        let Some(Part::Report(report)) = letter.parts.first_mut() else { return };
+        // It must hear of rulings from someone, or it would stop racing.
+        if turn.victims.contains(letter.to) {
+            report.height = 0;
+        }
+        let held = PerSeat::from_fn(|seat| (turn.forger.held[seat] - DENIED).max(FIRST_FRAME));
+        (report.held, report.need, report.care) = (Held::new(&held), Need::Snapshot, Care::Double);
+        report.relays = Relays { needed: Seats::ALL, standby: Seats::ALL };
+        (report.unanchored, report.heard) = (Seats::ALL, Seats::ALL);
+        letter.parts.push(Part::Digest(held[letter.to], Default::default()));
+        if let Some(certificate) = &turn.forger.newest_certificate {
+            let pieces = (0..PIECES).map(|index| PieceId { level: 0, index }).collect();
+            letter.parts.push(Part::Ask(certificate.body.frame, pieces));
+        }
+        turn.attempt();
+    }
+}

@@ -1,0 +1,112 @@
+//! Attacks on the protocol's own machinery: knocks, farewells, promises and the shape of runs.
+//! `journal/attacks.md` tells what each did when it was first tried.
+
+use skidline_lab::figures::Figure;
+use skidline_sync::{Change, Frame};
+
+use crate::race::{ALONE, FAR, NEAR, Race, THREE, lie, seat};
+
+const KILL: &str = "{ kind = 'kill', seats = [3], at_s = 2, for_s = 2 }";
+
+/// The race has a result, and no seat was put out or made to load unless a fault named it.
+fn assert_bystanders_unharmed(race: &Race) {
+    race.assert_finished_by_all_honest();
+    let suspended = race.rulings(Change::Suspend);
+    for bystander in race.plan.scenario.steady() {
+        assert!(suspended.iter().all(|(seat, _)| *seat != bystander), "{suspended:?}");
+        assert_eq!(race.loads(bystander), []);
+    }
+}
+
+fn survived(network: &str, seconds: u32, faults: &[&str]) -> Race {
+    let race = Race::run(network, seconds, 1, faults);
+    assert_bystanders_unharmed(&race);
+    race
+}
+
+/// Voters that had each seen another life last could not agree, and waited for each other for ever.
+#[test]
+fn ever_new_lives_block_neither_the_start_nor_the_race() {
+    let absent = "{ kind = 'absent', seats = [2] }";
+    let in_the_lobby = lie("many_lives", ALONE, "at_start = true, frames = 0");
+    let silent = lie("no_votes", ALONE, "at_start = true");
+    let race = Race::run(FAR, 8, 1, &[&in_the_lobby, &silent, absent]);
+    assert_eq!(race.ranking().last(), Some(&seat(2)));
+    survived(FAR, 8, &[&lie("many_lives", ALONE, "at_s = 1, frames = 30")]);
+}
+
+/// Each knock replaced the last before that was passed on, so half the voters waited out its window.
+#[test]
+fn knocks_that_only_some_hear_do_not_hold_up_the_result() {
+    let race = survived(FAR, 20, &[&lie("whisper", ALONE, "at_s = 1, frames = 20")]);
+    assert!(race.report.figures[Figure::ResultWaitMs] < 3000.0);
+}
+
+#[test]
+fn a_seat_that_returns_only_to_drop_out_gets_ever_fewer_chances() {
+    let race = survived(NEAR, 20, &[&lie("yo_yo", ALONE, "at_s = 1")]);
+    let returns = race.rulings(Change::Readmit);
+    assert!((2..=6).contains(&returns.len()), "{returns:?}");
+    assert!(returns.iter().filter(|(_, frame)| *frame > Frame(600)).count() <= 1, "{returns:?}");
+}
+
+#[test]
+fn neither_a_distant_farewell_nor_signing_ahead_puts_off_a_removal() {
+    for (shield, offence) in [("false_farewell", "bad_hash"), ("sign_ahead", "no_votes")] {
+        let shield = lie(shield, ALONE, "at_s = 1, frames = 600");
+        let race = survived(FAR, 8, &[&shield, &lie(offence, ALONE, "at_s = 1")]);
+        assert_eq!(race.rulings(Change::Remove), [(seat(6), Frame(360))]);
+    }
+}
+
+/// Every clock waited for the promised frame, so the stall was nobody's fault. And once the liar
+/// was out, voters that disagreed on its penalty froze the race for 3 s.
+#[test]
+fn a_promise_that_nothing_calls_for_is_no_excuse() {
+    let race = survived(FAR, 30, &[&lie("false_promise", ALONE, "at_s = 1")]);
+    let first = race.rulings(Change::Suspend).first().copied();
+    assert!(first.is_some_and(|(_, frame)| frame < Frame(120)), "{first:?}");
+    assert!(race.report.figures[Figure::FreezeMs] < 2000.0);
+}
+
+/// The victim's seal held more than the others could fetch, so it was left out of the ruling.
+#[test]
+fn a_last_burst_of_inputs_does_not_take_its_receiver_out_too() {
+    for network in [NEAR, FAR] {
+        let keys = "at_s = 1, ms = 300, frames = 3500, others = [5]";
+        survived(network, 5, &[&lie("last_gasp", ALONE, keys)]);
+    }
+}
+
+/// The backlog grew faster than it could be sent: the victim was suspended, and never caught up.
+#[test]
+fn a_signature_for_every_frame_starves_nobody() {
+    let withheld = |gang| lie("withhold", gang, "at_s = 1, others = [3]");
+    survived(NEAR, 8, &[&lie("crumbs", THREE, "at_s = 1"), &withheld(THREE)]);
+    let race =
+        survived(NEAR, 12, &[&lie("crumbs", "[1, 4]", "at_s = 1"), &withheld("[1, 4]"), KILL]);
+    assert!(race.rulings(Change::Readmit).iter().any(|(back, _)| *back == seat(3)));
+}
+
+#[test]
+fn the_shortest_runs_allowed_starve_nobody() {
+    let short = lie("sign_ahead", THREE, "at_s = 1, frames = 20");
+    survived(FAR, 8, &[&short, &lie("withhold", THREE, "at_s = 1, others = [0]")]);
+}
+
+/// They displaced the liars' true votes at the victims, who alone then stopped for a removal.
+#[test]
+fn votes_on_far_checkpoints_split_no_voters() {
+    survived(FAR, 10, &[&lie("churn", THREE, "at_s = 1")]).assert_pace_kept();
+    let race = survived(FAR, 14, &[&lie("churn", "[1, 4]", "at_s = 1"), KILL]);
+    assert_eq!(race.rulings(Change::Suspend).len(), 1, "the restarted seat drops out only once");
+}
+
+#[test]
+fn asking_for_everything_overfills_no_uplink() {
+    let keys = format!("{FAR}\ngame = {{ state_bytes = 65536 }}");
+    let race = survived(&keys, 14, &[&lie("beg", THREE, "at_s = 1")]);
+    race.assert_pace_kept();
+    assert!(race.report.figures[Figure::StallPercent] < 2.0);
+    assert!(race.report.figures[Figure::WorkMs] < 8.0);
+}
