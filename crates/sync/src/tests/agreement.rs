@@ -110,3 +110,14 @@ fn a_round_is_split_once_no_polka_can_come_of_it() {
     assert!(!split(&[("0", 0, Prevote('a')), ("2", 1, Prevote('b'))], "02"));
     assert!(!split(&[("0", 0, Prevote('a')), ("1", 0, Prevote('b'))], "0123"));
 }
+
+#[test]
+fn a_peer_prevotes_again_in_a_later_round_for_what_a_polka_backs_even_if_it_dislikes_it() {
+    let next = |proposal| {
+        let before = [("0", 0, Prevote('a')), ("123", 0, Prevote('b')), ("123", 0, GiveUp)];
+        let mut agreement = after(&before);
+        agreement.record(seat(1), 1, Prevote(proposal), ());
+        agreement.next(&Likes("a"), false)
+    };
+    assert_eq!([next('b'), next('c')], [Some(Prevote('b')), None]);
+}

@@ -242,3 +242,10 @@ fn a_peer_sits_only_for_its_own_vote_or_wish_or_a_polka() {
     assert!(sits("0", None) && sits("12345", None) && sits("", Some(Ruling::Release)));
     assert!(!sits("1234", None));
 }
+
+#[test]
+fn the_seal_of_a_seat_that_was_already_suspended_does_not_move_the_cut() {
+    let said = [("01234", sealed("7", 10)), ("5", REFUSAL), ("6", sealed("7", 20))];
+    let court = court_of("01234567", "0123457", &said);
+    assert_eq!(wish(&court, view("7", WaitedOut)), Some(suspend("7", 10)));
+}

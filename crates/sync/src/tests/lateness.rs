@@ -134,3 +134,12 @@ fn a_nuisance_is_lost_once_a_quorum_keeps_complaining_and_comes_back_on_probatio
     watcher.offend("67", 1);
     assert_eq!(watcher.lateness.complaints(), seats("7"));
 }
+
+#[test]
+fn a_far_seat_is_still_known_to_be_far_after_a_suspension() {
+    let mut watcher = Watcher::new();
+    watcher.offend("7", 4);
+    watcher.pass(20, "7", 2, "");
+    assert!(watcher.lateness.suspended(seat(7)));
+    assert_eq!(watcher.pass(1, "7", 4, "").complaints(), Seats::NONE);
+}

@@ -63,3 +63,10 @@ fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
     };
     assert_eq!([None, Some(50), Some(49)].map(ranking), [[2, 0, 1], [2, 0, 1], [1, 2, 0]]);
 }
+
+#[test]
+fn the_signed_text_is_compact_json_with_its_keys_in_order() {
+    let rulings = [remove(7, 9), Ruling::End(Outcome::Void { cheater: seat(1) })];
+    let text = r#"{"cheater":1,"outcome":"void","race":"field","removed":[7]}"#;
+    assert_eq!(result(&rulings, None, "").statement, text);
+}

@@ -94,3 +94,10 @@ fn shared_checks_remember_only_what_was_good_in_that_race() {
     assert!(!Notary::new(roster("other"), Some(checked)).check(&signed));
     assert_eq!(notary.operations(), 7);
 }
+
+#[test]
+fn a_shared_secret_is_the_same_at_both_ends_and_nobody_elses() {
+    let shared = |own, other| key(seat(own)).shared_with(&key(seat(other)).public());
+    assert_eq!(shared(1, 2), shared(2, 1));
+    assert_ne!(shared(1, 2), shared(3, 2));
+}

@@ -116,3 +116,10 @@ fn the_digest_covers_every_settled_input_and_is_kept_for_256_frames() {
     assert_eq!(timeline.digest_at(Frame(45)), Some(settled(45, 1).digest()));
     assert_eq!([44, 301].map(|frame| timeline.digest_at(Frame(frame))), [None; 2]);
 }
+
+#[test]
+fn each_frame_is_settled_with_its_own_inputs() {
+    let mut run = Run::new(99);
+    run.advance(3, 3, 2, 9);
+    assert_eq!(run.0.settled_state(), &[1, 1, 2, 2]);
+}

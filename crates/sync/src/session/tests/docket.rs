@@ -202,3 +202,35 @@ fn the_finish_waits_for_a_suspended_seat_unless_it_is_back_or_had_crossed_the_li
     assert!(finishes(Some(50), "") && finishes(None, "7"));
     assert!(!finishes(Some(51), "") && !finishes(None, ""));
 }
+
+#[test]
+fn any_life_will_do_for_a_seat_that_knocked_with_three() {
+    let accepts = |mut rig: Rig, lives, ruling| {
+        for life in 0..lives {
+            let knock = Knock { life: Bytes([0xf0 + life; _]), ..rig.knock_of(7, None) };
+            rig.hear("7", Message::Knock, knock);
+        }
+        rig.knock("123456", None).accepts(ruling)
+    };
+    for (lives, fickle) in [(2, false), (3, true)] {
+        let lobby = Rig::lobby(life(seat(0)));
+        let start = start("01234567", lobby.session.setup);
+        assert_eq!(accepts(lobby, lives, start), fickle);
+        assert_eq!(accepts(without_7(), lives, readmit(7, 120)), fickle);
+    }
+}
+
+#[test]
+fn a_penalty_holds_back_this_peers_motion_but_not_its_consent() {
+    let mut rig = suspended_with("7", 120);
+    rig.session.windows.suspend(seat(7), true);
+    assert!(rig.wish().is_none() && rig.accepts(readmit(7, 120)));
+}
+
+#[test]
+fn a_promise_is_called_for_only_by_a_seat_that_is_away_leaving_soon_or_convicted() {
+    let leaving = |frame| Rig::racing(100).farewell("7", frame).session.calls_for_a_promise();
+    assert_eq!([346, 347].map(leaving), [true, false]);
+    assert!(without_7().session.calls_for_a_promise());
+    assert!(Rig::racing(10).certify_against_7([120, 240]).session.calls_for_a_promise());
+}

@@ -138,3 +138,27 @@ fn a_knock_for_another_term_or_setup_displaces_no_other() {
     }
     assert!(rig.takes(Message::Knock(rig.field.sign(7, fitting))));
 }
+
+#[test]
+fn a_proof_is_passed_on_at_once_and_other_gossip_is_left_to_its_author() {
+    let field = Rig::racing(10).field;
+    let farewell = Message::Farewell(field.sign(2, Farewell { frame: Frame(50) }));
+    for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (farewell, false)] {
+        let (mut rig, mut packet) = (Rig::racing(10), Packet::default());
+        assert!(rig.takes(message));
+        let Session { board, links, now, .. } = &mut rig.session;
+        board.write(links.get(seat(3)).unwrap(), &mut packet, 1000, 0, now.session);
+        assert_eq!(!packet.is_empty(), at_once);
+    }
+}
+
+#[test]
+fn a_vote_for_a_ranking_longer_than_any_roster_is_not_kept() {
+    let takes = |places| {
+        let (mut rig, (frame, hash)) = (Rig::racing(10), Default::default());
+        let outcome = Outcome::Finished { frame, hash, ranking: vec![seat(1); places] };
+        let vote = rig.field.vote(Ballot::Prevote(Ruling::End(outcome)));
+        rig.takes(Message::Vote(rig.field.sign(2, vote)))
+    };
+    assert_eq!([8, 9].map(takes), [true, false]);
+}

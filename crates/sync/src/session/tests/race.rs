@@ -127,7 +127,7 @@ fn the_clock_jumps_to_where_every_other_seat_has_signed() {
 fn nobody_is_late_for_a_peer_that_has_finished_or_is_out_and_rejoining() {
     let complains = |rig: &mut Rig| {
         rig.clock_at(FINISH + 30).session.measure_lateness();
-        rig.session.lateness.complaints().contains(seat(7))
+        rig.session.lateness.doubted().contains(seat(7))
     };
     assert!(!complains(&mut Rig::racing(FINISH)));
     assert!(
@@ -156,4 +156,56 @@ fn only_an_admitted_peer_with_a_state_of_its_own_votes_on_checkpoints() {
     rig.session.recovery.rejoin();
     rig.session.vote_on_checkpoint();
     assert_eq!(rig.session.voted, Frame::START);
+}
+
+#[test]
+fn a_seats_input_is_nothing_from_its_cut_on() {
+    let mut rig = Rig::racing(0);
+    rig.rule(suspend("0", 1)).race_to(3);
+    assert_eq!(rig.session.timeline.settled_state(), &[1, 1, 0, 0]);
+}
+
+#[test]
+fn a_seat_is_lost_only_by_a_peer_that_beats_in_touch_with_a_quorum() {
+    for (in_touch, lost) in [("123", ""), ("1234", "7")] {
+        let mut rig = Rig::racing(100);
+        rig.hold("0123456", 120).clock_at(116).report(in_touch, |_| {});
+        assert_eq!([rig.session.beat(), rig.session.beat()], [true, false]);
+        assert_eq!(rig.session.lateness.lost(Seats::ALL), seats(lost));
+    }
+}
+
+#[test]
+fn the_clock_of_a_peer_that_steers_stops_soon_after_its_screen_though_inputs_keep_coming() {
+    let beyond = |settled, away| {
+        let mut rig = Rig::racing(settled);
+        let ahead = settled + 60;
+        clock_stops_at(rig.rule(suspend(away, ahead)).hold("01234567", ahead)) - settled
+    };
+    assert_eq!(beyond(100, ""), 54);
+    assert!(beyond(100, "0") > 90 && beyond(FINISH, "") > 90);
+}
+
+#[test]
+fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
+    let first = |acknowledged| {
+        let mut rig = Rig::racing(100);
+        for clock in 101..=150 {
+            let held = Held::new(&held_but(acknowledged, "", 0));
+            rig.report("1", |its| its.held = held).session.controls.read(clock as u64);
+            rig.clock_at(clock).session.sign_inputs();
+        }
+        rig.session.streams.0[seat(0)].newest().unwrap().first().0
+    };
+    assert_eq!([first(140), first(124), first(123)], [141, 125, first(155)]);
+}
+
+#[test]
+fn a_racing_peer_never_forgets_the_inputs_that_its_next_run_must_repeat() {
+    let oldest = |away| {
+        let mut rig = Rig::racing(100);
+        rig.rule(suspend(away, 106)).session.forget_inputs_before(Frame(105));
+        [0, 1].map(|of| rig.session.streams.0[seat(of)].oldest().0)
+    };
+    assert_eq!([oldest("7"), oldest("0")], [[98, 105], [105, 105]]);
 }

@@ -94,3 +94,29 @@ fn only_a_new_life_is_sent_everything_again() {
         assert_eq!(rig.session.board.is_pending(seats("1")), pending);
     }
 }
+
+#[test]
+fn no_inputs_are_taken_once_the_race_has_ended() {
+    let mut rig = Rig::racing(10);
+    rig.rule(remove(0, 50)).session.conclude();
+    let claim = rig.field.claim(2, 20, &[(1, 20)]);
+    assert_eq!(rig.send(1, Part::Inputs(claim)).held(2), 10);
+}
+
+#[test]
+fn a_clock_is_learned_only_from_a_seats_own_live_and_signed_inputs() {
+    let learns = |from: usize, anchored, backlog| {
+        let mut rig = Rig::racing(10);
+        for frame in 17..27 {
+            let held = Held::new(&held_but(frame + backlog, "", 0));
+            let link = chain(2, anchored).link(Frame(frame)).unwrap();
+            rig.report(&from.to_string(), |its| its.held = held);
+            rig.send(from, Part::Same(seat(2), Frame(frame), link)).pass(crate::pacing::FRAME);
+        }
+        let Session { clock, now, .. } = &mut rig.session;
+        clock.steer(now.session, seats("2"), 7, |_| Some(Duration::ZERO));
+        clock.in_step()
+    };
+    assert!(learns(2, 10, 0) && learns(2, 10, 63));
+    assert!(!learns(1, 10, 0) && !learns(2, 11, 0) && !learns(2, 10, 64));
+}

@@ -279,10 +279,9 @@ fn an_offer_stands_until_its_frame_has_gone_by() {
 
 #[test]
 fn an_offer_allows_for_a_clock_that_is_behind_what_most_racers_have_signed() {
-    let offer = |signed: [i32; 3], age| {
+    let offer = |[low, middle, high]: [i32; 3], age| {
         let mut rig = caught_up("07");
-        for (from, signed) in ["1", "2", "3", "7"].into_iter().zip(signed.into_iter().chain([999]))
-        {
+        for (from, signed) in [("12", low), ("3", middle), ("457", high)] {
             rig.report(from, |its| its.held = Held::new(&held_but(signed, "", 0)));
         }
         rig.knocks_in(age).unwrap().1.unwrap() - 137
@@ -303,4 +302,52 @@ fn returning_seats_take_turns_to_offer() {
         [waits("67", None), waits("7", Some(150)), waits("67", Some(150))],
         [0, 2, 4].map(Some)
     );
+}
+
+#[test]
+fn a_seat_waits_for_a_lower_one_that_has_yet_to_offer() {
+    let mut rig = caught_up("067");
+    rig.knock("6", None).session.me = seat(7);
+    let mut offers_in = |wait| {
+        rig.pass(ms(wait)).session.knock();
+        rig.session.door.latest(seat(7)).unwrap().from.is_some()
+    };
+    assert_eq!([0, 700].map(&mut offers_in), [false, true]);
+}
+
+#[test]
+fn a_repair_moves_on_to_a_newer_certificate_and_keeps_its_own_state_of_that_frame() {
+    let mut rig = Rig::racing(240);
+    let (rival, right) =
+        (rig.rival(120), Snapshot::new(Frame(240), Bytes::default(), vec![2; 241]));
+    assert_eq!(rig.clock_at(200).vouch("12345", rival).fetching(), Some(120));
+    assert_eq!(rig.vouch("12345", right.checkpoint).fetching(), Some(240));
+    assert_eq!(rig.serve(&right, 0).loads(), [(240, Repair)]);
+    assert_eq!(rig.session.streams.0[seat(1)].oldest(), FIRST_FRAME);
+    rig.session.compare_states();
+    assert_eq!(rig.session.last_divergence().map(|it| it.frame), Some(Frame(240)));
+}
+
+#[test]
+fn a_state_loaded_beyond_the_inputs_held_waits_for_no_older_ones() {
+    let (mut rig, right) = (Rig::racing(FINISH), snapshot(2040, 99));
+    rig.hold("0", 2040).vouch("12345", right.checkpoint).fetching();
+    assert_eq!((rig.serve(&right, 0).loads(), rig.held(1)), (vec![(2040, Repair)], 2040));
+}
+
+#[test]
+fn a_state_given_up_to_rejoin_is_not_reported_as_divergent() {
+    let (mut rig, right) = (Rig::racing(120), snapshot(120, 99));
+    rig.rule(suspend("0", 100)).offer("1234", Some(&right)).fetching();
+    assert_eq!(rig.serve(&right, 0).loads(), [(120, Rejoin)]);
+    rig.session.compare_states();
+    assert_eq!(rig.session.last_divergence(), None);
+}
+
+#[test]
+fn a_repair_whose_fetch_takes_two_thirds_of_an_interval_replays_instead() {
+    let mut rig = Rig::racing(200);
+    let rival = rig.rival(120);
+    assert_eq!(rig.vouch("12345", rival).loads(), []);
+    assert_eq!(rig.clock_at(201).loads(), [(-1, Repair)]);
 }

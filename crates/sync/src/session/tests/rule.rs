@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Change;
+use crate::link::gossip::Topic;
 
 fn ruled(rig: &Rig) -> Vec<(usize, Change, i32)> {
     rig.events(|event| match *event {
@@ -136,4 +137,27 @@ fn a_knock_is_passed_on_until_it_is_answered() {
     let ids = [6, 7].map(|by| knock(&mut rig, by));
     rig.rule(readmit(7, 50));
     assert_eq!(ids.map(|id| rig.session.board.has(&id)), [true, false]);
+}
+
+#[test]
+fn a_polka_is_posted_once_so_that_its_wait_before_being_passed_on_can_end() {
+    let mut rig = Rig::racing(100);
+    rig.prevote("12345", Ruling::Release).session.deliberate();
+    rig.pass(ms(100)).session.deliberate();
+    assert!(rig.session.board.may_replace(Topic::Polka(1), seat(0), rig.session.now.session));
+}
+
+#[test]
+fn a_peer_that_was_level_is_given_time_to_reach_a_ruling_by_itself() {
+    let mut rig = Rig::racing(100);
+    rig.report("1", |_| {}).report("2", |its| its.height = 0).rule(Ruling::Release);
+    let next_sent = |to| rig.session.links.get(seat(to)).unwrap().owed.ruling.0;
+    assert_eq!([1, 2].map(next_sent), [2, 0]);
+}
+
+#[test]
+fn a_seal_claims_no_input_that_the_race_has_not_come_to() {
+    let mut rig = Rig::racing(100);
+    rig.hold("2", 500).answer("12345", Answer::Seal(seal("7", 100))).session.deliberate();
+    assert_eq!(rig.session.hearing.court.own_seal().unwrap().holds[seat(2)], Frame(106));
 }
