@@ -137,8 +137,7 @@ impl<G: Game> Session<G> {
             let stream = &mut self.streams.0[seat];
             if let Some(term) = lineup.latest(seat).filter(|term| before.latest(seat) != Some(term))
             {
-                let readmitted = lineup.terms(seat).len() > before.terms(seat).len();
-                stream.cut(if readmitted { term.from } else { term.until });
+                stream.cut(term.until);
                 stream.skip_absence(seat, lineup);
             }
         }
