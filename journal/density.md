@@ -1,0 +1,74 @@
+# How many races one machine holds
+
+The aim: a metro peer within 3 times the CPU of a bare UDP peer and within 8 MB, and 400 races at once on 32 cores with a p99 stall
+of at most 0.1%. **The first two are met. The third is not: the machine holds 200.** Unless it says otherwise, figures are from an
+idle virtual machine with 32 AMD EPYC cores, at `662a19c` built with one code generation unit.
+
+## The floor
+
+`skidline race --floor` runs bare peers beside the real ones: a wake-up, one `recvmmsg` and one `sendmmsg` of seven in each frame.
+Here they take 0.45 to 0.52% of a core. A real peer, with its game, network model and trace, takes 2.6 to 2.9 times that.
+The margin is thin: races of 12 s on another, busy machine gave 2.5, 3.1 and 3.2.
+
+## Where it breaks
+
+![Stall, scheduling delay and CPU against the number of races](../docs/images/density.svg)
+
+`scripts/density.py` made [the table](data/density.tsv) and the plot, from one run of 25 s metro races at each size. In races
+that short, one missed refresh is 0.067%.
+
+| races | stall %, median | p99 | woken late ms, p99 race | cores asked for, at 1.3% a peer |
+|---|---|---|---|---|
+| 150 | 0 | 0 | 0.6 | 16 |
+| 200 | 0 | 0.068 | 1.1 | 21 |
+| 250 | 0.33 | 1.0 | 9.4 | 26 |
+| 300 | 1.4 | 2.6 | 18 | 31 |
+| 400 | 28 | 35 | 61 | 42 |
+
+Every promise held in every run, also at 400, where 25 seats were suspended for being late. From 250 on, the delay is over the
+4 ms at which `race` says that the machine was overloaded.
+
+The cause is plain CPU, not the launcher or the checker, which runs after the last race. `perf` over the whole machine at 400 gave
+40% to the kernel, about a quarter to Ed25519, and the rest to a flat profile with no function of ours over 3%. The machine keeps
+time up to about two thirds full, so 400 races need a peer of 0.65%. The floor and the signatures alone are 0.8%. That leaves
+fewer signatures (a chain for each value of a one-button input would need almost none), cheaper system calls, or 64 cores.
+
+## Tried, and not kept
+
+| | result |
+|---|---|
+| Pinning the eight peers of a race to one core, for warm caches | 3% less CPU, but they queue behind each other: p99 stall 0.34% at 200, against 0.068% |
+| Traces in memory, not on disk | the same at 200 (0.067%). In overload the worst freeze fell from 1,326 to 298 ms |
+| No address randomisation; `SCHED_BATCH` | no less CPU (on a host that was not quiet) |
+| Whole-program LTO | about 5% less CPU (same host), for a build of over two minutes |
+
+The wrong guess was that bouncing between cores made a real peer so much dearer than a simulated one. Reusing the buffers of
+datagrams was kept, but its gain is within the noise.
+
+## Memory
+
+A peer has about 1 MB of its own. The rest is code that all peers share, and the kernel maps nearly all of it whether it runs or
+not. So linking in the window and other commands took a peer from 6.7 to 8.5 MB. One code generation unit brought that to 7.4, or
+8.1 for a freshly copied program, and libraries that run only at start-up are now built for size: 7.3 and 8.0. Mind this when adding to
+the program.
+
+One real race of 30 minutes, on a busy machine and before replays were written: every promise held, and upload was 374 kbit/s.
+
+| seat 0 after | 20 s | 200 s | 10 min | 20 min | 30 min |
+|---|---|---|---|---|---|
+| resident kB | 7,544 | 7,584 | 7,600 | 7,544 | 7,496 |
+| its own kB | 992 | 1,032 | 1,048 | 1,056 | 1,072 |
+
+No seat passed 7.8 MB. The private part crept up by 28 to 40 kB after the first 200 s, under half a byte a frame. That may be
+the heap's high-water mark, but it was not traced. With replays, the first 12 minutes looked the same.
+
+## Processes against the simulator
+
+Eight races of each public scenario with the same seeds, all 56 at once. Median stall, in percent:
+
+| | metro | world | jitter | edge | wifi | dropout | beyond |
+|---|---|---|---|---|---|---|---|
+| `race` | 0 | 0.36 | 0.03 | 0.25 | 0.92 | 1.17 | 1.12 |
+| `sim` | 0 | 0.33 | 0.03 | 0.22 | 0.90 | 1.18 | 1.17 |
+
+The 0.1% that metro stalls on a busy machine is the machine's. `sim` takes 1.17 s of CPU for a race of the public mix, checked.
