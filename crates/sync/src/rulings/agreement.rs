@@ -89,6 +89,11 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.prevotes.present() | self.precommits.present() | self.given_up.present()
     }
 
+    /// The seats whose latest prevote is for `value`.
+    pub fn backers(&self, value: &V) -> Seats {
+        self.voters.filter(|seat| self.prevotes[seat].as_ref().is_some_and(|vote| vote.1 == *value))
+    }
+
     pub fn has_prevoted(&self) -> bool {
         self.prevotes[self.me].is_some()
     }

@@ -34,8 +34,13 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         }
         let lineup = session.log.lineup();
         let removal = lineup.members().iter().find_map(|seat| session.removal(seat));
-        // These bind their voters. One whose motions keep failing waits until the rest will answer.
-        let free = session.petitions.is_free(session.me, session.now.session);
+        // These bind their voters. One whose motions keep failing waits until the rest will answer,
+        // but seconds another's: or each would take its turn alone, and fail, for ever.
+        let free = |motion: &Ruling| {
+            let movers = session.hearing.court.agreement.backers(motion) & lineup.active();
+            let is_free = |seat| session.petitions.is_free(seat, session.now.session);
+            movers.with(session.me).iter().any(is_free)
+        };
         // A suspended peer has missed too much to know what can pass, so it leaves the first vote to others.
         let racing = lineup.active() & session.in_touch();
         let led = !(racing & session.hearing.court.agreement.participants()).is_empty();
@@ -47,7 +52,10 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         };
         let returning = || lineup.suspended().iter().filter(may_lead);
         let readmission = || returning().find_map(|seat| session.readmission(seat));
-        removal.or_else(readmission).filter(|_| free && in_turn).or_else(|| session.finish(false))
+        removal
+            .or_else(readmission)
+            .filter(|motion| in_turn && free(motion))
+            .or_else(|| session.finish(false))
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {
