@@ -135,6 +135,7 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::ManyLives => Box::new(Knocker::new(Trick::ManyLives, fault.frames())),
         Lie::Whisper => Box::new(Knocker::new(Trick::Whisper, fault.frames())),
         Lie::YoYo => Box::new(Knocker::new(Trick::YoYo, 0)),
+        Lie::LateVotes => Box::new(votes::LateVotes::new(fault.span())),
         Lie::Beg => Box::new(beg::Beg),
     }
 }

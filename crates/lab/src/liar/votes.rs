@@ -1,10 +1,13 @@
-//! `bad_hash` and `no_votes`: playing on, without a true word on the state.
+//! `bad_hash`, `no_votes` and `late_votes`: playing on, without a true and timely word on the state.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use skidline_sync::wire::{Checkpoint, CheckpointVote, Message, Part};
-use skidline_sync::{Hash, Seats};
+use skidline_sync::{Hash, Seats, Time};
 
 use super::forger::Forger;
-use super::{Cheat, Letter, Turn, Versions, show};
+use super::{Cheat, Letter, Turn, Versions, gossip, show};
 
 /// A vote for a state that never was. The whole gang arrives at the same one.
 pub(super) fn wrong_vote(genuine: CheckpointVote, forger: &Forger) -> Message {
@@ -46,5 +49,32 @@ impl Cheat for NoVotes {
             _ => Seats::NONE,
         };
         letter.parts.retain(|part| !signers(part).contains(turn.forger.me));
+    }
+}
+
+/// Holds each checkpoint vote back, so that voters find it missing just before it comes.
+pub(super) struct LateVotes {
+    delay: Duration,
+    held: VecDeque<(Time, Message)>,
+}
+
+impl LateVotes {
+    pub fn new(delay: Duration) -> LateVotes {
+        LateVotes { delay, held: VecDeque::new() }
+    }
+}
+
+impl Cheat for LateVotes {
+    fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
+        if matches!(genuine, Message::Checkpoint(_)) {
+            self.held.push_back((turn.now + self.delay, genuine.clone()));
+            show(versions, Seats::ALL, None);
+        }
+    }
+
+    fn act(&mut self, turn: &mut Turn) {
+        if let Some((_, vote)) = self.held.pop_front_if(|(due, _)| *due <= turn.now) {
+            turn.victims.iter().for_each(|to| turn.send(to, vec![gossip(vote.clone())]));
+        }
     }
 }

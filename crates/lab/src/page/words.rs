@@ -77,6 +77,7 @@ fn lie(lie: Lie) -> &'static str {
         Lie::ManyLives => "knocks from ever new lives",
         Lie::Whisper => "knocks that only some hear",
         Lie::YoYo => "returning only to drop out",
+        Lie::LateVotes => "voting late",
         Lie::Beg => "asking for everything",
     }
 }

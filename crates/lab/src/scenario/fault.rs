@@ -114,6 +114,8 @@ pub enum Lie {
     YoYo,
     /// Claims to lack the log, a snapshot and every input, and keeps asking for them.
     Beg,
+    /// Sends its checkpoint votes `ms` late, and only to the victims.
+    LateVotes,
 }
 
 /// What a killed seat finds on its disk when it comes back.

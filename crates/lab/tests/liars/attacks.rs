@@ -110,3 +110,38 @@ fn asking_for_everything_overfills_no_uplink() {
     assert!(race.report.figures[Figure::StallPercent] < 2.0);
     assert!(race.report.figures[Figure::WorkMs] < 8.0);
 }
+
+/// Honest voters whose motions had failed took their turns one by one, and none seconded another.
+#[test]
+fn voters_put_out_of_step_by_failed_motions_still_agree() {
+    let kill = "{ kind = 'kill', seats = [3], at_s = 4, for_s = 2 }";
+    survived(FAR, 45, &[&lie("whisper", "[1, 2]", "at_s = 1, frames = 12"), kill]);
+}
+
+#[test]
+fn votes_that_come_at_the_last_moment_stall_nobody() {
+    for ms in [2500, 2620, 2750] {
+        let race = survived(FAR, 14, &[&lie("late_votes", ALONE, &format!("at_s = 1, ms = {ms}"))]);
+        assert!(race.report.figures[Figure::StallPercent] < 1.0);
+    }
+}
+
+#[test]
+fn sealing_in_vain_is_no_excuse_for_not_voting() {
+    let race =
+        survived(FAR, 8, &[&lie("accuse", THREE, "at_s = 4"), &lie("no_votes", THREE, "at_s = 1")]);
+    assert_eq!(race.rulings(Change::Remove), [1, 4, 6].map(|liar| (seat(liar), Frame(360))));
+}
+
+#[test]
+fn equivocating_at_the_edge_of_a_term_still_leaves_proof() {
+    let at = |keys| lie("equivocate", ALONE, keys);
+    let before_the_race = vec![at("at_start = true")];
+    let before_a_cut = vec![at("at_s = 1"), lie("yo_yo", ALONE, "at_s = 1.05")];
+    let after_a_cut = vec![lie("yo_yo", ALONE, "at_s = 1, for_s = 0.3"), at("at_s = 2.1")];
+    for faults in [before_the_race, before_a_cut, after_a_cut] {
+        let race = Race::run(FAR, 8, 1, &Vec::from_iter(faults.iter().map(String::as_str)));
+        assert_eq!(race.cheater(), Some(seat(6)));
+        race.assert_one_result_at_all_honest();
+    }
+}
