@@ -1,0 +1,160 @@
+"""Runs drawn races as processes, some behind the proxy, and holds each to every promise."""
+
+import argparse
+import json
+import multiprocessing
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from itertools import islice
+from pathlib import Path
+
+from . import draw, figures, promises, spoil, wire
+from .record import Record, only
+from .rig import Rig, end_group
+
+RACES_IN_A_BATCH = 3
+
+
+def judge(checks, subject):
+    return [f"{check.__name__}: {text[:600]}" for check in checks for text in islice(check(subject), 2)]
+
+
+def tally(race):
+    """What the race really contained, so that a run in which nothing happened can be told from one that passed."""
+    seen = Counter({"outcome " + race.statement["outcome"]: 1})
+    for index, fault in enumerate(race.faults):
+        seen["fault " + fault.get("lie", fault["kind"])] += bool(race.spell(index)) or fault["kind"] == "absent"
+        seen.update("fault " + key for key in ("at_start", "at_finish") if key in fault)
+    seen.update(f"ruling {ruling['kind']} {ruling['why']}" for ruling in race.rulings)
+    seen.update("load " + load["why"] for _, load in race.honest_events("load"))
+    seen["checked settles"] = sum(len(only(events, "settle")) for _, events in race.lives)
+    seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
+    return seen
+
+
+def command(*arguments):
+    process = subprocess.Popen(
+        arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
+    )
+    try:
+        output, _ = process.communicate(timeout=400)
+    finally:
+        end_group(process)
+    return [f"`{arguments[1]}` exited with {process.returncode}: {output[:1500]}"] if process.returncode else []
+
+
+def own_tools_accept(binary, race):
+    for seat in [seat for seat in race.honest if seat in race.results][:1]:
+        yield from command(
+            binary, "verify", race.folder / f"seat-{seat}.result.json", "--roster", race.folder / "roster.json"
+        )
+        yield from command(binary, "replay", race.folder)
+
+
+def launched(binary, seed, index, count, folder):
+    """Races of one scenario under `skidline race`."""
+    scenario = draw.scenario(seed, index, proxied=False)
+    folder.mkdir()
+    (folder / "drawn.toml").write_text(draw.toml(scenario))
+    found = command(
+        binary, "race", folder / "drawn.toml", f"--races={count}", f"--seed={seed + index}", f"--out={folder / 'run'}"
+    )
+    races = [Record(folder / "run" / f"race-{number:04}") for number in range(count)]
+    for race in races:
+        found += judge(promises.CHECKS, race) + list(own_tools_accept(binary, race))
+    summary = json.loads((folder / "run" / "summary.json").read_text())["scenarios"][scenario["name"]]
+    found += [f"summary_is_true: {text}" for text in figures.summary_is_true(races, summary)]
+    return found, sum(map(tally, races), Counter({"races launched": count}))
+
+
+def proxied(binary, seed, index, _, folder):
+    """One race with none of the project's launcher or network model. The first is the one that is spoiled."""
+    rig = Rig(binary, draw.scenario(seed, index, proxied=True) if index else spoil.PROXIED, folder, seed + index)
+    rig.run()
+    race = Record(folder)
+    seen = wire.Wire(race, rig)
+    found = rig.mishaps + judge(promises.CHECKS, race) + judge(wire.CHECKS, seen) + list(own_tools_accept(binary, race))
+    counts = {"races proxied": 1, "checked datagrams": len(seen.datagrams), "checked signatures": len(seen.sightings)}
+    counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
+    if index == 0 and not found:
+        found, counts["spoiled records"] = list(spoil.unnoticed_on_the_wire(seen)), len(spoil.WIRE)
+    return found, tally(race) + Counter(counts)
+
+
+def spoiled(binary, _seed, _index, _count, folder):
+    return list(spoil.unnoticed(binary, folder)), Counter(
+        {"spoiled records": len(spoil.FOLDERS) + len(spoil.RESULTS) + 1}
+    )
+
+
+def work(job):
+    run, *arguments, folder = job
+    try:
+        found, seen = run(*arguments, folder)
+    except Exception:
+        found, seen = [traceback.format_exc()], Counter()
+    if not found:
+        shutil.rmtree(folder)
+    return folder, found, seen
+
+
+def jobs(options, out):
+    behind_proxy = max(1, options.races // 8)
+    todo = [(proxied, index, 1) for index in range(behind_proxy)]
+    left, index = options.races - behind_proxy, 0
+    while left > 0:
+        # A few scenarios run several times, so that the summary has percentiles to get wrong.
+        count = min(left, RACES_IN_A_BATCH if index % 20 == 19 else 1)
+        todo.append((launched, index, count))
+        left, index = left - count, index + 1
+    # The proxies take the most processor, so spread them over the run.
+    todo.sort(key=lambda job: job[1] * (8 if job[0] is launched else 40))
+    binary = options.binary.resolve()
+    return [(run, binary, options.seed, i, n, out / f"{run.__name__}-{i}") for run, i, n in [(spoiled, 0, 0), *todo]]
+
+
+def leave_on_signals():
+    """Leaving by an exception lets every `finally` end the processes that it started."""
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, lambda *_: sys.exit(130))
+
+
+def begin_worker():
+    leave_on_signals()
+    # Not SIG_IGN, which the peers would inherit.
+    signal.signal(signal.SIGINT, lambda *_: None)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="tools/audit/run", description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("--races", type=int, default=200, help="an eighth of them are behind the proxy")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--at-once", type=int, default=len(os.sched_getaffinity(0)) * 3 // 2)
+    options = parser.parse_args()
+    leave_on_signals()
+    out, seen, failed = Path(tempfile.mkdtemp(prefix="skidline-audit-")), Counter(), 0
+    with multiprocessing.Pool(options.at_once, begin_worker) as pool:
+        for folder, found, counts in pool.imap_unordered(work, jobs(options, out)):
+            seen += counts
+            failed += bool(found)
+            print(*(f"{folder}: {text}\n" for text in found), sep="", end="", flush=True)
+    for group in sorted({name.split()[0] for name in seen}):
+        print(
+            f"{group}:",
+            ", ".join(f"{name.split(' ', 1)[1]} {n}" for name, n in sorted(seen.items()) if name.startswith(group)),
+        )
+    print(f"{failed} runs broke a promise, and are kept in {out}" if failed else "every promise held")
+    if not failed:
+        out.rmdir()
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

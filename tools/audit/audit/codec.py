@@ -1,0 +1,177 @@
+"""The encoding of protocol.md section 1. Values have the JSON form of section 12."""
+
+from typing import Callable, NamedTuple
+
+
+class Type(NamedTuple):
+    write: Callable  # value -> bytes
+    read: Callable  # (bytes, offset) -> (value, offset). Raises ValueError or IndexError.
+
+
+def varint(bits):
+    def write(n):
+        out = bytearray()
+        while n > 127:
+            out.append(n & 127 | 128)
+            n >>= 7
+        return bytes(out) + bytes([n])
+
+    def read(data, at):
+        n = 0
+        for shift in range(0, bits, 7):
+            n |= (data[at] & 127) << shift
+            at += 1
+            if data[at - 1] < 128 and n >> bits == 0:
+                return n, at
+        raise ValueError("a varint is too long")
+
+    return Type(write, read)
+
+
+def mapped(inner, to_inner, from_inner):
+    def read(data, at):
+        value, at = inner.read(data, at)
+        return from_inner(value), at
+
+    return Type(lambda value: inner.write(to_inner(value)), read)
+
+
+def raw(n):
+    def read(data, at):
+        if at + n > len(data):
+            raise ValueError("cut short")
+        return data[at : at + n].hex(), at + n
+
+    return Type(bytes.fromhex, read)
+
+
+def row(*types):
+    def read(data, at):
+        values = []
+        for item in types:
+            value, at = item.read(data, at)
+            values.append(value)
+        return values, at
+
+    return Type(lambda values: b"".join(t.write(v) for t, v in zip(types, values, strict=True)), read)
+
+
+def struct(**fields):
+    return mapped(row(*fields.values()), lambda d: [d[name] for name in fields], lambda v: dict(zip(fields, v)))
+
+
+def vec(item):
+    def read(data, at):
+        count, at = U32.read(data, at)
+        if count > len(data):
+            raise ValueError("cut short")
+        return row(*[item] * count).read(data, at)
+
+    return Type(lambda values: U32.write(len(values)) + b"".join(map(item.write, values)), read)
+
+
+def option(item):
+    return mapped(
+        enum(none=None, some=item),
+        lambda value: "none" if value is None else {"some": value},
+        lambda value: None if value == "none" else value["some"],
+    )
+
+
+def variant(value):
+    """An enum's name and fields."""
+    return (value, None) if isinstance(value, str) else next(iter(value.items()))
+
+
+def enum(**variants):
+    names = list(variants)
+
+    def write(value):
+        name, fields = variant(value)
+        return bytes([names.index(name)]) + (variants[name].write(fields) if variants[name] else b"")
+
+    def read(data, at):
+        name = names[data[at]]
+        if not variants[name]:
+            return name, at + 1
+        fields, at = variants[name].read(data, at + 1)
+        return {name: fields}, at
+
+    return Type(write, read)
+
+
+def per_seat(item):
+    return row(*[item] * 8)
+
+
+def signed(body):
+    return struct(seat=SEAT, body=body, signature=SIGNATURE)
+
+
+U8 = Type(lambda n: bytes([n]), lambda data, at: (data[at], at + 1))
+U16, U32, U64 = varint(16), varint(32), varint(64)
+FRAME = mapped(U32, lambda n: (n << 1) ^ (n >> 31), lambda z: (z >> 1) ^ -(z & 1))
+SEAT = mapped(U8, int, range(8).index)
+TEXT = mapped(vec(U8), str.encode, lambda v: bytes(v).decode())
+HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(16)
+
+RUN = struct(term=U16, news=U32, last=FRAME, spans=vec(struct(value=U64, frames=U8)), anchor=LINK)
+CLAIM = struct(run=signed(RUN), same=option(row(U8, LINK)))
+RULING = enum(
+    start=struct(lives=per_seat(option(LIFE)), setup=HASH),
+    suspend=struct(cuts=per_seat(option(FRAME))),
+    release=None,
+    readmit=struct(seat=SEAT, life=LIFE, frame=FRAME),
+    remove=struct(
+        seat=SEAT,
+        frame=FRAME,
+        why=enum(no_show=None, late=None, returned=None, timed_out=None, divergent=None, left=None),
+    ),
+    end=enum(finished=struct(frame=FRAME, hash=HASH, ranking=vec(SEAT)), void=struct(cheater=SEAT)),
+)
+VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
+ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
+SEAL = struct(lost=U8, holds=per_seat(FRAME))
+STANCE = struct(height=U32, answer=enum(seal=SEAL, refusal=None, late_seal=SEAL))
+CHECKPOINT = struct(frame=FRAME, state=HASH, inputs=raw(16), outline=option(struct(bytes=U32, top=HASH)))
+CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32)
+KNOCK = struct(life=LIFE, attempt=U32, term=U16, setup=HASH, **{"from": option(FRAME)})
+FAREWELL = struct(frame=FRAME)
+PIECE_ID = struct(level=U8, index=U32)
+MESSAGE = enum(
+    knock=signed(KNOCK),
+    farewell=signed(FAREWELL),
+    stance=signed(STANCE),
+    vote=signed(VOTE),
+    polka=ENTRY,
+    checkpoint=signed(CHECKPOINT_VOTE),
+    proof=enum(inputs=row(CLAIM, CLAIM), stances=row(signed(STANCE), signed(STANCE))),
+    endorsement=row(SEAT, SIGNATURE),
+)
+# The report's seven one-byte fields, from `need` to `heard`, are not looked into.
+REPORT = struct(transit=raw(2), height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32))
+PART = enum(
+    report=REPORT,
+    inputs=CLAIM,
+    same=row(SEAT, FRAME, LINK),
+    digest=row(FRAME, raw(8)),
+    gossip=MESSAGE,
+    have=vec(raw(4)),
+    ruled=ENTRY,
+    offer=option(struct(body=CHECKPOINT, signatures=vec(row(SEAT, U32, SIGNATURE)))),
+    ask=row(FRAME, vec(PIECE_ID)),
+    piece=row(FRAME, PIECE_ID, vec(U8)),
+    extra=None,
+)
+INPUTS = per_seat(option(U64))
+SETUP = row(U8, U8, U16, U64, TEXT, HASH)
+
+HEADER_BYTES, TAG_BYTES = 9, 8
+
+
+def parts(datagram):
+    body, at, found = datagram[:-TAG_BYTES], HEADER_BYTES, []
+    while at < len(body):
+        part, at = PART.read(body, at)
+        found.append(part)
+    return found

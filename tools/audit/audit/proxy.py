@@ -1,0 +1,126 @@
+"""A UDP proxy on every link of one race: a bad network of its own, which keeps all that it is given."""
+
+import heapq
+import select
+import socket
+import time
+from itertools import count, permutations
+from typing import NamedTuple
+
+from nacl.signing import SigningKey
+
+from . import codec
+from .record import SEATS, SECOND
+from .signing import digest, tag
+
+LINKS = list(permutations(SEATS, 2))
+
+
+def now():
+    return time.monotonic_ns() // 1000
+
+
+class Datagram(NamedTuple):
+    t: int
+    sender: int
+    receiver: int
+    data: bytes
+
+
+def others(fault):
+    rest = [seat for seat in SEATS if seat not in fault["seats"]]
+    return fault.get("others", rest[: len(rest) // 2] if fault["kind"] == "lie" else rest)
+
+
+class Proxy:
+    def __init__(self, network, rng, binding, seeds):
+        self.network, self.rng, self.binding, self.seeds = network, rng, binding, seeds
+        self.faults = {}  # those that are on
+        self.addresses = {}  # of the peers, as learned from their datagrams
+        self.seen, self.queue, self.order = [], [], count()
+        self.sockets, self.links, self.poll = {}, {}, select.epoll()
+        for link in LINKS:
+            self.sockets[link] = end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+            end.bind(("127.0.0.1", 0))
+            end.setblocking(False)
+            self.links[end.fileno()] = link
+            self.poll.register(end, select.EPOLLIN)
+
+    def close(self):
+        for end in [self.poll, *self.sockets.values()]:
+            end.close()
+
+    def address(self, sender, receiver):
+        return "%s:%d" % self.sockets[sender, receiver].getsockname()
+
+    def turn(self):
+        """Takes in what has come, sends what is due, and sleeps a little."""
+        for descriptor, _ in self.poll.poll(0):
+            link = self.links[descriptor]
+            data, source = self.sockets[link].recvfrom(65536)
+            # Ports are reused, so a stray datagram of some other race can come.
+            if data[:1] == bytes(link[:1]) and self.authentic(data, link, source):
+                self.addresses[link[0]] = source
+                self.seen.append(Datagram(now(), *link, data))
+                self.carry(self.seen[-1])
+        while self.queue and self.queue[0][0] <= now():
+            _, _, sender, receiver, data = heapq.heappop(self.queue)
+            if receiver in self.addresses:
+                self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
+        time.sleep(0.001)
+
+    def authentic(self, data, link, source):
+        """Whatever comes from a peer's known address is its own, to be judged later."""
+        return self.addresses.get(link[0]) == source or data == self.tagged(data[: -codec.TAG_BYTES], *link)
+
+    def tagged(self, body, sender, receiver):
+        return body + tag(self.binding.link_key(self.seeds[sender], sender, receiver), body)
+
+    def carry(self, datagram):
+        t, sender, receiver, data = datagram
+        network, rng = self.network, self.rng
+        delay_ms = network["delay_ms"][network["region"][sender]][network["region"][receiver]]
+        for fault in self.faults.values():
+            outward = sender in fault["seats"] and receiver in others(fault)
+            inward = receiver in fault["seats"] and sender in others(fault)
+            direction = fault.get("direction", "both")
+            if fault["kind"] == "cut" and (outward and direction != "in" or inward and direction != "out"):
+                return
+            if fault["kind"] == "delay" and (outward or inward):
+                delay_ms += fault["ms"]
+            if fault["kind"] == "lie" and outward:
+                data = self.equivocate(datagram)
+        if rng.random() < network["loss"]:
+            return
+        if rng.random() < network["corrupt"]:
+            data = bytearray(data)
+            data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+        delays = [delay_ms + rng.uniform(0, network["jitter_ms"])]
+        if rng.random() < network["duplicate"]:
+            # Some copies come so late that they are replays, even of an earlier life.
+            delays.append(delay_ms + rng.choice([0, 30, 400, 5000]) * rng.random())
+        for delay in delays:
+            heapq.heappush(self.queue, (t + delay * SECOND / 1000, next(self.order), sender, receiver, data))
+
+    def equivocate(self, datagram):
+        """The datagram with the newest input of each of its sender's runs flipped, and signed with the real key."""
+        _, sender, receiver, data = datagram
+        parts = codec.parts(data)
+        for kind, claim in map(codec.variant, parts):
+            if kind == "inputs" and (run := claim["run"])["seat"] == sender and (start := self.start()):
+                self.binding.start = start
+                run["body"]["spans"][0]["value"] ^= 1
+                message = self.binding.signed_bytes("run", sender, run["body"])
+                run["signature"] = SigningKey(self.seeds[sender]).sign(message).signature.hex()
+        return self.tagged(data[: codec.HEADER_BYTES] + b"".join(map(codec.PART.write, parts)), sender, receiver)
+
+    def start(self):
+        """START, from the latest precommit for a start."""
+        if any(self.binding.start):
+            return self.binding.start
+        for datagram in reversed(self.seen):
+            for kind, message in map(codec.variant, codec.parts(datagram.data)):
+                vote = message.get("vote") if kind == "gossip" else None
+                if vote and vote["body"]["height"] == 0 and "precommit" in vote["body"]["ballot"]:
+                    return digest(codec.RULING.write(vote["body"]["ballot"]["precommit"]))
+        return None

@@ -1,0 +1,243 @@
+"""A race's folder as read from disk, and the facts that several checks need."""
+
+import json
+import tomllib
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
+from math import inf
+
+from .log import Invalid, verify
+from .signing import Binding, values
+
+SECOND = 1_000_000
+SEATS = range(8)
+
+
+def json_lines(path, begins_process):
+    """The lines of a file, and the numbers of those that are torn elsewhere than at a process's end."""
+    lines, misplaced, torn = [], [], None
+    for number, text in enumerate(path.read_bytes().splitlines() if path.exists() else [], 1):
+        try:
+            lines += [json.loads(text)] if text else []
+        except ValueError:
+            torn = number
+            continue
+        if torn and text:
+            misplaced += [] if begins_process(lines[-1]) else [f"{path.name}:{torn}"]
+            torn = None
+    return lines, misplaced
+
+
+def only(events, kind):
+    return [event for event in events if event["ev"] == kind]
+
+
+@dataclass
+class Stretch:
+    """What one process settled between one load and the next."""
+
+    seat: int
+    began: dict  # the `start` or `load`
+    settles: list = field(default_factory=list)
+    ended: dict = None  # the next `load`
+
+
+class Record:
+    def __init__(self, folder):
+        self.folder = folder
+        self.roster = json.loads((folder / "roster.json").read_text())
+        self.scenario = tomllib.loads((folder / "scenario.toml").read_text())
+        self.faults = self.scenario.get("fault", [])
+        self.fault_times, _ = json_lines(folder / "faults.jsonl", bool)
+        self.traces, self.replays, self.results, self.torn = [], [], {}, []
+        for seat in SEATS:
+            trace, torn = json_lines(folder / f"seat-{seat}.jsonl", lambda line: line["ev"] == "start")
+            replay, more = json_lines(folder / f"seat-{seat}.replay", lambda line: "race" in line)
+            self.traces.append(trace)
+            self.replays.append(replay)
+            self.torn += torn + more
+            if (path := folder / f"seat-{seat}.result.json").exists():
+                self.results[seat] = json.loads(path.read_text())
+
+    def named(self, *kinds):
+        """The seats of faults or lies of these kinds."""
+        return {
+            seat for fault in self.faults if {fault["kind"], fault.get("lie")} & set(kinds) for seat in fault["seats"]
+        }
+
+    @cached_property
+    def honest(self):
+        return sorted(set(SEATS) - self.named("lie", "diverge"))
+
+    @cached_property
+    def steady(self):
+        return [seat for seat in SEATS if not any(seat in fault["seats"] for fault in self.faults)]
+
+    def spell(self, index):
+        """When a fault really began and ended, or None if it never began."""
+        times = {line["on"]: line["t"] for line in self.fault_times if line["fault"] == index}
+        if True not in times:
+            return None
+        instant = self.faults[index]["kind"] in ("clock", "glitch")
+        return times[True], times[True] if instant else times.get(False, inf)
+
+    def spells(self, seat):
+        """(fault, began, ended) of each fault that befell a seat, earliest first."""
+        found = [(f, *self.spell(i)) for i, f in enumerate(self.faults) if seat in f["seats"] and self.spell(i)]
+        return sorted(found, key=lambda spell: spell[1])
+
+    @cached_property
+    def lives(self):
+        """(seat, events) of each honest process."""
+        lives = []
+        for seat in self.honest:
+            for event in self.traces[seat]:
+                if event["ev"] == "start":
+                    lives.append((seat, []))
+                lives[-1][1].append(event)
+        return lives
+
+    @cached_property
+    def stretches(self):
+        stretches = []
+        for seat, events in self.lives:
+            for event in events:
+                if event["ev"] == "load":
+                    stretches[-1].ended = event
+                if event["ev"] in ("start", "load"):
+                    stretches.append(Stretch(seat, event))
+                elif event["ev"] == "settle":
+                    stretches[-1].settles.append(event)
+        return stretches
+
+    def honest_events(self, kind):
+        return [(seat, event) for seat, events in self.lives for event in only(events, kind)]
+
+    @cached_property
+    def verdicts(self):
+        """For each seat with a result: its log, or why it is invalid."""
+        verdicts = {}
+        for seat, result in self.results.items():
+            try:
+                verdicts[seat] = verify(result, self.roster)
+            except Invalid as why:
+                verdicts[seat] = why
+        return verdicts
+
+    @cached_property
+    def log(self):
+        return next((log for log in self.verdicts.values() if not isinstance(log, Invalid)), None)
+
+    @cached_property
+    def statement(self):
+        return json.loads(self.log.statement()) if self.log else {"outcome": "no_quorum", "removed": []}
+
+    @property
+    def finished(self):
+        return self.statement["outcome"] == "finished"
+
+    @cached_property
+    def rulings(self):
+        """The longest list of rulings that an honest process reported."""
+        return max((only(events, "ruling") for _, events in self.lives), key=len, default=[])
+
+    def rulings_on(self, seat, kind):
+        return [ruling for ruling in self.rulings if (ruling["seat"], ruling["kind"]) == (seat, kind)]
+
+    def first_told(self, ruling):
+        return min(event["t"] for _, event in self.honest_events("ruling") if told(event) == told(ruling))
+
+    @cached_property
+    def terms(self):
+        """For each seat, the [first, until) in which its inputs count, by the number of the term."""
+        terms = [[[0, inf]] for _ in SEATS]
+        for ruling in self.rulings:
+            own = terms[ruling["seat"]]
+            if ruling["why"] == "no_show":
+                own.clear()
+            elif ruling["kind"] == "readmit":
+                own.append([ruling["frame"], inf])
+            elif own:
+                own[-1][1] = min(own[-1][1], ruling["frame"])
+        return terms
+
+    def term(self, seat, frame):
+        """The number of the term in which this input counts, or None."""
+        for number, (first, until) in enumerate(self.terms[seat]):
+            if first <= frame < until:
+                return number
+        return None
+
+    @cached_property
+    def headers(self):
+        return [line["race"] for seat in self.honest for line in self.replays[seat] if "race" in line]
+
+    @cached_property
+    def claims(self):
+        """Each claim in an honest replay, and whether it holds."""
+        lines = {json.dumps(line): line for seat in self.honest for line in self.replays[seat] if "claim" in line}
+        binding = lines and Binding(self.roster, bytes.fromhex(self.headers[0]["start"]))
+        return [(line["claim"], binding.claim_holds(line["claim"])) for line in lines.values()]
+
+    @cached_property
+    def signed(self):
+        """The values that the replays prove for each (seat, term, frame)."""
+        signed = defaultdict(set)
+        for claim in (claim for claim, holds in self.claims if holds):
+            for frame, value in values(claim).items():
+                signed[claim["run"]["seat"], claim["run"]["body"]["term"], frame].add(value)
+        return dict(signed)
+
+    def as_ruled(self, settle):
+        """Whether a line counts just the seats that the rulings do."""
+        return all(
+            (value is None) == (self.term(seat, settle["frame"]) is None) for seat, value in enumerate(settle["inputs"])
+        )
+
+    @cached_property
+    def standing(self):
+        """(stretch, its lines up to the first that a ruling undid)."""
+        return [
+            (s, s.settles[: next((i for i, e in enumerate(s.settles) if not self.as_ruled(e)), None)])
+            for s in self.stretches
+        ]
+
+    @cached_property
+    def history(self):
+        """The commonest standing line of each frame, among the seats whose state was never tampered with."""
+        votes, lines, glitched = defaultdict(Counter), {}, self.named("glitch")
+        for stretch, settles in self.standing:
+            for settle in settles if stretch.seat not in glitched else []:
+                votes[settle["frame"]][settle["hash"]] += 1
+                lines.setdefault((settle["frame"], settle["hash"]), settle)
+        return {frame: lines[frame, hashes.most_common(1)[0][0]] for frame, hashes in votes.items()}
+
+    @cached_property
+    def forked_at(self):
+        """The first frame for which honest seats were given different inputs by an equivocator."""
+        given = defaultdict(set)
+        for _, settle in self.honest_events("settle") if self.named("equivocate") else []:
+            for seat in self.named("equivocate"):
+                given[settle["frame"], seat] |= {settle["inputs"][seat]} - {None}
+        return min((frame for (frame, _), seen in given.items() if len(seen) > 1), default=inf)
+
+    def wrong(self, event):
+        """Whether the hash of a line differs from the history's."""
+        agreed = self.history.get(event["frame"])
+        return bool(agreed) and event["frame"] < self.forked_at and agreed["hash"] != event["hash"]
+
+    def frames_between(self, began, ended):
+        """How far the race moved in that time: a clock that stops when there is no quorum, or no processor."""
+        return sum(began <= settled < ended for settled in self.first_settled.values())
+
+    @cached_property
+    def first_settled(self):
+        times = {}
+        for _, settle in self.honest_events("settle"):
+            times[settle["frame"]] = min(settle["t"], times.get(settle["frame"], inf))
+        return times
+
+
+def told(ruling):
+    return ruling["kind"], ruling["seat"], ruling["frame"]

@@ -1,0 +1,192 @@
+"""Runs one race of `skidline peer` processes behind the proxy, with signals and disks of its own."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import suppress
+
+from . import codec, draw
+from .proxy import Proxy, now
+from .record import SEATS, SECOND
+from .signing import Binding
+
+STRACE = "strace -f --seccomp-bpf -qq -ttt -T -y -e trace=fsync,fdatasync -e signal=none -o".split()
+
+
+def end_group(process):
+    """Ends a process that was started in a session of its own, with its children."""
+    if process.returncode is None:
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def can_strace():
+    return (
+        bool(shutil.which("strace"))
+        and subprocess.run([*STRACE, os.devnull, "true"], capture_output=True).returncode == 0
+    )
+
+
+class Rig:
+    def __init__(self, binary, scenario, folder, seed):
+        self.binary, self.scenario, self.folder, self.faults = binary, scenario, folder, scenario["fault"]
+        self.rng = random.Random(seed)
+        folder.mkdir(parents=True)
+        (folder / "keys").mkdir()
+        keys = [subprocess.check_output([binary, "keygen", self.key(seat)], text=True).strip() for seat in SEATS]
+        self.seeds = [bytes.fromhex(self.key(seat).read_text()) for seat in SEATS]
+        roster = {"race": f'audit "{seed}" \\ é', "keys": keys}
+        (folder / "roster.json").write_text(json.dumps(roster))
+        (folder / "scenario.toml").write_text(draw.toml(scenario))
+        self.proxy = Proxy(scenario["network"], self.rng, Binding(roster), self.seeds)
+        steady = [seat for seat in SEATS if not any(seat in fault["seats"] for fault in self.faults)]
+        self.straced = steady[:1] if can_strace() else []
+        self.peers, self.agenda, self.mishaps = {}, [], []
+        self.disks = [[(0, {})] for _ in SEATS]  # what each had on it, and when
+        self.wall_offset = time.time_ns() // 1000 - now()
+        self.watched, self.cued = 0, set()
+
+    def key(self, seat):
+        return self.folder / "keys" / str(seat)
+
+    def data(self, seat):
+        return self.folder / f"data-{seat}"
+
+    def at(self, t, action, *arguments):
+        self.agenda.append((t, action, arguments))
+
+    def run(self):
+        try:
+            self.race()
+        finally:
+            for peer in self.peers.values():
+                end_group(peer)
+            self.proxy.close()
+        for seat in SEATS:
+            self.keep_replay(seat)
+            with suppress(FileNotFoundError):
+                shutil.copy2(self.data(seat) / "result.json", self.folder / f"seat-{seat}.result.json")
+
+    def race(self):
+        absent = {seat for fault in self.faults if fault["kind"] == "absent" for seat in fault["seats"]}
+        starts = {seat: now() + self.rng.randrange(SECOND // 2) for seat in SEATS if seat not in absent}
+        for seat, t in starts.items():
+            self.at(t, self.start, seat)
+        for index, fault in enumerate(self.faults):
+            if fault.get("at_start") or fault["kind"] == "absent":
+                self.at(max(starts.values()) + SECOND // 10, self.begin_fault, index)
+        deadline, looked = now() + (2 * self.scenario["seconds"] + 100) * SECOND, 0
+        while now() < deadline:
+            self.proxy.turn()
+            if now() - looked > SECOND / 100:
+                looked = now()
+                self.look()
+                waiting = any(action in (self.start, self.end_fault) for _, action, _ in self.agenda)
+                if not waiting and not self.running():
+                    return
+        self.mishaps.append(f"seats {self.running()} hung")
+
+    def running(self):
+        """A seat that is paused for good is not waited for."""
+        stopped = {seat for f in self.proxy.faults.values() if f["kind"] == "pause" for seat in f["seats"]}
+        return [seat for seat, peer in self.peers.items() if peer.poll() is None and seat not in stopped]
+
+    def look(self):
+        for entry in sorted((entry for entry in self.agenda if entry[0] <= now()), key=lambda entry: entry[0]):
+            self.agenda.remove(entry)
+            entry[1](*entry[2])
+        for seat, peer in list(self.peers.items()):
+            if peer.poll() is not None:
+                self.mishaps += (
+                    [f"seat {seat} exited with {peer.returncode}"] if peer.returncode not in (0, -signal.SIGINT) else []
+                )
+                del self.peers[seat]
+            if now() - self.disks[seat][-1][0] > SECOND:
+                self.disks[seat].append((now(), self.read_disk(seat)))
+        self.watch_wire()
+
+    def read_disk(self, seat):
+        files = {}
+        with suppress(FileNotFoundError):
+            for path in self.data(seat).iterdir():
+                files[path.name] = path.read_bytes()
+        return files
+
+    def watch_wire(self):
+        """Traces are written late, so faults are timed by the wire: frame 0's input, and the last checkpoint."""
+        fresh, self.watched = self.proxy.seen[self.watched :], len(self.proxy.seen)
+        for datagram in (datagram for datagram in fresh if datagram.receiver == (datagram.sender + 1) % 8):
+            for kind, part in map(codec.variant, codec.parts(datagram.data)):
+                if kind == "same" and part[1] >= 6:
+                    self.cue("at_s")
+                elif kind == "gossip" and "checkpoint" in part:
+                    frame = part["checkpoint"]["body"]["checkpoint"]["frame"]
+                    if frame % 120:
+                        self.cue("at_finish")
+
+    def cue(self, key):
+        for index, fault in enumerate(self.faults):
+            if key in fault and fault["kind"] != "absent" and key not in self.cued:
+                self.at(now() + fault.get("at_s", 0) * SECOND, self.begin_fault, index)
+        self.cued.add(key)
+
+    def start(self, seat):
+        game = self.scenario["game"]
+        command = [self.binary, "peer", "--key", self.key(seat), "--roster", self.folder / "roster.json"]
+        command += ["--data", self.data(seat), "--trace", self.folder / f"seat-{seat}.jsonl", "--listen", "127.0.0.1:0"]
+        command += [f"--seconds={self.scenario['seconds']}", f"--state-bytes={game['state_bytes']}"]
+        command += [f"--presses-per-s={game['presses_per_s']}"]
+        command += [f"--peer={other}={self.proxy.address(seat, other)}" for other in SEATS if other != seat]
+        if seat in self.straced:
+            command = [*STRACE, self.folder / f"syncs-{seat}", *command]
+        with open(self.folder / f"output-{seat}", "ab") as output:
+            self.peers[seat] = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+
+    def signal(self, seat, number):
+        if seat in self.peers:
+            self.peers[seat].send_signal(number)
+
+    def note(self, index, on):
+        with open(self.folder / "faults.jsonl", "a") as file:
+            print(json.dumps({"t": now(), "fault": index, "on": on}), file=file)
+
+    def begin_fault(self, index):
+        fault = self.proxy.faults[index] = self.faults[index]
+        self.note(index, True)
+        for seat in fault["seats"]:
+            if fault["kind"] == "kill" and seat in self.peers:
+                end_group(self.peers.pop(seat))
+                self.swap_disk(seat, fault["disk"])
+            elif fault["kind"] in ("pause", "quit"):
+                self.signal(seat, signal.SIGSTOP if fault["kind"] == "pause" else signal.SIGINT)
+        if "for_s" in fault:
+            self.at(now() + fault["for_s"] * SECOND, self.end_fault, index)
+
+    def end_fault(self, index):
+        fault = self.proxy.faults.pop(index)
+        self.note(index, False)
+        for seat in fault["seats"]:
+            still = {f["kind"] for f in self.proxy.faults.values() if seat in f["seats"]}
+            if fault["kind"] == "pause" and "pause" not in still:
+                self.signal(seat, signal.SIGCONT)
+            elif fault["kind"] == "kill" and seat not in self.peers and not still & {"kill", "quit", "absent"}:
+                self.start(seat)
+
+    def swap_disk(self, seat, disk):
+        if disk == "keep":
+            return
+        old = [files for t, files in self.disks[seat] if t <= now() - 5 * SECOND][-1] if disk == "old" else {}
+        self.keep_replay(seat)
+        shutil.rmtree(self.data(seat), ignore_errors=True)
+        self.data(seat).mkdir()
+        for name, content in old.items():
+            (self.data(seat) / name).write_bytes(content)
+
+    def keep_replay(self, seat):
+        with open(self.folder / f"seat-{seat}.replay", "ab") as file:
+            file.write(self.read_disk(seat).get("inputs.replay", b""))

@@ -1,0 +1,252 @@
+"""Spoils good records, in at least one way for each check, and demands that the check notices."""
+
+import copy
+import json
+import subprocess
+
+from . import draw, figures, promises, wire
+from .log import Invalid, verify
+from .record import SECOND, Record, only
+
+NETWORK = {"region": [0] * 8, "delay_ms": [[20]], "jitter_ms": 10, "loss": 0.02, "duplicate": 0.02, "corrupt": 0.01}
+
+
+def scenario(name, seconds, *faults):
+    return {
+        "name": name,
+        "seconds": seconds,
+        "game": {"state_bytes": 0, "presses_per_s": 3},
+        "network": NETWORK,
+        "fault": list(faults),
+    }
+
+
+def kill(seat, at_s, for_s):
+    return {"kind": "kill", "seats": [seat], "at_s": at_s, "for_s": for_s, "disk": "empty"}
+
+
+# Seat 5 rejoins, 6 diverges and 7 comes back too late. The other five are steady.
+EVENTFUL = scenario(
+    "eventful", 24, kill(5, 3.0, 2.0), {"kind": "diverge", "seats": [6], "at_s": 7.0}, kill(7, 1.0, 14.0)
+)
+VOID = scenario("void", 8, {"kind": "lie", "lie": "equivocate", "seats": [7], "at_s": 3.0})
+PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0))
+NONSENSE = "ab" * 32
+
+
+def line(race, seat, kind, index=0):
+    return only(race.traces[seat], kind)[index]
+
+
+def change(seat, kind, index=0, **fields):
+    return lambda race: line(race, seat, kind, index).update(fields)
+
+
+def drop(seat, kind, index=0):
+    return lambda race: race.traces[seat].remove(line(race, seat, kind, index))
+
+
+def everywhere(kind, which, **fields):
+    """Changes a line for all seats alike, which comparing them with one another can't notice."""
+
+    def spoil(race):
+        for event in (event for trace in race.traces for event in only(trace, kind)):
+            if which.items() <= event.items():
+                event.update(fields)
+
+    return spoil
+
+
+def flip_input(race):
+    for settle in (settle for trace in race.traces for settle in only(trace, "settle") if settle["frame"] == 50):
+        settle["inputs"][1] ^= 1
+
+
+def load_when_healthy(race):
+    settle = line(race, 0, "settle", 120)
+    race.traces[0].insert(
+        race.traces[0].index(settle) + 1, {**settle, "ev": "load", "why": "repair", "signers": [0, 1, 2, 3, 4]}
+    )
+
+
+def spare_the_divergent(race):
+    everywhere("ruling", {"seat": 6}, frame=10_000)(race)
+    for settle in (settle for trace in race.traces for settle in only(trace, "settle")):
+        settle["inputs"][6] = settle["inputs"][6] or 0
+
+
+def retime(fault, seconds):
+    def spoil(race):
+        on, off = (line for line in race.fault_times if line["fault"] == fault)
+        off["t"] = line(race, race.faults[fault]["seats"][0], "start", 1)["t"] = on["t"] + seconds * SECOND
+
+    return spoil
+
+
+def first_claim(race):
+    return next(line["claim"] for line in race.replays[0] if "claim" in line)
+
+
+FOLDERS = [
+    (promises.traces_are_in_order, EVENTFUL, drop(0, "settle", 70)),
+    (promises.traces_are_in_order, EVENTFUL, change(0, "input", 70, frame=3)),
+    (promises.states_agree, EVENTFUL, change(0, "settle", 120, hash=NONSENSE)),
+    (promises.certificates_agree, EVENTFUL, change(0, "checkpoint", signers=[0, 1, 2, 3, 3])),
+    (promises.certificates_agree, EVENTFUL, everywhere("checkpoint", {"frame": 120}, hash=NONSENSE)),
+    (promises.divergent_seats_go, EVENTFUL, spare_the_divergent),
+    (promises.removals_have_grounds, EVENTFUL, everywhere("ruling", {"seat": 6}, seat=0)),
+    (promises.removals_have_grounds, EVENTFUL, everywhere("ruling", {"why": "timed_out"}, t=8 * SECOND)),
+    (promises.rollbacks_are_shallow, EVENTFUL, change(0, "show", 30, rollback=3)),
+    (promises.rollbacks_are_shallow, EVENTFUL, change(0, "show", 30, frame=34)),
+    (promises.loads_hide_no_rollback, EVENTFUL, load_when_healthy),
+    (promises.rulings_agree, EVENTFUL, change(1, "ruling", frame=1)),
+    (promises.rulings_agree, EVENTFUL, everywhere("ruling", {"kind": "readmit"}, frame=999)),
+    (promises.inputs_are_dropped_by_ruling, EVENTFUL, change(0, "settle", 30, inputs=[None] * 8)),
+    (promises.settled_inputs_are_the_pressed_ones, EVENTFUL, flip_input),
+    (promises.replays_prove_the_inputs, EVENTFUL, flip_input),
+    (promises.replays_prove_the_inputs, EVENTFUL, lambda race: first_claim(race)["run"]["body"].update(news=9)),
+    (promises.equivocation_fails_closed, VOID, lambda race: race.faults[0].update(seats=[2])),
+    (
+        promises.equivocation_fails_closed,
+        EVENTFUL,
+        lambda race: race.signed[6, 0, 50].update({0, 1}) or race.faults[1].update(lie="equivocate"),
+    ),
+    (promises.loads_are_certified, EVENTFUL, change(5, "load", hash=NONSENSE)),
+    (promises.loads_are_certified, EVENTFUL, change(5, "load", signers=[0, 1, 2, 3])),
+    (promises.the_punctual_return, EVENTFUL, retime(2, 9)),
+    (promises.the_late_are_refused, EVENTFUL, retime(0, 13)),
+    (promises.the_removed_rank_last, EVENTFUL, lambda race: race.statement["removed"].reverse()),
+    (promises.results_verify, EVENTFUL, lambda race: race.results[1]["log"].pop(1)),
+    (promises.there_is_one_result, EVENTFUL, lambda race: race.results[1].update(statement="{}")),
+    (promises.signers_agree, EVENTFUL, change(0, "settle", -1, hash=NONSENSE)),
+    (promises.ends_are_true, EVENTFUL, lambda race: race.results.pop(0)),
+    (promises.races_end, EVENTFUL, change(0, "end", outcome="no_quorum")),
+    (promises.nobody_gives_up_early, EVENTFUL, change(0, "end", outcome="no_quorum")),
+    (promises.clocks_are_not_dragged_on, EVENTFUL, change(0, "input", -1, t=20 * SECOND)),
+    (promises.races_last_their_time, EVENTFUL, lambda race: race.scenario.update(seconds=30)),
+]
+
+
+def keep(signatures, count):
+    while len(signatures) > count:
+        signatures.popitem() if isinstance(signatures, dict) else signatures.pop()
+
+
+# Both verifiers must refuse each of these.
+RESULTS = [
+    (EVENTFUL, lambda result: keep(result["signatures"], 3)),
+    (EVENTFUL, lambda result: result["signatures"].update({"0": NONSENSE * 2})),
+    (EVENTFUL, lambda result: result.update(statement=result["statement"].replace("[7,6]", "[6,7]"))),
+    (EVENTFUL, lambda result: keep(result["log"][0]["signatures"], 5)),
+    (EVENTFUL, lambda result: result["log"][1]["signatures"].append(result["log"][1]["signatures"][0])),
+    (EVENTFUL, lambda result: result["log"][1]["body"].update(round=7)),
+    (EVENTFUL, lambda result: result["log"].pop()),
+    (VOID, lambda result: result.pop("proof")),
+    (VOID, lambda result: result["proof"].update(inputs=result["proof"]["inputs"][:1] * 2)),
+]
+
+
+def unnoticed(binary, folder):
+    """Every way in which spoiling went unnoticed, or a good record was refused."""
+    folder.mkdir()
+    for good in (EVENTFUL, VOID):
+        (path := folder / f"{good['name']}.toml").write_text(draw.toml(good))
+        subprocess.run([binary, "sim", path, "--out", folder / good["name"]], capture_output=True, check=True)
+
+    def read(good):
+        return Record(folder / good["name"] / "race-0000")
+
+    yield from (
+        f"nothing spoils {check.__name__}" for check in set(promises.CHECKS) - {check for check, _, _ in FOLDERS}
+    )
+    for race in map(read, (EVENTFUL, VOID)):
+        yield from (f"{check.__name__}: {text}" for check in promises.CHECKS for text in check(race))
+    for number, (check, good, spoil) in enumerate(FOLDERS):
+        spoil(race := read(good))
+        if not any(check(race)):
+            yield f"{check.__name__} passed spoiled record {number}"
+    for number, (good, spoil) in enumerate(RESULTS):
+        race = read(good)
+        spoil(race.results[0])
+        yield from (f"{who} passed spoiled result {number}" for who in accepters(binary, race, folder / "spoiled.json"))
+    summary = json.loads((folder / "eventful" / "summary.json").read_text())["scenarios"]["eventful"]
+    race = read(EVENTFUL)
+    for name in figures.of_race(race):
+        spoiled = copy.deepcopy(summary)
+        spoiled["figures"][name]["worst"] *= 1.02
+        if not any(name in text for text in figures.summary_is_true([race], spoiled)):
+            yield f"summary_is_true passed a wrong {name}"
+
+
+def accepters(binary, race, path):
+    path.write_text(json.dumps(race.results[0]))
+    if (
+        subprocess.run(
+            [binary, "verify", path, "--roster", race.folder / "roster.json"], capture_output=True
+        ).returncode
+        != 1
+    ):
+        yield "`skidline verify`"
+    try:
+        verify(race.results[0], race.roster)
+    except Invalid:
+        return
+    yield "log.verify"
+
+
+def resight(kind, which=lambda sighting: True, **fields):
+    """Adds a changed copy of the first sighting that fits."""
+
+    def spoil(seen):
+        sighting = next(filter(which, seen.signed(kind)))
+        body = {**sighting.body, **fields.get("body", {})}
+        seen.sightings.append(sighting._replace(**{**fields, "body": body}))
+
+    return spoil
+
+
+def rival_start(seen):
+    for sighting in seen.signed("vote"):
+        if sighting.body["height"] == 0 and "precommit" in sighting.body["ballot"]:
+            body = {**sighting.body, "ballot": {"precommit": "release"}}
+            seen.sightings.append(sighting._replace(t=sighting.t + SECOND, body=body))
+
+
+def second_input(seen):
+    claim = copy.deepcopy(seen.claims[-1])
+    claim["run"]["body"]["spans"][0]["value"] ^= 1
+    seen.claims.append(claim)
+
+
+def send(data):
+    return lambda seen: seen.datagrams.append(seen.datagrams[-1]._replace(data=data(seen)))
+
+
+WIRE = [
+    (wire.datagrams_are_well_formed, send(lambda seen: seen.datagrams[-1].data + bytes(1200))),
+    (wire.datagrams_are_well_formed, send(lambda seen: seen.datagrams[-1].data)),
+    (wire.only_good_signatures_are_sent, resight("checkpoint", body={"height": 9})),
+    (wire.one_ruling_is_decided, rival_start),
+    (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
+    (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
+    (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
+    (wire.nobody_signs_twice, resight("stance", lambda s: "seal" in s.body["answer"], body={"answer": "refusal"})),
+    (wire.settled_inputs_are_the_signed_ones, second_input),
+    (wire.certificates_were_voted, lambda seen: setattr(seen, "sightings", seen.signed("vote"))),
+    (wire.results_are_saved_before_the_end, lambda seen: seen.saved.update({0: seen.saved[0] + 60 * SECOND})),
+    (wire.results_are_saved_before_the_end, lambda seen: seen.syncs.update({0: []})),
+    (wire.uploads_are_not_understated, lambda seen: seen.datagrams.extend(seen.datagrams[1000:3000])),
+    (wire.secrets_stay_secret, send(lambda seen: seen.seeds[3])),
+    (wire.secrets_stay_secret, lambda seen: seen.outputs.update(trace=seen.keys[1, 2].hex().encode())),
+]
+
+
+def unnoticed_on_the_wire(good):
+    yield from (f"nothing spoils {check.__name__}" for check in set(wire.CHECKS) - {check for check, _ in WIRE})
+    for number, (check, spoil) in enumerate(WIRE):
+        seen = copy.copy(good)
+        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions")}
+        seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
+        spoil(seen)
+        if not any(check(seen)):
+            yield f"{check.__name__} passed spoiled record {number}"
