@@ -7,7 +7,7 @@ use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, WINDOW, begun_by, frames_in, loading_time};
 use super::{Found, certificates};
-use crate::evidence::{Befell, Evidence};
+use crate::evidence::{Befell, Evidence, Life};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
@@ -33,7 +33,9 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(&faults) {
             readmitted(race, scenario, seat, found);
         }
-        let lasting = |it: &&Befell| !quit_cut_short(it, &faults) && !mostly_in_lobby(race, it);
+        let gone = said_farewell(race, seat, &faults);
+        let lasting =
+            |it: &&Befell| (gone || !quit_cut_short(it, &faults)) && !mostly_in_lobby(race, it);
         for befell in faults.iter().filter(|befell| away_too_long(befell)).filter(lasting) {
             refused(race, scenario, seat, befell, faults.len() == 1, found);
         }
@@ -125,6 +127,16 @@ fn quit_cut_short(quit: &Befell, faults: &[Befell]) -> bool {
     let soon = told.t..told.t + too_long(quit).as_micros() as u64;
     let kills = faults.iter().filter(|befell| befell.fault.kind == FaultKind::Kill);
     kills.filter_map(|kill| kill.ended).any(|restarted| soon.contains(&restarted.t))
+}
+
+/// Whether a racing process left with nothing to keep it from being heard. No restart undoes that.
+fn said_farewell(race: &Evidence, seat: Seat, faults: &[Befell]) -> bool {
+    let left = |life: &Life| {
+        life.shows().next().is_some()
+            && life.end.is_some_and(|(_, end)| end.outcome == trace::Outcome::Left)
+    };
+    faults.iter().all(|befell| matches!(befell.fault.kind, FaultKind::Quit | FaultKind::Kill))
+        && race.lives[seat].iter().any(left)
 }
 
 /// Whether the start was held up so long that the fault ended before any window could have closed.

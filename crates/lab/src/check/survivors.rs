@@ -22,7 +22,8 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         let (admitted, ..) = life.inputs().next()?;
         let in_doubt = race.faults().any(|Befell { fault, began, .. }| {
             let kills = fault.kind == FaultKind::Kill && fault.seats.contains(seat);
-            began.is_some_and(|line| !race.same_clock(line, life) || kills && line.t > admitted)
+            let alive = |t| (admitted..ended).contains(&t);
+            began.is_some_and(|line| !race.same_clock(line, life) || kills && alive(line.t))
         });
         (!in_doubt).then_some(admitted..ended)
     };

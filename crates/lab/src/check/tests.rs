@@ -346,10 +346,20 @@ fn a_result_is_owed_exactly_while_a_quorum_stays_in_touch() {
 }
 
 #[test]
+fn a_restart_undoes_a_quit_only_if_the_seat_had_not_left() {
+    let faults = "kind='quit', seats=[3], at_s=5.0\nkind='kill', seats=[3], at_s=6.0, for_s=8.5";
+    let back = || Fixture::new(faults, &[(3, 306, Some(930))]);
+    holds(back());
+    breaks(back().insert(3, 306, vec![fixture::end(Left)]), "yet not removed");
+}
+
+#[test]
 fn a_result_is_owed_to_a_quorum_that_is_in_touch_through_relays() {
     let faults =
         "kind='kill', seats=[1,5,6], at_s=5.0\nkind='cut', seats=[0], others=[3], at_s=5.0";
     breaks(no_result(Fixture::new(faults, &[])), "the quorum {0, 2, 3, 4, 7} ended up in touch");
+    let killed_afterwards = format!("{faults}\nkind='kill', seats=[0], at_s=90.0");
+    breaks(no_result(Fixture::new(&killed_afterwards, &[])), "ended up in touch");
 }
 
 #[test]
