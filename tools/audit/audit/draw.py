@@ -8,11 +8,12 @@ LIES = (
     "double_vote bad_result flood"
 ).split()
 TROUBLES = "kill pause cut quit absent delay clock glitch diverge".split()
-ORDEALS = "late just_in_time split majority_paused majority_killed again".split()
+ORDEALS = "late just_in_time split majority_paused majority_killed again rolling shrinking finish".split()
 DECK = TROUBLES + LIES + ORDEALS
 PROXY_DECK = (
-    "kill late cut equivocate just_in_time pause split again quit majority_killed absent majority_paused delay".split()
-)
+    "kill late cut equivocate just_in_time pause split again rolling finish shrinking quit majority_killed absent "
+    "majority_paused delay"
+).split()
 
 
 def network(rng):
@@ -58,12 +59,28 @@ def ordeal(rng, kind, order):
     if kind == "again":
         gap = rng.uniform(0.6, 3)
         return [{**away, "seats": order[:1], "at_s": round(at["at_s"] + i * gap, 2), "for_s": 0.5} for i in range(4)]
+    if kind == "rolling":
+        return [
+            {"kind": "kill", "seats": [seat], "at_s": 0.5 + 2 * i, "for_s": 0.2, **disk(rng)}
+            for i, seat in enumerate(order)
+        ]
+    if kind == "shrinking":
+        gap = rng.choice([0.3, 1.5])
+        quits = [{"kind": "quit", "seats": [seat], "at_s": 1 + gap * i} for i, seat in enumerate(order[:4])]
+        return [*quits, {**away, "seats": order[4:5], "at_s": 8.0, "for_s": 1.0}]
+    if kind == "finish":
+        return [{**away, "seats": order[: rng.randint(3, 4)], "at_finish": True, "for_s": rng.choice([0.2, 3.0, 12.0])}]
     fault = {
         "late": {**away, "seats": order[: rng.randint(1, 2)], "for_s": 13.0},
         "just_in_time": {**away, "seats": order[: rng.randint(1, 3)], "for_s": 9.7},
-        "split": {"kind": "cut", "seats": order[:4], "for_s": rng.choice([0.4, 3.0, 12.0])},
+        "split": {
+            "kind": "cut",
+            "seats": order[:4],
+            **rng.choice([{"for_s": 0.4}, {"for_s": 3.0}, {"for_s": 12.0}, {}]),
+        },
         "majority_paused": {"kind": "pause", "seats": order[:5], "for_s": rng.choice([1.0, 12.0])},
-        "majority_killed": {"kind": "kill", "seats": order[: rng.randint(4, 7)], "for_s": 1.0, **disk(rng)},
+        # Six that all lose their disks can start the race again, as the threat model says.
+        "majority_killed": {"kind": "kill", "seats": order[: rng.randint(4, 5)], "for_s": 1.0, **disk(rng)},
     }[kind]
     return [fault | at]
 
@@ -81,6 +98,9 @@ def faults(rng, first, seconds, kinds):
             drawn.append({"kind": "kill", "seats": order[2:3], "at_s": seconds / 2, "for_s": 2.0, **disk(rng)})
     else:
         drawn = [trouble(rng, first, order[: min(count, 2) if first == "absent" else count], seconds)]
+    if "diverge" in kinds and rng.random() < 0.3:
+        lie = rng.choice([lie for lie in LIES if lie not in ("equivocate", "double_vote")])
+        drawn.append({"kind": "lie", "lie": lie, "seats": [rng.choice(order[:3])], **when(rng, seconds / 2)})
     # More on top, mostly overlapping, and all among three seats so that a quorum stays.
     for _ in range(rng.choice([0, 1, 1, 2])):
         kind = rng.choice([kind for kind in kinds if kind != "absent"])
@@ -95,7 +115,7 @@ def scenario(seed, index, proxied):
     rng = random.Random(f"{seed} {index} {proxied}")
     deck = PROXY_DECK if proxied else DECK
     first = deck[index % len(deck)]
-    seconds = 24 if first in ("late", "just_in_time") else rng.randint(10, 18)
+    seconds = 24 if first in ("late", "just_in_time", "rolling") else rng.randint(10, 18)
     drawn = {
         "name": first,
         "seconds": seconds,

@@ -327,12 +327,21 @@ def ends_are_true(race):
 
 def quorum_stays(race):
     """Whether enough honest processes that the log can name are never out of touch for long."""
-    gone = race.named("lie", "diverge", "kill", "quit", "absent")
+    gone = race.named("lie", "diverge", "quit", "absent")
+    # A seat that was killed counts again once its last process has signed an input.
+    last_lives = dict(race.lives)
+    for seat in race.named("kill") - gone:
+        killed = [began for fault, began, _ in race.spells(seat) if fault["kind"] == "kill"]
+        if not any(
+            event["t"] > max(killed, default=0) + SECOND / 10 for event in only(last_lives.get(seat, []), "input")
+        ):
+            gone.add(seat)
     for fault in race.faults:
         if fault["kind"] in ("pause", "cut", "delay") and fault.get("for_s", inf) > 20:
             gone |= set(fault["seats"])
     at_start = {seat for f in race.faults if f.get("at_start") or f["kind"] == "absent" for seat in f["seats"]}
-    return len(gone) <= 3 and len(gone & at_start) <= 2
+    members = set(SEATS) - {ruling["seat"] for ruling in race.rulings if ruling["kind"] == "remove"}
+    return (len(gone) <= 3 or len(members - gone) >= QUORUM[len(members)]) and len(gone & at_start) <= 2
 
 
 @check
