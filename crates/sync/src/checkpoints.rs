@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rejoin::snapshot::Outline;
-use crate::rulings::lineup::Lineup;
+use crate::rulings::lineup::{Lineup, Term};
 use crate::rulings::log::Log;
 use crate::rulings::{Height, quorum};
 use crate::signing::{Certificate, Notary, Signable, Signed};
@@ -178,7 +178,12 @@ impl Checkpoints {
             let frame = certificate.body.frame;
             let mut votes = self.votes_at(seat, frame).peekable();
             if votes.peek().is_some() {
-                return votes.any(|its| *its != certificate.body);
+                // A seat that a ruling left out had settled other inputs, and voted, in good faith.
+                let stayed = |term: &Term| term.from <= frame && frame + self.interval < term.until;
+                let answerable = |its: &Checkpoint| {
+                    its.inputs == certificate.body.inputs || lineup.terms(seat).iter().any(stayed)
+                };
+                return votes.any(|its| *its != certificate.body && answerable(its));
             }
             let raced = lineup.latest(seat).is_some_and(|term| !term.cut && term.from <= frame);
             let due = frame + VOTE_DUE.min(self.interval / 2);

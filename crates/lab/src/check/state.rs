@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skidline_sync::{Certified, Frame, Seat};
+use skidline_sync::{Certified, Frame, Seat, Seats, Why};
 
 use super::owed::{Owed, begun_by, faults_of, loading_time};
 use super::{Found, certificates};
@@ -108,12 +108,15 @@ fn sound_are_kept(race: &Evidence, owed: &Owed, found: &mut Found) {
     let Some(scenario) = race.scenario else { return };
     let repairable = owed.steady_quorum && loading_time(scenario).as_secs() < 1;
     let glitched_once = |seat| faults_of(scenario, seat).map(|f| f.kind).eq([FaultKind::Glitch]);
+    let sound = if owed.steady_quorum { owed.fit - race.unsound - race.liars } else { Seats::NONE };
     for removal in race.rulings.removals() {
         let seat = removal.seat;
         if owed.well_connected.contains(seat) {
             found.add(seat, removal.frame, "was removed, though steady and well connected");
         } else if repairable && owed.fit.contains(seat) && glitched_once(seat) {
             found.add(seat, removal.frame, "was removed for one glitch, instead of repaired");
+        } else if removal.why == Some(Why::Divergent) && sound.contains(seat) {
+            found.add(seat, removal.frame, "was removed as divergent, though its game was sound");
         }
     }
 }

@@ -234,6 +234,16 @@ fn promise_3_only_a_seat_that_dropped_out_may_leave_lines_that_do_not_stand() {
 }
 
 #[test]
+fn promise_1_a_sound_seat_is_not_divergent() {
+    let divergent = |entry: &mut Entry| {
+        if let Entry::Ruling(ruling) = entry {
+            ruling.why = Some(skidline_sync::Why::Divergent);
+        }
+    };
+    breaks(Fixture::new(GONE, &[(3, 306, None)]).edit_all(divergent), "its game was sound");
+}
+
+#[test]
 fn promise_3_rulings_agree() {
     let later = |entry: &mut Entry| {
         if let Entry::Ruling(ruling) = entry {

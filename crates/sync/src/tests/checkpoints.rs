@@ -115,6 +115,20 @@ fn two_wrong_votes_in_a_row_convict_by_the_third_checkpoint() {
 }
 
 #[test]
+fn votes_on_inputs_that_a_ruling_undid_convict_nobody() {
+    let convicts = |rulings: &[_], inputs| {
+        let field = Field::after(rulings);
+        let wrong = |frame| Checkpoint { inputs: Bytes([inputs; _]), ..checkpoint(frame, 2) };
+        let votes = |frame| [("01234", checkpoint(frame, 1)), ("7", wrong(frame))];
+        let checkpoints = after(&field, &[votes(120), votes(240)].concat());
+        checkpoints.convicts(seat(7), field.log.lineup(), Frame(0), Frame(0)).is_some()
+    };
+    let cut_twice = [suspend("7", 119), readmit(7, 227), suspend("7", 226)];
+    assert!(!convicts(&cut_twice, 1) && !convicts(&cut_twice[..2], 1));
+    assert!(convicts(&cut_twice, 0) && convicts(&[], 1));
+}
+
+#[test]
 fn silence_convicts_only_a_seat_that_raced_on_past_both_checkpoints() {
     let convicts = |interval: u16, rulings: &[_], signers, held, settled| {
         let (field, mut checkpoints) = (Field::after(rulings), Checkpoints::new(interval));
