@@ -150,7 +150,9 @@ impl<G: Game> Session<G> {
     pub(super) fn signing_limit(&self) -> Frame {
         let pressing = self.petitions.is_free(self.me, self.now.session);
         let racing = self.log.lineup().active().without(self.me).filter(|_| pressing);
-        let deadlines = racing.iter().filter_map(|seat| self.conviction(seat));
+        // No excuse counts here, or a seat could seal in vain until its third checkpoint was signed.
+        let deadlines =
+            racing.iter().filter_map(|seat| self.convicts(seat, self.held_so_far(seat)));
         deadlines
             .filter(|&frame| frame > self.signed)
             .fold(self.hearing.court.promise(), Frame::min)
@@ -167,7 +169,10 @@ impl<G: Game> Session<G> {
     fn conviction(&self, seat: Seat) -> Option<Frame> {
         // A seat that has sealed settles nothing, and so can't vote, though its inputs go on.
         let excused = self.petitions.is_catching_up(seat, self.now.session);
-        let held = if excused { Frame::START } else { self.held_so_far(seat) };
+        self.convicts(seat, if excused { Frame::START } else { self.held_so_far(seat) })
+    }
+
+    fn convicts(&self, seat: Seat, held: Frame) -> Option<Frame> {
         self.checkpoints.convicts(seat, self.log.lineup(), held, self.timeline.settled())
     }
 
