@@ -37,6 +37,11 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `vote-skipped-in-a-slow-ruling` | A checkpoint that nobody certified | Votes wait for a foregone ruling. This one took over 2 s on a swamped line, and only the newer checkpoint was then voted on | Vote on all of them; a swamped line sends every other beat |
 | `signed-past-the-third-checkpoint` | A silent voter still raced at its third checkpoint | Sealed for 4 s while inputs flowed, peers signed 170 frames past what they had settled, and so past that checkpoint before judging the second | The clock stops 54 frames past the settled one |
 | `repair-too-slow` | A seat removed for one glitch, twice in 4,000 races | Its snapshot took longer to fetch than the next checkpoint took to come, and it voted there on a state it knew to be wrong | No vote while repairing; with a third of the interval left, replay from its own last certified snapshot |
+| the same scenario, on 200 other seeds | The same, in 33 of them | That first fix had only moved the seed. Suspended voters thought the frame gone by; peers whose petitions had failed didn't wait for it; a leader could name a later one; and a suspension could cut the seat beyond it | Each closed. A peer now holds out for the third checkpoint for up to 15 s. Excusing sealers from voting was dead, and is gone |
+| `settled-forgotten-inputs` | **A restarted peer settled inputs that nobody signed** | It got a proof while fetching its snapshot, and stopped rejoining. The finish then won over the void, and it raced on from the starting state, over inputs it had already skipped | It keeps rejoining, and a frame whose inputs were skipped can't be settled at all |
+| `misled-while-suspended` | An honest seat removed as divergent | Watching while suspended, it twice voted on inputs that a ruling then dropped | Such a vote is no strike |
+| `nuisance-cascade` | Steady seats timed out | On links beyond the budget, seat after seat was suspended as a nuisance, and the last in line to return ran out of time | No nuisance is suspended if that leaves less than a quorum racing; time waiting in line isn't loading time |
+| `rival-motions` | Five in touch and no result | Two wanted one removal and three another, and each leader kept proposing its own | From round 5 leaders go through all their motions |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in

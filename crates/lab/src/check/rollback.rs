@@ -58,5 +58,11 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
     // One that is held up after signing its last input is left behind without any ruling.
     let near_the_end = race.history.reach() <= settled + CHECKPOINT;
     let straggler = why == LoadReason::Rejoin && near_the_end && !race.steady().contains(seat);
-    suspended || race.rulings.out_during(seat, settled, last) || diverged || straggler
+    // Alone against half of the seats, it can't tell that it is they who are wrong.
+    let outnumbered = why == LoadReason::Repair && 2 * race.unsound.len() >= race.seats.len();
+    outnumbered
+        || suspended
+        || race.rulings.out_during(seat, settled, last)
+        || diverged
+        || straggler
 }

@@ -72,7 +72,7 @@ pub struct Report {
     pub need: Need,
     /// What it asks the receiver to spend on this link.
     pub care: Care,
-    /// The seats that it complains of.
+    /// The seats that it complains of, or is keeping out for a penalty.
     pub late: Seats,
     pub relays: Relays,
     /// The seats whose newest run it lacks, so that their links are of no use to it.

@@ -21,6 +21,8 @@ struct Window {
     silent: Duration,
     /// Since its suspension.
     out: Duration,
+    /// Since its suspension, or since it last said that it had caught up.
+    loading: Duration,
     knocked: bool,
     expired: bool,
     penalty: Duration,
@@ -46,8 +48,9 @@ impl Windows {
             window.silent += elapsed;
             if suspended.contains(seat) {
                 window.out += elapsed;
+                window.loading += elapsed;
                 window.expired |= window.silent > self.length + TRANSIT
-                    || window.out > self.length + LOADING + window.penalty;
+                    || window.loading > self.length + LOADING + window.penalty;
             }
         }
     }
@@ -61,9 +64,15 @@ impl Windows {
         self.seats[seat].knocked = true;
     }
 
+    /// The seat has caught up. However long its readmission then takes is not its own doing.
+    pub fn heard_offer(&mut self, seat: Seat) {
+        self.seats[seat].loading = Duration::ZERO;
+    }
+
     pub fn suspend(&mut self, seat: Seat, nuisance: bool) {
         let window = &mut self.seats[seat];
         (window.out, window.knocked, window.expired) = (Duration::ZERO, false, false);
+        window.loading = Duration::ZERO;
         window.dropouts += 1;
         window.penalty = Duration::ZERO;
         if nuisance || window.dropouts > FREE_DROPOUTS {

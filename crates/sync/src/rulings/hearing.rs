@@ -129,27 +129,12 @@ pub struct Petitions {
 struct Petitioner {
     in_vain: u32,
     free_at: Time,
-    catching_up_until: Time,
 }
 
 impl Petitions {
     const FREE: u32 = 3;
     const FIRST_WAIT: Duration = Duration::from_millis(250);
     const FORGOTTEN: Duration = Duration::from_secs(10);
-    const CATCHING_UP: Duration = Duration::from_secs(1);
-
-    /// Notes that these seats are held back by their seals. One that keeps sealing in vain gains
-    /// nothing by it.
-    pub fn are_sealed(&mut self, seats: Seats, now: Time) {
-        for seat in seats.filter(|seat| self.is_free(seat, now)) {
-            self.seats[seat].catching_up_until = now + Self::CATCHING_UP;
-        }
-    }
-
-    /// Whether a seal is holding `seat` back, or was a moment ago.
-    pub fn is_catching_up(&self, seat: Seat, now: Time) -> bool {
-        now < self.seats[seat].catching_up_until
-    }
 
     pub fn is_free(&self, seat: Seat, now: Time) -> bool {
         now >= self.seats[seat].free_at

@@ -106,10 +106,13 @@ impl Lateness {
     }
 
     /// The seats to seal on, if it is time and there is a quorum to hear it. `seconded` are those that a quorum complains of.
-    pub fn lost(&self, seconded: Seats) -> Seats {
+    /// At most `spare` of them are mere nuisances.
+    pub fn lost(&self, seconded: Seats, spare: usize) -> Seats {
         // Complaints that outlast any one stall come from peers who find it a nuisance too.
         let lasting = |seat: Seat| self.seats[seat].beats_seconded > LOST - COMPLAIN + 2;
-        let ripe = (self.overdue_by(LOST) | self.nuisances().filter(lasting)) & seconded;
+        let nuisances: Seats =
+            (self.nuisances().filter(lasting) & seconded).iter().take(spare).collect();
+        let ripe = self.overdue_by(LOST) & seconded | nuisances;
         let stale = Seats::ALL.filter(|seat| self.seats[seat].beats_lost > UNSECONDED);
         let lost = ripe | (stale & self.overdue_by(LOST));
         if lost.is_empty() || self.beats_wary > 0 {

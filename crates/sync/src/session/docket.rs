@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Session;
+use crate::inputs::frontier;
 use crate::rejoin::knock::Knock;
 use crate::result::final_ranking;
 use crate::rulings::Ruling;
@@ -13,6 +14,10 @@ use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
 const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
 /// What is assumed of a link that hasn't been measured yet.
 const FARTHEST_ROUND_TRIP: Duration = Duration::from_millis(270);
+/// How long a peer stands still for the removal of a divergent seat that the others don't bring about.
+const HOLD_OUT: Duration = Duration::from_secs(15);
+/// The first round in which a leader may propose something other than its most pressing motion.
+const VARY_FROM: u32 = 5;
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
 const LAST_WORD: Duration = Duration::from_millis(1500);
@@ -32,30 +37,12 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         if !session.log.started() {
             return session.start();
         }
-        let lineup = session.log.lineup();
-        let removal = lineup.members().iter().find_map(|seat| session.removal(seat));
-        // These bind their voters. One whose motions keep failing waits until the rest will answer,
-        // but seconds another's: or each would take its turn alone, and fail, for ever.
-        let free = |motion: &Ruling| {
-            let movers = session.hearing.court.agreement.backers(motion) & lineup.active();
-            let is_free = |seat| session.petitions.is_free(seat, session.now.session);
-            movers.with(session.me).iter().any(is_free)
-        };
-        // A suspended peer has missed too much to know what can pass, so it leaves the first vote to others.
-        let racing = lineup.active() & session.in_touch();
-        let led = !(racing & session.hearing.court.agreement.participants()).is_empty();
-        let in_turn = session.is_active() || racing.is_empty() || led;
-        // Nor does one that has been away know of every penalty, as those who stayed do.
-        let may_lead = |&seat: &Seat| {
-            let witnesses = session.witnesses_of(seat) & racing;
-            led || witnesses.is_empty() || witnesses.contains(session.me)
-        };
-        let returning = || lineup.suspended().iter().filter(may_lead);
-        let readmission = || returning().find_map(|seat| session.readmission(seat));
-        removal
-            .or_else(readmission)
-            .filter(|motion| in_turn && free(motion))
-            .or_else(|| session.finish(false))
+        // Voters can differ for good on whose window has closed, or on a frame. So that the leaders
+        // don't all keep proposing what some refuse, later rounds go through the other motions too.
+        let mut motions = session.motions();
+        let round = session.hearing.court.agreement.round();
+        let turn = if round < VARY_FROM { 0 } else { round as usize };
+        Some(motions.swap_remove(turn.checked_rem(motions.len())?))
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {
@@ -77,7 +64,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
             Ruling::Remove { seat, frame, why } => {
                 let lineup = session.log.lineup();
                 let timely = match lineup.active().contains(seat) {
-                    true => session.can_promise(frame),
+                    true => session.can_promise(frame) && frame <= session.removal_due(seat),
                     false => lineup.members().contains(seat) && frame == lineup.absent_from(seat),
                 };
                 timely && session.has_grounds(seat, why)
@@ -91,6 +78,34 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 }
 
 impl<G: Game> Session<G> {
+    /// Every ruling that this peer would propose during the race, the most pressing first.
+    fn motions(&self) -> Vec<Ruling> {
+        let lineup = self.log.lineup();
+        // A suspended peer has missed too much to know what can pass, so it leaves the first vote to others.
+        let racing = lineup.active() & self.in_touch();
+        let led = !(racing & self.hearing.court.agreement.participants()).is_empty();
+        let in_turn = self.is_active() || racing.is_empty() || led;
+        // Nor does one that has been away know of every penalty, as those who stayed do.
+        let may_lead = |&seat: &Seat| {
+            let witnesses = self.witnesses_of(seat) & racing;
+            led || witnesses.is_empty() || witnesses.contains(self.me)
+        };
+        let removals = lineup.members().iter().filter_map(|seat| self.removal(seat));
+        let readmissions =
+            lineup.suspended().iter().filter(may_lead).filter_map(|seat| self.readmission(seat));
+        // These bind their voters. One whose motions keep failing waits until the rest will answer,
+        // but seconds another's: or each would take its turn alone, and fail, for ever.
+        let free = |motion: &Ruling| {
+            let movers = self.hearing.court.agreement.backers(motion) & lineup.active();
+            movers.with(self.me).iter().any(|seat| self.petitions.is_free(seat, self.now.session))
+        };
+        // The race waits for a divergent seat's removal in any case.
+        let awaited = |it: &Ruling| matches!(it, Ruling::Remove { why: Why::Divergent, .. });
+        let binding =
+            removals.chain(readmissions).filter(|it| in_turn && (free(it) || awaited(it)));
+        binding.chain(self.finish(false)).collect()
+    }
+
     /// The seat's latest knock, if it asks for its next term.
     pub(super) fn knock_of(&self, seat: Seat) -> Option<&Knock> {
         let next_term = self.log.lineup().terms(seat).len();
@@ -135,7 +150,9 @@ impl<G: Game> Session<G> {
     /// Whether this peer has yet to sign or settle `frame`, and so can promise not to.
     fn can_promise(&self, frame: Frame) -> bool {
         let due = self.clock.frame() + self.input_delay();
-        let signed = if self.is_active() { self.streams.0[self.me].held() } else { due };
+        // A suspended peer signs nothing. It goes by whether everyone else has signed the frame.
+        let everyone = || frontier(&self.streams.held(), Seats::ALL, self.log.lineup()).min(due);
+        let signed = if self.is_active() { self.streams.0[self.me].held() } else { everyone() };
         frame > signed.max(self.timeline.settled()) && frame <= self.furthest()
     }
 
@@ -148,13 +165,10 @@ impl<G: Game> Session<G> {
     /// The first frame that this peer won't sign yet: one it has promised, or the third checkpoint
     /// of a divergent seat. Rulings come one at a time, so that seat's turn may be a while off.
     pub(super) fn signing_limit(&self) -> Frame {
-        let pressing = self.petitions.is_free(self.me, self.now.session);
-        let racing = self.log.lineup().active().without(self.me).filter(|_| pressing);
-        // No excuse counts here, or a seat could seal in vain until its third checkpoint was signed.
-        let deadlines =
-            racing.iter().filter_map(|seat| self.convicts(seat, self.held_so_far(seat)));
-        deadlines
-            .filter(|&frame| frame > self.signed)
+        let racing = self.log.lineup().active().without(self.me);
+        racing
+            .iter()
+            .map(|seat| self.removal_due(seat))
             .fold(self.hearing.court.promise(), Frame::min)
     }
 
@@ -166,13 +180,15 @@ impl<G: Game> Session<G> {
         !lineup.suspended().is_empty() || lineup.active().iter().any(going)
     }
 
-    fn conviction(&self, seat: Seat) -> Option<Frame> {
-        // A seat that has sealed settles nothing, and so can't vote, though its inputs go on.
-        let excused = self.petitions.is_catching_up(seat, self.now.session);
-        self.convicts(seat, if excused { Frame::START } else { self.held_so_far(seat) })
+    /// The frame by which `seat` must be removed, while this peer can still hold out for that.
+    pub(super) fn removal_due(&self, seat: Seat) -> Frame {
+        let holds_out =
+            |&frame: &Frame| self.can_promise(frame) && self.finale.fruitless() < HOLD_OUT;
+        self.conviction(seat).filter(holds_out).unwrap_or(Frame::NEVER)
     }
 
-    fn convicts(&self, seat: Seat, held: Frame) -> Option<Frame> {
+    fn conviction(&self, seat: Seat) -> Option<Frame> {
+        let held = self.held_so_far(seat);
         self.checkpoints.convicts(seat, self.log.lineup(), held, self.timeline.settled())
     }
 
@@ -194,6 +210,9 @@ impl<G: Game> Session<G> {
         let lineup = self.log.lineup();
         let frame = if lineup.suspended().contains(seat) {
             lineup.absent_from(seat)
+        } else if why == Why::Left && self.timeline.is_over() && self.conviction(seat).is_none() {
+            // It raced to the end, and there is no frame left to remove it from.
+            return None;
         } else if let Some(farewell) = self.farewells[seat].filter(|it| self.can_promise(it.frame))
         {
             farewell.frame

@@ -80,6 +80,10 @@ impl Finale {
         self.created
     }
 
+    pub fn fruitless(&self) -> Duration {
+        self.fruitless
+    }
+
     pub fn over_since(&self) -> Option<Time> {
         self.over_since
     }

@@ -178,6 +178,9 @@ impl<G: Game> Session<G> {
             Message::Knock(Signed { seat, body, .. }) => {
                 self.door.record(seat, body);
                 self.windows.heard_knock(seat);
+                if body.from.is_some() {
+                    self.windows.heard_offer(seat);
+                }
             }
             Message::Farewell(Signed { seat, body, .. }) => self.farewells[seat] = Some(body),
             Message::Stance(stance) => {

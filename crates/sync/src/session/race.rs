@@ -201,6 +201,11 @@ impl<G: Game> Session<G> {
             .own_seal()
             .filter(|_| self.foregone.is_none())
             .map_or(Frame::NEVER, |seal| frontier(&seal.holds, Seats::ALL, lineup));
+        // Inputs that were forgotten for a snapshot are not there to be settled.
+        let settled = self.timeline.settled();
+        if Seats::ALL.iter().any(|seat| self.streams.0[seat].oldest() > settled + 1) {
+            return settled;
+        }
         frontier(&self.streams.held(), Seats::ALL, lineup).min(sealed).min(court.promise() - 1)
     }
 

@@ -146,8 +146,8 @@ impl<G: Game> Session<G> {
 
     /// Finds out whether this peer needs a snapshot, and loads one when it has it.
     pub(super) fn recover(&mut self) {
+        // The need stays: a proof that comes at the finish may yet lose to the result.
         if self.has_failed_closed() {
-            self.recovery.need = None;
             return;
         }
         self.diagnose();
@@ -361,7 +361,8 @@ impl<G: Game> Session<G> {
             self.clock.in_step() || lineup.active().is_empty() || self.routes.all_relayed(now);
         let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
         let ready = self.log.started() && !self.recovery.is_needed() && in_step && caught_up;
-        self.recovery.ready_since = ready.then_some(ready_since);
+        // A stall doesn't cost it its place in the line.
+        self.recovery.ready_since = (ready || ready_since < now).then_some(ready_since);
         let ready = ready && now - ready_since >= TURN * self.ahead_in_line().len() as u32;
         // An offer stands until its frame has gone by.
         let standing = last

@@ -1,12 +1,10 @@
 //! Taking part in rulings, and acting on them.
 
-use std::time::Duration;
-
 use super::Session;
 use super::docket::Docket;
 use crate::link::gossip::{Message, Topic};
 use crate::rulings::Ruling;
-use crate::rulings::court::{Patience, Say, View};
+use crate::rulings::court::{Say, View};
 use crate::rulings::hearing::Hearing;
 use crate::rulings::log::{Entry, Vote};
 use crate::rulings::seals::{Answer, Stance};
@@ -32,10 +30,6 @@ impl<G: Game> Session<G> {
         }
         let now = self.now.session;
         self.hearing.watch(now, &self.petitions);
-        // In a hearing that is over quickly, nobody falls behind with a vote.
-        if self.hearing.patience(now, Duration::ZERO) > Patience::Waiting {
-            self.petitions.are_sealed(self.hearing.court.seals.sealers(), now);
-        }
         let round_trip = self.links.longest_round_trip(now);
         let mut view = View {
             held: self.streams.held(),
@@ -84,7 +78,13 @@ impl<G: Game> Session<G> {
         if self.lateness.complaints().is_empty() || self.has_failed_closed() {
             return Seats::NONE;
         }
-        self.lateness.lost(self.seconded())
+        // A mere nuisance isn't worth standing still for until the others will answer, nor worth
+        // leaving fewer than a quorum in the race.
+        let free = self.petitions.is_free(self.me, self.now.session);
+        let spare = self.log.lineup().active().len().saturating_sub(self.log.quorum());
+        // Cutting a divergent seat could let inputs count beyond the frame that it must be out by.
+        let lost = self.lateness.lost(self.seconded(), if free { spare } else { 0 });
+        lost.filter(|seat| self.streams.0[seat].held() + 1 < self.removal_due(seat))
     }
 
     fn say(&mut self, say: Say) {

@@ -134,7 +134,7 @@ impl<G: Game> Session<G> {
     }
 
     fn report(&self) -> Report {
-        let need = match (self.ending(), self.recovery.is_needed()) {
+        let need = match (self.ending(), self.recovery.is_needed() && !self.has_failed_closed()) {
             (Some(_), _) => Need::Nothing,
             (None, true) => Need::Snapshot,
             (None, false) => Need::Inputs,

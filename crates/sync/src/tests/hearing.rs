@@ -101,12 +101,3 @@ fn petitions_in_vain_wait_ever_longer_until_they_are_forgotten() {
         assert_turns_at(now, |now| hearing.obliging(now));
     }
 }
-
-#[test]
-fn a_seal_excuses_a_seat_for_a_second_unless_it_keeps_sealing_in_vain() {
-    let mut petitions = Petitions::default();
-    (0..3).for_each(|_| petitions.were_in_vain(seats("2"), at(1000)));
-    petitions.are_sealed(seats("12"), at(1000));
-    assert_turns_at(at(2000), |now| !petitions.is_catching_up(seat(1), now));
-    assert!(!petitions.is_catching_up(seat(2), at(1000)));
-}

@@ -37,7 +37,7 @@ fn a_seat_is_doubted_then_complained_of_then_lost() {
     };
     assert_eq!(first(Lateness::doubted), Some(2));
     assert_eq!(first(Lateness::complaints), Some(6));
-    assert_eq!(first(|lateness| lateness.lost(Seats::ALL)), Some(14));
+    assert_eq!(first(|lateness| lateness.lost(Seats::ALL, 3)), Some(14));
 }
 
 #[test]
@@ -46,7 +46,7 @@ fn a_seat_that_is_nearly_lost_goes_into_the_same_seal() {
         let (mut watcher, mut held) = (Watcher::new(), held_but(100, "7", 80));
         held[seat(6)] = Frame(100 - overdue);
         watcher.lateness.measure(Frame(100), &held, watcher.field.log.lineup());
-        watcher.lateness.lost(seats("7"))
+        watcher.lateness.lost(seats("7"), 3)
     };
     assert_eq!([9, 10].map(lost), ["7", "67"].map(seats));
 }
@@ -66,17 +66,17 @@ fn a_seat_that_owes_nothing_is_never_late() {
 #[test]
 fn without_a_quorums_complaints_it_takes_a_second_more() {
     let mut watcher = Watcher::new();
-    assert_eq!(watcher.pass(60, "7", 14, "").lost(Seats::NONE), Seats::NONE);
-    assert_eq!(watcher.pass(1, "7", 14, "").lost(Seats::NONE), seats("7"));
-    assert_eq!(watcher.pass(0, "7", 13, "").lost(Seats::NONE), Seats::NONE);
+    assert_eq!(watcher.pass(60, "7", 14, "").lost(Seats::NONE, 3), Seats::NONE);
+    assert_eq!(watcher.pass(1, "7", 14, "").lost(Seats::NONE, 3), seats("7"));
+    assert_eq!(watcher.pass(0, "7", 13, "").lost(Seats::NONE, 3), Seats::NONE);
 }
 
 #[test]
 fn nobody_is_lost_just_after_a_quorum_comes_back() {
     let mut watcher = Watcher::new();
     watcher.lateness.beat(watcher.field.log.lineup(), false, Seats::NONE);
-    assert_eq!(watcher.pass(39, "7", 14, "").lost(Seats::ALL), Seats::NONE);
-    assert_eq!(watcher.pass(1, "7", 14, "").lost(Seats::ALL), seats("7"));
+    assert_eq!(watcher.pass(39, "7", 14, "").lost(Seats::ALL, 3), Seats::NONE);
+    assert_eq!(watcher.pass(1, "7", 14, "").lost(Seats::ALL, 3), seats("7"));
 }
 
 #[test]
@@ -121,11 +121,11 @@ fn the_worst_record_stops_being_a_nuisance_in_five_seconds() {
 fn a_nuisance_is_lost_once_a_quorum_keeps_complaining_and_comes_back_on_probation() {
     let mut watcher = Watcher::new();
     watcher.offend("7", 4);
-    assert_eq!(watcher.pass(10, "", 0, "67").lost(seats("67")), Seats::NONE);
-    assert_eq!(watcher.pass(1, "", 0, "67").lost(seats("67")), seats("7"));
+    assert_eq!(watcher.pass(10, "", 0, "67").lost(seats("67"), 3), Seats::NONE);
+    assert_eq!(watcher.pass(1, "", 0, "67").lost(seats("67"), 3), seats("7"));
     let late_too = watcher.pass(0, "7", 14, "");
     assert_eq!(
-        [late_too.complaints(), late_too.doubted(), late_too.lost(seats("7"))],
+        [late_too.complaints(), late_too.doubted(), late_too.lost(seats("7"), 3)],
         [seats("7"); 3]
     );
 

@@ -77,7 +77,7 @@ fn a_ruling_names_only_a_frame_that_is_unsigned_and_not_far_ahead() {
     assert_eq!(accepted(&rig, [106, 107, 346, 347]), [false, true, true, false]);
     assert_eq!(accepted(rig.hold("0", 110), [110, 111, 346, 347]), [false, true, true, false]);
     assert_eq!(
-        accepted(&suspended_with("07", 0), [106, 107, 346, 347]),
+        accepted(&suspended_with("07", 0), [100, 101, 346, 347]),
         [false, true, true, false]
     );
     let mut cut_late = Rig::racing(100);

@@ -171,7 +171,7 @@ fn a_seat_is_lost_only_by_a_peer_that_beats_in_touch_with_a_quorum() {
         let mut rig = Rig::racing(100);
         rig.hold("0123456", 120).clock_at(116).report(in_touch, |_| {});
         assert_eq!([rig.session.beat(), rig.session.beat()], [true, false]);
-        assert_eq!(rig.session.lateness.lost(Seats::ALL), seats(lost));
+        assert_eq!(rig.session.lateness.lost(Seats::ALL, 3), seats(lost));
     }
 }
 

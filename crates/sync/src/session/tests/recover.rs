@@ -119,7 +119,9 @@ fn nothing_is_loaded_by_a_seat_still_racing_or_from_a_start_with_other_settings(
 
     let mut rig = Rig::lobby(REBORN);
     assert_eq!(rig.rule(start("1234567", Bytes::default())).offer("1234", None).loads(), []);
-    assert!(!Rig::restarted().expose(2).wants_snapshot());
+    // A proof stops the loading, but the state is still of no use should the race finish after all.
+    let mut halted = Rig::restarted();
+    assert!(halted.expose(2).loads().is_empty() && halted.session.recovery.is_rejoining());
 }
 
 #[test]

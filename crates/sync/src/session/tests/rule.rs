@@ -98,16 +98,6 @@ fn a_seal_is_not_refused_while_this_peer_or_a_quorum_has_doubts() {
 }
 
 #[test]
-fn only_a_long_hearing_excuses_its_sealers_from_voting_on_checkpoints() {
-    let mut rig = Rig::racing(100);
-    rig.answer("1", Answer::Seal(seal("7", 100)));
-    for (wait, excused) in [(0, false), (399, false), (1, true)] {
-        rig.pass(ms(wait)).session.deliberate();
-        assert_eq!(rig.session.petitions.is_catching_up(seat(1), rig.session.now.session), excused);
-    }
-}
-
-#[test]
 fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_on_the_board() {
     let mut rig = Rig::racing(100);
     rig.prevote("12345", Ruling::Release).session.deliberate();
