@@ -73,6 +73,11 @@ impl<G: Game> Session<G> {
         lineup.streaming().filter(|seat| complaints[seat] >= lineup.quorum())
     }
 
+    /// How much of a stream a seal may name: never the frame that a divergent seat must be out by.
+    fn sealable(&self, seat: Seat) -> Frame {
+        self.held_so_far(seat).min(self.removal_due(seat) - 1)
+    }
+
     /// The seats to seal on.
     fn lost(&self) -> Seats {
         if self.lateness.complaints().is_empty() || self.has_failed_closed() {
@@ -82,9 +87,7 @@ impl<G: Game> Session<G> {
         // leaving fewer than a quorum in the race.
         let free = self.petitions.is_free(self.me, self.now.session);
         let spare = self.log.lineup().active().len().saturating_sub(self.log.quorum());
-        // Cutting a divergent seat could let inputs count beyond the frame that it must be out by.
-        let lost = self.lateness.lost(self.seconded(), if free { spare } else { 0 });
-        lost.filter(|seat| self.streams.0[seat].held() + 1 < self.removal_due(seat))
+        self.lateness.lost(self.seconded(), if free { spare } else { 0 })
     }
 
     fn say(&mut self, say: Say) {
@@ -92,7 +95,7 @@ impl<G: Game> Session<G> {
         self.publish(match say {
             Say::Answer(mut answer) => {
                 if let Answer::Seal(seal) | Answer::LateSeal(seal) = &mut answer {
-                    seal.holds = PerSeat::from_fn(|seat| self.held_so_far(seat));
+                    seal.holds = PerSeat::from_fn(|seat| self.sealable(seat));
                 }
                 Message::Stance(notary.sign(key, self.me, Stance { height, answer }))
             }
