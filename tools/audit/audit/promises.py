@@ -204,7 +204,11 @@ def equivocation_fails_closed(race):
     for (seat, _, frame), signed in race.signed.items() if race.finished else []:
         if len(signed) > 1 and frame < race.statement["frame"] - INTERVAL:
             yield f"the race finished, though honest seats held two inputs of seat {seat} for frame {frame}"
-    if "cheater" in race.statement and race.statement["cheater"] not in race.named("equivocate", "double_vote"):
+    guilty = race.named("equivocate", "double_vote")
+    # An accuser signs seals of its own, which can contradict those of its real session.
+    if all("stances" in race.results[seat].get("proof", {}) for seat in race.honest if seat in race.results):
+        guilty |= race.named("accuse")
+    if "cheater" in race.statement and race.statement["cheater"] not in guilty:
         yield f"seat {race.statement['cheater']} was framed"
 
 

@@ -106,6 +106,7 @@ FOLDERS = [
     (promises.replays_prove_the_inputs, EVENTFUL, flip_input),
     (promises.replays_prove_the_inputs, EVENTFUL, lambda race: first_claim(race)["run"]["body"].update(news=9)),
     (promises.equivocation_fails_closed, VOID, lambda race: race.faults[0].update(seats=[2])),
+    (promises.equivocation_fails_closed, VOID, lambda race: race.faults[0].update(lie="accuse")),
     (
         promises.equivocation_fails_closed,
         EVENTFUL,
