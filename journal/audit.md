@@ -1,0 +1,106 @@
+# The audit
+
+`skidline check` was written beside the system, with knowledge of how it works. `tools/audit` is a second checker,
+written in Python from the documents alone, before its author had read any of the source. It has its own encoding,
+libsodium's Ed25519, its own scenarios, and for an eighth of the races its own launcher and network.
+
+```sh
+tools/audit/run [--races 200] [--seed 1] target/release/skidline
+```
+
+That took 108 s on 32 busy cores. It exits with 1 on any violation, and keeps the folders of those races.
+
+- **Launched races** run under `skidline race`, on scenarios from `draw.py`: every fault and lie, overlapping, at the
+  start and at the finish; returns after 9.7 s and 13 s; 4–4 splits; majorities paused or killed; all eight restarted in
+  turn; and races that shrink to four.
+- **Proxied races** are plain `skidline peer` processes, with a proxy on all 56 links. It delays, loses, reorders,
+  duplicates, replays, corrupts and cuts, and equivocates with a seat's real key. `rig.py` sends the signals and swaps
+  the disks. Every datagram is kept and decoded, and one peer runs under `strace` where there is one.
+- **Every run spoils good records** in 58 ways, at least one for each check, and fails if one goes unnoticed. That
+  caught a check of ours that passed when a vote was missing altogether.
+
+## Promises and evidence
+
+The checks are functions in `promises.py` (P), `wire.py` (W, proxied races only) and `figures.py` (F).
+
+| promise | made in | check | finding |
+|---|---|---|---|
+| All honest seats have one state in every frame; a repair ends a glitch | promise 1 | P `states_agree` | 4 |
+| A certificate has a quorum, the agreed hash, and votes that were really cast on the digest of the settled inputs | promise 1, protocol 10 | P `certificates_agree`, W `certificates_were_voted` | |
+| A seat that stays divergent is out by the third checkpoint | promise 1 | P `divergent_seats_go` | **2** |
+| No steady seat is removed, and no honest one without grounds | promise 1, threat model | P `removals_have_grounds` | **1** |
+| No rollback or guess is deeper than 2 frames | promise 2 | P `rollbacks_are_shallow` | |
+| Only a suspended or divergent seat gives up settled frames | architecture | P `loads_hide_no_rollback` | |
+| Settled inputs are the ones pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | |
+| Equivocation voids the race with proof, and nobody is framed | promise 3, threat model | P `equivocation_fails_closed` | |
+| Only a ruling drops an input, and all have the same rulings | promise 3 | P `inputs_are_dropped_by_ruling`, `rulings_agree`, W `one_ruling_is_decided` | |
+| Only a certified snapshot is loaded | promise 4 | P `loads_are_certified` | 4 |
+| Back within 10 s is readmitted; later is removed and ranked last | promise 4 | P `the_punctual_return`, `the_late_are_refused`, `the_removed_rank_last` | **1** |
+| A restarted life signs no input and casts no vote before its readmission | protocol 6 | W `only_admitted_lives_sign` | |
+| No honest seat signs two votes, stances or checkpoints for one place | protocol 7, 8, 10 | W `nobody_signs_twice` | |
+| A result, its log and its proof verify from the roster; `verify` refuses spoiled ones | promise 5, protocol 12 | P `results_verify`, `spoil.RESULTS` | |
+| There is one result, and each signer had that state | promise 5 | P `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
+| The replay, the result and its folder are synced before `end` | protocol 12, formats | W `results_are_saved_before_the_end` | |
+| Replays prove every input that counts, and `replay` confirms the result | formats | P `replays_prove_the_inputs`, `own_tools_accept` | |
+| A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
+| Liars can't hurry the clock | threat model | P `clocks_are_not_dragged_on` | |
+| Datagrams have at most 1,200 bytes, parse, and have good tags and rising stamps | protocol 3 | W `datagrams_are_well_formed` | |
+| No bad signature is passed on | protocol 3 | W `only_good_signatures_are_sent` | |
+| No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
+| Traces are in order, and a race lasts its `seconds` | formats | P `traces_are_in_order`, `races_last_their_time` | |
+| The summary's figures follow from the traces, and uploads aren't understated | formats | F `summary_is_true`, W `uploads_are_not_understated` | |
+
+**Not checked here:** bounds on memory and work (`fuzz/` has those); the game's own ranking and who had crossed the line
+(left to `skidline replay`); that liars can't *slow* the clock, and the smoothness targets, since a busy machine does
+that too; that a refused peer is told; `rejoin_ms` in races with several faults; races of fewer than eight; the NAT
+transport and the C interface. The proxy tells one lie. The others are the project's own liars.
+
+## Runs
+
+| seed | races (proxied) | code | violations |
+|---|---|---|---|
+| 1 | 200 (25) | before the fixes | 3 races, all from the two gaps of finding 4 |
+| 2 | 400 (50) | before | none |
+| 3 | 500 (62) | before; from here on with rolling restarts, shrinking races and mixed lies | none |
+| 1 | 200 (25) | before | 1 race: finding 1 |
+| 1 | 200 (25) | `8f0ca2b` | none, in 1.17 million `settle` lines, 1.55 million datagrams and 1,399 results |
+| 4 | 200 (25) | `8f0ca2b` | 1 race, wrongly: an `accuse` liar really had signed two seals for one height, and the check allowed only other liars to be named. It now allows that one with a proof of stances, and passes the same record |
+
+## Findings
+
+1. **An honest seat was removed as divergent.** On a slow link, it was cut just before two checkpoints running. Each
+   time it had settled its own inputs and voted before it heard of the ruling, and the two votes convicted it.
+   `skidline check` passed that race. A vote on other inputs now counts only if the seat raced on to the next checkpoint,
+   and `check` knows the case (`6f96819`). The simulator showed it in 1 race of 600 before, and none of 3,000 after. Kept
+   as `found/cut-before-two-checkpoints.toml` and a test of `convicts`.
+2. **One liar could put off its removal.** A seat that has just sealed is excused from voting, so one that never voted
+   and kept accusing was excused until its third checkpoint had been signed. `skidline search` met this once in 1,500
+   races while we tried a change to `check`; that scenario then broke promise 1 in 374 of 600 seeds. Peers now hold that
+   frame back, excuse or not (`8f0ca2b`): none of 600. It costs time: the median freeze in that attack rose from 108 to
+   150 ms. Kept as `found/sealing-to-put-off-a-removal.toml`.
+
+   **Still open with three liars.** With `seats = [3, 5, 6]` in that file and `at_s = 0.3` for `at_start`, 282 of 300
+   races broke the deadline before, and 2 of 300 still do (seeds 3326683750974675155 and 9137439170440507833). Several
+   honest seats had been suspended, the motions to remove kept failing, and after 4 to 10 s of waiting the rest raced
+   on. Both races finished with one result.
+3. **The threat model promised too much.** When all eight restart with disks from before the start, the race is run
+   again, as it is with empty ones. Four that restart at once get no result even with their disks. Three that never vote
+   can stop the start. None of these has a cure without trusting a disk or a server, so it now says so.
+4. **The formats left two things out.** A glitch strikes the next frame simulated, which for a stalled seat is after its
+   rejoin. The `signers` of a `load` of frame −1 are those of the start.
+
+Otherwise the protocol's description was enough: the encoding, link keys, log, proofs and replays worked as first written.
+
+## A second reading of the changes to `check`
+
+| commit | change | as strict? |
+|---|---|---|
+| `39508e4` | A restart that only reads its result needn't repeat the rulings | Yes: an earlier process must have reported them all |
+| `336b5fe` | No removal is demanded for a `quit` that found no process | Yes: the demand was wrong |
+| `b667338` | Nor for any `quit` with a restart in the next 12 s | **No**: it excused a seat that had left properly. Mended in `1d6849c` |
+| `b667338` | The time allowed for a return runs from the fault, not from an earlier suspension | Yes: the allowance is the fault's length, and a removal is still flagged |
+| `6381bac` | A result is owed to any quorum that gave up in touch | Stricter |
+| `e942c5f` | No progress is demanded with over 20 ms of scheduling delay | Yes: the key is new, and 0 by default |
+| `290c0e7` | No removal is demanded if the lobby waited the absence out | Yes: only if it ended within 10 s of the first frame |
+| `10727b8`, `2110beb` | A killed process is no survivor | **No**: it excused one killed after it had given up. Mended in `1d6849c` |
+| `36f488d` | A made-up race that can't start signs no inputs | Yes: the same assertion, on a possible trace |
