@@ -42,6 +42,9 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `misled-while-suspended` | An honest seat removed as divergent | Watching while suspended, it twice voted on inputs that a ruling then dropped | Such a vote is no strike |
 | `nuisance-cascade` | Steady seats timed out | On links beyond the budget, seat after seat was suspended as a nuisance, and the last in line to return ran out of time | No nuisance is suspended if that leaves less than a quorum racing; time waiting in line isn't loading time |
 | `rival-motions` | Five in touch and no result | Two wanted one removal and three another, and each leader kept proposing its own | From round 5 leaders go through all their motions |
+| `foregone-but-undone` | Seats reported a suspension that was never ruled | They took the shortcut while their uplinks were cut, and told the game at once. The others, after 3 s, ruled otherwise | The game is told only of decided rulings |
+| `begun-again` | A race was run from the start a second time | Six seats restarted with old disks, and the one survivor couldn't hear them ask for the log | A peer that has lost touch keeps sending the start |
+| `only-relay-left-out` | A steady seat's seal was left out | It was the only path to two others, and had no room to pass on the inputs that its seal named | Those are relayed whatever the budget |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in
@@ -59,6 +62,10 @@ Acknowledgements over 32 frames old no longer lengthen runs.
 - **Wrong.** It took a `quit` for a departure even when a `kill` gave the seat a new process seconds later
   (`quit-with-no-process`). And it blamed a short fault for a suspension that the seat's line had earned long before.
   It also demanded the removal of seats that the lobby had simply waited for (`start-held-up`).
+
+- **Stricter than the formats.** It excused lines that don't stand only around a suspension, but a seat that drops out in the
+  last second, or a restarted process that only watches, never gets one. And it allowed no repair to a healthy seat that
+  stands alone against four that diverge alike.
 
 ## Left as it is
 

@@ -61,8 +61,15 @@ impl<'a> Evidence<'a> {
         let unsound = named(FaultKind::Glitch) | named(FaultKind::Diverge);
         let outvoted = rulings.memberships().any(|m| (m & (unsound | liars)).len() >= quorum(m));
         let unsound = if outvoted { seats } else { unsound };
-        let history = History::new(&lives, &rulings, unsound, liars);
         let results = verify_all(record, seats - liars);
+        let last_frame =
+            results.0.iter().flatten().flatten().find_map(|it| match it.statement.outcome {
+                skidline_sync::Outcome::Finished { frame, .. } => Some(frame),
+                skidline_sync::Outcome::Void { .. } => None,
+            });
+        let disturbed = scenario.map_or(Seats::NONE, |it| seats - it.steady());
+        let ending = history::Ending { disturbed, last_frame: last_frame.unwrap_or(Frame::NEVER) };
+        let history = History::new(&lives, &rulings, unsound, liars, ending);
         let fault_lines = &record.faults;
         Evidence {
             seats,

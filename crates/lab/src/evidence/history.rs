@@ -14,6 +14,17 @@ pub struct Settled<'a> {
     pub hash: &'a Hash,
 }
 
+/// What tells a seat that dropped out too late to be suspended.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    /// The seats that a fault befell.
+    pub disturbed: Seats,
+    pub last_frame: Frame,
+}
+
+/// A peer signs this far past its settled frame, so one that drops out this near the end isn't missed.
+const SIGNED_AHEAD: i32 = 60;
+
 pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
     lines: Vec<Settled<'a>>,
@@ -29,9 +40,10 @@ impl<'a> History<'a> {
         rulings: &Rulings,
         unsound: Seats,
         liars: Seats,
+        ending: Ending,
     ) -> History<'a> {
         let mut lines = Vec::new();
-        lives.0.iter().flatten().for_each(|life| standing(life, rulings, &mut lines));
+        lives.0.iter().flatten().for_each(|life| standing(life, rulings, ending, &mut lines));
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, split: Frame::NEVER };
         let split = history.frames().find(|lines| !two_faced(lines, liars).is_empty());
@@ -80,14 +92,20 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 ///
 /// A seat that drops out may miss a ruling, and count the wrong seats' inputs. Its lines from there
 /// to its next `load` don't stand, except any in which it is racing again: those must be right.
-fn standing<'a>(life: &Life<'a>, rulings: &Rulings, lines: &mut Vec<Settled<'a>>) {
+/// No ruling says so of a restarted process that only ever watched, or of one that dropped out at the end.
+fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
+    let watched =
+        life.restarted && !life.entries().any(|entry| matches!(entry, Entry::Input { .. }));
+    let unmissed =
+        |frame| ending.disturbed.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
+    let out = |frame| watched || unmissed(frame) || rulings.dropped_out(life.seat, frame);
     let mut strayed = false;
     for entry in life.entries() {
         match *entry {
             Entry::Load { .. } => strayed = false,
             Entry::Settle { frame, ref inputs, ref hash } => {
                 strayed |= inputs.present() != rulings.counting(frame);
-                if !(strayed && rulings.dropped_out(life.seat, frame)) {
+                if !(strayed && out(frame)) {
                     lines.push(Settled { seat: life.seat, frame, inputs, hash });
                 }
             }

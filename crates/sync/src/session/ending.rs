@@ -80,6 +80,10 @@ impl Finale {
         self.created
     }
 
+    pub fn is_out_of_touch(&self) -> bool {
+        !self.out_of_touch.is_zero()
+    }
+
     pub fn fruitless(&self) -> Duration {
         self.fruitless
     }

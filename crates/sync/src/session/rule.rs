@@ -53,9 +53,6 @@ impl<G: Game> Session<G> {
         if let Some(cuts) = self.hearing.court.foregone(view).filter(|_| open) {
             let mut lineup = self.log.lineup().clone();
             lineup.suspend(&cuts);
-            for seat in self.log.lineup().streaming() - lineup.streaming() {
-                self.tell(seat, Change::Suspend, lineup.absent_from(seat), Why::Late);
-            }
             self.foregone = Some(lineup);
         }
     }
@@ -153,7 +150,7 @@ impl<G: Game> Session<G> {
         for seat in before.streaming() - self.log.lineup().streaming() {
             self.windows.suspend(seat, self.lateness.suspended(seat));
         }
-        self.announce(&ruling, raced.streaming());
+        self.announce(&ruling, before.streaming());
         // Others may still lack this peer's precommit, which is cheaper to send than the whole entry.
         let (me, own) = (self.me, Topic::Precommit(height));
         self.board

@@ -17,6 +17,8 @@ const NEAR: Duration = Duration::from_millis(150);
 const RELAY_SHARE: usize = 2;
 /// Beats in which a frozen peer repeats its seal and votes: enough to outlast most outages.
 const FROZEN_REPEATS: u32 = 5;
+/// Beats between two reminders of the start, from a peer that has lost touch.
+const START_BEATS: u32 = IDLE_BEATS * 8;
 /// Beats between two digests of the settled inputs.
 const DIGEST_BEATS: u32 = 20;
 
@@ -196,8 +198,10 @@ impl<G: Game> Session<G> {
             relayed.iter().cycle().skip(turn as usize % relayed.len().max(1)).take(relayed.len());
         for (count, seat) in in_turn.enumerate() {
             let affordable = count < RELAY_SHARE || self.uplink.allows_standby();
-            if affordable
-                && packet.len() < self.uplink.for_relaying()
+            // Without the inputs that this peer's seal names, the ruling would leave it out.
+            let sealed_on = self.hearing.court.own_seal().is_some()
+                && self.hearing.court.seals.accused().contains(seat);
+            if (sealed_on || affordable && packet.len() < self.uplink.for_relaying())
                 && let Some(part) = self.newest_input(seat, to, true)
             {
                 packet.push(&part);
@@ -205,6 +209,14 @@ impl<G: Game> Session<G> {
         }
         if turn.is_multiple_of(DIGEST_BEATS) && !self.recovery.is_rejoining() {
             packet.push(&Part::Digest(self.timeline.settled(), self.timeline.digest().prefix()));
+        }
+        // Restarted peers that this one can't hear must still learn that the race has begun.
+        if self.beats % START_BEATS == IDLE_BEATS * to.index() as u32
+            && self.finale.is_out_of_touch()
+            && self.fresh_report(to).is_none()
+            && let Some(start) = self.log.entries().first()
+        {
+            packet.push(&Part::Ruled(Box::new(start.clone())));
         }
         self.board.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.

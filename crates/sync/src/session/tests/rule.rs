@@ -31,12 +31,12 @@ fn only_the_admitted_life_of_a_member_votes() {
 }
 
 #[test]
-fn a_foregone_suspension_is_told_once_and_no_checkpoint_is_signed_before_it_is_ruled() {
+fn a_foregone_suspension_is_not_told_and_no_checkpoint_is_signed_before_it_is_ruled() {
     let mut rig = past_a_foregone_cut();
     rig.session.deliberate();
-    assert_eq!((ruled(&rig), rig.session.voted), (vec![(7, Change::Suspend, 101)], Frame::START));
+    assert_eq!((ruled(&rig), rig.session.voted), (vec![], Frame::START));
     rig.rule(suspend("7", 100));
-    assert_eq!((ruled(&rig).len(), rig.session.voted), (1, Frame(120)));
+    assert_eq!((ruled(&rig), rig.session.voted), (vec![(7, Change::Suspend, 101)], Frame(120)));
     assert!(!rig.session.recovery.is_needed());
 }
 
