@@ -146,3 +146,15 @@ fn silence_convicts_only_a_seat_that_raced_on_past_both_checkpoints() {
     let back_at = |frame| convicts(120, &[suspend("7", 9), readmit(7, frame)], "", 300, 300);
     assert_eq!([120, 121].map(back_at), [true, false]);
 }
+
+#[test]
+fn a_vote_on_other_inputs_counts_against_a_seat_that_raced_through_the_next_checkpoint() {
+    let convicts = |cut| {
+        let field = Field::after(&[suspend("7", cut)]);
+        let other = |frame| Checkpoint { inputs: Bytes([1; _]), ..checkpoint(frame, 2) };
+        let votes = [120, 240].map(|frame| [("01234", checkpoint(frame, 1)), ("7", other(frame))]);
+        let checkpoints = after(&field, votes.as_flattened());
+        checkpoints.convicts(seat(7), field.log.lineup(), Frame(0), Frame(0)).is_some()
+    };
+    assert_eq!([359, 360].map(convicts), [false, true]);
+}

@@ -234,3 +234,50 @@ fn a_promise_is_called_for_only_by_a_seat_that_is_away_leaving_soon_or_convicted
     assert!(without_7().session.calls_for_a_promise());
     assert!(Rig::racing(10).certify_against_7([120, 240]).session.calls_for_a_promise());
 }
+
+#[test]
+fn a_peer_that_must_wait_with_its_own_motions_seconds_the_same_one_from_another() {
+    let mut rig = suspended_with("7", 120);
+    (0..3).for_each(|_| _ = rig.prevote("0", readmit(7, 120)).rule(Ruling::Release));
+    assert_eq!(rig.prevote("1", readmit(7, 121)).wish(), None);
+    assert_eq!(rig.prevote("2", readmit(7, 120)).wish(), Some(readmit(7, 120)));
+}
+
+#[test]
+fn from_the_fifth_round_on_each_motion_gets_its_turn() {
+    let mut rig = suspended_with("7", 120);
+    rig.farewell("6", 130);
+    let readmits = |round| into_round(&mut rig, round).wish() == Some(readmit(7, 120));
+    assert_eq!([3, 4, 5, 6, 7].map(readmits), [false, false, true, false, true]);
+}
+
+#[test]
+fn a_suspended_peer_takes_no_frame_beyond_its_own_clock_for_signed() {
+    let mut rig = suspended_with("07", 0);
+    rig.hold("123456", 200);
+    assert_eq!([106, 107].map(|frame| rig.accepts(readmit(7, frame))), [false, true]);
+}
+
+#[test]
+fn a_peer_holds_out_fifteen_seconds_for_a_divergent_seats_removal() {
+    let mut rig = Rig::racing(10);
+    rig.certify_against_7([120, 240]);
+    for (wait, limit) in [(14_999, Frame(360)), (1, Frame::NEVER)] {
+        rig.pass(ms(wait)).report("1234", |_| {}).session.keep_time();
+        assert_eq!(rig.session.signing_limit(), limit);
+    }
+}
+
+#[test]
+fn a_seat_that_leaves_after_the_finish_is_not_removed() {
+    assert_eq!(Rig::racing(FINISH).farewell("7", FINISH + 20).wish(), None);
+}
+
+#[test]
+fn a_seat_that_keeps_offering_a_frame_is_not_timed_out_for_loading() {
+    for (from, expired) in [(None, true), (Some(120), false)] {
+        let mut rig = without_7();
+        (0..4).for_each(|_| rig.knock("7", from).session.windows.pass(ms(9000), seats("7")));
+        assert_eq!(rig.session.windows.expired(seat(7)), expired);
+    }
+}

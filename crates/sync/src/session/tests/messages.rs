@@ -162,3 +162,25 @@ fn a_vote_for_a_ranking_longer_than_any_roster_is_not_kept() {
     };
     assert_eq!([8, 9].map(takes), [true, false]);
 }
+
+#[test]
+fn a_suspended_peer_takes_votes_up_to_one_checkpoint_past_what_the_racers_report() {
+    let takes = |signed| {
+        let (mut rig, held) = (Rig::racing(10), Held::new(&held_but(signed, "", 0)));
+        rig.rule(suspend("0", 16)).report("123", |its| its.held = held);
+        rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(240, 1))))
+    };
+    // A report is taken to be four frames old.
+    assert_eq!([115, 116].map(takes), [false, true]);
+}
+
+#[test]
+fn a_knock_for_a_past_term_gets_a_receipt_and_one_for_a_later_term_must_come_again() {
+    let acknowledged = |term| {
+        let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
+        rig.takes(Message::Knock(rig.field.sign(7, Knock { term, ..rig.knock_of(7, None) })));
+        rig.session.board.write_receipts(seat(1), &mut receipts);
+        !receipts.is_empty()
+    };
+    assert_eq!([0, 2].map(acknowledged), [true, false]);
+}

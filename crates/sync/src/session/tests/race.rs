@@ -209,3 +209,13 @@ fn a_racing_peer_never_forgets_the_inputs_that_its_next_run_must_repeat() {
     };
     assert_eq!([oldest("7"), oldest("0")], [[98, 105], [105, 105]]);
 }
+
+#[test]
+fn a_frame_whose_inputs_were_forgotten_is_never_settled() {
+    let settles_to = |oldest| {
+        let mut rig = Rig::racing(100);
+        rig.hold("01234567", 140).session.forget_inputs_before(Frame(oldest));
+        rig.clock_at(130).catch_up()
+    };
+    assert_eq!([101, 102, 110].map(settles_to), [130, 100, 100]);
+}

@@ -353,3 +353,22 @@ fn a_repair_whose_fetch_takes_two_thirds_of_an_interval_replays_instead() {
     assert_eq!(rig.vouch("12345", rival).loads(), []);
     assert_eq!(rig.clock_at(201).loads(), [(-1, Repair)]);
 }
+
+#[test]
+fn an_outvoted_peer_fetches_no_snapshot_that_is_older_than_its_fault() {
+    let mut rig = Rig::racing(271);
+    let rival = rig.rival(240);
+    rig.vouch("12345", checkpoint(120, 9)).vouch("1234", rival);
+    assert_eq!(rig.loads(), [(-1, Repair)]);
+}
+
+#[test]
+fn a_place_in_the_line_is_taken_by_being_ready_and_kept_through_a_stall() {
+    let offers = |first_clock| {
+        let mut rig = caught_up("067");
+        rig.knock("7", Some(150)).clock_at(first_clock).knocks_in(0);
+        rig.clock_at(120).knocks_in(100);
+        rig.clock_at(100).knocks_in(600).unwrap().1.is_some()
+    };
+    assert_eq!([100, 120].map(offers), [true, false]);
+}

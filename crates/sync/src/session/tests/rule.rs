@@ -151,3 +151,11 @@ fn a_seal_claims_no_input_that_the_race_has_not_come_to() {
     rig.hold("2", 500).answer("12345", Answer::Seal(seal("7", 100))).session.deliberate();
     assert_eq!(rig.session.hearing.court.own_seal().unwrap().holds[seat(2)], Frame(106));
 }
+
+#[test]
+fn a_seal_stops_short_of_the_frame_that_a_divergent_seat_must_be_out_by() {
+    let mut rig = Rig::racing(10);
+    rig.certify_against_7([120, 240]).hold("7", 400).clock_at(360);
+    rig.answer("12345", Answer::Seal(seal("6", 240))).session.deliberate();
+    assert_eq!(rig.session.hearing.court.own_seal().unwrap().holds[seat(7)], Frame(359));
+}
