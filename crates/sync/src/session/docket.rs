@@ -4,18 +4,15 @@ use std::time::Duration;
 
 use super::Session;
 use crate::inputs::frontier;
-use crate::rejoin::knock::Knock;
 use crate::result::final_ranking;
 use crate::rulings::Ruling;
 use crate::rulings::agreement::{Opinion, Round};
-use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, Seat, Seats, Why};
 
 /// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
 const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
 /// What is assumed of a link that hasn't been measured yet.
 const FARTHEST_ROUND_TRIP: Duration = Duration::from_millis(270);
-/// How long a peer stands still for the removal of a divergent seat that the others don't bring about.
-const HOLD_OUT: Duration = Duration::from_secs(15);
 /// The first round in which a leader may propose something other than its most pressing motion.
 const VARY_FROM: u32 = 5;
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
@@ -106,16 +103,6 @@ impl<G: Game> Session<G> {
         binding.chain(self.finish(false)).collect()
     }
 
-    /// The seat's latest knock, if it asks for its next term.
-    pub(super) fn knock_of(&self, seat: Seat) -> Option<&Knock> {
-        let next_term = self.log.lineup().terms(seat).len();
-        self.door.latest(seat).filter(|knock| usize::from(knock.term) == next_term)
-    }
-
-    fn is_fickle(&self, seat: Seat) -> bool {
-        self.door.is_fickle(seat, self.log.lineup().terms(seat).len())
-    }
-
     /// A frame that a ruling proposed now will have been decided before.
     pub(super) fn frame_after_ruling(&self) -> Frame {
         // The request, the prevotes and the precommits each cross once, and any may need resending.
@@ -128,27 +115,8 @@ impl<G: Game> Session<G> {
             + (self.input_delay() + (wait.as_millis() as i32 * FRAMES_PER_SECOND / 1000))
     }
 
-    fn start(&self) -> Option<Ruling> {
-        let life_of =
-            |seat| if seat == self.me { Some(self.life) } else { Some(self.knock_of(seat)?.life) };
-        let lives = PerSeat::from_fn(life_of);
-        let waited = self.now.session - self.finale.created() >= self.config.lobby_wait;
-        let everyone = lives.present() == self.log.lineup().members();
-        let enough = waited && lives.present().len() >= self.log.quorum();
-        (everyone || enough).then_some(Ruling::Start { lives, setup: self.setup })
-    }
-
-    fn accepts_lives(&self, lives: &PerSeat<Option<crate::Life>>) -> bool {
-        let fair = |(seat, life): (Seat, &Option<crate::Life>)| match *life {
-            Some(life) if seat == self.me => life == self.life,
-            Some(life) => self.door.has_knocked(seat, life) || self.is_fickle(seat),
-            None => seat != self.me && self.knock_of(seat).is_none(),
-        };
-        lives.present().len() >= self.log.quorum() && lives.iter().all(fair)
-    }
-
     /// Whether this peer has yet to sign or settle `frame`, and so can promise not to.
-    fn can_promise(&self, frame: Frame) -> bool {
+    pub(super) fn can_promise(&self, frame: Frame) -> bool {
         let due = self.clock.frame() + self.input_delay();
         // A suspended peer signs nothing. It goes by whether everyone else has signed the frame.
         let everyone = || frontier(&self.streams.held(), Seats::ALL, self.log.lineup()).min(due);
@@ -162,104 +130,12 @@ impl<G: Game> Session<G> {
         self.clock.frame() + ahead
     }
 
-    /// The first frame that this peer won't sign yet: one it has promised, or the third checkpoint
-    /// of a divergent seat. Rulings come one at a time, so that seat's turn may be a while off.
-    pub(super) fn signing_limit(&self) -> Frame {
-        let racing = self.log.lineup().active().without(self.me);
-        racing
-            .iter()
-            .map(|seat| self.removal_due(seat))
-            .fold(self.hearing.court.promise(), Frame::min)
-    }
-
     /// Whether any seat might be readmitted, or removed while it races.
     pub(super) fn calls_for_a_promise(&self) -> bool {
         let lineup = self.log.lineup();
         let leaving = |seat| self.farewells[seat].is_some_and(|it| it.frame <= self.furthest());
         let going = |seat| leaving(seat) || self.conviction(seat).is_some();
         !lineup.suspended().is_empty() || lineup.active().iter().any(going)
-    }
-
-    /// The frame by which `seat` must be removed, while this peer can still hold out for that.
-    pub(super) fn removal_due(&self, seat: Seat) -> Frame {
-        let holds_out =
-            |&frame: &Frame| self.can_promise(frame) && self.finale.fruitless() < HOLD_OUT;
-        self.conviction(seat).filter(holds_out).unwrap_or(Frame::NEVER)
-    }
-
-    fn conviction(&self, seat: Seat) -> Option<Frame> {
-        let held = self.held_so_far(seat);
-        self.checkpoints.convicts(seat, self.log.lineup(), held, self.timeline.settled())
-    }
-
-    fn has_grounds(&self, seat: Seat, why: Why) -> bool {
-        match why {
-            Why::Left => self.farewells[seat].is_some(),
-            Why::TimedOut => {
-                self.log.lineup().suspended().contains(seat) && self.windows.expired(seat)
-            }
-            Why::Divergent => self.conviction(seat).is_some(),
-            Why::NoShow | Why::Late | Why::Returned => false,
-        }
-    }
-
-    fn removal(&self, seat: Seat) -> Option<Ruling> {
-        let why = [Why::Left, Why::Divergent, Why::TimedOut]
-            .into_iter()
-            .find(|&why| self.has_grounds(seat, why))?;
-        let lineup = self.log.lineup();
-        let frame = if lineup.suspended().contains(seat) {
-            lineup.absent_from(seat)
-        } else if why == Why::Left && self.timeline.is_over() && self.conviction(seat).is_none() {
-            // It raced to the end, and there is no frame left to remove it from.
-            return None;
-        } else if let Some(farewell) = self.farewells[seat].filter(|it| self.can_promise(it.frame))
-        {
-            farewell.frame
-        } else if self.farewells[seat].is_some_and(|it| self.streams.0[seat].held() < it.frame)
-            && self.conviction(seat).is_none()
-        {
-            // It signs nothing past its farewell, so a later frame would only put off its suspension.
-            // A convicted seat can't be waited for: the race stops at its third checkpoint.
-            return None;
-        } else {
-            // Too late for the frame that everyone would name, a round one is the next best guess.
-            // Nobody accepts one in the countdown, and those who had promised it would never get out.
-            let soon = self.frame_after_ruling().max(Frame::START);
-            let third_checkpoint = self.conviction(seat).filter(|&frame| self.can_promise(frame));
-            third_checkpoint.unwrap_or(soon + (30 - soon.0.rem_euclid(30)))
-        };
-        Some(Ruling::Remove { seat, frame, why })
-    }
-
-    fn may_readmit(&self, seat: Seat, frame: Frame, lenient: bool) -> bool {
-        let lineup = self.log.lineup();
-        // Only a racing seat's promise holds the race back. Where a quorum needn't include an
-        // honest one, the suspended vote only after they have seen one.
-        let active = lineup.active();
-        let held_back = self.is_active()
-            || active.is_empty()
-            || active.len() + lineup.quorum() > lineup.members().len() + 1
-            || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame);
-        lineup.suspended().contains(seat)
-            && held_back
-            && self.windows.may_return(seat, lenient)
-            && !self.timeline.is_over()
-            && lineup.latest(seat).is_none_or(|term| frame > term.until)
-            && self.can_promise(frame)
-    }
-
-    /// The seats that have raced without a break since before `seat` was first suspended.
-    fn witnesses_of(&self, seat: Seat) -> Seats {
-        let lineup = self.log.lineup();
-        let since = lineup.terms(seat).first().map_or(Frame(0), |term| term.until);
-        lineup.active().filter(|it| lineup.latest(it).is_some_and(|term| term.from <= since))
-    }
-
-    fn readmission(&self, seat: Seat) -> Option<Ruling> {
-        let knock = self.knock_of(seat).filter(|_| self.windows.has_served_penalty(seat))?;
-        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, false))?;
-        Some(Ruling::Readmit { seat, life: knock.life, frame })
     }
 
     fn finish(&self, lenient: bool) -> Option<Ruling> {

@@ -3,18 +3,23 @@
 //!
 //! The rules live in the other modules. This one owns them and passes things between them.
 
-mod autopsy;
+mod beat;
+mod divergence;
 mod docket;
 mod ending;
 pub mod insight;
 mod messages;
-mod race;
+mod readmission;
 mod readout;
 mod receive;
 mod recover;
+mod removal;
 mod rule;
 mod send;
 mod serve;
+mod sign;
+mod simulate;
+mod start;
 #[cfg(test)]
 mod tests;
 
@@ -168,7 +173,7 @@ pub struct Session<G: Game> {
     voted: Frame,
     shelf: Shelf,
     recovery: recover::Recovery,
-    autopsy: autopsy::Autopsy,
+    autopsy: divergence::Autopsy,
     door: Door,
     windows: Windows,
 
@@ -231,7 +236,7 @@ impl<G: Game> Session<G> {
             voted: Frame::START,
             shelf: Shelf::new(start),
             recovery: recover::Recovery::default(),
-            autopsy: autopsy::Autopsy::default(),
+            autopsy: divergence::Autopsy::default(),
             door: Door::default(),
             windows: Windows::new(rejoin_window),
             finale: ending::Finale::new(now.session),

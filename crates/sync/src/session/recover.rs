@@ -1,4 +1,4 @@
-//! Giving up this peer's own state for a certified one, to rejoin or to repair, and asking back in.
+//! Giving up this peer's own state for a certified one, to rejoin or to repair.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,10 +6,7 @@ use std::time::Duration;
 use super::Session;
 use crate::checkpoints::{Checkpoint, CheckpointCertificate};
 use crate::inputs::frontier;
-use crate::link::Link;
-use crate::link::gossip::Message;
-use crate::pacing::FRAME;
-use crate::rejoin::fetch::{Fetch, WINDOW};
+use crate::rejoin::fetch::Fetch;
 use crate::rejoin::knock::Knock;
 use crate::rejoin::snapshot::{PieceId, Snapshot};
 use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, Seats, Time};
@@ -18,7 +15,6 @@ use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, 
 const OFFER_WAIT: Duration = Duration::from_millis(1500);
 /// Frames after a checkpoint by which it has its certificate, if it is going to get one.
 const CERTIFIED_BY: i32 = 30;
-const KNOCK_EVERY: Duration = Duration::from_millis(500);
 /// A repair fetches a snapshot up to this size. A bigger one would not come before the next
 /// checkpoint, so the peer goes back to its own last certified one and plays forward again. So
 /// does one whose fetch is taking too long.
@@ -26,8 +22,6 @@ const QUICK_FETCH: u32 = 32 * 1024;
 
 /// The most frames of inputs that are asked for instead of such a snapshot. Peers keep somewhat more.
 const LONG_REPLAY: i32 = 12 * FRAMES_PER_SECOND;
-/// How long a peer that is ready to return lets each other one go first.
-const TURN: Duration = Duration::from_millis(700);
 
 fn is_slow(checkpoint: &Checkpoint) -> bool {
     checkpoint.outline.is_some_and(|outline| outline.bytes > QUICK_FETCH)
@@ -40,9 +34,9 @@ pub(super) struct Recovery {
     loaded: Frame,
     /// The newest checkpoint that a repair was made for.
     repaired: Frame,
-    knocked: Option<(Time, Knock)>,
+    pub knocked: Option<(Time, Knock)>,
     /// Since when it has been caught up and waiting to be readmitted.
-    ready_since: Option<Time>,
+    pub ready_since: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -122,25 +116,6 @@ impl<G: Game> Session<G> {
         if let Some(need) = &mut self.recovery.need {
             need.offered_by.insert(from);
             need.first_offer.get_or_insert(self.now.session);
-        }
-    }
-
-    pub(super) fn take_ask(&mut self, from: Seat, frame: Frame, pieces: Vec<PieceId>) {
-        let Some(link) = self.links.get_mut(from) else { return };
-        let serving = link.owed.snapshot.as_ref().map(|(snapshot, _)| snapshot);
-        let Some(snapshot) =
-            serving.filter(|it| it.checkpoint.frame == frame).or(self.shelf.at(frame))
-        else {
-            return;
-        };
-        if serving.is_none_or(|serving| !Arc::ptr_eq(serving, snapshot)) {
-            link.owed.pieces.clear();
-        }
-        link.owed.snapshot = Some((snapshot.clone(), self.now.session));
-        for id in pieces {
-            if link.owed.pieces.len() < WINDOW && !link.owed.pieces.contains(&id) {
-                link.owed.pieces.push_back(id);
-            }
         }
     }
 
@@ -317,69 +292,5 @@ impl<G: Game> Session<G> {
         self.shelf.restart_from(snapshot);
         (self.recovery.need, self.recovery.loaded) = (None, frame);
         self.game.notice(Event::Loaded { snapshot: certified, why });
-    }
-
-    /// The other returning seats that go first. Offers made together split the vote on them.
-    fn ahead_in_line(&self) -> Seats {
-        let goes_first =
-            |seat| self.knock_of(seat).is_some_and(|knock| seat < self.me || knock.from.is_some());
-        let others = self.log.lineup().suspended().without(self.me);
-        others.filter(|seat| self.windows.is_back_in_touch(seat, false) && goes_first(seat))
-    }
-
-    /// How far the middle one of the racing peers says that it has signed.
-    pub(super) fn reported_frame(&self) -> Option<Frame> {
-        let (now, active) = (self.now.session, self.log.lineup().active());
-        let signed = |link: &Link| {
-            let age = link.silence(now) + link.round_trip_or_guess() / 2;
-            Some(link.report()?.held.of(link.seat) + (age.as_micros() / FRAME.as_micros()) as i32)
-        };
-        let heard =
-            self.links.iter().filter(|link| link.in_touch(now) && active.contains(link.seat));
-        let mut frames: Vec<_> = heard.filter_map(signed).collect();
-        frames.sort_unstable();
-        frames.get(frames.len() / 2).copied()
-    }
-
-    /// A clock that has only just found the race can be slow, and a frame offered by it too soon.
-    fn frames_behind_reports(&self) -> i32 {
-        let due = self.clock.frame() + self.input_delay();
-        self.reported_frame().map_or(0, |frame| (frame - due).clamp(0, FRAMES_PER_SECOND / 2))
-    }
-
-    /// Tells everyone that this life wants to race and, once it has caught up, from which frame.
-    pub(super) fn knock(&mut self) {
-        let (now, lineup) = (self.now.session, self.log.lineup());
-        let waiting = lineup.suspended().contains(self.me) && self.log.outcome().is_none();
-        let ready_since = self.recovery.ready_since.take().unwrap_or(now);
-        if !waiting || self.farewells[self.me].is_some() || self.ending().is_some() {
-            return;
-        }
-        let term = lineup.terms(self.me).len() as u16;
-        let last = self.recovery.knocked.filter(|(_, knock)| knock.term == term);
-        let in_step =
-            self.clock.in_step() || lineup.active().is_empty() || self.routes.all_relayed(now);
-        let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
-        let ready = self.log.started() && !self.recovery.is_needed() && in_step && caught_up;
-        // A stall doesn't cost it its place in the line.
-        self.recovery.ready_since = (ready || ready_since < now).then_some(ready_since);
-        let ready = ready && now - ready_since >= TURN * self.ahead_in_line().len() as u32;
-        // An offer stands until its frame has gone by.
-        let standing = last
-            .and_then(|(_, knock)| knock.from)
-            .filter(|&from| from > self.clock.frame() + self.input_delay());
-        let earliest =
-            lineup.latest(self.me).map_or(Frame::START, |term| term.until).max(self.signed) + 1;
-        let offer = || (self.frame_after_ruling() + self.frames_behind_reports()).max(earliest);
-        let from = standing.or_else(|| ready.then(offer));
-        if last.is_some_and(|(at, knock)| {
-            now - at < if knock.from == from { KNOCK_EVERY } else { 6 * FRAME }
-        }) {
-            return;
-        }
-        let attempt = self.recovery.knocked.map_or(0, |(_, knock)| knock.attempt + 1);
-        let knock = Knock { life: self.life, attempt, term, setup: self.setup, from };
-        self.recovery.knocked = Some((now, knock));
-        self.publish(Message::Knock(self.notary.sign(&self.key, self.me, knock)));
     }
 }

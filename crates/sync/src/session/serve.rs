@@ -1,5 +1,6 @@
 //! What a peer that is behind, away or misled is sent: rulings, snapshots and old inputs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
@@ -7,7 +8,8 @@ use crate::inputs::Streams;
 use crate::link::Link;
 use crate::link::packet::{MAX_DATAGRAM, Need, Packet, Part};
 use crate::pacing::FRAME;
-use crate::rejoin::snapshot::PIECE;
+use crate::rejoin::fetch::WINDOW;
+use crate::rejoin::snapshot::{PIECE, PieceId};
 use crate::rulings::lineup::Lineup;
 use crate::{Frame, Game, Seat};
 
@@ -21,6 +23,25 @@ const BACKLOG_CREDIT: Duration = Duration::from_secs(4);
 const LEAST_BULK: usize = PIECE / 4;
 
 impl<G: Game> Session<G> {
+    pub(super) fn take_ask(&mut self, from: Seat, frame: Frame, pieces: Vec<PieceId>) {
+        let Some(link) = self.links.get_mut(from) else { return };
+        let serving = link.owed.snapshot.as_ref().map(|(snapshot, _)| snapshot);
+        let Some(snapshot) =
+            serving.filter(|it| it.checkpoint.frame == frame).or(self.shelf.at(frame))
+        else {
+            return;
+        };
+        if serving.is_none_or(|serving| !Arc::ptr_eq(serving, snapshot)) {
+            link.owed.pieces.clear();
+        }
+        link.owed.snapshot = Some((snapshot.clone(), self.now.session));
+        for id in pieces {
+            if link.owed.pieces.len() < WINDOW && !link.owed.pieces.contains(&id) {
+                link.owed.pieces.push_back(id);
+            }
+        }
+    }
+
     pub(super) fn ask_for_pieces(
         &mut self,
         packet: &mut Packet,

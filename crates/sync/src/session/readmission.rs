@@ -1,0 +1,117 @@
+//! Readmission: a suspended peer's knocks, and what a voter makes of them.
+
+use std::time::Duration;
+
+use super::Session;
+use crate::link::Link;
+use crate::link::gossip::Message;
+use crate::pacing::FRAME;
+use crate::rejoin::knock::Knock;
+use crate::rulings::Ruling;
+use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Seats};
+
+const KNOCK_EVERY: Duration = Duration::from_millis(500);
+/// How long a peer that is ready to return lets each other one go first.
+const TURN: Duration = Duration::from_millis(700);
+
+impl<G: Game> Session<G> {
+    /// Tells everyone that this life wants to race and, once it has caught up, from which frame.
+    pub(super) fn knock(&mut self) {
+        let (now, lineup) = (self.now.session, self.log.lineup());
+        let waiting = lineup.suspended().contains(self.me) && self.log.outcome().is_none();
+        let ready_since = self.recovery.ready_since.take().unwrap_or(now);
+        if !waiting || self.farewells[self.me].is_some() || self.ending().is_some() {
+            return;
+        }
+        let term = lineup.terms(self.me).len() as u16;
+        let last = self.recovery.knocked.filter(|(_, knock)| knock.term == term);
+        let in_step =
+            self.clock.in_step() || lineup.active().is_empty() || self.routes.all_relayed(now);
+        let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
+        let ready = self.log.started() && !self.recovery.is_needed() && in_step && caught_up;
+        // A stall doesn't cost it its place in the line.
+        self.recovery.ready_since = (ready || ready_since < now).then_some(ready_since);
+        let ready = ready && now - ready_since >= TURN * self.ahead_in_line().len() as u32;
+        // An offer stands until its frame has gone by.
+        let standing = last
+            .and_then(|(_, knock)| knock.from)
+            .filter(|&from| from > self.clock.frame() + self.input_delay());
+        let earliest =
+            lineup.latest(self.me).map_or(Frame::START, |term| term.until).max(self.signed) + 1;
+        let offer = || (self.frame_after_ruling() + self.frames_behind_reports()).max(earliest);
+        let from = standing.or_else(|| ready.then(offer));
+        if last.is_some_and(|(at, knock)| {
+            now - at < if knock.from == from { KNOCK_EVERY } else { 6 * FRAME }
+        }) {
+            return;
+        }
+        let attempt = self.recovery.knocked.map_or(0, |(_, knock)| knock.attempt + 1);
+        let knock = Knock { life: self.life, attempt, term, setup: self.setup, from };
+        self.recovery.knocked = Some((now, knock));
+        self.publish(Message::Knock(self.notary.sign(&self.key, self.me, knock)));
+    }
+
+    /// The other returning seats that go first. Offers made together split the vote on them.
+    fn ahead_in_line(&self) -> Seats {
+        let goes_first =
+            |seat| self.knock_of(seat).is_some_and(|knock| seat < self.me || knock.from.is_some());
+        let others = self.log.lineup().suspended().without(self.me);
+        others.filter(|seat| self.windows.is_back_in_touch(seat, false) && goes_first(seat))
+    }
+
+    /// How far the middle one of the racing peers says that it has signed.
+    pub(super) fn reported_frame(&self) -> Option<Frame> {
+        let (now, active) = (self.now.session, self.log.lineup().active());
+        let signed = |link: &Link| {
+            let age = link.silence(now) + link.round_trip_or_guess() / 2;
+            Some(link.report()?.held.of(link.seat) + (age.as_micros() / FRAME.as_micros()) as i32)
+        };
+        let heard =
+            self.links.iter().filter(|link| link.in_touch(now) && active.contains(link.seat));
+        let mut frames: Vec<_> = heard.filter_map(signed).collect();
+        frames.sort_unstable();
+        frames.get(frames.len() / 2).copied()
+    }
+
+    /// A clock that has only just found the race can be slow, and a frame offered by it too soon.
+    fn frames_behind_reports(&self) -> i32 {
+        let due = self.clock.frame() + self.input_delay();
+        self.reported_frame().map_or(0, |frame| (frame - due).clamp(0, FRAMES_PER_SECOND / 2))
+    }
+
+    /// The seat's latest knock, if it asks for its next term.
+    pub(super) fn knock_of(&self, seat: Seat) -> Option<&Knock> {
+        let next_term = self.log.lineup().terms(seat).len();
+        self.door.latest(seat).filter(|knock| usize::from(knock.term) == next_term)
+    }
+
+    pub(super) fn readmission(&self, seat: Seat) -> Option<Ruling> {
+        let knock = self.knock_of(seat).filter(|_| self.windows.has_served_penalty(seat))?;
+        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, false))?;
+        Some(Ruling::Readmit { seat, life: knock.life, frame })
+    }
+
+    pub(super) fn may_readmit(&self, seat: Seat, frame: Frame, lenient: bool) -> bool {
+        let lineup = self.log.lineup();
+        // Only a racing seat's promise holds the race back. Where a quorum needn't include an
+        // honest one, the suspended vote only after they have seen one.
+        let active = lineup.active();
+        let held_back = self.is_active()
+            || active.is_empty()
+            || active.len() + lineup.quorum() > lineup.members().len() + 1
+            || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame);
+        lineup.suspended().contains(seat)
+            && held_back
+            && self.windows.may_return(seat, lenient)
+            && !self.timeline.is_over()
+            && lineup.latest(seat).is_none_or(|term| frame > term.until)
+            && self.can_promise(frame)
+    }
+
+    /// The seats that have raced without a break since before `seat` was first suspended.
+    pub(super) fn witnesses_of(&self, seat: Seat) -> Seats {
+        let lineup = self.log.lineup();
+        let since = lineup.terms(seat).first().map_or(Frame(0), |term| term.until);
+        lineup.active().filter(|it| lineup.latest(it).is_some_and(|term| term.from <= since))
+    }
+}
