@@ -65,6 +65,7 @@ transport and the C interface. The proxy tells one lie. The others are the proje
 | 1 | 200 (25) | before | 1 race: finding 1 |
 | 1 | 200 (25) | `8f0ca2b` | none, in 1.17 million `settle` lines, 1.55 million datagrams and 1,399 results |
 | 4 | 200 (25) | `8f0ca2b` | 1 race, wrongly: an `accuse` liar really had signed two seals for one height, and the check allowed only other liars to be named. It now allows that one with a proof of stances, and passes the same record |
+| 1 | 200 (25) | `a3ccf2d` | none |
 
 ## Findings
 
@@ -79,10 +80,9 @@ transport and the C interface. The proxy tells one lie. The others are the proje
    frame back, excuse or not (`8f0ca2b`): none of 600. It costs time: the median freeze in that attack rose from 108 to
    150 ms. Kept as `found/sealing-to-put-off-a-removal.toml`.
 
-   **Still open with three liars.** With `seats = [3, 5, 6]` in that file and `at_s = 0.3` for `at_start`, 282 of 300
-   races broke the deadline before, and 2 of 300 still do (seeds 3326683750974675155 and 9137439170440507833). Several
-   honest seats had been suspended, the motions to remove kept failing, and after 4 to 10 s of waiting the rest raced
-   on. Both races finished with one result.
+   That was not enough against three liars (`seats = [3, 5, 6]` in that file, and `at_s = 0.3` for `at_start`): 282 of
+   300 races broke the deadline before it, and 2 of 300 after, when motions to remove kept failing and the rest raced on.
+   With `5c12447` and `1662121` too, none of 600 does. The worst freeze in those is 3.3 s.
 3. **The threat model promised too much.** When all eight restart with disks from before the start, the race is run
    again, as it is with empty ones. Four that restart at once get no result even with their disks. Three that never vote
    can stop the start. None of these has a cure without trusting a disk or a server, so it now says so.
@@ -104,3 +104,4 @@ Otherwise the protocol's description was enough: the encoding, link keys, log, p
 | `290c0e7` | No removal is demanded if the lobby waited the absence out | Yes: only if it ended within 10 s of the first frame |
 | `10727b8`, `2110beb` | A killed process is no survivor | **No**: it excused one killed after it had given up. Mended in `1d6849c` |
 | `36f488d` | A made-up race that can't start signs no inputs | Yes: the same assertion, on a possible trace |
+| `5c12447` | A sound seat may load a `repair` when half of the seats or more are unsound | **No**, and left so: the protocol has a lone seat repair itself against a state one vote short of a quorum, and it can't know that it is the sound one. The snapshot must still be certified, and races with a sound majority are held as before |
