@@ -105,3 +105,4 @@ Otherwise the protocol's description was enough: the encoding, link keys, log, p
 | `10727b8`, `2110beb` | A killed process is no survivor | **No**: it excused one killed after it had given up. Mended in `1d6849c` |
 | `36f488d` | A made-up race that can't start signs no inputs | Yes: the same assertion, on a possible trace |
 | `5c12447` | A sound seat may load a `repair` when half of the seats or more are unsound | **No**, and left so: the protocol has a lone seat repair itself against a state one vote short of a quorum, and it can't know that it is the sound one. The snapshot must still be certified, and races with a sound majority are held as before |
+| `59e3ce0` | Lines that miss a ruling needn't stand if a restarted process never signed, or a faulted seat is within 60 frames of the end | **No**, and not mended. The formats allow it of a seat that dropped out, but this excuses any fault. `tools/audit` still demands a suspension or removal |
