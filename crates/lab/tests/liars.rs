@@ -284,7 +284,9 @@ fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
         let suspended = race.rulings(Change::Suspend).into_iter().map(|(seat, _)| seat);
         let honest = suspended.collect::<Seats>() - race.liars();
         assert_eq!(honest.without(seat(7)), Seats::NONE, "seed {seed}");
-        honest.contains(seat(7))
+        let back = race.rulings(Change::Readmit).iter().any(|&(it, _)| it == seat(7));
+        assert_eq!(back, honest.contains(seat(7)), "seed {seed}");
+        back
     };
     assert_eq!((1..=16).filter(has_readmission).take(8).count(), 8);
 }
