@@ -11,7 +11,7 @@ use std::time::Duration;
 use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
 
 use crate::record::{FaultLine, Record};
-use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::scenario::{Fault, FaultKind, Onset, Scenario};
 
 pub use history::History;
 pub use life::Life;
@@ -51,6 +51,16 @@ pub struct Evidence<'a> {
 
 impl<'a> Evidence<'a> {
     pub fn new(record: &'a Record, scenario: Option<&'a Scenario>) -> Evidence<'a> {
+        let liars = scenario.map_or(Seats::NONE, |it| it.named_by(|f| f.kind == FaultKind::Lie));
+        Evidence::with_results(record, scenario, verify_all(record, record.roster.seats() - liars))
+    }
+
+    /// With `results` in place of the record's result files.
+    pub fn with_results(
+        record: &'a Record,
+        scenario: Option<&'a Scenario>,
+        results: Results,
+    ) -> Evidence<'a> {
         let seats = record.roster.seats();
         let named = |kind| scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.kind == kind));
         let liars = named(FaultKind::Lie);
@@ -61,14 +71,10 @@ impl<'a> Evidence<'a> {
         let unsound = named(FaultKind::Glitch) | named(FaultKind::Diverge);
         let outvoted = rulings.memberships().any(|m| (m & (unsound | liars)).len() >= quorum(m));
         let unsound = if outvoted { seats } else { unsound };
-        let results = verify_all(record, seats - liars);
-        let last_frame =
-            results.0.iter().flatten().flatten().find_map(|it| match it.statement.outcome {
-                skidline_sync::Outcome::Finished { frame, .. } => Some(frame),
-                skidline_sync::Outcome::Void { .. } => None,
-            });
-        let disturbed = scenario.map_or(Seats::NONE, |it| seats - it.steady());
-        let ending = history::Ending { disturbed, last_frame: last_frame.unwrap_or(Frame::NEVER) };
+        let first = results.0.iter().flatten().flatten().next();
+        let last_frame = first.and_then(|it| last_frame(&it.statement)).unwrap_or(Frame::NEVER);
+        let held_up = scenario.map_or(Seats::NONE, |it| it.named_by(|f| holds_up(f, last_frame)));
+        let ending = history::Ending { held_up, last_frame };
         let history = History::new(&lives, &rulings, unsound, liars, ending);
         let fault_lines = &record.faults;
         Evidence {
@@ -107,10 +113,7 @@ impl<'a> Evidence<'a> {
 
     /// The last frame, if the race finished.
     pub fn last_frame(&self) -> Option<Frame> {
-        match self.statement()?.outcome {
-            Outcome::Finished { frame, .. } => Some(frame),
-            Outcome::Void { .. } => None,
-        }
+        last_frame(self.statement()?)
     }
 
     /// The scenario's faults, each with what `faults.jsonl` says of it.
@@ -148,6 +151,27 @@ impl Befell<'_> {
             None => self.fault.lasts(),
         }
     }
+}
+
+fn last_frame(statement: &Statement) -> Option<Frame> {
+    match statement.outcome {
+        Outcome::Finished { frame, .. } => Some(frame),
+        Outcome::Void { .. } => None,
+    }
+}
+
+/// Whether `fault` can have kept its seats from the rest once they had signed up to `last_frame`.
+///
+/// Stalls only make a frame come later, so a fault that is over before the frame is due can't have.
+fn holds_up(fault: &Fault, last_frame: Frame) -> bool {
+    use FaultKind::{Cut, Delay, Kill, Pause, Quit};
+    let due = f64::from((last_frame - history::SIGNED_AHEAD).0) / 60.0;
+    let over = match (fault.onset(), fault.lasts()) {
+        (Onset::Racing(after), Some(span)) => (after + span).as_secs_f64() < due,
+        (Onset::Start, Some(span)) => span.as_secs_f64() < due,
+        _ => false,
+    };
+    matches!(fault.kind, Pause | Kill | Quit | Cut | Delay) && !over
 }
 
 /// Most seats hold the same bytes, which are verified once.

@@ -111,9 +111,7 @@ impl Fixture {
 
     fn question<T>(&self, ask: fn(&Evidence) -> T) -> T {
         let scenario = self.record.scenario.as_ref().map(|text| Scenario::parse(text).unwrap());
-        let mut race = Evidence::new(&self.record, scenario.as_ref());
-        race.results = self.results.clone();
-        ask(&race)
+        ask(&Evidence::with_results(&self.record, scenario.as_ref(), self.results.clone()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Promise 2: no rollback deeper than 2 frames, whether owned up to or hidden in a `load`.
 
-use skidline_sync::{Change, Frame, LoadReason, Seat};
+use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
 use super::Found;
 use crate::evidence::{CHECKPOINT, Evidence, Life};
@@ -58,11 +58,22 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
     // One that is held up after signing its last input is left behind without any ruling.
     let near_the_end = race.history.reach() <= settled + CHECKPOINT;
     let straggler = why == LoadReason::Rejoin && near_the_end && !race.steady().contains(seat);
-    // Alone against half of the seats, it can't tell that it is they who are wrong.
-    let outnumbered = why == LoadReason::Repair && 2 * race.unsound.len() >= race.seats.len();
-    outnumbered
-        || suspended
+    let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
+    suspended
         || race.rulings.out_during(seat, settled, last)
         || diverged
         || straggler
+        || outnumbered
+}
+
+/// Whether half of the seats shared another state than this one's at its latest checkpoint.
+///
+/// Until a vote on its own side arrives, it can't tell that it is they who are wrong.
+fn is_outnumbered(race: &Evidence, seat: Seat, settled: Frame) -> bool {
+    let at_the_end = race.last_frame() == Some(settled);
+    let checkpoint = if at_the_end { settled } else { settled - settled.0.rem_euclid(CHECKPOINT) };
+    let lines = race.history.at(checkpoint);
+    let holders = |hash| lines.iter().filter(|it| it.hash == hash).map(|it| it.seat).collect();
+    let mut sides = lines.iter().map(|line| holders(line.hash));
+    sides.any(|side: Seats| !side.contains(seat) && 2 * side.len() >= race.seats.len())
 }

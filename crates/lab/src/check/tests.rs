@@ -202,6 +202,21 @@ fn promise_2_settled_frames_are_never_given_up_by_a_healthy_peer() {
 }
 
 #[test]
+fn promise_2_a_sound_seat_repairs_only_just_after_half_the_seats_shared_another_state() {
+    let healthy = |seats: &str, alike: std::ops::Range<usize>, at: i32, why| {
+        let race = Fixture::new(&format!("kind='diverge', seats={seats}, at_s=5.0"), &[]);
+        let race = alike.fold(race, |race, index| race.edit(index, wrong_state(300..=LAST)));
+        let load = vec![Load { snapshot: certified(120), why }];
+        race.insert(0, at, load).verdict().to_string().contains("loaded a snapshot while healthy")
+    };
+    assert!(!healthy("[4,5,6,7]", 4..8, 400, LoadReason::Repair));
+    assert!(healthy("[4,5,6,7]", 4..8, 400, LoadReason::Rejoin));
+    assert!(healthy("[4,5,6,7]", 4..8, 359, LoadReason::Repair), "before their first bad vote");
+    assert!(healthy("[4,5,6,7]", 5..8, 400, LoadReason::Repair), "only three are alike");
+    assert!(healthy("[5,6,7]", 5..8, 400, LoadReason::Repair));
+}
+
+#[test]
 fn promise_3_settled_inputs_are_the_signed_ones() {
     let changed = Fixture::calm().edit_all(settled_input(40, 5, flip));
     breaks(changed, "promise 3, seat 0, frame 40: settled an input that seat 5 did not sign");
@@ -231,6 +246,44 @@ fn promise_3_only_a_seat_that_dropped_out_may_leave_lines_that_do_not_stand() {
     holds(ran_on().edit(3, wrong_state(306..=306)));
     breaks(ran_on().edit(3, wrong_state(305..=306)), "seat 3, frame 305: settled state");
     breaks(rejoined().edit(3, wrong_state(900..=900)), "seat 3, frame 900: settled state");
+}
+
+/// Seat 3 is cut at `cut`, and seat 1 counts it there all the same, having `heard` of that or not.
+fn overran(fault: &str, cut: i32, heard: bool) -> Fixture {
+    Fixture::new(&format!("{GONE}\n{fault}"), &[(3, cut, None)])
+        .without(1, |entry| !heard && matches!(entry, Entry::Ruling(_)))
+        .edit(1, settled_input(cut, 3, |_| Some(true)))
+}
+
+fn miscounts(race: Fixture) -> bool {
+    race.verdict().to_string().contains("counted seats")
+}
+
+#[test]
+fn promise_3_a_seat_held_up_at_the_finish_may_miss_a_cut_in_the_last_second() {
+    let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
+    assert!(!miscounts(overran(paused, LAST - 60, false)));
+    assert!(miscounts(overran(paused, LAST - 61, false)));
+    assert!(miscounts(overran(paused, LAST - 60, true)), "it knew of the cut");
+    let dropped = Fixture::new(paused, &[]).edit(1, settled_input(LAST, 3, |_| None));
+    assert!(miscounts(dropped), "it dropped an input by itself");
+    let long_ago = "kind='pause', seats=[1], at_s=5.0, for_s=0.1";
+    for fault in ["", long_ago, "kind='clock', seats=[1], at_s=39.0, ms=50"] {
+        assert!(miscounts(overran(fault, LAST - 60, false)), "{fault}");
+    }
+}
+
+#[test]
+fn promise_3_a_restarted_process_may_miss_a_cut_only_if_it_never_signs() {
+    let restarted =
+        |heard| overran("", 900, heard).insert(1, 800, vec![Entry::Start { clock: None }]);
+    let watching = |race: Fixture| race.without(1, |entry| matches!(entry, Input { .. }));
+    assert!(!miscounts(watching(restarted(false))));
+    assert!(miscounts(restarted(false)));
+    assert!(miscounts(watching(restarted(true))), "it knew of the cut");
+    assert!(miscounts(watching(overran("", 900, false))), "it never restarted");
+    let dropped = restarted(false).edit(1, settled_input(850, 5, |_| None));
+    assert!(miscounts(watching(dropped)), "it dropped an input by itself");
 }
 
 #[test]

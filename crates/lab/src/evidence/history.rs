@@ -17,13 +17,13 @@ pub struct Settled<'a> {
 /// What tells a seat that dropped out too late to be suspended.
 #[derive(Clone, Copy)]
 pub struct Ending {
-    /// The seats that a fault befell.
-    pub disturbed: Seats,
+    /// The seats that a fault may have kept from the others near the last frame.
+    pub held_up: Seats,
     pub last_frame: Frame,
 }
 
 /// A peer signs this far past its settled frame, so one that drops out this near the end isn't missed.
-const SIGNED_AHEAD: i32 = 60;
+pub const SIGNED_AHEAD: i32 = 60;
 
 pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
@@ -92,20 +92,26 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 ///
 /// A seat that drops out may miss a ruling, and count the wrong seats' inputs. Its lines from there
 /// to its next `load` don't stand, except any in which it is racing again: those must be right.
-/// No ruling says so of a restarted process that only ever watched, or of one that dropped out at the end.
+/// No ruling says so of a restarted process that only ever watched, or of one that dropped out at
+/// the end. Those are excused only for counting a seat whose cut they had yet to hear of.
 fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
-    let watched =
-        life.restarted && !life.entries().any(|entry| matches!(entry, Entry::Input { .. }));
+    let watched = life.restarted && life.inputs().next().is_none();
     let unmissed =
-        |frame| ending.disturbed.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
-    let out = |frame| watched || unmissed(frame) || rulings.dropped_out(life.seat, frame);
-    let mut strayed = false;
+        |frame| ending.held_up.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
+    let (mut strayed, mut unaware, mut known) = (false, false, 0);
     for entry in life.entries() {
         match *entry {
-            Entry::Load { .. } => strayed = false,
+            Entry::Ruling(_) => known += 1,
+            Entry::Load { .. } => (strayed, unaware) = (false, false),
             Entry::Settle { frame, ref inputs, ref hash } => {
-                strayed |= inputs.present() != rulings.counting(frame);
-                if !(strayed && out(frame)) {
+                let (counted, counting) = (inputs.present(), rulings.counting(frame));
+                if !strayed && counted != counting {
+                    strayed = true;
+                    unaware = (watched || unmissed(frame))
+                        && (counting - counted).is_empty()
+                        && counted == rulings.counting_by(known, frame);
+                }
+                if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
                     lines.push(Settled { seat: life.seat, frame, inputs, hash });
                 }
             }

@@ -32,8 +32,13 @@ impl Rulings {
 
     /// The seats whose inputs count in `frame`. A later ruling overrides an earlier one.
     pub fn counting(&self, frame: Frame) -> Seats {
+        self.counting_by(self.log.len(), frame)
+    }
+
+    /// The same, for a process that knows only the first `known` rulings.
+    pub fn counting_by(&self, known: usize, frame: Frame) -> Seats {
         let (mut counting, mut removed) = (self.seats, Seats::NONE);
-        for ruling in self.log.iter().filter(|ruling| ruling.frame <= frame) {
+        for ruling in self.log.iter().take(known).filter(|ruling| ruling.frame <= frame) {
             match ruling.kind {
                 Change::Suspend => counting.remove(ruling.seat),
                 Change::Readmit => counting.insert(ruling.seat),
