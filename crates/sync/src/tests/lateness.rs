@@ -136,6 +136,18 @@ fn a_nuisance_is_lost_once_a_quorum_keeps_complaining_and_comes_back_on_probatio
 }
 
 #[test]
+fn only_as_many_nuisances_are_lost_as_can_be_spared_but_any_number_of_overdue_seats() {
+    let mut watcher = Watcher::new();
+    watcher.offend("67", 4);
+    let lateness = watcher.pass(11, "", 0, "67");
+    assert_eq!(
+        [0, 1, 2].map(|spare| lateness.lost(seats("67"), spare)),
+        ["", "6", "67"].map(seats)
+    );
+    assert_eq!(watcher.pass(0, "67", 14, "").lost(seats("67"), 0), seats("67"));
+}
+
+#[test]
 fn a_far_seat_is_still_known_to_be_far_after_a_suspension() {
     let mut watcher = Watcher::new();
     watcher.offend("7", 4);

@@ -80,6 +80,15 @@ fn a_ruling_names_only_a_frame_that_is_unsigned_and_not_far_ahead() {
         accepted(&suspended_with("07", 0), [100, 101, 346, 347]),
         [false, true, true, false]
     );
+    let mut watching = suspended_with("07", 0);
+    assert_eq!(
+        accepted(watching.hold("123456", 103), [103, 104, 346, 347]),
+        [false, true, true, false]
+    );
+    assert_eq!(
+        accepted(watching.hold("123456", 120), [106, 107, 346, 347]),
+        [false, true, true, false]
+    );
     let mut cut_late = Rig::racing(100);
     cut_late.rule(suspend("7", 120)).knock("7", None);
     assert_eq!(accepted(&cut_late, [121, 122, 346, 347]), [false, true, true, false]);

@@ -121,7 +121,9 @@ fn nothing_is_loaded_by_a_seat_still_racing_or_from_a_start_with_other_settings(
     assert_eq!(rig.rule(start("1234567", Bytes::default())).offer("1234", None).loads(), []);
     // A proof stops the loading, but the state is still of no use should the race finish after all.
     let mut halted = Rig::restarted();
-    assert!(halted.expose(2).loads().is_empty() && halted.session.recovery.is_rejoining());
+    assert_eq!(halted.expose(2).offer("1234", None).loads(), []);
+    assert!(halted.session.recovery.is_rejoining());
+    assert_eq!(Rig::restarted().offer("1234", None).loads(), [(-1, Rejoin)]);
 }
 
 #[test]
