@@ -57,9 +57,10 @@ fn no_flood_makes_a_session_keep_growing() {
     });
     let (held, shown) = (table.sessions[0].insight().held, table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
-    let ([_, calm], _) = peaks(|_, _, _| {});
-    println!("no flood: {} KiB", calm / KIB);
-    assert_bounded("runs far ahead", hoard, calm + 8192 * KIB);
+    // The other ceilings stand on this one, so it needs a limit of its own.
+    let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
+    assert_bounded("no flood", quiet, 640 * KIB);
+    assert_bounded("runs far ahead", hoard, calm + 5120 * KIB);
 
     let (outsider, _) = peaks(|table, _, _| {
         let bytes = noise();
@@ -67,7 +68,7 @@ fn no_flood_makes_a_session_keep_growing() {
         let (to, again) = table.overheard[usize::from(bytes[0]) % table.overheard.len()].clone();
         table.deliver(to, &again);
     });
-    assert_bounded("junk and replays", outsider, calm + 256 * KIB);
+    assert_bounded("junk and replays", outsider, calm + 128 * KIB);
 
     // One kind at a time as well, or the first proof or bad signature would stop the rest.
     for kinds in Kind::ALL.chunks(1).chain([&Kind::ALL[..]]) {
@@ -77,6 +78,6 @@ fn no_flood_makes_a_session_keep_growing() {
             let part = Draw { bytes: &mut Unstructured::new(&bytes[1..]), table, liar }.part(kind);
             liar.send(table, to, &part);
         });
-        assert_bounded(&format!("{kinds:?}"), peaks, calm + 256 * KIB);
+        assert_bounded(&format!("{kinds:?}"), peaks, calm + 128 * KIB);
     }
 }
