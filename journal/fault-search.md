@@ -42,7 +42,7 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `misled-while-suspended` | An honest seat removed as divergent | Watching while suspended, it twice voted on inputs that a ruling then dropped | Such a vote is no strike |
 | `nuisance-cascade` | Steady seats timed out | On links beyond the budget, seat after seat was suspended as a nuisance, and the last in line to return ran out of time | No nuisance is suspended if that leaves less than a quorum racing; time waiting in line isn't loading time |
 | `rival-motions` | Five in touch and no result | Two wanted one removal and three another, and each leader kept proposing its own | From round 5 leaders go through all their motions |
-| `foregone-but-undone` | Seats reported a suspension that was never ruled | They took the shortcut while their uplinks were cut, and told the game at once. The others, after 3 s, ruled otherwise | The game is told only of decided rulings |
+| `foregone-but-undone` | Seats reported a suspension that was never ruled | They took the shortcut while their uplinks were cut, and told the game at once. The others, after 3 s, ruled otherwise | The game is told when the ruling is decided, or when the race ends without it. Leaving out that last part broke 11 races in 8,000 |
 | `begun-again` | A race was run from the start a second time | Six seats restarted with old disks, and the one survivor couldn't hear them ask for the log | A peer that has lost touch keeps sending the start |
 | `only-relay-left-out` | A steady seat's seal was left out | It was the only path to two others, and had no room to pass on the inputs that its seal named | Those are relayed whatever the budget |
 
@@ -71,3 +71,9 @@ Acknowledgements over 32 frames old no longer lengthen runs.
 
 A seat more than about 185 ms from a quorum is suspended as a nuisance again and again, and sits out most of the race:
 it would put everyone's screen four frames behind. Up to there it is merely far (`sealing.md`).
+
+Two seats that both come back on new addresses never learn each other's, and race through a third peer. If every third
+peer then dies they are out of touch for good. The checker took them to be in touch, twice in 8,000 races; it no longer does.
+
+About one race in 8,000 still fails, each so far by a seat not being readmitted in time, on links of nearly 200 ms with heavy
+loss or on 500 kbit/s with mashed buttons. Readmissions there take several rounds each, and the race ends first.

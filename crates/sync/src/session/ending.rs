@@ -167,7 +167,11 @@ impl<G: Game> Session<G> {
             self.timeline.is_over().then(|| self.finale.over_since.unwrap_or(now));
         self.say_farewell();
         self.endorse();
-        self.finale.ended = self.find_ending().map(|ending| (ending, now));
+        let ending = self.find_ending();
+        if ending == Some(Ending::NoQuorum) {
+            self.report_foregone();
+        }
+        self.finale.ended = ending.map(|ending| (ending, now));
     }
 
     fn say_farewell(&mut self) {

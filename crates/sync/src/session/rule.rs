@@ -8,7 +8,7 @@ use crate::rulings::court::{Say, View};
 use crate::rulings::hearing::Hearing;
 use crate::rulings::log::{Entry, Vote};
 use crate::rulings::seals::{Answer, Stance};
-use crate::{Change, Event, Frame, Game, PerSeat, Seat, Seats, Why};
+use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
 
 impl<G: Game> Session<G> {
     /// Says all that there is to say on the next ruling, and enacts it if it is decided.
@@ -125,6 +125,9 @@ impl<G: Game> Session<G> {
         let Some(ruling) = entry.body.ballot.value().cloned() else { return };
         let (height, before) = (self.log.height(), self.log.lineup().clone());
         self.log.push(entry, &mut self.notary);
+        if matches!(ruling, Ruling::End(Outcome::Void { .. })) {
+            self.report_foregone();
+        }
         let lineup = self.log.lineup();
         let raced = self.foregone.take().unwrap_or_else(|| before.clone());
         let undone = raced
@@ -200,6 +203,14 @@ impl<G: Game> Session<G> {
             }
             Ruling::End(_) => self.finale.state(&self.log, self.notary.roster(), self.now.session),
             Ruling::Release => {}
+        }
+    }
+
+    /// Tells the game of a suspension that it has raced by, in a race that ends before it is ruled.
+    pub(super) fn report_foregone(&mut self) {
+        let Some(lineup) = self.foregone.clone() else { return };
+        for seat in self.log.lineup().streaming() - lineup.streaming() {
+            self.tell(seat, Change::Suspend, lineup.absent_from(seat), Why::Late);
         }
     }
 
