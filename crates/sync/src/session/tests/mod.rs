@@ -7,6 +7,8 @@ mod race;
 mod receive;
 mod recover;
 mod rule;
+mod serve;
+mod status;
 
 use std::time::Duration;
 

@@ -120,3 +120,20 @@ fn a_clock_is_learned_only_from_a_seats_own_live_and_signed_inputs() {
     assert!(learns(2, 10, 0) && learns(2, 10, 63));
     assert!(!learns(1, 10, 0) && !learns(2, 11, 0) && !learns(2, 10, 64));
 }
+
+#[test]
+fn a_datagram_that_is_repeated_very_old_or_from_a_past_life_is_not_read() {
+    let mut rig = Rig::racing(10);
+    let mut read = |life, stamp: u32| {
+        rig.stamp = stamp - 1;
+        let (datagram, before) =
+            (rig.datagram(1, life, &[]), rig.session.readout.totals.received_bytes);
+        rig.session.receive(rig.now, rig.now, &datagram);
+        rig.session.readout.totals.received_bytes > before
+    };
+    // Half a second is 7812 stamps.
+    let stamps = [10_000, 10_000, 2188, 2188, 2187];
+    assert_eq!(stamps.map(|stamp| read(life(seat(1)), stamp)), [true, false, true, false, false]);
+    assert!(read(REBORN, 1));
+    assert_eq!([10_000, 10_001].map(|stamp| read(life(seat(1)), stamp)), [false, true]);
+}

@@ -159,3 +159,10 @@ fn a_seal_stops_short_of_the_frame_that_a_divergent_seat_must_be_out_by() {
     rig.answer("12345", Answer::Seal(seal("6", 240))).session.deliberate();
     assert_eq!(rig.session.hearing.court.own_seal().unwrap().holds[seat(7)], Frame(359));
 }
+
+#[test]
+fn the_shortcut_is_not_taken_by_a_peer_that_knows_of_a_cheat() {
+    let mut rig = Rig::racing(100);
+    rig.expose(2).answer("0123456", Answer::Seal(seal("7", 100))).session.deliberate();
+    assert_eq!(rig.session.foregone, None);
+}

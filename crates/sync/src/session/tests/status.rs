@@ -1,0 +1,38 @@
+//! Where this peer stands, and whom it counts as there.
+
+use super::*;
+use crate::Status;
+
+#[test]
+fn the_status_follows_the_race() {
+    assert_eq!(Rig::lobby(REBORN).session.status(), Status::Lobby);
+    let racing = [-2, -1, 0, FINISH].map(|frame| Rig::racing(frame).session.status());
+    assert_eq!(racing, [Status::Countdown, Status::Countdown, Status::Racing, Status::Finishing]);
+    assert_eq!(Rig::racing(10).expose(2).session.status(), Status::Finishing);
+    for undoing in [suspend("0", 16), suspend("7", 5)] {
+        assert_eq!(Rig::racing(10).rule(undoing).session.status(), Status::Rejoining);
+    }
+}
+
+#[test]
+fn a_stall_is_put_down_to_the_seats_whose_next_input_counts_and_is_missing() {
+    let mut rig = Rig::racing(10);
+    rig.rule(suspend("7", 10)).hold("123", 11).hold("4", 20);
+    assert_eq!(rig.session.waiting_for(), (Frame(11), seats("56")));
+    assert_eq!(rig.session.screen().map(|(frame, state)| (frame.0, state.len())), Some((10, 11)));
+    assert_eq!(Rig::racing(-1).session.screen(), None);
+}
+
+#[test]
+fn only_a_seats_admitted_life_counts_toward_being_in_touch_with_a_quorum() {
+    let mut rig = Rig::lobby(life(seat(0)));
+    assert_eq!(rig.report("17", |_| {}).session.in_touch(), seats("017"));
+    rig.rule(start("0123456", rig.session.setup));
+    let restarted = rig.datagram(2, REBORN, &[]);
+    rig.session.receive(rig.now, rig.now, &restarted);
+    assert_eq!(rig.session.in_touch(), seats("01"));
+    for (others, out_of_touch) in [("134", true), ("1345", false)] {
+        rig.pass(ms(10)).report(others, |_| {}).session.keep_time();
+        assert_eq!(rig.session.finale.is_out_of_touch(), out_of_touch);
+    }
+}
