@@ -66,6 +66,8 @@ Acknowledgements over 32 frames old no longer lengthen runs.
 - **Stricter than the formats.** It excused lines that don't stand only around a suspension, but a seat that drops out in the
   last second, or a restarted process that only watches, never gets one. And it allowed no repair to a healthy seat that
   stands alone against four that diverge alike.
+- **Wrong again.** A seat on a 194 ms link was killed for 23 ms and readmitted. Ten seconds later its line got it suspended,
+  and the checker called that a failure to return from the kill.
 
 ## Left as it is
 
