@@ -110,6 +110,7 @@ impl Lateness {
     pub fn lost(&self, seconded: Seats, spare: usize) -> Seats {
         // Complaints that outlast any one stall come from peers who find it a nuisance too.
         let lasting = |seat: Seat| self.seats[seat].beats_seconded > LOST - COMPLAIN + 2;
+        let spare = spare.saturating_sub((self.overdue_by(NEARLY_LOST) - self.nuisances()).len());
         let nuisances: Seats =
             (self.nuisances().filter(lasting) & seconded).iter().take(spare).collect();
         let ripe = self.overdue_by(LOST) & seconded | nuisances;

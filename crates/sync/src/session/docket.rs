@@ -38,7 +38,9 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         // don't all keep proposing what some refuse, later rounds go through the other motions too.
         let mut motions = session.motions();
         let round = session.hearing.court.agreement.round();
-        let turn = if round < VARY_FROM { 0 } else { round as usize };
+        // Shifted with each lap, or a leader would make the same motion whenever it leads.
+        let lap = round as usize / session.log.lineup().members().len().max(1);
+        let turn = if round < VARY_FROM { 0 } else { round as usize + lap };
         Some(motions.swap_remove(turn.checked_rem(motions.len())?))
     }
 
@@ -61,7 +63,11 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
             Ruling::Remove { seat, frame, why } => {
                 let lineup = session.log.lineup();
                 let timely = match lineup.active().contains(seat) {
-                    true => session.can_promise(frame) && frame <= session.removal_due(seat),
+                    true => {
+                        session.can_promise(frame)
+                            && session.is_held_back(frame)
+                            && frame <= session.removal_due(seat)
+                    }
                     false => lineup.members().contains(seat) && frame == lineup.absent_from(seat),
                 };
                 timely && session.has_grounds(seat, why)
@@ -122,6 +128,17 @@ impl<G: Game> Session<G> {
         let everyone = || frontier(&self.streams.held(), Seats::ALL, self.log.lineup()).min(due);
         let signed = if self.is_active() { self.streams.0[self.me].held() } else { everyone() };
         frame > signed.max(self.timeline.settled()) && frame <= self.furthest()
+    }
+
+    /// Only a racing seat's promise holds the race back. Where a quorum needn't include an honest
+    /// one, the suspended vote for a future frame only after they have seen one.
+    pub(super) fn is_held_back(&self, frame: Frame) -> bool {
+        let lineup = self.log.lineup();
+        let active = lineup.active();
+        self.is_active()
+            || active.is_empty()
+            || active.len() + lineup.quorum() > lineup.members().len() + 1
+            || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame)
     }
 
     /// The last frame that a ruling may name.

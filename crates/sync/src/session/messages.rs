@@ -178,7 +178,7 @@ impl<G: Game> Session<G> {
             Message::Knock(Signed { seat, body, .. }) => {
                 self.door.record(seat, body);
                 self.windows.heard_knock(seat);
-                if body.from.is_some() {
+                if body.from.is_some_and(|frame| self.can_promise(frame)) {
                     self.windows.heard_offer(seat);
                 }
             }

@@ -93,15 +93,8 @@ impl<G: Game> Session<G> {
 
     pub(super) fn may_readmit(&self, seat: Seat, frame: Frame, lenient: bool) -> bool {
         let lineup = self.log.lineup();
-        // Only a racing seat's promise holds the race back. Where a quorum needn't include an
-        // honest one, the suspended vote only after they have seen one.
-        let active = lineup.active();
-        let held_back = self.is_active()
-            || active.is_empty()
-            || active.len() + lineup.quorum() > lineup.members().len() + 1
-            || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame);
         lineup.suspended().contains(seat)
-            && held_back
+            && self.is_held_back(frame)
             && self.windows.may_return(seat, lenient)
             && !self.timeline.is_over()
             && lineup.latest(seat).is_none_or(|term| frame > term.until)

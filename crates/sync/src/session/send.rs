@@ -211,7 +211,7 @@ impl<G: Game> Session<G> {
             packet.push(&Part::Digest(self.timeline.settled(), self.timeline.digest().prefix()));
         }
         // Restarted peers that this one can't hear must still learn that the race has begun.
-        if self.beats % START_BEATS == IDLE_BEATS * to.index() as u32
+        if self.beats % START_BEATS / 2 == IDLE_BEATS / 2 * to.index() as u32
             && self.finale.is_out_of_touch()
             && self.fresh_report(to).is_none()
             && let Some(start) = self.log.entries().first()
