@@ -15,7 +15,7 @@ use crate::scenario::{Fault, FaultKind, Onset, Scenario};
 
 pub use history::History;
 pub use life::Life;
-pub use rulings::{Rulings, quorum};
+pub use rulings::{Absence, Rulings, quorum};
 
 /// Frames from one checkpoint to the next.
 pub const CHECKPOINT: i32 = 120;

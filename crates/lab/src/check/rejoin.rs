@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats};
+use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, WINDOW, begun_by, frames_in, loading_time};
 use super::{Found, certificates};
-use crate::evidence::{Befell, CHECKPOINT, Evidence, Life};
+use crate::evidence::{Absence, Befell, CHECKPOINT, Evidence, Life};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
@@ -91,12 +91,14 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let struck = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();
     let since = struck.map_or(last.from, |frame| frame.max(last.from));
-    // Readmitted after its last fault and put out again long after, it owes that to its line too.
+    // If it raced again after its last fault, a suspension long after is its line's doing too.
     let over = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let came_back = over.and_then(|frames| frames.into_iter().max()).is_some_and(|over| {
-        let readmits = |it: &trace::Ruling| it.kind == Change::Readmit && it.frame > over;
-        last.from - over > 2 * CHECKPOINT && race.rulings.about(seat).any(readmits)
+        let absences = race.rulings.absences(seat);
+        let raced =
+            |pair: &[Absence]| pair[0].until > over && pair[1].from - pair[0].until > CHECKPOINT;
+        last.from - over > 2 * CHECKPOINT && absences.windows(2).any(raced)
     });
     let away = away.as_secs_f64();
     if race.rulings.removed().contains(seat) {

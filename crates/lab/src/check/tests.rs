@@ -346,6 +346,24 @@ fn promise_4_back_in_time_is_readmitted() {
 }
 
 #[test]
+fn promise_4_a_later_suspension_is_excused_only_after_a_real_return() {
+    // The fault ends at frame 870, and the seat's last suspension lasts to the finish.
+    let flagged = |outs: &[fixture::Out]| {
+        let removal = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Remove);
+        let race = Fixture::new(BACK_IN_TIME, outs);
+        let race = (0..8).fold(race, |race, index| race.without(index, removal));
+        race.verdict().to_string().contains("never readmitted")
+    };
+    assert!(!flagged(&[(3, 306, Some(930)), (3, 1300, None)]));
+    assert!(flagged(&[(3, 1300, None)]), "put out late, and never let back");
+    assert!(flagged(&[(3, 100, Some(250)), (3, 1300, None)]), "let back only before the fault");
+    assert!(flagged(&[(3, 306, Some(930)), (3, 1100, None)]), "out again soon after the fault");
+    assert!(flagged(&[(3, 306, Some(1290)), (3, 1300, None)]), "let back in name only");
+    let removed = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930)), (3, 1300, None)]);
+    breaks(removed, "was removed, though away for only");
+}
+
+#[test]
 fn promise_4_back_too_late_is_refused_and_ranked_last() {
     let late = "kind='kill', seats=[3], at_s=5.0, for_s=12.0";
     breaks(Fixture::new(late, &[(3, 306, Some(1080))]), "yet not removed");
@@ -423,6 +441,23 @@ fn a_result_is_owed_to_a_quorum_that_is_in_touch_through_relays() {
     breaks(no_result(Fixture::new(faults, &[])), "the quorum {0, 2, 3, 4, 7} ended up in touch");
     let killed_afterwards = format!("{faults}\nkind='kill', seats=[0], at_s=90.0");
     breaks(no_result(Fixture::new(&killed_afterwards, &[])), "ended up in touch");
+}
+
+#[test]
+fn seats_that_both_moved_are_in_touch_only_through_a_third() {
+    let in_touch = |both_move: bool, cut: &str| {
+        let faults = format!(
+            "kind='kill', seats=[1,5,6], at_s=5.0\n\
+             kind='kill', seats=[0], at_s=5.0, for_s=1.0, new_address=true\n\
+             kind='kill', seats=[3], at_s=5.0, for_s=1.0, new_address={both_move}\n{cut}"
+        );
+        let race = Fixture::new(&faults, &[(0, 306, Some(420)), (3, 306, Some(420))]);
+        no_result(race).verdict().to_string().contains("ended up in touch")
+    };
+    let no_third = "kind='cut', seats=[0], others=[2,4,7], at_s=5.0";
+    assert!(in_touch(true, ""));
+    assert!(in_touch(false, no_third));
+    assert!(!in_touch(true, no_third));
 }
 
 #[test]
