@@ -45,6 +45,8 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `foregone-but-undone` | Seats reported a suspension that was never ruled | They took the shortcut while their uplinks were cut, and told the game at once. The others, after 3 s, ruled otherwise | The game is told when the ruling is decided, or when the race ends without it. Leaving out that last part broke 11 races in 8,000 |
 | `begun-again` | A race was run from the start a second time | Six seats restarted with old disks, and the one survivor couldn't hear them ask for the log | A peer that has lost touch keeps sending the start |
 | `only-relay-left-out` | A steady seat's seal was left out | It was the only path to two others, and had no room to pass on the inputs that its seal named | Those are relayed whatever the budget |
+| `each-side-times-out-another` | Five in touch and no result | Two seats came back on the edge of their windows. Three voters had timed out one and two the other, so all would have gone along with a lenient ruling and none proposed it | Late leaders propose it too |
+| `gone-just-before-the-finish` | A seat gone for good kept its place | It had knocked two seconds before the last frame, which closed its window | Only a knock heard after the last frame does |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in

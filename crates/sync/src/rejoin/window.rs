@@ -82,6 +82,10 @@ impl Windows {
         }
     }
 
+    pub fn silence(&self, seat: Seat) -> Duration {
+        self.seats[seat].silent
+    }
+
     pub fn expired(&self, seat: Seat) -> bool {
         self.seats[seat].expired
     }

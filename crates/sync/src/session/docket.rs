@@ -46,7 +46,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 
     fn accepts(&self, ruling: &Ruling) -> bool {
         let session = self.0;
-        let lenient = session.hearing.court.agreement.round() >= LENIENT_FROM;
+        let lenient = session.is_lenient();
         match *ruling {
             Ruling::End(Outcome::Void { cheater }) => session.proofs[cheater].is_some(),
             _ if session.has_failed_closed() => false,
@@ -106,7 +106,7 @@ impl<G: Game> Session<G> {
         let awaited = |it: &Ruling| matches!(it, Ruling::Remove { why: Why::Divergent, .. });
         let binding =
             removals.chain(readmissions).filter(|it| in_turn && (free(it) || awaited(it)));
-        binding.chain(self.finish(false)).collect()
+        binding.chain(self.finish(self.is_lenient())).collect()
     }
 
     /// A frame that a ruling proposed now will have been decided before.
@@ -141,6 +141,10 @@ impl<G: Game> Session<G> {
             || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame)
     }
 
+    pub(super) fn is_lenient(&self) -> bool {
+        self.hearing.court.agreement.round() >= LENIENT_FROM
+    }
+
     /// The last frame that a ruling may name.
     fn furthest(&self) -> Frame {
         let ahead = self.input_delay() + FURTHEST + i32::from(self.config.checkpoint_interval);
@@ -162,7 +166,9 @@ impl<G: Game> Session<G> {
         let finished_at = |seat| self.game.finished_at(state, seat);
         let window_open = |seat| {
             let had_finished = finished_at(seat).is_some_and(|at| at < lineup.absent_from(seat));
-            !had_finished && !self.windows.is_back_in_touch(seat, lenient)
+            let heard = self.windows.is_back_in_touch(seat, lenient)
+                && self.windows.silence(seat) <= over_for;
+            !had_finished && !heard
         };
         let unanimous = (lineup.active() - self.checkpoints.voters_for(last)).is_empty();
         let ready = self.timeline.is_over()

@@ -87,7 +87,7 @@ impl<G: Game> Session<G> {
 
     pub(super) fn readmission(&self, seat: Seat) -> Option<Ruling> {
         let knock = self.knock_of(seat).filter(|_| self.windows.has_served_penalty(seat))?;
-        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, false))?;
+        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, self.is_lenient()))?;
         Some(Ruling::Readmit { seat, life: knock.life, frame })
     }
 
