@@ -106,5 +106,8 @@ Otherwise the protocol's description was enough: the encoding, link keys, log, p
 | `5c12447` | A sound seat may repair where half of the seats diverge | **No**: it excused any repair in such a race, even before they diverged. Now only if half shared another state at its latest checkpoint |
 | `59e3ce0` | A watcher, or a seat that drops out at the end, may leave lines that don't stand | **No**: it excused any wrong inputs, and any fault however long ago. Now only a cut not yet heard of, and only a fault that holds a seat up and can reach the last second |
 | `36f488d` | A made-up race that can't start signs no inputs | Yes: the same assertion, on a possible trace |
-| `5c12447` | A sound seat may load a `repair` when half of the seats or more are unsound | **No**, and left so: the protocol has a lone seat repair itself against a state one vote short of a quorum, and it can't know that it is the sound one. The snapshot must still be certified, and races with a sound majority are held as before |
-| `59e3ce0` | Lines that miss a ruling needn't stand if a restarted process never signed, or a faulted seat is within 60 frames of the end | **No**, and not mended. The formats allow it of a seat that dropped out, but this excuses any fault. `tools/audit` still demands a suspension or removal |
+| `2e79483` | Two seats that both came back on new addresses are not in touch | Narrow, but it excuses a real limit, which the threat model now states |
+| `12ac1ca` | No second return is owed to a seat that came back from its fault | **No**: it counted from the fault's end. Now the seat must also have raced for a checkpoint (`d133c6b`) |
+
+The other parts of the audit are in [attacks](attacks.md), [mutants](mutants.md), [fuzzing](fuzzing.md) and the
+[fault search](fault-search.md).
