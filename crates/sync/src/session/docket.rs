@@ -38,6 +38,10 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         // don't all keep proposing what some refuse, later rounds go through the other motions too.
         let mut motions = session.motions();
         let round = session.hearing.court.agreement.round();
+        // If none of them can pass, a release at least frees those whom a promise holds.
+        if round >= VARY_FROM && !motions.is_empty() {
+            motions.push(Ruling::Release);
+        }
         // Shifted with each lap, or a leader would make the same motion whenever it leads.
         let lap = round as usize / session.log.lineup().members().len().max(1);
         let turn = if round < VARY_FROM { 0 } else { round as usize + lap };

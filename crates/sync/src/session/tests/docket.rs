@@ -256,8 +256,11 @@ fn a_peer_that_must_wait_with_its_own_motions_seconds_the_same_one_from_another(
 fn from_the_fifth_round_on_each_motion_gets_its_turn() {
     let mut rig = suspended_with("7", 120);
     rig.farewell("6", 130);
-    let readmits = |round| into_round(&mut rig, round).wish() == Some(readmit(7, 120));
-    assert_eq!([3, 4, 5, 6, 7].map(readmits), [false, false, true, false, true]);
+    let [early, last_early, fifth, sixth, seventh] =
+        [3, 4, 5, 6, 7].map(|round| into_round(&mut rig, round).wish());
+    assert!(matches!(early, Some(Ruling::Remove { .. })));
+    assert_eq!([last_early, sixth], [early.clone(), early]);
+    assert_eq!([fifth, seventh], [Some(Ruling::Release), Some(readmit(7, 120))]);
 }
 
 #[test]
