@@ -13,7 +13,7 @@ use std::time::Duration;
 use crate::pacing::Least;
 use crate::rejoin::snapshot::{PieceId, Snapshot};
 use crate::rulings::Height;
-use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
+use crate::{Bytes, Frame, Life, MAX_SEATS, PerSeat, Seat, Seats, Time};
 use gossip::MessageId;
 use margin::Margin;
 use packet::{Header, LinkKey, Packet, Parts, Report, STAMP_US};
@@ -314,11 +314,19 @@ impl Links {
         self.iter().filter(|link| keep(link)).map(|link| link.seat).collect()
     }
 
-    /// The least that any link's round trip is above its unloaded one.
+    /// How far two thirds of the links' round trips are above their unloaded ones. Not all: a liar
+    /// can fake its own, and a link first measured on a full line has no unloaded one.
     pub fn queueing(&self, now: Time) -> Duration {
         let heard =
             self.iter().filter(|link| link.in_touch(now)).filter_map(|link| link.far.as_ref());
-        heard.filter_map(FarEnd::queueing).min().unwrap_or_default()
+        let mut excess = [Duration::MAX; MAX_SEATS];
+        let known = excess
+            .iter_mut()
+            .zip(heard.filter_map(FarEnd::queueing))
+            .map(|(slot, it)| *slot = it)
+            .count();
+        excess.sort_unstable();
+        if known == 0 { Duration::ZERO } else { excess[(known - 1) / 3] }
     }
 
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.
