@@ -48,7 +48,7 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `each-side-times-out-another` | Five in touch and no result | Two seats came back on the edge of their windows. Three voters had timed out one and two the other, so all would have gone along with a lenient ruling and none proposed it | Late leaders propose it too |
 | `gone-just-before-the-finish` | A seat gone for good kept its place | It had knocked two seconds before the last frame, which closed its window | Only a knock heard after the last frame does |
 | `promised-and-outvoted` | Six in touch and no result | Two had promised a leaver's frame that four had signed, and the four wanted a removal that the two refused | Late leaders also propose a release |
-| `queue-never-noticed` | An honest seat removed as divergent | It sent 800 kbit/s into a line of 500, and its votes were always at the end of the burst that the queue dropped. It looked for a queue on *every* link, and one link never showed it. Resending votes harder, in two ways, changed nothing | Two thirds of the links are enough: p99 stall in that scenario from 43% to 3.5% |
+| `queue-never-noticed` | An honest seat removed as divergent | It sent 800 kbit/s into a line of 500, and its votes were always at the end of the burst that the queue dropped. It looked for a queue on *every* link, and one link never showed it. Resending votes harder, in two ways, changed nothing | For a long queue two thirds of the links are enough. For a short one too was tried, and took `world` from 0.31% to 0.36% and `beyond` from 1.2% to 4.0% |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in

@@ -54,7 +54,7 @@ Promoting two gave 1.2%.
 
 ## A thin uplink
 
-A peer can't be told its line's speed, so it watches for most round trips rising together, and then cuts its budget to
+A peer can't be told its line's speed, so it watches for the round trips rising together, and then cuts its budget to
 just under what it was sending. On `scenarios/more/thin-uplink.toml` (500 kbit/s, on `world`) that stopped the
 redundancy, and the far peers still stalled 3.4%: a change of the button makes seven signed datagrams, which is more
 than one beat of that line. Now near peers get every other beat while a thin line is full: 1.0%. Applied to every line,

@@ -22,6 +22,8 @@ use packet::{Header, LinkKey, Packet, Parts, Report, STAMP_US};
 const IN_TOUCH: Duration = Duration::from_millis(500);
 /// A datagram this many stamps behind the newest is dropped unread: half a second.
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
+/// More than jitter alone adds to most links at once.
+const UNMISTAKABLE: Duration = Duration::from_millis(12);
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
 const STAMPS_KEPT: usize = 128;
@@ -314,8 +316,8 @@ impl Links {
         self.iter().filter(|link| keep(link)).map(|link| link.seat).collect()
     }
 
-    /// How far two thirds of the links' round trips are above their unloaded ones. Not all: a liar
-    /// can fake its own, and a link first measured on a full line has no unloaded one.
+    /// How far every link's round trip is above its unloaded one. A long queue needs only two thirds
+    /// of them: a liar can fake its own, and a link first measured on a full line has no unloaded one.
     pub fn queueing(&self, now: Time) -> Duration {
         let heard =
             self.iter().filter(|link| link.in_touch(now)).filter_map(|link| link.far.as_ref());
@@ -326,7 +328,11 @@ impl Links {
             .map(|(slot, it)| *slot = it)
             .count();
         excess.sort_unstable();
-        if known == 0 { Duration::ZERO } else { excess[(known - 1) / 3] }
+        if known == 0 {
+            Duration::ZERO
+        } else {
+            excess[0].max(excess[(known - 1) / 3].saturating_sub(UNMISTAKABLE))
+        }
     }
 
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.

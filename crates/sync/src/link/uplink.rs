@@ -18,7 +18,7 @@ const RESERVE_RATE: f64 = 8_000.0;
 const RESERVE: f64 = 1_000.0;
 /// Votes can use up the reserve, so bulk gets a datagram this often whatever is left.
 const BULK_EVERY: Duration = Duration::from_millis(500);
-/// When most links are this much slower than usual, the queue is on this side.
+/// When all links are this much slower than usual, the queue is on this side.
 const QUEUEING: Duration = Duration::from_millis(4);
 /// How long after slowing down it takes for the round trips to show it.
 const REACTION: Duration = Duration::from_millis(1200);
@@ -62,7 +62,7 @@ impl Uplink {
         }
     }
 
-    /// Lets time pass. `queueing` is how far most links' round trips are above their usual.
+    /// Lets time pass. `queueing` is how far the links' round trips are above their usual.
     pub fn refill(&mut self, now: Time, queueing: Duration) {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         if queueing < QUEUEING {
