@@ -40,3 +40,13 @@ That is 2.5 times less CPU, and 2.7 times the floor where it was 6.8. Nearly all
 By CPU alone a core held 3.7 metro races, and holds 9.5. Within a p99 stall of 0.1%, the machine now [holds 200](density.md),
 which is 6.3 a core. The baseline missed that at 70 (0.40%) and stalled 6.1% at 100. The host took about 6% of the CPU away
 during those two runs, so they may be a little hard on it.
+
+## Timed again at `e93ef1d`
+
+Fifty metro races of 60 s as processes, timed alternately on a quiet machine. Its host took CPU away in the second and third pairs.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| baseline, % of a core for each peer | 3.56 | 3.97 | 3.93 |
+| now | 1.27 | 1.44 | 1.40 |
+| a bare UDP peer beside it | 0.48 | 0.56 | 0.54 |

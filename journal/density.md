@@ -72,3 +72,18 @@ Eight races of each public scenario with the same seeds, all 56 at once. Median 
 | `sim` | 0 | 0.33 | 0.03 | 0.22 | 0.90 | 1.18 | 1.17 |
 
 The 0.1% that metro stalls on a busy machine is the machine's. `sim` takes 1.17 s of CPU for a race of the public mix, checked.
+
+## The peak
+
+`skidline sim scenarios/*.toml --races 30000 --seed 20270104`, with the code of `e93ef1d` built without link-time optimisation:
+**26 min 35 s and 377 MB** on 32 cores that were also building and testing, 38,576 CPU seconds in all. Every promise held in every race.
+
+| | races | stall %: median | p99 | worst | freeze ms: p99 | worst |
+|---|---|---|---|---|---|---|
+| metro | 8,622 | 0 | 0 | 0 | 17 | 17 |
+| wifi | 8,575 | 0.84 | 2.73 | 4.52 | 777 | 1,509 |
+| world | 7,127 | 0.31 | 0.56 | 0.75 | 141 | 175 |
+| jitter | 2,807 | 0.03 | 0.11 | 0.17 | 67 | 118 |
+| dropout | 1,445 | 1.18 | 1.56 | 2.74 | 407 | 591 |
+| edge | 1,146 | 0.27 | 0.41 | 0.46 | 50 | 58 |
+| beyond | 278 | 1.14 | 2.18 | 2.50 | 67 | 69 |

@@ -81,5 +81,14 @@ it would put everyone's screen four frames behind. Up to there it is merely far 
 Two seats that both come back on new addresses never learn each other's, and race through a third peer. If every third
 peer then dies they are out of touch for good. The checker took them to be in touch, twice in 8,000 races; it no longer does.
 
-About one race in 8,000 still fails, each so far by a seat not being readmitted in time, on links of nearly 200 ms with heavy
-loss or on 500 kbit/s with mashed buttons. Readmissions there take several rounds each, and the race ends first.
+**The search is not clean.** Four runs of about 20,000 races, on fresh seeds and with fixes between them, broke a promise in
+11, 14, 4 and 5. These kinds are known and not fixed:
+
+- A seat that was back in time is not readmitted before the finish, or is timed out. Those examined were mostly on links of nearly
+  200 ms, or on 500 kbit/s, or with mashed buttons and a large state. Readmissions there take several rounds each.
+- A seat that has gone keeps its place. In the one race traced, a knock of its own was held up and came after the last frame.
+- No result although a quorum ended up in touch. Two such deadlocks were found and fixed in those runs; three more races were not traced.
+- A seat that was cut off or killed leaves lines that don't stand, in a race that ends before it is suspended. The formats
+  allow that, and the checker doesn't.
+- Once each: three divergent seats on 190 ms links were removed a checkpoint late; a sound seat repaired in a race that could no
+  longer certify; and six seats that lost their disks after the finish ran the race again, to a second result.
