@@ -40,7 +40,7 @@ The session keeps to its own upload budget, so nothing is lost by turning QUIC's
 
 ## What the tests showed
 
-`.ci/nat` runs four races at once in about 30 s: cone NAT, symmetric NAT, both with 5% loss, and no relay.
+`.ci/nat` runs its races at once, in about 30 s: cone NAT, symmetric NAT, both with 5% loss, no relay, and a closed output.
 
 - Between cones all 7 links were direct. Between symmetric NATs every link that left the home was relayed.
 - When the direct path was cut in mid-race, the relay took over and all eight finished, but the side with three

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use skidline_net::{FileError, RosterFile, create_key, fresh_life};
 use skidline_sync::{Outcome, PublicKey, RaceResult, Roster, Seat, Statement};
+use skidline_terminal::{say, warn};
 
 #[derive(clap::Args)]
 pub struct KeygenArgs {
@@ -37,7 +38,7 @@ pub struct VerifyArgs {
 }
 
 pub fn keygen(args: KeygenArgs) -> Result<ExitCode> {
-    println!("{}", create_key(&args.file)?.public());
+    say!("{}", create_key(&args.file)?.public());
     Ok(ExitCode::SUCCESS)
 }
 
@@ -61,11 +62,11 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     let result = read_result(&args.result)?;
     match result.verify(&roster) {
         Ok(statement) => {
-            println!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
+            say!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
             Ok(ExitCode::SUCCESS)
         }
         Err(problem) => {
-            eprintln!("invalid: {problem}");
+            warn!("invalid: {problem}");
             Ok(ExitCode::FAILURE)
         }
     }

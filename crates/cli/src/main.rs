@@ -2,7 +2,8 @@
 //!
 //! Exit status: 0 all is well, 1 a promise is broken or a result is invalid, 2 bad usage or a bad file.
 
-mod flag;
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod fleet;
 mod keys;
 mod online;
@@ -62,7 +63,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let done = match Command::parse() {
+    skidline_terminal::exit_status(match Command::parse() {
         Command::Play(args) => play::play(args),
         Command::Host(args) => online::hand_over("host", args),
         Command::Join(args) => online::hand_over("join", args),
@@ -80,9 +81,5 @@ fn main() -> ExitCode {
         Command::RacePeer => peer::launched(),
         #[cfg(target_os = "linux")]
         Command::BarePeer(args) => race::floor::bare_peer(args),
-    };
-    done.unwrap_or_else(|error| {
-        eprintln!("skidline: {}", format!("{error:#}").replace('\n', " "));
-        ExitCode::from(2)
     })
 }

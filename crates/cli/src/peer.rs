@@ -12,8 +12,8 @@ use nix::sys::signal::Signal;
 use skidline_lab::trace::Outcome;
 use skidline_net::{Peer, Transport, now};
 use skidline_sync::Tick;
+use skidline_terminal::Flag;
 
-use crate::flag::Flag;
 pub use by_hand::{PeerArgs, by_hand};
 pub use launched::launched;
 use machine::Lateness;

@@ -12,7 +12,6 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
 use skidline_kart::Skidline;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
@@ -20,9 +19,9 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, fresh_life, now};
 use skidline_sync::{Config, PerSeat, Seat, Session, Setup};
+use skidline_terminal::{Flag, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 
-use crate::flag::Flag;
 use crate::race::heat::Heat;
 use crate::race::spawner::Spawner;
 use line::Line;
@@ -57,7 +56,7 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
     let seat = seat.or(scenario.steady().iter().next());
     let seat = seat.context("the scenario has a fault for every seat: choose one with --seat")?;
     let seed = Seed(args.seed.unwrap_or_else(|| u64::from_le_bytes(fresh_life().0)));
-    let mut window = Window::open(Flag::on(&[Signal::SIGINT, Signal::SIGTERM])?.shared())?;
+    let mut window = Window::open(Flag::on_interrupt()?.shared())?;
     let scratch = tempfile::tempdir().context("can't make a folder for the race")?;
     let out = args.out.as_deref().unwrap_or(scratch.path());
 
@@ -107,7 +106,7 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
         anyhow::Ok(key?)
     })?;
     if let Stage::Over(verdict) = &scene.stage {
-        println!("{}", verdict.to_text(&scene.names));
+        say!("{}", verdict.to_text(&scene.names));
     }
     Ok(key)
 }
@@ -121,7 +120,7 @@ fn launch_bots(mut heat: Heat, stop: &AtomicBool) -> Result<()> {
         }
         while let Some((who, trouble)) = spawner.reap() {
             heat.exited(who.seat);
-            trouble.inspect(|how| eprintln!("skidline: the bot in seat {} {how}", who.seat));
+            trouble.inspect(|how| warn!("skidline: the bot in seat {} {how}", who.seat));
         }
         let sleep = heat.next_step().map_or(POLL, |at| (at - now()).min(POLL));
         if let Ok(report) = reports.recv_timeout(sleep) {

@@ -10,12 +10,11 @@ mod station;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
 use skidline_lab::figures::Figure;
 use skidline_lab::record::race_name;
 use skidline_lab::report::Summary;
+use skidline_terminal::{Flag, say, warn};
 
-use crate::flag::Flag;
 use crate::run::{Findings, Run, RunArgs};
 pub use spawner::{explain, raise_limits};
 
@@ -36,7 +35,7 @@ pub struct RaceArgs {
 
 pub fn race(args: RaceArgs) -> Result<ExitCode> {
     let run = Run::prepare(args.run)?;
-    let interrupt = Flag::on(&[Signal::SIGINT, Signal::SIGTERM])?;
+    let interrupt = Flag::on_interrupt()?;
     let scratch;
     let folder = match &run.out {
         Some(out) => out,
@@ -49,7 +48,7 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
     #[cfg(target_os = "linux")]
     let floor = args.floor.then(|| floor::Floor::start(&plans)).transpose()?;
     let Some(troubles) = launcher::run(plans, folder, &interrupt)? else {
-        eprintln!("interrupted: every peer is stopped");
+        warn!("interrupted: every peer is stopped");
         return Ok(INTERRUPTED.into());
     };
 
@@ -59,7 +58,7 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
     #[cfg(target_os = "linux")]
     floor.map(|floor| floor.announce(&findings.summary)).transpose()?;
     warn_of_overload(&findings.summary);
-    troubles.iter().for_each(|trouble| eprintln!("skidline: {trouble}"));
+    troubles.iter().for_each(|trouble| warn!("skidline: {trouble}"));
     Ok(if troubles.is_empty() { status } else { ExitCode::FAILURE })
 }
 
@@ -68,7 +67,7 @@ fn warn_of_overload(summary: &Summary) {
         summary.scenarios.values().filter_map(|tally| tally.figures.get(&Figure::WakeLateMs));
     let worst = spreads.map(|spread| spread.worst()).fold(0.0, f64::max);
     if worst > OVERLOADED_MS {
-        println!(
+        say!(
             "\nThe machine was overloaded: it woke some peers {worst:.0} ms late or more once in a \
              hundred times. Stalls and drops may be its doing, not the network's."
         );

@@ -5,14 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::signal::Signal;
 use skidline_kart::{Rules, Skidline};
 use skidline_lab::record::{ROSTER_FILE, race_folders};
 use skidline_net::{FileError, RosterFile};
 use skidline_sync::{Frame, Game, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster};
+use skidline_terminal::{Flag, say, warn};
 use skidline_window::{Scene, Verdict, Window};
 
-use crate::flag::Flag;
 use crate::keys::{describe, read_result};
 
 #[derive(clap::Args)]
@@ -43,17 +42,17 @@ pub fn replay(args: ReplayArgs) -> Result<ExitCode> {
     let race = match Replayed::check(&roster, &result, &files, game) {
         Ok(race) => race,
         Err(problem) => {
-            eprintln!("{}", complaint(&problem, &paths));
+            warn!("{}", complaint(&problem, &paths));
             return Ok(ExitCode::FAILURE);
         }
     };
     let (said, frames) = (describe(&race.statement), race.last - Frame::START);
-    println!("confirmed: {said}");
+    say!("confirmed: {said}");
     match race.statement.outcome {
         Outcome::Finished { .. } => {
-            println!("{frames} frames of signed inputs lead to that frame, state and ranking");
+            say!("{frames} frames of signed inputs lead to that frame, state and ranking");
         }
-        Outcome::Void { .. } => println!("the first {frames} frames are signed and undisputed"),
+        Outcome::Void { .. } => say!("the first {frames} frames are signed and undisputed"),
     }
     if args.show {
         show(race, &result, &roster)?;
@@ -127,6 +126,6 @@ fn show(mut race: Replayed<Skidline>, result: &RaceResult, roster: &Roster) -> R
         changes.for_each(|&(_, seat, change, why)| scene.rule(seat, change, why));
         true
     };
-    let mut window = Window::open(Flag::on(&[Signal::SIGINT, Signal::SIGTERM])?.shared())?;
+    let mut window = Window::open(Flag::on_interrupt()?.shared())?;
     Ok(window.watch(scene, advance, Some(verdict))?)
 }

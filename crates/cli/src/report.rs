@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use skidline_lab::page;
 use skidline_lab::record::{BadFile, race_folders};
+use skidline_terminal::say;
 
 use crate::run::Findings;
 
@@ -27,6 +28,6 @@ pub fn report(ReportArgs { dir, out }: ReportArgs) -> Result<ExitCode> {
         page::render(&whole.file_name().unwrap_or_default().to_string_lossy(), &summary, &folders)?;
     let out = out.unwrap_or(dir.join("report.html"));
     std::fs::write(&out, page).map_err(|error| BadFile::new(&out, error))?;
-    println!("{}", out.display());
+    say!("{}", out.display());
     Ok(if summary.all_held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -13,6 +13,7 @@ use skidline_lab::report::{Report, Summary};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{RunError, run_many};
+use skidline_terminal::{say, warn};
 
 use crate::keys::describe;
 
@@ -54,7 +55,7 @@ impl Run {
             fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
             let earlier = race_folders(out).unwrap_or_default();
             if earlier.iter().any(|folder| race_index(folder) >= Some(races)) {
-                eprintln!("note: {} keeps the further races of an earlier run", out.display());
+                warn!("note: {} keeps the further races of an earlier run", out.display());
             }
         }
         Ok(Run { scenarios, seed: Seed(args.seed), races, out: args.out })
@@ -88,10 +89,10 @@ impl Findings {
     pub fn announce(&self, out: Option<&Path>) -> Result<ExitCode> {
         if let Some(report) = &self.only {
             let result = report.statement.as_ref().map(describe);
-            println!("{}\n", result.map_or("no result".into(), |text| format!("verified: {text}")));
-            println!("{}", report.verdict);
+            say!("{}\n", result.map_or("no result".into(), |text| format!("verified: {text}")));
+            say!("{}", report.verdict);
         }
-        print!("{}", self.summary);
+        say!("{}", self.summary.to_string().trim_end());
         out.map(|out| self.summary.write(out)).transpose()?;
         Ok(if self.summary.all_held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -104,7 +105,7 @@ pub fn sim(args: RunArgs) -> Result<ExitCode> {
     match run_many(run.races, |race| run.plan(race), run.out.as_deref(), keep) {
         Ok(summary) => Findings { summary, only }.announce(run.out.as_deref()),
         Err(panic @ RunError::Panic { .. }) => {
-            eprintln!("skidline: {panic}");
+            warn!("skidline: {panic}");
             Ok(ExitCode::FAILURE)
         }
         Err(error) => Err(error.into()),

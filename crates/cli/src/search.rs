@@ -16,6 +16,7 @@ use skidline_lab::search::{plan, shrink};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{RunError, run_many, run_one};
 use skidline_lab::trace::Outcome;
+use skidline_terminal::{say, to_stdout};
 
 /// Shrinking takes dozens of runs, so further failures are printed as they were drawn.
 const MOST_SHRUNK: usize = 48;
@@ -72,9 +73,9 @@ pub fn search(args: SearchArgs) -> Result<ExitCode> {
     }
     for (name, counts) in outcomes {
         let counts: Vec<_> = counts.iter().map(|(outcome, n)| format!("{n} {outcome}")).collect();
-        println!("{name:<14} {}", counts.join(", "));
+        say!("{name:<14} {}", counts.join(", "));
     }
-    println!("{races} races, {} with a broken promise", failed.len());
+    say!("{races} races, {} with a broken promise", failed.len());
     Ok(if failed.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -90,15 +91,15 @@ fn smallest(plan: Plan) -> Plan {
 
 /// Prints what is `broken`, and how to see it again.
 fn announce(out: Option<&Path>, race: usize, plan: &Plan, broken: &str) -> Result<()> {
-    print!("race {race} failed:\n{broken}");
+    to_stdout(format_args!("race {race} failed:\n{broken}"));
     let file = match out {
         Some(out) => save(out, race, plan, broken)?,
         None => {
-            println!("with this in failure.toml:\n\n{}", plan.scenario.to_toml());
+            say!("with this in failure.toml:\n\n{}", plan.scenario.to_toml());
             "failure.toml".into()
         }
     };
-    println!("to see it again: skidline sim {} --seed {}\n", file.display(), plan.seed.0);
+    say!("to see it again: skidline sim {} --seed {}\n", file.display(), plan.seed.0);
     Ok(())
 }
 

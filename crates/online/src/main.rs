@@ -3,6 +3,8 @@
 //! It is a program of its own, which `skidline` hands over to, so that the other commands neither
 //! wait for iroh to build nor carry it in every peer's memory.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod card;
 mod lobby;
 mod locker;
@@ -20,6 +22,7 @@ use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_iroh::{Node, Relay};
+use skidline_terminal::{say, warn};
 
 use card::Player;
 use lobby::{Guest, Host};
@@ -114,10 +117,7 @@ fn main() -> ExitCode {
         Command::Host(args) => host(args),
         Command::Join(args) => join(args),
     };
-    done.map(|()| ExitCode::SUCCESS).unwrap_or_else(|error| {
-        eprintln!("skidline: {}", format!("{error:#}").replace('\n', " "));
-        ExitCode::from(2)
-    })
+    skidline_terminal::exit_status(done.map(|()| ExitCode::SUCCESS))
 }
 
 fn host(args: HostArgs) -> Result<()> {
@@ -130,12 +130,12 @@ fn host(args: HostArgs) -> Result<()> {
             args.relay.is_none(),
             "the relay does not answer, or its certificate is not trusted"
         );
-        eprintln!("note: no public relay answers, so only players on your own network can join");
+        warn!("note: no public relay answers, so only players on your own network can join");
         relay = Relay::None;
     }
     let ticket = Ticket::new(secret, node.address(), relay);
-    println!("Friends join with:\n\n    skidline join {ticket}\n");
-    println!("Press Enter to start. Bots take the empty seats.");
+    say!("Friends join with:\n\n    skidline join {ticket}\n");
+    say!("Press Enter to start. Bots take the empty seats.");
 
     let me = args.player.at(&node, false);
     let mut lobby = Host::open(&mut node, secret, me, args.players.into(), args.seconds)?;

@@ -9,6 +9,7 @@ use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
 use skidline_net::{DataFolder, Peer, fresh_life, now};
 use skidline_sync::{Config, RaceResult, Roster, Seats, Session, Setup};
+use skidline_terminal::say;
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
 use crate::card::Card;
@@ -24,13 +25,10 @@ pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -
     let seat = roster.seat_of(&locker.key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), ..Scene::new(card.game(), seat) };
     if let Some(verdict) = saved_verdict(&data, &roster, &scene) {
-        println!("{}", verdict.to_text(&scene.names));
+        say!("{}", verdict.to_text(&scene.names));
         return Ok(());
     }
-    println!(
-        "You have seat {seat}. The roster and the result are kept in {}",
-        locker.folder.display()
-    );
+    say!("You have seat {seat}. The roster and the result are kept in {}", locker.folder.display());
 
     let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
     let mesh = Mesh::new(node, &roster, &addresses)?;
@@ -54,10 +52,10 @@ pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -
         }
     }
     if let Some(readout) = scene.readout {
-        println!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
+        say!("{} rollbacks, {:.2}% stalled", readout.rollbacks, readout.stall * 100.0);
     }
     if let Stage::Over(verdict) = &scene.stage {
-        println!("{}", verdict.to_text(&scene.names));
+        say!("{}", verdict.to_text(&scene.names));
     }
     Ok(())
 }
@@ -86,7 +84,7 @@ impl Driver for Headless<'_> {
     }
 
     fn see(&mut self, scene: &Scene) {
-        scene.news[self.news_told..].iter().for_each(|(_, news)| println!("{news}"));
+        scene.news[self.news_told..].iter().for_each(|(_, news)| say!("{news}"));
         self.news_told = scene.news.len();
         let status = match scene.stage {
             Stage::Waiting(reason) => reason.into(),
@@ -99,7 +97,7 @@ impl Driver for Headless<'_> {
             _ => return,
         };
         if status != self.status_told {
-            println!("{status}");
+            say!("{status}");
             self.status_told = status;
         }
     }

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use signal_hook::consts::{SIGINT, SIGTERM};
 use skidline_kart::{Rules, Skidline};
 use skidline_sync::{MAX_SEATS, Seat};
+use skidline_terminal::{Flag, is_unheard, say};
 use skidline_window::{Key, Scene, Stage, Window};
 
 const POLL: Duration = Duration::from_millis(20);
@@ -23,10 +23,7 @@ pub struct Screen {
 
 impl Screen {
     pub fn open(headless: bool) -> Result<Screen> {
-        let quit = Arc::<AtomicBool>::default();
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register(signal, quit.clone())?;
-        }
+        let quit = Flag::on_interrupt()?.shared();
         let window = (!headless).then(|| Window::open(quit.clone())).transpose();
         let window = window.map_err(|error| anyhow!("{error}: add --headless to do without"))?;
         let game = Skidline::new(Rules { seats: MAX_SEATS, seconds: 50, state_bytes: 0, seed: 0 });
@@ -50,7 +47,7 @@ impl Screen {
     /// Shows the lobby for a moment.
     pub fn lobby(&mut self, text: &str, prompt: &str) -> Result<Option<Key>> {
         if self.said != text {
-            println!("{text}");
+            say!("{text}");
             self.said = text.into();
             (self.backdrop.stage, self.backdrop.prompt) =
                 (Stage::Lobby(vec![text.into()]), prompt.into());
@@ -59,7 +56,8 @@ impl Screen {
             Some(window) => window.show(&self.backdrop)?,
             None => {
                 std::thread::sleep(POLL);
-                self.quit.load(Relaxed).then_some(Key::Quit)
+                // With no window and no reader there is nobody to wait for, and no result to lose yet.
+                (self.quit.load(Relaxed) || is_unheard()).then_some(Key::Quit)
             }
         };
         Ok(key.or(self.enter.swap(false, Relaxed).then_some(Key::Start)))

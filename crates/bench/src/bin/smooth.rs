@@ -11,6 +11,7 @@ use skidline_lab::report::{Spread, Tally};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::run_many;
+use skidline_terminal::say;
 
 #[derive(Parser)]
 struct Args {
@@ -44,12 +45,16 @@ const TARGETS: &[(&str, &[Limit])] = &[
     ("more/thin-uplink", &[(StallPercent, MEDIAN, 1.5)]),
 ];
 
-fn main() -> Result<ExitCode> {
+fn main() -> ExitCode {
+    skidline_terminal::exit_status(measure())
+}
+
+fn measure() -> Result<ExitCode> {
     let Args { races, seed } = Args::parse();
-    println!(
+    say!(
         "| scenario | stall, median / p99 | freeze, median / p99 | lag | upload | p99 result wait | inputs dropped |"
     );
-    println!("|---|---|---|---|---|---|---|");
+    say!("|---|---|---|---|---|---|---|");
     let mut notes = Vec::new();
     let mut missed = false;
     for &(name, limits) in TARGETS {
@@ -59,7 +64,7 @@ fn main() -> Result<ExitCode> {
         let summary =
             run_many(races, |race| Plan::draw(&scenarios, Seed(seed), race), None, |_, _| {})?;
         let tally = summary.scenarios.values().next().context("no races")?;
-        println!("{}", row(name, tally));
+        say!("{}", row(name, tally));
         let rejoin = tally.figures.get(&RejoinMs);
         notes.extend(
             rejoin.map(|it| format!("{name}: rejoin {:.0} / {:.0} ms", it.median(), it.p99())),
@@ -69,7 +74,7 @@ fn main() -> Result<ExitCode> {
             notes.push(format!("{name} MISSES: {miss}"));
         }
     }
-    println!("\n{}", notes.join("\n"));
+    say!("\n{}", notes.join("\n"));
     Ok(ExitCode::from(u8::from(missed)))
 }
 

@@ -12,6 +12,7 @@ use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_folders, replay_file, result_file, trace_file};
 use skidline_net::{DataFolder, FileError, RosterFile, read_key};
 use skidline_sync::{PublicKey, Seat};
+use skidline_terminal::{say, warn};
 
 use super::gather::{copy, enter};
 use super::plan::{KEY_FILE, SETTINGS_FILE};
@@ -50,7 +51,7 @@ pub fn run(args: RunArgs) -> Result<ExitCode> {
         thread::sleep(LAUNCH_GAP);
     }
     let ends = watchers.into_iter().map(|watcher| watcher.join().expect("a watcher panicked"));
-    let troubles = ends.filter_map(Result::err).inspect(|error| eprintln!("skidline: {error:#}"));
+    let troubles = ends.filter_map(Result::err).inspect(|error| warn!("skidline: {error:#}"));
     Ok(if troubles.count() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -90,7 +91,7 @@ impl Entrant {
     fn watch(mut self) -> Result<()> {
         for line in BufReader::new(self.process.stdout.take().expect("it was piped")).lines() {
             self.keep(self.data.result_path(), result_file(self.seat))?;
-            println!("{}: {}", self.race, line?);
+            say!("{}: {}", self.race, line?);
         }
         let status = self.process.wait()?;
         self.keep(self.data.replay_path(), replay_file(self.seat))?;

@@ -12,10 +12,11 @@ use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, read_key};
 use skidline_sync::{Roster, Seat, SecretKey};
+use skidline_terminal::{Flag, say};
 
 use super::machine::{clock_name, die_with};
 use super::traced::{TraceFile, Traced};
-use super::{Flag, Host, Settings, drive};
+use super::{Host, Settings, drive};
 use crate::keys::describe;
 
 #[derive(clap::Args)]
@@ -72,7 +73,7 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
 
     if let Some(statement) = data.saved_result(roster) {
         trace.end_at_once(&statement)?;
-        println!("{}", describe(&statement));
+        say!("{}", describe(&statement));
     } else {
         let udp = Udp::new(socket, file.routes(&pinned))?;
         let peer = Peer::new(Traced::new(&plan, seat, 0, trace)?, udp, data.clone());
@@ -99,8 +100,8 @@ struct Announcer<'a> {
 impl Host for Announcer<'_> {
     fn ended(&mut self, outcome: Outcome) {
         match self.data.saved_result(self.roster) {
-            Some(statement) => println!("{}", describe(&statement)),
-            None => println!("{outcome}; no result"),
+            Some(statement) => say!("{}", describe(&statement)),
+            None => say!("{outcome}; no result"),
         }
     }
 }

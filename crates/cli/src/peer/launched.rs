@@ -13,11 +13,12 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Route, Udp, now};
 use skidline_sync::{Frame, PerSeat, Tick, Time};
+use skidline_terminal::Flag;
 
 use super::impaired::{Holder, Stamper};
 use super::machine::die_with;
 use super::traced::{TraceFile, Traced};
-use super::{Flag, Host, drive};
+use super::{Host, drive};
 use crate::wire::{FaultLog, News, ORDERS, Orders, READ_FAULTS, Report, Who};
 
 /// Frames between two reports of progress.

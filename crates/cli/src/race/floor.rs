@@ -15,6 +15,7 @@ use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmmsg};
 use skidline_lab::plan::Plan;
 use skidline_lab::report::Summary;
 use skidline_sync::{FRAMES_PER_SECOND, MAX_SEATS};
+use skidline_terminal::say;
 
 use super::spawner::{bind, explain, this_program};
 use crate::peer::machine::{cpu_time, die_with};
@@ -62,10 +63,10 @@ impl Floor {
         let shares = io::read_to_string(self.0)?;
         let shares = shares.lines().map(str::parse).collect::<Result<Vec<f64>, _>>()?;
         let floor = shares.iter().sum::<f64>() / shares.len() as f64;
-        println!("\nfloor: {floor:.3}% of a core for each of {} bare UDP peers", shares.len());
+        say!("\nfloor: {floor:.3}% of a core for each of {} bare UDP peers", shares.len());
         for (name, tally) in &summary.scenarios {
             let cpu = tally.mean_cpu_percent.get();
-            println!("  {name}: {cpu:.3}% for each peer, {:.2} times the floor", cpu / floor);
+            say!("  {name}: {cpu:.3}% for each peer, {:.2} times the floor", cpu / floor);
         }
         Ok(())
     }
@@ -91,6 +92,6 @@ pub fn bare_peer(args: BareArgs) -> Result<ExitCode> {
         sendmmsg(socket, &mut sending, &datagrams, &others, [], MsgFlags::empty())
             .context("a bare peer can't send")?;
     }
-    println!("{}", 100.0 * (cpu_time() - cpu_before).div_duration_f64(began.elapsed()));
+    say!("{}", 100.0 * (cpu_time() - cpu_before).div_duration_f64(began.elapsed()));
     Ok(ExitCode::SUCCESS)
 }

@@ -10,10 +10,10 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
 use skidline_net::now;
 use skidline_sync::Time;
+use skidline_terminal::{Flag, to_stderr, warn};
 
 use super::heat::Heat;
 use super::spawner::Spawner;
-use crate::flag::Flag;
 
 /// Between two launches, so that starting processes doesn't starve those that already race.
 const LAUNCH_GAP: Duration = Duration::from_millis(10);
@@ -119,9 +119,9 @@ impl Progress {
             self.races
         );
         if self.terminal {
-            eprint!("\r{line}\x1b[K");
+            to_stderr(format_args!("\r{line}\x1b[K"));
         } else if now() >= self.next {
-            eprintln!("{line}");
+            warn!("{line}");
             self.next = now() + Self::LOG_EVERY;
         }
     }
@@ -130,7 +130,7 @@ impl Progress {
 impl Drop for Progress {
     fn drop(&mut self) {
         if self.terminal {
-            eprint!("\r\x1b[K");
+            to_stderr(format_args!("\r\x1b[K"));
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::by_hand::host;
 use crate::orphans::{children, status};
 use crate::{Bench, Running, wait_until};
 
-fn plan(bench: &Bench, first_port: u16, hosts: u16, more: &str) {
+pub fn plan(bench: &Bench, first_port: u16, hosts: u16, more: &str) {
     let address = |seat| format!("{}:{} ", host(), first_port + 10 * seat);
     bench.ok(&format!("fleet plan {} {more}", (0..hosts).map(address).collect::<String>()));
 }

@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod by_hand;
+mod closed_pipe;
 mod fleet;
 mod orphans;
 mod race;
@@ -52,13 +53,18 @@ impl Bench {
         self.lines(trace).into_iter().filter(|line| line["ev"] == ev).collect()
     }
 
-    fn start(&self, arguments: &str) -> Running {
+    fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_skidline"));
         command
             .args(arguments.split_whitespace())
             .current_dir(&self.0)
             .env("TMPDIR", self.0.path());
-        Running(Some(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()))
+        command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn start(&self, arguments: &str) -> Running {
+        Running::spawn(&mut self.command(arguments))
     }
 
     /// Runs a command that must succeed, and returns what it printed.
@@ -77,6 +83,10 @@ impl Bench {
 }
 
 impl Running {
+    fn spawn(command: &mut Command) -> Running {
+        Running(Some(command.spawn().unwrap()))
+    }
+
     fn pid(&self) -> u32 {
         self.0.as_ref().unwrap().id()
     }

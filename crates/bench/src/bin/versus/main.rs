@@ -8,12 +8,14 @@ mod table;
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use rayon::prelude::*;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
+use skidline_terminal::to_stdout;
 
 use contest::Contest;
 
@@ -35,7 +37,11 @@ struct Arguments {
     out: Option<PathBuf>,
 }
 
-fn main() -> Result<()> {
+fn main() -> ExitCode {
+    skidline_terminal::exit_status(compare().map(|()| ExitCode::SUCCESS))
+}
+
+fn compare() -> Result<()> {
     let Arguments { scenarios: files, races, trials, seed, out } = Arguments::parse();
     ensure!(rival::clock::is_virtual(), "GGRS can't be given virtual time on this platform");
     rival::catch_panics();
@@ -48,7 +54,7 @@ fn main() -> Result<()> {
     let arguments = std::env::args().skip(1).collect::<Vec<_>>().join(" ");
     let command = format!("cargo run --release -p skidline-bench --bin versus -- {arguments}");
     let page = table::page(&contests, &command);
-    print!("{page}");
+    to_stdout(format_args!("{page}"));
     if let Some(out) = out {
         fs::create_dir_all(out.join("images"))?;
         fs::write(out.join("versus.md"), page)?;

@@ -1,16 +1,22 @@
 //! Signals as flags that a loop looks at.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
 use nix::sys::signal::Signal;
 
 /// Whether a signal has come. The signal also cuts a peer's sleep short.
 pub struct Flag(Arc<AtomicBool>);
 
 impl Flag {
-    pub fn on(signals: &[Signal]) -> Result<Flag> {
+    /// Raised by Ctrl-C, and by a plain `kill`.
+    pub fn on_interrupt() -> io::Result<Flag> {
+        Flag::on(&[Signal::SIGINT, Signal::SIGTERM])
+    }
+
+    /// Raised by any of `signals`, which then do nothing else.
+    pub fn on(signals: &[Signal]) -> io::Result<Flag> {
         let raised = Arc::default();
         for &signal in signals {
             signal_hook::flag::register(signal as i32, Arc::clone(&raised))?;
