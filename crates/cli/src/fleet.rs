@@ -4,6 +4,7 @@
 
 mod gather;
 mod plan;
+mod record;
 mod run;
 
 use std::process::ExitCode;

@@ -1,13 +1,13 @@
-//! `keygen`, `roster` and `verify`: the commands about keys and what they sign.
+//! `skidline keygen` and `skidline roster`: what a race by hand needs first.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use skidline_net::{FileError, RosterFile, create_key, fresh_life};
-use skidline_sync::{Outcome, PublicKey, RaceResult, Roster, Seat, Statement};
-use skidline_terminal::{say, warn};
+use skidline_net::{RosterFile, create_key, fresh_life};
+use skidline_sync::{PublicKey, Roster};
+use skidline_terminal::say;
 
 #[derive(clap::Args)]
 pub struct KeygenArgs {
@@ -28,15 +28,6 @@ pub struct RosterArgs {
     out: PathBuf,
 }
 
-#[derive(clap::Args)]
-pub struct VerifyArgs {
-    /// The result file.
-    result: PathBuf,
-    /// The roster of the race.
-    #[arg(long)]
-    roster: PathBuf,
-}
-
 pub fn keygen(args: KeygenArgs) -> Result<ExitCode> {
     say!("{}", create_key(&args.file)?.public());
     Ok(ExitCode::SUCCESS)
@@ -55,42 +46,4 @@ fn player(text: &str) -> Result<(PublicKey, Option<SocketAddr>)> {
     let (key, address) = text.split_once('@').map_or((text, None), |(key, at)| (key, Some(at)));
     let key = key.parse().map_err(anyhow::Error::msg).context("public key")?;
     Ok((key, address.map(str::parse).transpose()?))
-}
-
-pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
-    let roster = RosterFile::read(&args.roster)?.roster;
-    let result = read_result(&args.result)?;
-    match result.verify(&roster) {
-        Ok(statement) => {
-            say!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
-            Ok(ExitCode::SUCCESS)
-        }
-        Err(problem) => {
-            warn!("invalid: {problem}");
-            Ok(ExitCode::FAILURE)
-        }
-    }
-}
-
-pub fn read_result(path: &Path) -> Result<RaceResult> {
-    let json = std::fs::read_to_string(path).map_err(FileError::about("result", path))?;
-    Ok(RaceResult::from_json(&json).map_err(FileError::about("result", path))?)
-}
-
-/// A result in one line.
-pub fn describe(statement: &Statement) -> String {
-    let mut text = match &statement.outcome {
-        Outcome::Finished { frame, ranking, .. } => {
-            format!("finished at frame {frame}; ranking {}", list(ranking.iter().copied()))
-        }
-        Outcome::Void { cheater } => format!("void; seat {cheater} equivocated"),
-    };
-    if !statement.removed.is_empty() {
-        text += &format!("; removed {}", list(statement.removed.iter().copied()));
-    }
-    text
-}
-
-fn list(seats: impl IntoIterator<Item = Seat>) -> String {
-    seats.into_iter().map(|seat| seat.to_string()).collect::<Vec<_>>().join(" ")
 }

@@ -4,6 +4,8 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+// A module for each command.
+mod check;
 mod fleet;
 mod keys;
 mod online;
@@ -12,9 +14,17 @@ mod play;
 mod race;
 mod replay;
 mod report;
-mod run;
 mod search;
-mod wire;
+mod sim;
+mod verify;
+
+// What they share.
+mod findings;
+mod impaired;
+mod launcher;
+mod orders;
+mod run;
+mod system;
 
 use std::process::ExitCode;
 
@@ -42,11 +52,11 @@ enum Command {
     #[command(subcommand)]
     Fleet(fleet::Step),
     /// Holds recorded traces against every promise.
-    Check(run::CheckArgs),
+    Check(check::CheckArgs),
     /// Draws recorded races as one HTML page: verdicts, figures, and why each player froze.
     Report(report::ReportArgs),
     /// Checks a result offline, trusting the roster alone.
-    Verify(keys::VerifyArgs),
+    Verify(verify::VerifyArgs),
     /// Runs a race again from its signed inputs, and confirms its result.
     Replay(replay::ReplayArgs),
     /// Makes a player's key.
@@ -68,13 +78,13 @@ fn main() -> ExitCode {
         Command::Host(args) => online::hand_over("host", args),
         Command::Join(args) => online::hand_over("join", args),
         Command::Race(args) => race::race(args),
-        Command::Sim(args) => run::sim(args),
+        Command::Sim(args) => sim::sim(args),
         Command::Search(args) => search::search(args),
         Command::Peer(args) => peer::by_hand(args),
         Command::Fleet(step) => fleet::fleet(step),
-        Command::Check(args) => run::check(args),
+        Command::Check(args) => check::check(args),
         Command::Report(args) => report::report(args),
-        Command::Verify(args) => keys::verify(args),
+        Command::Verify(args) => verify::verify(args),
         Command::Replay(args) => replay::replay(args),
         Command::Keygen(args) => keys::keygen(args),
         Command::Roster(args) => keys::roster(args),

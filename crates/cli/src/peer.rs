@@ -1,9 +1,8 @@
 //! `peer`, and the processes of `race`: the lab's racer on a real socket and a real clock.
 
 mod by_hand;
-pub mod impaired;
 mod launched;
-pub mod machine;
+mod machine;
 mod settings;
 mod traced;
 
@@ -21,7 +20,7 @@ pub use settings::Settings;
 use traced::Traced;
 
 /// What one kind of peer does around each tick.
-trait Host {
+trait Hooks {
     fn before_tick(&mut self, _racer: &mut Traced) -> Result<()> {
         Ok(())
     }
@@ -33,7 +32,11 @@ trait Host {
 }
 
 /// Races and lingers, leaving politely when `quit` is raised.
-fn drive(mut peer: Peer<Traced, impl Transport>, quit: &Flag, host: &mut impl Host) -> Result<()> {
+fn drive(
+    mut peer: Peer<Traced, impl Transport>,
+    quit: &Flag,
+    hooks: &mut impl Hooks,
+) -> Result<()> {
     let resumed = Flag::on(&[Signal::SIGCONT])?;
     let mut lateness = Lateness::new();
     let mut ended = false;
@@ -41,12 +44,12 @@ fn drive(mut peer: Peer<Traced, impl Transport>, quit: &Flag, host: &mut impl Ho
         if quit.take() {
             peer.session_mut().racer.leave();
         }
-        host.before_tick(peer.session_mut())?;
+        hooks.before_tick(peer.session_mut())?;
         let tick = peer.tick(()).context("the socket or the data folder failed")?;
-        host.after_tick(peer.session(), &tick)?;
+        hooks.after_tick(peer.session(), &tick)?;
         if !ended && peer.ending().is_some() {
             ended = true;
-            peer.session_mut().end(&lateness).into_iter().for_each(|outcome| host.ended(outcome));
+            peer.session_mut().end(&lateness).into_iter().for_each(|outcome| hooks.ended(outcome));
         }
         peer.session_mut().trace.check()?;
         let Some(wake) = tick.wake else { return Ok(()) };

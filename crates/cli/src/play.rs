@@ -22,8 +22,7 @@ use skidline_sync::{Config, PerSeat, Seat, Session, Setup};
 use skidline_terminal::{Flag, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 
-use crate::race::heat::Heat;
-use crate::race::spawner::Spawner;
+use crate::launcher::{Heat, Spawner};
 use line::Line;
 
 /// The length of a race when no scenario is given.
@@ -113,7 +112,7 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
 
 /// Starts the bots and their faults, and ends whatever is left of them at `stop`.
 fn launch_bots(mut heat: Heat, stop: &AtomicBool) -> Result<()> {
-    let (mut spawner, reports) = Spawner::new()?;
+    let (mut spawner, bulletins) = Spawner::new()?;
     while !stop.load(Ordering::Relaxed) {
         while heat.next_step().is_some_and(|at| at <= now()) {
             heat.step(&mut spawner)?;
@@ -123,8 +122,8 @@ fn launch_bots(mut heat: Heat, stop: &AtomicBool) -> Result<()> {
             trouble.inspect(|how| warn!("skidline: the bot in seat {} {how}", who.seat));
         }
         let sleep = heat.next_step().map_or(POLL, |at| (at - now()).min(POLL));
-        if let Ok(report) = reports.recv_timeout(sleep) {
-            heat.hear(report, &spawner);
+        if let Ok(bulletin) = bulletins.recv_timeout(sleep) {
+            heat.hear(bulletin, &spawner);
         }
     }
     heat.close(&mut spawner)

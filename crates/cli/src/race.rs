@@ -2,10 +2,6 @@
 
 #[cfg(target_os = "linux")]
 pub mod floor;
-pub mod heat;
-mod launcher;
-pub mod spawner;
-mod station;
 
 use std::process::ExitCode;
 
@@ -15,8 +11,9 @@ use skidline_lab::record::race_name;
 use skidline_lab::report::Summary;
 use skidline_terminal::{Flag, say, warn};
 
-use crate::run::{Findings, Run, RunArgs};
-pub use spawner::{explain, raise_limits};
+use crate::findings::Findings;
+use crate::launcher;
+use crate::run::{Run, RunArgs};
 
 /// What a shell reports for a program ended by Ctrl-C.
 const INTERRUPTED: u8 = 130;

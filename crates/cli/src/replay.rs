@@ -1,4 +1,4 @@
-//! `replay`: runs a race again from its signed inputs, and confirms its result.
+//! `skidline replay`: runs a race again from its signed inputs, and confirms its result.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use skidline_sync::{Frame, Game, InvalidReplay, Outcome, RaceResult, Replay, Rep
 use skidline_terminal::{Flag, say, warn};
 use skidline_window::{Scene, Verdict, Window};
 
-use crate::keys::{describe, read_result};
+use crate::verify::{describe, read_result};
 
 #[derive(clap::Args)]
 pub struct ReplayArgs {

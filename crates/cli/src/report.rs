@@ -1,4 +1,4 @@
-//! `report`: recorded races as one HTML page.
+//! `skidline report`: recorded races as one HTML page.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,7 +8,7 @@ use skidline_lab::page;
 use skidline_lab::record::{BadFile, race_folders};
 use skidline_terminal::say;
 
-use crate::run::Findings;
+use crate::findings::Findings;
 
 #[derive(clap::Args)]
 pub struct ReportArgs {
@@ -21,13 +21,13 @@ pub struct ReportArgs {
 
 pub fn report(ReportArgs { dir, out }: ReportArgs) -> Result<ExitCode> {
     let folders = race_folders(&dir)?;
-    let summary = Findings::read(&folders)?.summary;
+    let findings = Findings::read(&folders)?;
     // The page may be passed around, so it has only the folder's own name.
     let whole = dir.canonicalize()?;
-    let page =
-        page::render(&whole.file_name().unwrap_or_default().to_string_lossy(), &summary, &folders)?;
+    let title = whole.file_name().unwrap_or_default().to_string_lossy();
+    let page = page::render(&title, &findings.summary, &folders)?;
     let out = out.unwrap_or(dir.join("report.html"));
     std::fs::write(&out, page).map_err(|error| BadFile::new(&out, error))?;
     say!("{}", out.display());
-    Ok(if summary.all_held() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(findings.status())
 }

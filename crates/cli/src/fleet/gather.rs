@@ -1,17 +1,16 @@
 //! `fleet gather`: the hosts' records, merged into the folder of one run.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use skidline_lab::record::{
     ROSTER_FILE, SCENARIO_FILE, race_folders, replay_file, result_file, trace_file,
 };
 use skidline_lab::scenario::Scenario;
-use skidline_net::{FileError, RosterFile};
 
-use crate::run::Findings;
+use super::record::{copy, enter};
+use crate::findings::Findings;
 
 #[derive(clap::Args)]
 pub struct GatherArgs {
@@ -46,21 +45,4 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
         races.iter().try_for_each(|race| copy(scenario, &race.join(SCENARIO_FILE)))?;
     }
     Findings::read(&races)?.announce(Some(&args.out))
-}
-
-/// Makes `folder` a record of the race with this roster, unless it is one of another race.
-pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
-    let (file, kept) = (RosterFile::read(roster)?, folder.join(ROSTER_FILE));
-    // One that can't be read was being written when the power went.
-    let other = RosterFile::read(&kept).is_ok_and(|kept| kept.roster.race() != file.roster.race());
-    ensure!(!other, "{} holds a race of another plan", folder.display());
-    fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
-    file.write(&kept)?;
-    Ok(file)
-}
-
-pub fn copy(from: &Path, to: &Path) -> Result<()> {
-    // Reading it whole first is safe even if the two are one file.
-    let bytes = fs::read(from).map_err(FileError::about("file", from))?;
-    Ok(fs::write(to, bytes).map_err(FileError::about("file", to))?)
 }

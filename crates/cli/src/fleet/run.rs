@@ -14,10 +14,10 @@ use skidline_net::{DataFolder, FileError, RosterFile, read_key};
 use skidline_sync::{PublicKey, Seat};
 use skidline_terminal::{say, warn};
 
-use super::gather::{copy, enter};
 use super::plan::{KEY_FILE, SETTINGS_FILE};
+use super::record::{copy, enter};
 use crate::peer::Settings;
-use crate::race::{explain, raise_limits};
+use crate::system::{explain, raise_limits};
 
 /// Between two launches: not a whole part of a frame, so that the races don't all beat at once.
 const LAUNCH_GAP: Duration = Duration::from_millis(3);

@@ -14,10 +14,10 @@ use skidline_net::{DataFolder, Peer, RosterFile, Udp, read_key};
 use skidline_sync::{Roster, Seat, SecretKey};
 use skidline_terminal::{Flag, say};
 
-use super::machine::{clock_name, die_with};
 use super::traced::{TraceFile, Traced};
-use super::{Host, Settings, drive};
-use crate::keys::describe;
+use super::{Hooks, Settings, drive};
+use crate::system::{clock_name, die_with};
+use crate::verify::describe;
 
 #[derive(clap::Args)]
 pub struct PeerArgs {
@@ -97,7 +97,7 @@ struct Announcer<'a> {
     roster: &'a Roster,
 }
 
-impl Host for Announcer<'_> {
+impl Hooks for Announcer<'_> {
     fn ended(&mut self, outcome: Outcome) {
         match self.data.saved_result(self.roster) {
             Some(statement) => say!("{}", describe(&statement)),

@@ -15,11 +15,11 @@ use skidline_net::{DataFolder, Peer, Route, Udp, now};
 use skidline_sync::{Frame, PerSeat, Tick, Time};
 use skidline_terminal::Flag;
 
-use super::impaired::{Holder, Stamper};
-use super::machine::die_with;
 use super::traced::{TraceFile, Traced};
-use super::{Host, drive};
-use crate::wire::{FaultLog, News, ORDERS, Orders, READ_FAULTS, Report, Who};
+use super::{Hooks, drive};
+use crate::impaired::{Holder, Stamper};
+use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, READ_FAULTS, Who};
+use crate::system::die_with;
 
 /// Frames between two reports of progress.
 const REPORT_EVERY: i32 = 60;
@@ -31,7 +31,7 @@ pub fn launched() -> Result<ExitCode> {
 
     let Who { seat, restarts, .. } = orders.who;
     let quit = Flag::on(&[Signal::SIGINT])?;
-    let mut launcher = Launcher::new(&orders)?;
+    let mut launcher = LauncherLink::new(&orders)?;
     let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None)?;
     let plan = Plan::new(Scenario::load(&orders.folder.join(SCENARIO_FILE))?, Seed(orders.seed));
     let data = DataFolder::open(&orders.data)?;
@@ -51,8 +51,8 @@ pub fn launched() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// This process's end of the [wire](crate::wire).
-struct Launcher {
+/// This process's end of what [`orders`](crate::orders) describes.
+struct LauncherLink {
     who: Who,
     faults: FaultLog,
     faults_changed: Flag,
@@ -60,9 +60,9 @@ struct Launcher {
     finished: bool,
 }
 
-impl Launcher {
-    fn new(orders: &Orders) -> Result<Launcher> {
-        Ok(Launcher {
+impl LauncherLink {
+    fn new(orders: &Orders) -> Result<LauncherLink> {
+        Ok(LauncherLink {
             who: orders.who,
             faults: FaultLog::of(orders),
             faults_changed: Flag::on(&[READ_FAULTS])?,
@@ -72,7 +72,7 @@ impl Launcher {
     }
 
     fn report(&self, news: News) -> Result<()> {
-        Report { who: self.who, t: now().0, news }.send().context("the launcher is gone")
+        Bulletin { who: self.who, t: now().0, news }.send().context("the launcher is gone")
     }
 
     fn read_faults(&mut self, racer: &mut Traced) -> Result<()> {
@@ -86,7 +86,7 @@ impl Launcher {
     }
 }
 
-impl Host for Launcher {
+impl Hooks for LauncherLink {
     fn before_tick(&mut self, racer: &mut Traced) -> Result<()> {
         if self.faults_changed.take() { self.read_faults(racer) } else { Ok(()) }
     }

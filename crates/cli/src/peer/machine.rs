@@ -1,14 +1,13 @@
-//! The real machine under a peer, and what the peer costs it.
+//! The real machine under a peer, and how late it wakes the peer.
 
-use std::fs;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use hdrhistogram::Histogram;
-use nix::time::ClockId;
 use skidline_lab::racer::Machine;
 use skidline_lab::trace::WakeLate;
 use skidline_sync::Time;
+
+use crate::system::cpu_time;
 
 pub struct RealMachine;
 
@@ -21,31 +20,6 @@ impl Machine for RealMachine {
         let until = cpu_time() + cpu;
         while cpu_time() < until {}
     }
-}
-
-/// The CPU time of this process so far, the kernel's share included.
-pub fn cpu_time() -> Duration {
-    ClockId::CLOCK_PROCESS_CPUTIME_ID.now().expect("every Unix has this clock").into()
-}
-
-/// The most memory this program has had resident. `getrusage` would count its launcher's too.
-pub fn peak_rss_kb() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
-}
-
-/// A name for the monotonic clock: the same for all processes of one boot of one machine.
-pub fn clock_name() -> Option<String> {
-    Some(fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?.trim().into())
-}
-
-/// Makes sure that this process doesn't outlive its parent, `launcher`.
-pub fn die_with(launcher: u32) -> Result<()> {
-    // SIGKILL ends even a stopped process. Elsewhere, the next report finds the pipe broken.
-    #[cfg(target_os = "linux")]
-    nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
-    ensure!(std::os::unix::process::parent_id() == launcher, "the launcher is gone");
-    Ok(())
 }
 
 /// Scheduling delay: how much later than it asked for the process was woken.

@@ -13,8 +13,9 @@ use skidline_lab::trace::{End, Entry, Line, Outcome, Writer};
 use skidline_net::{Endpoint, FileError, fresh_life, now};
 use skidline_sync::{Divergence, Ending, Roster, Seat, Statement, Tick, Time};
 
-use super::impaired::Stamper;
-use super::machine::{Lateness, RealMachine, cpu_time, peak_rss_kb};
+use super::machine::{Lateness, RealMachine};
+use crate::impaired::Stamper;
+use crate::system::{cpu_time, peak_rss_kb};
 
 /// A trace file that keeps its first error until asked, as a tick has no way to return one.
 pub struct TraceFile {

@@ -9,8 +9,8 @@ use skidline_lab::plan::Plan;
 use skidline_net::{Arrival, Route, Transport, Udp, now};
 use skidline_sync::{PerSeat, Seat, Time, Wake};
 
-use crate::peer::impaired::{Holder, Stamper};
-use crate::wire::{FaultLog, Orders};
+use crate::impaired::{Holder, Stamper};
+use crate::orders::{FaultLog, Orders};
 
 /// The launcher signals only its children, so this seat has to look for cuts and delays itself.
 const READ_FAULTS_EVERY: Duration = Duration::from_millis(15);

@@ -17,8 +17,7 @@ use skidline_lab::report::Summary;
 use skidline_sync::{FRAMES_PER_SECOND, MAX_SEATS};
 use skidline_terminal::say;
 
-use super::spawner::{bind, explain, this_program};
-use crate::peer::machine::{cpu_time, die_with};
+use crate::system::{bind, cpu_time, die_with, explain, this_program};
 
 /// One race of bare peers runs for every this many real ones, so that they add little load.
 const RACES_FOR_EACH: usize = 20;

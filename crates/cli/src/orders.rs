@@ -1,7 +1,7 @@
 //! What the launcher of `race` and its peers' processes tell each other.
 //!
 //! A process starts with its [`Orders`] in the environment and its bound socket as standard input.
-//! It sends [`Report`]s down standard output, one pipe that all processes share. To switch a fault
+//! It sends [`Bulletin`]s down standard output, one pipe that all processes share. To switch a fault
 //! the launcher adds the line to `faults.jsonl` and sends [`READ_FAULTS`]. None of this costs a
 //! system call in an ordinary frame, or a thread or a file for each process in the launcher.
 
@@ -45,7 +45,7 @@ pub struct Orders {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Report {
+pub struct Bulletin {
     pub who: Who,
     /// On the machine's clock.
     pub t: u64,
@@ -62,7 +62,7 @@ pub enum News {
     Finished,
 }
 
-impl Report {
+impl Bulletin {
     /// One short write, which a pipe never mixes with another's.
     pub fn send(&self) -> io::Result<()> {
         io::stdout().write_all((serde_json::to_string(self)? + "\n").as_bytes())

@@ -4,30 +4,28 @@ use std::collections::HashMap;
 use std::io::{self, BufRead, BufReader, PipeWriter};
 use std::net::UdpSocket;
 use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 
 use anyhow::Result;
 use nix::errno::Errno;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 
-use crate::wire::{ORDERS, Orders, Report, Who};
+use crate::orders::{Bulletin, ORDERS, Orders, Who};
+use crate::system::{explain, raise_limits, this_program};
 
 /// Kills whatever still runs when dropped. If it never gets to, the processes see to it themselves.
 pub struct Spawner {
-    reports: PipeWriter,
+    bulletins: PipeWriter,
     running: HashMap<Pid, Who>,
 }
 
 impl Spawner {
-    /// Also raises this process's limits as far as it may, and starts listening for reports.
-    pub fn new() -> Result<(Spawner, Receiver<Report>)> {
+    /// Also raises this process's limits as far as it may, and starts listening for bulletins.
+    pub fn new() -> Result<(Spawner, Receiver<Bulletin>)> {
         raise_limits();
-        let (reader, reports) = io::pipe()?;
+        let (reader, bulletins) = io::pipe()?;
         let (sender, receiver) = mpsc::channel();
         // In a thread, so that a busy launcher never lets the pipe fill and hold up a peer.
         std::thread::Builder::new()
@@ -35,10 +33,10 @@ impl Spawner {
                 let lines = BufReader::new(reader).lines().map_while(Result::ok);
                 lines
                     .filter_map(|line| serde_json::from_str(&line).ok())
-                    .try_for_each(|report| sender.send(report))
+                    .try_for_each(|bulletin| sender.send(bulletin))
             })
             .map_err(explain)?;
-        Ok((Spawner { reports, running: HashMap::new() }, receiver))
+        Ok((Spawner { bulletins, running: HashMap::new() }, receiver))
     }
 
     /// Starts a peer. A process dies with the thread that started it.
@@ -46,7 +44,7 @@ impl Spawner {
         let mut command = this_program("race-peer")?;
         command.env(ORDERS, serde_json::to_string(orders)?);
         command.stdin(OwnedFd::from(socket.try_clone().map_err(explain)?));
-        command.stdout(self.reports.try_clone().map_err(explain)?);
+        command.stdout(self.bulletins.try_clone().map_err(explain)?);
         let child = command.spawn().map_err(explain)?;
         let pid = Pid::from_raw(child.id() as i32);
         self.running.insert(pid, orders.who);
@@ -92,41 +90,4 @@ impl Drop for Spawner {
         pids.iter().for_each(|&pid| self.signal(pid, Signal::SIGKILL));
         pids.iter().for_each(|&pid| self.kill(pid));
     }
-}
-
-/// The command that runs this program again.
-pub fn this_program(subcommand: &str) -> io::Result<Command> {
-    // The link stays good even if the program is rebuilt during a run.
-    let program =
-        if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
-    let mut command = Command::new(program);
-    // Out of the terminal's group, or Ctrl-C would reach a peer as a `quit` fault.
-    command.arg0("skidline").arg(subcommand).process_group(0);
-    Ok(command)
-}
-
-/// Raises the limits on files and processes as far as this process may.
-pub fn raise_limits() {
-    for resource in [Resource::RLIMIT_NOFILE, Resource::RLIMIT_NPROC] {
-        // If this fails the old limit may still do, and `explain` speaks up if it doesn't.
-        let _ = getrlimit(resource).and_then(|(_, hard)| setrlimit(resource, hard, hard));
-    }
-}
-
-/// A socket on a port that the system picks. It stays bound as a peer takes it over, so no other
-/// program can get in between.
-pub fn bind() -> Result<UdpSocket> {
-    UdpSocket::bind("127.0.0.1:0").map_err(explain)
-}
-
-/// Names the limit behind an error, if there is one.
-pub fn explain(error: io::Error) -> anyhow::Error {
-    let limit = match error.raw_os_error().map(Errno::from_raw) {
-        Some(Errno::EMFILE | Errno::ENFILE) => "open files (`ulimit -Hn`)",
-        Some(Errno::EAGAIN) => "processes (`ulimit -Hu`, or the container's pids.max)",
-        Some(Errno::EADDRINUSE) => "ports (net.ipv4.ip_local_port_range)",
-        Some(Errno::ENOMEM) => "memory",
-        _ => return error.into(),
-    };
-    anyhow::anyhow!("this machine ran out of {limit}: raise the limit or run fewer races: {error}")
 }

@@ -1,7 +1,13 @@
-//! The loop that runs all the races of a run at once.
+//! The launcher: runs all the races of a run at once.
+//!
+//! A race is a [`Heat`] of eight stations, each with at most one process, which the [`Spawner`] starts.
+
+mod heat;
+mod progress;
+mod spawner;
+mod station;
 
 use std::collections::BTreeMap;
-use std::io::{self, IsTerminal};
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,10 +16,11 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
 use skidline_net::now;
 use skidline_sync::Time;
-use skidline_terminal::{Flag, to_stderr, warn};
+use skidline_terminal::Flag;
 
-use super::heat::Heat;
-use super::spawner::Spawner;
+pub use heat::Heat;
+use progress::Progress;
+pub use spawner::Spawner;
 
 /// Between two launches, so that starting processes doesn't starve those that already race.
 const LAUNCH_GAP: Duration = Duration::from_millis(10);
@@ -24,7 +31,7 @@ const SWEEP: Duration = Duration::from_millis(100);
 ///
 /// Returns a line for each process that crashed and each race that hung.
 pub fn run(plans: Vec<Plan>, out: &Path, interrupt: &Flag) -> Result<Option<Vec<String>>> {
-    let (spawner, reports) = Spawner::new()?;
+    let (spawner, bulletins) = Spawner::new()?;
     let mut progress = Progress::new(plans.len());
     let mut plans = plans.into_iter().enumerate().peekable();
     let mut field = Field { spawner, heats: BTreeMap::new(), over: 0, troubles: Vec::new() };
@@ -40,14 +47,16 @@ pub fn run(plans: Vec<Plan>, out: &Path, interrupt: &Flag) -> Result<Option<Vec<
         let next_step = field.take_steps()?;
         if now() >= next_sweep {
             field.sweep()?;
-            progress.show(&field);
+            let under_way: f64 = field.heats.values().map(Heat::progress).sum();
+            progress.show(field.over, under_way, field.spawner.count());
             next_sweep = now() + SWEEP;
         }
         let others = [next_step, plans.peek().map(|_| next_launch)];
         let wake = others.into_iter().flatten().fold(next_sweep, Time::min);
-        for report in reports.recv_timeout(wake - now()).into_iter().chain(reports.try_iter()) {
-            if let Some(heat) = field.heats.get_mut(&report.who.race) {
-                heat.hear(report, &field.spawner);
+        for bulletin in bulletins.recv_timeout(wake - now()).into_iter().chain(bulletins.try_iter())
+        {
+            if let Some(heat) = field.heats.get_mut(&bulletin.who.race) {
+                heat.hear(bulletin, &field.spawner);
             }
         }
     }
@@ -88,49 +97,5 @@ impl Field {
             self.over += 1;
         }
         Ok(())
-    }
-}
-
-/// The live line on standard error: redrawn on a terminal, and repeated now and then in a log.
-struct Progress {
-    races: usize,
-    began: Time,
-    next: Time,
-    terminal: bool,
-}
-
-impl Progress {
-    const WIDTH: usize = 30;
-    const LOG_EVERY: Duration = Duration::from_secs(5);
-
-    fn new(races: usize) -> Progress {
-        let next = now() + Duration::from_secs(1);
-        Progress { races, began: now(), next, terminal: io::stderr().is_terminal() }
-    }
-
-    fn show(&mut self, field: &Field) {
-        let done = field.heats.values().map(Heat::progress).sum::<f64>() + field.over as f64;
-        let bar = "#".repeat((done / self.races as f64 * Self::WIDTH as f64) as usize);
-        let (seconds, peers) = ((now() - self.began).as_secs(), field.spawner.count());
-        let line = format!(
-            "[{bar:<0$}] {seconds} s, {peers} peers running, {1} of {2} races over",
-            Self::WIDTH,
-            field.over,
-            self.races
-        );
-        if self.terminal {
-            to_stderr(format_args!("\r{line}\x1b[K"));
-        } else if now() >= self.next {
-            warn!("{line}");
-            self.next = now() + Self::LOG_EVERY;
-        }
-    }
-}
-
-impl Drop for Progress {
-    fn drop(&mut self) {
-        if self.terminal {
-            to_stderr(format_args!("\r\x1b[K"));
-        }
     }
 }

@@ -14,9 +14,10 @@ use skidline_lab::scenario::{Fault, FaultKind, Onset};
 use skidline_net::now;
 use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Time};
 
-use super::spawner::{Spawner, bind, explain};
+use super::spawner::Spawner;
 use super::station::Station;
-use crate::wire::{News, Orders, Report, Who};
+use crate::orders::{Bulletin, News, Orders, Who};
+use crate::system::{bind, explain};
 
 /// A race with no news for this long has hung: it is well past every timeout of the protocol.
 const HUNG_AFTER: Duration = Duration::from_secs(90);
@@ -100,12 +101,12 @@ impl Heat {
         }
     }
 
-    pub fn hear(&mut self, report: Report, spawner: &Spawner) {
-        let (seat, t) = (report.who.seat, Time(report.t));
+    pub fn hear(&mut self, bulletin: Bulletin, spawner: &Spawner) {
+        let (seat, t) = (bulletin.who.seat, Time(bulletin.t));
         self.last_news = now();
-        match report.news {
+        match bulletin.news {
             News::Ready => {
-                self.stations[seat.index()].ready(report.who.restarts, spawner);
+                self.stations[seat.index()].ready(bulletin.who.restarts, spawner);
                 if self.awaited == seat.into() {
                     self.schedule(|onset| {
                         (onset == Onset::Start).then_some(t + Onset::START_DELAY)

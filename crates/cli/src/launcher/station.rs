@@ -11,8 +11,9 @@ use skidline_lab::record::{replay_file, result_file};
 use skidline_lab::scenario::Fault;
 use skidline_net::{DataFolder, Transport, Udp};
 
-use super::spawner::{Spawner, bind};
-use crate::wire::Orders;
+use super::spawner::Spawner;
+use crate::orders::{Orders, READ_FAULTS};
+use crate::system::bind;
 
 pub struct Station {
     /// For its next process.
@@ -94,9 +95,7 @@ impl Station {
 
     /// Tells the process, ready or not, that a fault has switched.
     pub fn notify(&self, spawner: &Spawner) {
-        self.process
-            .iter()
-            .for_each(|process| spawner.signal(process.pid, crate::wire::READ_FAULTS));
+        self.process.iter().for_each(|process| spawner.signal(process.pid, READ_FAULTS));
     }
 
     /// Begins a `kill` fault.

@@ -1,0 +1,19 @@
+//! `skidline check`: recorded races, held to every promise.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use skidline_lab::record::race_folders;
+
+use crate::findings::Findings;
+
+#[derive(clap::Args)]
+pub struct CheckArgs {
+    /// The folder of a run, or of one race.
+    dir: PathBuf,
+}
+
+pub fn check(args: CheckArgs) -> Result<ExitCode> {
+    Findings::read(&race_folders(&args.dir)?)?.announce(None)
+}

@@ -1,0 +1,25 @@
+//! A race's folder in a record, which `run` fills for one seat and `gather` for all.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use skidline_lab::record::ROSTER_FILE;
+use skidline_net::{FileError, RosterFile};
+
+/// Makes `folder` a record of the race with this roster, unless it is one of another race.
+pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
+    let (file, kept) = (RosterFile::read(roster)?, folder.join(ROSTER_FILE));
+    // One that can't be read was being written when the power went.
+    let other = RosterFile::read(&kept).is_ok_and(|kept| kept.roster.race() != file.roster.race());
+    ensure!(!other, "{} holds a race of another plan", folder.display());
+    fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
+    file.write(&kept)?;
+    Ok(file)
+}
+
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    // Reading it whole first is safe even if the two are one file.
+    let bytes = fs::read(from).map_err(FileError::about("file", from))?;
+    Ok(fs::write(to, bytes).map_err(FileError::about("file", to))?)
+}
