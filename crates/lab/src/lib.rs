@@ -16,4 +16,5 @@ pub mod scenario;
 pub mod search;
 pub mod seed;
 pub mod sim;
+pub mod timetable;
 pub mod trace;

@@ -10,16 +10,14 @@ mod post;
 mod process;
 mod station;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skidline_sync::{CheckedSignatures, FRAMES_PER_SECOND, PerSeat, Seat, Seats, Time};
 
 use crate::plan::Plan;
 use crate::record::Record;
-use crate::scenario::Onset;
+use crate::timetable::Timetable;
 pub use batch::{RunError, run_many, run_one};
-use faults::Step;
 use post::Post;
 pub use post::{Packet, Passage};
 pub use process::VirtualMachine;
@@ -43,7 +41,7 @@ pub struct Sim<'a> {
     plan: &'a Plan,
     now: Time,
     limit: Time,
-    timetable: BTreeSet<(Time, Step)>,
+    timetable: Timetable,
     stations: PerSeat<Station>,
     post: Post<'a>,
     checked: CheckedSignatures,
@@ -55,19 +53,21 @@ pub struct Sim<'a> {
 impl<'a> Sim<'a> {
     /// Launches the race.
     pub fn new(plan: &'a Plan) -> Sim<'a> {
-        let mut sim = Sim {
+        let mut timetable = Timetable::new(plan, Time(0));
+        let present = Seats::ALL - plan.scenario.absent();
+        let last_start = present.iter().map(|seat| plan.start_offset(seat)).max();
+        timetable.all_started(Time(0) + last_start.unwrap_or_default());
+        Sim {
             plan,
             now: Time(0),
             limit: time_limit(plan),
-            timetable: BTreeSet::new(),
+            timetable,
             stations: PerSeat::default(),
             post: Post::default(),
             checked: CheckedSignatures::default(),
             record: Record::new(plan.roster.clone(), Some(plan.scenario.to_toml())),
             finished: false,
-        };
-        sim.schedule_launch();
-        sim
+        }
     }
 
     /// Has the record keep each seat's replay. That changes nothing in the race.
@@ -105,13 +105,11 @@ impl<'a> Sim<'a> {
     pub fn step(&mut self) -> bool {
         let due = |(seat, station): (Seat, &Station)| Some((station.due(&self.post, seat)?, seat));
         let wake_up = self.stations.iter().filter_map(due).min();
-        let scheduled = self.timetable.first().copied();
-        match (scheduled, wake_up) {
-            (_, None) if !self.expects_a_process() => return false,
-            (Some((at, step)), _) if wake_up.is_none_or(|(wake_at, _)| at <= wake_at) => {
-                self.timetable.pop_first();
+        match (self.timetable.due(), wake_up) {
+            (_, None) if !self.timetable.expects_a_process() => return false,
+            (Some(at), _) if wake_up.is_none_or(|(wake_at, _)| at <= wake_at) => {
                 self.now = self.now.max(at);
-                self.take(step);
+                self.take_step();
             }
             (_, Some((at, seat))) if at <= self.limit => {
                 self.now = self.now.max(at);
@@ -134,14 +132,11 @@ impl<'a> Sim<'a> {
         // A wake-up that began later can end sooner.
         if news.showed && self.post.racing_since.is_none_or(|since| news.at < since) {
             self.post.racing_since = Some(news.at);
-            self.schedule(|onset| match onset {
-                Onset::Racing(after) => Some(news.at + after),
-                _ => None,
-            });
+            self.timetable.first_shown(news.at);
         }
         if news.finished && !self.finished {
             self.finished = true;
-            self.schedule(|onset| (onset == Onset::Finish).then_some(news.at));
+            self.timetable.finished(news.at);
         }
     }
 }

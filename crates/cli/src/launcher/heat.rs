@@ -1,6 +1,5 @@
 //! One race of a run: its eight stations, and the timetable of its starts and faults.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::UdpSocket;
@@ -10,7 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{FAULTS_FILE, FaultLine, Record};
-use skidline_lab::scenario::{Fault, FaultKind, Onset};
+use skidline_lab::scenario::FaultKind;
+use skidline_lab::timetable::{Step, Timetable};
 use skidline_net::now;
 use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Time};
 
@@ -22,19 +22,11 @@ use crate::system::{bind, explain};
 /// A race with no news for this long has hung: it is well past every timeout of the protocol.
 const HUNG_AFTER: Duration = Duration::from_secs(90);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    Start(Seat),
-    /// The end of a fault comes before the beginning of another at the same time.
-    Off(usize),
-    On(usize),
-}
-
 pub struct Heat {
     plan: Plan,
     folder: PathBuf,
     stations: Vec<Station>,
-    timetable: BTreeSet<(Time, Step)>,
+    timetable: Timetable,
     /// The seats whose first process is yet to report.
     awaited: Seats,
     /// The newest frame reported shown.
@@ -69,14 +61,9 @@ impl Heat {
         });
         let stations = stations.collect();
         let awaited = Seats::ALL - plan.scenario.absent();
-        let starts =
-            awaited.iter().map(|seat| (launched + plan.start_offset(seat), Step::Start(seat)));
-        let timetable = starts.collect();
+        let timetable = Timetable::new(&plan, launched);
         let (shown, finished, last_news) = (None, false, launched);
-        let mut heat =
-            Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news };
-        heat.schedule(|onset| (onset == Onset::Launch).then_some(launched));
-        Ok(heat)
+        Ok(Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news })
     }
 
     /// Leaves `seat` to the caller, with what its process would have been given.
@@ -87,16 +74,15 @@ impl Heat {
 
     /// When [`step`](Heat::step) next has something to do.
     pub fn next_step(&self) -> Option<Time> {
-        self.timetable.first().map(|&(at, _)| at)
+        self.timetable.due()
     }
 
     /// Takes the first step of the timetable.
     pub fn step(&mut self, spawner: &mut Spawner) -> Result<()> {
         self.last_news = now();
-        match self.timetable.pop_first() {
-            Some((_, Step::Start(seat))) => self.stations[seat.index()].start(spawner),
-            Some((_, Step::On(fault))) => self.switch(fault, true, spawner),
-            Some((_, Step::Off(fault))) => self.switch(fault, false, spawner),
+        match self.timetable.take(now()) {
+            Some(Step::Start(seat)) => self.stations[seat.index()].start(spawner),
+            Some(Step::Switch { on, fault }) => self.switch(fault, on, spawner),
             None => Ok(()),
         }
     }
@@ -108,24 +94,19 @@ impl Heat {
             News::Ready => {
                 self.stations[seat.index()].ready(bulletin.who.restarts, spawner);
                 if self.awaited == seat.into() {
-                    self.schedule(|onset| {
-                        (onset == Onset::Start).then_some(t + Onset::START_DELAY)
-                    });
+                    self.timetable.all_started(t);
                 }
                 self.awaited.remove(seat);
             }
             News::Showed(frame) => {
                 if self.shown.is_none() {
-                    self.schedule(|onset| match onset {
-                        Onset::Racing(after) => Some(t + after),
-                        _ => None,
-                    });
+                    self.timetable.first_shown(t);
                 }
                 self.shown = self.shown.max(Some(frame));
             }
             News::Finished if !self.finished => {
                 self.finished = true;
-                self.schedule(|onset| (onset == Onset::Finish).then_some(t));
+                self.timetable.finished(t);
             }
             News::Finished => {}
         }
@@ -143,11 +124,11 @@ impl Heat {
 
     /// Whether no process runs, and none will again.
     pub fn is_over(&self) -> bool {
-        !self.stations.iter().any(Station::is_running) && !self.expects_a_process()
+        !self.stations.iter().any(Station::is_running) && !self.timetable.expects_a_process()
     }
 
     pub fn has_hung(&self) -> bool {
-        now() - self.last_news > HUNG_AFTER && !self.expects_a_process()
+        now() - self.last_news > HUNG_AFTER && !self.timetable.expects_a_process()
     }
 
     /// Ends what is left of it, such as a process that is paused for good.
@@ -156,33 +137,9 @@ impl Heat {
         closed.with_context(|| self.folder.display().to_string())
     }
 
-    fn expects_a_process(&self) -> bool {
-        self.timetable.iter().any(|&(_, step)| match step {
-            Step::Start(_) => true,
-            Step::Off(fault) => {
-                matches!(self.fault(fault).kind, FaultKind::Kill | FaultKind::Pause)
-            }
-            Step::On(_) => false,
-        })
-    }
-
-    fn fault(&self, index: usize) -> &Fault {
-        &self.plan.scenario.faults[index]
-    }
-
-    /// Puts on the timetable the faults whose onset now has a time.
-    fn schedule(&mut self, time_of: impl Fn(Onset) -> Option<Time>) {
-        for (index, fault) in self.plan.scenario.faults.iter().enumerate() {
-            self.timetable.extend(time_of(fault.onset()).map(|at| (at, Step::On(index))));
-        }
-    }
-
     fn switch(&mut self, index: usize, on: bool, spawner: &mut Spawner) -> Result<()> {
-        let fault = self.fault(index).clone();
-        let t = self.log(index, on)?;
-        if let Some(lasts) = fault.lasts().filter(|_| on) {
-            self.timetable.insert((t + lasts, Step::Off(index)));
-        }
+        let fault = &self.plan.scenario.faults[index];
+        self.log(index, on)?;
         for (seat, station) in Seats::ALL.iter().zip(&mut self.stations) {
             match fault.kind {
                 // Each sender loses or delays its own datagrams, so all must know.
@@ -191,7 +148,7 @@ impl Heat {
                 FaultKind::Absent => {}
                 FaultKind::Pause => station.pause(on, spawner),
                 FaultKind::Quit => station.quit(spawner),
-                FaultKind::Kill if on => station.kill(&fault, spawner)?,
+                FaultKind::Kill if on => station.kill(fault, spawner)?,
                 FaultKind::Kill => station.revive(spawner)?,
                 FaultKind::Clock | FaultKind::Glitch | FaultKind::Diverge | FaultKind::Lie => {
                     station.notify(spawner);
@@ -201,13 +158,11 @@ impl Heat {
         Ok(())
     }
 
-    /// Adds a line to `faults.jsonl`, and returns its time.
-    fn log(&self, fault: usize, on: bool) -> Result<Time> {
+    /// Adds a line to `faults.jsonl`.
+    fn log(&self, fault: usize, on: bool) -> Result<()> {
         let mut file =
             File::options().append(true).open(self.folder.join(FAULTS_FILE)).map_err(explain)?;
-        let t = now();
-        let line = serde_json::to_string(&FaultLine { t: t.0, fault, on, clock: None })? + "\n";
-        file.write_all(line.as_bytes())?;
-        Ok(t)
+        let line = serde_json::to_string(&FaultLine { t: now().0, fault, on, clock: None })? + "\n";
+        Ok(file.write_all(line.as_bytes())?)
     }
 }
