@@ -1,4 +1,9 @@
 //! Scenarios, the bad network, the simulator, the liars and the trace checker.
+//!
+//! A [`scenario`] and a [`seed`] make a [`plan`]. The [`sim`]ulator, or the command's launcher, runs a
+//! [`racer`] in each seat, through the [`network`] and by the [`timetable`]. That leaves a [`record`] with a
+//! [`trace`] for each seat. Its [`check`] and its [`figures`] are its [`report`], which [`page`] draws.
+//! The [`search`] draws scenarios at random.
 
 pub mod check;
 mod evidence;

@@ -9,7 +9,7 @@ mod recorder;
 
 use std::time::Duration;
 
-use skidline_kart::{Bot, Race};
+use skidline_kart::Bot;
 use skidline_sync::{
     CheckedSignatures, Ending, Frame, Life, Roster, Seat, Seats, Session, SetupError, Status, Tick,
     Time, Wake,
@@ -181,16 +181,6 @@ impl<M: Machine> Racer<M> {
     /// Whether it has settled the last frame.
     pub fn has_finished(&self) -> bool {
         self.session.game().finished
-    }
-
-    /// As [`Session::screen`].
-    pub fn screen(&self) -> Option<(Frame, &Race)> {
-        self.session.screen()
-    }
-
-    /// As [`Session::stats`].
-    pub fn stats(&self) -> skidline_sync::Stats {
-        self.session.stats()
     }
 
     /// As [`Session::last_divergence`].

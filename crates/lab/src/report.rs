@@ -16,7 +16,7 @@ use crate::trace::Outcome;
 
 pub use spread::Spread;
 pub(crate) use summary::short;
-pub use summary::{Mean, SUMMARY_FILE, Summary, Tally};
+pub use summary::{Mean, Summary, Tally};
 
 /// The verdict on one race, and its figures. It is small, unlike the record that it comes from.
 #[derive(Clone, Debug)]

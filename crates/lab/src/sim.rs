@@ -36,7 +36,7 @@ pub struct Finished {
     pub hung: Seats,
 }
 
-/// One simulated race. Tests can step it, and see, drop and inject its datagrams.
+/// One simulated race. Tests can see and drop its datagrams.
 pub struct Sim<'a> {
     plan: &'a Plan,
     now: Time,
@@ -81,28 +81,8 @@ impl<'a> Sim<'a> {
         self.post.tap = Some(Box::new(tap));
     }
 
-    /// Has `datagram` reach the machine of `to` at `due`, from the address that `from` has now.
-    pub fn inject(&mut self, due: Time, from: Seat, to: Seat, datagram: &[u8]) {
-        self.post.inject(due.max(self.now), from, to, datagram);
-    }
-
-    /// The time of the last event.
-    pub fn now(&self) -> Time {
-        self.now
-    }
-
-    /// When the first peer showed its first frame: what `at_s` counts from.
-    pub fn racing_since(&self) -> Option<Time> {
-        self.post.racing_since
-    }
-
-    /// The record so far.
-    pub fn record(&self) -> &Record {
-        &self.record
-    }
-
     /// Does the next thing that is due. Returns false once the race is over or has hung.
-    pub fn step(&mut self) -> bool {
+    fn step(&mut self) -> bool {
         let due = |(seat, station): (Seat, &Station)| Some((station.due(&self.post, seat)?, seat));
         let wake_up = self.stations.iter().filter_map(due).min();
         match (self.timetable.due(), wake_up) {

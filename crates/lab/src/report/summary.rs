@@ -12,7 +12,7 @@ use crate::figures::Figure;
 use crate::record::{BadFile, race_name};
 use crate::trace::Outcome;
 
-pub const SUMMARY_FILE: &str = "summary.json";
+const SUMMARY_FILE: &str = "summary.json";
 
 /// How many broken races of a scenario are named.
 const NAMED: usize = 10;

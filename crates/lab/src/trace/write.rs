@@ -16,8 +16,8 @@ const BUFFER: usize = 8192;
 ///
 /// `input`, `show`, `wait` and `settle` wait for [`flush`](Writer::flush) or a full buffer. Every other
 /// line goes out at once, with all before it.
-pub struct Writer<W: Write = File> {
-    out: W,
+pub struct Writer {
+    out: File,
     waiting: Vec<u8>,
 }
 
@@ -33,13 +33,7 @@ impl Writer {
         if last != [b'\n'] {
             file.write_all(b"\n")?;
         }
-        Ok(Writer::new(file))
-    }
-}
-
-impl<W: Write> Writer<W> {
-    pub fn new(out: W) -> Writer<W> {
-        Writer { out, waiting: Vec::with_capacity(BUFFER + 256) }
+        Ok(Writer { out: file, waiting: Vec::with_capacity(BUFFER + 256) })
     }
 
     /// Adds one line.
@@ -60,7 +54,7 @@ impl<W: Write> Writer<W> {
     }
 }
 
-impl<W: Write> Drop for Writer<W> {
+impl Drop for Writer {
     fn drop(&mut self) {
         // Whoever cares about the error has called `flush`.
         let _ = self.flush();
