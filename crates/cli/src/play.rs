@@ -18,7 +18,7 @@ use skidline_lab::record::race_name;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, fresh_life, now};
-use skidline_sync::{Config, PerSeat, Seat, Session, Setup};
+use skidline_sync::{PerSeat, Seat, Session, Setup};
 use skidline_terminal::{Flag, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 
@@ -91,15 +91,15 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
     let mut heat = Heat::launch(0, plan.clone(), folder.into())?;
     let (orders, socket) = heat.vacate(scene.seat).context("the seat has no socket")?;
     let (roster, key) = (plan.roster.clone(), plan.keys[scene.seat].clone());
-    let setup = Setup { roster, key, life: fresh_life(), config: Config::default(), checked: None };
+    let setup = Setup::new(roster, key, fresh_life());
     let session = Session::new(Watched::new(scene.game.clone()), setup, now())?;
     let data = DataFolder::open(&orders.data)?;
-    let peer = || Ok(Peer::new(session, Line::new(plan, &orders, socket)?, data));
+    let peer = Peer::new(session, Line::new(plan, &orders, socket)?, data);
 
     let stop = AtomicBool::new(false);
     let key = thread::scope(|scope| {
         let bots = scope.spawn(|| launch_bots(heat, &stop));
-        let key = window.race(peer, &plan.roster, scene);
+        let key = window.race(peer, scene);
         stop.store(true, Ordering::Relaxed);
         bots.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         anyhow::Ok(key?)

@@ -127,5 +127,5 @@ fn show(mut race: Replayed<Skidline>, result: &RaceResult, roster: &Roster) -> R
         true
     };
     let mut window = Window::open(Flag::on_interrupt()?.shared())?;
-    Ok(window.watch(scene, advance, Some(verdict))?)
+    Ok(window.watch(scene, advance, verdict)?)
 }

@@ -34,11 +34,10 @@ pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -
     let mesh = Mesh::new(node, &roster, &addresses)?;
     let links = mesh.links();
     let (life, config) = (fresh_life(), Config { lobby_wait: LOBBY_WAIT, ..Config::default() });
-    let setup =
-        Setup { roster: roster.clone(), key: locker.key.clone(), life, config, checked: None };
+    let setup = Setup { config, ..Setup::new(roster, locker.key.clone(), life) };
     let peer = Peer::new(Session::new(Watched::new(card.game()), setup, now())?, mesh, data);
     match &mut screen.window {
-        Some(window) => drop(window.race(|| Ok(peer), &roster, &mut scene)?),
+        Some(window) => drop(window.race(peer, &mut scene)?),
         None => {
             let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
             let mut driver = Headless {
@@ -48,7 +47,7 @@ pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -
                 news_told: 0,
                 status_told: String::new(),
             };
-            drive(peer, &roster, &mut scene, &mut driver)?;
+            drive(peer, &mut scene, &mut driver)?;
         }
     }
     if let Some(readout) = scene.readout {

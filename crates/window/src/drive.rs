@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use skidline_net::{Peer, Transport, now};
-use skidline_sync::{Event, PerSeat, Roster, Session, Status, Tick, Time};
+use skidline_sync::{Event, PerSeat, Session, Status, Tick, Time};
 
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
@@ -26,7 +26,6 @@ pub trait Driver {
 /// Runs `peer` until it has nothing left to do. `scene` ends at [`Stage::Over`].
 pub fn drive(
     mut peer: Peer<Session<Watched>, impl Transport>,
-    roster: &Roster,
     scene: &mut Scene,
     driver: &mut impl Driver,
 ) -> io::Result<()> {
@@ -39,6 +38,7 @@ pub fn drive(
         pulse.take(&tick, now());
         let news = scene.news.len();
         update(scene, peer.session_mut(), &tick, &pulse);
+        let roster = peer.session().roster();
         let stage = match (&scene.stage, peer.ending()) {
             (Stage::Over(_), _) => None,
             (_, Some(end)) => Some(Stage::Over(Verdict::of_ending(end, roster, &scene.names))),

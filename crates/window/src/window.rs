@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
 use skidline_net::{Peer, Transport};
-use skidline_sync::{FRAMES_PER_SECOND, Roster, Seat, Session};
+use skidline_sync::{FRAMES_PER_SECOND, Seat, Session};
 
 use crate::paint::{HEIGHT, Painter, WIDTH};
 use crate::{Driver, Scene, Stage, Verdict, Watched, drive};
@@ -100,7 +100,7 @@ impl Window {
         &mut self,
         mut scene: Scene,
         mut advance: impl FnMut(&mut Scene) -> bool,
-        verdict: Option<Verdict>,
+        verdict: Verdict,
     ) -> io::Result<()> {
         let mut due = Instant::now();
         while advance(&mut scene) {
@@ -114,18 +114,17 @@ impl Window {
             due += FRAME;
             thread::sleep(due.saturating_duration_since(Instant::now()));
         }
-        scene.stage = verdict.map_or(scene.stage, Stage::Over);
+        scene.stage = Stage::Over(verdict);
         self.wait(&scene).map(drop)
     }
 
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
     ///
-    /// The peer is made on a thread of its own, so neither slow drawing nor dragging the window can make
+    /// The peer runs on a thread of its own, so neither slow drawing nor dragging the window can make
     /// its inputs late.
-    pub fn race<T: Transport>(
+    pub fn race(
         &mut self,
-        make_peer: impl FnOnce() -> io::Result<Peer<Session<Watched>, T>> + Send,
-        roster: &Roster,
+        peer: Peer<Session<Watched>, impl Transport + Send>,
         scene: &mut Scene,
     ) -> io::Result<Key> {
         let mut shown = scene.clone();
@@ -133,7 +132,7 @@ impl Window {
         let mut player =
             Player { keys: self.keys.clone(), newest: &newest, window: thread::current() };
         let key = thread::scope(|scope| {
-            let racing = scope.spawn(|| drive(make_peer()?, roster, scene, &mut player));
+            let racing = scope.spawn(|| drive(peer, scene, &mut player));
             let mut key = Ok(None);
             while key.is_ok() && !racing.is_finished() {
                 thread::park_timeout(2 * FRAME);
