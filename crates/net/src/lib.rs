@@ -2,17 +2,23 @@
 #![deny(missing_docs)]
 
 mod clock;
-mod files;
+mod data_folder;
+mod file_error;
 mod join;
+mod keys;
 mod peer;
-mod replay;
+mod replay_file;
+mod roster_file;
 mod start_note;
 mod transport;
 mod udp;
 
 pub use clock::now;
-pub use files::{DataFolder, FileError, RosterFile, create_key, fresh_key, fresh_life, read_key};
+pub use data_folder::DataFolder;
+pub use file_error::FileError;
 pub use join::JoinError;
+pub use keys::{create_key, fresh_key, fresh_life, read_key};
 pub use peer::{Endpoint, Peer};
+pub use roster_file::RosterFile;
 pub use transport::{Arrival, Transport};
 pub use udp::{Route, Udp};

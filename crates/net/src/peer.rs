@@ -7,7 +7,7 @@ use skidline_sync::{
     Divergence, Ending, Frame, Game, PerSeat, Roster, Seat, Session, Tick, Time, Wake,
 };
 
-use crate::replay::ReplayFile;
+use crate::replay_file::ReplayFile;
 use crate::start_note::StartNote;
 use crate::{DataFolder, Transport, now};
 
