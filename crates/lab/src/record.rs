@@ -105,6 +105,7 @@ impl Record {
     /// Writes one race's folder, making it if need be. Nothing stays of an earlier race there.
     pub fn write(&self, folder: &Path) -> Result<(), BadFile> {
         fs::create_dir_all(folder).map_err(|error| BadFile::new(folder, error))?;
+        remove_diverged_states(folder).map_err(|error| BadFile::new(folder, error))?;
         let put = |name: &str, bytes: Option<&[u8]>| write_file(&folder.join(name), bytes);
         put(ROSTER_FILE, Some(json_line(&self.roster).as_bytes()))?;
         put(SCENARIO_FILE, self.scenario.as_deref().map(str::as_bytes))?;
@@ -141,6 +142,18 @@ pub fn race_folders(folder: &Path) -> Result<Vec<PathBuf>, BadFile> {
     Ok(races.into_iter().map(|(_, path)| path).collect())
 }
 
+/// Only `race` leaves these, under names that depend on the frame, so no later file would replace them.
+fn remove_diverged_states(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with("seat-") && name.contains(".diverged-") {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 fn parse_faults(bytes: Vec<u8>) -> Result<Vec<FaultLine>, serde_json::Error> {
     serde_json::Deserializer::from_slice(&bytes).into_iter().collect()
 }
@@ -175,6 +188,15 @@ fn write_file(path: &Path, bytes: Option<&[u8]>) -> Result<(), BadFile> {
 mod tests {
     use super::*;
     use crate::fixture::{Fixture, seat};
+
+    #[test]
+    fn an_earlier_races_diverged_states_do_not_stay() {
+        let folder = tempfile::tempdir().unwrap();
+        let stale = folder.path().join("seat-4.diverged-120.own");
+        fs::write(&stale, "state").unwrap();
+        Fixture::calm().record.write(folder.path()).unwrap();
+        assert!(!stale.exists());
+    }
 
     #[test]
     fn a_race_comes_back_from_its_folder() {
