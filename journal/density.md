@@ -14,7 +14,7 @@ The margin is thin: races of 12 s on another, busy machine gave 2.5, 3.1 and 3.2
 
 ![Stall, scheduling delay and CPU against the number of races](../docs/images/density.svg)
 
-`scripts/density.py` made [the table](data/density.tsv) and the plot, from one run of 25 s metro races at each size. In races
+`tools/density.py` made [the table](data/density.tsv) and the plot, from one run of 25 s metro races at each size. In races
 that short, one missed refresh is 0.067%.
 
 | races | stall %, median | p99 | woken late ms, p99 race | cores asked for, at 1.3% a peer |

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """How many races one machine holds: runs more and more at once, and plots what becomes of them.
 
-    scripts/density.py measure scenarios/metro.toml 50 100 200 400 > density.tsv
-    scripts/density.py plot < density.tsv > density.svg
+    tools/density.py measure scenarios/metro.toml 50 100 200 400 > density.tsv
+    tools/density.py plot < density.tsv > density.svg
 
 Build with `cargo build --release` first, and keep the machine otherwise idle.
 """
