@@ -85,10 +85,14 @@ impl Routes {
     }
 
     /// For each peer, the streams to ask it to pass on. Of the `awaited` ones, `urgent` are overdue.
+    ///
+    /// A seat can keep its link looking busy and send nothing new. So those that are `stuck` are
+    /// asked for however well their own link seems to be doing.
     pub fn requests(
         &mut self,
         awaited: Seats,
         urgent: Seats,
+        stuck: Seats,
         links: &Links,
         now: Time,
     ) -> PerSeat<Relays> {
@@ -104,7 +108,7 @@ impl Routes {
                 if route.is_detoured() { needed } else { standby }.insert(seat);
             }
             let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
-            if direct && links.get(seat).is_some_and(sound) {
+            if direct && !stuck.contains(seat) && links.get(seat).is_some_and(sound) {
                 continue;
             }
             if urgent.contains(seat) {

@@ -172,8 +172,10 @@ impl<G: Game> Session<G> {
         let sealed = self.hearing.court.seals.ahead_of(&held);
         let awaited =
             if self.ending().is_some() { Seats::NONE } else { Seats::ALL.filter(lacks) | sealed };
-        let urgent = self.lateness.overdue_by(1) | sealed | (awaited - lineup.streaming());
-        self.routes.requests(awaited, urgent, &self.links, self.now.session)
+        let past = |seat| lineup.latest(seat).is_some_and(|it| it.cut || held[seat] + 1 < it.from);
+        let old = sealed | awaited.filter(past);
+        let (urgent, stuck) = (self.lateness.overdue_by(1) | old, self.lateness.complaints() | old);
+        self.routes.requests(awaited, urgent, stuck, &self.links, self.now.session)
     }
 
     /// A beat's first datagram: the newest inputs of each stream that `to` gets from here, and the report.
