@@ -10,6 +10,19 @@ use crate::{Hash, PerSeat, Seat, Seats, Time};
 /// The most pieces asked of one peer and not yet received.
 pub const WINDOW: usize = 24;
 const HASH: usize = 32;
+/// A peer can claim any round trip, and is waited for by no more than this one.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// By this long into a fetch, an honest peer that has the snapshot has served some of it.
+const WIDELY_SERVED: Duration = Duration::from_secs(6);
+
+/// A piece that one peer has been asked for.
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    of: Seat,
+    at: Time,
+    /// Fixed at the asking, or a peer could be near in order to be asked, and then far to be waited for.
+    patience: Duration,
+}
 
 #[derive(Debug)]
 pub struct Fetch {
@@ -17,15 +30,14 @@ pub struct Fetch {
     /// The hash of the top piece.
     top: Hash,
     levels: Vec<Vec<u8>>,
-    /// Pieces whose hashes are known, with whom they were last asked of and when.
-    missing: BTreeMap<PieceId, Option<(Seat, Time)>>,
+    /// Pieces whose hashes are known, and are still to come.
+    missing: BTreeMap<PieceId, Option<Request>>,
     /// The missing pieces that nobody is being asked for.
     unasked: VecDeque<PieceId>,
     /// How many pieces each peer may be asked for. It grows as it delivers; zero is for liars.
     windows: PerSeat<usize>,
-    delivered_at: PerSeat<Time>,
-    progressed_at: Time,
-    received: usize,
+    delivered_at: PerSeat<Option<Time>>,
+    began: Time,
 }
 
 impl Fetch {
@@ -44,38 +56,30 @@ impl Fetch {
             unasked: [top].into(),
             windows: PerSeat([2; _]),
             delivered_at: PerSeat::default(),
-            progressed_at: now,
-            received: 0,
+            began: now,
         }
     }
 
     /// Whether too much has come, and is still coming, to start again on a newer snapshot.
-    pub fn is_worth_finishing(&self, now: Time) -> bool {
-        self.received > 0 && now - self.progressed_at < Duration::from_millis(1500)
+    ///
+    /// It must come from most of the peers `in_touch`. Liars alone could serve one that nobody else
+    /// still has, a piece at a time, for ever.
+    pub fn is_worth_finishing(&self, now: Time, in_touch: Seats) -> bool {
+        let progressed = self.delivered_at.0.into_iter().flatten().max();
+        let idle = in_touch - self.delivered_at.present();
+        progressed.is_some_and(|at| now - at < Duration::from_millis(1500))
+            && (now - self.began < WIDELY_SERVED || 2 * idle.len() <= in_touch.len())
     }
 
-    /// The pieces to ask `seat` for now. Pieces that it has sat on go back to the others.
+    /// The pieces to ask `seat` for now.
     pub fn ask(&mut self, seat: Seat, now: Time, round_trip: Duration) -> Vec<PieceId> {
-        let patience = round_trip * 3 / 2 + Duration::from_millis(100);
-        let (mut waiting, mut timed_out) = (0, false);
-        for (&id, asked) in &mut self.missing {
-            let Some((_, at)) = asked.filter(|asked| asked.0 == seat) else { continue };
-            // A busy server is slow, not silent: its queue is given time while it delivers.
-            if now - at.max(self.delivered_at[seat]) > patience || now - at > 8 * patience {
-                (*asked, timed_out) = (None, true);
-                self.unasked.push_front(id);
-            } else {
-                waiting += 1;
-            }
-        }
-        if timed_out {
-            self.windows[seat] = self.windows[seat].min(1);
-            return Vec::new();
-        }
+        let waiting = self.missing.values().flatten().filter(|request| request.of == seat).count();
         let room = self.windows[seat].saturating_sub(waiting).min(self.unasked.len());
         let mut pieces: Vec<_> = self.unasked.drain(..room).collect();
         pieces.retain(|id| self.missing.contains_key(id));
-        self.missing.extend(pieces.iter().map(|&id| (id, Some((seat, now)))));
+        let patience = round_trip.min(LONGEST_ROUND_TRIP) * 3 / 2 + Duration::from_millis(100);
+        let request = Request { of: seat, at: now, patience };
+        self.missing.extend(pieces.iter().map(|&id| (id, Some(request))));
         pieces
     }
 
@@ -86,10 +90,20 @@ impl Fetch {
         servers
     }
 
-    /// Takes back what was asked of peers that are no longer among the `servers`.
-    pub fn reassign(&mut self, servers: &[Seat]) {
+    /// Takes back the pieces that a peer has sat on, or won't serve: it has lied, or isn't `in_touch`.
+    ///
+    /// This comes before anyone is asked, so that they go to the best server and not to the next.
+    pub fn take_back(&mut self, in_touch: Seats, now: Time) {
         for (&id, asked) in &mut self.missing {
-            if asked.take_if(|(seat, _)| !servers.contains(seat)).is_some() {
+            let Some(Request { of, at, patience }) = *asked else { continue };
+            // A busy server is slow, not silent: its queue is given time while it delivers.
+            let active = self.delivered_at[of].map_or(at, |delivered| delivered.max(at));
+            let sat_on = now - active > patience || now - at > 8 * patience;
+            if sat_on {
+                self.windows[of] = self.windows[of].min(1);
+            }
+            if sat_on || self.windows[of] == 0 || !in_touch.contains(of) {
+                *asked = None;
                 self.unasked.push_front(id);
             }
         }
@@ -123,8 +137,7 @@ impl Fetch {
         if self.windows[from] > 0 {
             self.windows[from] = (self.windows[from] + 1).min(WINDOW);
         }
-        (self.delivered_at[from], self.progressed_at) = (now, now);
-        self.received += 1;
+        self.delivered_at[from] = Some(now);
     }
 
     pub fn is_complete(&self) -> bool {

@@ -246,12 +246,12 @@ impl<G: Game> Session<G> {
         if let Some(at_hand) = own.or(start) {
             return informed.then_some(at_hand);
         }
-        let newest = newest?;
+        let (newest, in_touch) = (newest?, self.links.seats(|link| link.in_touch(now)));
         let outdated = |(fetch, _): &(Fetch, _)| {
             fetch.checkpoint.frame < newest.body.frame
                 && (!informed
                     || fetch.checkpoint.outline.is_none()
-                    || !fetch.is_worth_finishing(now))
+                    || !fetch.is_worth_finishing(now, in_touch))
         };
         if need.fetch.as_ref().is_none_or(outdated) {
             need.fetch = Some((Fetch::new(newest.body, now), newest.certified()));

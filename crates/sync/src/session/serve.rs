@@ -51,8 +51,9 @@ impl<G: Game> Session<G> {
         let Some(fetch) = self.recovery.fetch() else { return };
         let round_trip =
             |seat| self.links.get(seat).map_or(Duration::ZERO, Link::round_trip_or_guess);
-        let servers = fetch.servers(self.links.seats(|link| link.in_touch(now)), round_trip);
-        fetch.reassign(&servers);
+        let in_touch = self.links.seats(|link| link.in_touch(now));
+        fetch.take_back(in_touch, now);
+        let servers = fetch.servers(in_touch, round_trip);
         let frame = fetch.checkpoint.frame;
         let asks: Vec<_> = servers
             .into_iter()

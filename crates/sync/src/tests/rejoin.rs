@@ -16,6 +16,7 @@ fn snapshot(frame: i32, bytes: usize) -> Snapshot {
 }
 
 fn ask(fetch: &mut Fetch, server: usize, now: Time) -> Vec<PieceId> {
+    fetch.take_back(Seats::ALL, now);
     fetch.ask(seat(server), now, ROUND_TRIP)
 }
 
@@ -32,7 +33,7 @@ fn servers(fetch: &Fetch) -> Vec<usize> {
 fn under_way() -> (Fetch, Snapshot) {
     let snapshot = snapshot(120, 16 * PIECE);
     let mut fetch = Fetch::new(snapshot.checkpoint, at(0));
-    assert!(!fetch.is_worth_finishing(at(0)));
+    assert!(!fetch.is_worth_finishing(at(0), seats("7")));
     let top = ask(&mut fetch, 7, at(0));
     serve(&mut fetch, 7, &snapshot, &top, at(0));
     (fetch, snapshot)
@@ -64,7 +65,7 @@ fn whoever_serves_a_bad_piece_is_never_asked_again() {
     serve(&mut fetch, 1, &snapshot, &ids[1..], at(0));
     fetch.receive(seat(2), PieceId { level: 0, index: 16 }, &[], at(0));
     assert_eq!(servers(&fetch), [2, 3]);
-    fetch.reassign(&[seat(2), seat(3)]);
+    fetch.take_back(seats("123"), at(0));
     let next = ask(&mut fetch, 2, at(0));
     assert!(next[0] == ids[0] && !others.contains(&next[1]) && next[1] != ids[1]);
 }
@@ -74,7 +75,7 @@ fn pieces_that_a_server_sits_on_go_to_another() {
     for (now, timed_out) in [(at(400), false), (at(400) + MICROSECOND, true)] {
         let (mut fetch, _) = under_way();
         let ids = ask(&mut fetch, 1, at(0));
-        assert_eq!((ids.len(), ask(&mut fetch, 1, now)), (2, vec![]));
+        assert_eq!((ids.len(), ask(&mut fetch, 1, at(400))), (2, vec![]));
         assert_eq!(ask(&mut fetch, 2, now).contains(&ids[0]), timed_out);
         assert_eq!(servers(&fetch), if timed_out { [2, 3, 1] } else { [1, 2, 3] });
     }
@@ -86,9 +87,35 @@ fn a_server_that_keeps_delivering_gets_eight_times_as_long() {
         let (mut fetch, snapshot) = under_way();
         let ids = ask(&mut fetch, 1, at(0));
         serve(&mut fetch, 1, &snapshot, &ids[1..], at(3000));
-        assert_eq!(ask(&mut fetch, 1, now).len(), if timed_out { 0 } else { 2 });
-        assert_eq!([4499, 4500].map(|now| fetch.is_worth_finishing(at(now))), [true, false]);
+        assert_eq!(ask(&mut fetch, 1, now).len(), if timed_out { 1 } else { 2 });
+        let worth = [4499, 4500].map(|now| fetch.is_worth_finishing(at(now), seats("17")));
+        assert_eq!(worth, [true, false]);
     }
+}
+
+#[test]
+fn a_server_gains_little_time_by_claiming_to_be_far_and_none_once_it_is_asked() {
+    for (claimed, limit) in [(0, 100), (2000, 700)] {
+        let (mut fetch, _) = under_way();
+        fetch.ask(seat(1), at(0), ms(claimed));
+        fetch.ask(seat(1), at(limit), ms(2000));
+        fetch.take_back(Seats::ALL, at(limit));
+        assert_eq!(servers(&fetch), [1, 2, 3]);
+        fetch.take_back(Seats::ALL, at(limit) + MICROSECOND);
+        assert_eq!(servers(&fetch), [2, 3, 1]);
+    }
+}
+
+#[test]
+fn a_snapshot_that_most_peers_never_serve_is_not_worth_finishing() {
+    let (mut fetch, snapshot) = under_way();
+    let ids = ask(&mut fetch, 1, at(5000));
+    serve(&mut fetch, 1, &snapshot, &ids, at(5000));
+    let worth = |now, in_touch| fetch.is_worth_finishing(at(now), seats(in_touch));
+    assert_eq!(
+        [worth(5999, "12347"), worth(6000, "12347"), worth(6000, "1237")],
+        [true, false, true]
+    );
 }
 
 #[test]
