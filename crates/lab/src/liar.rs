@@ -6,7 +6,9 @@
 mod accuse;
 mod beg;
 mod claims;
+mod dawdle;
 mod double_vote;
+mod echo;
 mod equivocate;
 mod flood;
 mod forger;
@@ -15,7 +17,9 @@ mod mail;
 mod motions;
 mod position;
 mod result;
+mod routes;
 mod runs;
+mod scribe;
 mod silence;
 mod snapshot;
 mod votes;
@@ -33,6 +37,7 @@ use crate::trace::Entry;
 use forger::{Forger, author};
 use knocks::{Knocker, Trick};
 use mail::{Letter, Mail};
+use scribe::{Hand, Scribe};
 
 /// Where a liar puts datagrams.
 pub(crate) type Wire<'a> = dyn FnMut(Lane, Seat, &[u8]) + 'a;
@@ -137,6 +142,18 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::YoYo => Box::new(Knocker::new(Trick::YoYo, 0)),
         Lie::LateVotes => Box::new(votes::LateVotes::new(fault.span())),
         Lie::Beg => Box::new(beg::Beg),
+        Lie::LinkFork => Box::new(Scribe::new(Hand::LinkFork)),
+        Lie::PrivateChains => Box::new(Scribe::new(Hand::PrivateChains)),
+        Lie::FatRuns => Box::new(Scribe::new(Hand::Fat)),
+        Lie::FalseNews => Box::new(Scribe::new(Hand::FalseNews)),
+        Lie::FalseTerm => Box::new(Scribe::new(Hand::FalseTerm)),
+        Lie::Tease => Box::new(routes::Tease::default()),
+        Lie::FalseLinks => Box::new(routes::FalseLinks),
+        Lie::BlackHole => Box::new(routes::BlackHole::default()),
+        Lie::HalfSnapshot => Box::new(dawdle::HalfSnapshot),
+        Lie::SlowSnapshot => Box::new(dawdle::SlowSnapshot::default()),
+        Lie::Echo => Box::new(echo::Echo::default()),
+        Lie::Squat => Box::new(Knocker::new(Trick::Squat, fault.frames())),
     }
 }
 

@@ -19,6 +19,8 @@ pub struct Plan {
     pub scenario: Scenario,
     /// This race's own seed. A run of this scenario with this seed has this race first.
     pub seed: Seed,
+    /// What the lives of simulated processes are drawn from. A second run of one roster has others.
+    pub lives: Seed,
     pub roster: Roster,
     pub keys: PerSeat<SecretKey>,
     pub config: Config,
@@ -43,7 +45,7 @@ impl Plan {
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
         let roster = Roster::new(name, &keys.0.each_ref().map(SecretKey::public))
             .expect("keys made from different seeds are good and distinct");
-        Plan { scenario, seed, roster, keys, config: Config::default() }
+        Plan { scenario, seed, lives: seed, roster, keys, config: Config::default() }
     }
 
     /// How long after the launch the first process of `seat` starts.

@@ -36,7 +36,7 @@ pub struct Finished {
     pub hung: Seats,
 }
 
-/// One simulated race. Tests can see and drop its datagrams.
+/// One simulated race. Tests can see, drop and add to its datagrams.
 pub struct Sim<'a> {
     plan: &'a Plan,
     now: Time,

@@ -5,6 +5,10 @@
 mod attacks;
 #[path = "liars/race.rs"]
 mod race;
+#[path = "liars/returns.rs"]
+mod returns;
+#[path = "liars/streams.rs"]
+mod streams;
 
 use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, motion, seat};
 use skidline_lab::figures::Figure;

@@ -1,4 +1,5 @@
-//! `many_lives`, `whisper` and `yo_yo`: a seat that sends no inputs, and misuses its right to knock.
+//! `many_lives`, `whisper`, `yo_yo` and `squat`: a seat that sends no inputs, and misuses its
+//! right to knock.
 
 use std::time::Duration;
 
@@ -10,6 +11,10 @@ use super::{Cheat, Letter, Timer, Turn, Versions, claims, gossip, show};
 /// Each knock is replaced as soon as it can be, and so before it is passed on.
 const REPEAT: Duration = Duration::from_millis(15);
 
+/// A squatter knocks about as often as an honest seat, and makes an offer with one knock in this many.
+const SQUAT_REPEAT: Duration = Duration::from_millis(400);
+const SQUAT_OFFERS: u32 = 5;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Trick {
     /// Each seat is shown lives of its own, ever new.
@@ -18,6 +23,8 @@ pub(super) enum Trick {
     Whisper,
     /// Its session's knocks go out as they are, so it is readmitted and lost again and again.
     YoYo,
+    /// It keeps its window open with offers that lapse before a second voter hears of them.
+    Squat,
 }
 
 pub(super) struct Knocker {
@@ -34,6 +41,21 @@ impl Knocker {
         Knocker { trick, lead, genuine: None, attempt: 1 << 16, repeat: Timer::default() }
     }
 
+    fn offers(&self) -> bool {
+        self.lead > 0 && (self.trick != Trick::Squat || self.attempt.is_multiple_of(SQUAT_OFFERS))
+    }
+
+    fn audience(&self, turn: &Turn) -> Seats {
+        match self.trick {
+            Trick::Whisper => turn.victims,
+            Trick::Squat if self.offers() => {
+                let place = (self.attempt / SQUAT_OFFERS) as usize % turn.victims.len().max(1);
+                turn.victims.iter().skip(place).take(1).collect()
+            }
+            _ => turn.outsiders(),
+        }
+    }
+
     fn knock_for(&self, to: Seat, genuine: Knock, turn: &Turn) -> Knock {
         let forger = turn.forger;
         let now = turn.outsiders().iter().map(|seat| forger.held[seat]).max().unwrap_or(Frame(0));
@@ -42,7 +64,7 @@ impl Knocker {
             _ => genuine.life,
         };
         let term = forger.log.lineup().terms(forger.me).len() as u16;
-        let from = (self.lead > 0).then_some(now + self.lead);
+        let from = self.offers().then_some(now + self.lead);
         Knock { life, attempt: self.attempt, term, from, ..genuine }
     }
 }
@@ -66,9 +88,10 @@ impl Cheat for Knocker {
         let Some(genuine) = self.genuine.filter(|_| out && self.trick != Trick::YoYo) else {
             return;
         };
-        if self.repeat.fires(turn.now, REPEAT) {
+        let every = if self.trick == Trick::Squat { SQUAT_REPEAT } else { REPEAT };
+        if self.repeat.fires(turn.now, every) {
             self.attempt += 1;
-            for to in if self.trick == Trick::Whisper { turn.victims } else { turn.outsiders() } {
+            for to in self.audience(turn) {
                 let knock = turn.forger.sign(self.knock_for(to, genuine, turn));
                 turn.send(to, vec![gossip(Message::Knock(knock))]);
             }

@@ -9,7 +9,7 @@ use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats};
 use super::{Cheat, Letter, Turn, Versions, show};
 
 /// The longest round trip that a report can state, in stamps.
-const LONGEST_TRIP: i64 = 32_000;
+pub(super) const LONGEST_TRIP: i64 = 32_000;
 /// A liar that is this many frames short of a stream owns up to that one, or it would be sent no
 /// more and its own inputs would not stay on time.
 const STARVING: i32 = 14;

@@ -57,7 +57,7 @@ impl Peddler {
     }
 }
 
-fn is_customer(turn: &Turn, seat: Seat) -> bool {
+pub(super) fn is_customer(turn: &Turn, seat: Seat) -> bool {
     turn.forger.reports[seat].is_some_and(|report| report.need == Need::Snapshot)
 }
 

@@ -79,6 +79,18 @@ fn lie(lie: Lie) -> &'static str {
         Lie::YoYo => "returning only to drop out",
         Lie::LateVotes => "voting late",
         Lie::Beg => "asking for everything",
+        Lie::LinkFork => "a chain link against a signed input",
+        Lie::PrivateChains => "a chain for each peer",
+        Lie::FatRuns => "the longest runs allowed",
+        Lie::FalseNews => "false news in its runs",
+        Lie::FalseTerm => "inputs for other terms",
+        Lie::Tease => "seeming to send inputs",
+        Lie::FalseLinks => "false chain links",
+        Lie::BlackHole => "passing nothing on",
+        Lie::HalfSnapshot => "half-served snapshots",
+        Lie::SlowSnapshot => "a snapshot by the drop",
+        Lie::Echo => "an earlier life's messages",
+        Lie::Squat => "offers that come to nothing",
     }
 }
 

@@ -116,6 +116,30 @@ pub enum Lie {
     Beg,
     /// Sends its checkpoint votes `ms` late, and only to the victims.
     LateVotes,
+    /// Gives the victims chain links for frames in which the rest get a signed press.
+    LinkFork,
+    /// Gives each seat the same inputs in a chain of its own.
+    PrivateChains,
+    /// Signs a new run in every frame, as long as a run can be.
+    FatRuns,
+    /// Sets its runs' `news` too high for the victims, and to zero for the rest.
+    FalseNews,
+    /// Also signs other inputs for the same frames, in its last term and its next.
+    FalseTerm,
+    /// Sends the victims no inputs, only links that make it seem to.
+    Tease,
+    /// Sends the victims false chain links in everyone's name.
+    FalseLinks,
+    /// Claims to hear, hold and have received everything, and passes nothing on.
+    BlackHole,
+    /// Serves half the pieces that it is asked for, and claims to be far away.
+    HalfSnapshot,
+    /// Answers a rejoining peer first with the oldest checkpoint, and serves it by the drop.
+    SlowSnapshot,
+    /// Keeps what the victims sign, and sends it round once they have restarted.
+    Echo,
+    /// Sends no inputs, and now and then offers one victim a frame only `frames` ahead.
+    Squat,
 }
 
 /// What a killed seat finds on its disk when it comes back.

@@ -27,10 +27,12 @@ pub struct Packet<'a> {
 }
 
 /// What a tap does with a datagram.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Passage {
     /// It takes its chances on the network.
     Pass,
+    /// The same, and another from the same sender goes with it, past any uplink cap.
+    PassWith(Vec<u8>),
     Drop,
 }
 
@@ -107,12 +109,19 @@ impl Post<'_> {
     ) {
         let racing_for = self.racing_since.map(|since| sent - since);
         let packet = Packet { sent, racing_for, from, to, bytes: &bytes };
-        if self.tap.as_mut().is_none_or(|tap| tap(packet) == Passage::Pass) {
+        let passage = self.tap.as_mut().map_or(Passage::Pass, |tap| tap(packet));
+        let mut carry = |lane, bytes: &[u8]| {
             for delivery in network.send(sent, to, bytes.len(), lane) {
-                let mut copy = self.copy(&bytes);
+                let mut copy = self.copy(bytes);
                 delivery.damage(&mut copy);
                 self.launch(delivery.due, from, destination, copy);
             }
+        };
+        if passage != Passage::Drop {
+            carry(lane, &bytes);
+        }
+        if let Passage::PassWith(extra) = passage {
+            carry(Lane::Bypass, &extra);
         }
         self.recycle(bytes);
         // Or datagrams would pile up without limit for a seat that never reads.

@@ -56,7 +56,7 @@ impl Station {
             let end = End { outcome, sent_bytes: 0, cpu_us: 0, wake_late_us: None, rss_kb: None };
             return trace.push(Line { t: now.0, entry: Entry::End(end) });
         }
-        let life = Bytes(plan.seed.derive("life", seat.index()).bytes("restart", restarts));
+        let life = Bytes(plan.lives.derive("life", seat.index()).bytes("restart", restarts));
         let setup = Setup { seat, restarts, life, checked: Some(checked.clone()) };
         let mut process = Process::new(now, plan, setup);
         if self.start_note.is_some() {

@@ -4,23 +4,11 @@
 use skidline_lab::figures::Figure;
 use skidline_sync::{Change, Frame};
 
-use crate::race::{ALONE, FAR, NEAR, Race, THREE, lie, seat};
-
-const KILL: &str = "{ kind = 'kill', seats = [3], at_s = 2, for_s = 2 }";
-
-/// The race has a result, and no seat was put out or made to load unless a fault named it.
-fn assert_bystanders_unharmed(race: &Race) {
-    race.assert_finished_by_all_honest();
-    let suspended = race.rulings(Change::Suspend);
-    for bystander in race.plan.scenario.steady() {
-        assert!(suspended.iter().all(|(seat, _)| *seat != bystander), "{suspended:?}");
-        assert_eq!(race.loads(bystander), []);
-    }
-}
+use crate::race::{ALONE, FAR, KILL, NEAR, Race, THREE, lie, seat};
 
 fn survived(network: &str, seconds: u32, faults: &[&str]) -> Race {
     let race = Race::run(network, seconds, 1, faults);
-    assert_bystanders_unharmed(&race);
+    race.assert_bystanders_unharmed();
     race
 }
 

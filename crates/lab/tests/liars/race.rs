@@ -20,6 +20,48 @@ pub const ALONE: &str = "[6]";
 pub const THREE: &str = "[1, 4, 6]";
 pub const GANGS: [&str; 2] = [ALONE, THREE];
 
+pub const KILL: &str = "{ kind = 'kill', seats = [3], at_s = 2, for_s = 2 }";
+
+/// A network, a gang and a seed to try an attack with.
+#[derive(Clone, Copy)]
+pub struct Setting {
+    pub network: &'static str,
+    pub gang: &'static str,
+    pub seed: u64,
+}
+
+/// One liar on long links and three on short ones. With `ATTACK_SEEDS=N`, each gang on each
+/// network, N times.
+pub fn settings() -> Vec<Setting> {
+    let setting = |(network, gang), seed| Setting { network, gang, seed };
+    let Ok(seeds) = std::env::var("ATTACK_SEEDS") else {
+        return vec![setting((FAR, ALONE), 1), setting((NEAR, THREE), 1)];
+    };
+    let all = [(FAR, ALONE), (NEAR, THREE), (NEAR, ALONE), (FAR, THREE)];
+    (1..=seeds.parse().unwrap()).flat_map(|seed| all.map(|it| setting(it, seed))).collect()
+}
+
+impl Setting {
+    pub fn lie(self, name: &str, keys: &str) -> String {
+        lie(name, self.gang, keys)
+    }
+
+    /// The seats outside the gang, less `but`, as a list for a scenario.
+    pub fn honest(self, but: &[usize]) -> String {
+        let liars: Vec<usize> = serde_json::from_str(self.gang).unwrap();
+        let honest = (0..8).filter(|seat| !liars.contains(seat) && !but.contains(seat));
+        format!("{:?}", Vec::from_iter(honest))
+    }
+
+    /// Runs a race with a state of this size, which must harm no bystander.
+    pub fn survived(self, state_bytes: usize, seconds: u32, faults: &[&str]) -> Race {
+        let keys = format!("{}\ngame = {{ state_bytes = {state_bytes} }}", self.network);
+        let race = Race::run(&keys, seconds, self.seed, faults);
+        race.assert_bystanders_unharmed();
+        race
+    }
+}
+
 pub fn seat(index: usize) -> Seat {
     Seat::new(index).unwrap()
 }
@@ -42,11 +84,18 @@ pub struct Race {
     record: Record,
 }
 
-fn plan(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Plan {
+pub fn plan(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Plan {
     let text = format!("seconds = {seconds}\nfault = [{}]\n{keys}", faults.join(", "));
     // Shown only if the test fails.
     println!("seed {seed} of:\n{text}");
     Plan::new(Scenario::parse(&text).unwrap(), Seed(seed))
+}
+
+/// The key of each link, by sender and then receiver.
+pub fn link_keys(plan: &Plan) -> PerSeat<PerSeat<LinkKey>> {
+    let notary = Notary::new(plan.roster.clone(), None);
+    let key = |from, to| LinkKey::pair(&notary, &plan.keys[from], from, to).unwrap()[0].clone();
+    PerSeat::from_fn(|from| PerSeat::from_fn(|to| key(from, to)))
 }
 
 impl Race {
@@ -79,18 +128,16 @@ impl Race {
         mut banned: impl FnMut(Packet, &Part) -> bool,
     ) -> Race {
         let plan = plan(keys, seconds, seed, faults);
-        let notary = Notary::new(plan.roster.clone(), None);
-        let key = |from, to| LinkKey::pair(&notary, &plan.keys[from], from, to).unwrap();
-        let keys = PerSeat::from_fn(|from| PerSeat::from_fn(|to| key(from, to)));
+        let keys = link_keys(&plan);
         let mut sim = Sim::new(&plan);
         sim.tap(|packet| {
-            let (_, mut parts) = keys[packet.from][packet.to][0].open(packet.bytes).unwrap();
+            let (_, mut parts) = keys[packet.from][packet.to].open(packet.bytes).unwrap();
             if parts.any(|part| banned(packet, &part)) { Passage::Drop } else { Passage::Pass }
         });
         Race::checked(sim.finish(), plan)
     }
 
-    fn checked(Finished { record, hung }: Finished, plan: Plan) -> Race {
+    pub fn checked(Finished { record, hung }: Finished, plan: Plan) -> Race {
         let race = Race { report: Report::of(&record).unwrap(), record, plan };
         assert!(race.report.verdict.all_held(), "{}", race.report.verdict);
         assert_eq!(hung, Seats::NONE);
@@ -165,6 +212,23 @@ impl Race {
     pub fn assert_finished_by_all_honest(&self) {
         assert_eq!(self.cheater(), None);
         self.assert_one_result_at_all_honest();
+    }
+
+    /// The race has a result, and no seat was put out or made to load unless a fault named it.
+    pub fn assert_bystanders_unharmed(&self) {
+        self.assert_finished_by_all_honest();
+        let suspended = self.rulings(Change::Suspend);
+        for bystander in self.plan.scenario.steady() {
+            assert!(suspended.iter().all(|(seat, _)| *seat != bystander), "{suspended:?}");
+            assert_eq!(self.loads(bystander), []);
+        }
+    }
+
+    /// The last ruling on `seat` takes it back, from before this frame.
+    pub fn assert_back_by(&self, seat: Seat, frame: i32) {
+        let last = |kind| self.rulings(kind).into_iter().rfind(|(it, _)| *it == seat);
+        let (out, back) = (last(Change::Suspend), last(Change::Readmit));
+        assert!(out < back && back < Some((seat, Frame(frame))), "out {out:?}, back {back:?}");
     }
 
     /// A stall costs no pace unless it is long, so this is tighter than a stall figure needs.

@@ -1,0 +1,174 @@
+//! Attacks on a seat that is coming back, and on what staying away costs.
+//! `journal/attacks.md` tells what each did when it was first tried.
+
+use std::collections::{HashSet, VecDeque};
+
+use skidline_lab::plan::Plan;
+use skidline_lab::seed::Seed;
+use skidline_lab::sim::{Finished, Passage, Sim};
+use skidline_lab::trace::Entry;
+use skidline_sync::wire::{Header, Message, Packet, Part, encode};
+use skidline_sync::{Change, Frame, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
+
+use crate::race::{ALONE, FAR, KILL, NEAR, Race, Setting, lie, link_keys, plan, seat, settings};
+
+/// The liar was waited for until there was a newer snapshot to begin again on, time after time.
+#[test]
+fn half_served_snapshots_keep_no_seat_out() {
+    for it in settings() {
+        let race = it.survived(65536, 9, &[&it.lie("half_snapshot", "at_s = 1"), KILL]);
+        race.assert_back_by(seat(3), 480);
+    }
+}
+
+/// The fetch never stopped making progress, so it was never given up for one that the rest could serve.
+#[test]
+fn an_old_snapshot_served_by_the_drop_is_given_up() {
+    for it in settings() {
+        let kill = "{ kind = 'kill', seats = [3], at_s = 9, for_s = 1 }";
+        let honest = it.honest(&[3]);
+        let cut =
+            format!("{{ kind = 'cut', seats = [3], others = {honest}, at_s = 9.5, for_s = 3 }}");
+        let race = it.survived(65536, 23, &[&it.lie("slow_snapshot", "at_s = 1"), kill, &cut]);
+        race.assert_back_by(seat(3), 1260);
+    }
+}
+
+/// Only the liar hears the first life knock. It passes those knocks on among the second life's.
+#[test]
+fn what_an_earlier_life_signed_neither_frames_a_seat_nor_keeps_it_out() {
+    for it in settings() {
+        let cut = "{ kind = 'cut', seats = [3], others = [0, 1, 2, 4, 5, 7], at_s = 1, for_s = 4 }";
+        let kill = "{ kind = 'kill', seats = [3], at_s = 4.5, for_s = 1 }";
+        let deaf = lie("black_hole", ALONE, "at_s = 0.5, for_s = 4.5");
+        let echo = it.lie("echo", "at_s = 0, others = [3]");
+        it.survived(0, 12, &[&echo, &deaf, cut, kill]).assert_back_by(seat(3), 660);
+    }
+}
+
+type Script = VecDeque<(Time, Part)>;
+
+/// Every signed part that `plan` sends to `listener`, once, with when.
+fn overhear(plan: &Plan, listener: Seat) -> (Finished, Script) {
+    let (keys, mut seen, mut heard) = (link_keys(plan), HashSet::new(), VecDeque::new());
+    let mut sim = Sim::new(plan);
+    sim.tap(|packet| {
+        let (_, parts) = keys[packet.from][packet.to].open(packet.bytes).unwrap();
+        let signed = |part: &Part| {
+            matches!(part, Part::Inputs(_) | Part::Gossip(_) | Part::Ruled(_) | Part::Offer(_))
+        };
+        let parts = parts.filter(|part| packet.to == listener && signed(part));
+        heard.extend(parts.filter(|part| seen.insert(encode(part))).map(|it| (packet.sent, it)));
+        Passage::Pass
+    });
+    (sim.finish(), heard)
+}
+
+/// Runs `plan` with `liar` saying each of `script` at its time, beside its own datagrams.
+fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
+    let keys = link_keys(plan);
+    let mut scripts = PerSeat::from_fn(|_| script.clone());
+    let mut sim = Sim::new(plan);
+    sim.tap(|packet| {
+        let key = &keys[packet.from][packet.to];
+        let (header, _) = key.open(packet.bytes).unwrap();
+        let mut extra = Packet::default();
+        let mut fits = |(at, part): &mut (Time, Part)| *at <= packet.sent && extra.push(part);
+        while packet.from == liar && scripts[packet.to].pop_front_if(&mut fits).is_some() {}
+        let header = Header { stamp: header.stamp.wrapping_sub(1), ..header };
+        match extra.is_empty() {
+            true => Passage::Pass,
+            false => Passage::PassWith(extra.seal(&header, key).to_vec()),
+        }
+    });
+    let finished = sim.finish();
+    let said: usize = scripts.0.iter().map(|left| script.len() - left.len()).sum();
+    assert!(said >= 14, "only {said} parts got out");
+    finished
+}
+
+/// The race and script for a roster that has raced before, under the name that `rename` gives.
+fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Finished, Script) {
+    let plan = plan(it.network, 10, it.seed, &[KILL]);
+    let keys = plan.keys.0.each_ref().map(SecretKey::public);
+    let roster = Roster::new(rename(plan.roster.race()), &keys).unwrap();
+    let (earlier, script) = overhear(&Plan { lives: Seed(0), roster, ..plan.clone() }, seat(6));
+    (plan, earlier, script)
+}
+
+fn survives_script(plan: Plan, script: Script) {
+    let race = Race::checked(run_with_script(&plan, seat(6), script), plan);
+    race.assert_finished_by_all_honest();
+    // Bad signatures cost the liar the checks of its own inputs too.
+    let suspended = race.rulings(Change::Suspend);
+    assert!(suspended.iter().all(|(it, _)| [3, 6].contains(&it.index())), "{suspended:?}");
+    race.assert_back_by(seat(3), 500);
+}
+
+#[test]
+fn nothing_from_another_race_of_the_same_players_counts() {
+    for it in settings() {
+        let (plan, _, script) = rerun(it, |name| format!("before {name}"));
+        survives_script(plan, script);
+    }
+}
+
+/// Knocks aren't bound to the start. They get a race of their own, because the bad signatures of
+/// the rest soon end all checks on the link.
+#[test]
+fn once_started_a_second_run_of_a_roster_takes_nothing_from_the_first() {
+    let is_knock =
+        |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Knock(_)));
+    for it in settings() {
+        let (plan, _, mut script) = rerun(it, str::to_owned);
+        script.retain(|(at, part)| *at > Time(1_500_000) && (it.gang != ALONE || is_knock(part)));
+        survives_script(plan, script);
+    }
+}
+
+/// A process that is shown a start can't tell that it isn't a restart of that race, and mustn't
+/// try. So the second run never begins, and whoever gets a result gets the first one again.
+#[test]
+fn the_first_runs_start_keeps_a_second_from_having_another_result() {
+    let (plan, earlier, script) =
+        rerun(Setting { network: NEAR, gang: ALONE, seed: 1 }, str::to_owned);
+    let statements = |race: &Finished| {
+        let files = race.record.results.0.iter().flatten();
+        HashSet::<_>::from_iter(files.map(|file| RaceResult::from_json(file).unwrap().statement))
+    };
+    let second = run_with_script(&plan, seat(6), script);
+    assert_eq!(statements(&second), statements(&earlier));
+    let mut lines = second.record.traces.0.iter().flatten();
+    assert!(!lines.any(|line| matches!(line.entry, Entry::Input { .. })));
+}
+
+/// This one works: see the threat model. What it must not do is harm anyone who stays.
+#[test]
+fn a_seat_that_keeps_its_place_with_empty_offers_takes_nobody_elses() {
+    let squat = lie("squat", ALONE, "at_s = 1, frames = 8, others = [0, 1, 2, 3, 4, 5, 7]");
+    let race = Race::run(FAR, 35, 1, &[&squat]);
+    race.assert_bystanders_unharmed();
+    assert_eq!(race.rulings(Change::Readmit), []);
+}
+
+/// Its kart drives on without it, and may well cross the line while its window is open.
+#[test]
+fn no_moment_of_dropping_out_for_good_is_better_than_last() {
+    for (it, at_s) in settings().into_iter().flat_map(|it| [1.0, 3.0, 3.6].map(|at| (it, at))) {
+        let silence = it.lie("withhold", &format!("at_s = {at_s}, others = {}", it.honest(&[])));
+        let race = it.survived(0, 5, &[&silence]);
+        let last = race.ranking().split_off(8 - race.liars().len());
+        assert!(last.iter().all(|&seat| race.liars().contains(seat)), "{last:?}");
+    }
+}
+
+/// A farewell is good for a removal up to 4 s ahead, and the liar falls silent long before that.
+#[test]
+fn a_farewell_for_later_outranks_only_those_who_leave_before_its_frame() {
+    let farewell = lie("false_farewell", ALONE, "at_s = 1, frames = 200");
+    let silence = lie("yo_yo", ALONE, "at_s = 1");
+    let quit = |seat, at_s| format!("{{ kind = 'quit', seats = [{seat}], at_s = {at_s} }}");
+    let race = Race::run(NEAR, 9, 1, &[&farewell, &silence, &quit(0, 3), &quit(1, 6)]);
+    assert!(race.rulings(Change::Suspend)[0] < (seat(6), Frame(120)));
+    assert_eq!(race.ranking()[5..], [1, 6, 0].map(seat));
+}
