@@ -98,9 +98,10 @@ struct FarEnd {
 pub struct Owed {
     /// The next ruling to send, and when the last one went.
     pub ruling: (Height, Time),
-    pub offered: Time,
+    /// The offers made since it began to need a snapshot, and when the last one went.
+    pub offered: (u32, Time),
     pub backlog_sent: Time,
-    /// Kept while it is being served, with when it was last asked for.
+    /// Kept while it is being served, with when a piece was last asked for or sent.
     pub snapshot: Option<(Arc<Snapshot>, Time)>,
     pub pieces: VecDeque<PieceId>,
     /// Its digest of the inputs, until this peer has settled that far.

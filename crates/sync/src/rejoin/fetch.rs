@@ -37,6 +37,8 @@ pub struct Fetch {
     /// How many pieces each peer may be asked for. It grows as it delivers; zero is for liars.
     windows: PerSeat<usize>,
     delivered_at: PerSeat<Option<Time>>,
+    /// How often each peer has sat on pieces since it last delivered one.
+    failures: PerSeat<u32>,
     began: Time,
 }
 
@@ -56,6 +58,7 @@ impl Fetch {
             unasked: [top].into(),
             windows: PerSeat([2; _]),
             delivered_at: PerSeat::default(),
+            failures: PerSeat::default(),
             began: now,
         }
     }
@@ -71,42 +74,55 @@ impl Fetch {
             && (now - self.began < WIDELY_SERVED || 2 * idle.len() <= in_touch.len())
     }
 
-    /// The pieces to ask `seat` for now.
-    pub fn ask(&mut self, seat: Seat, now: Time, round_trip: Duration) -> Vec<PieceId> {
-        let waiting = self.missing.values().flatten().filter(|request| request.of == seat).count();
-        let room = self.windows[seat].saturating_sub(waiting).min(self.unasked.len());
-        let mut pieces: Vec<_> = self.unasked.drain(..room).collect();
-        pieces.retain(|id| self.missing.contains_key(id));
-        let patience = round_trip.min(LONGEST_ROUND_TRIP) * 3 / 2 + Duration::from_millis(100);
-        let request = Request { of: seat, at: now, patience };
-        self.missing.extend(pieces.iter().map(|&id| (id, Some(request))));
-        pieces
+    /// Which pieces to ask of whom now, among `servers`. Those that deliver best get the first pick.
+    pub fn asks(
+        &mut self,
+        servers: Seats,
+        round_trip: impl Fn(Seat) -> Duration,
+        now: Time,
+    ) -> Vec<(Seat, Vec<PieceId>)> {
+        let servers = servers.filter(|seat| self.windows[seat] > 0);
+        let waiting = self.take_back(servers, now);
+        let mut order: Vec<_> = servers.iter().collect();
+        order.sort_by_key(|&seat| (self.failures[seat], round_trip(seat)));
+        self.unasked.retain(|id| self.missing.contains_key(id));
+        let mut asks = Vec::new();
+        for seat in order {
+            let room = self.windows[seat].saturating_sub(waiting[seat]).min(self.unasked.len());
+            let pieces: Vec<_> = self.unasked.drain(..room).collect();
+            let patience =
+                round_trip(seat).min(LONGEST_ROUND_TRIP) * 3 / 2 + Duration::from_millis(100);
+            let request = Request { of: seat, at: now, patience };
+            self.missing.extend(pieces.iter().map(|&id| (id, Some(request))));
+            asks.extend((room > 0).then_some((seat, pieces)));
+        }
+        asks
     }
 
-    /// The peers that haven't been caught serving a bad piece, those that deliver best first.
-    pub fn servers(&self, among: Seats, round_trip: impl Fn(Seat) -> Duration) -> Vec<Seat> {
-        let mut servers: Vec<_> = among.iter().filter(|&seat| self.windows[seat] > 0).collect();
-        servers.sort_by_key(|&seat| (self.windows[seat] == 1, round_trip(seat)));
-        servers
-    }
-
-    /// Takes back the pieces that a peer has sat on, or won't serve: it has lied, or isn't `in_touch`.
+    /// Takes back the pieces that a peer has sat on, or can't serve any more. Counts the rest.
     ///
     /// This comes before anyone is asked, so that they go to the best server and not to the next.
-    pub fn take_back(&mut self, in_touch: Seats, now: Time) {
+    fn take_back(&mut self, servers: Seats, now: Time) -> PerSeat<usize> {
+        let (mut waiting, mut failed) = (PerSeat::<usize>::default(), Seats::NONE);
+        // A busy server is slow, not silent: its queue is given time while it delivers. Less, if
+        // the others have nothing else to do.
+        let queued = if self.unasked.is_empty() { 2 } else { 8 };
         for (&id, asked) in &mut self.missing {
             let Some(Request { of, at, patience }) = *asked else { continue };
-            // A busy server is slow, not silent: its queue is given time while it delivers.
             let active = self.delivered_at[of].map_or(at, |delivered| delivered.max(at));
-            let sat_on = now - active > patience || now - at > 8 * patience;
-            if sat_on {
-                self.windows[of] = self.windows[of].min(1);
-            }
-            if sat_on || self.windows[of] == 0 || !in_touch.contains(of) {
+            if now - active > patience || now - at > queued * patience || !servers.contains(of) {
                 *asked = None;
                 self.unasked.push_front(id);
+                failed.insert(of);
+            } else {
+                waiting[of] += 1;
             }
         }
+        for seat in failed {
+            self.windows[seat] = self.windows[seat].min(1);
+            self.failures[seat] += 1;
+        }
+        waiting
     }
 
     pub fn receive(&mut self, from: Seat, id: PieceId, bytes: &[u8], now: Time) {
@@ -137,7 +153,7 @@ impl Fetch {
         if self.windows[from] > 0 {
             self.windows[from] = (self.windows[from] + 1).min(WINDOW);
         }
-        self.delivered_at[from] = Some(now);
+        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
     }
 
     pub fn is_complete(&self) -> bool {

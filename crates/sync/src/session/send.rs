@@ -85,6 +85,7 @@ impl<G: Game> Session<G> {
         far.iter().for_each(|&to| send_first(self, to, packet, send));
         for &to in far.iter().filter(|&&to| doubled.contains(to)) {
             if self.uplink.allows_doubling()
+                && !self.can_wait_a_beat(to)
                 && let Some(part) = self.newest_input(self.me, to, false)
             {
                 packet.push(&Part::Extra);
@@ -99,9 +100,16 @@ impl<G: Game> Session<G> {
     /// On a full line, a near peer gets every other beat, so that the far ones don't queue behind it.
     /// If that isn't enough they all do, which is still better than a standing queue.
     fn can_wait_a_beat(&self, to: Seat) -> bool {
-        let near = self.links.get(to).and_then(Link::round_trip).is_some_and(|time| time < NEAR);
-        (near && self.uplink.is_overdrawn() || self.uplink.is_swamped())
-            && self.beats.wrapping_add(to.index() as u32) % 2 == 1
+        let turn = self.beats.wrapping_add(to.index() as u32);
+        // A peer that is being sent a snapshot has no screen to feed, and is better off with pieces.
+        let link = self.links.get(to);
+        if link.is_some_and(|link| !link.owed.pieces.is_empty())
+            && !self.log.lineup().active().contains(to)
+        {
+            return !turn.is_multiple_of(IDLE_BEATS);
+        }
+        let near = link.and_then(Link::round_trip).is_some_and(|time| time < NEAR);
+        (near && self.uplink.is_overdrawn() || self.uplink.is_swamped()) && turn % 2 == 1
     }
 
     fn is_worth_sending(&self, link: &Link) -> bool {

@@ -11,7 +11,7 @@ use crate::pacing::FRAME;
 use crate::rejoin::fetch::WINDOW;
 use crate::rejoin::snapshot::{PIECE, PieceId};
 use crate::rulings::lineup::Lineup;
-use crate::{Frame, Game, Seat};
+use crate::{Frame, Game, Seat, Time};
 
 /// A snapshot that nobody has asked for in this long is no longer being served.
 const SERVING: Duration = Duration::from_secs(3);
@@ -24,7 +24,13 @@ const LEAST_BULK: usize = PIECE / 4;
 
 impl<G: Game> Session<G> {
     pub(super) fn take_ask(&mut self, from: Seat, frame: Frame, pieces: Vec<PieceId>) {
+        let now = self.now.session;
         let Some(link) = self.links.get_mut(from) else { return };
+        // A peer that has waited this long for a piece has asked others for all that it was owed.
+        let given_up = |busy: Time| now - busy > link.round_trip_or_guess() + 3 * FRAME;
+        if link.owed.snapshot.as_ref().is_some_and(|&(_, busy)| given_up(busy)) {
+            link.owed.pieces.clear();
+        }
         let serving = link.owed.snapshot.as_ref().map(|(snapshot, _)| snapshot);
         let Some(snapshot) =
             serving.filter(|it| it.checkpoint.frame == frame).or(self.shelf.at(frame))
@@ -34,7 +40,7 @@ impl<G: Game> Session<G> {
         if serving.is_none_or(|serving| !Arc::ptr_eq(serving, snapshot)) {
             link.owed.pieces.clear();
         }
-        link.owed.snapshot = Some((snapshot.clone(), self.now.session));
+        link.owed.snapshot = Some((snapshot.clone(), now));
         for id in pieces {
             if link.owed.pieces.len() < WINDOW && !link.owed.pieces.contains(&id) {
                 link.owed.pieces.push_back(id);
@@ -51,15 +57,10 @@ impl<G: Game> Session<G> {
         let Some(fetch) = self.recovery.fetch() else { return };
         let round_trip =
             |seat| self.links.get(seat).map_or(Duration::ZERO, Link::round_trip_or_guess);
-        let in_touch = self.links.seats(|link| link.in_touch(now));
-        fetch.take_back(in_touch, now);
-        let servers = fetch.servers(in_touch, round_trip);
+        let has_state = |link: &Link| link.report().is_some_and(|its| its.need != Need::Snapshot);
+        let servers = self.links.seats(|link| link.in_touch(now) && has_state(link));
         let frame = fetch.checkpoint.frame;
-        let asks: Vec<_> = servers
-            .into_iter()
-            .map(|seat| (seat, fetch.ask(seat, now, round_trip(seat))))
-            .collect();
-        for (to, pieces) in asks.into_iter().filter(|(_, pieces)| !pieces.is_empty()) {
+        for (to, pieces) in fetch.asks(servers, round_trip, now) {
             packet.push(&Part::Ask(frame, pieces));
             self.flush(to, packet, true, send);
         }
@@ -88,10 +89,14 @@ impl<G: Game> Session<G> {
             return;
         }
         let rulings_end = packet.len();
-        if report.need == Need::Snapshot && now - owed.offered >= answer_due {
+        // An offer is as long as a piece, and must not take the turns of pieces on a full line.
+        let (offers, offered) = &mut owed.offered;
+        if report.need != Need::Snapshot {
+            *offers = 0;
+        } else if now - *offered >= answer_due * (*offers * *offers).max(1) {
             let newest = self.checkpoints.newest().cloned().map(Box::new);
             if !self.recovery.is_rejoining() && packet.push(&Part::Offer(newest)) {
-                owed.offered = now;
+                (*offers, *offered) = ((*offers + 1).min(3), now);
             }
         }
         if now - owed.backlog_sent >= answer_due / 2 && *paid - now < BACKLOG_CREDIT {
@@ -112,8 +117,8 @@ impl<G: Game> Session<G> {
                 *paid = now.max(*paid) + BACKLOG_BYTE * (packet.len() - before) as u32;
             }
         }
-        owed.snapshot.take_if(|(_, asked)| now - *asked > SERVING);
-        while let Some((snapshot, _)) = &owed.snapshot
+        owed.snapshot.take_if(|(_, busy)| now - *busy > SERVING);
+        while let Some((snapshot, busy)) = &mut owed.snapshot
             && let Some(&id) = owed.pieces.front()
             && packet.len() + LEAST_BULK / 2 < self.uplink.for_bulk()
         {
@@ -124,6 +129,7 @@ impl<G: Game> Session<G> {
                 break;
             }
             owed.pieces.pop_front();
+            *busy = now;
         }
         self.write_audit(to, packet);
         if packet.len() > rulings_end {

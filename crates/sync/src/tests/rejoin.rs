@@ -15,18 +15,18 @@ fn snapshot(frame: i32, bytes: usize) -> Snapshot {
     Snapshot::new(Frame(frame), Bytes::default(), (0..bytes).map(|at| (at % 251) as u8).collect())
 }
 
+/// Whom of `among` it asks, in the order of their picks, and for what. Lower seats are nearer.
+fn asks(fetch: &mut Fetch, among: &str, now: Time) -> Vec<(usize, Vec<PieceId>)> {
+    let asks = fetch.asks(seats(among), |_| ROUND_TRIP, now);
+    asks.into_iter().map(|(seat, pieces)| (seat.index(), pieces)).collect()
+}
+
 fn ask(fetch: &mut Fetch, server: usize, now: Time) -> Vec<PieceId> {
-    fetch.take_back(Seats::ALL, now);
-    fetch.ask(seat(server), now, ROUND_TRIP)
+    asks(fetch, &server.to_string(), now).pop().map_or(Vec::new(), |(_, pieces)| pieces)
 }
 
 fn serve(fetch: &mut Fetch, server: usize, from: &Snapshot, ids: &[PieceId], now: Time) {
     ids.iter().for_each(|&id| fetch.receive(seat(server), id, from.piece(id).unwrap(), now));
-}
-
-fn servers(fetch: &Fetch) -> Vec<usize> {
-    let nearest_first = fetch.servers(seats("123"), |seat| ms(seat.index() as u64));
-    nearest_first.into_iter().map(Seat::index).collect()
 }
 
 /// A fetch of sixteen pieces, whose hashes seat 7 has served.
@@ -59,14 +59,11 @@ fn a_snapshot_of_any_size_is_fetched_whole_a_growing_window_at_a_time() {
 #[test]
 fn whoever_serves_a_bad_piece_is_never_asked_again() {
     let (mut fetch, snapshot) = under_way();
-    let ids = ask(&mut fetch, 1, at(0));
-    let others = ask(&mut fetch, 3, at(0));
+    let [(1, ids), (3, others)] = &asks(&mut fetch, "13", at(0))[..] else { panic!() };
     fetch.receive(seat(1), ids[0], snapshot.piece(ids[1]).unwrap(), at(0));
     serve(&mut fetch, 1, &snapshot, &ids[1..], at(0));
     fetch.receive(seat(2), PieceId { level: 0, index: 16 }, &[], at(0));
-    assert_eq!(servers(&fetch), [2, 3]);
-    fetch.take_back(seats("123"), at(0));
-    let next = ask(&mut fetch, 2, at(0));
+    let [(2, next)] = &asks(&mut fetch, "123", at(0))[..] else { panic!() };
     assert!(next[0] == ids[0] && !others.contains(&next[1]) && next[1] != ids[1]);
 }
 
@@ -75,34 +72,32 @@ fn pieces_that_a_server_sits_on_go_to_another() {
     for (now, timed_out) in [(at(400), false), (at(400) + MICROSECOND, true)] {
         let (mut fetch, _) = under_way();
         let ids = ask(&mut fetch, 1, at(0));
-        assert_eq!((ids.len(), ask(&mut fetch, 1, at(400))), (2, vec![]));
-        assert_eq!(ask(&mut fetch, 2, now).contains(&ids[0]), timed_out);
-        assert_eq!(servers(&fetch), if timed_out { [2, 3, 1] } else { [1, 2, 3] });
+        let next = asks(&mut fetch, "123", now);
+        assert_eq!((ids.len(), next[0].1.contains(&ids[0])), (2, timed_out));
+        let shares: Vec<_> = next.iter().map(|(server, ids)| (*server, ids.len())).collect();
+        assert_eq!(shares, [(2, 2), (3, 2), (1, 1)][..if timed_out { 3 } else { 2 }]);
     }
 }
 
 #[test]
-fn a_server_that_keeps_delivering_gets_eight_times_as_long() {
-    for (now, timed_out) in [(at(3200), false), (at(3200) + MICROSECOND, true)] {
-        let (mut fetch, snapshot) = under_way();
-        let ids = ask(&mut fetch, 1, at(0));
-        serve(&mut fetch, 1, &snapshot, &ids[1..], at(3000));
-        assert_eq!(ask(&mut fetch, 1, now).len(), if timed_out { 1 } else { 2 });
-        let worth = [4499, 4500].map(|now| fetch.is_worth_finishing(at(now), seats("17")));
-        assert_eq!(worth, [true, false]);
-    }
+fn the_last_piece_goes_round_all_servers_and_first_to_one_that_has_delivered_since() {
+    let snapshot = snapshot(120, 2 * PIECE);
+    let mut fetch = Fetch::new(snapshot.checkpoint, at(0));
+    let mut asked = |round: u64| asks(&mut fetch, "123", at(round * 401)).remove(0);
+    let turns = [0, 1, 2, 3, 4].map(&mut asked);
+    assert_eq!(turns.each_ref().map(|turn| turn.0), [1, 2, 3, 1, 2]);
+    serve(&mut fetch, 3, &snapshot, &turns[4].1, at(1700));
+    assert_eq!(asks(&mut fetch, "123", at(1700))[0].0, 3);
 }
 
 #[test]
 fn a_server_gains_little_time_by_claiming_to_be_far_and_none_once_it_is_asked() {
     for (claimed, limit) in [(0, 100), (2000, 700)] {
         let (mut fetch, _) = under_way();
-        fetch.ask(seat(1), at(0), ms(claimed));
-        fetch.ask(seat(1), at(limit), ms(2000));
-        fetch.take_back(Seats::ALL, at(limit));
-        assert_eq!(servers(&fetch), [1, 2, 3]);
-        fetch.take_back(Seats::ALL, at(limit) + MICROSECOND);
-        assert_eq!(servers(&fetch), [2, 3, 1]);
+        let (_, ids) = fetch.asks(seats("1"), |_| ms(claimed), at(0)).remove(0);
+        assert_eq!(fetch.asks(seats("1"), |_| ms(2000), at(limit)), []);
+        let (next, taken_back) = asks(&mut fetch, "12", at(limit) + MICROSECOND).remove(0);
+        assert!(next == 2 && taken_back.contains(&ids[0]));
     }
 }
 
@@ -116,6 +111,33 @@ fn a_snapshot_that_most_peers_never_serve_is_not_worth_finishing() {
         [worth(5999, "12347"), worth(6000, "12347"), worth(6000, "1237")],
         [true, false, true]
     );
+}
+
+#[test]
+fn a_server_that_keeps_delivering_gets_eight_times_as_long() {
+    for (now, timed_out) in [(at(3200), false), (at(3200) + MICROSECOND, true)] {
+        let (mut fetch, snapshot) = under_way();
+        let ids = ask(&mut fetch, 1, at(0));
+        serve(&mut fetch, 1, &snapshot, &ids[1..], at(3000));
+        assert_eq!(ask(&mut fetch, 1, now).contains(&ids[0]), timed_out);
+        assert_eq!(
+            [4499, 4500].map(|now| fetch.is_worth_finishing(at(now), seats("17"))),
+            [true, false]
+        );
+    }
+}
+
+#[test]
+fn it_gets_only_twice_as_long_when_nothing_else_is_left_to_ask_for() {
+    for (now, timed_out) in [(at(800), false), (at(800) + MICROSECOND, true)] {
+        let snapshot = snapshot(120, 2 * PIECE);
+        let mut fetch = Fetch::new(snapshot.checkpoint, at(0));
+        let top = ask(&mut fetch, 1, at(0));
+        serve(&mut fetch, 1, &snapshot, &top, at(0));
+        let ids = ask(&mut fetch, 1, at(0));
+        serve(&mut fetch, 1, &snapshot, &ids[1..], at(700));
+        assert_eq!(asks(&mut fetch, "12", now) == [(2, vec![ids[0]])], timed_out);
+    }
 }
 
 #[test]

@@ -58,3 +58,26 @@ fn a_peer_that_only_pretends_to_be_behind_gets_32_kbit_a_second_of_old_inputs() 
     let (_credit, ten_seconds): (usize, usize) = (bytes(100), bytes(50));
     assert!((38_000..42_000).contains(&ten_seconds), "{ten_seconds}");
 }
+
+#[test]
+fn offers_to_a_peer_that_goes_on_needing_a_snapshot_become_rare() {
+    let mut rig = Rig::racing(10);
+    let mut offers = |need, calls| {
+        let served = (0..calls).map(|_| rig.pass(ms(1)).served(|its| its.need = need));
+        served.filter(|parts| parts.contains(&Part::Offer(None))).count()
+    };
+    let counts =
+        [(Need::Snapshot, 6), (Need::Snapshot, 18), (Need::Inputs, 1), (Need::Snapshot, 2)];
+    assert_eq!(counts.map(|(need, calls)| offers(need, calls)), [3, 2, 0, 2]);
+}
+
+#[test]
+fn pieces_that_a_peer_has_given_up_waiting_for_are_not_sent() {
+    let owed = |wait| {
+        let ask = |index| Part::Ask(Frame(120), vec![PieceId { level: 0, index }]);
+        let mut rig = Rig::racing(120);
+        rig.send(1, ask(0)).pass(ms(wait)).send(1, ask(1));
+        rig.session.links.get(seat(1)).unwrap().owed.pieces.len()
+    };
+    assert_eq!([200, 201].map(owed), [2, 1]);
+}
