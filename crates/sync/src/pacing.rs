@@ -129,11 +129,7 @@ impl Clock {
         abstaining: usize,
         round_trip: impl Fn(Seat) -> Option<Duration>,
     ) {
-        let gap_to = |seat: Seat| {
-            let phase = Some(&self.phases[seat]).filter(|phase| phase.samples >= 6)?;
-            Some(phase.least.get(now)? - round_trip(seat)?.as_micros() as i64 / 2 - self.origin)
-        };
-        let mut gaps: Vec<i64> = racing.iter().filter_map(gap_to).collect();
+        let mut gaps = self.gaps(now, racing, round_trip);
         let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
         let proven = proven_gap(&gaps, racing.len() + abstaining).min(LONGEST_SETBACK);
         // With few links to go by, only the gentle steering is safe.
@@ -147,10 +143,8 @@ impl Clock {
         self.gap = (!blind).then(|| median(&gaps));
         let Some(gap) = self.gap else { return };
         if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
-            self.origin += proven;
+            self.jump(now, proven);
             self.gap = Some(gap - proven);
-            self.phases = PerSeat::default();
-            self.deaf_until = now + SETTLE;
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
             // is not, but a liar can move it, so it gets only a very light touch.
@@ -159,6 +153,40 @@ impl Clock {
                 (plausible.sum::<i64>() / gaps.len() as i64 / GAIN).clamp(-MAX_NUDGE, MAX_NUDGE);
             self.origin += (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
         }
+    }
+
+    /// Falls back to `laggards`, if their clocks are behind. Two groups of three that have drifted
+    /// apart would otherwise each take the other for liars, and stay where they are.
+    pub fn wait_for(
+        &mut self,
+        now: Time,
+        laggards: Seats,
+        round_trip: impl Fn(Seat) -> Option<Duration>,
+    ) {
+        let gap = proven_gap(&self.gaps(now, laggards, round_trip), laggards.len());
+        if gap > JUMP {
+            self.jump(now, gap.min(LONGEST_SETBACK));
+        }
+    }
+
+    /// How far behind this clock those of `seats` are, as far as they have been measured.
+    fn gaps(
+        &self,
+        now: Time,
+        seats: Seats,
+        round_trip: impl Fn(Seat) -> Option<Duration>,
+    ) -> Vec<i64> {
+        let gap_to = |seat: Seat| {
+            let phase = Some(&self.phases[seat]).filter(|phase| phase.samples >= 6)?;
+            Some(phase.least.get(now)? - round_trip(seat)?.as_micros() as i64 / 2 - self.origin)
+        };
+        seats.iter().filter_map(gap_to).collect()
+    }
+
+    fn jump(&mut self, now: Time, by: i64) {
+        self.origin += by;
+        self.phases = PerSeat::default();
+        self.deaf_until = now + SETTLE;
     }
 
     /// When `frame` is or was due.
@@ -225,17 +253,36 @@ impl Stopwatch {
 mod tests {
     use super::*;
 
-    /// How far one beat moves a clock that has measured these seats, out of seven, at these gaps.
-    fn moved_by(gaps_ms: &[i64]) -> i64 {
-        let now = Time(1 << 30);
-        let mut clock = Clock::new(now, Frame(100));
+    const NOW: Time = Time(1 << 30);
+
+    /// A clock that has measured the first seats at these gaps.
+    fn measured(gaps_ms: &[i64]) -> Clock {
+        let mut clock = Clock::new(NOW, Frame(100));
         for (seat, gap) in Seats::ALL.iter().zip(gaps_ms) {
-            let arrived = Time(now.0.saturating_add_signed(gap * 1000));
-            (0..6).for_each(|_| clock.heard(seat, Frame(100), arrived, now));
+            let arrived = Time(NOW.0.saturating_add_signed(gap * 1000));
+            (0..6).for_each(|_| clock.heard(seat, Frame(100), arrived, NOW));
         }
+        clock
+    }
+
+    /// How far one beat moves such a clock, with seven seats racing.
+    fn moved_by(gaps_ms: &[i64]) -> i64 {
+        let mut clock = measured(gaps_ms);
         let before = clock.origin;
-        clock.steer(now, Seats::first(7), 0, |_| Some(Duration::ZERO));
+        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
         clock.origin - before
+    }
+
+    #[test]
+    fn a_clock_falls_back_to_laggards_but_is_never_pushed_ahead_by_them() {
+        let waited = |gaps_ms: &[i64]| {
+            let mut clock = measured(gaps_ms);
+            let before = clock.origin;
+            clock.wait_for(NOW, Seats::first(3), |_| Some(Duration::ZERO));
+            (clock.origin - before) / 1000
+        };
+        let gaps: [&[i64]; 5] = [&[90, 100, 900], &[900; 3], &[25; 3], &[-200; 3], &[200]];
+        assert_eq!(gaps.map(waited), [100, 300, 0, 0, 0]);
     }
 
     #[test]

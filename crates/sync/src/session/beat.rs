@@ -89,5 +89,10 @@ impl<G: Game> Session<G> {
         let abstaining = if self.is_active() { (lineup.members() - racing).len() } else { 0 };
         let round_trip = |seat| self.links.get(seat).and_then(Link::round_trip);
         self.clock.steer(self.now.session, racing, abstaining, round_trip);
+        // The race can't go on without half of its seats, whoever is right.
+        let laggards = self.lateness.laggards() & racing;
+        if 2 * laggards.len() >= lineup.active().len().max(1) {
+            self.clock.wait_for(self.now.session, laggards, round_trip);
+        }
     }
 }

@@ -146,7 +146,8 @@ impl<G: Game> Session<G> {
         }
         match ruling {
             Ruling::Release => {
-                self.petitions.were_in_vain(self.hearing.instigators, self.now.session)
+                self.petitions.were_in_vain(self.hearing.instigators, self.now.session);
+                self.lateness.released();
             }
             _ => self.finale.made_progress(),
         }
