@@ -72,7 +72,11 @@ impl<'a> Evidence<'a> {
         let outvoted = rulings.memberships().any(|m| (m & (unsound | liars)).len() >= quorum(m));
         let unsound = if outvoted { seats } else { unsound };
         let first = results.0.iter().flatten().flatten().next();
-        let last_frame = first.and_then(|it| last_frame(&it.statement)).unwrap_or(Frame::NEVER);
+        let furthest = || lives.0.iter().flatten().filter_map(Life::last_settled).max();
+        let last_frame = first
+            .and_then(|it| last_frame(&it.statement))
+            .or_else(furthest)
+            .unwrap_or(Frame::NEVER);
         let held_up = scenario.map_or(Seats::NONE, |it| it.named_by(|f| holds_up(f, last_frame)));
         let ending = history::Ending { held_up, last_frame };
         let history = History::new(&lives, &rulings, unsound, liars, ending);

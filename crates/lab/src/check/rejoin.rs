@@ -156,7 +156,9 @@ fn mostly_in_lobby(race: &Evidence, befell: &Befell) -> bool {
     let Some(ended) = befell.ended.filter(|_| befell.fault.onset() == Onset::Start) else {
         return false;
     };
-    let lives = race.all_lives().filter(|life| race.same_clock(ended, life));
+    // The fault's own seats may have heard the start agreed when nobody else did.
+    let others = race.all_lives().filter(|life| !befell.fault.seats.contains(life.seat));
+    let lives = others.filter(|life| race.same_clock(ended, life));
     let began = lives.filter_map(|life| life.shows().next()).map(|(t, _)| t).min();
     began.is_some_and(|began| ended.t < began + WINDOW.as_micros() as u64)
 }

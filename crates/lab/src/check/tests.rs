@@ -260,6 +260,27 @@ fn miscounts(race: Fixture) -> bool {
 }
 
 #[test]
+fn promise_3_a_race_that_was_not_finished_ends_where_the_last_seat_stopped() {
+    let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
+    assert!(!miscounts(no_result(overran(paused, LAST - 60, false))));
+    assert!(miscounts(no_result(overran(paused, LAST - 61, false))));
+    assert!(miscounts(no_result(overran("", LAST - 60, false))));
+}
+
+#[test]
+fn promise_3_a_process_cut_short_may_have_foreseen_a_ruling_that_never_came() {
+    let leaves_out = |race: Fixture, seats: &[usize]| {
+        let drop = |race: Fixture, &of| race.edit(1, settled_input(200, of, |_| None));
+        miscounts(seats.iter().fold(race, drop))
+    };
+    let cut_short = || no_result(Fixture::calm());
+    assert!(!leaves_out(cut_short(), &[5, 6, 7]));
+    assert!(leaves_out(cut_short(), &[4, 5, 6, 7]), "no quorum was left");
+    assert!(leaves_out(Fixture::calm(), &[7]), "it finished");
+    assert!(leaves_out(no_result(rejoined()), &[7]), "it heard of a later ruling");
+}
+
+#[test]
 fn promise_3_a_seat_held_up_at_the_finish_may_miss_a_cut_in_the_last_second() {
     let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
     assert!(!miscounts(overran(paused, LAST - 60, false)));

@@ -2,8 +2,8 @@
 
 use skidline_sync::{Frame, Hash, PerSeat, Seat, Seats};
 
-use super::{Life, Rulings};
-use crate::trace::{Entry, Inputs};
+use super::{Life, Rulings, quorum};
+use crate::trace::{Entry, Inputs, Outcome};
 
 /// One `settle` line.
 #[derive(Clone, Copy)]
@@ -19,6 +19,7 @@ pub struct Settled<'a> {
 pub struct Ending {
     /// The seats that a fault may have kept from the others near the last frame.
     pub held_up: Seats,
+    /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
 }
 
@@ -94,10 +95,14 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 /// to its next `load` don't stand, except any in which it is racing again: those must be right.
 /// No ruling says so of a restarted process that only ever watched, or of one that dropped out at
 /// the end. Those are excused only for counting a seat whose cut they had yet to hear of.
+///
+/// A process may also race on by seals that leave one ruling possible, and be killed or lose its
+/// quorum before that is ruled. It is excused only for leaving out seats that a quorum could.
 fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
     let watched = life.restarted && life.inputs().next().is_none();
     let unmissed =
         |frame| ending.held_up.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
+    let cut_short = life.end.is_none_or(|(_, end)| end.outcome == Outcome::NoQuorum);
     let (mut strayed, mut unaware, mut known) = (false, false, 0);
     for entry in life.entries() {
         match *entry {
@@ -107,9 +112,13 @@ fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut 
                 let (counted, counting) = (inputs.present(), rulings.counting(frame));
                 if !strayed && counted != counting {
                     strayed = true;
-                    unaware = (watched || unmissed(frame))
-                        && (counting - counted).is_empty()
-                        && counted == rulings.counting_by(known, frame);
+                    let as_known = rulings.counting_by(known, frame);
+                    let missed = counted == as_known && (counting - counted).is_empty();
+                    let foresaw = counted != as_known
+                        && (counted - as_known).is_empty()
+                        && counted.len() >= quorum(rulings.members_by(known));
+                    unaware = missed && (watched || unmissed(frame))
+                        || foresaw && cut_short && known == life.rulings().count();
                 }
                 if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
                     lines.push(Settled { seat: life.seat, frame, inputs, hash });

@@ -57,6 +57,13 @@ impl<'a> Life<'a> {
         })
     }
 
+    pub fn last_settled(&self) -> Option<Frame> {
+        self.entries().rev().find_map(|entry| match *entry {
+            Entry::Settle { frame, .. } => Some(frame),
+            _ => None,
+        })
+    }
+
     /// The time and frame of each `show`.
     pub fn shows(&self) -> impl Iterator<Item = (u64, Frame)> + use<'a> {
         self.lines.iter().filter_map(|line| match line.entry {

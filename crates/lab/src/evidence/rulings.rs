@@ -48,6 +48,12 @@ impl Rulings {
         counting - removed
     }
 
+    /// The seats that the first `known` rulings have not removed.
+    pub fn members_by(&self, known: usize) -> Seats {
+        let removals = self.log.iter().take(known).filter(|ruling| ruling.kind == Change::Remove);
+        self.seats - removals.map(|ruling| ruling.seat).collect()
+    }
+
     /// In order of frame.
     pub fn absences(&self, seat: Seat) -> Vec<Absence> {
         let mut turns: Vec<_> = self.about(seat).map(|ruling| ruling.frame).collect();
