@@ -42,6 +42,14 @@ impl CheckpointCertificate {
         Certified { frame: self.body.frame, hash: self.body.state, signers: self.signers() }
     }
 
+    pub fn votes(&self) -> impl Iterator<Item = Signed<CheckpointVote>> {
+        self.signatures.iter().map(|&(seat, (height, signature))| Signed {
+            seat,
+            body: CheckpointVote { checkpoint: self.body, height },
+            signature,
+        })
+    }
+
     /// Whether, at some height, a quorum of the members voted who all knew the log that far.
     ///
     /// Votes cast in ignorance of a removal are held to the larger quorum of before it.
@@ -56,12 +64,9 @@ impl CheckpointCertificate {
     }
 
     pub fn holds(&self, log: &Log, notary: &Notary) -> bool {
-        let signed = |&(seat, (height, signature)): &(Seat, (Height, Signature))| {
-            notary.check_parts(seat, &CheckpointVote { checkpoint: self.body, height }, &signature)
-        };
         self.signers().len() == self.signatures.len()
             && self.has_quorum(log)
-            && self.signatures.iter().all(signed)
+            && self.votes().all(|vote| notary.check(&vote))
     }
 }
 
@@ -149,6 +154,10 @@ impl Checkpoints {
     /// The seats that voted for `checkpoint`.
     pub fn voters_for(&self, checkpoint: &Checkpoint) -> Seats {
         Seats::ALL.filter(|seat| self.votes_at(seat, checkpoint.frame).any(|its| its == checkpoint))
+    }
+
+    pub fn voters_at(&self, frame: Frame) -> Seats {
+        Seats::ALL.filter(|seat| self.votes_at(seat, frame).next().is_some())
     }
 
     /// Whether `own` stands alone against a state that is one vote short of a quorum.

@@ -104,7 +104,7 @@ impl Notary {
         self.check_parts(signed.seat, &signed.body, &signed.signature)
     }
 
-    pub(crate) fn check_parts<T: Signable>(&self, seat: Seat, body: &T, by: &Signature) -> bool {
+    fn check_parts<T: Signable>(&self, seat: Seat, body: &T, by: &Signature) -> bool {
         self.check_bytes(seat, &self.message(seat, body), by)
     }
 

@@ -73,6 +73,8 @@ impl Topic {
 const REPLACE: Duration = Duration::from_millis(80);
 /// A message that has only just gone to a seat's last life goes to its next as an ordinary resend.
 const RESTART: Duration = Duration::from_millis(100);
+/// A knock says that its seat is here now, so one that has been held up this long is not passed on.
+const KNOCK_KEEPS: Duration = Duration::from_secs(1);
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
 
@@ -248,7 +250,8 @@ impl Board {
 
 impl Post {
     fn is_due(&self, link: &Link, repeats: u32, now: Time) -> bool {
-        if !self.lacking.contains(link.seat) {
+        let outdated = self.topic == Topic::Knock && !self.own && now - self.posted > KNOCK_KEEPS;
+        if !self.lacking.contains(link.seat) || outdated {
             return false;
         }
         let Delivery { sends, since, .. } = self.deliveries[link.seat];

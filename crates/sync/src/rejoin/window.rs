@@ -30,6 +30,12 @@ struct Window {
     penalties: u32,
 }
 
+impl Window {
+    fn is_knocking(&self) -> bool {
+        self.knocked && self.silent < RECENT
+    }
+}
+
 #[derive(Debug)]
 pub struct Windows {
     length: Duration,
@@ -57,6 +63,10 @@ impl Windows {
 
     pub fn heard_input(&mut self, seat: Seat) {
         self.seats[seat].silent = Duration::ZERO;
+    }
+
+    pub fn heard_racing(&mut self, seat: Seat, ago: Duration) {
+        self.seats[seat].silent = self.seats[seat].silent.min(ago);
     }
 
     pub fn heard_knock(&mut self, seat: Seat) {
@@ -90,9 +100,12 @@ impl Windows {
         self.seats[seat].expired
     }
 
-    /// A voter that is `lenient` lets a seat return whose window has closed by its own clock.
-    pub fn may_return(&self, seat: Seat, lenient: bool) -> bool {
-        lenient || !self.expired(seat)
+    /// Opens a closed window again, if the seat is back by now.
+    pub fn pardon(&mut self, seat: Seat) {
+        let window = &mut self.seats[seat];
+        if window.is_knocking() && window.expired {
+            (window.expired, window.loading) = (false, Duration::ZERO);
+        }
     }
 
     /// Voters can disagree on a seat's penalty, so this holds back only their own motions.
@@ -100,8 +113,7 @@ impl Windows {
         self.seats[seat].out >= self.seats[seat].penalty
     }
 
-    pub fn is_back_in_touch(&self, seat: Seat, lenient: bool) -> bool {
-        let window = &self.seats[seat];
-        window.knocked && (lenient || !window.expired) && window.silent < RECENT
+    pub fn is_back_in_touch(&self, seat: Seat) -> bool {
+        self.seats[seat].is_knocking() && !self.expired(seat)
     }
 }

@@ -82,6 +82,11 @@ impl<S: Clone> Court<S> {
         self.promises[seat]
     }
 
+    /// Every ruling that this peer has voted for.
+    pub fn supported(&self) -> impl Iterator<Item = &Ruling> {
+        self.supported.iter()
+    }
+
     /// This peer's seal. It settles no input beyond what that holds.
     pub fn own_seal(&self) -> Option<&Seal> {
         self.seals.seal(self.me)

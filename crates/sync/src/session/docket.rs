@@ -6,7 +6,7 @@ use super::Session;
 use crate::inputs::frontier;
 use crate::result::final_ranking;
 use crate::rulings::Ruling;
-use crate::rulings::agreement::{Opinion, Round};
+use crate::rulings::agreement::Opinion;
 use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, Seat, Seats, Why};
 
 /// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
@@ -18,10 +18,6 @@ const VARY_FROM: u32 = 5;
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
 const LAST_WORD: Duration = Duration::from_millis(1500);
-
-/// Voters can disagree on whether a seat came back in time, with neither side a quorum. From this
-/// round on, those who say it didn't go along with a leader who says it did.
-const LENIENT_FROM: Round = 4;
 
 pub(super) struct Docket<'a, G: Game>(pub &'a Session<G>);
 
@@ -50,7 +46,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 
     fn accepts(&self, ruling: &Ruling) -> bool {
         let session = self.0;
-        let lenient = session.is_lenient();
+
         match *ruling {
             Ruling::End(Outcome::Void { cheater }) => session.proofs[cheater].is_some(),
             _ if session.has_failed_closed() => false,
@@ -60,7 +56,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
             _ if !session.log.started() => false,
             Ruling::Release => true,
             Ruling::Readmit { seat, life, frame } => {
-                session.may_readmit(seat, frame, lenient)
+                session.may_readmit(seat, frame)
                     && (session.knock_of(seat).is_some_and(|knock| knock.life == life)
                         || session.is_fickle(seat))
             }
@@ -76,9 +72,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
                 };
                 timely && session.has_grounds(seat, why)
             }
-            Ruling::End(Outcome::Finished { .. }) => {
-                session.finish(lenient).as_ref() == Some(ruling)
-            }
+            Ruling::End(Outcome::Finished { .. }) => session.finish().as_ref() == Some(ruling),
             Ruling::Suspend { .. } => false,
         }
     }
@@ -106,11 +100,13 @@ impl<G: Game> Session<G> {
             let movers = self.hearing.court.agreement.backers(motion) & lineup.active();
             movers.with(self.me).iter().any(|seat| self.petitions.is_free(seat, self.now.session))
         };
-        // The race waits for a divergent seat's removal in any case.
-        let awaited = |it: &Ruling| matches!(it, Ruling::Remove { why: Why::Divergent, .. });
+        // While the race waits for a divergent seat's removal, asking for it costs nothing more.
+        let awaited = |it: &Ruling| {
+            matches!(it, Ruling::Remove { why: Why::Divergent, .. }) && self.holds_out()
+        };
         let binding =
             removals.chain(readmissions).filter(|it| in_turn && (free(it) || awaited(it)));
-        binding.chain(self.finish(self.is_lenient())).collect()
+        binding.chain(self.finish()).collect()
     }
 
     /// A frame that a ruling proposed now will have been decided before.
@@ -145,10 +141,6 @@ impl<G: Game> Session<G> {
             || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame)
     }
 
-    pub(super) fn is_lenient(&self) -> bool {
-        self.hearing.court.agreement.round() >= LENIENT_FROM
-    }
-
     /// The last frame that a ruling may name.
     fn furthest(&self) -> Frame {
         let ahead = self.input_delay() + FURTHEST + i32::from(self.config.checkpoint_interval);
@@ -163,15 +155,15 @@ impl<G: Game> Session<G> {
         !lineup.suspended().is_empty() || lineup.active().iter().any(going)
     }
 
-    fn finish(&self, lenient: bool) -> Option<Ruling> {
+    fn finish(&self) -> Option<Ruling> {
         let over_for = self.now.session - self.finale.over_since()?;
         let last = &self.shelf.at(self.timeline.settled())?.checkpoint;
         let (lineup, state) = (self.log.lineup(), self.timeline.settled_state());
         let finished_at = |seat| self.game.finished_at(state, seat);
         let window_open = |seat| {
             let had_finished = finished_at(seat).is_some_and(|at| at < lineup.absent_from(seat));
-            let heard = self.windows.is_back_in_touch(seat, lenient)
-                && self.windows.silence(seat) <= over_for;
+            let heard =
+                self.windows.is_back_in_touch(seat) && self.windows.silence(seat) <= over_for;
             !had_finished && !heard
         };
         let unanimous = (lineup.active() - self.checkpoints.voters_for(last)).is_empty();

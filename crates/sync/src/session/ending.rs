@@ -152,6 +152,11 @@ impl<G: Game> Session<G> {
         self.finale.fruitless += elapsed;
         if self.log.started() {
             self.windows.pass(elapsed, self.log.lineup().suspended());
+            // In a stall a racing seat signs nothing, and that must not use up its window.
+            let present = self.heard() & self.log.lineup().active();
+            for link in self.links.iter().filter(|link| present.contains(link.seat)) {
+                self.windows.heard_racing(link.seat, link.silence(now));
+            }
         }
     }
 
@@ -168,7 +173,10 @@ impl<G: Game> Session<G> {
         self.say_farewell();
         self.endorse();
         let ending = self.find_ending();
-        if ending == Some(Ending::NoQuorum) {
+        // If the seats that are out of touch make a quorum, they may have ruled otherwise.
+        let others_can_rule =
+            || (self.log.lineup().members() - self.in_touch()).len() >= self.log.quorum();
+        if ending == Some(Ending::NoQuorum) && !others_can_rule() {
             self.report_foregone();
         }
         self.finale.ended = ending.map(|ending| (ending, now));

@@ -1,6 +1,7 @@
 //! Gossip coming in and going out: is it news, is it signed, and whom does it concern?
 
 use super::Session;
+use crate::checkpoints::CheckpointCertificate;
 use crate::inputs::proof::Proof;
 use crate::link::gossip::{Message, Topic};
 use crate::rejoin::knock::Knock;
@@ -178,7 +179,9 @@ impl<G: Game> Session<G> {
             Message::Knock(Signed { seat, body, .. }) => {
                 self.door.record(seat, body);
                 self.windows.heard_knock(seat);
-                if body.from.is_some_and(|frame| self.can_promise(frame)) {
+                // After the last frame, being in touch is all that is asked of it.
+                if body.from.is_some_and(|frame| self.can_promise(frame)) || self.timeline.is_over()
+                {
                     self.windows.heard_offer(seat);
                 }
             }
@@ -210,7 +213,21 @@ impl<G: Game> Session<G> {
         }
     }
 
-    pub(super) fn certified(&mut self, certified: crate::Certified) {
+    /// Takes in a checked certificate. Its votes go on the board like any others: if this peer
+    /// alone held it, this peer alone would find that some seat had disagreed with it.
+    pub(super) fn take_certificate(&mut self, certificate: CheckpointCertificate) {
+        let votes: Vec<_> = certificate.votes().map(Message::Checkpoint).collect();
+        if let Some(certified) = self.checkpoints.certify(certificate) {
+            self.certified(certified);
+        }
+        for vote in votes {
+            if let Ok(slot) = self.slot(&vote) {
+                self.accept(slot, vote, false);
+            }
+        }
+    }
+
+    fn certified(&mut self, certified: crate::Certified) {
         if self.ending().is_none() {
             self.game.notice(Event::Certified(certified));
         }

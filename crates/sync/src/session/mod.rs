@@ -174,6 +174,7 @@ pub struct Session<G: Game> {
     shelf: Shelf,
     recovery: recover::Recovery,
     autopsy: divergence::Autopsy,
+    knocking: readmission::Knocking,
     door: Door,
     windows: Windows,
 
@@ -237,6 +238,7 @@ impl<G: Game> Session<G> {
             shelf: Shelf::new(start),
             recovery: recover::Recovery::default(),
             autopsy: divergence::Autopsy::default(),
+            knocking: readmission::Knocking::default(),
             door: Door::default(),
             windows: Windows::new(rejoin_window),
             finale: ending::Finale::new(now.session),

@@ -8,47 +8,71 @@ use crate::link::gossip::Message;
 use crate::pacing::FRAME;
 use crate::rejoin::knock::Knock;
 use crate::rulings::Ruling;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Seats};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Seats, Time};
 
 const KNOCK_EVERY: Duration = Duration::from_millis(500);
 /// How long a peer that is ready to return lets each other one go first.
 const TURN: Duration = Duration::from_millis(700);
+
+/// How long a peer that has caught up waits for its clock to get in step. Some links never let it.
+const STEADYING: Duration = Duration::from_secs(2);
+/// Each offer that has gone by unanswered puts the next this many frames further off, up to a limit.
+const FURTHER: i32 = 8;
+const MOST_LAPSES: i32 = 10;
+
+/// This peer's own asking for its next term.
+#[derive(Debug, Default)]
+pub(super) struct Knocking {
+    last: Option<(Time, Knock)>,
+    /// Since when it has been caught up. A stall doesn't cost it its place in the line.
+    caught_up_since: Option<Time>,
+    lapses: i32,
+}
 
 impl<G: Game> Session<G> {
     /// Tells everyone that this life wants to race and, once it has caught up, from which frame.
     pub(super) fn knock(&mut self) {
         let (now, lineup) = (self.now.session, self.log.lineup());
         let waiting = lineup.suspended().contains(self.me) && self.log.outcome().is_none();
-        let ready_since = self.recovery.ready_since.take().unwrap_or(now);
         if !waiting || self.farewells[self.me].is_some() || self.ending().is_some() {
+            (self.knocking.caught_up_since, self.knocking.lapses) = (None, 0);
             return;
         }
         let term = lineup.terms(self.me).len() as u16;
-        let last = self.recovery.knocked.filter(|(_, knock)| knock.term == term);
-        let in_step =
-            self.clock.in_step() || lineup.active().is_empty() || self.routes.all_relayed(now);
-        let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
-        let ready = self.log.started() && !self.recovery.is_needed() && in_step && caught_up;
-        // A stall doesn't cost it its place in the line.
-        self.recovery.ready_since = (ready || ready_since < now).then_some(ready_since);
-        let ready = ready && now - ready_since >= TURN * self.ahead_in_line().len() as u32;
+        let last = self.knocking.last.filter(|(_, knock)| knock.term == term);
+        let offered = last.and_then(|(_, knock)| knock.from);
         // An offer stands until its frame has gone by.
-        let standing = last
-            .and_then(|(_, knock)| knock.from)
-            .filter(|&from| from > self.clock.frame() + self.input_delay());
-        let earliest =
-            lineup.latest(self.me).map_or(Frame::START, |term| term.until).max(self.signed) + 1;
-        let offer = || (self.frame_after_ruling() + self.frames_behind_reports()).max(earliest);
-        let from = standing.or_else(|| ready.then(offer));
-        if last.is_some_and(|(at, knock)| {
-            now - at < if knock.from == from { KNOCK_EVERY } else { 6 * FRAME }
-        }) {
+        let standing = offered.filter(|&from| from > self.clock.frame() + self.input_delay());
+        let ready = self.is_ready();
+        let from = standing.or_else(|| ready.then(|| self.offer()));
+        let pause = if offered == from { KNOCK_EVERY } else { 6 * FRAME };
+        if last.is_some_and(|(at, _)| now - at < pause) {
             return;
         }
-        let attempt = self.recovery.knocked.map_or(0, |(_, knock)| knock.attempt + 1);
+        self.knocking.lapses += i32::from(offered.is_some() && standing.is_none());
+        let attempt = self.knocking.last.map_or(0, |(_, knock)| knock.attempt + 1);
         let knock = Knock { life: self.life, attempt, term, setup: self.setup, from };
-        self.recovery.knocked = Some((now, knock));
+        self.knocking.last = Some((now, knock));
         self.publish(Message::Knock(self.notary.sign(&self.key, self.me, knock)));
+    }
+
+    /// Whether this peer could race, and it is its turn to say so.
+    fn is_ready(&mut self) -> bool {
+        let now = self.now.session;
+        let caught_up = self.clock.frame() - self.timeline.settled().max(Frame(0)) < 12;
+        if !self.log.started() || self.recovery.is_needed() || !caught_up {
+            return false;
+        }
+        let waited = now - *self.knocking.caught_up_since.get_or_insert(now);
+        let unsteered = self.log.lineup().active().is_empty() || self.routes.all_relayed(now);
+        (self.clock.in_step() || unsteered || waited >= STEADYING)
+            && waited >= TURN * self.ahead_in_line().len() as u32
+    }
+
+    fn offer(&self) -> Frame {
+        let cut = self.log.lineup().latest(self.me).map_or(Frame::START, |term| term.until);
+        let leeway = self.frames_behind_reports() + FURTHER * self.knocking.lapses.min(MOST_LAPSES);
+        (self.frame_after_ruling() + leeway).max(cut.max(self.signed) + 1)
     }
 
     /// The other returning seats that go first. Offers made together split the vote on them.
@@ -56,7 +80,7 @@ impl<G: Game> Session<G> {
         let goes_first =
             |seat| self.knock_of(seat).is_some_and(|knock| seat < self.me || knock.from.is_some());
         let others = self.log.lineup().suspended().without(self.me);
-        others.filter(|seat| self.windows.is_back_in_touch(seat, false) && goes_first(seat))
+        others.filter(|seat| self.windows.is_back_in_touch(seat) && goes_first(seat))
     }
 
     /// How far the middle one of the racing peers says that it has signed.
@@ -87,15 +111,15 @@ impl<G: Game> Session<G> {
 
     pub(super) fn readmission(&self, seat: Seat) -> Option<Ruling> {
         let knock = self.knock_of(seat).filter(|_| self.windows.has_served_penalty(seat))?;
-        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame, self.is_lenient()))?;
+        let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame))?;
         Some(Ruling::Readmit { seat, life: knock.life, frame })
     }
 
-    pub(super) fn may_readmit(&self, seat: Seat, frame: Frame, lenient: bool) -> bool {
+    pub(super) fn may_readmit(&self, seat: Seat, frame: Frame) -> bool {
         let lineup = self.log.lineup();
         lineup.suspended().contains(seat)
             && self.is_held_back(frame)
-            && self.windows.may_return(seat, lenient)
+            && !self.windows.expired(seat)
             && !self.timeline.is_over()
             && lineup.latest(seat).is_none_or(|term| frame > term.until)
             && self.can_promise(frame)

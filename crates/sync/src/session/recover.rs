@@ -7,7 +7,7 @@ use super::Session;
 use crate::checkpoints::{Checkpoint, CheckpointCertificate};
 use crate::inputs::frontier;
 use crate::rejoin::fetch::Fetch;
-use crate::rejoin::knock::Knock;
+
 use crate::rejoin::snapshot::{PieceId, Snapshot};
 use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, Seats, Time};
 
@@ -15,6 +15,8 @@ use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, 
 const OFFER_WAIT: Duration = Duration::from_millis(1500);
 /// Frames after a checkpoint by which it has its certificate, if it is going to get one.
 const CERTIFIED_BY: i32 = 30;
+/// The same for the vote of a racing seat, which a ruling or a bad link can hold up.
+const VOTED_BY: i32 = 90;
 /// A repair fetches a snapshot up to this size. A bigger one would not come before the next
 /// checkpoint, so the peer goes back to its own last certified one and plays forward again. So
 /// does one whose fetch is taking too long.
@@ -34,9 +36,6 @@ pub(super) struct Recovery {
     loaded: Frame,
     /// The newest checkpoint that a repair was made for.
     repaired: Frame,
-    pub knocked: Option<(Time, Knock)>,
-    /// Since when it has been caught up and waiting to be readmitted.
-    pub ready_since: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -49,13 +48,7 @@ struct Need {
 
 impl Default for Recovery {
     fn default() -> Recovery {
-        Recovery {
-            need: None,
-            loaded: Frame::START,
-            repaired: Frame::START,
-            knocked: None,
-            ready_since: None,
-        }
+        Recovery { need: None, loaded: Frame::START, repaired: Frame::START }
     }
 }
 
@@ -109,9 +102,7 @@ impl<G: Game> Session<G> {
             if !self.vet(from, |session, notary| certificate.holds(&session.log, notary)) {
                 return;
             }
-            if let Some(certified) = self.checkpoints.certify(certificate) {
-                self.certified(certified);
-            }
+            self.take_certificate(certificate);
         }
         if let Some(need) = &mut self.recovery.need {
             need.offered_by.insert(from);
@@ -167,8 +158,11 @@ impl<G: Game> Session<G> {
     fn divergence(&self) -> Option<Frame> {
         let own = self.shelf.latest();
         let uncertified = own.filter(|own| {
+            // A vote that is still on its way may be on this peer's side.
+            let all_in =
+                (self.log.lineup().active() - self.checkpoints.voters_at(own.frame)).is_empty();
             self.checkpoints.certificate(own.frame).is_none()
-                && self.clock.frame() - own.frame > CERTIFIED_BY
+                && self.clock.frame() - own.frame > if all_in { CERTIFIED_BY } else { VOTED_BY }
         });
         if let Some(own) =
             uncertified.filter(|own| self.checkpoints.outvoted(own, self.log.lineup()))

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use super::Session;
 use crate::rulings::Ruling;
+use crate::rulings::agreement::Round;
 use crate::{Frame, Game, Seat, Why};
 
 /// How long a peer stands still for the removal of a divergent seat that the others don't bring about.
 const HOLD_OUT: Duration = Duration::from_secs(15);
+/// The round from which a voter gives up on timing out a seat that is back.
+const PARDON_FROM: Round = 4;
 
 impl<G: Game> Session<G> {
     pub(super) fn removal(&self, seat: Seat) -> Option<Ruling> {
@@ -39,6 +42,17 @@ impl<G: Game> Session<G> {
         Some(Ruling::Remove { seat, frame, why })
     }
 
+    /// Voters can disagree on whether a seat came back in time, with neither side a quorum. Those who
+    /// say it didn't give way, once they have tried for a few rounds.
+    pub(super) fn pardon(&mut self) {
+        let court = &self.hearing.court;
+        for ruling in court.supported().filter(|_| court.agreement.round() >= PARDON_FROM) {
+            if let Ruling::Remove { seat, why: Why::TimedOut, .. } = *ruling {
+                self.windows.pardon(seat);
+            }
+        }
+    }
+
     pub(super) fn has_grounds(&self, seat: Seat, why: Why) -> bool {
         match why {
             Why::Left => self.farewells[seat].is_some(),
@@ -57,9 +71,13 @@ impl<G: Game> Session<G> {
 
     /// The frame by which `seat` must be removed, while this peer can still hold out for that.
     pub(super) fn removal_due(&self, seat: Seat) -> Frame {
-        let holds_out =
-            |&frame: &Frame| self.can_promise(frame) && self.finale.fruitless() < HOLD_OUT;
-        self.conviction(seat).filter(holds_out).unwrap_or(Frame::NEVER)
+        let due =
+            self.conviction(seat).filter(|&frame| self.can_promise(frame) && self.holds_out());
+        due.unwrap_or(Frame::NEVER)
+    }
+
+    pub(super) fn holds_out(&self) -> bool {
+        self.finale.fruitless() < HOLD_OUT
     }
 
     /// The first frame that this peer won't sign yet: one it has promised, or the third checkpoint

@@ -6,6 +6,7 @@ use crate::link::gossip::{Message, Topic};
 use crate::rulings::Ruling;
 use crate::rulings::court::{Say, View};
 use crate::rulings::hearing::Hearing;
+use crate::rulings::lineup::Lineup;
 use crate::rulings::log::{Entry, Vote};
 use crate::rulings::seals::{Answer, Stance};
 use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
@@ -30,6 +31,7 @@ impl<G: Game> Session<G> {
         }
         let now = self.now.session;
         self.hearing.watch(now, &self.petitions);
+        self.pardon();
         let round_trip = self.links.longest_round_trip(now);
         let mut view = View {
             held: self.streams.held(),
@@ -181,16 +183,7 @@ impl<G: Game> Session<G> {
                     .for_each(|seat| self.tell(seat, Change::Suspend, Frame(0), Why::NoShow));
                 self.board.retain(|post| post.topic != Topic::Knock);
             }
-            Ruling::Suspend { .. } => {
-                for seat in were_streaming - lineup.streaming() {
-                    self.tell(
-                        seat,
-                        Change::Suspend,
-                        self.log.lineup().absent_from(seat),
-                        Why::Late,
-                    );
-                }
-            }
+            Ruling::Suspend { .. } => self.tell_suspended(were_streaming, &lineup.clone()),
             Ruling::Readmit { seat, frame, .. } => {
                 self.windows.heard_input(seat);
                 self.board.retain(|post| (post.topic, post.seat) != (Topic::Knock, seat));
@@ -209,8 +202,13 @@ impl<G: Game> Session<G> {
 
     /// Tells the game of a suspension that it has raced by, in a race that ends before it is ruled.
     pub(super) fn report_foregone(&mut self) {
-        let Some(lineup) = self.foregone.clone() else { return };
-        for seat in self.log.lineup().streaming() - lineup.streaming() {
+        if let Some(lineup) = self.foregone.clone() {
+            self.tell_suspended(self.log.lineup().streaming(), &lineup);
+        }
+    }
+
+    fn tell_suspended(&mut self, were_streaming: Seats, lineup: &Lineup) {
+        for seat in were_streaming - lineup.streaming() {
             self.tell(seat, Change::Suspend, lineup.absent_from(seat), Why::Late);
         }
     }

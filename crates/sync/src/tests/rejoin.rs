@@ -187,13 +187,24 @@ fn the_window_runs_from_the_last_input_and_stays_shut() {
     windows.pass(ms(800), Seats::NONE);
     windows.suspend(seat(7), false);
     windows.pass(ms(10_000), seats("7"));
-    assert!(windows.may_return(seat(7), false) && !windows.is_back_in_touch(seat(7), false));
+    assert!(!windows.expired(seat(7)) && !windows.is_back_in_touch(seat(7)));
     windows.pass(MICROSECOND, seats("7"));
     windows.heard_knock(seat(7));
     windows.pass(MICROSECOND, seats("7"));
     assert!(windows.expired(seat(7)));
-    assert!(!windows.may_return(seat(7), false) && !windows.is_back_in_touch(seat(7), false));
-    assert!(windows.may_return(seat(7), true) && windows.is_back_in_touch(seat(7), true));
+    assert!(!windows.is_back_in_touch(seat(7)));
+}
+
+#[test]
+fn only_a_seat_that_is_knocking_can_be_pardoned() {
+    let mut windows = suspended(&[false]);
+    windows.pass(ms(40_000), seats("7"));
+    windows.pardon(seat(7));
+    assert!(windows.expired(seat(7)));
+    windows.heard_knock(seat(7));
+    windows.pardon(seat(7));
+    windows.pass(ms(1000), seats("7"));
+    assert!(!windows.expired(seat(7)) && windows.is_back_in_touch(seat(7)));
 }
 
 #[test]
@@ -201,10 +212,10 @@ fn knocking_holds_the_window_open_only_so_long() {
     for (nuisance, seconds) in [(false, 30), (true, 34)] {
         let mut windows = suspended(&[nuisance]);
         for _ in 0..seconds / 2 {
-            assert!(!windows.is_back_in_touch(seat(7), false));
+            assert!(!windows.is_back_in_touch(seat(7)));
             windows.heard_knock(seat(7));
             windows.pass(ms(1999), seats("7"));
-            assert!(windows.is_back_in_touch(seat(7), false));
+            assert!(windows.is_back_in_touch(seat(7)));
             windows.pass(ms(1), seats("7"));
         }
         assert!(!windows.expired(seat(7)));

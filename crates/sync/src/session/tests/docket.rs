@@ -95,15 +95,21 @@ fn a_ruling_names_only_a_frame_that_is_unsigned_and_not_far_ahead() {
 }
 
 #[test]
-fn a_seat_whose_window_closed_is_removed_and_only_late_rounds_let_it_back() {
+fn a_seat_whose_window_closed_is_removed_unless_four_rounds_fail_to() {
     let mut rig = without_7();
     let timed_out = |frame| removal(7, frame, Why::TimedOut);
     assert!(!rig.accepts(timed_out(51)));
     assert_eq!(rig.time_out("7").knock("7", Some(120)).wish(), Some(timed_out(51)));
     assert!(rig.accepts(timed_out(51)) && !rig.accepts(timed_out(52)));
     assert!(!rig.accepts(removal(7, 51, Why::Late)));
-    assert!(!into_round(&mut rig, 3).accepts(readmit(7, 120)));
-    assert!(into_round(&mut rig, 4).accepts(readmit(7, 120)));
+    let pardoned = |rig: &mut Rig, round| {
+        into_round(rig, round).session.pardon();
+        rig.accepts(readmit(7, 120))
+    };
+    assert!(!pardoned(without_7().time_out("7").knock("7", Some(120)), 4), "it hadn't tried");
+    rig.prevote("0", timed_out(51));
+    assert!(!pardoned(&mut rig, 3) && pardoned(&mut rig, 4));
+    assert_eq!(rig.rule(Ruling::Release).wish(), Some(readmit(7, 120)), "a pardon lasts");
     assert!(!rig.rule(readmit(7, 120)).accepts(timed_out(130)));
 }
 

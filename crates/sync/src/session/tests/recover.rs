@@ -207,11 +207,13 @@ fn other_inputs_are_given_one_checkpoint_for_a_proof_to_turn_up() {
 
 #[test]
 fn an_outvoted_peer_goes_back_to_its_last_certified_state_once_the_certificate_is_overdue() {
-    let mut rig = Rig::racing(10);
-    let rival = rig.agree_at(120).race_to(270).rival(240);
-    assert_eq!(rig.vouch("1234", rival).loads(), []);
-    assert_eq!(rig.clock_at(271).loads(), [(120, Repair)]);
-    assert_eq!(rig.race_to(280).loads().len(), 1);
+    for (away, overdue) in [("567", 271), ("56", 331)] {
+        let mut rig = Rig::racing(10);
+        let rival = rig.agree_at(120).rule(suspend(away, 120)).race_to(overdue - 1).rival(240);
+        assert_eq!(rig.vouch("1234", rival).loads(), []);
+        assert_eq!(rig.clock_at(overdue).loads(), [(120, Repair)]);
+        assert_eq!(rig.race_to(overdue + 9).loads().len(), 1);
+    }
 }
 
 #[test]
@@ -358,7 +360,7 @@ fn a_repair_whose_fetch_takes_two_thirds_of_an_interval_replays_instead() {
 
 #[test]
 fn an_outvoted_peer_fetches_no_snapshot_that_is_older_than_its_fault() {
-    let mut rig = Rig::racing(271);
+    let mut rig = Rig::racing(331);
     let rival = rig.rival(240);
     rig.vouch("12345", checkpoint(120, 9)).vouch("1234", rival);
     assert_eq!(rig.loads(), [(-1, Repair)]);
@@ -373,4 +375,31 @@ fn a_place_in_the_line_is_taken_by_being_ready_and_kept_through_a_stall() {
         rig.clock_at(100).knocks_in(600).unwrap().1.is_some()
     };
     assert_eq!([100, 120].map(offers), [true, false]);
+}
+
+#[test]
+fn offers_that_keep_lapsing_are_made_further_ahead() {
+    let mut rig = caught_up("0");
+    let mut frame = 100;
+    let leads = [(); 14].map(|()| {
+        let from = rig.race_to(frame).relayed().knocks_in(200).unwrap().1.unwrap();
+        from - std::mem::replace(&mut frame, from)
+    });
+    assert_eq!(leads.map(|lead| (lead - 37) / 8), [0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 10, 10]);
+}
+
+#[test]
+fn a_clock_that_never_gets_in_step_holds_an_offer_up_for_two_seconds() {
+    let mut rig = caught_up("0");
+    rig.session.routes = Default::default();
+    let offers = [0, 1999, 200].map(|wait| rig.knocks_in(wait).unwrap().1.is_some());
+    assert_eq!(offers, [false, false, true]);
+}
+
+#[test]
+fn the_votes_of_an_offered_certificate_are_passed_on() {
+    let (mut rig, offered) = (Rig::restarted(), snapshot(120, 99));
+    rig.hold("1234567", 130).offer("1", Some(&offered));
+    let certificate = rig.field.certificate("12345", offered.checkpoint);
+    assert!(certificate.votes().all(|vote| rig.session.board.has(&Message::Checkpoint(vote).id())));
 }

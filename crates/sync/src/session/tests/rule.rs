@@ -166,3 +166,24 @@ fn the_shortcut_is_not_taken_by_a_peer_that_knows_of_a_cheat() {
     rig.expose(2).answer("0123456", Answer::Seal(seal("7", 100))).session.deliberate();
     assert_eq!(rig.session.foregone, None);
 }
+
+#[test]
+fn a_race_that_ends_without_a_quorum_tells_of_a_foregone_cut_only_if_no_other_can_be_ruled() {
+    let told = |in_touch| {
+        let mut rig = past_a_foregone_cut();
+        rig.pass(ms(31_000)).report(in_touch, |_| {}).session.keep_time();
+        rig.session.conclude();
+        assert_eq!(rig.session.ending(), Some(&crate::Ending::NoQuorum));
+        ruled(&rig)
+    };
+    assert_eq!(["123", "12"].map(told), [vec![(7, Change::Suspend, 101)], vec![]]);
+}
+
+#[test]
+fn a_racing_seat_that_is_heard_through_a_stall_keeps_its_whole_window() {
+    let mut rig = Rig::racing(100);
+    rig.rule(suspend("7", 100)).pass(ms(3000)).report("123457", |_| {});
+    rig.pass(ms(100)).session.keep_time();
+    let silence = [1, 6, 7].map(|of| rig.session.windows.silence(seat(of)));
+    assert_eq!(silence, [100, 3100, 3100].map(ms));
+}
