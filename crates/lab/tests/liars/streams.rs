@@ -83,6 +83,17 @@ fn so_is_one_that_owes_only_the_inputs_of_an_earlier_term() {
     }
 }
 
+/// The victims asked everyone for whole runs, not just the liar: a third more upload on short links.
+#[test]
+fn false_links_cost_the_others_no_upload() {
+    for it in settings() {
+        let links = it.lie("false_links", &format!("at_s = 0, others = {}", it.honest(&[])));
+        let upload = |faults: &[&str]| it.survived(0, 5, faults).report.figures[Figure::UploadKbit];
+        let (attacked, calm) = (upload(&[&links]), upload(&[]));
+        assert!(attacked < 1.1 * calm, "{attacked} against {calm}");
+    }
+}
+
 #[test]
 fn peers_that_pass_nothing_on_do_not_part_two_seats_with_no_link() {
     for it in settings() {

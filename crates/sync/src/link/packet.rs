@@ -75,7 +75,7 @@ pub struct Report {
     /// The seats that it complains of, or is keeping out for a penalty.
     pub late: Seats,
     pub relays: Relays,
-    /// The seats whose newest run it lacks, so that their links are of no use to it.
+    /// The seats whose links from the receiver fit no run that it holds.
     pub unanchored: Seats,
     /// The members whose admitted process the sender hears directly.
     pub heard: Seats,

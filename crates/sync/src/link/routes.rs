@@ -45,14 +45,15 @@ struct Route {
 #[derive(Debug, Default)]
 pub struct Routes {
     seats: PerSeat<Route>,
-    /// The seats that sent a link which fits no run held here.
-    pub unanchored: Seats,
+    /// For each peer, the streams of which it sent a link that fits no run held here. Only that
+    /// peer is told, or a liar's false links would have everyone sending whole runs all the time.
+    pub unanchored: PerSeat<Seats>,
 }
 
 impl Routes {
     pub fn progressed(&mut self, seat: Seat, now: Time) {
         self.seats[seat].progressed = Some(now);
-        self.unanchored.remove(seat);
+        self.unanchored.0.iter_mut().for_each(|streams| streams.remove(seat));
     }
 
     /// Notes that `seat` itself sent its input for `frame`. Says whether that is its newest yet.

@@ -122,7 +122,7 @@ impl<G: Game> Session<G> {
             let term =
                 stream.newest().and_then(|newest| self.log.lineup().terms(seat).get(newest.term()));
             if !term.is_some_and(|term| stream.prolong(frame, link, term)) {
-                self.routes.unanchored.insert(seat);
+                self.routes.unanchored[from].insert(seat);
             } else if stream.held() > held {
                 self.note_growth(seat, arrived);
             }

@@ -157,7 +157,7 @@ impl<G: Game> Session<G> {
             need,
             late: self.lateness.complaints(),
             relays: Relays::default(),
-            unanchored: self.routes.unanchored,
+            unanchored: Seats::NONE,
             heard: self.heard(),
             held,
         }
@@ -190,7 +190,8 @@ impl<G: Game> Session<G> {
     fn write_first(&mut self, to: Seat, report: Report, packet: &mut Packet) {
         let Some(link) = self.links.get(to) else { return };
         let (now, asked) = (self.now.session, self.asked_care(to));
-        let report = Report { transit: link.transit(now), care: link.margin.care(), ..report };
+        let (care, unanchored) = (link.margin.care(), self.routes.unanchored[to]);
+        let report = Report { transit: link.transit(now), care, unanchored, ..report };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
         let own = self.newest_input(self.me, to, true);
         let calm = asked == Care::Light

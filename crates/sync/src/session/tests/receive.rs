@@ -30,7 +30,7 @@ fn a_link_prolongs_its_own_run_with_no_signature_check() {
     let claim = rig.session.streams.0[seat(2)].newest().unwrap().clone();
     let link = |frame| chain(2, 10).link(Frame(frame)).unwrap();
     let checks = rig.session.public_key_operations();
-    let mut after = |part| (rig.send(1, part).held(2), rig.session.routes.unanchored);
+    let mut after = |part| (rig.send(1, part).held(2), rig.session.routes.unanchored[seat(1)]);
     assert_eq!(after(Part::Same(seat(2), Frame(10), link(10))), (10, seats("")));
     assert_eq!(after(Part::Same(seat(2), Frame(12), link(11))), (10, seats("2")));
     assert_eq!(after(Part::Same(seat(2), Frame(12), link(12))), (12, seats("")));
