@@ -14,6 +14,8 @@ const RECENT: Duration = Duration::from_secs(2);
 const FIRST_PENALTY: Duration = Duration::from_secs(4);
 /// A seat that merely drops out gets a penalty too, once it has done so this often.
 const FREE_DROPOUTS: u32 = 4;
+/// The rounds after which a voter gives up on timing out a seat that is back.
+const PARDON_AFTER: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Window {
@@ -24,7 +26,11 @@ struct Window {
     /// Since its suspension, or since it last said that it had caught up.
     loading: Duration,
     knocked: bool,
+    /// It has knocked since this peer settled the last frame.
+    at_finish: bool,
     expired: bool,
+    /// The rounds, at earlier heights, in which this peer tried in vain to time it out.
+    tried: u32,
     penalty: Duration,
     dropouts: u32,
     penalties: u32,
@@ -79,10 +85,16 @@ impl Windows {
         self.seats[seat].loading = Duration::ZERO;
     }
 
+    /// The seat has knocked after the last frame, when being in touch is all that is asked of it.
+    pub fn heard_at_finish(&mut self, seat: Seat) {
+        self.heard_offer(seat);
+        self.seats[seat].at_finish = true;
+    }
+
     pub fn suspend(&mut self, seat: Seat, nuisance: bool) {
         let window = &mut self.seats[seat];
         (window.out, window.knocked, window.expired) = (Duration::ZERO, false, false);
-        window.loading = Duration::ZERO;
+        (window.loading, window.at_finish, window.tried) = (Duration::ZERO, false, 0);
         window.dropouts += 1;
         window.penalty = Duration::ZERO;
         if nuisance || window.dropouts > FREE_DROPOUTS {
@@ -92,18 +104,32 @@ impl Windows {
         }
     }
 
+    #[cfg(test)]
     pub fn silence(&self, seat: Seat) -> Duration {
         self.seats[seat].silent
+    }
+
+    /// Whether the result need wait for the seat no longer. One knock is enough: seats that had to
+    /// be heard together could take turns, and put the result off for ever.
+    pub fn saw_the_finish(&self, seat: Seat) -> bool {
+        self.seats[seat].at_finish && !self.expired(seat)
     }
 
     pub fn expired(&self, seat: Seat) -> bool {
         self.seats[seat].expired
     }
 
-    /// Opens a closed window again, if the seat is back by now.
-    pub fn pardon(&mut self, seat: Seat) {
+    /// Notes that a vote to time the seat out came to a release, after this many rounds.
+    pub fn tried_in_vain(&mut self, seat: Seat, rounds: u32) {
+        self.seats[seat].tried = self.seats[seat].tried.saturating_add(rounds);
+    }
+
+    /// Opens a closed window again, if the seat is back by now and timing it out has had its
+    /// chance, with `rounds` at this height. Any leader can end a height, so earlier ones count too.
+    pub fn pardon(&mut self, seat: Seat, rounds: u32) {
         let window = &mut self.seats[seat];
-        if window.is_knocking() && window.expired {
+        let back = window.is_knocking() || window.at_finish && window.silent < self.length;
+        if back && window.expired && window.tried.saturating_add(rounds) >= PARDON_AFTER {
             (window.expired, window.loading) = (false, Duration::ZERO);
         }
     }

@@ -100,9 +100,11 @@ impl<G: Game> Session<G> {
             let movers = self.hearing.court.agreement.backers(motion) & lineup.active();
             movers.with(self.me).iter().any(|seat| self.petitions.is_free(seat, self.now.session))
         };
-        // While the race waits for a divergent seat's removal, asking for it costs nothing more.
-        let awaited = |it: &Ruling| {
-            matches!(it, Ruling::Remove { why: Why::Divergent, .. }) && self.holds_out()
+        // While the race or its result waits for a removal, asking for it costs nothing more.
+        let awaited = |it: &Ruling| match it {
+            Ruling::Remove { why: Why::Divergent, .. } => self.holds_out(),
+            Ruling::Remove { why: Why::TimedOut, .. } => self.timeline.is_over(),
+            _ => false,
         };
         let binding =
             removals.chain(readmissions).filter(|it| in_turn && (free(it) || awaited(it)));
@@ -162,9 +164,7 @@ impl<G: Game> Session<G> {
         let finished_at = |seat| self.game.finished_at(state, seat);
         let window_open = |seat| {
             let had_finished = finished_at(seat).is_some_and(|at| at < lineup.absent_from(seat));
-            let heard =
-                self.windows.is_back_in_touch(seat) && self.windows.silence(seat) <= over_for;
-            !had_finished && !heard
+            !had_finished && !self.windows.saw_the_finish(seat)
         };
         let unanimous = (lineup.active() - self.checkpoints.voters_for(last)).is_empty();
         let ready = self.timeline.is_over()

@@ -179,9 +179,9 @@ impl<G: Game> Session<G> {
             Message::Knock(Signed { seat, body, .. }) => {
                 self.door.record(seat, body);
                 self.windows.heard_knock(seat);
-                // After the last frame, being in touch is all that is asked of it.
-                if body.from.is_some_and(|frame| self.can_promise(frame)) || self.timeline.is_over()
-                {
+                if self.timeline.is_over() {
+                    self.windows.heard_at_finish(seat);
+                } else if body.from.is_some_and(|frame| self.can_promise(frame)) {
                     self.windows.heard_offer(seat);
                 }
             }

@@ -4,13 +4,10 @@ use std::time::Duration;
 
 use super::Session;
 use crate::rulings::Ruling;
-use crate::rulings::agreement::Round;
-use crate::{Frame, Game, Seat, Why};
+use crate::{Frame, Game, Seat, Seats, Why};
 
 /// How long a peer stands still for the removal of a divergent seat that the others don't bring about.
 const HOLD_OUT: Duration = Duration::from_secs(15);
-/// The round from which a voter gives up on timing out a seat that is back.
-const PARDON_FROM: Round = 4;
 
 impl<G: Game> Session<G> {
     pub(super) fn removal(&self, seat: Seat) -> Option<Ruling> {
@@ -45,12 +42,19 @@ impl<G: Game> Session<G> {
     /// Voters can disagree on whether a seat came back in time, with neither side a quorum. Those who
     /// say it didn't give way, once they have tried for a few rounds.
     pub(super) fn pardon(&mut self) {
-        let court = &self.hearing.court;
-        for ruling in court.supported().filter(|_| court.agreement.round() >= PARDON_FROM) {
-            if let Ruling::Remove { seat, why: Why::TimedOut, .. } = *ruling {
-                self.windows.pardon(seat);
-            }
+        let (tried, round) = (self.timing_out(), self.hearing.court.agreement.round());
+        for seat in self.log.lineup().suspended() {
+            self.windows.pardon(seat, if tried.contains(seat) { round } else { 0 });
         }
+    }
+
+    /// The seats that this peer has voted at this height to time out.
+    pub(super) fn timing_out(&self) -> Seats {
+        let timed_out = |ruling: &Ruling| match *ruling {
+            Ruling::Remove { seat, why: Why::TimedOut, .. } => Some(seat),
+            _ => None,
+        };
+        self.hearing.court.supported().filter_map(timed_out).collect()
     }
 
     pub(super) fn has_grounds(&self, seat: Seat, why: Why) -> bool {

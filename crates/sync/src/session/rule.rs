@@ -150,6 +150,8 @@ impl<G: Game> Session<G> {
             Ruling::Release => {
                 self.petitions.were_in_vain(self.hearing.instigators, self.now.session);
                 self.lateness.released();
+                let rounds = self.hearing.court.agreement.round().saturating_add(1);
+                self.timing_out().iter().for_each(|seat| self.windows.tried_in_vain(seat, rounds));
             }
             _ => self.finale.made_progress(),
         }

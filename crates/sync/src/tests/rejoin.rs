@@ -199,10 +199,10 @@ fn the_window_runs_from_the_last_input_and_stays_shut() {
 fn only_a_seat_that_is_knocking_can_be_pardoned() {
     let mut windows = suspended(&[false]);
     windows.pass(ms(40_000), seats("7"));
-    windows.pardon(seat(7));
+    windows.pardon(seat(7), 4);
     assert!(windows.expired(seat(7)));
     windows.heard_knock(seat(7));
-    windows.pardon(seat(7));
+    windows.pardon(seat(7), 4);
     windows.pass(ms(1000), seats("7"));
     assert!(!windows.expired(seat(7)) && windows.is_back_in_touch(seat(7)));
 }

@@ -191,6 +191,17 @@ fn a_divergent_seat_is_removed_at_its_third_checkpoint_and_nothing_is_signed_pas
 }
 
 #[test]
+fn rounds_that_a_release_cut_short_count_toward_a_pardon() {
+    let mut rig = without_7();
+    rig.time_out("7").knock("7", Some(120));
+    for releases in 1..=4 {
+        rig.prevote("0", removal(7, 51, Why::TimedOut));
+        rig.rule(Ruling::Release).session.pardon();
+        assert_eq!(rig.accepts(readmit(7, 120)), releases == 4);
+    }
+}
+
+#[test]
 fn the_finish_waits_a_while_for_every_seat_to_agree() {
     let mut rig = Rig::racing(FINISH);
     rig.session.conclude();
