@@ -153,6 +153,8 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::HalfSnapshot => Box::new(dawdle::HalfSnapshot),
         Lie::SlowSnapshot => Box::new(dawdle::SlowSnapshot::default()),
         Lie::Echo => Box::new(echo::Echo::default()),
+        Lie::TakeTurns => Box::new(Knocker::new(Trick::TakeTurns, 0)),
+        Lie::Filibuster => Box::new(motions::Filibuster::default()),
         Lie::Squat => Box::new(Knocker::new(Trick::Squat, fault.frames())),
     }
 }

@@ -1,5 +1,5 @@
-//! `many_lives`, `whisper`, `yo_yo` and `squat`: a seat that sends no inputs, and misuses its
-//! right to knock.
+//! `many_lives`, `whisper`, `yo_yo`, `squat` and `take_turns`: a seat that sends no inputs, and
+//! misuses its right to knock.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ const REPEAT: Duration = Duration::from_millis(15);
 /// A squatter knocks about as often as an honest seat, and makes an offer with one knock in this many.
 const SQUAT_REPEAT: Duration = Duration::from_millis(400);
 const SQUAT_OFFERS: u32 = 5;
+/// Seconds from one turn to the next. A liar knocks for the first half of the first.
+const TURN: u64 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Trick {
@@ -25,6 +27,8 @@ pub(super) enum Trick {
     YoYo,
     /// It keeps its window open with offers that lapse before a second voter hears of them.
     Squat,
+    /// The gang knock one at a time, each often enough to keep its window open.
+    TakeTurns,
 }
 
 pub(super) struct Knocker {
@@ -51,6 +55,15 @@ impl Knocker {
             Trick::Squat if self.offers() => {
                 let place = (self.attempt / SQUAT_OFFERS) as usize % turn.victims.len().max(1);
                 turn.victims.iter().skip(place).take(1).collect()
+            }
+            Trick::TakeTurns => {
+                let on_for = turn.on_for.unwrap_or_default();
+                let second = on_for.as_secs();
+                let whose = turn.gang.iter().cycle().nth((second / TURN) as usize);
+                let its_turn = whose == Some(turn.forger.me)
+                    && second.is_multiple_of(TURN)
+                    && on_for.subsec_millis() < 500;
+                if its_turn { turn.outsiders() } else { Seats::NONE }
             }
             _ => turn.outsiders(),
         }

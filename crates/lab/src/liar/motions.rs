@@ -1,4 +1,5 @@
-//! `false_farewell`, `false_promise` and `churn`: signed messages that ask for nothing in earnest.
+//! `false_farewell`, `false_promise`, `churn` and `filibuster`: signed messages that ask for nothing
+//! in earnest.
 
 use std::time::Duration;
 
@@ -129,6 +130,30 @@ impl Cheat for Churn {
 
     fn forge(&mut self, _: &mut Turn, genuine: &Message, versions: &mut Versions) {
         if matches!(genuine, Message::Vote(_)) {
+            show(versions, Seats::ALL, None);
+        }
+    }
+}
+
+/// Votes for nothing but a release, which anyone accepts of a leader. That ends the height, and
+/// with it whatever the others would have come round to in a later round.
+#[derive(Default)]
+pub(super) struct Filibuster {
+    repeat: Timer,
+}
+
+impl Cheat for Filibuster {
+    fn act(&mut self, turn: &mut Turn) {
+        let forger = turn.forger;
+        let (height, round) = (forger.log.height(), forger.round());
+        if forger.is_racing() && round > 0 && self.repeat.fires(turn.now, REPEAT / 2) {
+            let votes = forger.votes_for(height, round, &Ruling::Release);
+            votes.iter().for_each(|vote| broadcast(turn, vote));
+        }
+    }
+
+    fn forge(&mut self, _: &mut Turn, genuine: &Message, versions: &mut Versions) {
+        if matches!(genuine, Message::Vote(vote) if vote.body.ballot != Ballot::GiveUp) {
             show(versions, Seats::ALL, None);
         }
     }

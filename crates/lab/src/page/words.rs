@@ -91,6 +91,8 @@ fn lie(lie: Lie) -> &'static str {
         Lie::SlowSnapshot => "a snapshot by the drop",
         Lie::Echo => "an earlier life's messages",
         Lie::Squat => "offers that come to nothing",
+        Lie::TakeTurns => "knocking in turns",
+        Lie::Filibuster => "proposing nothing but releases",
     }
 }
 

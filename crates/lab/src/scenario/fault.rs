@@ -140,6 +140,10 @@ pub enum Lie {
     Echo,
     /// Sends no inputs, and now and then offers one victim a frame only `frames` ahead.
     Squat,
+    /// Sends no inputs, and knocks only in its turn, so that the gang is never all in touch at once.
+    TakeTurns,
+    /// Votes only for a release, and proposes one whenever it leads a round.
+    Filibuster,
 }
 
 /// What a killed seat finds on its disk when it comes back.

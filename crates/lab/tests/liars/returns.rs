@@ -3,6 +3,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
+use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
@@ -10,7 +11,9 @@ use skidline_lab::trace::Entry;
 use skidline_sync::wire::{Header, Message, Packet, Part, encode};
 use skidline_sync::{Change, Frame, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
 
-use crate::race::{ALONE, FAR, KILL, NEAR, Race, Setting, lie, link_keys, plan, seat, settings};
+use crate::race::{
+    ALONE, FAR, KILL, NEAR, Race, Setting, THREE, lie, link_keys, plan, seat, settings,
+};
 
 /// The liar was waited for until there was a newer snapshot to begin again on, time after time.
 #[test]
@@ -149,6 +152,28 @@ fn a_seat_that_keeps_its_place_with_empty_offers_takes_nobody_elses() {
     let race = Race::run(FAR, 35, 1, &[&squat]);
     race.assert_bystanders_unharmed();
     assert_eq!(race.rulings(Change::Readmit), []);
+}
+
+/// The liar let its window close at three voters only. They would have given way in round 4, but
+/// some liar led a round before that and ended the height, each time: no result.
+#[test]
+fn voters_split_on_a_window_agree_though_every_height_is_cut_short() {
+    let squat = lie("squat", ALONE, "at_s = 1, frames = 8, others = [0, 2]");
+    let filibuster = lie("filibuster", THREE, "at_s = 25");
+    for it in settings().into_iter().filter(|it| it.gang == THREE) {
+        let race = it.survived(0, 32, &[&squat, &filibuster]);
+        assert!(race.report.figures[Figure::ResultWaitMs] < 10_000.0);
+    }
+}
+
+/// The result waited for all of them to have knocked within 2 s, and no window ever closed.
+#[test]
+fn liars_that_knock_in_turns_do_not_put_off_the_result() {
+    for it in settings() {
+        let gang = if it.gang == ALONE { "[1, 4]" } else { THREE };
+        let race = it.survived(0, 5, &[&lie("take_turns", gang, "at_s = 1")]);
+        assert!(race.report.figures[Figure::ResultWaitMs] < 12_000.0);
+    }
 }
 
 /// Its kart drives on without it, and may well cross the line while its window is open.
