@@ -77,7 +77,10 @@ impl<'a> Evidence<'a> {
             .and_then(|it| last_frame(&it.statement))
             .or_else(furthest)
             .unwrap_or(Frame::NEVER);
-        let held_up = scenario.map_or(Seats::NONE, |it| it.named_by(|f| holds_up(f, last_frame)));
+        let began = |index| record.faults.iter().any(|line| line.fault == index && line.on);
+        let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
+        let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
+        let held_up = holding.flat_map(|(_, fault)| fault.seats).collect();
         let ending = history::Ending { held_up, last_frame };
         let history = History::new(&lives, &rulings, unsound, liars, ending);
         let fault_lines = &record.faults;

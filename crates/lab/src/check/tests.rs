@@ -265,19 +265,30 @@ fn promise_3_a_race_that_was_not_finished_ends_where_the_last_seat_stopped() {
     assert!(!miscounts(no_result(overran(paused, LAST - 60, false))));
     assert!(miscounts(no_result(overran(paused, LAST - 61, false))));
     assert!(miscounts(no_result(overran("", LAST - 60, false))));
+    let mut spared = no_result(overran(paused, LAST - 60, false));
+    spared.record.faults.retain(|line| line.fault == 0);
+    assert!(miscounts(spared), "the race ended before its pause was due");
 }
 
 #[test]
 fn promise_3_a_process_cut_short_may_have_foreseen_a_ruling_that_never_came() {
-    let leaves_out = |race: Fixture, seats: &[usize]| {
-        let drop = |race: Fixture, &of| race.edit(1, settled_input(200, of, |_| None));
-        miscounts(seats.iter().fold(race, drop))
+    let leaves_out = |race: Fixture, seats: &[usize], frames: std::ops::RangeInclusive<i32>| {
+        miscounts(race.edit(1, |entry| match entry {
+            Settle { frame, inputs, .. } if frames.contains(&frame.0) => {
+                seats.iter().for_each(|&of| inputs[seat(of)] = None)
+            }
+            _ => {}
+        }))
     };
-    let cut_short = || no_result(Fixture::calm());
-    assert!(!leaves_out(cut_short(), &[5, 6, 7]));
-    assert!(leaves_out(cut_short(), &[4, 5, 6, 7]), "no quorum was left");
-    assert!(leaves_out(Fixture::calm(), &[7]), "it finished");
-    assert!(leaves_out(no_result(rejoined()), &[7]), "it heard of a later ruling");
+    let (cut_short, tail) = (|| no_result(Fixture::calm()), || LAST - 119..=LAST);
+    assert!(!leaves_out(cut_short(), &[5, 6, 7], tail()));
+    assert!(leaves_out(cut_short(), &[4, 5, 6, 7], tail()), "no quorum was left");
+    assert!(leaves_out(cut_short(), &[1], tail()), "it left itself out");
+    assert!(leaves_out(cut_short(), &[7], LAST - 120..=LAST), "it raced on too long");
+    assert!(leaves_out(cut_short(), &[7], LAST - 119..=LAST - 1), "it took the seat back");
+    assert!(leaves_out(Fixture::calm(), &[7], tail()), "it finished");
+    let later = no_result(Fixture::new(GONE, &[(3, LAST, None)]));
+    assert!(leaves_out(later, &[7], tail()), "it heard of a later ruling");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Frame, Hash, PerSeat, Seat, Seats};
 
-use super::{Life, Rulings, quorum};
+use super::{CHECKPOINT, Life, Rulings, quorum};
 use crate::trace::{Entry, Inputs, Outcome};
 
 /// One `settle` line.
@@ -97,14 +97,14 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 /// the end. Those are excused only for counting a seat whose cut they had yet to hear of.
 ///
 /// A process may also race on by seals that leave one ruling possible, and be killed or lose its
-/// quorum before that is ruled. It is excused only for leaving out seats that a quorum could.
+/// quorum before that is ruled. It is excused only for its last lines, if they all [`foresee`] one.
 fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
     let watched = life.restarted && life.inputs().next().is_none();
     let unmissed =
         |frame| ending.held_up.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
     let cut_short = life.end.is_none_or(|(_, end)| end.outcome == Outcome::NoQuorum);
     let (mut strayed, mut unaware, mut known) = (false, false, 0);
-    for entry in life.entries() {
+    for (at, entry) in life.entries().enumerate() {
         match *entry {
             Entry::Ruling(_) => known += 1,
             Entry::Load { .. } => (strayed, unaware) = (false, false),
@@ -112,13 +112,10 @@ fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut 
                 let (counted, counting) = (inputs.present(), rulings.counting(frame));
                 if !strayed && counted != counting {
                     strayed = true;
-                    let as_known = rulings.counting_by(known, frame);
-                    let missed = counted == as_known && (counting - counted).is_empty();
-                    let foresaw = counted != as_known
-                        && (counted - as_known).is_empty()
-                        && counted.len() >= quorum(rulings.members_by(known));
+                    let missed = counted == rulings.counting_by(known, frame)
+                        && (counting - counted).is_empty();
                     unaware = missed && (watched || unmissed(frame))
-                        || foresaw && cut_short && known == life.rulings().count();
+                        || cut_short && foresee(life.seat, life.entries().skip(at), rulings, known);
                 }
                 if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
                     lines.push(Settled { seat: life.seat, frame, inputs, hash });
@@ -127,4 +124,31 @@ fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut 
             _ => {}
         }
     }
+}
+
+/// Whether `rest`, the end of a trace, is that of a seat racing by a suspension yet to be ruled.
+///
+/// It leaves out others, never takes one back, and counts a quorum. It hears of no ruling beyond the
+/// first `known`, and stops within a checkpoint: any longer, and the race went on without that ruling.
+fn foresee<'a>(
+    seat: Seat,
+    mut rest: impl Iterator<Item = &'a Entry>,
+    rulings: &Rulings,
+    known: usize,
+) -> bool {
+    let (mut left_out, mut settled) = (Seats::NONE, 0);
+    let mut fits = |frame, counted: Seats| {
+        let as_known = rulings.counting_by(known, frame);
+        (left_out, settled) = (left_out | (as_known - counted), settled + 1);
+        !left_out.is_empty()
+            && !left_out.contains(seat)
+            && counted == as_known - left_out
+            && counted.len() >= quorum(rulings.members_by(known))
+            && settled <= CHECKPOINT
+    };
+    rest.all(|entry| match *entry {
+        Entry::Settle { frame, ref inputs, .. } => fits(frame, inputs.present()),
+        Entry::Ruling(_) => false,
+        _ => true,
+    })
 }
