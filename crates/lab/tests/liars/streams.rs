@@ -76,10 +76,10 @@ fn a_link_that_only_seems_to_carry_inputs_is_relayed_around() {
 #[test]
 fn so_is_one_that_owes_only_the_inputs_of_an_earlier_term() {
     for it in settings() {
-        let (tease, dropout) = ("at_s = 1, others = [3]", "at_s = 2.4, for_s = 0.5");
-        let pause = "{ kind = 'pause', seats = [3], at_s = 2, for_s = 3 }";
-        let race = it.survived(0, 10, &[&it.lie("tease", tease), &it.lie("yo_yo", dropout), pause]);
-        race.assert_back_by(seat(3), 540);
+        let (tease, dropout) = ("at_s = 2.2, others = [3]", "at_s = 2.4, for_s = 0.5");
+        let kill = "{ kind = 'kill', seats = [3], at_s = 2.1, for_s = 1.2 }";
+        let race = it.survived(0, 10, &[&it.lie("tease", tease), &it.lie("yo_yo", dropout), kill]);
+        race.assert_back_by(seat(3), 340);
     }
 }
 
