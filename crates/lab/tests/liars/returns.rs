@@ -37,6 +37,16 @@ fn an_old_snapshot_served_by_the_drop_is_given_up() {
     }
 }
 
+/// Snapshots got what was left of the uplinks, which was too little to finish one in time.
+#[test]
+fn asking_for_everything_leaves_a_returning_seat_its_share() {
+    for it in settings() {
+        let gang = if it.gang == ALONE { "[1, 4]" } else { THREE };
+        let race = it.survived(262_144, 14, &[&lie("beg", gang, "at_s = 1"), KILL]);
+        race.assert_back_by(seat(3), 750);
+    }
+}
+
 /// Only the liar hears the first life knock. It passes those knocks on among the second life's.
 #[test]
 fn what_an_earlier_life_signed_neither_frames_a_seat_nor_keeps_it_out() {

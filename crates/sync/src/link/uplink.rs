@@ -18,6 +18,8 @@ const RESERVE_RATE: f64 = 8_000.0;
 const RESERVE: f64 = 1_000.0;
 /// Votes can use up the reserve, so bulk gets a datagram this often whatever is left.
 const BULK_EVERY: Duration = Duration::from_millis(500);
+/// What seats that are coming back get of the line, however much others ask to have relayed or resent.
+const RETURNING_SHARE: f64 = 0.15;
 /// When all links are this much slower than usual, the queue is on this side.
 const QUEUEING: Duration = Duration::from_millis(4);
 /// How long after slowing down it takes for the round trips to show it.
@@ -41,6 +43,7 @@ pub struct Uplink {
     line: f64,
     steady: f64,
     reserve: f64,
+    returning: f64,
     updated: Time,
     slowed: Time,
     last_bulk: Time,
@@ -56,6 +59,7 @@ impl Uplink {
             line: 0.0,
             steady: 0.0,
             reserve: 0.0,
+            returning: 0.0,
             updated: now,
             slowed: now,
             last_bulk: now,
@@ -75,6 +79,7 @@ impl Uplink {
         self.line = (self.line + earned).clamp(-3.0 * depth, depth);
         self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, 2.0 * depth);
         self.reserve = (self.reserve + RESERVE_RATE * elapsed).clamp(-RESERVE, RESERVE);
+        self.returning = (self.returning + earned * RETURNING_SHARE).clamp(-RESERVE, RESERVE / 2.0);
     }
 
     /// Pays for a datagram. A `burst` is not part of the steady flow of inputs.
@@ -114,6 +119,17 @@ impl Uplink {
     pub fn for_bulk(&self) -> usize {
         let its_turn = self.reserve >= RESERVE || self.updated - self.last_bulk >= BULK_EVERY;
         self.line.max(if its_turn { RESERVE / 2.0 } else { 0.0 }) as usize
+    }
+
+    /// The same for a seat that is coming back. Its share may overdraw the line, which takes it
+    /// from relaying and resending: liars could otherwise ask for those until its window closed.
+    pub fn for_returning(&self) -> usize {
+        self.for_bulk().max(if self.is_swamped() { 0 } else { self.returning as usize })
+    }
+
+    /// Notes that a seat that is coming back was sent these bytes.
+    pub fn served_returning(&mut self, bytes: usize) {
+        self.returning -= bytes as f64;
     }
 
     /// Notes that something bulky has had its turn.

@@ -85,7 +85,9 @@ impl<G: Game> Session<G> {
                 (*next, *sent) = (*next + 1, now);
             }
         }
-        if !lineup.members().contains(to) || self.uplink.for_bulk() < LEAST_BULK {
+        let returning = lineup.suspended().contains(to);
+        let room = if returning { self.uplink.for_returning() } else { self.uplink.for_bulk() };
+        if !lineup.members().contains(to) || room < LEAST_BULK {
             return;
         }
         let rulings_end = packet.len();
@@ -120,7 +122,7 @@ impl<G: Game> Session<G> {
         owed.snapshot.take_if(|(_, busy)| now - *busy > SERVING);
         while let Some((snapshot, busy)) = &mut owed.snapshot
             && let Some(&id) = owed.pieces.front()
-            && packet.len() + LEAST_BULK / 2 < self.uplink.for_bulk()
+            && packet.len() + LEAST_BULK / 2 < room
         {
             let piece = snapshot
                 .piece(id)
@@ -134,6 +136,9 @@ impl<G: Game> Session<G> {
         self.write_audit(to, packet);
         if packet.len() > rulings_end {
             self.uplink.served_bulk();
+        }
+        if returning {
+            self.uplink.served_returning(packet.len() - rulings_end);
         }
     }
 
