@@ -72,6 +72,7 @@ peer: who supplies the number that this goes by?
 | `beg`, two liars, a restart | They filled the uplinks, and snapshots came last. With 256 KiB the seat was **removed** in 10 of 16, and later in all. | Suspended seats have 15% of the line, which may overdraw it. | 5.4 s (far); 16 s with 1 MiB. |
 | `take_turns`, two liars | The finish wanted a knock from each within 2 s, and no window closed: **no result**, 32 of 32 with two or three. | One knock after the last frame is enough. | A result in 5 s, or 8 s with three. |
 | `squat` by one and `filibuster` by three | Its window closed at three voters only. They give way in round 4, but a liar led before that and proposed a release: **no result**, 16 of 16. Three that only squatted did it in 2 of 16 (far), before a pardon outlasted its height. | Rounds count across releases, and after the last frame nobody waits their turn to move a timeout. | A result in 0.6 s (far). |
+| `echo`, one liar, the only seat never to have dropped out | A readmission was left to such seats, and it ignored the knocks. The return took 11 s to 12 s, and came only because the liar's session then moved to time the seat out. | It is left to them only if they are too many to be all liars. | Back in 0.7 s (far, four races). |
 
 `false_links` broke no promise. Each false link made its receiver ask everyone for whole runs: 544 kbit/s against 399
 (one liar, near). Only its sender is asked now: 404.

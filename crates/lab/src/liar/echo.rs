@@ -61,6 +61,7 @@ impl Cheat for Echo {
         for seat in turn.victims {
             self.hoards[seat].life = turn.forger.log.lineup().terms(seat).first().map(|it| it.life);
         }
+        let heard = parts.len();
         parts.retain(|part| {
             let signer = match part {
                 Part::Gossip(message) => author(message),
@@ -69,6 +70,7 @@ impl Cheat for Echo {
             let victim = signer.filter(|&seat| turn.victims.contains(seat));
             victim.is_none_or(|seat| self.hoards[seat].keep(part))
         });
+        *turn.attempts += (heard - parts.len()) as u64;
     }
 
     fn act(&mut self, turn: &mut Turn) {

@@ -164,9 +164,10 @@ impl Race {
         self.entries(seat).map(count).sum()
     }
 
-    /// The rulings of one kind, as a steady seat saw them.
+    /// The rulings of one kind, as a steady seat saw them, or else an honest one.
     pub fn rulings(&self, kind: Change) -> Vec<(Seat, Frame)> {
-        let witness = self.plan.scenario.steady().iter().next().unwrap();
+        let scenario = &self.plan.scenario;
+        let witness = scenario.steady().iter().chain(scenario.honest()).next().unwrap();
         let of_kind = |entry: &Entry| match entry {
             Entry::Ruling(ruling) if ruling.kind == kind => Some((ruling.seat, ruling.frame)),
             _ => None,

@@ -5,6 +5,7 @@ use std::collections::{HashSet, VecDeque};
 
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
+use skidline_lab::scenario::Lie;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
 use skidline_lab::trace::Entry;
@@ -55,8 +56,24 @@ fn what_an_earlier_life_signed_neither_frames_a_seat_nor_keeps_it_out() {
         let kill = "{ kind = 'kill', seats = [3], at_s = 4.5, for_s = 1 }";
         let deaf = lie("black_hole", ALONE, "at_s = 0.5, for_s = 4.5");
         let echo = it.lie("echo", "at_s = 0, others = [3]");
-        it.survived(0, 12, &[&echo, &deaf, cut, kill]).assert_back_by(seat(3), 660);
+        let race = it.survived(0, 12, &[&echo, &deaf, cut, kill]);
+        race.assert_back_by(seat(3), 660);
+        let echoed = |entry: &Entry| matches!(entry, Entry::Lie { lie: Lie::Echo, attempts } if *attempts >= 10);
+        assert!(race.entries(seat(6)).filter(|entry| echoed(entry)).count() > 10);
     }
+}
+
+/// A readmission was left to those who had never dropped out, and the only one left was the liar.
+#[test]
+fn a_liar_that_alone_has_raced_throughout_cannot_sit_on_a_return() {
+    let pause = |(turn, seat)| {
+        format!("{{ kind = 'pause', seats = [{seat}], at_s = {}, for_s = 0.8 }}", 1 + 2 * turn)
+    };
+    let mut faults = Vec::from_iter([3, 0, 1, 2, 4, 5, 7, 3].into_iter().enumerate().map(pause));
+    faults.push(lie("echo", ALONE, "at_s = 14, others = [3]"));
+    let race = Race::run(NEAR, 20, 1, &Vec::from_iter(faults.iter().map(String::as_str)));
+    race.assert_finished_by_all_honest();
+    race.assert_back_by(seat(3), 1050);
 }
 
 type Script = VecDeque<(Time, Part)>;

@@ -86,10 +86,12 @@ impl<G: Game> Session<G> {
         let racing = lineup.active() & self.in_touch();
         let led = !(racing & self.hearing.court.agreement.participants()).is_empty();
         let in_turn = self.is_active() || racing.is_empty() || led;
-        // Nor does one that has been away know of every penalty, as those who stayed do.
+        // Nor does one that has been away know of every penalty, as those who stayed do. It leaves
+        // the motion to them, if they are too many to be all liars.
         let may_lead = |&seat: &Seat| {
             let witnesses = self.witnesses_of(seat) & racing;
-            led || witnesses.is_empty() || witnesses.contains(self.me)
+            let few = witnesses.len() + lineup.quorum() <= lineup.members().len();
+            led || few || witnesses.contains(self.me)
         };
         let removals = lineup.members().iter().filter_map(|seat| self.removal(seat));
         let readmissions =

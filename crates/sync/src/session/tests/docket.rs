@@ -143,10 +143,11 @@ fn a_peer_that_came_back_later_leaves_a_readmission_to_those_who_stayed() {
         rig
     };
     let wish = Some(readmit(7, 120));
-    assert_eq!(back_at(51).report("1", |_| {}).wish(), wish);
-    assert_eq!(back_at(52).report("1", |_| {}).wish(), None);
+    assert_eq!(back_at(51).report("1234", |_| {}).wish(), wish);
+    assert_eq!(back_at(52).report("1234", |_| {}).wish(), None);
+    assert_eq!(back_at(52).report("123", |_| {}).wish(), wish, "three could all be liars");
     assert_eq!(back_at(52).wish(), wish);
-    assert_eq!(back_at(52).report("1", |_| {}).prevote("1", readmit(7, 120)).wish(), wish);
+    assert_eq!(back_at(52).report("1234", |_| {}).prevote("1", readmit(7, 120)).wish(), wish);
 }
 
 #[test]
