@@ -110,4 +110,5 @@ Wrong guesses:
 | everything from another race of the same keys, or from an earlier run once this one has started | Nothing but knocks is taken, and the restarted seat gets back. The bad signatures can get the liar suspended. |
 | dropping out for good at 20%, 60% or 72% of a race | Last, every time. |
 
-`skidline search`, with its lies swapped for these, `withhold` and `accuse`, ran 1,200 races with no broken promise.
+`skidline search`, with its lies swapped for these, `withhold` and `accuse`, ran 1,200 races with no broken promise,
+and 2,000 more, with `beg` as well, after the last of these fixes.
