@@ -13,6 +13,9 @@ const GRACE: Duration = Duration::from_micros(7_900);
 const SMALL: i64 = 7_200;
 /// The cushion when most inputs come too late for any screen that keeps the input delay.
 const LARGEST: i64 = 31_500;
+/// The cushion when most inputs would miss even that. The lag is theirs in any case, and with too
+/// small a cushion every frame whose inputs come at the edge of a refresh is a stall as well.
+const FARTHEST: i64 = 100_000;
 /// Inputs that are nearly always this early need no cushion.
 const AMPLE: i64 = 42_000;
 /// The most that the cushion changes in a beat, too little to see.
@@ -43,7 +46,11 @@ impl Cushion {
             let mut waits = Vec::from(self.waits.clone());
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
+            // Harder to reach than to stay at, or it would come and go.
+            let far =
+                LARGEST + if self.wanted > LARGEST { 0 } else { GRACE.as_micros() as i64 / 2 };
             self.wanted = match () {
+                () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
                 () if usual > SMALL => long.min(LARGEST),
                 () if long > -AMPLE => SMALL,
                 () => 0,
@@ -141,5 +148,27 @@ impl Screen {
     pub fn next(&self, head: Frame, last: bool) -> Option<(Time, bool)> {
         let &(due, frame) = self.refreshes.front()?;
         Some(if head >= frame || last { (due, false) } else { (due + GRACE, true) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cushion wanted, in milliseconds, after each of these spells. In a spell, most inputs come
+    /// that many milliseconds late, and one in ten a frame later still.
+    fn wanted<const N: usize>(spells: [i64; N]) -> [i64; N] {
+        let mut cushion = Cushion::default();
+        spells.map(|late| {
+            (0..2 * SAMPLES)
+                .for_each(|at| cushion.sample((late + 17 * i64::from(at % 10 == 0)) * 1000));
+            cushion.wanted / 1000
+        })
+    }
+
+    #[test]
+    fn the_cushion_follows_the_inputs_and_past_the_largest_only_when_most_would_miss_it() {
+        assert_eq!(wanted([-50, -40, 7, 20, 35]), [0, 7, 7, 20, 31]);
+        assert_eq!(wanted([36, 32, 31, 200]), [53, 49, 31, 100]);
     }
 }
