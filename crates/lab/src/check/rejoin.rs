@@ -91,15 +91,11 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let struck = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();
     let since = struck.map_or(last.from, |frame| frame.max(last.from));
-    // If it raced again after its last fault, a suspension long after is its line's doing too.
     let over = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
-    let came_back = over.and_then(|frames| frames.into_iter().max()).is_some_and(|over| {
-        let absences = race.rulings.absences(seat);
-        let raced =
-            |pair: &[Absence]| pair[0].until > over && pair[1].from - pair[0].until > CHECKPOINT;
-        last.from - over > 2 * CHECKPOINT && absences.windows(2).any(raced)
-    });
+    let over = over.and_then(|frames| frames.into_iter().max());
+    let came_back =
+        struck.zip(over).is_some_and(|(struck, over)| came_back(race, seat, struck, over));
     let away = away.as_secs_f64();
     if race.rulings.removed().contains(seat) {
         found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
@@ -111,10 +107,24 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     }
 }
 
+/// Whether the seat returned from its faults, which lasted from frame `struck` to `over`, so that
+/// its last suspension is its line's doing.
+///
+/// Either that came long after, or the line had already got it suspended before any fault did.
+fn came_back(race: &Evidence, seat: Seat, struck: Frame, over: Frame) -> bool {
+    let absences = race.rulings.absences(seat);
+    let bad_line = absences.first().is_some_and(|first| first.from + CHECKPOINT < struck);
+    let long_after = absences.last().is_some_and(|last| last.from - over > 2 * CHECKPOINT);
+    let raced = |pair: &[Absence]| pair[1].from - pair[0].until > CHECKPOINT;
+    let mut returns = absences.windows(2).filter(|pair| pair[0].until > over);
+    returns.any(|pair| bad_line || long_after && raced(pair))
+}
+
 /// The newest frame on any screen when a fault switched, as far as clocks can be compared.
 fn shown_by(race: &Evidence, line: &FaultLine) -> Option<Frame> {
     let lives = race.all_lives().filter(|life| race.same_clock(line, life));
-    lives.flat_map(|life| life.shows()).filter(|&(t, _)| t <= line.t).map(|(_, frame)| frame).max()
+    let shown = |life: &Life| life.shows().take_while(|&(t, _)| t <= line.t).last();
+    lives.map(|life| shown(life).map_or(Frame::START, |(_, frame)| frame)).max()
 }
 
 /// Whether nobody outside the fault's seats hears them until their window has surely closed.

@@ -391,6 +391,14 @@ fn promise_4_a_later_suspension_is_excused_only_after_a_real_return() {
     assert!(flagged(&[(3, 100, Some(250)), (3, 1300, None)]), "let back only before the fault");
     assert!(flagged(&[(3, 306, Some(930)), (3, 1100, None)]), "out again soon after the fault");
     assert!(flagged(&[(3, 306, Some(1290)), (3, 1300, None)]), "let back in name only");
+    let bad_line = |from, back| {
+        flagged(
+            &[(3, from, Some(250)), (3, 306, back), (3, 1300, None)]
+                [..2 + usize::from(back.is_some())],
+        )
+    };
+    assert!(!bad_line(100, Some(1290)), "its line had put it out before the fault");
+    assert!(bad_line(200, Some(1290)) && bad_line(100, None));
     let removed = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930)), (3, 1300, None)]);
     breaks(removed, "was removed, though away for only");
 }

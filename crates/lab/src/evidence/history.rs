@@ -96,13 +96,14 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 /// No ruling says so of a restarted process that only ever watched, or of one that dropped out at
 /// the end. Those are excused only for counting a seat whose cut they had yet to hear of.
 ///
-/// A process may also race on by seals that leave one ruling possible, and be killed or lose its
-/// quorum before that is ruled. It is excused only for its last lines, if they all [`foresee`] one.
+/// A process may also race on by seals that leave one ruling possible, and be killed, leave or lose
+/// its quorum before that is ruled. It is excused only for its last lines, if they all [`foresee`] one.
 fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
     let watched = life.restarted && life.inputs().next().is_none();
     let unmissed =
         |frame| ending.held_up.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
-    let cut_short = life.end.is_none_or(|(_, end)| end.outcome == Outcome::NoQuorum);
+    let cut_short =
+        life.end.is_none_or(|(_, end)| matches!(end.outcome, Outcome::NoQuorum | Outcome::Left));
     let (mut strayed, mut unaware, mut known) = (false, false, 0);
     for (at, entry) in life.entries().enumerate() {
         match *entry {
