@@ -3,8 +3,6 @@
 //! Lateness is counted in frames of the race clock. That clock stops a fixed lead past the slowest
 //! stream, so a seat that is only waiting on someone else never looks late.
 
-use std::ops::RangeInclusive;
-
 use super::lineup::Lineup;
 use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
@@ -23,12 +21,10 @@ const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
 
 /// A stall this long, on one seat's account, is an offence.
 const OFFENCE: i32 = 3;
-/// A seat that is usually more than `FAR` overdue is on a long link. That puts screens behind but
-/// doesn't stall them, so as many frames as it usually costs, within this range, are no offence.
-const MERELY_FAR: RangeInclusive<i32> = 2..=5;
+/// A seat that is usually more than `FAR` overdue is on a long link. Screens make up for this many
+/// frames of that with their cushion, so they don't count toward an offence.
+const MERELY_FAR: i32 = 2;
 const FAR: f32 = 0.6;
-/// A seat may learn of its admission a little late. In its first frames, only being nearly lost offends.
-const SETTLING_IN: i32 = 20;
 /// A seat that stays late offends again this often.
 const REOFFEND: i32 = FRAMES_PER_SECOND / 2;
 /// One offence is forgiven in this many beats.
@@ -39,8 +35,8 @@ const NUISANCE: i32 = 3 * FORGIVEN;
 struct Watch {
     /// Refreshes that its missing input has cost; zero or less if it is in time.
     overdue: i32,
-    /// The next frame that it owes, counted from the first that it races in this term.
-    raced: i32,
+    /// It has yet to sign frame 0. Nobody sees a stall in the countdown.
+    counting_down: bool,
     beats_offending: i32,
     /// How overdue it is in most beats.
     usual: f32,
@@ -49,19 +45,6 @@ struct Watch {
     beats_seconded: i32,
     /// Offences, in beats still needed to forgive them.
     record: i32,
-}
-
-impl Watch {
-    /// How overdue it must be to offend.
-    fn offence(&self) -> i32 {
-        match self.raced {
-            // Nobody sees the countdown.
-            ..0 => i32::MAX,
-            0..SETTLING_IN => NEARLY_LOST,
-            _ if self.usual > FAR => OFFENCE + (self.usual.ceil() as i32).max(*MERELY_FAR.start()),
-            _ => OFFENCE,
-        }
-    }
 }
 
 #[derive(Debug, Default)]
@@ -81,8 +64,7 @@ impl Lateness {
             let owed = lineup.latest(seat).filter(|term| !term.cut);
             let owed = owed.is_some_and(|term| (term.from..term.until).contains(&next));
             self.seats[seat].overdue = if owed { needed - held[seat] } else { 0 };
-            let began = lineup.latest(seat).map_or(Frame(0), |term| term.from.max(Frame(0)));
-            self.seats[seat].raced = next - began;
+            self.seats[seat].counting_down = next < Frame(0);
         }
     }
 
@@ -97,14 +79,16 @@ impl Lateness {
             watch.beats_lagging = count(watch.beats_lagging, watch.overdue >= COMPLAIN);
             watch.beats_lost = count(watch.beats_lost, watch.overdue >= LOST);
             watch.beats_seconded = count(watch.beats_seconded, seconded.contains(seat));
-            watch.usual += (watch.overdue.clamp(0, *MERELY_FAR.end()) as f32 - watch.usual) / 16.0;
-            watch.beats_offending = count(watch.beats_offending, watch.overdue >= watch.offence());
-            let offends = blameable && watch.beats_offending % REOFFEND == 1;
+            watch.usual += (watch.overdue.clamp(0, MERELY_FAR) as f32 - watch.usual) / 16.0;
+            let offence = OFFENCE + if watch.usual > FAR { MERELY_FAR } else { 0 };
+            watch.beats_offending = count(watch.beats_offending, watch.overdue >= offence);
+            let offends =
+                blameable && !watch.counting_down && watch.beats_offending % REOFFEND == 1;
             let change = if offends { FORGIVEN } else { -1 };
             watch.record = (watch.record + change).clamp(0, NUISANCE + FORGIVEN);
         }
-        let offenders = lineup.members().filter(|seat| self.seats[seat].record > FORGIVEN);
-        self.all_offend = offenders.len() + lineup.quorum() > lineup.members().len();
+        let offenders = lineup.active().filter(|seat| self.seats[seat].record > FORGIVEN);
+        self.all_offend = 2 * offenders.len() >= lineup.members().len();
     }
 
     /// Notes a release. Those it frees had stopped signing, and look late until their next inputs

@@ -91,10 +91,8 @@ fn a_fourth_offence_makes_a_nuisance_unless_many_were_late_at_once() {
     assert_eq!(found, ["", "567", ""].map(seats));
 
     let mut watcher = Watcher::new();
-    watcher.pass(90, "7", 8, "");
-    assert_eq!(watcher.pass(0, "", 0, "").complaints(), Seats::NONE);
-    watcher.pass(1, "7", 8, "");
-    assert_eq!(watcher.pass(0, "", 0, "").complaints(), seats("7"));
+    assert_eq!(watcher.pass(90, "7", 5, "").complaints(), Seats::NONE);
+    assert_eq!(watcher.pass(1, "7", 5, "").complaints(), seats("7"));
 }
 
 #[test]
@@ -110,7 +108,7 @@ fn nobody_is_a_nuisance_while_half_of_the_seats_have_a_record() {
 }
 
 #[test]
-fn the_countdown_is_no_offence_and_in_its_first_frames_a_seat_must_be_nearly_lost() {
+fn the_countdown_is_no_offence() {
     let nuisance = |held: i32, overdue| {
         let Watcher { mut lateness, field } = Watcher::new();
         for late in [overdue, 0].repeat(4) {
@@ -123,8 +121,7 @@ fn the_countdown_is_no_offence_and_in_its_first_frames_a_seat_must_be_nearly_los
         }
         !lateness.complaints().is_empty()
     };
-    assert_eq!([nuisance(-2, 30), nuisance(-1, 9), nuisance(-1, 10)], [false, false, true]);
-    assert_eq!([nuisance(18, 9), nuisance(19, 9)], [false, true]);
+    assert_eq!([nuisance(-2, 30), nuisance(-1, 3)], [false, true]);
 }
 
 #[test]
@@ -143,20 +140,17 @@ fn a_laggard_has_been_complained_of_for_half_a_second() {
 }
 
 #[test]
-fn a_seat_that_is_usually_late_is_merely_far_and_gets_two_to_five_frames_more() {
-    let nuisance = |beats_late, usually: i32, stall| {
+fn a_seat_that_is_usually_late_is_merely_far_and_gets_two_frames_more() {
+    let nuisance = |beats_late, stall| {
         let mut watcher = Watcher::new();
-        (1..usually).for_each(|by| _ = watcher.pass(40, "7", by, ""));
         for _ in 0..4 {
-            watcher.pass(if usually > 2 { 0 } else { 60 }, "", 0, "");
-            watcher.pass(beats_late, "7", usually, "");
+            watcher.pass(60, "", 0, "");
+            watcher.pass(beats_late, "7", 2, "");
             watcher.pass(1, "7", stall, "");
         }
-        !watcher.pass(0, "", 0, "").complaints().is_empty()
+        !watcher.lateness.complaints().is_empty()
     };
-    assert!(nuisance(3, 2, 3) && !nuisance(5, 2, 4) && nuisance(5, 2, 5));
-    assert!(!nuisance(40, 3, 6) && nuisance(40, 3, 7));
-    assert!(!nuisance(40, 6, 7) && nuisance(40, 6, 8));
+    assert!(nuisance(4, 3) && !nuisance(5, 4) && nuisance(5, 5));
 }
 
 #[test]
