@@ -83,10 +83,11 @@ class Log:
         seat = fields["seat"]
         if seat in self.members:
             self.members.remove(seat)
-            self.removals.append((fields["frame"], seat))
-            self.told.append(("remove", seat, fields["frame"]))
+            frame = fields["frame"]
             if term := self.uncut(seat):
-                term.until = max(term.first, fields["frame"])
+                frame = term.until = max(term.first, frame)
+            self.removals.append((frame, seat))
+            self.told.append(("remove", seat, frame))
 
     def _end(self, outcome):
         self.outcome = outcome

@@ -264,6 +264,8 @@ impl Post {
             0 if first_hand => Duration::ZERO,
             0 => answer_due + 3 * FRAME,
             sends if sends <= repeats && first_hand && pressing => FRAME * 3 / 4,
+            // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.
+            ..12 if self.own && matches!(self.topic, Topic::Stance { .. }) => answer_due / 2,
             sends => answer_due * (1 + sends.min(12) / 4),
         };
         now - since >= wait

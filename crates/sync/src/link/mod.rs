@@ -66,6 +66,8 @@ pub struct Link {
     pub backlog_paid: Time,
     pub margin: Margin,
     pub passed: PerSeat<Passed>,
+    /// For each stream with a gap at the far end, the frame to send next.
+    pub refill: PerSeat<Frame>,
 }
 
 /// How much of one stream has been sent over a link.
@@ -136,6 +138,7 @@ impl Link {
             backlog_paid: Time::default(),
             margin: Margin::default(),
             passed: PerSeat::default(),
+            refill: PerSeat::default(),
         }
     }
 

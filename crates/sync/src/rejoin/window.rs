@@ -54,13 +54,15 @@ impl Windows {
     }
 
     /// Lets time pass. Time without a quorum must be left out: nobody could have come back in it.
-    pub fn pass(&mut self, elapsed: Duration, suspended: Seats) {
+    ///
+    /// Nobody can catch up with a race that is standing still, so loading is timed only while it is `moving`.
+    pub fn pass(&mut self, elapsed: Duration, suspended: Seats, moving: bool) {
         for seat in Seats::ALL {
             let window = &mut self.seats[seat];
             window.silent += elapsed;
             if suspended.contains(seat) {
                 window.out += elapsed;
-                window.loading += elapsed;
+                window.loading += elapsed * u32::from(moving);
                 window.expired |= window.silent > self.length + TRANSIT
                     || window.loading > self.length + LOADING + window.penalty;
             }
@@ -87,7 +89,6 @@ impl Windows {
 
     /// The seat has knocked after the last frame, when being in touch is all that is asked of it.
     pub fn heard_at_finish(&mut self, seat: Seat) {
-        self.heard_offer(seat);
         self.seats[seat].at_finish = true;
     }
 

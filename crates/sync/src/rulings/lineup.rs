@@ -119,11 +119,13 @@ impl Lineup {
             }
             Ruling::Remove { seat, frame, .. } if self.members.contains(seat) => {
                 self.members.remove(seat);
-                self.removals.push((frame, seat));
+                let mut gone = frame;
                 if let Some(term) = self.terms[seat].last_mut().filter(|term| !term.cut) {
-                    term.until = frame.max(term.from);
+                    gone = frame.max(term.from);
+                    term.until = gone;
                     self.news.push((frame, height + 1));
                 }
+                self.removals.push((gone, seat));
             }
             _ => {}
         }

@@ -7,7 +7,7 @@ use crate::inputs::frontier;
 use crate::result::final_ranking;
 use crate::rulings::Ruling;
 use crate::rulings::agreement::Opinion;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, Seat, Seats, Why};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, Seats, Why};
 
 /// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
 const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
@@ -86,16 +86,8 @@ impl<G: Game> Session<G> {
         let racing = lineup.active() & self.in_touch();
         let led = !(racing & self.hearing.court.agreement.participants()).is_empty();
         let in_turn = self.is_active() || racing.is_empty() || led;
-        // Nor does one that has been away know of every penalty, as those who stayed do. It leaves
-        // the motion to them, if they are too many to be all liars.
-        let may_lead = |&seat: &Seat| {
-            let witnesses = self.witnesses_of(seat) & racing;
-            let few = witnesses.len() + lineup.quorum() <= lineup.members().len();
-            led || few || witnesses.contains(self.me)
-        };
         let removals = lineup.members().iter().filter_map(|seat| self.removal(seat));
-        let readmissions =
-            lineup.suspended().iter().filter(may_lead).filter_map(|seat| self.readmission(seat));
+        let readmissions = lineup.suspended().iter().filter_map(|seat| self.readmission(seat));
         // These bind their voters. One whose motions keep failing waits until the rest will answer,
         // but seconds another's: or each would take its turn alone, and fail, for ever.
         let free = |motion: &Ruling| {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Session;
+use crate::link::Link;
 use crate::link::gossip::Message;
 use crate::link::packet::Need;
 use crate::rejoin::knock::Farewell;
@@ -151,7 +152,8 @@ impl<G: Game> Session<G> {
         self.finale.out_of_touch = Duration::ZERO;
         self.finale.fruitless += elapsed;
         if self.log.started() {
-            self.windows.pass(elapsed, self.log.lineup().suspended());
+            let moving = !self.timeline.is_over() && !self.screen.is_stalled();
+            self.windows.pass(elapsed, self.log.lineup().suspended(), moving);
             // In a stall a racing seat signs nothing, and that must not use up its window.
             let present = self.heard() & self.log.lineup().active();
             for link in self.links.iter().filter(|link| present.contains(link.seat)) {
@@ -173,13 +175,17 @@ impl<G: Game> Session<G> {
         self.say_farewell();
         self.endorse();
         let ending = self.find_ending();
-        // If the seats that are out of touch make a quorum, they may have ruled otherwise.
-        let others_can_rule =
-            || (self.log.lineup().members() - self.in_touch()).len() >= self.log.quorum();
-        if ending == Some(Ending::NoQuorum) && !others_can_rule() {
+        if ending == Some(Ending::NoQuorum) && !self.others_can_rule() {
             self.report_foregone();
         }
         self.finale.ended = ending.map(|ending| (ending, now));
+    }
+
+    /// Whether there is a quorum that this peer is cut off from, in either direction.
+    fn others_can_rule(&self) -> bool {
+        let hears_me = |link: &Link| link.report().is_some_and(|its| its.heard.contains(self.me));
+        let near = (self.heard() & self.links.seats(hears_me)).with(self.me);
+        (self.log.lineup().members() - near).len() >= self.log.quorum()
     }
 
     fn say_farewell(&mut self) {

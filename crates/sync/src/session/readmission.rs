@@ -110,7 +110,7 @@ impl<G: Game> Session<G> {
     }
 
     pub(super) fn readmission(&self, seat: Seat) -> Option<Ruling> {
-        let knock = self.knock_of(seat).filter(|_| self.windows.has_served_penalty(seat))?;
+        let knock = self.knock_of(seat).filter(|_| !self.is_kept_out(seat))?;
         let frame = knock.from.filter(|&frame| self.may_readmit(seat, frame))?;
         Some(Ruling::Readmit { seat, life: knock.life, frame })
     }
@@ -125,10 +125,16 @@ impl<G: Game> Session<G> {
             && self.can_promise(frame)
     }
 
-    /// The seats that have raced without a break since before `seat` was first suspended.
-    pub(super) fn witnesses_of(&self, seat: Seat) -> Seats {
-        let lineup = self.log.lineup();
-        let since = lineup.terms(seat).first().map_or(Frame(0), |term| term.until);
-        lineup.active().filter(|it| lineup.latest(it).is_some_and(|term| term.from <= since))
+    /// The suspended seats that are serving a penalty, by this peer's own count.
+    pub(super) fn keeping_out(&self) -> Seats {
+        self.log.lineup().suspended().filter(|seat| !self.windows.has_served_penalty(seat))
+    }
+
+    /// Whether it is too soon to move for the seat's return. Peers count penalties differently, and
+    /// a motion that fails holds everyone up. So the word of half of the members will do too.
+    fn is_kept_out(&self, seat: Seat) -> bool {
+        let members = self.log.lineup().members();
+        let objects = |by| self.fresh_report(by).is_some_and(|its| its.late.contains(seat));
+        self.keeping_out().contains(seat) || 2 * members.filter(objects).len() >= members.len()
     }
 }

@@ -15,8 +15,7 @@ use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, 
 const OFFER_WAIT: Duration = Duration::from_millis(1500);
 /// Frames after a checkpoint by which it has its certificate, if it is going to get one.
 const CERTIFIED_BY: i32 = 30;
-/// The same for the vote of a racing seat, which a ruling or a bad link can hold up.
-const VOTED_BY: i32 = 90;
+
 /// A repair fetches a snapshot up to this size. A bigger one would not come before the next
 /// checkpoint, so the peer goes back to its own last certified one and plays forward again. So
 /// does one whose fetch is taking too long.
@@ -158,11 +157,12 @@ impl<G: Game> Session<G> {
     fn divergence(&self) -> Option<Frame> {
         let own = self.shelf.latest();
         let uncertified = own.filter(|own| {
-            // A vote that is still on its way may be on this peer's side.
-            let all_in =
-                (self.log.lineup().active() - self.checkpoints.voters_at(own.frame)).is_empty();
+            // A vote that a ruling or a bad link is holding up may be on this peer's side.
+            let awaited = self.log.lineup().active() - self.checkpoints.voters_at(own.frame);
+            let late = i32::from(self.config.checkpoint_interval) * 3 / 4;
             self.checkpoints.certificate(own.frame).is_none()
-                && self.clock.frame() - own.frame > if all_in { CERTIFIED_BY } else { VOTED_BY }
+                && self.clock.frame() - own.frame
+                    > if awaited.is_empty() { CERTIFIED_BY } else { late }
         });
         if let Some(own) =
             uncertified.filter(|own| self.checkpoints.outvoted(own, self.log.lineup()))

@@ -25,8 +25,9 @@ const DIGEST_BEATS: u32 = 20;
 /// Whether a run that has gone over a link `sent` times, with no acknowledgement yet, goes again.
 ///
 /// It is most of a datagram, and has nearly always arrived: an acknowledgement takes many frames.
-fn repeats_run(sent: u32, care: Care) -> bool {
+fn repeats_run(sent: u32, care: Care, line_is_full: bool) -> bool {
     match care {
+        _ if line_is_full => sent < 2 || sent.is_multiple_of(4),
         Care::Light => sent < 2 || sent.is_multiple_of(2),
         Care::Plain | Care::Double => sent < 4 || sent.is_multiple_of(3),
     }
@@ -120,7 +121,7 @@ impl<G: Game> Session<G> {
     }
 
     /// What `seat` last reported, unless that is too long ago to go by.
-    fn fresh_report(&self, seat: Seat) -> Option<Report> {
+    pub(super) fn fresh_report(&self, seat: Seat) -> Option<Report> {
         self.links.get(seat).filter(|link| link.in_touch(self.now.session))?.report().copied()
     }
 
@@ -155,7 +156,7 @@ impl<G: Game> Session<G> {
             care: Care::Plain,
             height,
             need,
-            late: self.lateness.complaints(),
+            late: self.lateness.complaints() | self.keeping_out(),
             relays: Relays::default(),
             unanchored: Seats::NONE,
             heard: self.heard(),
@@ -194,8 +195,9 @@ impl<G: Game> Session<G> {
         let report = Report { transit: link.transit(now), care, unanchored, ..report };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
         let own = self.newest_input(self.me, to, true);
-        let calm = asked == Care::Light
-            && (report.late | report.relays.needed | report.unanchored).is_empty();
+        let late = report.late - self.log.lineup().suspended();
+        let calm =
+            asked == Care::Light && (late | report.relays.needed | report.unanchored).is_empty();
         let turn = self.beats.wrapping_add(to.index() as u32);
         if own.is_none() || !calm || turn.is_multiple_of(2) {
             packet.push(&Part::Report(report));
@@ -210,8 +212,11 @@ impl<G: Game> Session<G> {
         for (count, seat) in in_turn.enumerate() {
             let affordable = count < RELAY_SHARE || self.uplink.allows_standby();
             // Without the inputs that this peer's seal names, the ruling would leave it out.
-            let sealed_on = self.hearing.court.own_seal().is_some()
-                && self.hearing.court.seals.accused().contains(seat);
+            let sealed_on = self.hearing.court.own_seal().is_some_and(|seal| {
+                let lacks = |its: Report| its.held.of(seat) < seal.holds[seat];
+                self.hearing.court.seals.accused().contains(seat)
+                    && self.fresh_report(to).is_some_and(lacks)
+            });
             if (sealed_on || affordable && packet.len() < self.uplink.for_relaying())
                 && let Some(part) = self.newest_input(seat, to, true)
             {
@@ -231,7 +236,7 @@ impl<G: Game> Session<G> {
         }
         self.board.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.
-        if asked == Care::Light || !report.late.is_empty() {
+        if asked == Care::Light || !late.is_empty() {
             self.write_gossip(to, packet, self.uplink.for_riding_along());
         }
     }
@@ -259,11 +264,25 @@ impl<G: Game> Session<G> {
             return None;
         }
         let claim = stream.claim_for(stream.held(), self.log.lineup())?;
+        // To a peer that is stalled on a gap, the newest is no use, and its backlog may wait long on a
+        // full line. So it gets the claims from there on in turn, at the same cost.
+        let stalled_at = theirs
+            .filter(|its| its.late.contains(seat) && self.log.lineup().active().contains(to))
+            .map(|its| its.held.of(seat) + 1);
+        if let Some(gap) = stalled_at.filter(|&gap| gap < claim.first()) {
+            let next = Some(link.refill[seat]).filter(|next| (gap..=stream.held()).contains(next));
+            if let Some(older) = stream.claim_for(next.unwrap_or(gap), self.log.lineup()) {
+                link.refill[seat] = older.last() + 1;
+                return Some(Part::Inputs(older.clone()));
+            }
+        }
         let (signed, passed) = (claim.run.body.last, &mut link.passed[seat]);
         let sent = if passed.run == signed { passed.repeats } else { 0 };
         *passed = Passed { run: signed, repeats: sent + u32::from(first) };
         let whole = theirs.is_none_or(|its| {
-            let lacks = its.held.of(seat) < signed && first && repeats_run(sent, its.care);
+            let lacks = its.held.of(seat) < signed
+                && first
+                && repeats_run(sent, its.care, self.uplink.is_overdrawn());
             lacks || its.unanchored.contains(seat)
         });
         Some(match claim.same.filter(|_| !whole) {

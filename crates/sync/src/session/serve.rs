@@ -119,7 +119,9 @@ impl<G: Game> Session<G> {
                 *paid = now.max(*paid) + BACKLOG_BYTE * (packet.len() - before) as u32;
             }
         }
-        owed.snapshot.take_if(|(_, busy)| now - *busy > SERVING);
+        if owed.snapshot.take_if(|(_, busy)| now - *busy > SERVING).is_some() {
+            owed.pieces.clear();
+        }
         while let Some((snapshot, busy)) = &mut owed.snapshot
             && let Some(&id) = owed.pieces.front()
             && packet.len() + LEAST_BULK / 2 < room

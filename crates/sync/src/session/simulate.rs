@@ -64,10 +64,12 @@ impl<G: Game> Session<G> {
     /// The last frame that may be settled: one whose inputs are all here, short of any seal or promise.
     fn settling_frontier(&self) -> Frame {
         let (court, lineup) = (&self.hearing.court, self.racing_lineup());
-        let sealed = court
-            .own_seal()
-            .filter(|_| self.foregone.is_none())
-            .map_or(Frame::NEVER, |seal| frontier(&seal.holds, Seats::ALL, lineup));
+        // A foregone ruling lifts the seal only so far: checkpoints wait for it, and few are kept.
+        let beyond =
+            if self.foregone.is_some() { self.config.checkpoint_interval.into() } else { 0 };
+        let sealed = court.own_seal().map_or(Frame::NEVER, |seal| {
+            frontier(&seal.holds, Seats::ALL, self.log.lineup()) + beyond
+        });
         // Inputs that were forgotten for a snapshot are not there to be settled.
         let settled = self.timeline.settled();
         if Seats::ALL.iter().any(|seat| self.streams.0[seat].oldest() > settled + 1) {

@@ -181,16 +181,16 @@ fn suspended(times: &[bool]) -> Windows {
 #[test]
 fn the_window_runs_from_the_last_input_and_stays_shut() {
     let mut windows = suspended(&[]);
-    windows.pass(ms(60_000), Seats::NONE);
+    windows.pass(ms(60_000), Seats::NONE, true);
     assert!(!windows.expired(seat(7)));
     windows.heard_input(seat(7));
-    windows.pass(ms(800), Seats::NONE);
+    windows.pass(ms(800), Seats::NONE, true);
     windows.suspend(seat(7), false);
-    windows.pass(ms(10_000), seats("7"));
+    windows.pass(ms(10_000), seats("7"), true);
     assert!(!windows.expired(seat(7)) && !windows.is_back_in_touch(seat(7)));
-    windows.pass(MICROSECOND, seats("7"));
+    windows.pass(MICROSECOND, seats("7"), true);
     windows.heard_knock(seat(7));
-    windows.pass(MICROSECOND, seats("7"));
+    windows.pass(MICROSECOND, seats("7"), true);
     assert!(windows.expired(seat(7)));
     assert!(!windows.is_back_in_touch(seat(7)));
 }
@@ -198,12 +198,12 @@ fn the_window_runs_from_the_last_input_and_stays_shut() {
 #[test]
 fn only_a_seat_that_is_knocking_can_be_pardoned() {
     let mut windows = suspended(&[false]);
-    windows.pass(ms(40_000), seats("7"));
+    windows.pass(ms(40_000), seats("7"), true);
     windows.pardon(seat(7), 4);
     assert!(windows.expired(seat(7)));
     windows.heard_knock(seat(7));
     windows.pardon(seat(7), 4);
-    windows.pass(ms(1000), seats("7"));
+    windows.pass(ms(1000), seats("7"), true);
     assert!(!windows.expired(seat(7)) && windows.is_back_in_touch(seat(7)));
 }
 
@@ -214,12 +214,12 @@ fn knocking_holds_the_window_open_only_so_long() {
         for _ in 0..seconds / 2 {
             assert!(!windows.is_back_in_touch(seat(7)));
             windows.heard_knock(seat(7));
-            windows.pass(ms(1999), seats("7"));
+            windows.pass(ms(1999), seats("7"), true);
             assert!(windows.is_back_in_touch(seat(7)));
-            windows.pass(ms(1), seats("7"));
+            windows.pass(ms(1), seats("7"), true);
         }
         assert!(!windows.expired(seat(7)));
-        windows.pass(MICROSECOND, seats("7"));
+        windows.pass(MICROSECOND, seats("7"), true);
         assert!(windows.expired(seat(7)));
     }
 }
@@ -231,11 +231,23 @@ fn a_nuisance_or_a_fifth_dropout_sits_out_a_penalty_that_doubles() {
         (0..).step_by(100).take(999).find(|_| {
             let served = windows.has_served_penalty(seat(7));
             windows.heard_knock(seat(7));
-            windows.pass(ms(100), seats("7"));
+            windows.pass(ms(100), seats("7"), true);
             served
         })
     };
     assert_eq!([1, 2, 3, 6].map(|n| penalty(&vec![true; n]).unwrap()), [4000, 8000, 16000, 64000]);
     assert_eq!([4, 5, 6].map(|n| penalty(&vec![false; n]).unwrap()), [0, 500, 1000]);
     assert_eq!(penalty(&[true, false]), Some(0));
+}
+
+#[test]
+fn loading_is_not_timed_while_the_race_stands_still() {
+    let mut windows = suspended(&[false]);
+    for _ in 0..9 {
+        windows.heard_knock(seat(7));
+        windows.pass(ms(10_000), seats("7"), false);
+    }
+    assert!(!windows.expired(seat(7)));
+    windows.pass(ms(1000), seats("7"), false);
+    assert!(windows.expired(seat(7)), "silence still is");
 }

@@ -135,19 +135,17 @@ fn a_suspended_peer_leaves_the_first_vote_to_those_who_race() {
 }
 
 #[test]
-fn a_peer_that_came_back_later_leaves_a_readmission_to_those_who_stayed() {
-    let back_at = |frame| {
-        let mut rig = Rig::racing(10);
-        rig.rule(suspend("0", 10)).rule(readmit(0, frame)).rule(suspend("7", 50)).race_to(100);
-        rig.knock("7", Some(120));
+fn a_readmission_waits_while_half_of_the_members_are_keeping_the_seat_out() {
+    let objected = |by| {
+        let mut rig = suspended_with("7", 120);
+        rig.report(by, |its| its.late = seats("7"));
         rig
     };
     let wish = Some(readmit(7, 120));
-    assert_eq!(back_at(51).report("1234", |_| {}).wish(), wish);
-    assert_eq!(back_at(52).report("1234", |_| {}).wish(), None);
-    assert_eq!(back_at(52).report("123", |_| {}).wish(), wish, "three could all be liars");
-    assert_eq!(back_at(52).wish(), wish);
-    assert_eq!(back_at(52).report("1234", |_| {}).prevote("1", readmit(7, 120)).wish(), wish);
+    assert_eq!(objected("123").wish(), wish, "three could all be liars");
+    assert_eq!(objected("1234").wish(), None);
+    assert!(objected("1234").accepts(readmit(7, 120)));
+    assert_eq!(objected("1234").pass(ms(500)).wish(), wish, "they are out of touch");
 }
 
 #[test]
@@ -307,7 +305,7 @@ fn a_seat_that_leaves_after_the_finish_is_not_removed() {
 fn a_seat_that_keeps_offering_a_frame_is_not_timed_out_for_loading() {
     for (from, expired) in [(None, true), (Some(120), false)] {
         let mut rig = without_7();
-        (0..4).for_each(|_| rig.knock("7", from).session.windows.pass(ms(9000), seats("7")));
+        (0..4).for_each(|_| rig.knock("7", from).session.windows.pass(ms(9000), seats("7"), true));
         assert_eq!(rig.session.windows.expired(seat(7)), expired);
     }
 }

@@ -193,7 +193,7 @@ impl Rig {
 
     /// Closes the rejoin window of these suspended seats.
     fn time_out(&mut self, of: &str) -> &mut Rig {
-        self.session.windows.pass(ms(11_000), seats(of));
+        self.session.windows.pass(ms(11_000), seats(of), true);
         self
     }
 

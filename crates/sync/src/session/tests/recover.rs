@@ -403,3 +403,22 @@ fn the_votes_of_an_offered_certificate_are_passed_on() {
     let certificate = rig.field.certificate("12345", offered.checkpoint);
     assert!(certificate.votes().all(|vote| rig.session.board.has(&Message::Checkpoint(vote).id())));
 }
+
+#[test]
+fn an_outvoted_peer_repairs_at_the_shortest_interval_too() {
+    let mut setup = Setup::new(roster("field"), key(seat(0)), life(seat(0)));
+    setup.config.checkpoint_interval = 60;
+    let session = Session::new(Diary::of(FINISH as usize + 1), setup, Time(0)).unwrap();
+    let mut rig = Rig { session, field: Field::lobby(), now: Time(0), stamp: 0 };
+    rig.rule(start("01234567", rig.session.setup));
+    // Seats 5 to 7 race and never vote.
+    let repaired = (1..600).any(|frame| {
+        rig.race_to(frame);
+        if frame % 60 == 0 {
+            let rival = rig.rival(frame);
+            rig.vouch("1234", rival);
+        }
+        !rig.loads().is_empty()
+    });
+    assert!(repaired);
+}

@@ -169,14 +169,20 @@ fn the_shortcut_is_not_taken_by_a_peer_that_knows_of_a_cheat() {
 
 #[test]
 fn a_race_that_ends_without_a_quorum_tells_of_a_foregone_cut_only_if_no_other_can_be_ruled() {
-    let told = |in_touch| {
+    let told = |(in_touch, hears)| {
         let mut rig = past_a_foregone_cut();
-        rig.pass(ms(31_000)).report(in_touch, |_| {}).session.keep_time();
+        rig.pass(ms(31_000)).report(in_touch, |its| its.heard = seats(hears)).session.keep_time();
         rig.session.conclude();
         assert_eq!(rig.session.ending(), Some(&crate::Ending::NoQuorum));
         ruled(&rig)
     };
-    assert_eq!(["123", "12"].map(told), [vec![(7, Change::Suspend, 101)], vec![]]);
+    let told = [("123", "0"), ("12", "0"), ("123", "")].map(told);
+    assert_eq!(told, [vec![(7, Change::Suspend, 101)], vec![], vec![]]);
+}
+
+#[test]
+fn a_foregone_suspension_lifts_the_seal_by_one_interval() {
+    assert_eq!(past_a_foregone_cut().hold("0123456", 300).clock_at(300).catch_up(), 220);
 }
 
 #[test]

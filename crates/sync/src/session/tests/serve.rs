@@ -81,3 +81,12 @@ fn pieces_that_a_peer_has_given_up_waiting_for_are_not_sent() {
     };
     assert_eq!([200, 201].map(owed), [2, 1]);
 }
+
+#[test]
+fn pieces_are_not_owed_once_their_snapshot_is_dropped() {
+    let mut rig = Rig::racing(120);
+    rig.send(1, Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }]));
+    rig.pass(ms(3000)).served(|_| {});
+    let owed = &rig.session.links.get(seat(1)).unwrap().owed;
+    assert!(owed.snapshot.is_none() && owed.pieces.is_empty());
+}
