@@ -3,6 +3,8 @@
 //! Lateness is counted in frames of the race clock. That clock stops a fixed lead past the slowest
 //! stream, so a seat that is only waiting on someone else never looks late.
 
+use std::ops::RangeInclusive;
+
 use super::lineup::Lineup;
 use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
@@ -21,9 +23,12 @@ const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
 
 /// A stall this long, on one seat's account, is an offence.
 const OFFENCE: i32 = 3;
-/// A seat that is usually more than `FAR` overdue is on a long link. Screens make up for this many
-/// frames of that with their cushion, so they don't count toward an offence.
-const MERELY_FAR: i32 = 2;
+/// A seat that is usually more than `FAR` overdue is on a long link. Screens make up for that with
+/// their cushion, so the frames that it usually costs, within this range, are no offence.
+///
+/// Whatever is complained of must offend. Otherwise a seat could be seconded for good and a
+/// nuisance to one peer only, who would keep sealing alone.
+const MERELY_FAR: RangeInclusive<i32> = 2..=COMPLAIN - OFFENCE;
 const FAR: f32 = 0.6;
 /// A seat that stays late offends again this often.
 const REOFFEND: i32 = FRAMES_PER_SECOND / 2;
@@ -79,8 +84,9 @@ impl Lateness {
             watch.beats_lagging = count(watch.beats_lagging, watch.overdue >= COMPLAIN);
             watch.beats_lost = count(watch.beats_lost, watch.overdue >= LOST);
             watch.beats_seconded = count(watch.beats_seconded, seconded.contains(seat));
-            watch.usual += (watch.overdue.clamp(0, MERELY_FAR) as f32 - watch.usual) / 16.0;
-            let offence = OFFENCE + if watch.usual > FAR { MERELY_FAR } else { 0 };
+            watch.usual += (watch.overdue.clamp(0, *MERELY_FAR.end()) as f32 - watch.usual) / 16.0;
+            let far = (watch.usual.ceil() as i32).max(*MERELY_FAR.start());
+            let offence = OFFENCE + if watch.usual > FAR { far } else { 0 };
             watch.beats_offending = count(watch.beats_offending, watch.overdue >= offence);
             let offends =
                 blameable && !watch.counting_down && watch.beats_offending % REOFFEND == 1;

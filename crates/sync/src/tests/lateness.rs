@@ -91,8 +91,15 @@ fn a_fourth_offence_makes_a_nuisance_unless_many_were_late_at_once() {
     assert_eq!(found, ["", "567", ""].map(seats));
 
     let mut watcher = Watcher::new();
-    assert_eq!(watcher.pass(90, "7", 5, "").complaints(), Seats::NONE);
-    assert_eq!(watcher.pass(1, "7", 5, "").complaints(), seats("7"));
+    watcher.pass(90, "7", 6, "");
+    assert_eq!(watcher.pass(0, "", 0, "").complaints(), Seats::NONE);
+    watcher.pass(1, "7", 6, "");
+    assert_eq!(watcher.pass(0, "", 0, "").complaints(), seats("7"));
+    assert_eq!(
+        Watcher::new().pass(999, "7", 5, "").complaints(),
+        Seats::NONE,
+        "the cushion covers it"
+    );
 }
 
 #[test]
@@ -121,7 +128,7 @@ fn the_countdown_is_no_offence() {
         }
         !lateness.complaints().is_empty()
     };
-    assert_eq!([nuisance(-2, 30), nuisance(-1, 3)], [false, true]);
+    assert_eq!([nuisance(-2, 30), nuisance(-1, 5)], [false, true]);
 }
 
 #[test]
@@ -150,7 +157,7 @@ fn a_seat_that_is_usually_late_is_merely_far_and_gets_two_frames_more() {
         }
         !watcher.lateness.complaints().is_empty()
     };
-    assert!(nuisance(4, 3) && !nuisance(5, 4) && nuisance(5, 5));
+    assert!(nuisance(3, 3) && !nuisance(5, 4) && nuisance(5, 5));
 }
 
 #[test]
