@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
+use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, WINDOW, begun_by, frames_in, loading_time};
 use super::{Found, certificates};
-use crate::evidence::{Absence, Befell, CHECKPOINT, Evidence, Life};
+use crate::evidence::{Absence, Befell, CHECKPOINT, Evidence, Life, quorum};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
@@ -18,6 +18,10 @@ const TOO_LONG: Duration = Duration::from_secs(12);
 const LOBBY: Duration = Duration::from_secs(6);
 /// Ample time for a returning seat to be heard and ruled on.
 const RETURN: Duration = Duration::from_secs(5);
+/// The longest one-way delay that inputs have time for.
+const IN_REACH: Duration = Duration::from_micros(133_334);
+/// How long a nuisance sits out the first time. It doubles, up to four times.
+const FIRST_PENALTY: Duration = Duration::from_secs(4);
 /// How much longer than the scenario says a real fault may last, and still be what it says.
 const SIGNAL_SLACK: Duration = Duration::from_millis(100);
 
@@ -83,7 +87,8 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         away = away.max(befell.lasted().unwrap_or_default());
         all_ended &= befell.began.is_none() || befell.ended.is_some();
     }
-    let allowed = frames_in(away + RETURN + loading_time(scenario));
+    let ready = (away + loading_time(scenario)).max(penalty(race, scenario, seat));
+    let allowed = frames_in(ready + RETURN);
     let Some(last) = race.rulings.absences(seat).pop().filter(|a| a.until == Frame::NEVER) else {
         return;
     };
@@ -94,8 +99,7 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let over = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let over = over.and_then(|frames| frames.into_iter().max());
-    let came_back =
-        struck.zip(over).is_some_and(|(struck, over)| came_back(race, seat, struck, over));
+    let came_back = over.is_some_and(|over| came_back(race, seat, over));
     let away = away.as_secs_f64();
     if race.rulings.removed().contains(seat) {
         found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
@@ -107,17 +111,26 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     }
 }
 
-/// Whether the seat returned from its faults, which lasted from frame `struck` to `over`, so that
-/// its last suspension is its line's doing.
-///
-/// Either that came long after, or the line had already got it suspended before any fault did.
-fn came_back(race: &Evidence, seat: Seat, struck: Frame, over: Frame) -> bool {
+/// Whether the seat raced again after its faults were `over`, and was put out only long after.
+/// That is its line's doing.
+fn came_back(race: &Evidence, seat: Seat, over: Frame) -> bool {
     let absences = race.rulings.absences(seat);
-    let bad_line = absences.first().is_some_and(|first| first.from + CHECKPOINT < struck);
-    let long_after = absences.last().is_some_and(|last| last.from - over > 2 * CHECKPOINT);
-    let raced = |pair: &[Absence]| pair[1].from - pair[0].until > CHECKPOINT;
-    let mut returns = absences.windows(2).filter(|pair| pair[0].until > over);
-    returns.any(|pair| bad_line || long_after && raced(pair))
+    let raced =
+        |pair: &[Absence]| pair[0].until > over && pair[1].from - pair[0].until > CHECKPOINT;
+    absences.last().is_some_and(|last| last.from - over > 2 * CHECKPOINT)
+        && absences.windows(2).any(raced)
+}
+
+/// The longest penalty that a seat can be serving, if it is too far off not to be a nuisance at times.
+fn penalty(race: &Evidence, scenario: &Scenario, seat: Seat) -> Duration {
+    let network = &scenario.network;
+    let near = race.seats.filter(|other| other == seat || network.delay(seat, other) <= IN_REACH);
+    let earlier = race.rulings.about(seat).filter(|it| it.kind == Change::Readmit).count();
+    if near.len() + quorum(race.seats) > race.seats.len() {
+        Duration::ZERO
+    } else {
+        FIRST_PENALTY * (1 << earlier.min(4))
+    }
 }
 
 /// The newest frame on any screen when a fault switched, as far as clocks can be compared.

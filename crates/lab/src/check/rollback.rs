@@ -66,7 +66,7 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
         || outnumbered
 }
 
-/// Whether half of the seats shared another state than this one's at its latest checkpoint.
+/// Whether half of the members, and at least two, shared another state than this one's at its latest checkpoint.
 ///
 /// Until a vote on its own side arrives, it can't tell that it is they who are wrong.
 fn is_outnumbered(race: &Evidence, seat: Seat, settled: Frame) -> bool {
@@ -75,5 +75,8 @@ fn is_outnumbered(race: &Evidence, seat: Seat, settled: Frame) -> bool {
     let lines = race.history.at(checkpoint);
     let holders = |hash| lines.iter().filter(|it| it.hash == hash).map(|it| it.seat).collect();
     let mut sides = lines.iter().map(|line| holders(line.hash));
-    sides.any(|side: Seats| !side.contains(seat) && 2 * side.len() >= race.seats.len())
+    let gone = race.rulings.removals().filter(|removal| removal.frame <= checkpoint).count();
+    sides.any(|side: Seats| {
+        !side.contains(seat) && 2 * side.len() >= (race.seats.len() - gone).max(4)
+    })
 }

@@ -391,16 +391,33 @@ fn promise_4_a_later_suspension_is_excused_only_after_a_real_return() {
     assert!(flagged(&[(3, 100, Some(250)), (3, 1300, None)]), "let back only before the fault");
     assert!(flagged(&[(3, 306, Some(930)), (3, 1100, None)]), "out again soon after the fault");
     assert!(flagged(&[(3, 306, Some(1290)), (3, 1300, None)]), "let back in name only");
-    let bad_line = |from, back| {
-        flagged(
-            &[(3, from, Some(250)), (3, 306, back), (3, 1300, None)]
-                [..2 + usize::from(back.is_some())],
-        )
-    };
-    assert!(!bad_line(100, Some(1290)), "its line had put it out before the fault");
-    assert!(bad_line(200, Some(1290)) && bad_line(100, None));
     let removed = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930)), (3, 1300, None)]);
     breaks(removed, "was removed, though away for only");
+}
+
+#[test]
+fn promise_4_only_a_seat_beyond_the_reach_of_a_quorum_may_be_serving_a_penalty() {
+    // After three returns a nuisance sits out 32 s, and after two 16 s.
+    let flagged = |regions: &str, ms: u32, returns: usize| {
+        let outs = [(3, 306, Some(930)), (3, 940, Some(950)), (3, 960, Some(970))];
+        let race = Fixture::new(BACK_IN_TIME, &[&outs[..returns], &[(3, 1000, None)]].concat());
+        let removal = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Remove);
+        let mut race = (0..8).fold(race, |race, index| race.without(index, removal));
+        *race.record.scenario.as_mut().unwrap() +=
+            &format!("\nnetwork = {{ region = {regions}, delay_ms = [[0, {ms}], [{ms}, 0]] }}");
+        race.verdict().to_string().contains("never readmitted")
+    };
+    let (three, four) = ("[1, 0, 1, 1, 0, 0, 0, 0]", "[1, 1, 1, 1, 0, 0, 0, 0]");
+    assert!(!flagged(three, 134, 3));
+    assert!(flagged(three, 133, 3) && flagged(four, 134, 3) && flagged(three, 134, 2));
+}
+
+#[test]
+fn promise_3_only_a_double_voter_that_voided_the_race_can_have_misled_a_seat() {
+    let misled =
+        |lie_name| Fixture::new(&lie(lie_name, 5.0), &[]).edit(1, settled_input(LAST, 6, |_| None));
+    assert!(!miscounts(voided(misled("double_vote"), 7)));
+    assert!(miscounts(misled("double_vote")) && miscounts(voided(misled("equivocate"), 7)));
 }
 
 #[test]

@@ -21,6 +21,8 @@ pub struct Ending {
     pub held_up: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
+    /// The race is void, and its cheater signed both sides of votes. Such seals can foretell a ruling wrongly.
+    pub double_voted: bool,
 }
 
 /// A peer signs this far past its settled frame, so one that drops out this near the end isn't missed.
@@ -97,7 +99,8 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 /// the end. Those are excused only for counting a seat whose cut they had yet to hear of.
 ///
 /// A process may also race on by seals that leave one ruling possible, and be killed, leave or lose
-/// its quorum before that is ruled. It is excused only for its last lines, if they all [`foresee`] one.
+/// its quorum before that is ruled. Or a liar's seals misled it, and the race is void. It is excused
+/// only for its last lines, if they all [`foresee`] a ruling.
 fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
     let watched = life.restarted && life.inputs().next().is_none();
     let unmissed =
@@ -115,8 +118,10 @@ fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut 
                     strayed = true;
                     let missed = counted == rulings.counting_by(known, frame)
                         && (counting - counted).is_empty();
+                    let never_ruled = cut_short && known == life.rulings().count();
                     unaware = missed && (watched || unmissed(frame))
-                        || cut_short && foresee(life.seat, life.entries().skip(at), rulings, known);
+                        || (never_ruled || ending.double_voted)
+                            && foresee(life.seat, life.entries().skip(at), rulings, known);
                 }
                 if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
                     lines.push(Settled { seat: life.seat, frame, inputs, hash });
@@ -129,11 +134,11 @@ fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut 
 
 /// Whether `rest`, the end of a trace, is that of a seat racing by a suspension yet to be ruled.
 ///
-/// It leaves out others, never takes one back, and counts a quorum. It hears of no ruling beyond the
-/// first `known`, and stops within a checkpoint: any longer, and the race went on without that ruling.
+/// It leaves out others, never takes one back, and keeps a quorum racing. It stops, or loads, within
+/// a checkpoint: any longer, and the race went on without that ruling.
 fn foresee<'a>(
     seat: Seat,
-    mut rest: impl Iterator<Item = &'a Entry>,
+    rest: impl Iterator<Item = &'a Entry>,
     rulings: &Rulings,
     known: usize,
 ) -> bool {
@@ -141,15 +146,16 @@ fn foresee<'a>(
     let mut fits = |frame, counted: Seats| {
         let as_known = rulings.counting_by(known, frame);
         (left_out, settled) = (left_out | (as_known - counted), settled + 1);
+        // A seat that is readmitted from a later frame has sealed too.
+        let racing = rulings.counting_by(known, Frame::NEVER) - left_out;
         !left_out.is_empty()
             && !left_out.contains(seat)
             && counted == as_known - left_out
-            && counted.len() >= quorum(rulings.members_by(known))
+            && racing.len() >= quorum(rulings.members_by(known))
             && settled <= CHECKPOINT
     };
-    rest.all(|entry| match *entry {
+    rest.take_while(|entry| !matches!(entry, Entry::Load { .. })).all(|entry| match *entry {
         Entry::Settle { frame, ref inputs, .. } => fits(frame, inputs.present()),
-        Entry::Ruling(_) => false,
         _ => true,
     })
 }
