@@ -79,6 +79,11 @@ impl<G: Game> Session<G> {
 
     /// The seats to seal on.
     fn lost(&self) -> Seats {
+        // One that has gone silent in order to be suspended may be needed for the quorum that does it.
+        let accused = self.hearing.court.seals.accused();
+        if self.recovery.is_rejoining() && accused.contains(self.me) && !self.has_failed_closed() {
+            return accused & self.lateness.doubted().with(self.me);
+        }
         if self.lateness.complaints().is_empty() || self.has_failed_closed() {
             return Seats::NONE;
         }
@@ -134,10 +139,12 @@ impl<G: Game> Session<G> {
         let raced = self.foregone.take().unwrap_or_else(|| before.clone());
         let undone = raced
             .first_difference(lineup)
-            .is_some_and(|frame| frame.max(Frame(0)) <= self.timeline.settled());
-        if undone || (height == 0 && !self.is_admitted()) {
+            .filter(|&frame| frame.max(Frame(0)) <= self.timeline.settled());
+        if undone.is_some() || (height == 0 && !self.is_admitted()) {
             self.recovery.rejoin();
         }
+        // No quorum can have voted on what is undone, and one may need this peer's vote on what replaces it.
+        self.voted = undone.map_or(self.voted, |frame| self.voted.min(frame.max(Frame(0)) - 1));
         for seat in Seats::ALL {
             let stream = &mut self.streams.0[seat];
             if let Some(term) = lineup.latest(seat).filter(|term| before.latest(seat) != Some(term))

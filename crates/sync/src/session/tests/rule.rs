@@ -193,3 +193,16 @@ fn a_racing_seat_that_is_heard_through_a_stall_keeps_its_whole_window() {
     let silence = [1, 6, 7].map(|of| rig.session.windows.silence(seat(of)));
     assert_eq!(silence, [100, 3100, 3100].map(ms));
 }
+
+#[test]
+fn a_peer_whose_frames_were_undone_seals_on_itself_once_accused_and_may_vote_on_them_again() {
+    let undone = |cut| {
+        let mut rig = Rig::racing(130);
+        rig.rule(suspend("7", cut)).session.deliberate();
+        assert_eq!(rig.session.hearing.court.own_seal(), None);
+        rig.answer("1", Answer::Seal(seal("06", 130))).session.deliberate();
+        (rig.session.hearing.court.own_seal().map(|seal| seal.lost), rig.session.voted.0)
+    };
+    let itself = Some(seats("0"));
+    assert_eq!([119, 125, 130].map(undone), [(itself, 119), (itself, 120), (None, 120)]);
+}
