@@ -38,8 +38,9 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
             readmitted(race, scenario, seat, found);
         }
         let gone = said_farewell(race, seat, &faults);
-        let lasting =
-            |it: &&Befell| (gone || !quit_cut_short(it, &faults)) && !mostly_in_lobby(race, it);
+        let lasting = |it: &&Befell| {
+            (gone || !quit_cut_short(race, it, &faults)) && !mostly_in_lobby(race, it)
+        };
         for befell in faults.iter().filter(|befell| away_too_long(befell)).filter(lasting) {
             refused(race, scenario, seat, befell, faults.len() == 1, found);
         }
@@ -155,11 +156,12 @@ fn away_too_long(befell: &Befell) -> bool {
 }
 
 /// Whether a `quit` did not keep the seat away for long, because a `kill` brought it a new process.
-fn quit_cut_short(quit: &Befell, faults: &[Befell]) -> bool {
+fn quit_cut_short(race: &Evidence, quit: &Befell, faults: &[Befell]) -> bool {
     let Some(told) = quit.began.filter(|_| quit.fault.kind == FaultKind::Quit) else {
         return false;
     };
-    let soon = told.t..told.t + too_long(quit).as_micros() as u64;
+    let first_window = first_window_closes(race, quit, told).unwrap_or(0);
+    let soon = told.t..first_window.max(told.t + too_long(quit).as_micros() as u64);
     let kills = faults.iter().filter(|befell| befell.fault.kind == FaultKind::Kill);
     kills.filter_map(|kill| kill.ended).any(|restarted| soon.contains(&restarted.t))
 }
@@ -176,14 +178,18 @@ fn said_farewell(race: &Evidence, seat: Seat, faults: &[Befell]) -> bool {
 
 /// Whether the start was held up so long that the fault ended before any window could have closed.
 fn mostly_in_lobby(race: &Evidence, befell: &Befell) -> bool {
-    let Some(ended) = befell.ended.filter(|_| befell.fault.onset() == Onset::Start) else {
-        return false;
+    befell.ended.is_some_and(|ended| Some(ended.t) < first_window_closes(race, befell, ended))
+}
+
+/// The earliest time, on the clock of `line`, at which a window can have closed on the fault's seats.
+fn first_window_closes(race: &Evidence, befell: &Befell, line: &FaultLine) -> Option<u64> {
+    // Seats that are cut off may have heard the start agreed long before the steady ones did.
+    let first_show = |seat| {
+        let lives = race.lives[seat].iter().filter(|life| race.same_clock(line, life));
+        lives.filter_map(|life| life.shows().next()).map(|(t, _)| t).min()
     };
-    // The fault's own seats may have heard the start agreed when nobody else did.
-    let others = race.all_lives().filter(|life| !befell.fault.seats.contains(life.seat));
-    let lives = others.filter(|life| race.same_clock(ended, life));
-    let began = lives.filter_map(|life| life.shows().next()).map(|(t, _)| t).min();
-    began.is_some_and(|began| ended.t < began + WINDOW.as_micros() as u64)
+    let others = race.steady() - befell.fault.seats;
+    Some(others.iter().filter_map(first_show).min()? + WINDOW.as_micros() as u64)
 }
 
 fn too_long(befell: &Befell) -> Duration {

@@ -13,21 +13,24 @@ pub(super) struct Equivocate {
     /// A new frame would count for nothing at the finish. So it contradicts one that the victims
     /// already hold, which hands them a proof while the rest are voting for the result.
     at_finish: bool,
+    begun: bool,
     fork: Option<Frame>,
 }
 
 impl Equivocate {
     pub fn new(at_finish: bool) -> Equivocate {
-        Equivocate { at_finish, fork: None }
+        Equivocate { at_finish, begun: false, fork: None }
     }
 }
 
 impl Cheat for Equivocate {
+    /// A fault that is over before the seat has signed anything still gets its one fork.
     fn keeps_up_pretence(&self) -> bool {
-        self.fork.is_some()
+        self.begun
     }
 
     fn act(&mut self, turn: &mut Turn) {
+        self.begun = true;
         let Some(last) = turn.forger.sent.last().filter(|_| self.fork.is_none()) else { return };
         self.fork = Some(if self.at_finish { last } else { (last + 1).max(Frame(0)) });
         if self.at_finish {
