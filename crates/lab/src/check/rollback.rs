@@ -75,8 +75,9 @@ fn is_outnumbered(race: &Evidence, seat: Seat, settled: Frame) -> bool {
     let lines = race.history.at(checkpoint);
     let holders = |hash| lines.iter().filter(|it| it.hash == hash).map(|it| it.seat).collect();
     let mut sides = lines.iter().map(|line| holders(line.hash));
-    let gone = race.rulings.removals().filter(|removal| removal.frame <= checkpoint).count();
+    let gone = race.rulings.removals().filter(|removal| removal.frame <= checkpoint);
+    let members = race.seats - gone.map(|removal| removal.seat).collect();
     sides.any(|side: Seats| {
-        !side.contains(seat) && 2 * side.len() >= (race.seats.len() - gone).max(4)
+        !side.contains(seat) && 2 * (side & members).len() >= members.len().max(4)
     })
 }
