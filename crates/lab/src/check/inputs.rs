@@ -19,6 +19,7 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
     removal_is_final(race, found);
     dropped_as_ruled(race, found);
+    foreseen_alike(race, found);
     for seat in race.seats - race.liars {
         settled_as_signed(race, seat, found);
         restarts_wait(&race.lives[seat], found);
@@ -67,6 +68,21 @@ fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
         for line in lines.iter().filter(|line| line.inputs.present() != counting) {
             let counted = line.inputs.present();
             let what = format_args!("counted seats {counted:?}, but the rulings say {counting:?}");
+            found.add(line.seat, line.frame, what);
+        }
+    }
+}
+
+/// Seals leave only one ruling possible, unless one of them was signed twice.
+fn foreseen_alike(race: &Evidence, found: &mut Found) {
+    let two_faced = |lie| matches!(lie, Lie::DoubleVote | Lie::Equivocate);
+    if race.faults().any(|befell| befell.fault.lie.is_some_and(two_faced)) {
+        return;
+    }
+    for lines in race.history.foreseen.chunk_by(|a, b| (a.0, a.1.frame) == (b.0, b.1.frame)) {
+        let (_, first) = lines[0];
+        if let Some((_, line)) = lines.iter().find(|(_, line)| line.inputs != first.inputs) {
+            let what = format_args!("foresaw other inputs than seat {} did", first.seat);
             found.add(line.seat, line.frame, what);
         }
     }

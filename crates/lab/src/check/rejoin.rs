@@ -88,8 +88,6 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         away = away.max(befell.lasted().unwrap_or_default());
         all_ended &= befell.began.is_none() || befell.ended.is_some();
     }
-    let ready = (away + loading_time(scenario)).max(penalty(race, scenario, seat));
-    let allowed = frames_in(ready + RETURN);
     let Some(last) = race.rulings.absences(seat).pop().filter(|a| a.until == Frame::NEVER) else {
         return;
     };
@@ -97,6 +95,8 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let struck = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();
     let since = struck.map_or(last.from, |frame| frame.max(last.from));
+    let loaded = since + frames_in(away + loading_time(scenario));
+    let ready = loaded.max(last.from + frames_in(penalty(race, scenario, seat)));
     let over = race.faults().filter(|befell| befell.fault.seats.contains(seat));
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let over = over.and_then(|frames| frames.into_iter().max());
@@ -106,7 +106,7 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
     } else if all_ended
         && !came_back
-        && race.history.reach().min(race.history.split) - since > allowed
+        && race.history.reach().min(race.history.split) - ready > frames_in(RETURN)
     {
         found.add(seat, last.from, format_args!("was never readmitted after {away:.1} s away"));
     }

@@ -413,6 +413,15 @@ fn promise_4_only_a_seat_beyond_the_reach_of_a_quorum_may_be_serving_a_penalty()
 }
 
 #[test]
+fn promise_3_seats_that_foresee_a_ruling_foresee_the_same() {
+    let differ = |other| {
+        let race = no_result(Fixture::calm()).edit(1, settled_input(LAST, 7, |_| None));
+        race.edit(2, settled_input(LAST, other, |_| None)).verdict().to_string().contains("foresaw")
+    };
+    assert!(differ(6) && !differ(7));
+}
+
+#[test]
 fn promise_3_only_a_double_voter_that_voided_the_race_can_have_misled_a_seat() {
     let misled =
         |lie_name| Fixture::new(&lie(lie_name, 5.0), &[]).edit(1, settled_input(LAST, 6, |_| None));

@@ -31,6 +31,8 @@ pub const SIGNED_AHEAD: i32 = 60;
 pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
     lines: Vec<Settled<'a>>,
+    /// The lines that don't stand because they [`foresee`] a ruling, each with how many were known.
+    pub foreseen: Vec<(usize, Settled<'a>)>,
     unsound: Seats,
     /// The first frame in which two seats settled different inputs of a liar, or [`Frame::NEVER`].
     /// From there on there is more than one history.
@@ -45,10 +47,13 @@ impl<'a> History<'a> {
         liars: Seats,
         ending: Ending,
     ) -> History<'a> {
-        let mut lines = Vec::new();
-        lives.0.iter().flatten().for_each(|life| standing(life, rulings, ending, &mut lines));
+        let (mut lines, mut foreseen) = (Vec::new(), Vec::new());
+        for life in lives.0.iter().flatten() {
+            standing(life, rulings, ending, &mut lines, &mut foreseen);
+        }
+        foreseen.sort_by_key(|(known, line)| (*known, line.frame));
         lines.sort_by_key(|line| line.frame);
-        let mut history = History { lines, unsound, split: Frame::NEVER };
+        let mut history = History { lines, foreseen, unsound, split: Frame::NEVER };
         let split = history.frames().find(|lines| !two_faced(lines, liars).is_empty());
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history
@@ -101,17 +106,23 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 /// A process may also race on by seals that leave one ruling possible, and be killed, leave or lose
 /// its quorum before that is ruled. Or a liar's seals misled it, and the race is void. It is excused
 /// only for its last lines, if they all [`foresee`] a ruling.
-fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut Vec<Settled<'a>>) {
+fn standing<'a>(
+    life: &Life<'a>,
+    rulings: &Rulings,
+    ending: Ending,
+    lines: &mut Vec<Settled<'a>>,
+    foreseen: &mut Vec<(usize, Settled<'a>)>,
+) {
     let watched = life.restarted && life.inputs().next().is_none();
     let unmissed =
         |frame| ending.held_up.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
     let cut_short =
         life.end.is_none_or(|(_, end)| matches!(end.outcome, Outcome::NoQuorum | Outcome::Left));
-    let (mut strayed, mut unaware, mut known) = (false, false, 0);
+    let (mut strayed, mut unaware, mut foresees, mut known) = (false, false, false, 0);
     for (at, entry) in life.entries().enumerate() {
         match *entry {
             Entry::Ruling(_) => known += 1,
-            Entry::Load { .. } => (strayed, unaware) = (false, false),
+            Entry::Load { .. } => (strayed, unaware, foresees) = (false, false, false),
             Entry::Settle { frame, ref inputs, ref hash } => {
                 let (counted, counting) = (inputs.present(), rulings.counting(frame));
                 if !strayed && counted != counting {
@@ -119,12 +130,15 @@ fn standing<'a>(life: &Life<'a>, rulings: &Rulings, ending: Ending, lines: &mut 
                     let missed = counted == rulings.counting_by(known, frame)
                         && (counting - counted).is_empty();
                     let never_ruled = cut_short && known == life.rulings().count();
-                    unaware = missed && (watched || unmissed(frame))
-                        || (never_ruled || ending.double_voted)
-                            && foresee(life.seat, life.entries().skip(at), rulings, known);
+                    unaware = missed && (watched || unmissed(frame));
+                    foresees = (never_ruled || ending.double_voted)
+                        && foresee(life.seat, life.entries().skip(at), rulings, known);
                 }
-                if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
-                    lines.push(Settled { seat: life.seat, frame, inputs, hash });
+                let line = Settled { seat: life.seat, frame, inputs, hash };
+                if foresees {
+                    foreseen.push((known, line));
+                } else if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
+                    lines.push(line);
                 }
             }
             _ => {}
