@@ -12,13 +12,15 @@ import tempfile
 import traceback
 from collections import Counter
 from itertools import islice
+from math import ceil
 from pathlib import Path
 
-from . import draw, figures, promises, spoil, wire
-from .record import Record, only
+from . import attacks, draw, figures, promises, spoil, voting, wire
+from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
 
 RACES_IN_A_BATCH = 3
+DECKS = {"standard": draw.scenario, "attacks": attacks.attack, "crowds": attacks.crowd}
 
 
 def judge(checks, subject):
@@ -31,8 +33,10 @@ def tally(race):
     for index, fault in enumerate(race.faults):
         seen["fault " + fault.get("lie", fault["kind"])] += bool(race.spell(index)) or fault["kind"] == "absent"
         seen.update("fault " + key for key in ("at_start", "at_finish") if key in fault)
+    seen.update({"told " + line["lie"] for trace in race.traces for line in only(trace, "lie") if line["attempts"]})
     seen.update(f"ruling {ruling['kind']} {ruling['why']}" for ruling in race.rulings)
     seen.update("load " + load["why"] for _, load in race.honest_events("load"))
+    seen.update(f"rejoin within {ceil(ms / 2000) * 2:2} s:" for ms in figures.rejoins(race))
     seen["checked settles"] = sum(len(only(events, "settle")) for _, events in race.lives)
     seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
     return seen
@@ -51,15 +55,16 @@ def command(*arguments):
 
 def own_tools_accept(binary, race):
     for seat in [seat for seat in race.honest if seat in race.results][:1]:
-        yield from command(
-            binary, "verify", race.folder / f"seat-{seat}.result.json", "--roster", race.folder / "roster.json"
-        )
-        yield from command(binary, "replay", race.folder)
+        result, roster = race.folder / f"seat-{seat}.result.json", race.folder / "roster.json"
+        yield from command(binary, "verify", result, "--roster", roster)
+        files = [race.folder / f"seat-{holder}.replay" for holder in race.honest if race.replays[holder]]
+        honest_only = [*files, "--roster", roster, "--result", result]
+        yield from command(binary, "replay", *(honest_only if race.named(*GHOSTWRITERS) else [race.folder]))
 
 
-def launched(binary, seed, index, count, folder):
+def launched(binary, deck, seed, index, count, folder):
     """Races of one scenario under `skidline race`."""
-    scenario = draw.scenario(seed, index, proxied=False)
+    scenario = deck(seed, index, False)
     folder.mkdir()
     (folder / "drawn.toml").write_text(draw.toml(scenario))
     found = command(
@@ -73,21 +78,22 @@ def launched(binary, seed, index, count, folder):
     return found, sum(map(tally, races), Counter({"races launched": count}))
 
 
-def proxied(binary, seed, index, _, folder):
+def proxied(binary, deck, seed, index, _, folder):
     """One race with none of the project's launcher or network model. The first is the one that is spoiled."""
-    rig = Rig(binary, draw.scenario(seed, index, proxied=True) if index else spoil.PROXIED, folder, seed + index)
+    rig = Rig(binary, deck(seed, index, True) if index else spoil.PROXIED, folder, seed + index)
     rig.run()
     race = Record(folder)
     seen = wire.Wire(race, rig)
     found = rig.mishaps + judge(promises.CHECKS, race) + judge(wire.CHECKS, seen) + list(own_tools_accept(binary, race))
     counts = {"races proxied": 1, "checked datagrams": len(seen.datagrams), "checked signatures": len(seen.sightings)}
+    counts["checked promises"] = len(list(voting.promises(seen)))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
     if index == 0 and not found:
         found, counts["spoiled records"] = list(spoil.unnoticed_on_the_wire(seen)), len(spoil.WIRE)
     return found, tally(race) + Counter(counts)
 
 
-def spoiled(binary, _seed, _index, _count, folder):
+def spoiled(binary, _deck, _seed, _index, _count, folder):
     return list(spoil.unnoticed(binary, folder)), Counter(
         {"spoiled records": len(spoil.FOLDERS) + len(spoil.RESULTS) + 1}
     )
@@ -105,7 +111,8 @@ def work(job):
 
 
 def jobs(options, out):
-    behind_proxy = max(1, options.races // 8)
+    # Only `skidline race` can make a peer tell the attacks' lies.
+    behind_proxy = 0 if options.deck == "attacks" else max(1, options.races // 8)
     todo = [(proxied, index, 1) for index in range(behind_proxy)]
     left, index = options.races - behind_proxy, 0
     while left > 0:
@@ -115,8 +122,8 @@ def jobs(options, out):
         left, index = left - count, index + 1
     # The proxies take the most processor, so spread them over the run.
     todo.sort(key=lambda job: job[1] * (8 if job[0] is launched else 40))
-    binary = options.binary.resolve()
-    return [(run, binary, options.seed, i, n, out / f"{run.__name__}-{i}") for run, i, n in [(spoiled, 0, 0), *todo]]
+    shared = options.binary.resolve(), DECKS[options.deck], options.seed
+    return [(run, *shared, i, n, out / f"{run.__name__}-{i}") for run, i, n in [(spoiled, 0, 0), *todo]]
 
 
 def leave_on_signals():
@@ -135,6 +142,7 @@ def main():
     parser = argparse.ArgumentParser(prog="tools/audit/run", description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--races", type=int, default=200, help="an eighth of them are behind the proxy")
+    parser.add_argument("--deck", choices=DECKS, default="standard", help="which scenarios to draw")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--at-once", type=int, default=len(os.sched_getaffinity(0)) * 3 // 2)
     options = parser.parse_args()

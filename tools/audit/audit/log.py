@@ -38,6 +38,7 @@ class Log:
         self.removals = []  # (frame, seat)
         self.told = []  # (kind, seat, frame), as a trace has them
         self.outcome = None
+        self.stages = []  # (members, active seats) at each height
 
     def quorum(self):
         return QUORUM[len(self.members)] if self.rulings else START_QUORUM
@@ -54,6 +55,7 @@ class Log:
         self.need_quorum([seat for seat, _ in entry["signatures"]])
         for seat, signature in entry["signatures"]:
             need(self.binding.good("vote", seat, entry["body"], signature), f"seat {seat} did not sign an entry")
+        self.stages.append(self.stage())
         self.rulings.append(ruling)
         kind, fields = codec.variant(ruling)
         if kind != "release":
@@ -94,6 +96,9 @@ class Log:
 
     def uncut(self, seat):
         return next((term for term in self.terms[seat][-1:] if not term.cut), None)
+
+    def stage(self):
+        return set(self.members), {seat for seat in self.members if self.uncut(seat)}
 
     def absent_from(self, seat):
         return max(0, self.terms[seat][-1].until) if self.terms[seat] else 0

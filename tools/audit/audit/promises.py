@@ -5,7 +5,7 @@ from math import inf
 
 from . import codec
 from .log import QUORUM, Invalid
-from .record import SEATS, SECOND, only, told
+from .record import EQUIVOCATIONS, GHOSTWRITERS, SEATS, SECOND, only, told
 from .signing import digest
 
 CHECKS = []
@@ -69,15 +69,25 @@ def certificates_agree(race):
             yield f"seat {seat} holds a second certificate for frame {event['frame']}"
 
 
+@check
+def no_checkpoint_is_missing(race):
+    if race.finished and len(race.steady) >= QUORUM[8]:
+        certified = {event["frame"] for _, event in race.honest_events("checkpoint")}
+        # The result may overtake the last certificates.
+        for frame in set(range(INTERVAL, race.statement["frame"] - INTERVAL, INTERVAL)) - certified:
+            if all(race.term(seat, frame) == 0 for seat in race.steady):
+                yield f"nobody holds a certificate for frame {frame}"
+
+
 def bad_checkpoints(race, seat):
     """The checkpoints that a seat settled wrongly, or while it was lying about them."""
     lies = [(began, ended) for fault, began, ended in race.spells(seat) if fault.get("lie") in ("bad_hash", "no_votes")]
-    bad = {}
+    bad, own_state = {}, seat not in race.named(*GHOSTWRITERS)
     for settle in only(race.traces[seat], "settle"):
         if settle["frame"] > 0 and settle["frame"] % INTERVAL == 0 and race.term(seat, settle["frame"]) is not None:
             # A lie takes a moment to reach the liar.
             lying = any(began + SECOND / 4 < settle["t"] < ended - SECOND / 4 for began, ended in lies)
-            bad.setdefault(settle["frame"], lying or (race.as_ruled(settle) and race.wrong(settle)))
+            bad.setdefault(settle["frame"], lying or (own_state and race.as_ruled(settle) and race.wrong(settle)))
     return {frame for frame in bad if bad[frame]}
 
 
@@ -157,11 +167,23 @@ def inputs_are_dropped_by_ruling(race):
         # It may have dropped out before its `load`, but then it must be put out before it races on far.
         put_out = any(ruling["frame"] <= stretch.settles[-1]["frame"] + INTERVAL for ruling in suspensions)
         # The shortcut runs ahead of its ruling, which may never come.
-        unruled = not race.finished and not any(
-            e["frame"] >= undone["frame"] for _, e in race.honest_events("checkpoint")
+        unruled = (
+            not race.finished
+            and len(stretch.settles) - len(settles) <= INTERVAL
+            and not any(e["frame"] >= undone["frame"] for _, e in race.honest_events("checkpoint"))
         )
         if not put_out and not unruled:
             yield f"seat {stretch.seat} went against the rulings: {undone}"
+
+
+@check
+def rulings_name_near_frames(race):
+    inputs = [event for _, event in race.honest_events("input")]
+    for ruling in race.rulings:
+        when = race.first_told(ruling)
+        signed = max((event["frame"] for event in inputs if event["t"] <= when), default=0)
+        if ruling["frame"] > signed + 1 + 120 + INTERVAL:
+            yield f"nobody had signed beyond frame {signed}: {ruling}"
 
 
 @check
@@ -190,21 +212,23 @@ def replays_prove_the_inputs(race):
             yield "a replay is of another start"
     for frame in range(race.statement["frame"] + 1) if race.finished else []:
         for seat, value in enumerate(race.history[frame]["inputs"] if frame in race.history else []):
-            if value is not None and value not in race.signed.get((seat, race.term(seat, frame), frame), ()):
+            signed = race.signed.get((seat, race.term(seat, frame), frame), ())
+            # The game's button is the lowest bit of whatever a liar signs.
+            if value is not None and value not in (signed if seat in race.honest else {bits & 1 for bits in signed}):
                 yield f"no replay proves seat {seat}'s input in frame {frame}"
 
 
 @check
 def equivocation_fails_closed(race):
     doubled = {seat for (seat, _, _), signed in race.signed.items() if len(signed) > 1}
-    for seat in doubled - race.named("equivocate"):
+    for seat in doubled - race.named(*EQUIVOCATIONS):
         yield f"seat {seat} signed two inputs for one frame"
     if race.finished and race.forked_at <= race.statement["frame"]:
         yield f"the race finished, though honest seats settled two inputs in frame {race.forked_at}"
     for (seat, _, frame), signed in race.signed.items() if race.finished else []:
         if len(signed) > 1 and frame < race.statement["frame"] - INTERVAL:
             yield f"the race finished, though honest seats held two inputs of seat {seat} for frame {frame}"
-    guilty = race.named("equivocate", "double_vote")
+    guilty = race.named(*EQUIVOCATIONS, "double_vote")
     # An accuser signs seals of its own, which can contradict those of its real session.
     if all("stances" in race.results[seat].get("proof", {}) for seat in race.honest if seat in race.results):
         guilty |= race.named("accuse")
@@ -266,6 +290,17 @@ def the_late_are_refused(race):
                 and seat not in race.statement["removed"]
             ):
                 yield f"seat {seat} was silent for {race.frames_between(began, ended)} frames, and not removed"
+
+
+@check
+def the_refused_are_told(race):
+    shown = max((show["t"] for _, show in race.honest_events("show")), default=0)
+    for seat in set(race.honest) - race.named("quit") if race.finished else []:
+        for ruling in race.rulings_on(seat, "remove"):
+            back = max([race.first_told(ruling), *(ended for _, ended in absences(race, seat))])
+            outcomes = [end["outcome"] for end in only(race.traces[seat], "end")]
+            if back + 3 * SECOND < shown and outcomes[-1:] != ["removed"]:
+                yield f"seat {seat} was removed and in touch, but ended {outcomes}"
 
 
 @check
@@ -356,6 +391,15 @@ def races_end(race):
             yield f"steady seat {seat} ended {outcomes}"
     if quorum_stays(race) and not race.log:
         yield "a quorum stayed in touch, but there is no result"
+
+
+@check
+def one_liar_delays_a_result_by_one_window(race):
+    if race.finished and len(race.honest) >= 7 and all(fault["kind"] == "lie" for fault in race.faults):
+        shown = max(show["t"] for _, show in race.honest_events("show"))
+        for seat, end in race.honest_events("end"):
+            if end["t"] - shown > 1.5 * WINDOW:
+                yield f"seat {seat} waited {(end['t'] - shown) / SECOND:.1f} s for the result"
 
 
 @check

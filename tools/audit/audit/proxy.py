@@ -14,6 +14,7 @@ from .record import SEATS, SECOND
 from .signing import digest, tag
 
 LINKS = list(permutations(SEATS, 2))
+UPLINK_QUEUE = SECOND // 20
 
 
 def now():
@@ -37,6 +38,7 @@ class Proxy:
         self.network, self.rng, self.binding, self.seeds = network, rng, binding, seeds
         self.faults = {}  # those that are on
         self.addresses = {}  # of the peers, as learned from their datagrams
+        self.busy_until = [0 for _ in SEATS]  # each uplink
         self.seen, self.queue, self.order = [], [], count()
         self.sockets, self.links, self.poll = {}, {}, select.epoll()
         for link in LINKS:
@@ -79,6 +81,11 @@ class Proxy:
     def carry(self, datagram):
         t, sender, receiver, data = datagram
         network, rng = self.network, self.rng
+        if "uplink_kbit" in network:
+            if self.busy_until[sender] > t + UPLINK_QUEUE:
+                return
+            sending = (len(data) + 28) * 8000 / network["uplink_kbit"]
+            t = self.busy_until[sender] = max(t, self.busy_until[sender]) + sending
         delay_ms = network["delay_ms"][network["region"][sender]][network["region"][receiver]]
         for fault in self.faults.values():
             outward = sender in fault["seats"] and receiver in others(fault)

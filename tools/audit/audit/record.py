@@ -12,6 +12,17 @@ from .signing import Binding, values
 
 SECOND = 1_000_000
 SEATS = range(8)
+EQUIVOCATIONS = ("equivocate", "link_fork")
+# These liars send other inputs than their own game plays, so their files hold a second race that nobody else saw.
+GHOSTWRITERS = (
+    "link_fork",
+    "private_chains",
+    "fat_runs",
+    "false_news",
+    "false_term",
+    "sign_ahead",
+    "last_gasp",
+)
 
 
 def json_lines(path, begins_process):
@@ -217,8 +228,8 @@ class Record:
     def forked_at(self):
         """The first frame for which honest seats were given different inputs by an equivocator."""
         given = defaultdict(set)
-        for _, settle in self.honest_events("settle") if self.named("equivocate") else []:
-            for seat in self.named("equivocate"):
+        for _, settle in self.honest_events("settle") if self.named(*EQUIVOCATIONS) else []:
+            for seat in self.named(*EQUIVOCATIONS):
                 given[settle["frame"], seat] |= {settle["inputs"][seat]} - {None}
         return min((frame for (frame, _), seen in given.items() if len(seen) > 1), default=inf)
 

@@ -4,7 +4,7 @@ import copy
 import json
 import subprocess
 
-from . import draw, figures, promises, wire
+from . import draw, figures, promises, voting, wire
 from .log import Invalid, verify
 from .record import SECOND, Record, only
 
@@ -83,6 +83,23 @@ def retime(fault, seconds):
     return spoil
 
 
+def uncertify(race):
+    for trace in race.traces:
+        trace[:] = [event for event in trace if (event["ev"], event.get("frame")) != ("checkpoint", 120)]
+
+
+def keep_waiting(race):
+    race.faults[:] = [{"kind": "lie", "lie": "squat", "seats": [7]}]
+    line(race, 0, "end")["t"] += 16 * SECOND
+
+
+def race_on_unruled(race):
+    """A shortcut that outlasts an interval, in a race that has no later ruling, certificate or result."""
+    race.results.clear()
+    for trace in race.traces:
+        trace[:] = [event for event in trace if event["ev"] not in ("ruling", "checkpoint")]
+
+
 def first_claim(race):
     return next(line["claim"] for line in race.replays[0] if "claim" in line)
 
@@ -93,6 +110,7 @@ FOLDERS = [
     (promises.states_agree, EVENTFUL, change(0, "settle", 120, hash=NONSENSE)),
     (promises.certificates_agree, EVENTFUL, change(0, "checkpoint", signers=[0, 1, 2, 3, 3])),
     (promises.certificates_agree, EVENTFUL, everywhere("checkpoint", {"frame": 120}, hash=NONSENSE)),
+    (promises.no_checkpoint_is_missing, EVENTFUL, uncertify),
     (promises.divergent_seats_go, EVENTFUL, spare_the_divergent),
     (promises.removals_have_grounds, EVENTFUL, everywhere("ruling", {"seat": 6}, seat=0)),
     (promises.removals_have_grounds, EVENTFUL, everywhere("ruling", {"why": "timed_out"}, t=8 * SECOND)),
@@ -102,6 +120,8 @@ FOLDERS = [
     (promises.rulings_agree, EVENTFUL, change(1, "ruling", frame=1)),
     (promises.rulings_agree, EVENTFUL, everywhere("ruling", {"kind": "readmit"}, frame=999)),
     (promises.inputs_are_dropped_by_ruling, EVENTFUL, change(0, "settle", 30, inputs=[None] * 8)),
+    (promises.inputs_are_dropped_by_ruling, EVENTFUL, race_on_unruled),
+    (promises.rulings_name_near_frames, EVENTFUL, everywhere("ruling", {"kind": "readmit"}, frame=999)),
     (promises.settled_inputs_are_the_pressed_ones, EVENTFUL, flip_input),
     (promises.replays_prove_the_inputs, EVENTFUL, flip_input),
     (promises.replays_prove_the_inputs, EVENTFUL, lambda race: first_claim(race)["run"]["body"].update(news=9)),
@@ -116,12 +136,14 @@ FOLDERS = [
     (promises.loads_are_certified, EVENTFUL, change(5, "load", signers=[0, 1, 2, 3])),
     (promises.the_punctual_return, EVENTFUL, retime(2, 9)),
     (promises.the_late_are_refused, EVENTFUL, retime(0, 13)),
+    (promises.the_refused_are_told, EVENTFUL, change(7, "end", outcome="no_quorum")),
     (promises.the_removed_rank_last, EVENTFUL, lambda race: race.statement["removed"].reverse()),
     (promises.results_verify, EVENTFUL, lambda race: race.results[1]["log"].pop(1)),
     (promises.there_is_one_result, EVENTFUL, lambda race: race.results[1].update(statement="{}")),
     (promises.signers_agree, EVENTFUL, change(0, "settle", -1, hash=NONSENSE)),
     (promises.ends_are_true, EVENTFUL, lambda race: race.results.pop(0)),
     (promises.races_end, EVENTFUL, change(0, "end", outcome="no_quorum")),
+    (promises.one_liar_delays_a_result_by_one_window, EVENTFUL, keep_waiting),
     (promises.nobody_gives_up_early, EVENTFUL, change(0, "end", outcome="no_quorum")),
     (promises.clocks_are_not_dragged_on, EVENTFUL, change(0, "input", -1, t=20 * SECOND)),
     (promises.races_last_their_time, EVENTFUL, lambda race: race.scenario.update(seconds=30)),
@@ -219,6 +241,35 @@ def second_input(seen):
     seen.claims.append(claim)
 
 
+def promise_the_past(seen):
+    vote, _ = next(voting.promises(seen))
+    ballot = {"prevote": {"readmit": {"seat": 5, "life": "00" * 8, "frame": 10}}}
+    seen.sightings.append(vote._replace(seat=0, body={**vote.body, "ballot": ballot}))
+
+
+def promise_alone(seen):
+    """As if only a seat that promised nothing had been active."""
+    vote, _ = next(voting.promises(seen))
+    seen.decisions[0].stages[vote.body["height"]] = set(range(8)), {0}
+    seen.sightings[:] = [sighting for sighting in seen.sightings if sighting.seat != 0]
+
+
+def nobody_waited(seen):
+    run = seen.signed("run")[-1]
+    seen.sightings.extend(run._replace(seat=seat, body=run.body | {"last": 10**6, "news": 0}) for seat in range(8))
+
+
+def early_farewell(seen):
+    seen.sightings.append(seen.signed("run")[-1]._replace(kind="farewell", body={"frame": 10}))
+
+
+def stale_knock(seen):
+    datagram, knock = seen.knocks[0]
+    for stamp in (0, 2 * voting.STAMPS_A_SECOND):
+        data = datagram.data[:5] + stamp.to_bytes(4, "little")
+        seen.knocks.append((datagram._replace(data=data), {**knock, "seat": datagram.receiver, "signature": NONSENSE}))
+
+
 def send(data):
     return lambda seen: seen.datagrams.append(seen.datagrams[-1]._replace(data=data(seen)))
 
@@ -239,6 +290,13 @@ WIRE = [
     (wire.uploads_are_not_understated, lambda seen: seen.datagrams.extend(seen.datagrams[1000:3000])),
     (wire.secrets_stay_secret, send(lambda seen: seen.seeds[3])),
     (wire.secrets_stay_secret, lambda seen: seen.outputs.update(trace=seen.keys[1, 2].hex().encode())),
+    (voting.promises_are_kept, promise_the_past),
+    (voting.the_suspended_promise_second, promise_alone),
+    (voting.precommits_follow_polkas, resight("vote", lambda s: "precommit" in s.body["ballot"], body={"round": 99})),
+    (voting.runs_carry_the_news, resight("run", lambda s: s.body["term"] == 1, body={"news": 0})),
+    (voting.runs_carry_the_news, nobody_waited),
+    (voting.farewells_are_kept, early_farewell),
+    (voting.knocks_are_passed_on_for_a_second, stale_knock),
 ]
 
 

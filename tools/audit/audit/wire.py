@@ -68,12 +68,13 @@ class Wire:
             seat: (rig.data(seat) / "result.json").stat().st_ctime_ns // 1000 - rig.wall_offset for seat in race.results
         }
         self.syncs = {seat: syncs(race.folder / f"syncs-{seat}", rig.wall_offset) for seat in rig.straced}
-        self.malformed, self.sightings, self.claims = [], [], []
+        self.malformed, self.sightings, self.claims, self.knocks = [], [], [], []
         self.read()
 
     def read(self):
         known = set()
-        for t, sender, _, data in self.datagrams:
+        for datagram in self.datagrams:
+            t, sender, _, data = datagram
             try:
                 parts = codec.parts(data)
             except (ValueError, IndexError):
@@ -85,6 +86,8 @@ class Wire:
                     if (identity := repr(signed)) not in known:
                         known.add(identity)
                         self.sightings.append(Sighting(t, sender, data[1:5].hex(), *signed))
+                if "gossip" in part and "knock" in part["gossip"]:
+                    self.knocks.append((datagram, part["gossip"]["knock"]))
                 if "inputs" in part and (identity := repr(part)) not in known:
                     known.add(identity)
                     self.claims.append(part["inputs"])
