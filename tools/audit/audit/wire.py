@@ -185,6 +185,18 @@ def only_admitted_lives_sign(wire):
             yield f"life {life} of seat {seat} signed a {kind} while not admitted: {body}"
 
 
+def undoings(race, vote):
+    """How often a seat had settled a vote's frame against a ruling before it settled the state that the vote names."""
+    checkpoint, undone = vote.body["checkpoint"], 0
+    for stretch, standing in race.standing:
+        for index, settle in enumerate(stretch.settles if stretch.seat == vote.seat else []):
+            if settle["frame"] == checkpoint["frame"]:
+                if settle["hash"] == checkpoint["state"]:
+                    return undone
+                undone += index >= len(standing)
+    return 0
+
+
 @check
 def nobody_signs_twice(wire):
     slots = {
@@ -194,7 +206,7 @@ def nobody_signs_twice(wire):
             codec.variant(s.body["ballot"])[0],
             s.body["height"] or s.life,
         ),
-        "checkpoint": lambda s: (s.life, s.body["checkpoint"]["frame"]),
+        "checkpoint": lambda s: (s.life, s.body["checkpoint"]["frame"], undoings(wire.race, s)),
     }
     for kind, slot in slots.items():
         first = {}
