@@ -5,7 +5,7 @@ protocol and code for rules that a seat with a real key could turn against the o
 and each row has a test in `crates/lab/tests/liars/attacks.rs` unless it says otherwise.
 
 All figures are from `sim`: in this first round one race each, seed 1. *Near* is 15 ms links. *Far* is two regions 85 ms apart with 2% loss.
-With no attack both have 0.0% stall. None of these lies has been run between processes.
+With no attack both have 0.0% stall. [The audit](audit.md) runs these lies between processes.
 
 ## What worked, and is fixed
 
