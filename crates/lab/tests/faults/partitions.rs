@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use skidline_lab::figures::Figure;
 use skidline_lab::trace::Outcome;
 use skidline_sync::Seats;
 
@@ -49,4 +50,11 @@ fn two_peers_with_no_link_between_them_both_race_on() {
 #[test]
 fn a_peer_with_one_link_left_races_on() {
     race(8, "{ at_s = 2, kind = 'cut', seats = [1], others = [2, 3, 4, 5, 6, 7] }").all_raced_on();
+}
+
+#[test]
+fn a_route_that_becomes_longer_is_not_taken_for_a_queue_for_good() {
+    let race = race(30, "{ at_s = 2, kind = 'delay', seats = [7], ms = 100 }");
+    assert!(race.changes(0, 7).is_empty());
+    assert!(race.figure(Figure::StallPercent) < 5.0, "{}", race.figure(Figure::StallPercent));
 }

@@ -339,6 +339,13 @@ impl Links {
         }
     }
 
+    /// Takes the present round trips for the unloaded ones.
+    pub fn rebase(&mut self) {
+        for far in self.iter_mut().filter_map(|link| link.far.as_mut()) {
+            far.unloaded = far.round_trip.unwrap_or(Duration::MAX);
+        }
+    }
+
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.
     pub fn longest_round_trip(&self, now: Time) -> Duration {
         let longest =

@@ -39,6 +39,10 @@ pub struct Uplink {
     limit: f64,
     rate: f64,
     used: f64,
+    /// The rate when there last was no queue.
+    calm_rate: f64,
+    /// How often in a row a queue has been seen although this peer was sending next to nothing.
+    in_vain: u32,
     /// In bytes. Either can be overdrawn.
     line: f64,
     steady: f64,
@@ -56,6 +60,8 @@ impl Uplink {
             limit,
             rate: limit,
             used: 0.0,
+            calm_rate: limit,
+            in_vain: 0,
             line: 0.0,
             steady: 0.0,
             reserve: 0.0,
@@ -71,7 +77,10 @@ impl Uplink {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         if queueing < QUEUEING {
             self.rate = (self.rate + RECOVERY * elapsed).min(self.limit);
+            (self.calm_rate, self.in_vain) = (self.rate, 0);
         } else if now - self.slowed >= REACTION {
+            let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
+            self.in_vain = if least { self.in_vain + 1 } else { 0 };
             (self.rate, self.slowed) = ((self.rate * 0.85).min(self.used * 0.92).max(SLOWEST), now);
         }
         self.used *= 1.0 - elapsed.min(1.0);
@@ -80,6 +89,16 @@ impl Uplink {
         self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, 2.0 * depth);
         self.reserve = (self.reserve + RESERVE_RATE * elapsed).clamp(-RESERVE, RESERVE);
         self.returning = (self.returning + earned * RETURNING_SHARE).clamp(-RESERVE, RESERVE / 2.0);
+    }
+
+    /// If slowing right down has not shortened the round trips, goes back to the old rate and says
+    /// so. They are then no queue of this peer's making: its route has become longer.
+    pub fn acquit(&mut self) -> bool {
+        let acquitted = self.in_vain >= 2;
+        if acquitted {
+            (self.rate, self.in_vain) = (self.calm_rate, 0);
+        }
+        acquitted
     }
 
     /// Pays for a datagram. A `burst` is not part of the steady flow of inputs.
@@ -149,5 +168,25 @@ impl Uplink {
 
     fn depth(&self) -> f64 {
         self.rate * FRAME.as_secs_f64()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The beat at which an uplink that sends `kbit`, and always sees a queue, finds it not its own.
+    fn acquitted_at(kbit: usize) -> Option<(u32, f64)> {
+        let mut uplink = Uplink::new(950, Time(0));
+        (1..1200).find_map(|beat| {
+            uplink.refill(Time(0) + FRAME * beat, QUEUEING);
+            uplink.spend(kbit * 125 / 60 - HEADERS, false);
+            uplink.acquit().then_some((beat, uplink.rate))
+        })
+    }
+
+    #[test]
+    fn a_queue_that_stays_however_little_is_sent_is_a_longer_route() {
+        assert_eq!([350, 420].map(acquitted_at), [Some((216, 950.0 * 125.0)), None]);
     }
 }

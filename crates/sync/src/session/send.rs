@@ -37,6 +37,9 @@ impl<G: Game> Session<G> {
     pub(super) fn transmit(&mut self, inputs_due: bool, send: &mut impl FnMut(Seat, &[u8])) {
         let now = self.now.session;
         self.uplink.refill(now, self.links.queueing(now));
+        if self.uplink.acquit() {
+            self.links.rebase();
+        }
         // Each datagram waits on the line for those before it, so the farthest peers go first.
         let worth_sending = self.links.iter().filter(|link| self.is_worth_sending(link));
         let mut order: Vec<Seat> = worth_sending.map(|link| link.seat).collect();
