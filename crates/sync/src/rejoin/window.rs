@@ -8,6 +8,8 @@ use crate::{PerSeat, Seat, Seats};
 const TRANSIT: Duration = Duration::from_millis(800);
 /// The time that a peer which keeps knocking has, beyond the window, to load and catch up.
 const LOADING: Duration = Duration::from_secs(20);
+/// And this much more for each byte of a snapshot: 32 kB/s is what is left when liars beg too.
+const PER_BYTE: Duration = Duration::from_micros(30);
 /// A seat that has knocked this recently is back in touch.
 const RECENT: Duration = Duration::from_secs(2);
 /// A nuisance's first time out. Each further one is twice as long.
@@ -45,18 +47,21 @@ impl Window {
 #[derive(Debug)]
 pub struct Windows {
     length: Duration,
+    /// The size of the snapshot that a returning peer would fetch.
+    pub snapshot_bytes: u32,
     seats: PerSeat<Window>,
 }
 
 impl Windows {
     pub fn new(length: Duration) -> Windows {
-        Windows { length, seats: PerSeat::default() }
+        Windows { length, snapshot_bytes: 0, seats: PerSeat::default() }
     }
 
     /// Lets time pass. Time without a quorum must be left out: nobody could have come back in it.
     ///
     /// Nobody can catch up with a race that is standing still, so loading is timed only while it is `moving`.
     pub fn pass(&mut self, elapsed: Duration, suspended: Seats, moving: bool) {
+        let to_load = self.length + LOADING + PER_BYTE * self.snapshot_bytes;
         for seat in Seats::ALL {
             let window = &mut self.seats[seat];
             window.silent += elapsed;
@@ -64,7 +69,7 @@ impl Windows {
                 window.out += elapsed;
                 window.loading += elapsed * u32::from(moving);
                 window.expired |= window.silent > self.length + TRANSIT
-                    || window.loading > self.length + LOADING + window.penalty;
+                    || window.loading > to_load + window.penalty;
             }
         }
     }
@@ -131,7 +136,7 @@ impl Windows {
         let window = &mut self.seats[seat];
         let back = window.is_knocking() || window.at_finish && window.silent < self.length;
         if back && window.expired && window.tried.saturating_add(rounds) >= PARDON_AFTER {
-            (window.expired, window.loading) = (false, Duration::ZERO);
+            (window.expired, window.loading, window.tried) = (false, Duration::ZERO, 0);
         }
     }
 

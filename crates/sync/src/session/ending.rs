@@ -152,6 +152,7 @@ impl<G: Game> Session<G> {
         self.finale.out_of_touch = Duration::ZERO;
         self.finale.fruitless += elapsed;
         if self.log.started() {
+            self.windows.snapshot_bytes = self.shelf.trusted().saved().len() as u32;
             let moving = !self.timeline.is_over() && !self.screen.is_stalled();
             self.windows.pass(elapsed, self.log.lineup().suspended(), moving);
             // In a stall a racing seat signs nothing, and that must not use up its window.

@@ -251,3 +251,16 @@ fn loading_is_not_timed_while_the_race_stands_still() {
     windows.pass(ms(1000), seats("7"), false);
     assert!(windows.expired(seat(7)), "silence still is");
 }
+
+#[test]
+fn a_big_snapshot_gets_longer_to_load() {
+    let mut windows = suspended(&[false]);
+    windows.snapshot_bytes = 1_000_000;
+    for _ in 0..6 {
+        windows.pass(ms(10_000), seats("7"), true);
+        windows.heard_knock(seat(7));
+    }
+    assert!(!windows.expired(seat(7)));
+    windows.pass(MICROSECOND, seats("7"), true);
+    assert!(windows.expired(seat(7)));
+}
