@@ -101,6 +101,12 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let over = over.and_then(|frames| frames.into_iter().max());
     let came_back = over.is_some_and(|over| came_back(race, seat, over));
+    // An outage of its own that ran on into the fault kept it away for longer than the fault did.
+    let cut_off =
+        scenario.seat(seat).outage_every_s > 0.0 && !heard_of_suspension(race, seat, last.from);
+    if cut_off && since - last.from + frames_in(away) > frames_in(WINDOW) {
+        return;
+    }
     let away = away.as_secs_f64();
     if race.rulings.removed().contains(seat) {
         found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
@@ -110,6 +116,16 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     {
         found.add(seat, last.from, format_args!("was never readmitted after {away:.1} s away"));
     }
+}
+
+/// Whether the seat knew, before its first fault began, that it was out from `frame`.
+fn heard_of_suspension(race: &Evidence, seat: Seat, frame: Frame) -> bool {
+    let faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let struck = faults.filter_map(|befell| Some(befell.began?.t)).min();
+    let mut before =
+        race.lives[seat].iter().flat_map(|life| life.lines).filter(|line| Some(line.t) < struck);
+    before
+        .any(|line| matches!(line.entry, Entry::Ruling(it) if (it.seat, it.frame) == (seat, frame)))
 }
 
 /// Whether the seat raced again after its faults were `over`, and was put out only long after.

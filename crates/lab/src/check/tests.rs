@@ -430,6 +430,22 @@ fn promise_3_only_a_double_voter_that_voided_the_race_can_have_misled_a_seat() {
 }
 
 #[test]
+fn promise_4_an_outage_that_runs_on_into_a_fault_counts_toward_the_window() {
+    let flagged = |outages: f64, cut, heard: bool| {
+        let race = Fixture::new(BACK_IN_TIME, &[(3, cut, None)]);
+        let is_ruling = |entry: &Entry| matches!(entry, Entry::Ruling(_));
+        let suspension = race.record.traces[seat(0)].iter().find(|line| is_ruling(&line.entry));
+        let told = Vec::from_iter(suspension.filter(|_| heard).map(|line| line.entry.clone()));
+        let mut race = race.without(3, is_ruling).insert(3, cut - 2, told);
+        *race.record.scenario.as_mut().unwrap() +=
+            &format!("\nseat = [{{ seat = 3, outage_every_s = {outages:.1}, outage_ms = 100 }}]");
+        race.verdict().to_string().contains("was removed, though away")
+    };
+    assert!(!flagged(5.0, 260, false));
+    assert!(flagged(5.0, 280, false) && flagged(0.0, 260, false) && flagged(5.0, 260, true));
+}
+
+#[test]
 fn promise_4_back_too_late_is_refused_and_ranked_last() {
     let late = "kind='kill', seats=[3], at_s=5.0, for_s=12.0";
     breaks(Fixture::new(late, &[(3, 306, Some(1080))]), "yet not removed");
