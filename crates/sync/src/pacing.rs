@@ -290,4 +290,26 @@ mod tests {
         assert!(moved_by(&[-900, -900, -900, 0]).abs() <= MAX_SLEW);
         assert_eq!(moved_by(&[-900, -900, -900, -100]), -100_000);
     }
+
+    #[test]
+    fn smaller_gaps_are_jumped_until_the_countdown_is_nearly_over() {
+        let jumps = |frame, gap_ms| {
+            let mut clock = Clock { frame: Frame(frame), ..measured(&[gap_ms]) };
+            clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::ZERO));
+            clock.gap == Some(0)
+        };
+        assert!(jumps(100, 26) && jumps(-16, 3));
+        assert!(!jumps(100, 25) && !jumps(-16, 2) && !jumps(-15, 3));
+    }
+
+    #[test]
+    fn a_jump_allows_for_half_the_round_trip_and_for_the_inputs_still_in_flight() {
+        let (mut clock, seat) = (measured(&[100]), Seat::new(0).unwrap());
+        clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::from_millis(80)));
+        assert_eq!(clock.time_of(Frame(100)) - NOW, Duration::from_millis(60));
+        for now in [NOW + SETTLE - FRAME, NOW + SETTLE] {
+            clock.heard(seat, Frame(100), now, now);
+        }
+        assert_eq!(clock.phases[seat].samples, 1);
+    }
 }

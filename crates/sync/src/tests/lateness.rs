@@ -206,3 +206,10 @@ fn a_far_seat_is_still_known_to_be_far_after_a_suspension() {
     assert!(watcher.lateness.suspended(seat(7)));
     assert_eq!(watcher.pass(1, "7", 4, "").complaints(), Seats::NONE);
 }
+
+#[test]
+fn one_offence_by_each_of_several_seats_does_not_excuse_a_nuisance() {
+    let mut watcher = Watcher::new();
+    watcher.offend("7", 9);
+    assert_eq!(watcher.pass(1, "456", 3, "").complaints(), seats("7"));
+}

@@ -6,6 +6,7 @@ mod court;
 mod hearing;
 mod inputs;
 mod lateness;
+mod link;
 mod log;
 mod packet;
 mod rejoin;

@@ -264,3 +264,19 @@ fn a_big_snapshot_gets_longer_to_load() {
     windows.pass(MICROSECOND, seats("7"), true);
     assert!(windows.expired(seat(7)));
 }
+
+#[test]
+fn a_seat_heard_at_the_finish_can_be_pardoned_for_a_window_after_its_last_knock() {
+    let pardoned = |at_finish: bool, silence| {
+        let mut windows = suspended(&[false]);
+        windows.pass(ms(40_000), seats("7"), true);
+        windows.heard_knock(seat(7));
+        if at_finish {
+            windows.heard_at_finish(seat(7));
+        }
+        windows.pass(ms(silence), seats("7"), false);
+        windows.pardon(seat(7), 4);
+        !windows.expired(seat(7))
+    };
+    assert!(pardoned(true, 9999) && !pardoned(true, 10_000) && !pardoned(false, 9999));
+}

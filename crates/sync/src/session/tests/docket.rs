@@ -309,3 +309,23 @@ fn a_seat_that_keeps_offering_a_frame_is_not_timed_out_for_loading() {
         assert_eq!(rig.session.windows.expired(seat(7)), expired);
     }
 }
+
+#[test]
+fn late_rounds_call_for_no_release_of_their_own_and_shift_the_turns_with_each_lap() {
+    assert_eq!(into_round(&mut Rig::racing(100), 5).wish(), None);
+    let mut rig = suspended_with("7", 120);
+    assert_eq!(into_round(rig.farewell("6", 130), 8).wish(), Some(remove(6, 130)));
+}
+
+#[test]
+fn a_removal_that_the_race_waits_for_is_moved_however_often_motions_have_failed() {
+    let wish = |rig: &mut Rig| {
+        let now = rig.session.now.session;
+        (0..3).for_each(|_| rig.session.petitions.were_in_vain(seats("0"), now));
+        rig.wish()
+    };
+    let divergent = wish(Rig::racing(10).certify_against_7([120, 240]));
+    assert_eq!(divergent, Some(removal(7, 360, Why::Divergent)));
+    let timed_out = |settled| wish(without_7().time_out("7").race_to(settled));
+    assert_eq!([200, FINISH].map(timed_out), [None, Some(removal(7, 51, Why::TimedOut))]);
+}

@@ -104,3 +104,19 @@ fn a_peer_lingers_only_with_a_result_and_only_while_someone_may_come_for_it() {
     assert_eq!([void("1234567"), void("123456")], [Some(400), Some(11_400)]);
     assert_eq!(lingers(Rig::racing(10).rule(remove(0, 50)), ""), Some(400));
 }
+
+#[test]
+fn a_seat_is_timed_for_loading_only_while_the_screen_moves() {
+    let expires = |settled, shown| {
+        let mut rig = Rig::racing(50);
+        let Session { screen, now, .. } = &mut rig.rule(suspend("7", 50)).race_to(settled).session;
+        screen.beat(now.session, shown);
+        screen.refresh(now.session, shown, false);
+        for _ in 0..4 {
+            rig.knock("7", None).pass(ms(9000)).report("1234", |_| {}).session.keep_time();
+        }
+        rig.session.windows.expired(seat(7))
+    };
+    assert!(expires(100, Frame(100)));
+    assert!(!expires(100, Frame::START) && !expires(FINISH, Frame(FINISH)));
+}

@@ -7,6 +7,7 @@ mod race;
 mod receive;
 mod recover;
 mod rule;
+mod send;
 mod serve;
 mod status;
 
@@ -14,16 +15,20 @@ use std::time::Duration;
 
 use super::docket::Docket;
 use super::{Session, Setup};
-use crate::pacing::Clock;
+use crate::link::packet::STAMP_US;
+use crate::link::uplink::Uplink;
+use crate::pacing::{Clock, FRAME};
 use crate::tests::timeline::Diary;
 use crate::tests::*;
 use crate::wire::*;
-use crate::{Bytes, Event, Frame, Life, Outcome, Seats, Time, Why};
+use crate::{Bytes, Event, Frame, Life, Outcome, Seat, Seats, Time, Why};
 
 /// The last frame of the race.
 const FINISH: i32 = 2030;
 /// The life of a process that was not at the start.
 const REBORN: Life = Bytes([0xee; _]);
+/// Bytes left on a [line](Rig::line) that is far from full.
+const ROOMY: i32 = 950;
 
 struct Rig {
     session: Session<Diary>,
@@ -138,6 +143,40 @@ impl Rig {
         self
     }
 
+    /// The first report from each of these seats, which gives its link this round trip.
+    fn measure(&mut self, from: &str, round_trip: Duration) -> &mut Rig {
+        for from in seats(from) {
+            let sent_ago = ((self.now.0 / STAMP_US) as u16).wrapping_sub(self.stamp as u16);
+            let transit =
+                ((round_trip.as_micros() as u64 / STAMP_US) as u16 + 1).wrapping_sub(sent_ago);
+            self.report(&from.to_string(), |its| its.transit = transit.to_le_bytes());
+        }
+        self
+    }
+
+    /// Gives it a thin line of 1,000 bytes a beat, with this many `left`. Bulk has just had its turn.
+    fn line(&mut self, left: i32) -> &mut Rig {
+        let Session { uplink, now, .. } = &mut self.session;
+        *uplink = Uplink::new(480, Time(0));
+        uplink.refill(now.session, Duration::ZERO);
+        uplink.spend((1000 - 28 - left) as usize, true);
+        uplink.served_bulk();
+        self
+    }
+
+    fn open(&self, to: Seat, datagram: &[u8]) -> Vec<Part> {
+        let [key, _] = LinkKey::pair(&self.field.notary, &key(seat(0)), seat(0), to).unwrap();
+        key.open(datagram).unwrap().1.collect()
+    }
+
+    /// The datagrams of the next beat, and whom each is for. No time passes.
+    fn sends(&mut self) -> Vec<(Seat, Vec<Part>)> {
+        let mut sent = Vec::new();
+        self.session.beats += 1;
+        self.session.transmit(true, &mut |to, datagram: &[u8]| sent.push((to, datagram.to_vec())));
+        sent.into_iter().map(|(to, datagram)| (to, self.open(to, &datagram))).collect()
+    }
+
     /// Whether `message` is taken in, when it comes from seat 1.
     fn takes(&mut self, message: Message) -> bool {
         self.send(1, Part::Gossip(Box::new(message.clone()))).session.board.has(&message.id())
@@ -235,4 +274,18 @@ fn void(cheater: usize) -> Ruling {
 
 fn removal(of: usize, frame: i32, why: Why) -> Ruling {
     Ruling::Remove { seat: seat(of), frame: Frame(frame), why }
+}
+
+/// The seat and last frame of each claim among `parts`.
+fn claims(parts: &[Part]) -> Vec<(usize, i32)> {
+    let claim = |part: &Part| match part {
+        Part::Inputs(claim) => Some((claim.seat().index(), claim.last().0)),
+        _ => None,
+    };
+    parts.iter().filter_map(claim).collect()
+}
+
+/// Makes a report say that every stream is held up to `frame`.
+fn holding(frame: i32) -> impl Fn(&mut Report) {
+    move |its| its.held = Held::new(&held_but(frame, "", 0))
 }

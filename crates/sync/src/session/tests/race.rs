@@ -219,3 +219,46 @@ fn a_frame_whose_inputs_were_forgotten_is_never_settled() {
     };
     assert_eq!([101, 102, 110].map(settles_to), [130, 100, 100]);
 }
+
+#[test]
+fn a_link_is_judged_only_while_its_seat_races_signs_and_is_heard() {
+    let judged = |away, flowing, silence| {
+        let mut rig = Rig::racing(100);
+        rig.session.routes.progressed(seat(flowing), rig.session.now.session);
+        rig.rule(suspend(away, 100)).report("1", |_| {}).pass(silence).session.beat();
+        rig.session.links.get(seat(1)).unwrap().margin.care() == Care::Double
+    };
+    assert!(judged("7", 1, 4 * FRAME - MICROSECOND) && !judged("7", 1, 4 * FRAME));
+    assert!(!judged("1", 1, FRAME) && !judged("7", 2, FRAME));
+}
+
+#[test]
+fn the_clock_falls_back_to_most_members_or_to_laggards_who_are_half_of_the_race() {
+    let falls_back = |behind, laggards| {
+        let mut rig = Rig::racing(100);
+        let punctual = (Seats::ALL - seats(laggards)).iter().map(|seat| seat.to_string());
+        rig.rule(suspend("67", 100)).hold(&punctual.collect::<String>(), 120);
+        rig.clock_at(110).measure(behind, Duration::ZERO).session.measure_lateness();
+        let Session { clock, lateness, log, now, .. } = &mut rig.session;
+        for _ in 0..31 {
+            lateness.beat(log.lineup(), true, Seats::NONE);
+            let late = now.session + ms(100);
+            seats(behind).iter().for_each(|seat| clock.heard(seat, Frame(111), late, now.session));
+        }
+        rig.session.beat();
+        rig.session.clock.time_of(Frame(111)) - rig.session.now.session > ms(90)
+    };
+    assert!(falls_back("12345", "") && falls_back("123", "123") && !falls_back("123", "12"));
+}
+
+#[test]
+fn only_a_wrong_guess_counts_as_a_rollback() {
+    let counted = |input| {
+        let mut rig = Rig::racing(100);
+        rig.clock_at(102).catch_up();
+        rig.send(7, Part::Inputs(rig.field.claim(7, 110, &[(input, 10), (1, 10)]))).catch_up();
+        let stats = rig.session.stats();
+        (stats.rollbacks, stats.rolled_back_frames)
+    };
+    assert_eq!([1, 2].map(counted), [(0, 0), (1, 2)]);
+}

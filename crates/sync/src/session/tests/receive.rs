@@ -111,10 +111,12 @@ fn a_clock_is_learned_only_from_a_seats_own_live_and_signed_inputs() {
             let held = Held::new(&held_but(frame + backlog, "", 0));
             let link = chain(2, anchored).link(Frame(frame)).unwrap();
             rig.report(&from.to_string(), |its| its.held = held);
-            rig.send(from, Part::Same(seat(2), Frame(frame), link)).pass(crate::pacing::FRAME);
+            rig.send(from, Part::Same(seat(2), Frame(frame), link)).pass(FRAME);
         }
         let Session { clock, now, .. } = &mut rig.session;
-        clock.steer(now.session, seats("2"), 7, |_| Some(Duration::ZERO));
+        let before = clock.next_beat();
+        clock.steer(now.session, seats("2"), 0, |_| Some(Duration::ZERO));
+        assert_eq!(clock.next_beat(), before, "they were signed the input delay ahead");
         clock.in_step()
     };
     assert!(learns(2, 10, 0) && learns(2, 10, 63));
@@ -136,4 +138,28 @@ fn a_datagram_that_is_repeated_very_old_or_from_a_past_life_is_not_read() {
     assert_eq!(stamps.map(|stamp| read(life(seat(1)), stamp)), [true, false, true, false, false]);
     assert!(read(REBORN, 1));
     assert_eq!([10_000, 10_001].map(|stamp| read(life(seat(1)), stamp)), [false, true]);
+}
+
+#[test]
+fn a_link_needs_less_care_the_earlier_its_inputs_come() {
+    let care = |frame| {
+        let mut rig = Rig::racing(10);
+        rig.send(1, Part::Inputs(rig.field.claim(1, frame, &[(1, 20)])));
+        let margin = &mut rig.session.links.get_mut(seat(1)).unwrap().margin;
+        margin.beat();
+        margin.care()
+    };
+    assert_eq!([10, 11, 12].map(care), [Care::Double, Care::Plain, Care::Light]);
+}
+
+#[test]
+fn inputs_that_keep_coming_late_put_the_screen_back() {
+    let mut rig = Rig::racing(10);
+    rig.hold("234567", 40).clock_at(40);
+    for last in 11..=25 {
+        rig.send(1, Part::Inputs(rig.field.claim(1, last, &[(1, 20)])));
+    }
+    let Session { screen, now, .. } = &mut rig.session;
+    screen.beat(now.session, Frame(0));
+    assert!(screen.next(Frame(0), false).unwrap().0 > now.session);
 }

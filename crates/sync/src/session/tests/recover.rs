@@ -360,8 +360,9 @@ fn a_repair_whose_fetch_takes_two_thirds_of_an_interval_replays_instead() {
 
 #[test]
 fn an_outvoted_peer_fetches_no_snapshot_that_is_older_than_its_fault() {
-    let mut rig = Rig::racing(331);
-    let rival = rig.rival(240);
+    // Any later, and it would replay for want of time.
+    let mut rig = Rig::racing(10);
+    let rival = rig.rule(suspend("567", 120)).race_to(271).rival(240);
     rig.vouch("12345", checkpoint(120, 9)).vouch("1234", rival);
     assert_eq!(rig.loads(), [(-1, Repair)]);
 }
@@ -421,4 +422,17 @@ fn an_outvoted_peer_repairs_at_the_shortest_interval_too() {
         !rig.loads().is_empty()
     });
     assert!(repaired);
+}
+
+#[test]
+fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
+    let mut rig = Rig::restarted();
+    rig.offer("1", Some(&snapshot(120, 99))).pass(ms(500)).fetching();
+    rig.report("2", |its| its.need = Need::Snapshot).report("3", |_| {});
+    let mut sent = rig.line(ROOMY).sends();
+    sent.retain(|(_, parts)| matches!(parts[0], Part::Ask(..)));
+    assert_eq!(
+        sent,
+        [(seat(3), vec![Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }])])]
+    );
 }

@@ -2,38 +2,42 @@
 
 use super::*;
 
+/// When an answer is overdue on a link that hasn't been measured.
+const ANSWER_DUE: Duration = Duration::from_micros(200_001);
+
 impl Rig {
-    /// The bulk that is due to seat 1 a moment after this report from it.
-    fn served(&mut self, change: impl Fn(&mut Report)) -> Vec<Part> {
-        let mut packet = Packet::default();
-        self.pass(ms(200)).report("1", change);
-        self.session.uplink.refill(self.session.now.session, Duration::ZERO);
+    /// The bulk that is due to seat 1 now.
+    fn bulk(&mut self) -> Vec<Part> {
+        let (mut packet, now) = (Packet::default(), self.session.now);
         self.session.write_bulk(seat(1), &mut packet);
-        let [key, _] = LinkKey::pair(&self.field.notary, &key(seat(0)), seat(0), seat(1)).unwrap();
-        let header = Header { from: seat(0), life: Bytes::default(), stamp: 0 };
-        key.open(packet.seal(&header, &key)).unwrap().1.collect()
+        let datagram = self.session.links.get_mut(seat(1)).unwrap().seal(&mut packet, now);
+        self.open(seat(1), datagram)
     }
 
-    /// The seat and last frame of each claim sent to seat 1 once it has given this digest of frame 10.
-    fn audit(&mut self, digest: Bytes<8>) -> Vec<(usize, i32)> {
-        let mut claims = Vec::new();
-        for _ in 0..2 {
-            let parts = self.send(1, Part::Digest(Frame(10), digest)).served(|_| {});
-            claims.extend(parts.iter().map(|part| match part {
-                Part::Inputs(claim) => (claim.seat().index(), claim.last().0),
-                other => panic!("{other:?}"),
-            }));
-        }
-        claims
+    /// The same, a moment after this report from it.
+    fn served(&mut self, change: impl Fn(&mut Report)) -> Vec<Part> {
+        self.pass(ms(200)).report("1", change);
+        self.session.uplink.refill(self.session.now.session, Duration::ZERO);
+        self.bulk()
+    }
+
+    /// The claims sent to seat 1 once it has given this digest of a frame.
+    fn audit(&mut self, frame: i32, digest: Bytes<8>) -> Vec<(usize, i32)> {
+        let turn = |_| claims(&self.send(1, Part::Digest(Frame(frame), digest)).served(|_| {}));
+        (0..2).flat_map(turn).collect()
+    }
+
+    fn needs_snapshot(&mut self) -> &mut Rig {
+        self.report("1", |its| its.need = Need::Snapshot)
     }
 }
 
 #[test]
 fn a_peer_that_settled_other_inputs_is_sent_the_signed_originals_of_every_seat() {
     let own = Rig::racing(10).session.timeline.digest().prefix();
-    assert_eq!(Rig::racing(10).audit(own), []);
-    assert_eq!(Rig::racing(9).audit(Bytes::default()), []);
-    let sent = Rig::racing(10).audit(Bytes::default());
+    assert_eq!(Rig::racing(10).audit(10, own), []);
+    assert_eq!(Rig::racing(9).audit(10, Bytes::default()), []);
+    let sent = Rig::racing(10).audit(10, Bytes::default());
     assert_eq!(sent, Vec::from_iter((0..8).map(|of| (of, if of == 0 { 16 } else { 10 }))));
 }
 
@@ -76,10 +80,10 @@ fn pieces_that_a_peer_has_given_up_waiting_for_are_not_sent() {
     let owed = |wait| {
         let ask = |index| Part::Ask(Frame(120), vec![PieceId { level: 0, index }]);
         let mut rig = Rig::racing(120);
-        rig.send(1, ask(0)).pass(ms(wait)).send(1, ask(1));
+        rig.send(1, ask(0)).pass(wait).send(1, ask(1));
         rig.session.links.get(seat(1)).unwrap().owed.pieces.len()
     };
-    assert_eq!([200, 201].map(owed), [2, 1]);
+    assert_eq!([ANSWER_DUE, ANSWER_DUE + MICROSECOND].map(owed), [2, 1]);
 }
 
 #[test]
@@ -89,4 +93,113 @@ fn pieces_are_not_owed_once_their_snapshot_is_dropped() {
     rig.pass(ms(3000)).served(|_| {});
     let owed = &rig.session.links.get(seat(1)).unwrap().owed;
     assert!(owed.snapshot.is_none() && owed.pieces.is_empty());
+}
+
+#[test]
+fn a_snapshot_is_kept_for_three_seconds_after_it_was_last_asked_for() {
+    let kept = |wait| {
+        let mut rig = Rig::racing(120);
+        rig.send(1, Part::Ask(Frame(120), Vec::new())).pass(ms(wait)).report("1", |_| {});
+        rig.line(ROOMY).bulk();
+        rig.session.links.get(seat(1)).unwrap().owed.snapshot.is_some()
+    };
+    assert_eq!([3000, 3001].map(kept), [true, false]);
+}
+
+#[test]
+fn an_audit_begins_where_the_digests_last_agreed() {
+    let mut rig = Rig::racing(100);
+    assert_eq!(rig.audit(100, rig.session.timeline.digest().prefix()), []);
+    assert_eq!(rig.race_to(110).audit(110, Bytes::default())[..2], [(0, 116), (1, 110)]);
+}
+
+#[test]
+fn missing_rulings_go_in_order_as_the_line_allows_and_again_once_an_answer_is_overdue() {
+    let mut rig = Rig::racing(10);
+    (0..3).for_each(|_| _ = rig.rule(Ruling::Release));
+    let mut heights = |wait, left| -> Vec<_> {
+        let parts = rig.pass(wait).report("1", |its| its.height = 1).line(left).bulk();
+        let height = |part| if let Part::Ruled(entry) = part { entry.body.height } else { 0 };
+        parts.into_iter().map(height).collect()
+    };
+    assert_eq!(heights(ms(0), -1100), [0; 0]);
+    assert_eq!([heights(ms(0), 0), heights(ms(0), 0)].concat(), [1, 2, 3]);
+    assert_eq!(heights(ms(200), 0), [0; 0]);
+    assert_eq!(heights(MICROSECOND, 0), [1, 2]);
+}
+
+#[test]
+fn bulk_waits_for_room_on_the_line_but_a_returning_seat_has_a_share_of_its_own() {
+    let offered = |left| !Rig::racing(10).needs_snapshot().line(left).bulk().is_empty();
+    assert_eq!([127, 128].map(offered), [false, true]);
+    let mut rig = Rig::racing(10);
+    let share = rig.rule(suspend("1", 10)).needs_snapshot().line(0).session.uplink.for_returning();
+    assert_eq!(rig.bulk(), [Part::Offer(None)]);
+    assert_eq!(share - rig.session.uplink.for_returning(), encode(&Part::Offer(None)).len());
+}
+
+#[test]
+fn bulk_uses_up_its_turn_on_a_full_line_only_if_some_is_sent() {
+    for (need, turn_left) in [(Need::Inputs, true), (Need::Snapshot, false)] {
+        let mut rig = Rig::racing(10);
+        rig.line(0).pass(ms(500)).report("1", |its| its.need = need);
+        rig.session.uplink.refill(rig.session.now.session, Duration::ZERO);
+        rig.session.uplink.spend(2000, true);
+        rig.bulk();
+        assert_eq!(rig.session.uplink.for_bulk() > 0, turn_left);
+    }
+}
+
+#[test]
+fn pieces_go_in_the_order_asked_while_the_line_has_room() {
+    let ids = [1, 0].map(|index| PieceId { level: 0, index });
+    let served = |left| {
+        let mut rig = Rig::racing(1080);
+        rig.send(1, Part::Ask(Frame(1080), ids.to_vec())).report("1", |_| {}).line(left).bulk()
+    };
+    let pieces = ids.map(|id| Part::Piece(Frame(1080), id, vec![1; 512]));
+    let one = (Packet::default().len() + encode(&pieces[0]).len()) as i32;
+    assert_eq!([served(one + 64), served(one + 65)], [&pieces[..1], &pieces]);
+}
+
+#[test]
+fn a_backlog_runs_from_the_first_frame_lacking_up_to_the_newest_claim() {
+    let backlog = |held| claims(&Rig::racing(300).served(holding(held)));
+    assert_eq!(backlog(101), [(0, 165), (0, 229), (0, 293)]);
+    assert_eq!([backlog(241), backlog(242)], [vec![(0, 293)], vec![]]);
+
+    let mut rig = Rig::racing(100);
+    let parts = rig.rule(suspend("7", 100)).rule(readmit(7, 102)).served(|its| {
+        (its.held, its.relays.needed) = (Held::new(&held_but(106, "7", 99)), seats("7"));
+    });
+    assert_eq!(claims(&parts), [(7, 100)], "a new term has no claim yet");
+}
+
+#[test]
+fn a_peer_that_will_load_a_snapshot_is_sent_no_backlog_from_before_it() {
+    let sent = |need, held| {
+        let mut rig = Rig::racing(300);
+        let parts = rig.vouch("12345", rig.own(240)).served(|its| {
+            its.need = need;
+            holding(held)(its);
+        });
+        !claims(&parts).is_empty()
+    };
+    assert!(sent(Need::Snapshot, 119) && !sent(Need::Snapshot, 118) && sent(Need::Inputs, 118));
+}
+
+#[test]
+fn a_backlog_is_charged_by_the_byte_and_stops_at_four_seconds_of_debt() {
+    let charged = |debt| {
+        let mut rig = Rig::racing(300);
+        let paid = rig.session.now.session + ms(debt);
+        rig.session.links.get_mut(seat(1)).unwrap().backlog_paid = paid;
+        assert_eq!(rig.report("1", |_| {}).line(ROOMY).bulk(), []);
+        let parts = rig.report("1", holding(241)).bulk();
+        let bytes: usize = parts.iter().map(|part| encode(part).len()).sum();
+        let charge = rig.session.links.get(seat(1)).unwrap().backlog_paid - paid;
+        assert_eq!(charge, 250 * MICROSECOND * bytes as u32);
+        bytes > 0
+    };
+    assert_eq!([3999, 4000].map(charged), [true, false]);
 }

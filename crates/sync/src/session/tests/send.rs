@@ -1,0 +1,200 @@
+//! What goes out in a beat, and to whom.
+
+use super::*;
+
+/// Bytes left on a [line](Rig::line) that this beat will overfill, and on one that is swamped.
+const FULL: i32 = 400;
+const SWAMPED: i32 = -1100;
+
+impl Rig {
+    /// The next beat's datagrams for seat 1, with this much `left` on the line.
+    fn sends_1(&mut self, left: i32) -> Vec<Vec<Part>> {
+        let sent = self.line(left).sends().into_iter();
+        sent.filter(|(to, _)| *to == seat(1)).map(|(_, parts)| parts).collect()
+    }
+
+    fn reports(&mut self, left: i32) -> Option<Report> {
+        report_in(&self.sends_1(left).concat())
+    }
+
+    /// Has heard seat 1 ask for this much care, with the streams held up to `held`.
+    fn asked_for(&mut self, care: Care, held: i32) -> &mut Rig {
+        self.report("1", |its| {
+            its.care = care;
+            holding(held)(its);
+        })
+    }
+
+    fn stalled_on_0(&mut self, held: i32) -> &mut Rig {
+        self.report("1", |its| {
+            its.late = seats("0");
+            holding(held)(its);
+        })
+    }
+
+    fn waits_at(&mut self, frame: i32) -> &mut Rig {
+        self.clock_at(frame).session.measure_lateness();
+        self
+    }
+
+    /// Which of seats 1 to 4 are asked to pass on seat 7's inputs.
+    fn relays_of_7(&mut self) -> Seats {
+        let sent = self.report("1234", |_| {}).line(ROOMY).sends();
+        let asks =
+            |parts: &[Part]| report_in(parts).is_some_and(|it| it.relays.needed == seats("7"));
+        sent.iter().filter(|(_, parts)| asks(parts)).map(|&(to, _)| to).collect()
+    }
+}
+
+fn report_in(parts: &[Part]) -> Option<Report> {
+    parts.iter().find_map(|part| if let Part::Report(report) = part { Some(*report) } else { None })
+}
+
+/// An `x` for each beat in which it `happens`.
+fn pattern(beats: usize, mut happens: impl FnMut() -> bool) -> String {
+    (0..beats).map(|_| if happens() { 'x' } else { '.' }).collect()
+}
+
+/// Its newest run is of frames -47 to 16, and a link has prolonged that to 18.
+fn prolonged() -> Rig {
+    let mut rig = Rig::racing(10);
+    let (term, link) = (rig.field.log.lineup().latest(seat(0)), chain(0, 16).link(Frame(18)));
+    assert!(rig.session.streams.0[seat(0)].prolong(Frame(18), link.unwrap(), term.unwrap()));
+    rig
+}
+
+/// At frame 100, with only seat 7's inputs awaited. If they come `direct`, one has just done so.
+fn awaiting_7(direct: bool) -> Rig {
+    let mut rig = Rig::racing(100);
+    rig.hold("0123456", 120);
+    if direct {
+        rig.session.routes.came_direct(seat(7), Frame(100), rig.session.now.session);
+    }
+    rig
+}
+
+#[test]
+fn an_unacknowledged_run_is_repeated_less_often_on_an_easy_link_or_a_full_line() {
+    let whole = |rig: &mut Rig, left| pattern(9, || claims(&rig.sends_1(left)[0]) == [(0, 18)]);
+    assert_eq!(whole(prolonged().asked_for(Care::Plain, 15), ROOMY), "xxxx..x..");
+    assert_eq!(whole(prolonged().asked_for(Care::Light, 15), ROOMY), "xxx.x.x.x");
+    assert_eq!(whole(prolonged().asked_for(Care::Plain, 15), FULL), "xx..x...x");
+    assert_eq!(whole(prolonged().asked_for(Care::Plain, 16), ROOMY), ".........");
+    assert_eq!(whole(prolonged().stalled_on_0(-48), ROOMY), "xxxx..x..", "that is no gap");
+}
+
+#[test]
+fn a_second_datagram_has_only_the_link_of_the_chain() {
+    let link = Part::Same(seat(0), Frame(18), chain(0, 16).link(Frame(18)).unwrap());
+    assert_eq!(prolonged().asked_for(Care::Double, 15).sends_1(ROOMY)[1], [Part::Extra, link]);
+}
+
+#[test]
+fn a_racing_peer_that_is_stalled_on_a_gap_gets_the_claims_from_there_in_turn() {
+    let lasts = |rig: &mut Rig| [(); 5].map(|()| claims(&rig.sends_1(ROOMY)[0])[0].1);
+    assert_eq!(lasts(Rig::racing(300).stalled_on_0(101)), [165, 229, 293, 306, 165]);
+    assert_eq!(lasts(Rig::racing(300).report("1", holding(101))), [306; 5]);
+    assert_eq!(lasts(Rig::racing(300).rule(suspend("1", 300)).stalled_on_0(101)), [306; 5]);
+}
+
+#[test]
+fn a_near_peer_gets_every_other_beat_on_a_full_line_and_any_peer_on_a_swamped_one() {
+    let beats = |round_trip, left| {
+        let mut rig = Rig::racing(10);
+        rig.measure("1", ms(round_trip));
+        pattern(4, || rig.reports(left).is_some())
+    };
+    assert_eq!([beats(149, ROOMY), beats(151, FULL)], ["xxxx"; 2]);
+    assert_eq!([beats(149, FULL), beats(151, SWAMPED)], ["x.x."; 2]);
+}
+
+#[test]
+fn a_suspended_peer_that_is_owed_pieces_gets_one_beat_in_four() {
+    let beats = |away, asks| {
+        let mut rig = Rig::racing(120);
+        let ask = Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }; asks]);
+        rig.rule(suspend(away, 120));
+        pattern(4, || rig.send(1, ask.clone()).reports(ROOMY).is_some())
+    };
+    assert_eq!([beats("1", 1), beats("1", 0), beats("2", 1)], ["..x.", "xxxx", "xxxx"]);
+}
+
+#[test]
+fn a_report_tells_of_its_own_link_and_of_the_seats_kept_out() {
+    let mut rig = Rig::racing(10);
+    rig.rule(suspend("7", 10)).report("1", |_| {}).session.windows.suspend(seat(7), true);
+    rig.session.routes.unanchored[seat(1)] = seats("2");
+    let link = rig.session.links.get_mut(seat(1)).unwrap();
+    link.margin.beat();
+    let transit = link.transit(rig.session.now.session);
+    let report = rig.reports(ROOMY).unwrap();
+    assert_eq!((report.transit, report.care), (transit, Care::Double));
+    assert_eq!([report.unanchored, report.late], [seats("2"), seats("7")]);
+}
+
+#[test]
+fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
+    let reports = |care, held| {
+        let mut rig = Rig::racing(10);
+        rig.hold("1234567", held).asked_for(care, 10);
+        pattern(2, || rig.reports(ROOMY).is_some())
+    };
+    assert_eq!(reports(Care::Light, 20), "x.");
+    assert_eq!([reports(Care::Plain, 20), reports(Care::Light, 10)], ["xx"; 2]);
+}
+
+#[test]
+fn gossip_rides_with_the_inputs_only_on_an_easy_link_or_in_a_stall() {
+    let rides = |care, clock| {
+        let mut rig = Rig::racing(10);
+        let sent = rig.waits_at(clock).farewell("0", 99).asked_for(care, 10).sends_1(ROOMY);
+        sent[0].iter().any(|part| matches!(part, Part::Gossip(_)))
+    };
+    assert!(rides(Care::Light, 10) && rides(Care::Plain, 30) && !rides(Care::Plain, 10));
+}
+
+#[test]
+fn two_peers_are_asked_for_a_stream_that_has_gone_quiet_and_all_for_one_that_is_overdue() {
+    let quiet = |wait| awaiting_7(true).pass(ms(wait)).relays_of_7();
+    assert_eq!([69, 70, 71].map(quiet), ["", "34", "34"].map(seats));
+    assert_eq!(awaiting_7(false).waits_at(103).relays_of_7(), seats("1234"));
+    let busy = |clock| awaiting_7(true).waits_at(clock).relays_of_7();
+    assert_eq!([107, 108].map(busy), ["", "1234"].map(seats));
+}
+
+#[test]
+fn all_are_asked_for_the_inputs_of_a_past_term_and_for_those_that_a_seal_names() {
+    let asked = |rulings: &[Ruling]| {
+        let mut rig = awaiting_7(true);
+        rulings.iter().for_each(|ruling| _ = rig.rule(ruling.clone()));
+        rig.relays_of_7()
+    };
+    assert_eq!(asked(&[suspend("7", 110)]), seats("1234"));
+    assert_eq!(asked(&[suspend("7", 110), readmit(7, 115)]), seats("1234"));
+    assert_eq!(asked(&[suspend("7", 100), readmit(7, 105)]), Seats::NONE);
+    let mut rig = awaiting_7(true);
+    assert_eq!(rig.answer("1", Answer::Seal(seal("7", 101))).relays_of_7(), seats("1234"));
+}
+
+#[test]
+fn a_line_too_full_for_relaying_still_carries_the_inputs_that_this_peers_seal_names() {
+    let relayed = |held| {
+        let mut rig = Rig::racing(100);
+        rig.answer("0", Answer::Seal(seal("7", 100))).hold("67", 104).report("1", |its| {
+            (its.held, its.relays.needed) = (Held::new(&held_but(106, "67", held)), seats("67"));
+        });
+        claims(&rig.sends_1(-600)[0])
+    };
+    assert_eq!([99, 100].map(relayed), [vec![(7, 104)], vec![]]);
+}
+
+#[test]
+fn a_second_path_is_asked_for_where_inputs_come_less_than_65_ms_early() {
+    let standby = |frame| {
+        let mut rig = Rig::racing(10);
+        let claim = rig.field.claim(7, frame, &[(1, 20)]);
+        rig.send(7, Part::Inputs(claim)).report("1", holding(frame));
+        rig.reports(ROOMY).unwrap().relays.standby
+    };
+    assert_eq!([12, 13].map(standby), ["7", ""].map(seats));
+}

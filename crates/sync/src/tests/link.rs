@@ -1,0 +1,48 @@
+//! When gossip goes again, and what the uplink keeps for a returning seat.
+
+use super::*;
+use crate::link::Link;
+use crate::link::gossip::{Board, Topic};
+use crate::link::uplink::Uplink;
+
+/// At which of these times a message that was posted at zero is sent, if no receipt ever comes.
+fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
+    let (field, mut board) = (Field::lobby(), Board::default());
+    let keys = LinkKey::pair(&field.notary, &key(seat(0)), seat(0), seat(1)).unwrap();
+    let link = Link::new(seat(0), life(seat(0)), seat(1), keys);
+    let message = Message::Farewell(field.sign(2, Farewell { frame: Frame(0) }));
+    board.post((topic, seat(2)), message, own, [&link].into_iter(), at(0));
+    let sent = |&time: &u64| {
+        let mut packet = Packet::default();
+        board.write(&link, &mut packet, usize::MAX, 1, at(time));
+        !packet.is_empty()
+    };
+    times.iter().copied().filter(sent).collect()
+}
+
+#[test]
+fn only_another_seats_knock_goes_out_of_date() {
+    let sent = |topic, own, time| !sent_at(topic, own, &[time]).is_empty();
+    assert!(sent(Topic::Knock, false, 1000) && !sent(Topic::Knock, false, 1001));
+    assert!(sent(Topic::Knock, true, 1001) && sent(Topic::Farewell, false, 1001));
+}
+
+#[test]
+fn a_peers_own_seal_is_resent_twice_as_often_as_other_gossip() {
+    let (seal, times) = (Topic::Stance { height: 1, late: false }, [300, 313, 413, 414, 515]);
+    assert_eq!(sent_at(seal, true, &times), [300, 313, 414, 515]);
+    assert_eq!(sent_at(Topic::Prevote(1), true, &times), [300, 313, 515]);
+    assert_eq!(sent_at(seal, false, &times), [300, 515]);
+}
+
+#[test]
+fn a_returning_seat_has_a_share_of_a_full_line_but_none_of_a_swamped_one() {
+    // 1,000 bytes a beat.
+    let mut uplink = Uplink::new(480, at(0));
+    let mut share = |now, spent| {
+        uplink.refill(at(now), Duration::ZERO);
+        uplink.spend(spent, true);
+        uplink.for_returning()
+    };
+    assert_eq!([share(10, 1000), share(110, 1500), share(110, 1000)], [90, 500, 0]);
+}
