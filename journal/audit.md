@@ -127,7 +127,7 @@ were timed, 350 took under 4 s and the slowest under 10 s.
    seats' replays are given. The formats also hadn't said that `settle` shows the lowest bit of a signed value.
 7. **`link_fork` with `at_start` may never fork.** It reports attempts, but in the race that we read it sent only zeros, and
    no honest seat held two inputs. That scenario finishes in 40 of 40 simulated races. No promise is broken, but such a race
-   tests less than it seems to.
+   tests less than it seems to. The fork fell in the countdown, which nobody settles. It now waits for the race.
 
 `db97132` changed the audit's `log.py` along with the library: a removal that names a frame before the seat's term begins
 counts from that term's first. It is what protocol.md section 12 says, and still an exact comparison. In 100 simulated races of

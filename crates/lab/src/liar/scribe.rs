@@ -4,6 +4,8 @@
 //! The liar's session goes on with inputs that nobody sees, and so with a state of its own. To keep
 //! its seat, the liar copies the others' checkpoint votes.
 
+use std::ops::Range;
+
 use skidline_sync::wire::{CHAIN, Chain, ChainLink, CheckpointVote, Claim, MAX_SPANS, MIN_RUN};
 use skidline_sync::wire::{Message, Part, Run, Span, encode};
 use skidline_sync::{Frame, Seat, Seats};
@@ -65,12 +67,20 @@ impl Version<'_> {
         self.turn.victims.contains(self.to)
     }
 
+    /// The frames of the press that the victims are denied. No run that they get comes near these.
+    ///
+    /// Nobody settles the countdown, so the fork waits for the first stretch after it.
+    fn fork(&self) -> Range<Frame> {
+        let first = self.parting.last() + 1;
+        let begins = first.max(Frame(first.0.rem_euclid(STRETCH)));
+        begins + 7..begins + 15
+    }
+
     fn value(&self, frame: Frame) -> Option<u64> {
         let since = frame - self.parting.last();
         match self.hand {
             _ if since <= 0 => self.parting.value(frame),
-            // No run that the victims get comes near these frames.
-            Hand::LinkFork if (8..16).contains(&since) => Some((!self.is_for_victim()).into()),
+            Hand::LinkFork if self.fork().contains(&frame) => Some((!self.is_for_victim()).into()),
             Hand::Fat => Some(u64::MAX - u64::from(frame.0.unsigned_abs())),
             _ => Some(0),
         }
@@ -165,7 +175,9 @@ impl Cheat for Scribe {
             let version = Version { hand: self.hand, parting, to: letter.to, turn };
             letter.parts.extend(version.parts(theirs.held.of(forger.me), newest.last()));
             letter.lane = Lane::Bypass;
-            turn.attempt();
+            if self.hand != Hand::LinkFork || newest.last() >= version.fork().start {
+                turn.attempt();
+            }
         }
     }
 }

@@ -9,9 +9,10 @@ use crate::race::{KILL, Race, seat, settings};
 
 #[test]
 fn a_link_that_goes_on_past_a_signed_press_is_half_of_a_proof() {
-    for it in settings() {
+    let onsets = |it| ["at_s = 1", "at_start = true"].map(|onset| (it, onset));
+    for (it, onset) in settings().into_iter().flat_map(onsets) {
         let mut by_link = false;
-        let fork = it.lie("link_fork", "at_s = 1");
+        let fork = it.lie("link_fork", onset);
         let race = Race::watch(it.network, 5, it.seed, &[&fork], |_, part| {
             if let Part::Gossip(message) = part
                 && let Message::Proof(Proof::Inputs(one, other)) = &**message
