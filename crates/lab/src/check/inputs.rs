@@ -10,7 +10,7 @@ use super::Found;
 use super::owed::{Owed, begun_by, faults_of};
 use crate::evidence::{CHECKPOINT, Evidence, Life};
 use crate::scenario::{FaultKind, Lie};
-use crate::trace::{Outcome, Ruling};
+use crate::trace::{Inputs, Outcome, Ruling};
 
 /// Nobody can have pressed anything for the frames before the input delay has passed.
 const FIRST_READ: Frame = Frame(6);
@@ -75,13 +75,21 @@ fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
 
 /// Seals leave only one ruling possible, unless one of them was signed twice.
 fn foreseen_alike(race: &Evidence, found: &mut Found) {
-    let two_faced = |lie| matches!(lie, Lie::DoubleVote | Lie::Equivocate);
-    if race.faults().any(|befell| befell.fault.lie.is_some_and(two_faced)) {
+    let telling = |lies: &[Lie]| -> Seats {
+        let told = race.faults().filter(|it| it.fault.lie.is_some_and(|lie| lies.contains(&lie)));
+        told.flat_map(|befell| befell.fault.seats).collect()
+    };
+    if !telling(&[Lie::DoubleVote]).is_empty() {
         return;
     }
+    // A forked stream may have two values, but it counts for all or for none.
+    let unforked = race.seats - telling(&[Lie::Equivocate, Lie::LinkFork]);
+    let differ = |a: &Inputs, b: &Inputs| {
+        a.present() != b.present() || unforked.iter().any(|seat| a[seat] != b[seat])
+    };
     for lines in race.history.foreseen.chunk_by(|a, b| (a.0, a.1.frame) == (b.0, b.1.frame)) {
         let (_, first) = lines[0];
-        if let Some((_, line)) = lines.iter().find(|(_, line)| line.inputs != first.inputs) {
+        if let Some((_, line)) = lines.iter().find(|(_, line)| differ(line.inputs, first.inputs)) {
             let what = format_args!("foresaw other inputs than seat {} did", first.seat);
             found.add(line.seat, line.frame, what);
         }

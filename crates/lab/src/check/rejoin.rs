@@ -22,6 +22,8 @@ const RETURN: Duration = Duration::from_secs(5);
 const IN_REACH: Duration = Duration::from_micros(133_334);
 /// How long a nuisance sits out the first time. It doubles, up to four times.
 const FIRST_PENALTY: Duration = Duration::from_secs(4);
+/// One outage in 500 million is longer than this many times their mean.
+const LONGEST_OUTAGE: f64 = 20.0;
 /// How much longer than the scenario says a real fault may last, and still be what it says.
 const SIGNAL_SLACK: Duration = Duration::from_millis(100);
 
@@ -101,15 +103,12 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let over = over.and_then(|frames| frames.into_iter().max());
     let came_back = over.is_some_and(|over| came_back(race, seat, over));
-    // An outage of its own that ran on into the fault kept it away for longer than the fault did.
-    let cut_off =
-        scenario.seat(seat).outage_every_s > 0.0 && !heard_of_suspension(race, seat, last.from);
-    if cut_off && since - last.from + frames_in(away) > frames_in(WINDOW) {
-        return;
-    }
     let away = away.as_secs_f64();
     if race.rulings.removed().contains(seat) {
-        found.add(seat, last.from, format_args!("was removed, though away for only {away:.1} s"));
+        if !outage_ran_on(race, scenario, seat, last.from, since) {
+            let what = format_args!("was removed, though away for only {away:.1} s");
+            found.add(seat, last.from, what);
+        }
     } else if all_ended
         && !came_back
         && race.history.reach().min(race.history.split) - ready > frames_in(RETURN)
@@ -118,14 +117,28 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     }
 }
 
-/// Whether the seat knew, before its first fault began, that it was out from `frame`.
-fn heard_of_suspension(race: &Evidence, seat: Seat, frame: Frame) -> bool {
+/// Whether an outage of the seat's own put it `out`, and ran on into its first fault, which
+/// `struck` so much later that the two together outlasted the window.
+fn outage_ran_on(
+    race: &Evidence,
+    scenario: &Scenario,
+    seat: Seat,
+    out: Frame,
+    struck: Frame,
+) -> bool {
     let faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
-    let struck = faults.filter_map(|befell| Some(befell.began?.t)).min();
-    let mut before =
-        race.lives[seat].iter().flat_map(|life| life.lines).filter(|line| Some(line.t) < struck);
-    before
-        .any(|line| matches!(line.entry, Entry::Ruling(it) if (it.seat, it.frame) == (seat, frame)))
+    let first = faults.filter_map(|befell| Some((befell.began?.t, befell.lasted()?))).min();
+    let Some((began, lasted)) = first else { return false };
+    let own = scenario.seat(seat);
+    let longest = Duration::from_secs_f64(own.outage_ms * LONGEST_OUTAGE / 1000.0);
+    let heard = (race.lives[seat].iter().flat_map(|life| life.lines)).any(|line| {
+        line.t < began
+            && matches!(line.entry, Entry::Ruling(it) if (it.seat, it.frame) == (seat, out))
+    });
+    own.outage_every_s > 0.0
+        && !heard
+        && (1..=frames_in(longest)).contains(&(struck - out))
+        && struck - out + frames_in(lasted) > frames_in(WINDOW)
 }
 
 /// Whether the seat raced again after its faults were `over`, and was put out only long after.

@@ -414,11 +414,17 @@ fn promise_4_only_a_seat_beyond_the_reach_of_a_quorum_may_be_serving_a_penalty()
 
 #[test]
 fn promise_3_seats_that_foresee_a_ruling_foresee_the_same() {
-    let differ = |other| {
-        let race = no_result(Fixture::calm()).edit(1, settled_input(LAST, 7, |_| None));
+    let differ = |faults: &str, other, flipped| {
+        let race = no_result(Fixture::new(faults, &[])).edit(1, settled_input(LAST, 5, |_| None));
+        let race = race.edit(2, settled_input(LAST, flipped, flip));
         race.edit(2, settled_input(LAST, other, |_| None)).verdict().to_string().contains("foresaw")
     };
-    assert!(differ(6) && !differ(7));
+    assert!(differ("", 6, 6) && differ("", 5, 7) && !differ("", 5, 5));
+    for name in ["equivocate", "link_fork"] {
+        let fork = lie(name, 5.0);
+        assert!(differ(&fork, 6, 6) && differ(&fork, 5, 6) && !differ(&fork, 5, 7));
+    }
+    assert!(!differ(&lie("double_vote", 5.0), 6, 6));
 }
 
 #[test]
@@ -431,8 +437,8 @@ fn promise_3_only_a_double_voter_that_voided_the_race_can_have_misled_a_seat() {
 
 #[test]
 fn promise_4_an_outage_that_runs_on_into_a_fault_counts_toward_the_window() {
-    let flagged = |outages: f64, cut, heard: bool| {
-        let race = Fixture::new(BACK_IN_TIME, &[(3, cut, None)]);
+    let flagged_after = |faults: &str, outages: f64, cut, heard: bool| {
+        let race = Fixture::new(faults, &[(3, cut, None)]);
         let is_ruling = |entry: &Entry| matches!(entry, Entry::Ruling(_));
         let suspension = race.record.traces[seat(0)].iter().find(|line| is_ruling(&line.entry));
         let told = Vec::from_iter(suspension.filter(|_| heard).map(|line| line.entry.clone()));
@@ -441,7 +447,12 @@ fn promise_4_an_outage_that_runs_on_into_a_fault_counts_toward_the_window() {
             &format!("\nseat = [{{ seat = 3, outage_every_s = {outages:.1}, outage_ms = 100 }}]");
         race.verdict().to_string().contains("was removed, though away")
     };
+    let flagged = |outages, cut, heard| flagged_after(BACK_IN_TIME, outages, cut, heard);
     assert!(!flagged(5.0, 260, false));
+    assert!(flagged(5.0, 170, false), "no outage of its line lasts that long");
+    let brief = "kind='pause', seats=[3], at_s=5.0, for_s=1.0";
+    let later = format!("{brief}\nkind='pause', seats=[3], at_s=20.0, for_s=9.5");
+    assert!(flagged_after(&later, 5.0, 260, false), "it ran on into the brief fault only");
     assert!(flagged(5.0, 280, false) && flagged(0.0, 260, false) && flagged(5.0, 260, true));
 }
 
