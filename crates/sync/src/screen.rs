@@ -171,4 +171,14 @@ mod tests {
         assert_eq!(wanted([-50, -40, 7, 20, 35]), [0, 7, 7, 20, 31]);
         assert_eq!(wanted([36, 32, 31, 200]), [53, 49, 31, 100]);
     }
+
+    #[test]
+    fn the_largest_cushion_is_left_only_for_inputs_half_a_grace_beyond_it() {
+        let wanted = |wait| {
+            let mut cushion = Cushion::default();
+            (0..JUDGE_EVERY).for_each(|_| cushion.sample(wait));
+            cushion.wanted
+        };
+        assert_eq!([35_450, 35_451].map(wanted), [LARGEST, 35_451]);
+    }
 }

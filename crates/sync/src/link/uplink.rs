@@ -188,5 +188,6 @@ mod tests {
     #[test]
     fn a_queue_that_stays_however_little_is_sent_is_a_longer_route() {
         assert_eq!([350, 420].map(acquitted_at), [Some((216, 950.0 * 125.0)), None]);
+        assert!(acquitted_at(365).is_some(), "a little over the slowest line is still that line");
     }
 }

@@ -143,7 +143,7 @@ impl Rig {
         self
     }
 
-    /// The first report from each of these seats, which gives its link this round trip.
+    /// A report from each of these seats that measures this round trip. A link's first sets it.
     fn measure(&mut self, from: &str, round_trip: Duration) -> &mut Rig {
         for from in seats(from) {
             let sent_ago = ((self.now.0 / STAMP_US) as u16).wrapping_sub(self.stamp as u16);

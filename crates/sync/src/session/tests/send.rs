@@ -198,3 +198,14 @@ fn a_second_path_is_asked_for_where_inputs_come_less_than_65_ms_early() {
     };
     assert_eq!([12, 13].map(standby), ["7", ""].map(seats));
 }
+
+#[test]
+fn a_round_trip_that_stays_longer_however_little_is_sent_stops_counting_as_a_queue() {
+    let mut rig = Rig::racing(10);
+    rig.measure("1", ms(20));
+    let queued = pattern(3, || {
+        rig.pass(ms(1200)).measure("1", ms(200)).sends();
+        !rig.session.links.queueing(rig.session.now.session).is_zero()
+    });
+    assert_eq!(queued, "xx.");
+}
