@@ -19,7 +19,8 @@ inputs really came:
 - none, if four in five came 42 ms early or more;
 - 7.2 ms if they come closer than that;
 - up to 31.5 ms if most come too late even for that, where the lag would be high anyway and a steady lag is better than
-  a ragged one.
+  a ragged one;
+- up to 100 ms if most would miss that too (`fault-search.md` says why).
 
 It changes by a quarter of a millisecond a beat, which can't be seen.
 

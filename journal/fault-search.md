@@ -49,6 +49,23 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `gone-just-before-the-finish` | A seat gone for good kept its place | It had knocked two seconds before the last frame, which closed its window | Only a knock heard after the last frame does |
 | `promised-and-outvoted` | Six in touch and no result | Two had promised a leaver's frame that four had signed, and the four wanted a removal that the two refused | Late leaders also propose a release |
 | `queue-never-noticed` | An honest seat removed as divergent | It sent 800 kbit/s into a line of 500, and its votes were always at the end of the burst that the queue dropped. It looked for a queue on *every* link, and one link never showed it. Resending votes harder, in two ways, changed nothing | For a long queue two thirds of the links are enough. For a short one too was tried, and took `world` from 0.31% to 0.36% and `beyond` from 1.2% to 4.0% |
+| `pieces-passed-between-silent-servers` | Two seats never readmitted, with 28 kB of state and 11% loss | A piece that timed out went to the *next* server in the list, which was always a worse one. The last two went back and forth between peers that had none | Take all back first; those who have failed least pick first |
+| `offers-crowd-out-pieces` | The same on 500 kbit/s | Each server's rare turn went on repeating its certificate, or on pieces that others had long delivered | Offers back off, stale asks are dropped, and a peer that is loading gets inputs in one beat of four |
+| `window-used-up-by-a-stall` | Removed after 10.0 s away | Its window ran from its last input, and the race had stood still before it left | While a seat races, any datagram counts |
+| `stale-knock-after-a-cut`, `stale-knock-at-the-finish` | A seat gone for good kept its place | A peer that was cut off with it passed its last knock on ten seconds later | Knocks are passed on for a second only |
+| `lone-seals-in-turn` | Nine seconds of releases | A sealer stops signing after 54 frames. After the release it looked lost, and was sealed on at once | A release restarts the wait |
+| `three-against-three-clocks` | Never readmitted | Two groups of three were 30 frames apart. Each took the other for liars, as pacing is meant to | Fall back to half of the seats if they stay late |
+| `never-in-step`, `loading-in-a-stall` | Steady seats timed out | They never thought themselves ready: the clock wouldn't settle, or the race stood still | Offer after 2 s anyway, further ahead each time; loading isn't timed in a stall |
+| `certificate-that-one-holds` | Five in touch and no result | A rejoiner was offered a certificate that three liars had signed in private. It alone convicted them, and held out for ever | An offered certificate's votes are gossiped, and holding out ends |
+| `two-time-out-and-four-do-not`, `three-floods-at-the-finish` | No result | Releases reset the round before leniency began; and liars took turns to knock | A pardon outlasts its height, and one knock is enough (`attacks.md`) |
+| `undone-and-needed` | Five in touch and no result | A peer went silent in order to be suspended, but that needed its own seal | It seals on itself once accused |
+| `votes-that-were-undone` | A liar removed a checkpoint late | Three honest votes were on frames that a ruling undid, so that checkpoint had no quorum | They vote again |
+| `foregone-and-cut-off`, `foregone-and-unheard` | **A seat told its game of a suspension that was ruled otherwise** | It took the shortcut, was cut off, and reported it on giving up | Only if no quorum can be elsewhere |
+| `foregone-for-seven-seconds` | A checkpoint that nobody certified | Votes wait for the ruling, and the race had gone on until that snapshot was dropped | The shortcut goes one interval at most |
+| `only-relay-left-out` again, `seal-lost-in-an-outage` | A steady seat's seal was left out | It relayed the newest claim to peers that lacked an older one; and a lost seal was resent too late | A stalled peer gets the claims that it lacks; seals go every half round trip |
+| `removed-before-its-return` | Two leavers ranked in the wrong order | One was removed from a frame before its readmission | Rank by the later of the two |
+| `outvoted-too-soon` | A healthy seat repaired itself | The vote on its side was still on its way | Wait for every racing seat, up to 90 frames |
+| `far-but-steady`, `far-and-thin-is-no-nuisance` | Never readmitted | Honest seats on 160 to 175 ms served penalty after penalty | See below |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
 `world`, `wifi` and `dropout` unchanged over 12 races each. A first try at bulk's turn, every 100 ms, doubled the stall in
@@ -57,6 +74,29 @@ The reserve took eleven failing scenarios, at four seeds each, from 26 broken ra
 One more came from the session's own tests. With a 64-bit input that changes every frame, a peer that had been away never
 caught up: its old acknowledgement made every run to everyone as long as a run can be, which left no room for its backlog.
 Acknowledgements over 32 frames old no longer lengthen runs.
+
+## Who is a nuisance
+
+Most of the last failures were honest seats on links beyond the budget, suspended as nuisances. We tried four things.
+
+| change | gain | cost | kept |
+|---|---|---|---|
+| Allow a far seat up to 5 frames more, not 2 (`02b3870`) | With the next two, ten failing scenarios broke 1 race in 100 | One seat 220 ms away: 41% stall for the rest, against 3%. It was complained of for good but a nuisance to one peer only, who kept sealing alone | no |
+| Up to 3, which is as far as complaints begin | Two seats 174 ms away: 4% stall and 0.2% of inputs dropped, against 11% and 13% | Everyone's lag is 10 frames while they race | yes |
+| No offence in a term's first 20 frames (`02b3870`) | none that we could see | A lag switch got a free go each term: 1.9% stall against 1.4% | no |
+| No nuisances while half of the members offend | No cascades where the network is bad for all | The first version counted against the quorum, which made three lag switches among seven members immune | yes |
+
+A wrong turn: after a release we first made its sealers wary for 40 beats. Two halves then sealed in turn, never together,
+and two dead seats froze the race for 7 s. The search found that within the hour.
+
+Peers count penalties differently, and one that counted none kept moving for a readmission, which holds everyone up. Reports
+now name the seats being kept out. That took the lag switch's p99 stall from 2.7% to 1.7%, and replaced a rule about who had
+witnessed the suspension.
+
+Two smoothness faults turned up on the way, both with one seat's delay raised by about 150 ms. The cushion stopped at 31.5 ms,
+so inputs that came just past it stalled a third of all frames; it now follows them (31% to 3%). And the seat took its longer
+round trips for its own queue, and sent every other beat for the rest of the race; it now finds that slowing down didn't help
+(13% to 1.7%).
 
 ## What it found in the checker
 
@@ -72,23 +112,37 @@ Acknowledgements over 32 frames old no longer lengthen runs.
   stands alone against four that diverge alike.
 - **Wrong again.** A seat on a 194 ms link was killed for 23 ms and readmitted. Ten seconds later its line got it suspended,
   and the checker called that a failure to return from the kill.
+- **Stricter than the design.** It demanded a prompt return of a seat that was serving a nuisance's penalty. A seat more than
+  133 ms from a quorum may now sit that out first, and no longer. It allowed no lines past a foreseen cut to a process that was
+  killed or left before the ruling. And it timed windows from a start that only the cut-off seats had heard.
+
+Each loosened clause was read by someone else, who twice found it looser than it had to be. `docs/checking.md` has them as they are.
+
+## How often it fails
+
+Each run had fresh seeds, and what it found was traced and fixed before the next, in the library or in the checker.
+
+| code | seeds | races | broken |
+|---|---|--:|--:|
+| before `4401af9` | four runs | 20,000 each | 11, 14, 4, 5 |
+| `4401af9` | 5001 | 20,000 | 8 |
+| between | 5002, 5003 | 40,000 | 4 |
+| `379780f` | 5100 to 5111 | 60,000 | 7 |
+| between | 5004 | 40,000 | 1 |
+| `db97132` | 5200 to 5211 | 60,000 | 8 |
+| `b11e2ce` | 5300 to 5311 | 60,000 | 6 |
+| `593ef41` | 5400 to 5411 | 60,000 | 1 |
+FINAL
 
 ## Left as it is
 
-A seat more than about 185 ms from a quorum is suspended as a nuisance again and again, and sits out most of the race:
-it would put everyone's screen four frames behind. Up to there it is merely far (`sealing.md`).
+A seat more than about 190 ms from a quorum is suspended as a nuisance again and again, and sits out most of the race:
+it would put everyone's screen four frames behind. Up to there it is merely far.
 
 Two seats that both come back on new addresses never learn each other's, and race through a third peer. If every third
 peer then dies they are out of touch for good. The checker took them to be in touch, twice in 8,000 races; it no longer does.
 
-**The search is not clean.** Four runs of about 20,000 races, on fresh seeds and with fixes between them, broke a promise in
-11, 14, 4 and 5. These kinds are known and not fixed:
+Six seats that all lose their disks once the other two have gone can run the race again, to a second result. Nothing that they
+can see tells that from a first start. The search drew it once, in several hundred thousand races, and the checker does not excuse it.
 
-- A seat that was back in time is not readmitted before the finish, or is timed out. Those examined were mostly on links of nearly
-  200 ms, or on 500 kbit/s, or with mashed buttons and a large state. Readmissions there take several rounds each.
-- A seat that has gone keeps its place. In the one race traced, a knock of its own was held up and came after the last frame.
-- No result although a quorum ended up in touch. Two such deadlocks were found and fixed in those runs; three more races were not traced.
-- A seat that was cut off or killed leaves lines that don't stand, in a race that ends before it is suspended. The formats
-  allow that, and the checker doesn't.
-- Once each: three divergent seats on 190 ms links were removed a checkpoint late; a sound seat repaired in a race that could no
-  longer certify; and six seats that lost their disks after the finish ran the race again, to a second result.
+Three races with no result, from runs before `4401af9`, were never traced. Their scenarios no longer fail, on 30 seeds each.

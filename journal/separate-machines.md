@@ -94,3 +94,4 @@ all three it was 21 of 30, against 8. We suspect that readmissions get ahead of 
 
 Since `5c12447` the five restarts are a test, `penalty-that-half-see.toml`. Run again in `sim` with `--races 300 --seed 1`, it broke
 no promise: all 1,500 rejoins worked, the longest freeze was 396 ms and the worst stall 5.6%. It was not run again on the machines.
+The second change has since been merged after all, for another reason (`fault-search.md`).
