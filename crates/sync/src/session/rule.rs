@@ -81,7 +81,9 @@ impl<G: Game> Session<G> {
     fn lost(&self) -> Seats {
         // One that has gone silent in order to be suspended may be needed for the quorum that does it.
         let accused = self.hearing.court.seals.accused();
-        if self.recovery.is_rejoining() && accused.contains(self.me) && !self.has_failed_closed() {
+        let silent =
+            self.recovery.is_rejoining() && self.log.lineup().streaming().contains(self.me);
+        if silent && accused.contains(self.me) && !self.has_failed_closed() {
             return accused & self.lateness.doubted().with(self.me);
         }
         if self.lateness.complaints().is_empty() || self.has_failed_closed() {

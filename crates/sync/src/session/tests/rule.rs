@@ -203,6 +203,13 @@ fn a_peer_whose_frames_were_undone_seals_on_itself_once_accused_and_may_vote_on_
         rig.answer("1", Answer::Seal(seal("06", 130))).session.deliberate();
         (rig.session.hearing.court.own_seal().map(|seal| seal.lost), rig.session.voted.0)
     };
+    let mut suspended = Rig::racing(130);
+    suspended
+        .rule(suspend("07", 119))
+        .answer("1", Answer::Seal(seal("0", 130)))
+        .session
+        .deliberate();
+    assert_eq!(suspended.session.hearing.court.own_seal(), None);
     let itself = Some(seats("0"));
     assert_eq!([119, 125, 130].map(undone), [(itself, 119), (itself, 120), (None, 120)]);
 }
