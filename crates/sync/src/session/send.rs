@@ -210,17 +210,21 @@ impl<G: Game> Session<G> {
         }
         own.map(|part| packet.push(&part));
         let relayed = relayed.without(self.me);
-        let in_turn =
-            relayed.iter().cycle().skip(turn as usize % relayed.len().max(1)).take(relayed.len());
+        // A full line sends in every other beat, and each stream must still get to go first.
+        let first = turn as usize / 2 % relayed.len().max(1);
+        let in_turn = relayed.iter().cycle().skip(first).take(relayed.len());
+        let mut may_overdraw = true;
         for (count, seat) in in_turn.enumerate() {
             let affordable = count < RELAY_SHARE || self.uplink.allows_standby();
-            // Without the inputs that this peer's seal names, the ruling would leave it out.
+            // Without the inputs that this peer's seal names, the ruling would leave it out. But only
+            // one stream at a time may overdraw the line: liars can accuse every seat.
             let sealed_on = self.hearing.court.own_seal().is_some_and(|seal| {
                 let lacks = |its: Report| its.held.of(seat) < seal.holds[seat];
                 self.hearing.court.seals.accused().contains(seat)
                     && self.fresh_report(to).is_some_and(lacks)
             });
-            if (sealed_on || affordable && packet.len() < self.uplink.for_relaying())
+            let paid_for = affordable && packet.len() < self.uplink.for_relaying();
+            if (paid_for || sealed_on && std::mem::take(&mut may_overdraw))
                 && let Some(part) = self.newest_input(seat, to, true)
             {
                 packet.push(&part);
