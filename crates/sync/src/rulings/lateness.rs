@@ -88,8 +88,10 @@ impl Lateness {
             let far = (watch.usual.ceil() as i32).max(*MERELY_FAR.start());
             let offence = OFFENCE + if watch.usual > FAR { far } else { 0 };
             watch.beats_offending = count(watch.beats_offending, watch.overdue >= offence);
-            let offends =
-                blameable && !watch.counting_down && watch.beats_offending % REOFFEND == 1;
+            // One dropout is one offence, however long its ruling takes.
+            let anew = watch.beats_offending == 1
+                || watch.beats_offending % REOFFEND == 1 && watch.overdue < LOST;
+            let offends = blameable && !watch.counting_down && anew;
             let change = if offends { FORGIVEN } else { -1 };
             watch.record = (watch.record + change).clamp(0, NUISANCE + FORGIVEN);
         }

@@ -213,3 +213,13 @@ fn one_offence_by_each_of_several_seats_does_not_excuse_a_nuisance() {
     watcher.offend("7", 9);
     assert_eq!(watcher.pass(1, "456", 3, "").complaints(), seats("7"));
 }
+
+#[test]
+fn one_long_dropout_does_not_make_a_nuisance() {
+    let nuisance = |overdue| {
+        let mut watcher = Watcher::new();
+        watcher.pass(200, "7", overdue, "");
+        watcher.lateness.suspended(seat(7))
+    };
+    assert_eq!([13, 14].map(nuisance), [true, false]);
+}
