@@ -155,3 +155,6 @@ Otherwise the protocol's description was enough: the encoding, link keys, log, p
 
 The other parts of the audit are in [attacks](attacks.md), [mutants](mutants.md), [fuzzing](fuzzing.md) and the
 [fault search](fault-search.md).
+
+After the last change to the library, at `1e29194`, the audit ran again as processes: 200 races of the standard deck (seed 4101),
+100 of `attacks` (4102) and 64 of `crowds` (4103). Every promise held.

@@ -65,6 +65,8 @@ The first 300 races broke a promise in 19, four of them only because lies did no
 | `only-relay-left-out` again, `seal-lost-in-an-outage` | A steady seat's seal was left out | It relayed the newest claim to peers that lacked an older one; and a lost seal was resent too late | A stalled peer gets the claims that it lacks; seals go every half round trip |
 | `removed-before-its-return` | Two leavers ranked in the wrong order | One was removed from a frame before its readmission | Rank by the later of the two |
 | `outvoted-too-soon` | A healthy seat repaired itself | The vote on its side was still on its way | Wait for every racing seat, up to 90 frames |
+| `everyone-accused-on-a-thin-line`, `relays-never-in-turn` | No result; a steady seat's seal left out | With every seat accused, every stream was relayed whatever the budget: 740 kbit/s into 500. And sending every other beat, the same stream always went first | One stream at a time may overdraw the line, and they take turns |
+| `slow-ruling-makes-a-nuisance` | Never readmitted | A dead seat offended again every half second until it was suspended | One dropout is one offence |
 | `far-but-steady`, `far-and-thin-is-no-nuisance` | Never readmitted | Honest seats on 160 to 175 ms served penalty after penalty | See below |
 
 The reserve took eleven failing scenarios, at four seeds each, from 26 broken races to none, and left the figures of
@@ -116,7 +118,7 @@ round trips for its own queue, and sent every other beat for the rest of the rac
   133 ms from a quorum may now sit that out first, and no longer. It allowed no lines past a foreseen cut to a process that was
   killed or left before the ruling. And it timed windows from a start that only the cut-off seats had heard.
 
-Each loosened clause was read by someone else, who twice found it looser than it had to be. `docs/checking.md` has them as they are.
+Each loosened clause was read by someone else, who three times found one looser than it had to be. `docs/checking.md` has them as they are.
 
 ## How often it fails
 
@@ -132,12 +134,22 @@ Each run had fresh seeds, and what it found was traced and fixed before the next
 | `db97132` | 5200 to 5211 | 60,000 | 8 |
 | `b11e2ce` | 5300 to 5311 | 60,000 | 6 |
 | `593ef41` | 5400 to 5411 | 60,000 | 1 |
-FINAL
+| `d20418e` | 5500 | 20,000 | 0 |
+| `426c853` | 5600 | 40,000 | 3 |
+| `1e29194` | 5700 to 5711 | 60,000 | 0 |
+
+The 0 followed by 3, on nearly the same code, says what a clean run is worth: the rate has fallen from about 1 in 3,000 to
+something like 1 in 50,000, not to nothing.
 
 ## Left as it is
 
 A seat more than about 190 ms from a quorum is suspended as a nuisance again and again, and sits out most of the race:
 it would put everyone's screen four frames behind. Up to there it is merely far.
+
+A thin line can do the same to a nearer seat, and the checker doesn't excuse that: `slow-ruling-makes-a-nuisance` still
+fails on 1 of 40 other seeds, with a seat that is readmitted, suspended again, and still out at the finish. A steady seat whose
+seal is left out in the last second loads a snapshot without ever being suspended; each cause that we traced is fixed, but a
+long enough outage at that moment would do it again.
 
 Two seats that both come back on new addresses never learn each other's, and race through a third peer. If every third
 peer then dies they are out of touch for good. The checker took them to be in touch, twice in 8,000 races; it no longer does.

@@ -74,5 +74,6 @@ The commits `29804ed` and `86d1860` build the `skidline` command only with the o
 
 **A far seat is no nuisance.** With 33 ms of jitter and 5% loss on top of 133 ms, a lone player was suspended four times
 a race and lost 12% of all inputs, and three such players 35%. A seat that is *usually* late now has two more frames
+(or three: see `fault-search.md`)
 before it offends, which is what the others' cushion absorbs: no suspension in 16 races of either. Tying the allowance
 to the cushion itself was tried first, and failed because the cushion shrinks while the seat is out.
