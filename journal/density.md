@@ -87,3 +87,8 @@ The 0.1% that metro stalls on a busy machine is the machine's. `sim` takes 1.17 
 | dropout | 1,445 | 1.18 | 1.56 | 2.74 | 407 | 591 |
 | edge | 1,146 | 0.27 | 0.41 | 0.46 | 50 | 58 |
 | beyond | 278 | 1.14 | 2.18 | 2.50 | 67 | 69 |
+
+## Again, at `1e29194`
+
+200 races, timed alternately with `4401af9` on a quiet machine: p99 stall 0.056, 0.028 and 0.056%, against 0.488 (the host was
+busy), 0.028 and 0.028%. Every promise held. One run on a machine with busy neighbours gave 0.36%.

@@ -105,3 +105,8 @@ run again above.
   `lock_allows`, the model's quick cases missed that one and three that weaken or tighten unlocking, which unit tests catch.
 - The races stage after `5e55915`, and any change to the library after `7adaa22`.
 - What the tool can't do: it changes operators and return values, but no constant, and drops no single call.
+
+## Since then
+
+The changes up to `1e29194` have 34 mutants. Unit tests catch 24, among them all those in lateness and seals. The other 10 are in
+`write_first`, in which relayed stream goes first and how full a datagram may get. They were not tried against the races.
