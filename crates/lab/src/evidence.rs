@@ -136,6 +136,11 @@ impl<'a> Evidence<'a> {
         })
     }
 
+    /// Those of them that have `seat` in their `seats`.
+    pub fn faults_naming(&self, seat: Seat) -> impl Iterator<Item = Befell<'a>> {
+        self.faults().filter(move |befell| befell.fault.seats.contains(seat))
+    }
+
     /// Whether the time of `line` can be compared with those of `life`.
     pub fn same_clock(&self, line: &FaultLine, life: &Life) -> bool {
         match line.clock.as_deref() {

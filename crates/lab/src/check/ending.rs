@@ -36,7 +36,7 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
 fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
     let last_life = race.lives[seat].last();
     let shown = last_life.and_then(|life| life.shows().last()).map(|(_, frame)| frame);
-    let mut faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let mut faults = race.faults_naming(seat);
     // In a race run by hand, anyone may have been killed or told to quit.
     let by_hand = race.scenario.is_none();
     let Some((_, end)) = last_life.and_then(|life| life.end) else {

@@ -35,7 +35,7 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         return;
     }
     for seat in race.seats - race.liars {
-        let faults: Vec<_> = race.faults().filter(|b| b.fault.seats.contains(seat)).collect();
+        let faults: Vec<_> = race.faults_naming(seat).collect();
         if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(&faults) {
             readmitted(race, scenario, seat, found);
         }
@@ -84,7 +84,7 @@ fn always_back_in_time(faults: &[Befell]) -> bool {
 }
 
 fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
-    let faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let faults = race.faults_naming(seat);
     let (mut away, mut all_ended) = (Duration::ZERO, true);
     for befell in faults {
         away = away.max(befell.lasted().unwrap_or_default());
@@ -94,12 +94,12 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         return;
     };
     // Its line may have put it out before any fault did. That time is not the fault's.
-    let struck = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let struck = race.faults_naming(seat);
     let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();
     let since = struck.map_or(last.from, |frame| frame.max(last.from));
     let loaded = since + frames_in(away + loading_time(scenario));
     let ready = loaded.max(last.from + frames_in(penalty(race, scenario, seat)));
-    let over = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let over = race.faults_naming(seat);
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let over = over.and_then(|frames| frames.into_iter().max());
     let came_back = over.is_some_and(|over| came_back(race, seat, over));
@@ -126,7 +126,7 @@ fn outage_ran_on(
     out: Frame,
     struck: Frame,
 ) -> bool {
-    let faults = race.faults().filter(|befell| befell.fault.seats.contains(seat));
+    let faults = race.faults_naming(seat);
     let first = faults.filter_map(|befell| Some((befell.began?.t, befell.lasted()?))).min();
     let Some((began, lasted)) = first else { return false };
     let own = scenario.seat(seat);

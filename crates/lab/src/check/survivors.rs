@@ -28,6 +28,13 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         (!in_doubt).then_some(admitted..ended)
     };
     let sound = (members & owed.fit) - race.unsound;
+    // Two seats that have both moved don't know where to find each other.
+    let moved: Seats = race
+        .faults()
+        .filter(|it| it.began.is_some() && it.fault.new_address)
+        .flat_map(|it| it.fault.seats)
+        .collect();
+    let strangers = |a, b| a != b && moved.contains(a) && moved.contains(b);
     sound.iter().filter_map(span).find_map(|first| {
         let (from, until) = (first.end.checked_sub(PEACE)?, first.end);
         let on = |befell: &Befell| {
@@ -42,13 +49,6 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         let present =
             sound.filter(|seat| span(seat).is_some_and(|it| it.start <= from && it.end >= until));
         let present = present - hindered.flat_map(|fault| fault.seats).collect();
-        // Two seats that have both moved don't know where to find each other.
-        let moved: Seats = race
-            .faults()
-            .filter(|it| it.began.is_some() && it.fault.new_address)
-            .flat_map(|it| it.fault.seats)
-            .collect();
-        let strangers = |a, b| a != b && moved.contains(a) && moved.contains(b);
         let linked = |a, b| {
             !strangers(a, b) && faults.iter().all(|fault| !fault.cuts(a, b) && !fault.cuts(b, a))
         };

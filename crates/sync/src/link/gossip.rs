@@ -257,7 +257,7 @@ impl Post {
         let Delivery { sends, since, .. } = self.deliveries[link.seat];
         // Someone is frozen, or soon will be, until these arrive: one loss shouldn't cost a round trip.
         let pressing = self.topic.height().is_some() || self.topic == Topic::Endorsement;
-        let answer_due = link.round_trip_or_guess() + 3 * FRAME;
+        let answer_due = link.answer_due();
         let first_hand =
             self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
         let wait = match sends {

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::pacing::Least;
+use crate::pacing::{FRAME, Least};
 use crate::rejoin::snapshot::{PieceId, Snapshot};
 use crate::rulings::Height;
 use crate::{Bytes, Frame, Life, MAX_SEATS, PerSeat, Seat, Seats, Time};
@@ -24,6 +24,8 @@ const IN_TOUCH: Duration = Duration::from_millis(500);
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
 /// More than jitter alone adds to most links at once.
 const UNMISTAKABLE: Duration = Duration::from_millis(12);
+/// A peer can claim any round trip, and is waited for by no more than this one.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
 const STAMPS_KEPT: usize = 128;
@@ -248,6 +250,11 @@ impl Link {
         self.round_trip().unwrap_or(Duration::from_millis(150))
     }
 
+    /// How long after sending something its answer should be here.
+    pub fn answer_due(&self) -> Duration {
+        self.round_trip_or_guess() + 3 * FRAME
+    }
+
     pub fn silence(&self, now: Time) -> Duration {
         self.far.as_ref().map_or(Duration::MAX, |far| now - far.heard)
     }
@@ -350,6 +357,6 @@ impl Links {
     pub fn longest_round_trip(&self, now: Time) -> Duration {
         let longest =
             self.iter().filter(|link| link.in_touch(now)).map(Link::round_trip_or_guess).max();
-        longest.unwrap_or_default().min(Duration::from_millis(400))
+        longest.unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }
 }

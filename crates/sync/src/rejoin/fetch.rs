@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use super::snapshot::{PIECE, PieceId, Snapshot};
 use crate::checkpoints::Checkpoint;
+use crate::link::LONGEST_ROUND_TRIP;
 use crate::{Hash, PerSeat, Seat, Seats, Time};
 
 /// The most pieces asked of one peer and not yet received.
 pub const WINDOW: usize = 24;
 const HASH: usize = 32;
-/// A peer can claim any round trip, and is waited for by no more than this one.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// By this long into a fetch, an honest peer that has the snapshot has served some of it.
 const WIDELY_SERVED: Duration = Duration::from_secs(6);
 

@@ -46,7 +46,6 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 
     fn accepts(&self, ruling: &Ruling) -> bool {
         let session = self.0;
-
         match *ruling {
             Ruling::End(Outcome::Void { cheater }) => session.proofs[cheater].is_some(),
             _ if session.has_failed_closed() => false,

@@ -7,7 +7,6 @@ use super::Session;
 use crate::inputs::Streams;
 use crate::link::Link;
 use crate::link::packet::{MAX_DATAGRAM, Need, Packet, Part};
-use crate::pacing::FRAME;
 use crate::rejoin::fetch::WINDOW;
 use crate::rejoin::snapshot::{PIECE, PieceId};
 use crate::rulings::lineup::Lineup;
@@ -27,7 +26,7 @@ impl<G: Game> Session<G> {
         let now = self.now.session;
         let Some(link) = self.links.get_mut(from) else { return };
         // A peer that has waited this long for a piece has asked others for all that it was owed.
-        let given_up = |busy: Time| now - busy > link.round_trip_or_guess() + 3 * FRAME;
+        let given_up = |busy: Time| now - busy > link.answer_due();
         if link.owed.snapshot.as_ref().is_some_and(|&(_, busy)| given_up(busy)) {
             link.owed.pieces.clear();
         }
@@ -71,7 +70,7 @@ impl<G: Game> Session<G> {
         let now = self.now.session;
         let Some(link) = self.links.get_mut(to).filter(|link| link.in_touch(now)) else { return };
         let Some(&report) = link.report().filter(|its| its.need != Need::Nothing) else { return };
-        let (lineup, answer_due) = (self.log.lineup(), link.round_trip_or_guess() + 3 * FRAME);
+        let (lineup, answer_due) = (self.log.lineup(), link.answer_due());
         let (owed, paid) = (&mut link.owed, &mut link.backlog_paid);
         if report.height < self.log.height() && self.uplink.for_urgent() > 0 {
             let (next, sent) = &mut owed.ruling;
