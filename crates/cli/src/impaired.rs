@@ -1,7 +1,8 @@
 //! The scenario's bad network on top of real UDP.
 //!
 //! The sender decides a datagram's fate and sends it at once, in an envelope that says when it is
-//! due. The receiver holds it until then, so the delay costs neither of them a wake-up.
+//! due. The receiver holds it until then, so the delay costs neither of them a wake-up. The receiver
+//! also puts it through its downlink, which all senders share.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,7 +10,8 @@ use std::collections::binary_heap::PeekMut;
 use std::io;
 use std::net::SocketAddr;
 
-use skidline_lab::network::{Lane, Network};
+use skidline_lab::network::{Lane, Network, Queue};
+use skidline_lab::record::FaultLine;
 use skidline_net::{Arrival, Transport, Udp, now};
 use skidline_sync::{Seat, Time, Wake};
 
@@ -20,7 +22,7 @@ const BATCH: usize = 32;
 
 /// The sending half.
 pub struct Stamper {
-    pub network: Network,
+    network: Network,
     /// Time 0 of the network model.
     launched: Time,
     envelope: Vec<u8>,
@@ -29,6 +31,10 @@ pub struct Stamper {
 impl Stamper {
     pub fn new(network: Network, launched: Time) -> Stamper {
         Stamper { network, launched, envelope: Vec::new() }
+    }
+
+    pub fn apply(&mut self, line: &FaultLine) {
+        self.network.set_fault(Time(0) + (Time(line.t) - self.launched), line.fault, line.on);
     }
 
     /// Gives `send` an envelope for each time that the datagram is to arrive.
@@ -48,6 +54,9 @@ impl Stamper {
 /// The receiving half.
 pub struct Holder {
     udp: Udp,
+    downlink: Option<Queue>,
+    /// Time 0 of the network model.
+    launched: Time,
     held: BinaryHeap<Reverse<Held>>,
     /// Keeps datagrams that are due together in the order they came.
     count: u64,
@@ -59,13 +68,21 @@ pub struct Holder {
 struct Held {
     due: Time,
     count: u64,
+    /// Whether `due` is when it leaves the downlink, and not when it gets there.
+    queued: bool,
     source: SocketAddr,
     bytes: Vec<u8>,
 }
 
 impl Holder {
-    pub fn new(udp: Udp) -> Holder {
-        Holder { udp, held: BinaryHeap::new(), count: 0, spare: Vec::new() }
+    pub fn new(udp: Udp, downlink: Option<Queue>, launched: Time) -> Holder {
+        Holder { udp, downlink, launched, held: BinaryHeap::new(), count: 0, spare: Vec::new() }
+    }
+
+    pub fn apply(&mut self, line: &FaultLine) {
+        if let Some(queue) = &mut self.downlink {
+            queue.set_fault(Time(0) + (Time(line.t) - self.launched), line.fault, line.on);
+        }
     }
 }
 
@@ -89,7 +106,13 @@ impl Transport for Holder {
                 self.count += 1;
                 let mut kept = self.spare.pop().unwrap_or_default();
                 bytes.clone_into(&mut kept);
-                self.held.push(Reverse(Held { due, count: self.count, source, bytes: kept }));
+                self.held.push(Reverse(Held {
+                    due,
+                    count: self.count,
+                    queued: false,
+                    source,
+                    bytes: kept,
+                }));
             }
         })?;
         let now = now();
@@ -98,7 +121,17 @@ impl Transport for Holder {
                 return Ok(more);
             };
             let Reverse(held) = PeekMut::pop(held);
-            deliver(Arrival { bytes: &held.bytes, at: held.due, source: held.source });
+            if let Some(queue) = self.downlink.as_mut().filter(|_| !held.queued) {
+                if let Some(out) =
+                    queue.pass(Time(0) + (held.due - self.launched), held.bytes.len())
+                {
+                    let due = Time(self.launched.0 + out.0);
+                    self.held.push(Reverse(Held { due, queued: true, ..held }));
+                    continue;
+                }
+            } else {
+                deliver(Arrival { bytes: &held.bytes, at: held.due, source: held.source });
+            }
             self.spare.push(held.bytes);
         }
         Ok(true)

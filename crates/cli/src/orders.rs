@@ -39,6 +39,8 @@ pub struct Orders {
     /// The race's launch on the machine's clock: time 0 of the network model.
     pub launched_us: u64,
     pub folder: PathBuf,
+    /// The folder of the scenario's recorded links, which are not copied.
+    pub recordings_in: PathBuf,
     pub data: PathBuf,
     /// As at the launch. A seat that has moved since must be found by its datagrams.
     pub addresses: PerSeat<SocketAddr>,

@@ -20,8 +20,8 @@ pub use settings::Settings;
 use traced::Traced;
 
 /// What one kind of peer does around each tick.
-trait Hooks {
-    fn before_tick(&mut self, _racer: &mut Traced) -> Result<()> {
+trait Hooks<T> {
+    fn before_tick(&mut self, _peer: &mut Peer<Traced, T>) -> Result<()> {
         Ok(())
     }
     fn after_tick(&mut self, _racer: &Traced, _tick: &Tick) -> Result<()> {
@@ -32,10 +32,10 @@ trait Hooks {
 }
 
 /// Races and lingers, leaving politely when `quit` is raised.
-fn drive(
-    mut peer: Peer<Traced, impl Transport>,
+fn drive<T: Transport>(
+    mut peer: Peer<Traced, T>,
     quit: &Flag,
-    hooks: &mut impl Hooks,
+    hooks: &mut impl Hooks<T>,
 ) -> Result<()> {
     let resumed = Flag::on(&[Signal::SIGCONT])?;
     let mut lateness = Lateness::new();
@@ -44,7 +44,7 @@ fn drive(
         if quit.take() {
             peer.session_mut().racer.leave();
         }
-        hooks.before_tick(peer.session_mut())?;
+        hooks.before_tick(&mut peer)?;
         let tick = peer.tick(()).context("the socket or the data folder failed")?;
         hooks.after_tick(peer.session(), &tick)?;
         if !ended && peer.ending().is_some() {

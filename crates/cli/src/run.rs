@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{BadFile, race_folders, race_index};
-use skidline_lab::scenario::Scenario;
+use skidline_lab::scenario::{Scenario, Setting};
 use skidline_lab::seed::Seed;
 use skidline_terminal::warn;
 
@@ -22,6 +22,9 @@ pub struct RunArgs {
     /// The seed of everything random.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
+    /// Overrides a key in every scenario, such as network.loss=0.05 or fault[0].for_s=2.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<Setting>,
     /// The folder to leave traces, results and summary.json in.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -38,7 +41,8 @@ pub struct Run {
 impl Run {
     /// Reads the scenarios and makes the folder.
     pub fn prepare(args: RunArgs) -> Result<Run> {
-        let (scenarios, races) = (Scenario::load_all(&args.scenarios)?, args.races.get());
+        let scenarios = Scenario::load_all_with(&args.scenarios, &args.settings)?;
+        let races = args.races.get();
         if let Some(out) = &args.out {
             fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
             let earlier = race_folders(out).unwrap_or_default();

@@ -143,9 +143,11 @@ impl Figures {
     }
 
     fn note_rejoins(&mut self, race: &Evidence) {
-        use FaultKind::{Cut, Delay, Kill, Pause};
+        use FaultKind::{Cut, Delay, Kill, Pause, Transfer};
         let Some(honest) = race.scenario.map(|scenario| scenario.honest()) else { return };
-        for befell in race.faults().filter(|b| matches!(b.fault.kind, Pause | Kill | Cut | Delay)) {
+        for befell in
+            race.faults().filter(|b| matches!(b.fault.kind, Pause | Kill | Cut | Delay | Transfer))
+        {
             let Some(ended) = befell.ended else { continue };
             for seat in befell.fault.seats & honest {
                 match rejoin(race, seat, ended) {

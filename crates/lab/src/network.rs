@@ -5,8 +5,12 @@
 //! never sees its bytes.
 //!
 //! A datagram passes the sender's uplink, the sender's access (its Wi-Fi, say), the directed link,
-//! and the receiver's access, in that order.
+//! and the receiver's access, in that order. Then comes the receiver's [downlink](Queue::downlink),
+//! the one part that the receiver evaluates.
 
+mod clumps;
+mod line;
+mod queue;
 mod spells;
 #[cfg(test)]
 mod tests;
@@ -20,14 +24,14 @@ use skidline_sync::{MAX_SEATS, PerSeat, Seat, Seats, Time};
 use crate::plan::Plan;
 use crate::scenario::{Fault, FaultKind, millis};
 use crate::seed::Dice;
+use clumps::Clumps;
+pub use queue::Queue;
 use spells::Spells;
 
 /// The IP and UDP headers of one packet.
 pub const HEADER_BYTES: usize = 28;
 /// Longer datagrams are dropped.
 pub const LONGEST_DATAGRAM: usize = 1200;
-/// A datagram that would wait longer than this for the uplink is dropped.
-const UPLINK_QUEUE_NS: u64 = 50_000_000;
 
 /// The network as one process sends into it.
 pub struct Network {
@@ -37,7 +41,7 @@ pub struct Network {
     corrupt: f64,
     jitter_us: u64,
     jitter_hold_us: u64,
-    uplink: Uplink,
+    uplink: Queue,
     access: PerSeat<Access>,
     links: PerSeat<Link>,
     /// The scenario's faults, and whether each is on.
@@ -83,15 +87,11 @@ impl IntoIterator for Fate {
     }
 }
 
-struct Uplink {
-    ns_per_byte: f64,
-    free_at_ns: u64,
-}
-
 /// What all the links of one seat share, both ways.
 struct Access {
     outages: Spells,
     spikes: Spells,
+    clumps: Clumps,
 }
 
 /// The directed link to one seat.
@@ -109,7 +109,6 @@ impl Network {
     /// The network of the process of `from` that follows `restarts` earlier ones. No fault is on.
     pub fn new(plan: &Plan, from: Seat, restarts: usize) -> Network {
         let spec = &plan.scenario.network;
-        let kbit = plan.scenario.seat(from).uplink_kbit.unwrap_or(spec.uplink_kbit);
         Network {
             from,
             dice: plan.seed.derive("packets", from.index()).dice("restart", restarts),
@@ -117,17 +116,18 @@ impl Network {
             corrupt: spec.corrupt,
             jitter_us: millis(spec.jitter_ms).as_micros() as u64,
             jitter_hold_us: millis(spec.jitter_hold_ms).as_micros() as u64,
-            uplink: Uplink { ns_per_byte: 8e6 / kbit, free_at_ns: 0 },
+            uplink: Queue::uplink(plan, from),
             access: PerSeat::from_fn(|seat| Access::new(plan, seat)),
             links: PerSeat::from_fn(|to| Link::new(plan, from, to)),
             faults: plan.scenario.faults.iter().map(|fault| (fault.clone(), false)).collect(),
         }
     }
 
-    /// Switches the scenario's fault at `index`, for what is sent from now on.
+    /// The scenario's fault at `index` switched `at` this time. It counts for what is sent from now on.
     ///
-    /// Every process is told of every fault; only `cut` and `delay` make a difference here.
-    pub fn set_fault(&mut self, index: usize, on: bool) {
+    /// Every process is told of every fault; only `cut`, `delay` and `transfer` matter here.
+    pub fn set_fault(&mut self, at: Time, index: usize, on: bool) {
+        self.uplink.set_fault(at, index, on);
         self.faults[index].1 = on;
         let active = || self.faults.iter().filter(|(_, on)| *on).map(|(fault, _)| fault);
         for to in Seats::ALL {
@@ -189,19 +189,6 @@ impl Network {
     }
 }
 
-impl Uplink {
-    /// When the datagram's last bit is out, unless the queue is full.
-    fn pass(&mut self, now: Time, len: usize) -> Option<Time> {
-        let now_ns = now.0 * 1000;
-        if self.free_at_ns > now_ns + UPLINK_QUEUE_NS {
-            return None;
-        }
-        let takes_ns = ((len + HEADER_BYTES) as f64 * self.ns_per_byte) as u64;
-        self.free_at_ns = self.free_at_ns.max(now_ns) + takes_ns;
-        Some(Time(self.free_at_ns / 1000))
-    }
-}
-
 impl Access {
     fn new(plan: &Plan, seat: Seat) -> Access {
         let spec = plan.scenario.seat(seat);
@@ -209,13 +196,14 @@ impl Access {
         Access {
             outages: Spells::new(dice("seat outages"), spec.outage_every_s, spec.outage_ms),
             spikes: Spells::new(dice("seat spikes"), spec.spike_every_s, spec.spike_ms),
+            clumps: Clumps::new(dice("seat clumps"), spec.clump_ms),
         }
     }
 
     /// When a datagram that gets here `at` goes on, unless it is lost.
     fn pass(&mut self, now: Time, at: Time) -> Option<Time> {
         let released = self.spikes.end_of(now, at).unwrap_or(at);
-        self.outages.end_of(now, at).is_none().then_some(released)
+        self.outages.end_of(now, at).is_none().then(|| self.clumps.release(now, released))
     }
 }
 

@@ -3,17 +3,23 @@
 //! Fields have the names and units of the file's keys.
 
 mod fault;
+mod recording;
+mod setting;
 #[cfg(test)]
 mod tests;
 mod validate;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Seat, Seats};
 
 pub use fault::{Direction, Disk, Fault, FaultKind, Lie, Onset};
+pub use recording::Recording;
+pub use setting::Setting;
+
+const BUILT_IN: &str = include_str!("scenario/built_in.toml");
 
 /// One kind of race.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +38,9 @@ pub struct Scenario {
     pub seats: Vec<SeatSpec>,
     #[serde(rename = "fault", skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
+    /// Where its recorded links were read from, if it has any.
+    #[serde(skip)]
+    pub recordings_in: PathBuf,
 }
 
 /// The `[game]` table.
@@ -74,6 +83,10 @@ pub struct NetworkSpec {
     /// Their mean length.
     pub outage_ms: f64,
     pub uplink_kbit: f64,
+    /// 0 is no limit.
+    pub downlink_kbit: f64,
+    /// What each of a seat's two queues holds before it drops.
+    pub queue_ms: f64,
 }
 
 /// A `[[seat]]` table: what is special about one seat.
@@ -99,8 +112,16 @@ pub struct SeatSpec {
     pub spike_every_s: f64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub spike_ms: f64,
-    /// Overrides `[network]`.
+    /// Its packets, both ways, wait and go on together, at gaps of 0.5 to 1.5 times this.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clump_ms: f64,
+    /// These three override `[network]`.
     pub uplink_kbit: Option<f64>,
+    pub downlink_kbit: Option<f64>,
+    pub queue_ms: Option<f64>,
+    /// In place of a rate.
+    pub uplink_trace: Option<Recording>,
+    pub downlink_trace: Option<Recording>,
 }
 
 /// What is wrong with a scenario, in one line that names the key.
@@ -111,15 +132,22 @@ pub struct ScenarioError(String);
 impl Scenario {
     /// The short race that is run when no file is given.
     pub fn built_in() -> Scenario {
-        Scenario::parse(include_str!("scenario/built_in.toml"))
-            .expect("the built-in scenario is valid")
+        Scenario::parse(BUILT_IN).expect("the built-in scenario is valid")
     }
 
     /// Reads a file. Errors begin with its path, and a scenario with no name takes the file's.
     pub fn load(path: &Path) -> Result<Scenario, ScenarioError> {
+        Scenario::load_with(path, &[])
+    }
+
+    fn load_with(path: &Path, settings: &[Setting]) -> Result<Scenario, ScenarioError> {
         let at_path = |problem: String| ScenarioError(format!("{}: {problem}", path.display()));
         let text = std::fs::read_to_string(path).map_err(|error| at_path(error.to_string()))?;
-        let mut scenario = Scenario::parse(&text).map_err(|error| at_path(error.0))?;
+        let mut scenario =
+            Scenario::parse_with(&text, settings).map_err(|error| at_path(error.0))?;
+        scenario
+            .read_recordings(path.parent().unwrap_or(path))
+            .map_err(|error| at_path(error.0))?;
         if scenario.name.is_empty() {
             scenario.name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         }
@@ -128,10 +156,18 @@ impl Scenario {
 
     /// Reads the files of a run, or gives the built-in scenario if there are none.
     pub fn load_all(paths: &[impl AsRef<Path>]) -> Result<Vec<Scenario>, ScenarioError> {
-        let all = paths.iter().map(|path| Scenario::load(path.as_ref()));
+        Scenario::load_all_with(paths, &[])
+    }
+
+    /// The same, with `settings` in place of what each scenario says.
+    pub fn load_all_with(
+        paths: &[impl AsRef<Path>],
+        settings: &[Setting],
+    ) -> Result<Vec<Scenario>, ScenarioError> {
+        let all = paths.iter().map(|path| Scenario::load_with(path.as_ref(), settings));
         let all = all.collect::<Result<Vec<_>, _>>()?;
         if all.is_empty() {
-            return Ok(vec![Scenario::built_in()]);
+            return Ok(vec![Scenario::parse_with(BUILT_IN, settings)?]);
         }
         if all.len() > 1 && all.iter().all(|scenario| scenario.weight == 0.0) {
             return Err(ScenarioError("weight: is 0 in every scenario".into()));
@@ -155,6 +191,35 @@ impl Scenario {
         Ok(scenario)
     }
 
+    fn parse_with(text: &str, settings: &[Setting]) -> Result<Scenario, ScenarioError> {
+        // The text itself gives errors with line numbers.
+        let Some(table) = text.parse::<toml::Table>().ok().filter(|_| !settings.is_empty()) else {
+            return Scenario::parse(text);
+        };
+        let mut document = toml::Value::from(table);
+        settings.iter().try_for_each(|setting| setting.apply(&mut document))?;
+        let scenario: Scenario = serde_path_to_error::deserialize(document).map_err(|error| {
+            let problem = error.inner().message().replace("unknown field", "unknown key");
+            ScenarioError(format!("{}: {problem}", error.path()).replace(['\n', '\r'], " "))
+        })?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Reads the recorded links that it names, which it needs only to be run.
+    pub fn read_recordings(&mut self, folder: &Path) -> Result<(), ScenarioError> {
+        for (index, spec) in self.seats.iter_mut().enumerate() {
+            let both = [("uplink", &mut spec.uplink_trace), ("downlink", &mut spec.downlink_trace)];
+            for (way, recording) in both {
+                let Some(recording) = recording else { continue };
+                let at_key = |why| ScenarioError(format!("seat[{index}].{way}_trace: {why}"));
+                recording.read(folder).map_err(at_key)?;
+                self.recordings_in = folder.into();
+            }
+        }
+        Ok(())
+    }
+
     /// TOML that parses back to this scenario.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a scenario holds nothing that TOML can't")
@@ -164,6 +229,17 @@ impl Scenario {
     pub fn seat(&self, seat: Seat) -> SeatSpec {
         let own = self.seats.iter().find(|spec| spec.seat == seat);
         own.cloned().unwrap_or_else(|| SeatSpec::plain(seat))
+    }
+
+    /// The rate of the seat's download, unless it has no limit.
+    pub fn downlink_kbit(&self, seat: Seat) -> Option<f64> {
+        Some(self.seat(seat).downlink_kbit.unwrap_or(self.network.downlink_kbit))
+            .filter(|&kbit| kbit > 0.0)
+    }
+
+    /// What each of the seat's two queues holds.
+    pub fn queue(&self, seat: Seat) -> Duration {
+        millis(self.seat(seat).queue_ms.unwrap_or(self.network.queue_ms))
     }
 
     /// The extra CPU time of each frame that `seat` simulates.
@@ -218,7 +294,12 @@ impl SeatSpec {
             outage_ms: 0.0,
             spike_every_s: 0.0,
             spike_ms: 0.0,
+            clump_ms: 0.0,
             uplink_kbit: None,
+            downlink_kbit: None,
+            queue_ms: None,
+            uplink_trace: None,
+            downlink_trace: None,
         }
     }
 }
@@ -234,6 +315,7 @@ impl Default for Scenario {
             network: NetworkSpec::default(),
             seats: Vec::new(),
             faults: Vec::new(),
+            recordings_in: PathBuf::new(),
         }
     }
 }
@@ -257,6 +339,8 @@ impl Default for NetworkSpec {
             outage_every_s: 0.0,
             outage_ms: 0.0,
             uplink_kbit: 1000.0,
+            downlink_kbit: 0.0,
+            queue_ms: 50.0,
         }
     }
 }

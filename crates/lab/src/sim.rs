@@ -63,7 +63,7 @@ impl<'a> Sim<'a> {
             limit: time_limit(plan),
             timetable,
             stations: PerSeat::default(),
-            post: Post::default(),
+            post: Post::new(plan),
             checked: CheckedSignatures::default(),
             record: Record::new(plan.roster.clone(), Some(plan.scenario.to_toml())),
             finished: false,
@@ -85,6 +85,10 @@ impl<'a> Sim<'a> {
     fn step(&mut self) -> bool {
         let due = |(seat, station): (Seat, &Station)| Some((station.due(&self.post, seat)?, seat));
         let wake_up = self.stations.iter().filter_map(due).min();
+        let next = self.timetable.due().into_iter().chain(wake_up.map(|(at, _)| at)).min();
+        if next.is_some_and(|next| self.post.queue_next(next)) {
+            return true;
+        }
         match (self.timetable.due(), wake_up) {
             (_, None) if !self.timetable.expects_a_process() => return false,
             (Some(at), _) if wake_up.is_none_or(|(wake_at, _)| at <= wake_at) => {

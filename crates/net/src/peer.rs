@@ -133,6 +133,11 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         &mut self.session
     }
 
+    /// The transport, for one that has settings of its own.
+    pub fn transport_mut(&mut self) -> &mut T {
+        &mut self.transport
+    }
+
     /// Reads datagrams until there are none or the budget is spent. Says whether some are left.
     fn drain(&mut self) -> io::Result<bool> {
         let deadline = now() + DRAIN_BUDGET;

@@ -54,6 +54,7 @@ impl Heat {
                 seed: plan.seed.0,
                 launched_us: launched.0,
                 folder: folder.clone(),
+                recordings_in: plan.scenario.recordings_in.clone(),
                 data,
                 addresses: PerSeat::from_fn(|seat| addresses[seat.index()]),
             };
@@ -150,7 +151,11 @@ impl Heat {
                 FaultKind::Quit => station.quit(spawner),
                 FaultKind::Kill if on => station.kill(fault, spawner)?,
                 FaultKind::Kill => station.revive(spawner)?,
-                FaultKind::Clock | FaultKind::Glitch | FaultKind::Diverge | FaultKind::Lie => {
+                FaultKind::Transfer
+                | FaultKind::Clock
+                | FaultKind::Glitch
+                | FaultKind::Diverge
+                | FaultKind::Lie => {
                     station.notify(spawner);
                 }
             }

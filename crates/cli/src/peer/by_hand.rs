@@ -97,7 +97,7 @@ struct Announcer<'a> {
     roster: &'a Roster,
 }
 
-impl Hooks for Announcer<'_> {
+impl Hooks<Udp> for Announcer<'_> {
     fn ended(&mut self, outcome: Outcome) {
         match self.data.saved_result(self.roster) {
             Some(statement) => say!("{}", describe(&statement)),

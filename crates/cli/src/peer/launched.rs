@@ -1,12 +1,12 @@
 //! One process of `skidline race`: a peer behind the scenario's network, switched by the launcher.
 
-use std::io;
 use std::os::fd::AsFd;
 use std::process::ExitCode;
+use std::{fs, io};
 
 use anyhow::{Context, Result};
 use nix::sys::signal::Signal;
-use skidline_lab::network::Network;
+use skidline_lab::network::{Network, Queue};
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
@@ -33,7 +33,7 @@ pub fn launched() -> Result<ExitCode> {
     let quit = Flag::on(&[Signal::SIGINT])?;
     let mut launcher = LauncherLink::new(&orders)?;
     let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None)?;
-    let plan = Plan::new(Scenario::load(&orders.folder.join(SCENARIO_FILE))?, Seed(orders.seed));
+    let plan = Plan::new(scenario(&orders)?, Seed(orders.seed));
     let data = DataFolder::open(&orders.data)?;
     if let Some(statement) = data.saved_result(&plan.roster) {
         trace.end_at_once(&statement)?;
@@ -45,10 +45,20 @@ pub fn launched() -> Result<ExitCode> {
     let mut racer = Traced::new(&plan, seat, restarts, trace)?;
     let network = Network::new(&plan, seat, restarts);
     racer.stamper = Some(Stamper::new(network, Time(orders.launched_us)));
-    launcher.read_faults(&mut racer)?;
+    let holder = Holder::new(udp, Queue::downlink(&plan, seat), Time(orders.launched_us));
+    let mut peer = Peer::new(racer, holder, data);
+    launcher.read_faults(&mut peer)?;
     launcher.report(News::Ready)?;
-    drive(Peer::new(racer, Holder::new(udp), data), &quit, &mut launcher)?;
+    drive(peer, &quit, &mut launcher)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn scenario(orders: &Orders) -> Result<Scenario> {
+    let path = orders.folder.join(SCENARIO_FILE);
+    let text = fs::read_to_string(&path).with_context(|| path.display().to_string())?;
+    let mut scenario = Scenario::parse(&text)?;
+    scenario.read_recordings(&orders.recordings_in)?;
+    Ok(scenario)
 }
 
 /// This process's end of what [`orders`](crate::orders) describes.
@@ -75,20 +85,22 @@ impl LauncherLink {
         Bulletin { who: self.who, t: now().0, news }.send().context("the launcher is gone")
     }
 
-    fn read_faults(&mut self, racer: &mut Traced) -> Result<()> {
+    fn read_faults(&mut self, peer: &mut Peer<Traced, Holder>) -> Result<()> {
         for line in self.faults.fresh_lines()? {
+            peer.transport_mut().apply(&line);
+            let racer = peer.session_mut();
             racer.racer.apply(&line);
             if let Some(stamper) = &mut racer.stamper {
-                stamper.network.set_fault(line.fault, line.on);
+                stamper.apply(&line);
             }
         }
         Ok(())
     }
 }
 
-impl Hooks for LauncherLink {
-    fn before_tick(&mut self, racer: &mut Traced) -> Result<()> {
-        if self.faults_changed.take() { self.read_faults(racer) } else { Ok(()) }
+impl Hooks<Holder> for LauncherLink {
+    fn before_tick(&mut self, peer: &mut Peer<Traced, Holder>) -> Result<()> {
+        if self.faults_changed.take() { self.read_faults(peer) } else { Ok(()) }
     }
 
     fn after_tick(&mut self, racer: &Traced, tick: &Tick) -> Result<()> {

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use skidline_lab::network::{Lane, Network};
+use skidline_lab::network::{Lane, Network, Queue};
 use skidline_lab::plan::Plan;
 use skidline_net::{Arrival, Route, Transport, Udp, now};
 use skidline_sync::{PerSeat, Seat, Time, Wake};
@@ -12,7 +12,7 @@ use skidline_sync::{PerSeat, Seat, Time, Wake};
 use crate::impaired::{Holder, Stamper};
 use crate::orders::{FaultLog, Orders};
 
-/// The launcher signals only its children, so this seat has to look for cuts and delays itself.
+/// The launcher signals only its children, so this seat has to look for faults of its line itself.
 const READ_FAULTS_EVERY: Duration = Duration::from_millis(15);
 
 pub struct Line {
@@ -25,9 +25,11 @@ pub struct Line {
 impl Line {
     pub fn new(plan: &Plan, orders: &Orders, socket: UdpSocket) -> io::Result<Line> {
         let network = Network::new(plan, orders.who.seat, 0);
+        let udp = Udp::new(socket, PerSeat(orders.addresses.0.map(Route::Roaming)))?;
+        let downlink = Queue::downlink(plan, orders.who.seat);
         Ok(Line {
             stamper: Stamper::new(network, Time(orders.launched_us)),
-            holder: Holder::new(Udp::new(socket, PerSeat(orders.addresses.0.map(Route::Roaming)))?),
+            holder: Holder::new(udp, downlink, Time(orders.launched_us)),
             faults: FaultLog::of(orders),
             next_read: now(),
         })
@@ -49,7 +51,8 @@ impl Transport for Line {
         if now() >= self.next_read {
             self.next_read = now() + READ_FAULTS_EVERY;
             for line in self.faults.fresh_lines()? {
-                self.stamper.network.set_fault(line.fault, line.on);
+                self.stamper.apply(&line);
+                self.holder.apply(&line);
             }
         }
         self.holder.receive(deliver)

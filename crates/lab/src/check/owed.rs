@@ -14,6 +14,8 @@ pub const WINDOW: Duration = Duration::from_secs(10);
 const REMOVED_WITHIN: Duration = Duration::from_secs(15);
 /// A race outlasts this long without a quorum, with some seconds to spare.
 const OUTLASTED: Duration = Duration::from_secs(25);
+/// The most that one flood brings: 5,000 of the longest datagrams a second.
+const FLOOD_KBIT: f64 = 50_000.0;
 
 #[derive(Default)]
 pub struct Owed {
@@ -80,6 +82,10 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
     let brief = |every_s: f64, ms: f64| every_s == 0.0 || ms <= (every_s * 100.0).min(500.0);
     let near =
         |other| network.delay(seat, other).max(network.delay(other, seat)).as_millis() <= 250;
+    // A flood fills any ordinary downlink before the library sees a byte of it.
+    let floods = |fault: &Fault| fault.lie == Some(Lie::Flood) && fault.others().contains(seat);
+    let flooders = scenario.faults.iter().filter(|it| floods(it)).map(|it| it.seats.len());
+    let needed_kbit = 600.0 + FLOOD_KBIT * flooders.sum::<usize>() as f64;
     network.loss + network.corrupt + own.loss <= 0.2
         && brief(network.outage_every_s, network.outage_ms)
         && brief(own.outage_every_s, own.outage_ms)
@@ -87,6 +93,11 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
         && Seats::ALL.iter().all(near)
         && network.jitter_ms <= 100.0
         && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 400.0
+        && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= needed_kbit)
+        && own.uplink_trace.is_none()
+        && own.downlink_trace.is_none()
+        && (Duration::from_millis(20)..=Duration::from_secs(1)).contains(&scenario.queue(seat))
+        && own.clump_ms <= 60.0
         && scenario.machine.wake_late_ms <= 20.0
         && own.clock_ppm.abs() <= 5000.0
         && scenario.step_cost(seat) <= Duration::from_millis(5)
@@ -108,10 +119,13 @@ fn starts(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
 }
 
 /// How long the fault keeps a living process from its work. `None` if for good, or if it does worse.
-fn hindrance(fault: &Fault) -> Option<Duration> {
+fn hindrance(scenario: &Scenario, fault: &Fault) -> Option<Duration> {
     match fault.kind {
         FaultKind::Pause | FaultKind::Cut => fault.lasts(),
         FaultKind::Delay => Some(fault.lasts()? + fault.span()),
+        FaultKind::Transfer => {
+            Some(fault.lasts()? + fault.seats.iter().map(|seat| scenario.queue(seat)).max()?)
+        }
         FaultKind::Clock => Some(fault.span()),
         _ => None,
     }
@@ -119,7 +133,7 @@ fn hindrance(fault: &Fault) -> Option<Duration> {
 
 /// All the time that `seat` loses, if its first process always gets back to work.
 fn time_out(scenario: &Scenario, seat: Seat) -> Option<Duration> {
-    faults_of(scenario, seat).map(hindrance).sum()
+    faults_of(scenario, seat).map(|fault| hindrance(scenario, fault)).sum()
 }
 
 /// When `seat` goes for good, if that is all that happens to it. At the finish doesn't count.
@@ -139,11 +153,12 @@ fn keeps_quorum(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
     // One hindrance either leaves a quorum or stops every window, so nobody needed is removed.
     if let [only] = &scenario.faults[..]
         && fit == seats
-        && hindrance(only).is_some_and(|span| span <= OUTLASTED)
+        && hindrance(scenario, only).is_some_and(|span| span <= OUTLASTED)
     {
         return true;
     }
-    let hindered: Duration = scenario.faults.iter().filter_map(hindrance).sum();
+    let hindered: Duration =
+        scenario.faults.iter().filter_map(|fault| hindrance(scenario, fault)).sum();
     let enduring = fit.filter(|seat| match time_out(scenario, seat) {
         Some(span) => span.is_zero() || span < WINDOW && hindered <= OUTLASTED,
         None => false,

@@ -44,8 +44,9 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
                     .is_none_or(|line| line.t + befell.fault.span().as_micros() as u64 > from)
         };
         let faults: Vec<_> = race.faults().filter(on).map(|befell| befell.fault).collect();
-        let hindered =
-            faults.iter().filter(|f| matches!(f.kind, FaultKind::Pause | FaultKind::Delay));
+        let hindered = faults.iter().filter(|f| {
+            matches!(f.kind, FaultKind::Pause | FaultKind::Delay | FaultKind::Transfer)
+        });
         let present =
             sound.filter(|seat| span(seat).is_some_and(|it| it.start <= from && it.end >= until));
         let present = present - hindered.flat_map(|fault| fault.seats).collect();

@@ -151,10 +151,79 @@ fn cuts_and_delays_apply_while_they_are_on() {
     for (fault, wanted) in wanted.into_iter().enumerate() {
         for ((from, to), wanted) in links.into_iter().zip(wanted) {
             let mut network = network(keys, from, 0);
-            network.set_fault(fault, true);
+            network.set_fault(Time(0), fault, true);
             assert_eq!(transit(&mut network, to, 1), wanted, "fault {fault}, {from} to {to}");
-            network.set_fault(fault, false);
+            network.set_fault(Time(0), fault, false);
             assert_eq!(transit(&mut network, to, 2), Some(0));
         }
     }
+}
+
+fn downlink(keys: &str) -> Option<Queue> {
+    let scenario = Scenario::parse(&format!("seconds = 1\n{keys}")).unwrap();
+    Queue::downlink(&Plan::new(scenario, Seed(1)), seat(0))
+}
+
+#[test]
+fn clumps_are_the_same_both_ways_and_come_at_uneven_gaps() {
+    let keys = "seat = [{ seat = 3, clump_ms = 20 }]";
+    let out = transits(keys, 3, 0);
+    assert!(out == transits(keys, 6, 3));
+    let mut releases: Vec<_> =
+        out.iter().zip(0..).map(|(us, ms)| ms * 1000 + us.unwrap()).collect();
+    releases.dedup();
+    let gaps: Vec<_> = releases.windows(2).map(|pair| pair[1] - pair[0]).collect();
+    assert!(gaps.iter().all(|gap| (10_000..=30_000).contains(gap)));
+    assert_near(share(&gaps, |&gap| gap < 15_000), 0.25, 0.05);
+}
+
+#[test]
+fn a_seat_overrides_the_downlink_and_the_queue() {
+    assert!(downlink("").is_none());
+    assert!(
+        downlink("network.downlink_kbit = 9\nseat = [{ seat = 0, downlink_kbit = 0 }]").is_none()
+    );
+    let keys = "network.downlink_kbit = 800\nseat = [{ seat = 0, queue_ms = 20 }]";
+    let mut queue = downlink(keys).unwrap();
+    let burst: Vec<_> = (0..9).filter_map(|_| queue.pass(Time(0), 972)).collect();
+    assert_eq!(burst, [10_000, 20_000, 30_000].map(Time));
+}
+
+#[test]
+fn a_transfer_keeps_one_queue_full_and_then_it_drains() {
+    let keys = "network = { downlink_kbit = 800, queue_ms = 600 }
+        fault = [{ kind = 'transfer', seats = [0], direction = 'in' }]";
+    let (mut queue, mut network) = (downlink(keys).unwrap(), network(keys, 0, 0));
+    queue.set_fault(Time(1_000_000), 0, true);
+    queue.set_fault(Time(3_000_000), 0, false);
+    let mut wait_ms = |ms: u64| queue.pass(Time(ms * 1000), 72).unwrap().0 / 1000 - ms;
+    assert_eq!(wait_ms(900), 1);
+    // Half of the line is the race's, in bursts, and none of that is lost.
+    for ms in (1000..2900).step_by(16) {
+        assert!((0..8).all(|_| (583..=600).contains(&wait_ms(ms))));
+    }
+    assert_eq!([wait_ms(3300), wait_ms(3700)], [284, 1]);
+
+    network.set_fault(Time(0), 0, true);
+    let sent = network.send(Time(0), seat(1), 97, Lane::Uplink).into_iter().next();
+    assert_eq!(sent.unwrap().due, Time(1000));
+}
+
+#[test]
+fn a_recorded_link_repeats_and_shares_each_chance_by_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("a.down"), "10\n10\n100\n").unwrap();
+    let text = "seconds = 1\nseat = [{ seat = 0, downlink_trace = 'a.down', queue_ms = 200 }]";
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.read_recordings(folder.path()).unwrap();
+    let burst = |seed| {
+        let mut queue = Queue::downlink(&Plan::new(scenario.clone(), Seed(seed)), seat(0)).unwrap();
+        Vec::from_iter((0..99).filter_map(|_| Some(queue.pass(Time(5_000_000), 724)?.0)))
+    };
+    let out = burst(1);
+    // It holds two periods of three chances, and each chance takes two of these.
+    assert_eq!(out.len(), 13);
+    assert!((5_000_000..5_090_000).contains(&out[0]) && out[0] == out[1]);
+    assert!(out.windows(7).all(|row| row[6] - row[0] == 100_000));
+    assert_ne!(out, burst(2));
 }

@@ -54,6 +54,8 @@ pub enum FaultKind {
     Cut,
     /// Packets to and from them take longer.
     Delay,
+    /// A bulk transfer keeps their queues full.
+    Transfer,
     /// Their clocks jump forward.
     Clock,
     /// One bit of their game state flips, once.
@@ -167,7 +169,7 @@ impl Disk {
     }
 }
 
-/// Which packets a cut loses, as its `seats` see it.
+/// Which packets a cut loses or a transfer holds up, as its `seats` see it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
@@ -253,6 +255,13 @@ impl Fault {
     /// By how many frames a liar misreports its position, or runs ahead of the race.
     pub fn frames(&self) -> i32 {
         self.frames.unwrap_or(300) as i32
+    }
+
+    /// Whether, while it is on, it keeps the seat's queue in that direction full.
+    pub fn fills(&self, seat: Seat, way: Direction) -> bool {
+        self.kind == FaultKind::Transfer
+            && self.seats.contains(seat)
+            && [way, Direction::Both].contains(&self.direction)
     }
 
     /// Whether, while it is on, it loses the packets from one seat to another.

@@ -10,6 +10,7 @@ fault = [
     { at_start = true, kind = "cut", seats = [1], others = [2], direction = "in" },
     { at_finish = true, kind = "lie", lie = "frame_ahead", seats = [0, 5], frames = 9 },
     { kind = "delay", seats = [1], ms = 40 },
+    { kind = "transfer", seats = [1], direction = "out" },
     { kind = "diverge", seats = [6] },
 ]
 
@@ -24,6 +25,8 @@ corrupt = 0.01
 outage_every_s = 20
 outage_ms = 40
 uplink_kbit = 2000
+downlink_kbit = 9000
+queue_ms = 300
 
 [[seat]]
 seat = 3
@@ -35,6 +38,11 @@ outage_ms = 80
 spike_every_s = 30
 spike_ms = 120
 uplink_kbit = 500
+downlink_kbit = 2000
+queue_ms = 600
+clump_ms = 25
+uplink_trace = "a.up"
+downlink_trace = "a.down"
 "#;
 
 fn numbers(seats: Seats) -> Vec<usize> {
@@ -82,5 +90,26 @@ fn a_mistake_gets_one_line_that_names_its_key() {
     for (text, key) in mistakes {
         let error = Scenario::parse(&format!("seconds = 5\n{text}")).unwrap_err().to_string();
         assert!(error.contains(key) && !error.contains('\n'), "{text}: {error}");
+    }
+}
+
+#[test]
+fn a_setting_replaces_or_adds_a_key() {
+    let with = |setting: &str| Scenario::parse_with(EVERY_KEY, &[setting.parse().unwrap()]);
+    assert_eq!(with("network.loss=0.5").unwrap().network.loss, 0.5);
+    assert_eq!(with("machine.wake_late_ms=2").unwrap().machine.wake_late_ms, 2.0);
+    assert_eq!(with("fault[0].disk=empty").unwrap().faults[0].disk, Disk::Empty);
+    for key in ["network.los", "network.loss", "fault[9].for_s"] {
+        assert!(with(&format!("{key}=2")).unwrap_err().to_string().starts_with(key));
+    }
+}
+
+#[test]
+fn a_bad_recording_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    for text in ["", "0\n", "2\n1\n", "1\nsoon\n"] {
+        std::fs::write(folder.path().join("a.up"), text).unwrap();
+        let error = Scenario::parse(EVERY_KEY).unwrap().read_recordings(folder.path()).unwrap_err();
+        assert!(error.to_string().starts_with("seat[0].uplink_trace: "), "{error}");
     }
 }

@@ -54,7 +54,13 @@ fn network(network: &NetworkSpec) -> Checked {
     within("corrupt", network.corrupt, CHANCE)?;
     within("outage_every_s", network.outage_every_s, SECONDS)?;
     within("outage_ms", network.outage_ms, MILLISECONDS)?;
-    within("uplink_kbit", network.uplink_kbit, KBIT)
+    within("uplink_kbit", network.uplink_kbit, KBIT)?;
+    downlink(network.downlink_kbit)?;
+    within("queue_ms", network.queue_ms, MILLISECONDS)
+}
+
+fn downlink(kbit: f64) -> Checked {
+    if kbit == 0.0 { Ok(()) } else { within("downlink_kbit", kbit, KBIT) }
 }
 
 fn seat(spec: &SeatSpec, earlier: &[SeatSpec]) -> Checked {
@@ -66,6 +72,9 @@ fn seat(spec: &SeatSpec, earlier: &[SeatSpec]) -> Checked {
     within("outage_ms", spec.outage_ms, MILLISECONDS)?;
     within("spike_every_s", spec.spike_every_s, SECONDS)?;
     within("spike_ms", spec.spike_ms, MILLISECONDS)?;
+    within("clump_ms", spec.clump_ms, MILLISECONDS)?;
+    within("queue_ms", spec.queue_ms.unwrap_or(0.0), MILLISECONDS)?;
+    downlink(spec.downlink_kbit.unwrap_or(0.0))?;
     spec.uplink_kbit.map_or(Ok(()), |kbit| within("uplink_kbit", kbit, KBIT))
 }
 

@@ -39,6 +39,7 @@ pub fn network(draw: &mut Draw) -> NetworkSpec {
         outage_every_s,
         outage_ms,
         uplink_kbit: draw.one_of(&[500.0, 1000.0, 1000.0, 1000.0, 1000.0, 5000.0]),
+        ..NetworkSpec::default()
     }
 }
 
@@ -57,6 +58,7 @@ pub fn seats(draw: &mut Draw) -> Vec<SeatSpec> {
             spike_every_s,
             spike_ms,
             uplink_kbit: draw.chance(0.2).then(|| draw.between(400.0, 800.0).round()),
+            ..SeatSpec::plain(seat)
         }
     });
     odd.collect()

@@ -26,6 +26,7 @@ impl Sim<'_> {
         let (now, fault) = (self.now, &self.plan.scenario.faults[index]);
         let line = FaultLine { t: now.0, fault: index, on, clock: None };
         self.record.faults.push(line.clone());
+        self.post.set_fault(now, index, on);
         for seat in Seats::ALL {
             self.stations[seat].tell(now, &line, fault.seats.contains(seat).then_some(fault.kind));
         }

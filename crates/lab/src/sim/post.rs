@@ -1,5 +1,5 @@
 //! Simulated datagrams between the network model's verdict and the receiver's `receive`:
-//! addresses, the time in flight, and socket buffers.
+//! addresses, the time in flight, downlinks and socket buffers.
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use skidline_sync::{PerSeat, Seat, Time};
 
-use crate::network::{Lane, Network};
+use crate::network::{Lane, Network, Queue};
+use crate::plan::Plan;
 
 /// A socket's buffer as Linux gives it when asked for more than its default limit.
 const SOCKET_BYTES: usize = 2 * 212_992;
@@ -72,6 +73,9 @@ pub(super) struct Post<'a> {
     pub tap: Option<Box<Tap<'a>>>,
     pub racing_since: Option<Time>,
     inboxes: PerSeat<Inbox>,
+    downlinks: PerSeat<Option<Queue>>,
+    /// On their way to a downlink's queue, which must take them in the order they get there.
+    approaching: BinaryHeap<Reverse<Datagram>>,
     count: u64,
     /// Buffers to use again, so that a datagram costs no allocation.
     spare: Vec<Vec<u8>>,
@@ -86,6 +90,28 @@ struct Inbox {
 }
 
 impl Post<'_> {
+    pub fn new(plan: &Plan) -> Self {
+        Post { downlinks: PerSeat::from_fn(|seat| Queue::downlink(plan, seat)), ..Post::default() }
+    }
+
+    pub fn set_fault(&mut self, now: Time, index: usize, on: bool) {
+        self.downlinks.0.iter_mut().flatten().for_each(|queue| queue.set_fault(now, index, on));
+    }
+
+    /// Puts the next datagram through its downlink, if it gets there by `until`, and says if it did.
+    pub fn queue_next(&mut self, until: Time) -> bool {
+        let Some(next) = self.approaching.peek_mut().filter(|next| next.0.due <= until) else {
+            return false;
+        };
+        let Reverse(datagram) = PeekMut::pop(next);
+        let (seat, len) = (datagram.destination.seat, datagram.bytes.len());
+        match self.downlinks[seat].as_mut().and_then(|queue| queue.pass(datagram.due, len)) {
+            Some(due) => self.inboxes[seat].in_flight.push(Reverse(Datagram { due, ..datagram })),
+            None => self.recycle(datagram.bytes),
+        }
+        true
+    }
+
     pub fn copy(&mut self, bytes: &[u8]) -> Vec<u8> {
         let mut buffer = self.spare.pop().unwrap_or_default();
         buffer.clear();
@@ -164,7 +190,10 @@ impl Post<'_> {
         self.count += 1;
         let (number, source) = (self.count, self.address(from));
         let datagram = Datagram { due, number, source, destination, bytes };
-        self.inboxes[destination.seat].in_flight.push(Reverse(datagram));
+        match self.downlinks[destination.seat] {
+            Some(_) => self.approaching.push(Reverse(datagram)),
+            None => self.inboxes[destination.seat].in_flight.push(Reverse(datagram)),
+        }
     }
 
     /// Moves what has arrived by `now` into the socket, as far as it fits.

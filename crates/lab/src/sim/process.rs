@@ -111,7 +111,7 @@ impl Process {
     }
 
     pub fn tell(&mut self, now: Time, line: &FaultLine) {
-        self.network.set_fault(line.fault, line.on);
+        self.network.set_fault(Time(line.t), line.fault, line.on);
         // Its clock is right for the racer to read, and then goes back to marking its last work.
         let idle = *self.racer.machine();
         self.racer.machine_mut().now = idle.now.max(now);

@@ -63,6 +63,10 @@ pub fn check_supported(scenario: &Scenario) -> Result<()> {
     ensure!(scenario.faults.iter().all(supported), "{name}: GGRS can only be given timed kills");
     let free = Seats::ALL.iter().all(|seat| scenario.step_cost(seat).is_zero());
     ensure!(free, "{name}: GGRS can't be charged for physics");
+    let open = |seat| {
+        scenario.downlink_kbit(seat).is_none() && scenario.seat(seat).downlink_trace.is_none()
+    };
+    ensure!(Seats::ALL.iter().all(open), "{name}: GGRS can't be given a downlink");
     Ok(())
 }
 

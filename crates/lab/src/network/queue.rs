@@ -1,0 +1,88 @@
+//! The queue before a seat's uplink or downlink: first in, first out, and shared with transfers.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use skidline_sync::{Seat, Time};
+
+use super::HEADER_BYTES;
+use super::line::Line;
+use crate::plan::Plan;
+use crate::scenario::Direction;
+
+/// The room that a transfer leaves to the race, which sends a frame's datagrams all at once.
+const LEFT_TO_THE_RACE: Duration = Duration::from_micros(16_667);
+const NEVER: Time = Time(u64::MAX);
+
+/// One direction of one seat's line. Amounts are in the unit of the [`Line`].
+pub struct Queue {
+    line: Line,
+    holds: u64,
+    /// How full a transfer keeps it.
+    filled: u64,
+    /// How much the line will have carried once all that waits is out.
+    tail: u64,
+    /// When the last datagram came.
+    latest: Time,
+    /// The scenario's transfers through it, by index, and when each was on.
+    transfers: Vec<(usize, Range<Time>)>,
+}
+
+impl Queue {
+    pub(super) fn uplink(plan: &Plan, seat: Seat) -> Queue {
+        let own = plan.scenario.seat(seat);
+        let line = match &own.uplink_trace {
+            Some(recording) => Line::recorded(recording, plan.seed.dice("recording", seat.index())),
+            None => Line::steady(own.uplink_kbit.unwrap_or(plan.scenario.network.uplink_kbit)),
+        };
+        Queue::new(plan, seat, Direction::Out, line)
+    }
+
+    /// The queue that all datagrams to `seat` pass last, unless its download has no limit.
+    ///
+    /// No sender knows what the others send, so this one is the receiver's to evaluate.
+    pub fn downlink(plan: &Plan, seat: Seat) -> Option<Queue> {
+        let line = match &plan.scenario.seat(seat).downlink_trace {
+            Some(recording) => Line::recorded(recording, plan.seed.dice("recording", seat.index())),
+            None => Line::steady(plan.scenario.downlink_kbit(seat)?),
+        };
+        Some(Queue::new(plan, seat, Direction::In, line))
+    }
+
+    fn new(plan: &Plan, seat: Seat, way: Direction, line: Line) -> Queue {
+        let depth = plan.scenario.queue(seat);
+        let faults = plan.scenario.faults.iter().enumerate();
+        let transfers = faults.filter(|(_, fault)| fault.fills(seat, way));
+        Queue {
+            holds: line.carries_in(depth),
+            filled: line.carries_in(depth - LEFT_TO_THE_RACE.min(depth / 2)),
+            line,
+            tail: 0,
+            latest: Time(0),
+            transfers: transfers.map(|(index, _)| (index, NEVER..NEVER)).collect(),
+        }
+    }
+
+    /// The scenario's fault at `index` switched `at` this time.
+    pub fn set_fault(&mut self, at: Time, index: usize, on: bool) {
+        for (_, span) in self.transfers.iter_mut().filter(|(own, _)| *own == index) {
+            *span = if on { at..NEVER } else { span.start..at };
+        }
+    }
+
+    /// When the last bit of a datagram that comes `at` this time is out, unless the queue is full.
+    pub fn pass(&mut self, at: Time, len: usize) -> Option<Time> {
+        // A real receiver can learn of datagrams a little out of order.
+        self.latest = self.latest.max(at);
+        let now = self.latest;
+        for (_, span) in self.transfers.iter().filter(|(_, span)| span.start <= now) {
+            self.tail = self.tail.max(self.line.carried_before(now.min(span.end)) + self.filled);
+        }
+        let head = self.line.carried_before(now);
+        if self.tail > head + self.holds {
+            return None;
+        }
+        self.tail = self.tail.max(head) + self.line.cost(len + HEADER_BYTES);
+        Some(self.line.time_of(self.tail))
+    }
+}
