@@ -23,6 +23,9 @@ const T: f64 = 1e6 / FRAMES_PER_SECOND as f64;
 pub enum Figure {
     StallPercent,
     FreezeMs,
+    /// These two are of the worst bystander, where there is one.
+    BystanderStallPercent,
+    BystanderFreezeMs,
     /// Frames per second. The only figure of which less is worse.
     Pace,
     SkipPercent,
@@ -51,6 +54,8 @@ impl Figure {
         match self {
             Figure::StallPercent => "stall %",
             Figure::FreezeMs => "freeze ms",
+            Figure::BystanderStallPercent => "bystander stall %",
+            Figure::BystanderFreezeMs => "bystander freeze ms",
             Figure::Pace => "pace frames/s",
             Figure::SkipPercent => "skip %",
             Figure::LagMedianFrames => "lag, median",
@@ -101,10 +106,17 @@ impl Figures {
             ..Figures::default()
         };
         let mut cpu = Vec::new();
+        let bystanders = race.scenario.map_or(race.steady(), |scenario| scenario.bystanders());
         for life in race.steady().iter().filter_map(|seat| race.lives[seat].first()) {
             for (figure, value) in measure(life) {
                 figures.note(figure, value);
                 match figure {
+                    Figure::StallPercent if bystanders.contains(life.seat) => {
+                        figures.note(Figure::BystanderStallPercent, value)
+                    }
+                    Figure::FreezeMs if bystanders.contains(life.seat) => {
+                        figures.note(Figure::BystanderFreezeMs, value)
+                    }
                     Figure::Pace => figures.top_pace = figures.top_pace.max(value),
                     Figure::CpuPercent => cpu.push(value),
                     _ => {}
@@ -218,7 +230,9 @@ fn dropped_percent(race: &Evidence) -> f64 {
     let (steady, end) = (race.steady(), race.last_frame().unwrap_or(race.history.reach()) + 1);
     let absences = steady.iter().flat_map(|seat| race.rulings.absences(seat));
     let dropped = absences.map(|out| f64::from((out.until.min(end) - out.from).max(0)));
-    100.0 * dropped.fold(0.0, |sum, frames| sum + frames)
+    let raced = race.history.frames().map(|lines| lines[0]).filter(|line| line.frame < end);
+    let late: usize = raced.map(|line| (line.dropped & steady).len()).sum();
+    100.0 * dropped.fold(late as f64, |sum, frames| sum + frames)
         / (f64::from(end.0) * steady.len() as f64).max(1.0)
 }
 

@@ -73,6 +73,12 @@ impl Fixture {
         Fixture { record, results }
     }
 
+    /// Adds to the scenario, and changes nothing in the traces.
+    pub fn with_keys(mut self, keys: &str) -> Fixture {
+        self.record.scenario = self.record.scenario.map(|text| format!("{text}\n{keys}"));
+        self
+    }
+
     /// Lets `change` at every line of a seat.
     pub fn edit(mut self, index: usize, mut change: impl FnMut(&mut Entry)) -> Fixture {
         self.record.traces[seat(index)].iter_mut().for_each(|line| change(&mut line.entry));
@@ -94,6 +100,19 @@ impl Fixture {
         let at = trace.partition_point(|line| line.t <= time(after));
         trace.splice(at..at, entries.into_iter().map(|entry| Line { t: time(after), entry }));
         self
+    }
+
+    /// Has `witness` leave out so many inputs of seat `of`, and say so in one line.
+    pub fn with_drop(self, witness: usize, of: usize, first: i32, frames: u32) -> Fixture {
+        let line = Entry::Drop { seat: seat(of), frame: Frame(first), frames };
+        self.insert(witness, first - 1, vec![line]).edit(witness, |entry| match entry {
+            Entry::Settle { frame, inputs, .. }
+                if (first..first + frames as i32).contains(&frame.0) =>
+            {
+                inputs[seat(of)] = None;
+            }
+            _ => {}
+        })
     }
 
     pub fn edit_results(mut self, change: impl FnMut(&mut Verified)) -> Fixture {

@@ -262,6 +262,12 @@ impl Scenario {
         Seats::ALL - self.named_by(|_| true)
     }
 
+    /// The steady seats whose tables, if they have any, give them nothing but a clock.
+    pub fn bystanders(&self) -> Seats {
+        let plain = |seat| SeatSpec { clock_ppm: 0.0, ..self.seat(seat) } == SeatSpec::plain(seat);
+        self.steady().filter(plain)
+    }
+
     /// The seats that never start.
     pub fn absent(&self) -> Seats {
         self.named_by(|fault| fault.kind == FaultKind::Absent)

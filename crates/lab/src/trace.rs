@@ -40,6 +40,8 @@ pub enum Entry {
     Checkpoint(Certified),
     /// A final change to who is racing.
     Ruling(Ruling),
+    /// Final: so many inputs of a racing seat, from `frame` on, came late and don't count.
+    Drop { seat: Seat, frame: Frame, frames: u32 },
     /// A snapshot replaced the seat's own state.
     Load { snapshot: Certified, why: LoadReason },
     /// The seat tried this lie so many more times.

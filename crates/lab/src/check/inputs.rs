@@ -10,7 +10,7 @@ use super::Found;
 use super::owed::{Owed, begun_by, faults_of};
 use crate::evidence::{CHECKPOINT, Evidence, Life};
 use crate::scenario::{FaultKind, Lie};
-use crate::trace::{Inputs, Outcome, Ruling};
+use crate::trace::{Entry, Inputs, Outcome, Ruling};
 
 /// Nobody can have pressed anything for the frames before the input delay has passed.
 const FIRST_READ: Frame = Frame(6);
@@ -19,6 +19,8 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
     removal_is_final(race, found);
     dropped_as_ruled(race, found);
+    same_drops(race, found);
+    race.all_lives().for_each(|life| drops_come_first(life, found));
     foreseen_alike(race, found);
     for seat in race.seats - race.liars {
         settled_as_signed(race, seat, found);
@@ -65,10 +67,42 @@ fn removal_is_final(race: &Evidence, found: &mut Found) {
 fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
     for lines in race.history.frames() {
         let counting = race.rulings.counting(lines[0].frame);
-        for line in lines.iter().filter(|line| line.inputs.present() != counting) {
-            let counted = line.inputs.present();
-            let what = format_args!("counted seats {counted:?}, but the rulings say {counting:?}");
+        for line in lines.iter().filter(|line| line.inputs.present() != counting - line.dropped) {
+            let (counted, due) = (line.inputs.present(), counting - line.dropped);
+            let source = if line.dropped.is_empty() { "rulings" } else { "rulings and its drops" };
+            let what = format_args!("counted seats {counted:?}, but the {source} say {due:?}");
             found.add(line.seat, line.frame, what);
+        }
+    }
+}
+
+fn same_drops(race: &Evidence, found: &mut Found) {
+    for lines in race.history.frames() {
+        let (seat, theirs) = (lines[0].seat, lines[0].dropped);
+        for line in lines.iter().filter(|line| line.dropped != theirs) {
+            let ours = line.dropped;
+            let what =
+                format_args!("dropped the inputs of {ours:?}, but seat {seat} those of {theirs:?}");
+            found.add(line.seat, line.frame, what);
+        }
+    }
+}
+
+/// A settled frame is final, so no later line may drop an input from it.
+fn drops_come_first(life: &Life, found: &mut Found) {
+    let (mut loaded, mut settled) = (Frame::START, Frame::START);
+    for entry in life.entries() {
+        match *entry {
+            Entry::Load { snapshot, .. } => (loaded, settled) = (snapshot.frame, snapshot.frame),
+            Entry::Settle { frame, .. } => settled = frame,
+            Entry::Drop { seat, frame, frames } => {
+                let first = frame.max(loaded + 1);
+                if first <= settled && first.0 < frame.0.saturating_add_unsigned(frames) {
+                    let what = format_args!("dropped an input of seat {seat} that it had settled");
+                    found.add(life.seat, first, what);
+                }
+            }
+            _ => {}
         }
     }
 }

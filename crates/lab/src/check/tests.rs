@@ -565,3 +565,19 @@ fn every_seat_ends_as_it_should() {
     breaks(voided(Fixture::calm(), 7), "ending, seat 7: is named as the cheater");
     breaks(voided(equivocated(600), 0), "ending, seat 0: is named as the cheater");
 }
+
+#[test]
+fn an_input_is_left_out_exactly_where_everyone_drops_it() {
+    let dropped_by =
+        |witnesses| (0..witnesses).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 2));
+    holds(dropped_by(8));
+    holds(dropped_by(7).with_drop(7, 3, 500, 1).with_drop(7, 3, 501, 1));
+    breaks(dropped_by(7), "seat 7, frame 500: dropped the inputs of");
+    breaks(dropped_by(7).with_drop(7, 3, 500, 3), "seat 7, frame 502: dropped the inputs of");
+    let unsaid = dropped_by(8).without(2, |entry| matches!(entry, Entry::Drop { .. }));
+    breaks(unsaid, "seat 2, frame 500: counted seats");
+    let kept = dropped_by(8).edit_all(settled_input(501, 3, |_| Some(false)));
+    breaks(kept, "but the rulings and its drops say");
+    let too_late = Entry::Drop { seat: seat(3), frame: Frame(500), frames: 1 };
+    breaks(Fixture::calm().insert(1, 500, vec![too_late]), "that it had settled");
+}

@@ -11,6 +11,8 @@ pub struct Settled<'a> {
     pub seat: Seat,
     pub frame: Frame,
     pub inputs: &'a Inputs,
+    /// The racing seats that this process's own `drop` lines leave out of the frame.
+    pub dropped: Seats,
     pub hash: &'a Hash,
 }
 
@@ -119,12 +121,14 @@ fn standing<'a>(
     let cut_short =
         life.end.is_none_or(|(_, end)| matches!(end.outcome, Outcome::NoQuorum | Outcome::Left));
     let (mut strayed, mut unaware, mut foresees, mut known) = (false, false, false, 0);
-    for (at, entry) in life.entries().enumerate() {
+    for (at, (entry, dropped)) in life.entries_with_drops().enumerate() {
         match *entry {
             Entry::Ruling(_) => known += 1,
             Entry::Load { .. } => (strayed, unaware, foresees) = (false, false, false),
             Entry::Settle { frame, ref inputs, ref hash } => {
-                let (counted, counting) = (inputs.present(), rulings.counting(frame));
+                let counting = rulings.counting(frame);
+                // A seat whose input was dropped was still taken to be racing.
+                let counted = inputs.present() | (dropped & rulings.counting_by(known, frame));
                 if !strayed && counted != counting {
                     strayed = true;
                     let missed = counted == rulings.counting_by(known, frame)
@@ -132,9 +136,10 @@ fn standing<'a>(
                     let never_ruled = cut_short && known == life.rulings().count();
                     unaware = missed && (watched || unmissed(frame));
                     foresees = (never_ruled || ending.double_voted)
-                        && foresee(life.seat, life.entries().skip(at), rulings, known);
+                        && foresee(life.seat, life.entries_with_drops().skip(at), rulings, known);
                 }
-                let line = Settled { seat: life.seat, frame, inputs, hash };
+                let line =
+                    Settled { seat: life.seat, frame, inputs, dropped: dropped & counting, hash };
                 if foresees {
                     foreseen.push((known, line));
                 } else if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
@@ -152,13 +157,14 @@ fn standing<'a>(
 /// a checkpoint: any longer, and the race went on without that ruling.
 fn foresee<'a>(
     seat: Seat,
-    rest: impl Iterator<Item = &'a Entry>,
+    rest: impl Iterator<Item = (&'a Entry, Seats)>,
     rulings: &Rulings,
     known: usize,
 ) -> bool {
     let (mut left_out, mut settled) = (Seats::NONE, 0);
-    let mut fits = |frame, counted: Seats| {
+    let mut fits = |frame, present: Seats, dropped: Seats| {
         let as_known = rulings.counting_by(known, frame);
+        let counted = present | (dropped & as_known);
         (left_out, settled) = (left_out | (as_known - counted), settled + 1);
         // A seat that is readmitted from a later frame has sealed too.
         let racing = rulings.counting_by(known, Frame::NEVER) - left_out;
@@ -168,8 +174,10 @@ fn foresee<'a>(
             && racing.len() >= quorum(rulings.members_by(known))
             && settled <= CHECKPOINT
     };
-    rest.take_while(|entry| !matches!(entry, Entry::Load { .. })).all(|entry| match *entry {
-        Entry::Settle { frame, ref inputs, .. } => fits(frame, inputs.present()),
-        _ => true,
+    rest.take_while(|(entry, _)| !matches!(entry, Entry::Load { .. })).all(|(entry, dropped)| {
+        match *entry {
+            Entry::Settle { frame, ref inputs, .. } => fits(frame, inputs.present(), dropped),
+            _ => true,
+        }
     })
 }

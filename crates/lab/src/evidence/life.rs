@@ -1,6 +1,6 @@
 //! The part of a seat's trace that one process wrote.
 
-use skidline_sync::{Frame, Seat};
+use skidline_sync::{Frame, Seat, Seats};
 
 use crate::trace::{End, Entry, Line, Ruling};
 
@@ -40,6 +40,30 @@ impl<'a> Life<'a> {
 
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &'a Entry> + use<'a> {
         self.lines.iter().map(|line| &line.entry)
+    }
+
+    /// Each entry, and with a `settle` the seats that earlier `drop` lines leave out of its frame.
+    ///
+    /// A frame that is settled again after a `load` needs its `drop` lines again.
+    pub fn entries_with_drops(&self) -> impl Iterator<Item = (&'a Entry, Seats)> + use<'a> {
+        let mut pending = Vec::new();
+        self.entries().map(move |entry| {
+            let mut dropped = Seats::NONE;
+            match *entry {
+                Entry::Drop { seat, frame, frames } => {
+                    pending.push((seat, frame.0..frame.0.saturating_add_unsigned(frames)));
+                }
+                Entry::Settle { frame, .. } => pending.retain_mut(|(seat, frames)| {
+                    if frames.contains(&frame.0) {
+                        dropped.insert(*seat);
+                    }
+                    frames.start = frames.start.max(frame.0.saturating_add(1));
+                    frames.start < frames.end
+                }),
+                _ => {}
+            }
+            (entry, dropped)
+        })
     }
 
     pub fn rulings(&self) -> impl Iterator<Item = Ruling> + use<'a> {

@@ -83,3 +83,19 @@ fn a_summary_names_the_worst_race_in_whatever_order_they_come() {
     assert_eq!(tally["broken_promises"]["ending"], 1);
     assert_eq!(tally["stall_stands"], 2);
 }
+
+#[test]
+fn a_dropped_input_counts_once_however_many_report_it() {
+    let race = (0..8).fold(Fixture::calm(), |race, witness| race.with_drop(witness, 3, 500, 40));
+    near(race.figures().dropped_percent, 100.0 * 40.0 / (8.0 * f64::from(LAST + 1)));
+}
+
+#[test]
+fn a_seat_with_a_line_of_its_own_is_no_bystander() {
+    for (key, missed) in [("clock_ppm = 9", 3.0), ("clump_ms = 9", 0.0)] {
+        let figures =
+            three_shows_missed().with_keys(&format!("seat = [{{ seat = 2, {key} }}]")).figures();
+        near(figures[Figure::BystanderStallPercent], 100.0 * missed / f64::from(LAST));
+        near(figures[Figure::BystanderFreezeMs], (1.0 + missed) * T / 1e3);
+    }
+}

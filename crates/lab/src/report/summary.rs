@@ -141,11 +141,11 @@ impl fmt::Display for Tally {
         for (&race, violation) in &self.violations {
             writeln!(f, "  {}: {violation}", race_name(race))?;
         }
-        writeln!(f, "  {:<16}{:>9}{:>9}{:>9}", "", "median", "p99", "worst")?;
+        writeln!(f, "  {:<19}{:>9}{:>9}{:>9}", "", "median", "p99", "worst")?;
         for (figure, spread) in &self.figures {
             let [median, p99, worst] = [spread.median(), spread.p99(), spread.worst()].map(short);
             let (label, race) = (figure.label(), race_name(spread.worst_race()));
-            writeln!(f, "  {label:<16}{median:>9}{p99:>9}{worst:>9}  {race}")?;
+            writeln!(f, "  {label:<19}{median:>9}{p99:>9}{worst:>9}  {race}")?;
         }
         let (dropped, cpu) = (self.mean_dropped_percent.get(), self.mean_cpu_percent.get());
         let Tally { suspensions, removals, rejoins, failed_rejoins, .. } = self;

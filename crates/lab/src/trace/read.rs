@@ -58,8 +58,19 @@ fn start_after_tear(row: &[u8]) -> Option<Line> {
 
 /// `None` for an event that this version doesn't know.
 fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
-    const KNOWN: [&str; 10] =
-        ["start", "input", "show", "wait", "settle", "checkpoint", "ruling", "load", "lie", "end"];
+    const KNOWN: [&str; 11] = [
+        "start",
+        "input",
+        "show",
+        "wait",
+        "settle",
+        "checkpoint",
+        "ruling",
+        "drop",
+        "load",
+        "lie",
+        "end",
+    ];
     match serde_json::from_slice::<Fields>(row) {
         Ok(fields) => fields.line(),
         // An unknown event may use a known field's name for something else.
@@ -83,6 +94,7 @@ struct Fields<'a> {
     ev: Cow<'a, str>,
     clock: Option<String>,
     frame: Option<Frame>,
+    frames: Option<u32>,
     value: Option<u8>,
     rollback: Option<u32>,
     work_us: Option<u64>,
@@ -132,6 +144,11 @@ impl Fields<'_> {
                 frame: frame()?,
                 why: self.why::<Why>().ok(),
             }),
+            "drop" => Entry::Drop {
+                seat: needed(self.seat, "seat")?,
+                frame: frame()?,
+                frames: needed(self.frames, "frames")?,
+            },
             "load" => Entry::Load { snapshot: self.certified()?, why: self.why::<LoadReason>()? },
             "lie" => Entry::Lie {
                 lie: needed(self.lie, "lie")?,

@@ -14,7 +14,7 @@ const BUFFER: usize = 8192;
 
 /// Writes whole lines, so that killing the process tears at most one.
 ///
-/// `input`, `show`, `wait` and `settle` wait for [`flush`](Writer::flush) or a full buffer. Every other
+/// `input`, `show`, `wait`, `drop` and `settle` wait for [`flush`](Writer::flush) or a full buffer. Every other
 /// line goes out at once, with all before it.
 pub struct Writer {
     out: File,
@@ -41,7 +41,11 @@ impl Writer {
         line.encode(&mut self.waiting);
         let common = matches!(
             line.entry,
-            Entry::Input { .. } | Entry::Show { .. } | Entry::Wait { .. } | Entry::Settle { .. }
+            Entry::Input { .. }
+                | Entry::Show { .. }
+                | Entry::Wait { .. }
+                | Entry::Drop { .. }
+                | Entry::Settle { .. }
         );
         if common && self.waiting.len() < BUFFER { Ok(()) } else { self.flush() }
     }
@@ -87,6 +91,9 @@ impl Line {
                 .field("seat", &ruling.seat)
                 .frame(ruling.frame)
                 .field("why", &ruling.why),
+            Entry::Drop { seat, frame, frames } => {
+                json.ev("drop").field("seat", seat).frame(*frame).field("frames", frames)
+            }
             Entry::Load { snapshot, why } => json.ev("load").certified(snapshot).field("why", why),
             Entry::Lie { lie, attempts } => {
                 json.ev("lie").field("lie", lie).field("attempts", attempts)
