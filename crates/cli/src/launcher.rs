@@ -1,6 +1,6 @@
 //! The launcher: runs all the races of a run at once.
 //!
-//! A race is a [`Heat`] of eight stations, each with at most one process, which the [`Spawner`] starts.
+//! A race is a [`Heat`] with a station for each seat, each with at most one process, which the [`Spawner`] starts.
 
 mod heat;
 mod progress;

@@ -13,6 +13,7 @@ use std::path::PathBuf;
 use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use skidline_lab::record::{FAULTS_FILE, FaultLine};
+use skidline_net::Route;
 use skidline_sync::{Frame, PerSeat, Seat};
 
 /// The environment variable that holds the orders, as JSON.
@@ -43,7 +44,13 @@ pub struct Orders {
     pub recordings_in: PathBuf,
     pub data: PathBuf,
     /// As at the launch. A seat that has moved since must be found by its datagrams.
-    pub addresses: PerSeat<SocketAddr>,
+    pub addresses: PerSeat<Option<SocketAddr>>,
+}
+
+impl Orders {
+    pub fn routes(&self) -> PerSeat<Route> {
+        PerSeat(self.addresses.0.map(|address| address.map_or(Route::Unknown, Route::Roaming)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use skidline_kart::Skidline;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
@@ -54,6 +54,7 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
     let seat = args.seat.and_then(|seat| Seat::new(seat.into()));
     let seat = seat.or(scenario.steady().iter().next());
     let seat = seat.context("the scenario has a fault for every seat: choose one with --seat")?;
+    ensure!(scenario.everyone().contains(seat), "the scenario has no seat {seat}");
     let seed = Seed(args.seed.unwrap_or_else(|| u64::from_le_bytes(fresh_life().0)));
     let mut window = Window::open(Flag::on_interrupt()?.shared())?;
     let scratch = tempfile::tempdir().context("can't make a folder for the race")?;
@@ -79,8 +80,8 @@ fn grid(plan: &Plan, seat: Seat) -> Scene {
     let name = |other: Seat| if other == seat { "You" } else { BOT_NAMES[other.index()] };
     scene.names = PerSeat::from_fn(|other| name(other).into());
     scene.stage = Stage::Lobby(vec![
-        "Eight karts, one button, no server".into(),
-        format!("Seven bots, each a real peer, on the network \"{}\"", plan.scenario.name),
+        format!("{} karts, one button, no server", plan.scenario.players),
+        format!("Every bot is a real peer, on the network \"{}\"", plan.scenario.name),
     ]);
     scene.prompt = "ENTER  race          ESC  quit".into();
     scene
@@ -91,7 +92,7 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
     let mut heat = Heat::launch(0, plan.clone(), folder.into())?;
     let (orders, socket) = heat.vacate(scene.seat).context("the seat has no socket")?;
     let (roster, key) = (plan.roster.clone(), plan.keys[scene.seat].clone());
-    let setup = Setup::new(roster, key, fresh_life());
+    let setup = Setup { config: plan.config.clone(), ..Setup::new(roster, key, fresh_life()) };
     let session = Session::new(Watched::new(scene.game.clone()), setup, now())?;
     let data = DataFolder::open(&orders.data)?;
     let peer = Peer::new(session, Line::new(plan, &orders, socket)?, data);

@@ -46,7 +46,7 @@ impl Promise {
     pub fn meaning(self) -> &'static str {
         match self {
             Promise::State => "one state at every checkpoint",
-            Promise::Rollback => "no rollback deeper than 2 frames",
+            Promise::Rollback => "no rollback deeper than allowed (2 frames by default)",
             Promise::Inputs => "the same signed inputs count everywhere",
             Promise::Rejoin => "rejoin in time from a certified snapshot, or rank last",
             Promise::Result => "one result, signed by a majority",

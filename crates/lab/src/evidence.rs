@@ -11,14 +11,14 @@ use std::time::Duration;
 use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
 
 use crate::record::{FaultLine, Record};
-use crate::scenario::{Fault, FaultKind, Lie, Onset, Scenario};
+use crate::scenario::{ConfigSpec, Fault, FaultKind, Lie, Onset, Scenario};
 
 pub use history::History;
 pub use life::Life;
 pub use rulings::{Absence, Rulings, quorum};
 
-/// Frames from one checkpoint to the next.
-pub const CHECKPOINT: i32 = 120;
+/// In frames: how near two things must be for one to explain the other, whatever the config.
+pub const TWO_SECONDS: i32 = 120;
 
 /// A result file that verified.
 #[derive(Clone, Debug)]
@@ -36,6 +36,8 @@ pub struct Evidence<'a> {
     pub seats: Seats,
     /// `None` for a race run by hand, to which anything may have been done.
     pub scenario: Option<&'a Scenario>,
+    /// The scenario's, or else the default.
+    pub config: ConfigSpec,
     pub liars: Seats,
     /// Every process of every seat that is not a liar, oldest first.
     pub lives: PerSeat<Vec<Life<'a>>>,
@@ -90,6 +92,7 @@ impl<'a> Evidence<'a> {
         Evidence {
             seats,
             scenario,
+            config: scenario.map(|it| it.config).unwrap_or_default(),
             liars,
             lives,
             rulings,

@@ -9,7 +9,7 @@ use std::ops::Index;
 use serde::Serialize;
 use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat};
 
-use crate::evidence::{CHECKPOINT, Evidence, Life};
+use crate::evidence::{Evidence, Life, TWO_SECONDS};
 use crate::record::FaultLine;
 use crate::scenario::FaultKind;
 use crate::trace::Entry;
@@ -76,6 +76,8 @@ impl Figure {
 pub struct Figures {
     /// Each figure that could be measured, for the worst seat.
     pub worst: BTreeMap<Figure, f64>,
+    /// The race's input delay, which is the lag that it is meant to have.
+    pub input_delay: u8,
     /// The pace of the fastest steady seat.
     pub top_pace: f64,
     /// The CPU of the average steady seat, in percent of one core.
@@ -100,6 +102,7 @@ impl Figures {
     pub(crate) fn of(race: &Evidence) -> Figures {
         let ruled = |kind| race.rulings.log.iter().filter(|ruling| ruling.kind == kind).count();
         let mut figures = Figures {
+            input_delay: race.config.input_delay,
             dropped_percent: dropped_percent(race),
             suspensions: ruled(Change::Suspend),
             removals: ruled(Change::Remove),
@@ -134,8 +137,16 @@ impl Figures {
         let Some(&stall) = self.worst.get(&Figure::StallPercent) else {
             return Some("no steady seat raced");
         };
-        if self.worst.get(&Figure::LagMedianFrames).is_none_or(|&lag| lag > 6.5) {
-            Some("median lag is over 6.5")
+        if self
+            .worst
+            .get(&Figure::LagMedianFrames)
+            .is_none_or(|&lag| lag > f64::from(self.input_delay) + 0.5)
+        {
+            Some(if self.input_delay == 6 {
+                "median lag is over 6.5"
+            } else {
+                "median lag is over the input delay plus 0.5"
+            })
         } else if self[Figure::SkipPercent] > stall + 0.1 {
             Some("skip is over stall plus 0.1")
         } else if self[Figure::Pace] < 60.0 * (1.0 - stall / 100.0) - 0.2 {
@@ -252,7 +263,7 @@ fn rejoin(race: &Evidence, seat: Seat, ended: &FaultLine) -> Option<Rejoin> {
     let reached = reached.unwrap_or(Frame::START);
     let absences = race.rulings.absences(seat);
     let out =
-        absences.iter().find(|out| out.until > reached && out.from <= reached + CHECKPOINT)?;
+        absences.iter().find(|out| out.until > reached && out.from <= reached + TWO_SECONDS)?;
     let counts = |frame| frame >= out.until && race.rulings.counting(frame).contains(seat);
     let back = shows().find(|&(t, frame)| t >= ended.t && counts(frame));
     Some(back.map_or(Rejoin::Failed, |(t, _)| Rejoin::After { us: t - ended.t }))

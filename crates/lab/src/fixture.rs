@@ -5,12 +5,13 @@ use skidline_sync::{Certified, Change, Frame, Hash, LoadReason, PerSeat, Roster,
 use skidline_sync::{Outcome, SecretKey, Statement};
 
 use crate::check::Verdict;
-use crate::evidence::{CHECKPOINT, Evidence, Results, Verified};
+use crate::evidence::{Evidence, Results, Verified};
 use crate::figures::Figures;
 use crate::record::{FaultLine, Record};
 use crate::scenario::{Onset, Scenario};
 use crate::trace::{self, End, Entry, Line, Ruling};
 
+const CHECKPOINT: i32 = 120;
 pub const LAST: i32 = 2410;
 
 pub fn seat(index: usize) -> Seat {

@@ -43,9 +43,11 @@ impl Plan {
     pub fn new(scenario: Scenario, seed: Seed) -> Plan {
         let keys = PerSeat::from_fn(|seat| SecretKey::from_seed(seed.bytes("key", seat.index())));
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
-        let roster = Roster::new(name, &keys.0.each_ref().map(SecretKey::public))
-            .expect("keys made from different seeds are good and distinct");
-        Plan { scenario, seed, lives: seed, roster, keys, config: Config::default() }
+        let roster =
+            Roster::new(name, &keys.0.each_ref().map(SecretKey::public)[..scenario.players])
+                .expect("keys made from different seeds are good and distinct");
+        let config = scenario.config.to_config();
+        Plan { scenario: scenario.seated(), seed, lives: seed, roster, keys, config }
     }
 
     /// How long after the launch the first process of `seat` starts.

@@ -2,6 +2,7 @@
 //!
 //! Fields have the names and units of the file's keys.
 
+mod config;
 mod fault;
 mod recording;
 mod setting;
@@ -13,8 +14,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{Seat, Seats};
+use skidline_sync::{MAX_SEATS, Seat, Seats};
 
+pub use config::ConfigSpec;
 pub use fault::{Direction, Disk, Fault, FaultKind, Lie, Onset};
 pub use recording::Recording;
 pub use setting::Setting;
@@ -30,6 +32,10 @@ pub struct Scenario {
     pub weight: f64,
     /// About how long the race lasts.
     pub seconds: f64,
+    /// How many seats it has.
+    pub players: usize,
+    #[serde(skip_serializing_if = "is_default")]
+    pub config: ConfigSpec,
     pub game: GameSpec,
     #[serde(skip_serializing_if = "is_default")]
     pub machine: MachineSpec,
@@ -188,7 +194,7 @@ impl Scenario {
         let scenario: Scenario = serde_path_to_error::deserialize(document)
             .map_err(|error| describe(&error.path().to_string(), error.inner()))?;
         scenario.validate()?;
-        Ok(scenario)
+        Ok(scenario.seated())
     }
 
     fn parse_with(text: &str, settings: &[Setting]) -> Result<Scenario, ScenarioError> {
@@ -203,7 +209,7 @@ impl Scenario {
             ScenarioError(format!("{}: {problem}", error.path()).replace(['\n', '\r'], " "))
         })?;
         scenario.validate()?;
-        Ok(scenario)
+        Ok(scenario.seated())
     }
 
     /// Reads the recorded links that it names, which it needs only to be run.
@@ -223,6 +229,18 @@ impl Scenario {
     /// TOML that parses back to this scenario.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a scenario holds nothing that TOML can't")
+    }
+
+    /// Every seat of the race.
+    pub fn everyone(&self) -> Seats {
+        Seats::first(self.players)
+    }
+
+    /// Tells each fault which seats there are, since its `others` default to the rest of them.
+    pub(crate) fn seated(mut self) -> Scenario {
+        let everyone = self.everyone();
+        self.faults.iter_mut().for_each(|fault| fault.everyone = everyone);
+        self
     }
 
     /// What is special about `seat`: nothing, if it has no table.
@@ -254,12 +272,12 @@ impl Scenario {
 
     /// The seats that no `lie` or `diverge` names.
     pub fn honest(&self) -> Seats {
-        Seats::ALL - self.named_by(|f| matches!(f.kind, FaultKind::Lie | FaultKind::Diverge))
+        self.everyone() - self.named_by(|f| matches!(f.kind, FaultKind::Lie | FaultKind::Diverge))
     }
 
     /// The seats that no fault names.
     pub fn steady(&self) -> Seats {
-        Seats::ALL - self.named_by(|_| true)
+        self.everyone() - self.named_by(|_| true)
     }
 
     /// The steady seats whose tables, if they have any, give them nothing but a clock.
@@ -283,8 +301,9 @@ fn written_key(text: &str, line: usize) -> &str {
 impl NetworkSpec {
     /// The one-way delay between two seats, without jitter.
     pub fn delay(&self, from: Seat, to: Seat) -> Duration {
-        let row = self.delay_ms.get(self.region[from.index()]);
-        row.map_or(Duration::ZERO, |row| millis(row[self.region[to.index()]]))
+        let region = |seat: Seat| self.region.get(seat.index()).copied().unwrap_or(0);
+        let row = self.delay_ms.get(region(from));
+        row.map_or(Duration::ZERO, |row| millis(row[region(to)]))
     }
 }
 
@@ -316,6 +335,8 @@ impl Default for Scenario {
             name: String::new(),
             weight: 1.0,
             seconds: 0.0,
+            players: MAX_SEATS,
+            config: ConfigSpec::default(),
             game: GameSpec::default(),
             machine: MachineSpec::default(),
             network: NetworkSpec::default(),
@@ -335,7 +356,7 @@ impl Default for GameSpec {
 impl Default for NetworkSpec {
     fn default() -> NetworkSpec {
         NetworkSpec {
-            region: vec![0; Seats::ALL.len()],
+            region: vec![0; MAX_SEATS],
             delay_ms: Vec::new(),
             jitter_ms: 0.0,
             jitter_hold_ms: 0.0,

@@ -7,6 +7,8 @@ mod draw;
 mod shrink;
 mod trouble;
 
+use skidline_sync::MAX_SEATS;
+
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::seed::Seed;
@@ -17,13 +19,17 @@ pub use shrink::shrink;
 pub fn plan(search_seed: Seed, index: usize) -> Plan {
     let seed = search_seed.of_race(index);
     let draw = &mut Draw::new(seed);
+    let players = if draw.chance(1.0 / 3.0) { draw.count(2, MAX_SEATS - 1) } else { MAX_SEATS };
     let mut scenario = Scenario {
+        players,
+        config: conditions::config(draw),
         game: conditions::game(draw),
-        network: conditions::network(draw),
-        seats: conditions::seats(draw),
+        network: conditions::network(draw, players),
+        seats: conditions::seats(draw, players),
         ..Scenario::default()
     };
     trouble::add(draw, &mut scenario);
+    conditions::narrow_downloads(draw, &mut scenario);
     Plan::new(scenario, seed)
 }
 
@@ -33,7 +39,7 @@ mod tests {
     use crate::scenario::{Fault, FaultKind, Lie, Onset};
 
     fn drawn() -> impl Iterator<Item = Scenario> {
-        (0..1000).map(|index| plan(Seed(1), index).scenario)
+        (0..2000).map(|index| plan(Seed(1), index).scenario)
     }
 
     #[test]
@@ -52,8 +58,21 @@ mod tests {
             faults.iter().map(|f| format!("{:?}", (f.kind, f.lie, onset(f)))).collect();
         seen.sort();
         seen.dedup();
-        // Eight faults and thirteen lies with three onsets each, and `absent`.
-        assert_eq!(seen.len(), (8 + 13) * 3 + 1);
+        // Nine faults and thirteen lies with three onsets each, and `absent`.
+        assert_eq!(seen.len(), (9 + 13) * 3 + 1);
+    }
+
+    #[test]
+    fn every_size_of_race_and_both_ends_of_each_setting_are_drawn() {
+        let all: Vec<_> = drawn().collect();
+        let range = |of: fn(&Scenario) -> usize| {
+            all.iter().map(of).min().unwrap()..=all.iter().map(of).max().unwrap()
+        };
+        assert_eq!(range(|it| it.players), 2..=8);
+        assert_eq!(range(|it| it.config.input_delay.into()), 0..=12);
+        assert_eq!(range(|it| it.config.max_rollback.into()), 0..=8);
+        assert_eq!(range(|it| it.config.checkpoint_interval.into()), 120..=600);
+        assert_eq!(range(|it| it.config.rejoin_window_s as usize), 2..=20);
     }
 
     #[test]
@@ -62,6 +81,7 @@ mod tests {
             let liars = scenario.named_by(|fault| fault.kind == FaultKind::Lie).len();
             let two_faced = scenario.faults.iter().any(|fault| fault.lie == Some(Lie::DoubleVote));
             assert!(liars <= 3 && (liars == 1 || !two_faced));
+            assert!(liars == 0 || scenario.players >= 4 && scenario.players > 2 * liars);
             assert!(liars < 2 || scenario.steady().len() > liars);
         }
     }

@@ -54,7 +54,7 @@ impl<'a> Sim<'a> {
     /// Launches the race.
     pub fn new(plan: &'a Plan) -> Sim<'a> {
         let mut timetable = Timetable::new(plan, Time(0));
-        let present = Seats::ALL - plan.scenario.absent();
+        let present = plan.roster.seats() - plan.scenario.absent();
         let last_start = present.iter().map(|seat| plan.start_offset(seat)).max();
         timetable.all_started(Time(0) + last_start.unwrap_or_default());
         Sim {
@@ -107,7 +107,11 @@ impl<'a> Sim<'a> {
     /// Runs the rest of the race.
     pub fn finish(mut self) -> Finished {
         while self.step() {}
-        let hung = Seats::ALL.filter(|seat| self.stations[seat].due(&self.post, seat).is_some());
+        let hung = self
+            .plan
+            .roster
+            .seats()
+            .filter(|seat| self.stations[seat].due(&self.post, seat).is_some());
         Finished { record: self.record, hung }
     }
 
@@ -128,7 +132,8 @@ impl<'a> Sim<'a> {
 /// Far longer than the race can take: many times its length, its faults, and every timeout.
 fn time_limit(plan: &Plan) -> Time {
     let scenario = &plan.scenario;
-    let slowest = Seats::ALL.iter().map(|seat| scenario.step_cost(seat)).max().unwrap_or_default();
+    let slowest =
+        scenario.everyone().iter().map(|seat| scenario.step_cost(seat)).max().unwrap_or_default();
     let second = Duration::from_secs(1) + slowest * FRAMES_PER_SECOND as u32;
     let faults: f64 = scenario.faults.iter().flat_map(|f| [f.at_s, f.for_s]).flatten().sum();
     Time(0) + second.mul_f64(10.0 * scenario.seconds) + Duration::from_secs_f64(faults + 120.0)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use skidline_sync::{Seat, Seats, Time};
+use skidline_sync::{Seat, Time};
 
 use crate::plan::Plan;
 use crate::scenario::{Fault, FaultKind, Onset};
@@ -25,7 +25,7 @@ pub struct Timetable {
 
 impl Timetable {
     pub fn new(plan: &Plan, launched: Time) -> Timetable {
-        let present = Seats::ALL - plan.scenario.absent();
+        let present = plan.roster.seats() - plan.scenario.absent();
         let start = |seat| (launched + plan.start_offset(seat), Step::Start(seat));
         let mut timetable = Timetable {
             faults: plan.scenario.faults.clone(),

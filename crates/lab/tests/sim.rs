@@ -159,3 +159,34 @@ fn a_busy_machine_wakes_its_peer_late() {
     assert!(widest_gap("") < 18_000);
     assert!((22_000..45_000).contains(&widest_gap("machine = { wake_late_ms = 10 }")));
 }
+
+#[test]
+fn a_race_of_any_size_keeps_the_promises_of_its_own_config() {
+    for players in 2..=8 {
+        let text = format!(
+            "seconds = 8\nplayers = {players}\nnetwork.delay_ms = [[60]]
+            config = {{ input_delay = 2, max_rollback = 5, checkpoint_interval = 150 }}"
+        );
+        let plan = Plan::new(Scenario::parse(&text).unwrap(), Seed(1));
+        let report = sim::run_one(0, &plan, None).unwrap();
+        assert_eq!(plan.roster.seats().len(), players);
+        assert_eq!(
+            (report.outcome(), report.stall_caveat()),
+            (Outcome::Finished, None),
+            "{}",
+            report.verdict
+        );
+    }
+}
+
+#[test]
+fn all_senders_share_one_downlink() {
+    let stall = |kbit: u32| {
+        let text = format!("seconds = 5\nseat = [{{ seat = 0, downlink_kbit = {kbit} }}]");
+        let report = sim::run_one(0, &Plan::new(Scenario::parse(&text).unwrap(), Seed(1)), None);
+        let figures = report.unwrap().figures;
+        figures[skidline_lab::figures::Figure::StallPercent] + figures.dropped_percent
+    };
+    // The narrow one has room for any one sender's datagrams.
+    assert!(stall(5000) < 1.0 && stall(80) > 1.0);
+}

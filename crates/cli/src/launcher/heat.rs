@@ -1,4 +1,4 @@
-//! One race of a run: its eight stations, and the timetable of its starts and faults.
+//! One race of a run: its stations, and the timetable of its starts and faults.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -39,12 +39,12 @@ impl Heat {
     /// Makes the race's folder and sockets. Its processes start as their steps come due.
     pub fn launch(race: usize, plan: Plan, folder: PathBuf) -> Result<Heat> {
         Record::new(plan.roster.clone(), Some(plan.scenario.to_toml())).write(&folder)?;
-        let sockets = Seats::ALL.iter().map(|_| bind()).collect::<Result<Vec<_>>>()?;
+        let sockets = plan.roster.seats().iter().map(|_| bind()).collect::<Result<Vec<_>>>()?;
         let addresses = sockets.iter().map(|socket| socket.local_addr());
         let addresses = addresses.collect::<Result<Vec<_>, _>>()?;
         let launched = now();
         let killed = plan.scenario.named_by(|fault| fault.kind == FaultKind::Kill);
-        let stations = Seats::ALL.iter().zip(sockets).map(|(seat, socket)| {
+        let stations = plan.roster.seats().iter().zip(sockets).map(|(seat, socket)| {
             let data = folder.join(format!("seat-{seat}.data"));
             // An interrupted run with this seed may have left a result there that would verify.
             let _ = fs::remove_dir_all(&data);
@@ -56,12 +56,12 @@ impl Heat {
                 folder: folder.clone(),
                 recordings_in: plan.scenario.recordings_in.clone(),
                 data,
-                addresses: PerSeat::from_fn(|seat| addresses[seat.index()]),
+                addresses: PerSeat::from_fn(|seat| addresses.get(seat.index()).copied()),
             };
             Station::new(orders, socket, killed.contains(seat))
         });
         let stations = stations.collect();
-        let awaited = Seats::ALL - plan.scenario.absent();
+        let awaited = plan.roster.seats() - plan.scenario.absent();
         let timetable = Timetable::new(&plan, launched);
         let (shown, finished, last_news) = (None, false, launched);
         Ok(Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news })
@@ -141,7 +141,7 @@ impl Heat {
     fn switch(&mut self, index: usize, on: bool, spawner: &mut Spawner) -> Result<()> {
         let fault = &self.plan.scenario.faults[index];
         self.log(index, on)?;
-        for (seat, station) in Seats::ALL.iter().zip(&mut self.stations) {
+        for (seat, station) in self.plan.roster.seats().iter().zip(&mut self.stations) {
             match fault.kind {
                 // Each sender loses or delays its own datagrams, so all must know.
                 FaultKind::Cut | FaultKind::Delay => station.notify(spawner),

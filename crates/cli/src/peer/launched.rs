@@ -11,8 +11,8 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::{SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_net::{DataFolder, Peer, Route, Udp, now};
-use skidline_sync::{Frame, PerSeat, Tick, Time};
+use skidline_net::{DataFolder, Peer, Udp, now};
+use skidline_sync::{Frame, Tick, Time};
 use skidline_terminal::Flag;
 
 use super::traced::{TraceFile, Traced};
@@ -41,7 +41,7 @@ pub fn launched() -> Result<ExitCode> {
     }
 
     let socket = io::stdin().as_fd().try_clone_to_owned()?.into();
-    let udp = Udp::new(socket, PerSeat(orders.addresses.0.map(Route::Roaming)))?;
+    let udp = Udp::new(socket, orders.routes())?;
     let mut racer = Traced::new(&plan, seat, restarts, trace)?;
     let network = Network::new(&plan, seat, restarts);
     racer.stamper = Some(Stamper::new(network, Time(orders.launched_us)));

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use skidline_lab::network::{Lane, Network, Queue};
 use skidline_lab::plan::Plan;
-use skidline_net::{Arrival, Route, Transport, Udp, now};
-use skidline_sync::{PerSeat, Seat, Time, Wake};
+use skidline_net::{Arrival, Transport, Udp, now};
+use skidline_sync::{Seat, Time, Wake};
 
 use crate::impaired::{Holder, Stamper};
 use crate::orders::{FaultLog, Orders};
@@ -25,7 +25,7 @@ pub struct Line {
 impl Line {
     pub fn new(plan: &Plan, orders: &Orders, socket: UdpSocket) -> io::Result<Line> {
         let network = Network::new(plan, orders.who.seat, 0);
-        let udp = Udp::new(socket, PerSeat(orders.addresses.0.map(Route::Roaming)))?;
+        let udp = Udp::new(socket, orders.routes())?;
         let downlink = Queue::downlink(plan, orders.who.seat);
         Ok(Line {
             stamper: Stamper::new(network, Time(orders.launched_us)),

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Certified, Change, Frame, Seats};
 
-use crate::evidence::{CHECKPOINT, Evidence, Life, quorum};
+use crate::evidence::{Evidence, Life, quorum};
 use crate::trace::Entry;
 
 /// What `pick` finds in `life`, each with the seats that it then knew to be removed.
@@ -35,7 +35,7 @@ pub fn flaw(race: &Evidence, certified: &Certified, known_removed: Seats) -> Opt
     if frame == Frame::START {
         return None;
     }
-    let regular = frame.0 > 0 && frame.0 % CHECKPOINT == 0;
+    let regular = frame.0 > 0 && frame.0 % race.config.checkpoint() == 0;
     if !regular && race.last_frame().is_some_and(|last| last != frame) {
         return Some("that frame is no checkpoint".into());
     }

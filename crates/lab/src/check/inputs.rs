@@ -8,12 +8,9 @@ use skidline_sync::{Change, Frame, Seat, Seats};
 
 use super::Found;
 use super::owed::{Owed, begun_by, faults_of};
-use crate::evidence::{CHECKPOINT, Evidence, Life};
+use crate::evidence::{Evidence, Life, TWO_SECONDS};
 use crate::scenario::{FaultKind, Lie};
 use crate::trace::{Entry, Inputs, Outcome, Ruling};
-
-/// Nobody can have pressed anything for the frames before the input delay has passed.
-const FIRST_READ: Frame = Frame(6);
 
 pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
@@ -138,10 +135,12 @@ fn settled_as_signed(race: &Evidence, signer: Seat, found: &mut Found) {
     // What each process signed. Two of them may sign one frame, since only one of them counts.
     let signed: Vec<_> = lives.iter().map(|life| signed_once(life, found)).collect();
     let unwritten = unwritten(lives);
+    // Nobody can have pressed anything for the frames before the input delay has passed.
+    let first_read = Frame(race.config.input_delay.into());
     for lines in race.history.frames() {
         let frame = lines[0].frame;
         let own = signed.iter().rev().find_map(|inputs| inputs.get(&frame).copied());
-        let own = own.or((frame < FIRST_READ).then_some(false));
+        let own = own.or((frame < first_read).then_some(false));
         if own.is_none() && unwritten.iter().any(|frames| frames.contains(&frame)) {
             continue;
         }
@@ -209,23 +208,23 @@ fn restarts_wait(lives: &[Life], found: &mut Found) {
 fn equivocation_voids(race: &Evidence, owed: &Owed, last: Frame, found: &mut Found) {
     let Some(scenario) = race.scenario else { return };
     let present =
-        |seat, frame| !race.rulings.out_during(seat, frame - CHECKPOINT, frame + CHECKPOINT);
+        |seat, frame| !race.rulings.out_during(seat, frame - TWO_SECONDS, frame + TWO_SECONDS);
     let split = race.history.split;
     let witnesses = race.history.at(split).iter();
     let witnesses = witnesses.filter(|l| owed.steady.contains(l.seat) && present(l.seat, split));
     let mut sides = witnesses.map(|line| line.inputs);
-    if split + CHECKPOINT / 2 < last && sides.next().is_some_and(|a| sides.any(|b| a != b)) {
+    if split + TWO_SECONDS / 2 < last && sides.next().is_some_and(|a| sides.any(|b| a != b)) {
         found.add(None, split, "steady seats settled different inputs, yet the race is not void");
     }
     // Nobody need have settled both inputs: that both were sent is enough.
     for fault in race.faults().filter(|befell| befell.began.is_some()).map(|befell| befell.fault) {
         let equivocates = fault.kind == FaultKind::Lie && fault.lie == Some(Lie::Equivocate);
-        let Some(frame) = begun_by(fault).filter(|&by| equivocates && by + CHECKPOINT < last)
+        let Some(frame) = begun_by(fault).filter(|&by| equivocates && by + TWO_SECONDS < last)
         else {
             continue;
         };
         // After stalls the race is behind the scenario's clock, so any earlier frame may be the one.
-        let reachable = |seat| !race.rulings.out_during(seat, Frame(0), frame + CHECKPOINT);
+        let reachable = |seat| !race.rulings.out_during(seat, Frame(0), frame + TWO_SECONDS);
         let steady: Seats = owed.well_connected.filter(reachable);
         let both_sides =
             !(steady & fault.others()).is_empty() && !(steady - fault.others()).is_empty();

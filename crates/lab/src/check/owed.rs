@@ -8,10 +8,8 @@ use skidline_sync::{FRAMES_PER_SECOND, Frame, Seat, Seats};
 use crate::evidence::{Evidence, quorum};
 use crate::scenario::{Fault, FaultKind, Lie, Onset, Scenario};
 
-/// A seat that is away for no longer than this may come back.
-pub const WINDOW: Duration = Duration::from_secs(10);
-/// By this long after a seat has gone for good, the others have removed it.
-const REMOVED_WITHIN: Duration = Duration::from_secs(15);
+/// By this long after the window of a seat that has gone for good, the others have removed it.
+const REMOVED_WITHIN: Duration = Duration::from_secs(5);
 /// A race outlasts this long without a quorum, with some seconds to spare.
 const OUTLASTED: Duration = Duration::from_secs(25);
 /// The most that one flood brings: 5,000 of the longest datagrams a second.
@@ -90,7 +88,7 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
         && brief(network.outage_every_s, network.outage_ms)
         && brief(own.outage_every_s, own.outage_ms)
         && brief(own.spike_every_s, own.spike_ms)
-        && Seats::ALL.iter().all(near)
+        && scenario.everyone().iter().all(near)
         && network.jitter_ms <= 100.0
         && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 400.0
         && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= needed_kbit)
@@ -113,8 +111,9 @@ fn starts(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
     let early = |fault: &Fault| matches!(fault.onset(), Onset::Launch | Onset::Start);
     let troubled = |seat| faults_of(scenario, seat).any(early);
     let not_yet_cheating = (seats - scenario.honest()).filter(|seat| workable(scenario, seat));
-    let there = (fit | not_yet_cheating)
-        .filter(|seat| !troubled(seat) || time_out(scenario, seat).is_some_and(|t| t < WINDOW));
+    let there = (fit | not_yet_cheating).filter(|seat| {
+        !troubled(seat) || time_out(scenario, seat).is_some_and(|t| t < scenario.config.window())
+    });
     4 * there.len() >= 3 * seats.len()
 }
 
@@ -160,13 +159,14 @@ fn keeps_quorum(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
     let hindered: Duration =
         scenario.faults.iter().filter_map(|fault| hindrance(scenario, fault)).sum();
     let enduring = fit.filter(|seat| match time_out(scenario, seat) {
-        Some(span) => span.is_zero() || span < WINDOW && hindered <= OUTLASTED,
+        Some(span) => span.is_zero() || span < scenario.config.window() && hindered <= OUTLASTED,
         None => false,
     });
     // The race may also shrink seat by seat, if each is removed before too many more go.
     let gone = |seat| departure(scenario, seat);
+    let removal = scenario.config.window() + REMOVED_WITHIN + hindered;
     let quorum_after = |now: Duration| {
-        let removed = |seat| gone(seat).is_some_and(|at| at + REMOVED_WITHIN + hindered <= now);
+        let removed = |seat| gone(seat).is_some_and(|at| at + removal <= now);
         let staying = fit.filter(|seat| gone(seat).is_some_and(|at| at > now));
         (enduring | staying).len() >= quorum(seats - seats.filter(removed))
     };

@@ -5,21 +5,21 @@ use std::time::Duration;
 
 use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats};
 
-use super::owed::{Owed, WINDOW, begun_by, frames_in, loading_time};
+use super::owed::{Owed, begun_by, frames_in, loading_time};
 use super::{Found, certificates};
-use crate::evidence::{Absence, Befell, CHECKPOINT, Evidence, Life, quorum};
+use crate::evidence::{Absence, Befell, Evidence, Life, TWO_SECONDS, quorum};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
 
-/// A seat that is away for this long must be refused.
-const TOO_LONG: Duration = Duration::from_secs(12);
+/// A seat that is away for this much longer than its window must be refused.
+const GRACE: Duration = Duration::from_secs(2);
+/// After 30 s alone a process has given up, and after this long it has not.
+const STILL_WAITING: Duration = Duration::from_secs(24);
 /// A window that opens at the start opens only after the lobby and the countdown.
 const LOBBY: Duration = Duration::from_secs(6);
 /// Ample time for a returning seat to be heard and ruled on.
 const RETURN: Duration = Duration::from_secs(5);
-/// The longest one-way delay that inputs have time for.
-const IN_REACH: Duration = Duration::from_micros(133_334);
 /// How long a nuisance sits out the first time. It doubles, up to four times.
 const FIRST_PENALTY: Duration = Duration::from_secs(4);
 /// One outage in 500 million is longer than this many times their mean.
@@ -36,14 +36,14 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     }
     for seat in race.seats - race.liars {
         let faults: Vec<_> = race.faults_naming(seat).collect();
-        if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(&faults) {
+        if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(race, &faults) {
             readmitted(race, scenario, seat, found);
         }
         let gone = said_farewell(race, seat, &faults);
         let lasting = |it: &&Befell| {
             (gone || !quit_cut_short(race, it, &faults)) && !mostly_in_lobby(race, it)
         };
-        for befell in faults.iter().filter(|befell| away_too_long(befell)).filter(lasting) {
+        for befell in faults.iter().filter(|befell| away_too_long(race, befell)).filter(lasting) {
             refused(race, scenario, seat, befell, faults.len() == 1, found);
         }
     }
@@ -68,11 +68,11 @@ fn loads(race: &Evidence, found: &mut Found) {
 }
 
 /// Whether each fault only keeps the seat away within its window, with time to return in between.
-fn always_back_in_time(faults: &[Befell]) -> bool {
+fn always_back_in_time(race: &Evidence, faults: &[Befell]) -> bool {
     let brief = |befell: &Befell| {
         matches!(befell.fault.kind, FaultKind::Pause | FaultKind::Kill | FaultKind::Cut)
-            && befell.fault.lasts().is_some_and(|span| span <= WINDOW)
-            && befell.lasted().is_some_and(|span| span <= WINDOW + SIGNAL_SLACK)
+            && befell.fault.lasts().is_some_and(|span| span <= race.config.window())
+            && befell.lasted().is_some_and(|span| span <= race.config.window() + SIGNAL_SLACK)
     };
     let before = |a: &Befell, b: &Befell| match (a.fault.onset(), a.fault.lasts(), b.fault.onset())
     {
@@ -138,7 +138,7 @@ fn outage_ran_on(
     own.outage_every_s > 0.0
         && !heard
         && (1..=frames_in(longest)).contains(&(struck - out))
-        && struck - out + frames_in(lasted) > frames_in(WINDOW)
+        && struck - out + frames_in(lasted) > frames_in(race.config.window())
 }
 
 /// Whether the seat raced again after its faults were `over`, and was put out only long after.
@@ -146,15 +146,18 @@ fn outage_ran_on(
 fn came_back(race: &Evidence, seat: Seat, over: Frame) -> bool {
     let absences = race.rulings.absences(seat);
     let raced =
-        |pair: &[Absence]| pair[0].until > over && pair[1].from - pair[0].until > CHECKPOINT;
-    absences.last().is_some_and(|last| last.from - over > 2 * CHECKPOINT)
+        |pair: &[Absence]| pair[0].until > over && pair[1].from - pair[0].until > TWO_SECONDS;
+    absences.last().is_some_and(|last| last.from - over > 2 * TWO_SECONDS)
         && absences.windows(2).any(raced)
 }
 
 /// The longest penalty that a seat can be serving, if it is too far off not to be a nuisance at times.
 fn penalty(race: &Evidence, scenario: &Scenario, seat: Seat) -> Duration {
     let network = &scenario.network;
-    let near = race.seats.filter(|other| other == seat || network.delay(seat, other) <= IN_REACH);
+    // The longest one-way delay that inputs have time for.
+    let budget = u64::from(race.config.input_delay + race.config.max_rollback);
+    let in_reach = Duration::from_micros((budget * 1_000_000).div_ceil(60));
+    let near = race.seats.filter(|other| other == seat || network.delay(seat, other) <= in_reach);
     let earlier = race.rulings.about(seat).filter(|it| it.kind == Change::Readmit).count();
     if near.len() + quorum(race.seats) > race.seats.len() {
         Duration::ZERO
@@ -171,16 +174,16 @@ fn shown_by(race: &Evidence, line: &FaultLine) -> Option<Frame> {
 }
 
 /// Whether nobody outside the fault's seats hears them until their window has surely closed.
-fn away_too_long(befell: &Befell) -> bool {
+fn away_too_long(race: &Evidence, befell: &Befell) -> bool {
     use FaultKind::{Absent, Cut, Kill, Pause, Quit};
     let fault = befell.fault;
-    let rest = Seats::ALL - fault.seats;
+    let rest = race.seats - fault.seats;
     let unheard = match fault.kind {
         Absent | Kill | Pause | Quit => true,
         Cut => fault.seats.iter().all(|from| rest.iter().all(|to| fault.cuts(from, to))),
         _ => false,
     };
-    let long = |span: Duration| span + SIGNAL_SLACK >= too_long(befell);
+    let long = |span: Duration| span + SIGNAL_SLACK >= too_long(race, befell);
     unheard && (befell.began.is_some() || fault.kind == Absent) && befell.lasted().is_none_or(long)
 }
 
@@ -190,7 +193,7 @@ fn quit_cut_short(race: &Evidence, quit: &Befell, faults: &[Befell]) -> bool {
         return false;
     };
     let first_window = first_window_closes(race, quit, told).unwrap_or(0);
-    let soon = told.t..first_window.max(told.t + too_long(quit).as_micros() as u64);
+    let soon = told.t..first_window.max(told.t + too_long(race, quit).as_micros() as u64);
     let kills = faults.iter().filter(|befell| befell.fault.kind == FaultKind::Kill);
     kills.filter_map(|kill| kill.ended).any(|restarted| soon.contains(&restarted.t))
 }
@@ -218,11 +221,12 @@ fn first_window_closes(race: &Evidence, befell: &Befell, line: &FaultLine) -> Op
         lives.filter_map(|life| life.shows().next()).map(|(t, _)| t).min()
     };
     let others = race.steady() - befell.fault.seats;
-    Some(others.iter().filter_map(first_show).min()? + WINDOW.as_micros() as u64)
+    Some(others.iter().filter_map(first_show).min()? + race.config.window().as_micros() as u64)
 }
 
-fn too_long(befell: &Befell) -> Duration {
-    if befell.fault.onset() == Onset::Start { TOO_LONG + LOBBY } else { TOO_LONG }
+fn too_long(race: &Evidence, befell: &Befell) -> Duration {
+    let span = race.config.window() + GRACE;
+    if befell.fault.onset() == Onset::Start { span + LOBBY } else { span }
 }
 
 /// A frame before which no kart has crossed the line. Traces don't say when each one did.
@@ -240,18 +244,20 @@ fn refused(
 ) {
     let Some((last, gone)) = race.last_frame().zip(begun_by(befell.fault)) else { return };
     if !race.rulings.removed().contains(seat) {
+        let span = race.config.window() + GRACE;
         // The result need not wait for a kart that has crossed the line.
-        if gone < nobody_finished_before(scenario, last)
-            || last - gone > frames_in(TOO_LONG + LOBBY)
-        {
-            found.add(seat, gone, "was away for 12 s or more from about here, yet not removed");
+        if gone < nobody_finished_before(scenario, last) || last - gone > frames_in(span + LOBBY) {
+            let what = format!(
+                "was away for {} s or more from about here, yet not removed",
+                span.as_secs_f64()
+            );
+            found.add(seat, gone, what);
         }
         return;
     }
     let back_by = befell.ended.and(befell.lasted()).map(|span| gone + frames_in(span + RETURN));
     let outcome = race.lives[seat].last().and_then(|life| life.end).map(|(_, end)| end.outcome);
-    // After 30 s alone a process has given up.
-    let waited = befell.fault.kind == FaultKind::Kill || befell.lasted() < Some(2 * TOO_LONG);
+    let waited = befell.fault.kind == FaultKind::Kill || befell.lasted() < Some(STILL_WAITING);
     let asked = only_fault && waited && back_by.is_some_and(|frame| frame < last);
     if asked && outcome != Some(trace::Outcome::Removed) {
         found.add(seat, back_by, "came back too late, and was not told that it was removed");

@@ -1,18 +1,17 @@
-//! Promise 2: no rollback deeper than 2 frames, whether owned up to or hidden in a `load`.
+//! Promise 2: no rollback deeper than `max_rollback`, whether owned up to or hidden in a `load`.
 
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
 use super::Found;
-use crate::evidence::{CHECKPOINT, Evidence, Life};
+use crate::evidence::{Evidence, Life};
 use crate::trace::Entry;
-
-const DEEPEST: i32 = 2;
 
 pub fn check(race: &Evidence, found: &mut Found) {
     race.all_lives().for_each(|life| timeline(race, life, found));
 }
 
 fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
+    let deepest = race.config.max_rollback;
     let (mut settled, mut shown) = (Frame::START, None);
     let mut add = |frame, what: String| found.add(life.seat, frame, what);
     for entry in life.entries() {
@@ -24,10 +23,10 @@ fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
                 settled = frame;
             }
             Entry::Show { frame, rollback, .. } => {
-                if rollback > DEEPEST as u32 {
+                if rollback > deepest.into() {
                     add(frame, format!("rolled back {rollback} frames"));
                 }
-                if frame > settled + DEEPEST {
+                if frame > settled + i32::from(deepest) {
                     add(frame, format!("shown with only frame {settled} settled"));
                 }
                 if let Some(last) = shown.replace(frame).filter(|&last| last >= frame) {
@@ -48,15 +47,16 @@ fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
 
 /// Settled frames are given up only by a peer that dropped out or diverged.
 fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> bool {
+    let interval = race.config.checkpoint();
     // It may be following from well behind, or just readmitted, when it finds that it must load.
-    let (first, last) = (settled - CHECKPOINT, settled + 3 * CHECKPOINT);
+    let (first, last) = (settled - interval, settled + 3 * interval);
     let suspended = race
         .rulings
         .about(seat)
         .any(|ruling| ruling.kind == Change::Suspend && (first..=last).contains(&ruling.frame));
     let diverged = race.unsound.contains(seat) || race.history.split <= settled;
     // One that is held up after signing its last input is left behind without any ruling.
-    let near_the_end = race.history.reach() <= settled + CHECKPOINT;
+    let near_the_end = race.history.reach() <= settled + interval;
     let straggler = why == LoadReason::Rejoin && near_the_end && !race.steady().contains(seat);
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     suspended
@@ -70,8 +70,9 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
 ///
 /// Until a vote on its own side arrives, it can't tell that it is they who are wrong.
 fn is_outnumbered(race: &Evidence, seat: Seat, settled: Frame) -> bool {
+    let interval = race.config.checkpoint();
     let at_the_end = race.last_frame() == Some(settled);
-    let checkpoint = if at_the_end { settled } else { settled - settled.0.rem_euclid(CHECKPOINT) };
+    let checkpoint = if at_the_end { settled } else { settled - settled.0.rem_euclid(interval) };
     let lines = race.history.at(checkpoint);
     let holders = |hash| lines.iter().filter(|it| it.hash == hash).map(|it| it.seat).collect();
     let mut sides = lines.iter().map(|line| holders(line.hash));

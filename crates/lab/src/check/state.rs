@@ -6,7 +6,7 @@ use skidline_sync::{Certified, Frame, Seat, Seats, Why};
 
 use super::owed::{Owed, begun_by, faults_of, loading_time};
 use super::{Found, certificates};
-use crate::evidence::{CHECKPOINT, Evidence, quorum};
+use crate::evidence::{Evidence, quorum};
 use crate::scenario::{FaultKind, Lie};
 use crate::trace::Entry;
 
@@ -49,10 +49,11 @@ fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
             }
         }
     }
+    let interval = race.config.checkpoint();
     // The race never waits for a certificate, so the last one may be cut short by the result.
-    let before = race.last_frame().map_or(Frame(0), |last| last - CHECKPOINT);
-    for frame in checkpoints_before(before.min(race.history.split)) {
-        let near = |seat| race.rulings.out_during(seat, frame - CHECKPOINT, frame + CHECKPOINT);
+    let before = race.last_frame().map_or(Frame(0), |last| last - interval);
+    for frame in checkpoints_before(race, before.min(race.history.split)) {
+        let near = |seat| race.rulings.out_during(seat, frame - interval, frame + interval);
         let voters = owed.steady.filter(|seat| !near(seat));
         if voters.len() >= quorum(race.seats) && !certified_at.contains_key(&frame) {
             found.add(None, frame, "nobody holds this checkpoint");
@@ -60,23 +61,25 @@ fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
     }
 }
 
-fn checkpoints_before(end: Frame) -> impl Iterator<Item = Frame> {
-    (CHECKPOINT..end.0).step_by(CHECKPOINT as usize).map(Frame)
+fn checkpoints_before(race: &Evidence, end: Frame) -> impl Iterator<Item = Frame> {
+    let interval = race.config.checkpoint();
+    (interval..end.0).step_by(interval as usize).map(Frame)
 }
 
 fn divergent_are_removed(race: &Evidence, found: &mut Found) {
     let reach = race.last_frame().unwrap_or(race.history.reach()).min(race.history.split - 1);
+    let interval = race.config.checkpoint();
     for seat in race.unsound | race.liars {
         let overdue = |&first_bad: &Frame| {
-            let third = first_bad + 2 * CHECKPOINT;
+            let third = first_bad + 2 * interval;
             // A suspended seat is not asked to vote, and a removed one is out by the third.
             third <= reach
-                && !race.rulings.out_during(seat, first_bad - CHECKPOINT, third)
+                && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
         };
-        if let Some(first_bad) = checkpoints_before(reach).find(overdue) {
+        if let Some(first_bad) = checkpoints_before(race, reach).find(overdue) {
             let what = format_args!("still races, divergent since the checkpoint at {first_bad}");
-            found.add(seat, first_bad + 2 * CHECKPOINT, what);
+            found.add(seat, first_bad + 2 * interval, what);
         }
     }
 }
@@ -89,7 +92,8 @@ fn stays_wrong(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
         state.map(|state| own.any(|line| (line.hash == state.hash) == right))
     };
     settled(checkpoint, false) == Some(true)
-        && (1..=2).all(|next| settled(checkpoint + next * CHECKPOINT, true) == Some(false))
+        && (1..=2)
+            .all(|next| settled(checkpoint + next * race.config.checkpoint(), true) == Some(false))
 }
 
 /// Whether the seat lies about `checkpoint` and all after it. Its own trace can't be asked.

@@ -581,3 +581,21 @@ fn an_input_is_left_out_exactly_where_everyone_drops_it() {
     let too_late = Entry::Drop { seat: seat(3), frame: Frame(500), frames: 1 };
     breaks(Fixture::calm().insert(1, 500, vec![too_late]), "that it had settled");
 }
+
+#[test]
+fn the_limits_follow_the_config() {
+    let rolled_back = |keys| {
+        Fixture::calm().with_keys(keys).edit(1, |entry| {
+            if let Show { rollback, .. } = entry {
+                *rollback = 2;
+            }
+        })
+    };
+    holds(rolled_back(""));
+    breaks(rolled_back("config.max_rollback = 1"), "rolled back 2 frames");
+    breaks(Fixture::calm().with_keys("config.checkpoint_interval = 240"), "is no checkpoint");
+    breaks(rejoined().with_keys("config.rejoin_window_s = 4"), "away for 6 s or more");
+    let removed =
+        || Fixture::new("kind='kill', seats=[3], at_s=5.0, for_s=15.0", &[(3, 306, None)]);
+    breaks(removed().with_keys("config.rejoin_window_s = 20"), "though away for only 15.0 s");
+}

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Frame, Hash, PerSeat, Seat, Seats};
 
-use super::{CHECKPOINT, Life, Rulings, quorum};
+use super::{Life, Rulings, TWO_SECONDS, quorum};
 use crate::trace::{Entry, Inputs, Outcome};
 
 /// One `settle` line.
@@ -154,7 +154,7 @@ fn standing<'a>(
 /// Whether `rest`, the end of a trace, is that of a seat racing by a suspension yet to be ruled.
 ///
 /// It leaves out others, never takes one back, and keeps a quorum racing. It stops, or loads, within
-/// a checkpoint: any longer, and the race went on without that ruling.
+/// two seconds: any longer, and the race went on without that ruling.
 fn foresee<'a>(
     seat: Seat,
     rest: impl Iterator<Item = (&'a Entry, Seats)>,
@@ -172,7 +172,7 @@ fn foresee<'a>(
             && !left_out.contains(seat)
             && counted == as_known - left_out
             && racing.len() >= quorum(rulings.members_by(known))
-            && settled <= CHECKPOINT
+            && settled <= TWO_SECONDS
     };
     rest.take_while(|(entry, _)| !matches!(entry, Entry::Load { .. })).all(|(entry, dropped)| {
         match *entry {

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Change, Frame, Seat, Seats};
 
-use super::{CHECKPOINT, Life};
+use super::{Life, TWO_SECONDS};
 use crate::trace::Ruling;
 
 /// How many of `members` make a quorum. Spelled out here so that the library can't lower it.
@@ -79,7 +79,7 @@ impl Rulings {
     ///
     /// Its own cut can be a little later than the frame, when several seats are cut at once.
     pub fn dropped_out(&self, seat: Seat, frame: Frame) -> bool {
-        self.out_during(seat, frame, frame + CHECKPOINT)
+        self.out_during(seat, frame, frame + TWO_SECONDS)
     }
 
     pub fn about(&self, seat: Seat) -> impl Iterator<Item = &Ruling> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_kart::{Race, Skidline};
-use skidline_sync::{Config, Event, Frame, Game, Hash, Seat};
+use skidline_sync::{Event, Frame, Game, Hash, Seat};
 
 use super::Machine;
 use crate::plan::Plan;
@@ -22,6 +22,7 @@ pub(super) struct Recorder<M> {
     pub keeps_checkpoints: bool,
     pub checkpoint: Option<(Frame, Vec<u8>)>,
     game: Skidline,
+    checkpoint_interval: i32,
     step_cost: Duration,
     /// The newest frame simulated since the last load.
     newest: Frame,
@@ -50,6 +51,7 @@ impl<M: Machine> Recorder<M> {
             keeps_checkpoints: false,
             checkpoint: None,
             game: Skidline::new(plan.rules()),
+            checkpoint_interval: plan.config.checkpoint_interval.into(),
             step_cost: plan.scenario.step_cost(seat),
             newest: Frame::START,
             deepest_rewind: 0,
@@ -132,8 +134,7 @@ impl<M: Machine> Game for Recorder<M> {
         self.saved.clear();
         self.game.save(race, &mut self.saved);
         self.record(Entry::settle(frame, inputs, Hash::of(&self.saved)));
-        let interval = i32::from(Config::default().checkpoint_interval);
-        if self.keeps_checkpoints && frame.0 > 0 && frame.0 % interval == 0 {
+        if self.keeps_checkpoints && frame.0 > 0 && frame.0 % self.checkpoint_interval == 0 {
             self.checkpoint = Some((frame, self.saved.clone()));
         }
         self.glitches.retain(|glitch| glitch.frame != Some(frame));

@@ -36,6 +36,9 @@ pub struct Fault {
     pub ms: Option<f64>,
     /// See [`Fault::frames`].
     pub frames: Option<u32>,
+    /// Every seat of the race. It is no key: parsing and planning fill it in from `players`.
+    #[serde(skip, default = "all_seats")]
+    pub everyone: Seats,
 }
 
 /// What happens to the seats.
@@ -214,6 +217,7 @@ impl Fault {
             direction: Direction::Both,
             ms: None,
             frames: None,
+            everyone: all_seats(),
         }
     }
 
@@ -239,7 +243,7 @@ impl Fault {
 
     /// The far side of a cut (all the rest unless given), or a lie's victims (their lower half).
     pub fn others(&self) -> Seats {
-        let rest = Seats::ALL - self.seats;
+        let rest = self.everyone - self.seats;
         match &self.others {
             Some(others) => others.iter().copied().collect(),
             None if self.kind == FaultKind::Lie => rest.iter().take(rest.len() / 2).collect(),
@@ -271,6 +275,10 @@ impl Fault {
             && (self.direction != Direction::In && crosses(from, to)
                 || self.direction != Direction::Out && crosses(to, from))
     }
+}
+
+fn all_seats() -> Seats {
+    Seats::ALL
 }
 
 /// A set of seats as a list of their numbers.

@@ -68,6 +68,11 @@ fn faults_decide_who_is_honest_steady_and_a_victim() {
 fn a_mistake_gets_one_line_that_names_its_key() {
     let mistakes = [
         ("wieght = 1", "wieght"),
+        ("players = 9", "players"),
+        ("players = 3\nseat = [{ seat = 3 }]", "seat[0].seat"),
+        ("players = 3\nfault = [{ kind = 'kill', seats = [3] }]", "fault[0].seats"),
+        ("config.input_delay = 1", "config.input_delay"),
+        ("config.rejoin_window_s = 30", "config.rejoin_window_s"),
         ("weight = ", "weight"),
         ("seconds = 6", "seconds"),
         ("game.state_bytes = 2000000", "game.state_bytes"),
@@ -112,4 +117,19 @@ fn a_bad_recording_is_named() {
         let error = Scenario::parse(EVERY_KEY).unwrap().read_recordings(folder.path()).unwrap_err();
         assert!(error.to_string().starts_with("seat[0].uplink_trace: "), "{error}");
     }
+}
+
+#[test]
+fn the_rest_are_the_rest_of_the_players() {
+    let text = "seconds = 5\nplayers = 5\nfault = [
+        { kind = 'cut', seats = [1] }, { kind = 'lie', lie = 'withhold', seats = [0] }]";
+    let scenario = Scenario::parse(text).unwrap();
+    assert_eq!(numbers(scenario.faults[0].others()), [0, 2, 3, 4]);
+    assert_eq!(numbers(scenario.faults[1].others()), [1, 2]);
+    assert_eq!(numbers(scenario.steady()), [2, 3, 4]);
+}
+
+#[test]
+fn the_default_config_is_the_librarys() {
+    assert_eq!(ConfigSpec::default().to_config(), skidline_sync::Config::default());
 }

@@ -2,9 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use skidline_sync::Seats;
+use skidline_sync::{MAX_SEATS, Seats};
 
-use super::{Fault, FaultKind, GameSpec, NetworkSpec, Scenario, ScenarioError, SeatSpec};
+use super::{
+    ConfigSpec, Fault, FaultKind, GameSpec, NetworkSpec, Scenario, ScenarioError, SeatSpec,
+};
 
 type Checked = Result<(), ScenarioError>;
 type Range = RangeInclusive<f64>;
@@ -14,23 +16,35 @@ const MILLISECONDS: Range = 0.0..=86_400_000.0;
 const CHANCE: Range = 0.0..=1.0;
 const KBIT: Range = 1.0..=1e9;
 const STEP_US: Range = 0.0..=1e6;
+const NO_SUCH_SEAT: &str = "names a seat that the race has no player for";
 
 impl Scenario {
     /// Names the first key whose value makes no sense. Parsing does this too.
     pub fn validate(&self) -> Checked {
         within("weight", self.weight, 0.0..=1e9)?;
         within("seconds", self.seconds, 1.0..=*SECONDS.end())?;
+        within("players", self.players as f64, 2.0..=MAX_SEATS as f64)?;
+        inside("config", config(&self.config))?;
         inside("game", game(&self.game))?;
         inside("machine", within("wake_late_ms", self.machine.wake_late_ms, MILLISECONDS))?;
-        inside("network", network(&self.network))?;
+        inside("network", network(&self.network, self.players))?;
         for (index, spec) in self.seats.iter().enumerate() {
-            inside(&format!("seat[{index}]"), seat(spec, &self.seats[..index]))?;
+            inside(&format!("seat[{index}]"), seat(spec, &self.seats[..index], self.everyone()))?;
         }
         for (index, spec) in self.faults.iter().enumerate() {
-            inside(&format!("fault[{index}]"), fault(spec))?;
+            inside(&format!("fault[{index}]"), fault(spec, self.everyone()))?;
         }
         Ok(())
     }
+}
+
+fn config(config: &ConfigSpec) -> Checked {
+    within("input_delay", config.input_delay.into(), 0.0..=12.0)?;
+    within("max_rollback", config.max_rollback.into(), 0.0..=8.0)?;
+    let enough = config.input_delay + config.max_rollback >= 4;
+    require("input_delay", enough, "must be at least 4 together with max_rollback")?;
+    within("checkpoint_interval", config.checkpoint_interval.into(), 120.0..=600.0)?;
+    within("rejoin_window_s", config.rejoin_window_s, 2.0..=20.0)
 }
 
 fn game(game: &GameSpec) -> Checked {
@@ -39,9 +53,13 @@ fn game(game: &GameSpec) -> Checked {
     within("presses_per_s", game.presses_per_s, 0.0..=1000.0)
 }
 
-fn network(network: &NetworkSpec) -> Checked {
+fn network(network: &NetworkSpec, players: usize) -> Checked {
     let regions = network.delay_ms.len();
-    require("region", network.region.len() == Seats::ALL.len(), "needs one entry for each seat")?;
+    require(
+        "region",
+        (players..=MAX_SEATS).contains(&network.region.len()),
+        "needs one entry for each seat",
+    )?;
     let square = network.delay_ms.iter().all(|row| row.len() == regions);
     require("delay_ms", square, "needs as many columns as rows")?;
     let known = regions == 0 || network.region.iter().all(|&region| region < regions);
@@ -63,7 +81,8 @@ fn downlink(kbit: f64) -> Checked {
     if kbit == 0.0 { Ok(()) } else { within("downlink_kbit", kbit, KBIT) }
 }
 
-fn seat(spec: &SeatSpec, earlier: &[SeatSpec]) -> Checked {
+fn seat(spec: &SeatSpec, earlier: &[SeatSpec], everyone: Seats) -> Checked {
+    require("seat", everyone.contains(spec.seat), NO_SUCH_SEAT)?;
     require("seat", earlier.iter().all(|other| other.seat != spec.seat), "has a table already")?;
     within("clock_ppm", spec.clock_ppm, -500_000.0..=500_000.0)?;
     within("step_us", spec.step_us.unwrap_or(0).into(), STEP_US)?;
@@ -78,13 +97,19 @@ fn seat(spec: &SeatSpec, earlier: &[SeatSpec]) -> Checked {
     spec.uplink_kbit.map_or(Ok(()), |kbit| within("uplink_kbit", kbit, KBIT))
 }
 
-fn fault(fault: &Fault) -> Checked {
+fn fault(fault: &Fault, everyone: Seats) -> Checked {
     let at_s = fault.at_s.unwrap_or(0.0);
     within("at_s", at_s, SECONDS)?;
     require("at_finish", !(fault.at_start && fault.at_finish), "can't go with at_start")?;
     let one_onset = at_s == 0.0 || !(fault.at_start || fault.at_finish);
     require("at_s", one_onset, "can't go with at_start or at_finish")?;
     require("seats", !fault.seats.is_empty(), "names no seat")?;
+    require("seats", (fault.seats - everyone).is_empty(), NO_SUCH_SEAT)?;
+    require(
+        "others",
+        fault.others.iter().flatten().all(|&seat| everyone.contains(seat)),
+        NO_SUCH_SEAT,
+    )?;
     let is_lie = fault.kind == FaultKind::Lie;
     require("lie", !is_lie || fault.lie.is_some(), "is missing")?;
     require("lie", is_lie || fault.lie.is_none(), "needs kind = \"lie\"")?;

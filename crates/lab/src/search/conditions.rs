@@ -3,7 +3,25 @@
 use skidline_sync::Seats;
 
 use super::draw::Draw;
-use crate::scenario::{GameSpec, NetworkSpec, SeatSpec};
+use crate::scenario::{ConfigSpec, Direction, GameSpec, NetworkSpec, Scenario, SeatSpec};
+
+/// A quarter of the races have settings from anywhere in the range that the library accepts.
+pub fn config(draw: &mut Draw) -> ConfigSpec {
+    if !draw.chance(0.25) {
+        return ConfigSpec::default();
+    }
+    let mut often_an_end = |low, high| {
+        let between = draw.count(low, high);
+        draw.one_of(&[low, between, between, between, high])
+    };
+    let input_delay = often_an_end(0, 12);
+    ConfigSpec {
+        input_delay: input_delay as u8,
+        max_rollback: often_an_end(4usize.saturating_sub(input_delay), 8) as u8,
+        checkpoint_interval: often_an_end(120, 600) as u16,
+        rejoin_window_s: often_an_end(2, 20) as f64,
+    }
+}
 
 pub fn game(draw: &mut Draw) -> GameSpec {
     // Big states are rare because they are slow to simulate.
@@ -15,7 +33,7 @@ pub fn game(draw: &mut Draw) -> GameSpec {
     }
 }
 
-pub fn network(draw: &mut Draw) -> NetworkSpec {
+pub fn network(draw: &mut Draw, players: usize) -> NetworkSpec {
     let regions = draw.count(1, 4);
     let farthest_ms = draw.one_of(&[10.0, 40.0, 40.0, 100.0, 100.0, 133.0, 200.0]);
     let mut delay_ms = vec![vec![0.0; regions]; regions];
@@ -29,7 +47,7 @@ pub fn network(draw: &mut Draw) -> NetworkSpec {
     let (outage_every_s, outage_ms) = spells(draw, 0.2);
     let (most_jitter_ms, most_loss) = if draw.chance(0.1) { (80.0, 0.15) } else { (25.0, 0.04) };
     NetworkSpec {
-        region: Seats::ALL.iter().map(|_| draw.count(0, regions - 1)).collect(),
+        region: (0..players).map(|_| draw.count(0, regions - 1)).collect(),
         delay_ms,
         jitter_ms: draw.sometimes(0.8, most_jitter_ms).round(),
         jitter_hold_ms: draw.sometimes(0.2, 500.0).round(),
@@ -39,13 +57,14 @@ pub fn network(draw: &mut Draw) -> NetworkSpec {
         outage_every_s,
         outage_ms,
         uplink_kbit: draw.one_of(&[500.0, 1000.0, 1000.0, 1000.0, 1000.0, 5000.0]),
-        ..NetworkSpec::default()
+        downlink_kbit: draw.one_of(&[0.0, 0.0, 0.0, 0.0, 2000.0, 10_000.0]),
+        queue_ms: draw.one_of(&[50.0, 50.0, 50.0, 150.0, 300.0, 600.0]),
     }
 }
 
-pub fn seats(draw: &mut Draw) -> Vec<SeatSpec> {
+pub fn seats(draw: &mut Draw, players: usize) -> Vec<SeatSpec> {
     let count = draw.one_of(&[0, 0, 0, 1, 1, 2, 4]);
-    let odd = draw.seats(Seats::ALL, count).into_iter().map(|seat| {
+    let odd = draw.seats(Seats::first(players), count).into_iter().map(|seat| {
         let (outage_every_s, outage_ms) = spells(draw, 0.3);
         let (spike_every_s, spike_ms) = spells(draw, 0.3);
         SeatSpec {
@@ -58,10 +77,29 @@ pub fn seats(draw: &mut Draw) -> Vec<SeatSpec> {
             spike_every_s,
             spike_ms,
             uplink_kbit: draw.chance(0.2).then(|| draw.between(400.0, 800.0).round()),
+            clump_ms: draw.sometimes(0.3, 50.0).round(),
+            downlink_kbit: draw.chance(0.3).then(|| draw.between(600.0, 3000.0).round()),
+            queue_ms: draw.chance(0.3).then(|| draw.between(20.0, 1000.0).round()),
             ..SeatSpec::plain(seat)
         }
     });
     odd.collect()
+}
+
+/// Gives a downlink to each seat that has a download, which would otherwise fill nothing.
+pub fn narrow_downloads(draw: &mut Draw, scenario: &mut Scenario) {
+    for seat in scenario.everyone() {
+        let downloads = scenario.faults.iter().any(|fault| fault.fills(seat, Direction::In));
+        if downloads && scenario.downlink_kbit(seat).is_none() {
+            let own = SeatSpec {
+                downlink_kbit: Some(draw.one_of(&[600.0, 1000.0, 2000.0, 10_000.0])),
+                queue_ms: Some(draw.one_of(&[50.0, 300.0, 600.0, 1000.0])),
+                ..scenario.seat(seat)
+            };
+            scenario.seats.retain(|spec| spec.seat != seat);
+            scenario.seats.push(own);
+        }
+    }
 }
 
 /// With this chance, the mean gap in seconds and mean length in milliseconds of outages or spikes.

@@ -1,13 +1,13 @@
 //! Cuts a failing race down to what it takes to fail.
 
 use crate::plan::Plan;
-use crate::scenario::{GameSpec, NetworkSpec, Scenario};
+use crate::scenario::{ConfigSpec, GameSpec, NetworkSpec, Scenario};
 
 /// Leaves out whatever it can of the scenario while `fails` still holds. The seed stays.
 pub fn shrink(mut plan: Plan, fails: impl Fn(&Plan) -> bool) -> Plan {
     loop {
         let simpler = simplifications(&plan.scenario).into_iter();
-        match simpler.map(|scenario| Plan { scenario, ..plan.clone() }).find(&fails) {
+        match simpler.map(|scenario| Plan::new(scenario, plan.seed)).find(&fails) {
             Some(smaller) => plan = smaller,
             None => return plan,
         }
@@ -23,6 +23,7 @@ fn simplifications(scenario: &Scenario) -> Vec<Scenario> {
         all.extend(Some(changed).filter(|changed| changed != scenario));
     };
     with(&|s| s.game = GameSpec::default());
+    with(&|s| s.config = ConfigSpec::default());
     with(&|s| s.seats.clear());
     with(&|s| s.network = NetworkSpec::default());
     for index in 0..scenario.faults.len() {

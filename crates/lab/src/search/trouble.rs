@@ -27,26 +27,32 @@ const LIES: [Lie; 13] = [
 
 /// Seconds for which a fault lasts: about as long as it takes to be lost, within the window, about as
 /// long as the window, and beyond it.
-const LENGTHS: [(f64, f64); 7] =
-    [(0.02, 0.5), (0.3, 1.5), (1.0, 4.0), (1.0, 4.0), (4.0, 10.0), (9.0, 12.5), (12.0, 24.0)];
+fn lengths(window_s: f64) -> [(f64, f64); 7] {
+    let within = (rounded(0.4 * window_s), window_s);
+    let (about, beyond) = ((window_s - 1.0, window_s + 2.5), (window_s + 2.0, window_s + 14.0));
+    [(0.02, 0.5), (0.3, 1.5), (1.0, 4.0), (1.0, 4.0), within, about, beyond]
+}
 
 /// Gives the scenario its name, its length and its faults.
 pub fn add(draw: &mut Draw, scenario: &mut Scenario) {
     let seconds = draw.within(&[(3.0, 8.0), (8.0, 16.0), (8.0, 16.0), (16.0, 30.0)]).round();
-    let mut trouble = Trouble { draw, seconds, faults: Vec::new() };
+    let (everyone, window_s) = (scenario.everyone(), scenario.config.rejoin_window_s);
+    let mut trouble = Trouble { draw, everyone, window_s, seconds, faults: Vec::new() };
+    let players = everyone.len();
+    let most_liars = if players < 4 { 0 } else { (players - 1) / 2 };
     let name = match trouble.draw.count(0, 19) {
-        0..=1 => trouble.crashes("one-fault", Seats::ALL, 1),
-        2..=6 => {
-            let minority = trouble.draw.seats(Seats::ALL, 3);
+        0..=1 => trouble.crashes("one-fault", everyone, 1),
+        2..=6 if players > 2 => {
+            let minority = trouble.draw.seats(everyone, players - quorum(everyone));
             trouble.crashes("minority", minority, 6)
         }
-        7..=10 => trouble.crashes("anyone", Seats::ALL, 7),
-        11 => trouble.shrinking(),
-        12..=16 => trouble.liars("one-liar", 1),
-        _ => {
-            let count = trouble.draw.count(2, 3);
+        11 if players > 2 => trouble.shrinking(),
+        17.. if most_liars > 1 => {
+            let count = trouble.draw.count(2, most_liars);
             trouble.liars("several-liars", count)
         }
+        12.. if most_liars > 0 => trouble.liars("one-liar", 1),
+        _ => trouble.crashes("anyone", everyone, 7),
     };
     (scenario.name, scenario.seconds) = (name.into(), trouble.seconds);
     scenario.faults = trouble.faults;
@@ -54,6 +60,8 @@ pub fn add(draw: &mut Draw, scenario: &mut Scenario) {
 
 struct Trouble<'a> {
     draw: &'a mut Draw,
+    everyone: Seats,
+    window_s: f64,
     seconds: f64,
     faults: Vec<Fault>,
 }
@@ -70,8 +78,8 @@ impl Trouble<'_> {
 
     /// Seats go for good, each group removed before the next would take the quorum with it.
     fn shrinking(&mut self) -> &'static str {
-        let (mut members, mut at_s) = (Seats::ALL, self.draw.between(0.0, 2.0));
-        let stay = self.draw.count(2, 5);
+        let (mut members, mut at_s) = (self.everyone, self.draw.between(0.0, 2.0));
+        let stay = self.draw.count(2, (members.len() - 1).min(5));
         while members.len() > stay {
             let count = self.draw.count(1, members.len() - quorum(members));
             let kind = self.draw.one_of(&[FaultKind::Kill, FaultKind::Pause, FaultKind::Quit]);
@@ -79,7 +87,7 @@ impl Trouble<'_> {
             self.faults.push(Fault { at_s: Some(at_s), ..Fault::new(kind, going) });
             members = members - going;
             self.seconds = at_s.ceil() + 4.0;
-            at_s = rounded(at_s + self.draw.between(15.0, 16.0));
+            at_s = rounded(at_s + self.window_s + self.draw.between(5.0, 6.0));
         }
         if self.draw.chance(0.5) {
             self.crashes("", members, 2);
@@ -90,8 +98,8 @@ impl Trouble<'_> {
     /// Lies and crashes together, within what can be survived: one liar while four seats remain, or
     /// several who don't sign both sides of a split, while honest seats are the majority.
     fn liars(&mut self, name: &'static str, count: usize) -> &'static str {
-        let liars = self.draw.seats(Seats::ALL, count);
-        let spared = self.draw.seats(Seats::ALL - liars, (count + 1).max(3));
+        let liars = self.draw.seats(self.everyone, count);
+        let spared = self.draw.seats(self.everyone - liars, (count + 1).max(3));
         let mut lies = self.draw.count(1, 3);
         let mut crashes = self.draw.count(0, 4);
         while lies + crashes > 0 {
@@ -100,7 +108,7 @@ impl Trouble<'_> {
                 self.lie(liars)
             } else {
                 crashes -= 1;
-                self.crash(Seats::ALL - spared)
+                self.crash(self.everyone - spared)
             };
             self.schedule(fault);
         }
@@ -108,15 +116,15 @@ impl Trouble<'_> {
     }
 
     fn crash(&mut self, among: Seats) -> Fault {
-        use FaultKind::{Absent, Clock, Cut, Delay, Diverge, Glitch, Kill, Pause, Quit};
+        use FaultKind::{Absent, Clock, Cut, Delay, Diverge, Glitch, Kill, Pause, Quit, Transfer};
         let draw = &mut *self.draw;
-        let kinds = [Absent, Clock, Delay, Diverge, Glitch, Quit];
+        let kinds = [Absent, Clock, Delay, Diverge, Glitch, Quit, Transfer, Transfer];
         let kind =
-            if draw.chance(0.65) { draw.one_of(&[Pause, Kill, Cut]) } else { draw.one_of(&kinds) };
-        let count = draw.one_of(&[1, 1, 1, 1, 1, 1, 2, 2, 3, 4]);
+            if draw.chance(0.6) { draw.one_of(&[Pause, Kill, Cut]) } else { draw.one_of(&kinds) };
+        let count = draw.one_of(&[1, 1, 1, 1, 1, 1, 2, 2, 3, 4]).min(self.everyone.len() / 2);
         let mut fault = Fault::new(kind, draw.seats(among, count));
-        if matches!(kind, Pause | Kill | Cut | Delay | Diverge) && draw.chance(0.85) {
-            fault.for_s = Some(draw.within(&LENGTHS));
+        if matches!(kind, Pause | Kill | Cut | Delay | Diverge | Transfer) && draw.chance(0.85) {
+            fault.for_s = Some(draw.within(&lengths(self.window_s)));
         }
         match kind {
             Kill => {
@@ -128,8 +136,9 @@ impl Trouble<'_> {
                     draw.one_of(&[Direction::Both, Direction::Both, Direction::In, Direction::Out]);
                 fault.others = draw
                     .chance(0.4)
-                    .then(|| some_of(draw, Seats::ALL - fault.seats, fault.seats.len()));
+                    .then(|| some_of(draw, self.everyone - fault.seats, fault.seats.len()));
             }
+            Transfer => fault.direction = draw.one_of(&[Direction::In, Direction::Out]),
             Delay => fault.ms = Some(draw.within(&[(10.0, 150.0), (100.0, 1500.0)]).round()),
             Clock => fault.ms = Some(draw.within(&[(10.0, 500.0), (500.0, 40_000.0)]).round()),
             _ => {}
@@ -145,8 +154,8 @@ impl Trouble<'_> {
         let misreports = matches!(lie, Lie::FrameAhead | Lie::FrameBehind);
         Fault {
             lie: Some(lie),
-            others: draw.chance(0.6).then(|| some_of(draw, Seats::ALL - liars, 1)),
-            for_s: draw.chance(0.25).then(|| draw.within(&LENGTHS)),
+            others: draw.chance(0.6).then(|| some_of(draw, self.everyone - liars, 1)),
+            for_s: draw.chance(0.25).then(|| draw.within(&lengths(self.window_s))),
             ms: (lie == Lie::LagSwitch).then(|| draw.between(50.0, 900.0).round()),
             frames: misreports.then(|| draw.one_of(&[3, 30, 300, 100_000])),
             ..Fault::new(FaultKind::Lie, draw.seats(liars, together))
@@ -170,8 +179,8 @@ impl Trouble<'_> {
     fn after_another(&mut self) -> f64 {
         let earlier = &self.faults[self.draw.count(0, self.faults.len() - 1)];
         let began = earlier.at_s.unwrap_or(if earlier.at_finish { self.seconds } else { 0.0 });
-        let lasts = earlier.for_s.unwrap_or(10.0);
-        let moment = began + self.draw.one_of(&[0.0, 0.0, lasts, lasts, lasts.max(10.0)]);
+        let lasts = earlier.for_s.unwrap_or(self.window_s);
+        let moment = began + self.draw.one_of(&[0.0, 0.0, lasts, lasts, lasts.max(self.window_s)]);
         rounded(moment + self.draw.within(&[(0.0, 0.3), (0.0, 1.0), (0.0, 2.5)]))
     }
 }

@@ -1,6 +1,6 @@
 //! The launcher's part in a simulated race: it starts processes and switches faults.
 
-use skidline_sync::{Seat, Seats};
+use skidline_sync::Seat;
 
 use super::Sim;
 use crate::record::FaultLine;
@@ -27,7 +27,7 @@ impl Sim<'_> {
         let line = FaultLine { t: now.0, fault: index, on, clock: None };
         self.record.faults.push(line.clone());
         self.post.set_fault(now, index, on);
-        for seat in Seats::ALL {
+        for seat in self.plan.roster.seats() {
             self.stations[seat].tell(now, &line, fault.seats.contains(seat).then_some(fault.kind));
         }
         for seat in fault.seats {

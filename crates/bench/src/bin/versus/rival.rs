@@ -61,6 +61,8 @@ pub fn check_supported(scenario: &Scenario) -> Result<()> {
     };
     let name = &scenario.name;
     ensure!(scenario.faults.iter().all(supported), "{name}: GGRS can only be given timed kills");
+    let usual = scenario.everyone() == Seats::ALL && scenario.config == Default::default();
+    ensure!(usual, "{name}: GGRS can only be given eight players and the default config");
     let free = Seats::ALL.iter().all(|seat| scenario.step_cost(seat).is_zero());
     ensure!(free, "{name}: GGRS can't be charged for physics");
     let open = |seat| {

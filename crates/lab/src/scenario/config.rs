@@ -1,0 +1,53 @@
+//! The `[config]` table: the settings that all the peers of a race share.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use skidline_sync::Config;
+
+use super::millis;
+
+/// Keys that are left out have the library's defaults.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConfigSpec {
+    pub input_delay: u8,
+    pub max_rollback: u8,
+    pub checkpoint_interval: u16,
+    pub rejoin_window_s: f64,
+}
+
+impl ConfigSpec {
+    /// What a session is given.
+    pub fn to_config(self) -> Config {
+        Config {
+            input_delay: self.input_delay,
+            max_rollback: self.max_rollback,
+            checkpoint_interval: self.checkpoint_interval,
+            rejoin_window: self.window(),
+            ..Config::default()
+        }
+    }
+
+    /// A seat that is away for no longer than this may come back.
+    pub fn window(self) -> Duration {
+        millis(self.rejoin_window_s * 1e3)
+    }
+
+    /// Frames from one checkpoint to the next.
+    pub fn checkpoint(self) -> i32 {
+        self.checkpoint_interval.into()
+    }
+}
+
+impl Default for ConfigSpec {
+    /// Spelled out, so that the library can't move what the checker demands.
+    fn default() -> ConfigSpec {
+        ConfigSpec {
+            input_delay: 6,
+            max_rollback: 2,
+            checkpoint_interval: 120,
+            rejoin_window_s: 10.0,
+        }
+    }
+}
