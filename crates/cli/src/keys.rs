@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use skidline_net::{RosterFile, create_key, fresh_life};
@@ -23,6 +24,12 @@ pub struct RosterArgs {
     /// The name of the race, never to be used twice with the same keys [default: random]
     #[arg(long)]
     race: Option<String>,
+    /// The second of Unix time after which no peer helps to start the race.
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start_by: Option<u64>,
+    /// The same, in seconds from now.
+    #[arg(long, value_name = "SECONDS", conflicts_with = "start_by")]
+    start_within: Option<u32>,
     /// The file to write.
     #[arg(long, default_value = "roster.json")]
     out: PathBuf,
@@ -38,7 +45,12 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     let players = players.map(|(seat, text)| player(text).with_context(|| format!("seat {seat}")));
     let (keys, addresses): (Vec<_>, _) = players.collect::<Result<_>>()?;
     let race = args.race.unwrap_or_else(|| format!("race-{}", fresh_life()));
-    RosterFile { roster: Roster::new(race, &keys)?, addresses }.write(&args.out)?;
+    let now = UNIX_EPOCH.elapsed()?.as_secs();
+    let mut roster = Roster::new(race, &keys)?;
+    if let Some(deadline) = args.start_by.or(args.start_within.map(|it| now + u64::from(it))) {
+        roster = roster.with_start_by(deadline);
+    }
+    RosterFile { roster, addresses }.write(&args.out)?;
     Ok(ExitCode::SUCCESS)
 }
 

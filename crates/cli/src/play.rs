@@ -92,7 +92,8 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
     let mut heat = Heat::launch(0, plan.clone(), folder.into())?;
     let (orders, socket) = heat.vacate(scene.seat).context("the seat has no socket")?;
     let (roster, key) = (plan.roster.clone(), plan.keys[scene.seat].clone());
-    let setup = Setup { config: plan.config.clone(), ..Setup::new(roster, key, fresh_life()) };
+    let setup =
+        Setup { config: plan.config.clone(), ..Setup::new(roster, key, plan.life(scene.seat, 0)) };
     let session = Session::new(Watched::new(scene.game.clone()), setup, now())?;
     let data = DataFolder::open(&orders.data)?;
     let peer = Peer::new(session, Line::new(plan, &orders, socket)?, data);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_kart::Rules;
-use skidline_sync::{Config, PerSeat, Roster, Seat, SecretKey, Time};
+use skidline_sync::{Bytes, Config, Life, PerSeat, Roster, Seat, SecretKey, Time};
 
 use crate::scenario::Scenario;
 use crate::seed::Seed;
@@ -19,7 +19,7 @@ pub struct Plan {
     pub scenario: Scenario,
     /// This race's own seed. A run of this scenario with this seed has this race first.
     pub seed: Seed,
-    /// What the lives of simulated processes are drawn from. A second run of one roster has others.
+    /// What the lives of simulated processes are drawn from, where the roster names none.
     pub lives: Seed,
     pub roster: Roster,
     pub keys: PerSeat<SecretKey>,
@@ -43,11 +43,23 @@ impl Plan {
     pub fn new(scenario: Scenario, seed: Seed) -> Plan {
         let keys = PerSeat::from_fn(|seat| SecretKey::from_seed(seed.bytes("key", seat.index())));
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
+        let lives = Vec::from_iter(scenario.everyone().iter().map(|seat| life(seed, seat, 0)));
         let roster =
             Roster::new(name, &keys.0.each_ref().map(SecretKey::public)[..scenario.players])
+                .and_then(|roster| roster.with_first_lives(&lives))
                 .expect("keys made from different seeds are good and distinct");
         let config = scenario.config.to_config();
         Plan { scenario: scenario.seated(), seed, lives: seed, roster, keys, config }
+    }
+
+    /// The life that the roster names, for a seat's first process and no other.
+    pub fn named_life(&self, seat: Seat, restarts: usize) -> Option<Life> {
+        self.roster.first_life(seat).filter(|_| restarts == 0)
+    }
+
+    /// The life of the simulated process of `seat` that follows `restarts` earlier ones.
+    pub fn life(&self, seat: Seat, restarts: usize) -> Life {
+        self.named_life(seat, restarts).unwrap_or_else(|| life(self.lives, seat, restarts))
     }
 
     /// How long after the launch the first process of `seat` starts.
@@ -78,9 +90,22 @@ impl Plan {
     }
 }
 
+fn life(seed: Seed, seat: Seat, restarts: usize) -> Life {
+    Bytes(seed.derive("life", seat.index()).bytes("restart", restarts))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_first_process_has_the_life_in_the_roster() {
+        let plan = Plan::new(Scenario::built_in(), Seed(1));
+        for seat in plan.roster.seats() {
+            assert_eq!(plan.roster.first_life(seat), Some(plan.life(seat, 0)));
+            assert_ne!(plan.roster.first_life(seat), Some(plan.life(seat, 1)));
+        }
+    }
 
     #[test]
     fn scenarios_are_drawn_by_weight_and_any_race_can_be_run_alone() {

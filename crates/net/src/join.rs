@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::UdpSocket;
 
-use skidline_sync::{Config, Game, SecretKey, Session, Setup, SetupError, Statement};
+use skidline_sync::{Config, Game, Life, SecretKey, Session, Setup, SetupError, Statement};
 
 use crate::{DataFolder, Peer, RosterFile, Udp, fresh_life, now};
 
@@ -28,6 +28,8 @@ impl<G: Game> Peer<Session<G>, Udp> {
     ///
     /// `socket` should be bound to this seat's address in `roster`. The wait for the other players
     /// begins now, so load the game first and [`tick`](Peer::tick) straight away.
+    ///
+    /// If the roster names first lives, this only rejoins: see [`join_with_life`](Peer::join_with_life).
     pub fn join(
         game: G,
         config: Config,
@@ -36,11 +38,27 @@ impl<G: Game> Peer<Session<G>, Udp> {
         socket: UdpSocket,
         data: DataFolder,
     ) -> Result<Self, JoinError> {
+        Peer::join_with_life(game, config, key, fresh_life(), roster, socket, data)
+    }
+
+    /// The same, for a process that announced its `life` before the roster was made.
+    ///
+    /// Draw it with [`fresh_life`], keep it only in memory, and use it for one call. Never take it
+    /// from the roster or a disk: a restart would then pass for the process that it replaces.
+    pub fn join_with_life(
+        game: G,
+        config: Config,
+        key: SecretKey,
+        life: Life,
+        roster: &RosterFile,
+        socket: UdpSocket,
+        data: DataFolder,
+    ) -> Result<Self, JoinError> {
         if let Some(statement) = data.saved_result(&roster.roster) {
             return Err(JoinError::AlreadyOver(statement));
         }
         let udp = Udp::new(socket, roster.routes(&BTreeMap::new()))?;
-        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, fresh_life()) };
+        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
         Ok(Peer::new(Session::new(game, setup, now())?, udp, data))
     }
 }

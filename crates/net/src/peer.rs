@@ -1,10 +1,10 @@
 //! The loop around a session: datagrams in, a tick, datagrams out, the result to disk, sleep.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use skidline_sync::{
-    Divergence, Ending, Frame, Game, PerSeat, Roster, Seat, Session, Tick, Time, Wake,
+    Divergence, Ending, Frame, Game, PerSeat, Roster, Seat, Session, Status, Tick, Time, Wake,
 };
 
 use crate::replay_file::ReplayFile;
@@ -75,6 +75,8 @@ pub struct Peer<E, T> {
     data: DataFolder,
     replay: ReplayFile,
     start: StartNote,
+    /// The roster's deadline for the start, in Unix time, until it passes or the lobby is over.
+    start_by: Option<Duration>,
     /// The race is over, and its result, if it has one, is on disk.
     saved: bool,
     /// The frame of the last divergence that was saved.
@@ -89,7 +91,8 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
             session.recall_start();
         }
         let replay = ReplayFile::new(data.replay_path());
-        Peer { session, transport, data, replay, start, saved: false, diverged: None }
+        let start_by = session.roster().start_by().map(Duration::from_secs);
+        Peer { session, transport, data, replay, start, start_by, saved: false, diverged: None }
     }
 
     /// Takes in what has arrived, advances the race with the controls as they are now, and sends.
@@ -98,10 +101,12 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// It fails only if the socket is broken or the disk can't take the result or the note
     /// of the start, or at the very last if the replay could not be written.
     pub fn tick(&mut self, input: E::Input) -> io::Result<Tick> {
+        self.mind_the_deadline();
         let backlog = self.drain()?;
         let mut outbox = Outbox(&mut self.transport);
         let mut tick = self.session.tick(now(), input, move |to, bytes| outbox.send(to, bytes));
         self.replay.append(&self.session.take_replay());
+        self.start_by.take_if(|_| tick.status != Status::Lobby);
         self.start.follow(tick.status)?;
         self.save()?;
         if tick.wake.is_none() {
@@ -136,6 +141,14 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// The transport, for one that has settings of its own.
     pub fn transport_mut(&mut self) -> &mut T {
         &mut self.transport
+    }
+
+    /// A clock that reads before 1970 can't show that there is still time.
+    fn mind_the_deadline(&mut self) {
+        let passed = |by: &mut Duration| UNIX_EPOCH.elapsed().ok().is_none_or(|now| now > *by);
+        if self.start_by.take_if(passed).is_some() {
+            self.session.recall_start();
+        }
     }
 
     /// Reads datagrams until there are none or the budget is spent. Says whether some are left.

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use skidline_net::{DataFolder, JoinError, Peer, RosterFile, Udp, fresh_key};
+use skidline_net::{DataFolder, JoinError, Peer, RosterFile, Udp, fresh_key, fresh_life};
 use skidline_sync::{Config, Frame, Game, Roster, Seat, Seats, SecretKey, Session, SetupError};
 
 /// Over after one frame.
@@ -60,4 +60,29 @@ fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
     });
     let again = join(&keys[0], socket());
     assert!(matches!(again, Err(JoinError::AlreadyOver(statement)) if statement.race == "blink"));
+}
+
+#[test]
+fn peers_race_with_the_lives_that_they_announced() {
+    let folder = tempfile::tempdir().unwrap();
+    let players = [(); 2].map(|()| (fresh_key(), fresh_life(), socket()));
+    let roster = Roster::new("blink", &players.each_ref().map(|it| it.0.public())).unwrap();
+    let roster = RosterFile {
+        roster: roster.with_first_lives(&players.each_ref().map(|it| it.1)).unwrap(),
+        addresses: players.iter().map(|it| it.2.local_addr().ok()).collect(),
+    };
+    std::thread::scope(|scope| {
+        for (key, life, socket) in players {
+            let data = DataFolder::open(&folder.path().join(life.to_string())).unwrap();
+            let mut peer =
+                Peer::join_with_life(Blink, Config::default(), key, life, &roster, socket, data)
+                    .unwrap();
+            scope.spawn(move || {
+                while let Some(wake) = peer.tick(false).unwrap().wake {
+                    peer.wait(wake).unwrap();
+                }
+                assert!(peer.ending().unwrap().result().is_some());
+            });
+        }
+    });
 }

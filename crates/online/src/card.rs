@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use skidline_iroh::iroh::EndpointAddr;
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{Bytes, Hash, PerSeat, Roster};
+use skidline_sync::{Bytes, Hash, Life, PerSeat, Roster};
 use skidline_window::BOT_NAMES;
 
 const LONGEST_NAME: usize = 10;
@@ -15,6 +15,8 @@ pub struct Player {
     pub bot: bool,
     /// Its `id` is the player's key.
     pub address: EndpointAddr,
+    /// Of the process that was in the lobby, which alone can start the race in this seat.
+    pub life: Life,
 }
 
 impl Player {
@@ -37,7 +39,8 @@ pub struct Card {
 impl Card {
     pub fn roster(&self) -> Result<Roster> {
         let keys = self.players.iter().map(|player| Bytes(*player.address.id.as_bytes()));
-        Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>())?)
+        let lives: Vec<_> = self.players.iter().map(|player| player.life).collect();
+        Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>())?.with_first_lives(&lives)?)
     }
 
     pub fn names(&self) -> PerSeat<String> {

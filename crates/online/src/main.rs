@@ -22,6 +22,8 @@ use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_iroh::{Node, Relay};
+use skidline_net::fresh_life;
+use skidline_sync::Life;
 use skidline_terminal::{say, warn};
 
 use card::Player;
@@ -92,9 +94,9 @@ impl PlayerArgs {
         self.data.clone().or_else(default).context("you have no home folder, so give --data")
     }
 
-    fn at(&self, node: &Node, bot: bool) -> Player {
+    fn at(&self, node: &Node, bot: bool, life: Life) -> Player {
         let name = self.name.clone().or(std::env::var("USER").ok()).unwrap_or_default();
-        Player { name, bot, address: node.address() }
+        Player { name, bot, address: node.address(), life }
     }
 }
 
@@ -137,12 +139,13 @@ fn host(args: HostArgs) -> Result<()> {
     say!("Friends join with:\n\n    skidline join {ticket}\n");
     say!("Press Enter to start. Bots take the empty seats.");
 
-    let me = args.player.at(&node, false);
+    let life = fresh_life();
+    let me = args.player.at(&node, false, life);
     let mut lobby = Host::open(&mut node, secret, me, args.players.into(), args.seconds)?;
     screen.listen_for_enter();
     let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { return Ok(()) };
     locker.keep(&card)?;
-    race::run(&mut node, &locker, &card, &mut screen)
+    race::run(&mut node, &locker, &card, life, &mut screen)
 }
 
 fn join(args: JoinArgs) -> Result<()> {
@@ -151,12 +154,13 @@ fn join(args: JoinArgs) -> Result<()> {
     let locker =
         Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest })?;
     let mut node = Node::bind(&locker.key, &ticket.relay())?;
+    let life = fresh_life();
     // With the card from an earlier process, the host is not needed.
     if let Some(card) = locker.card()? {
-        return race::run(&mut node, &locker, &card, &mut screen);
+        return race::run(&mut node, &locker, &card, life, &mut screen);
     }
-    let mut lobby = Guest::knock(&node, &ticket, args.player.at(&node, args.bot));
+    let mut lobby = Guest::knock(&node, &ticket, args.player.at(&node, args.bot, life));
     let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { return Ok(()) };
     locker.keep(&card)?;
-    race::run(&mut node, &locker, &card, &mut screen)
+    race::run(&mut node, &locker, &card, life, &mut screen)
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
-use skidline_net::{DataFolder, Peer, fresh_life, now};
-use skidline_sync::{Config, RaceResult, Roster, Seats, Session, Setup};
+use skidline_net::{DataFolder, Peer, now};
+use skidline_sync::{Config, Life, RaceResult, Roster, Seats, Session, Setup};
 use skidline_terminal::say;
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
@@ -20,7 +20,14 @@ use crate::screen::Screen;
 const LOBBY_WAIT: Duration = Duration::from_secs(8);
 const PRESSES_PER_S: f64 = 3.0;
 
-pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -> Result<()> {
+/// `life` is this process's own. It is the card's only if this process was in the lobby.
+pub fn run(
+    node: &mut Node,
+    locker: &Locker,
+    card: &Card,
+    life: Life,
+    screen: &mut Screen,
+) -> Result<()> {
     let (roster, data) = (card.roster()?, DataFolder::open(&locker.folder)?);
     let seat = roster.seat_of(&locker.key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), ..Scene::new(card.game(), seat) };
@@ -33,7 +40,7 @@ pub fn run(node: &mut Node, locker: &Locker, card: &Card, screen: &mut Screen) -
     let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
     let mesh = Mesh::new(node, &roster, &addresses)?;
     let links = mesh.links();
-    let (life, config) = (fresh_life(), Config { lobby_wait: LOBBY_WAIT, ..Config::default() });
+    let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster, locker.key.clone(), life) };
     let peer = Peer::new(Session::new(Watched::new(card.game()), setup, now())?, mesh, data);
     match &mut screen.window {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha512};
 
 use crate::{Bytes, MAX_SEATS, Seat, Seats};
@@ -61,12 +61,16 @@ impl fmt::Debug for SecretKey {
 
 /// The name of a race and its players' keys: all that a verifier has to trust.
 ///
-/// In JSON it is `{"race": ID, "keys": [HEX, ...]}`, and other fields are ignored.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "RosterFile", into = "RosterFile")]
+/// In JSON it is `{"race": ID, "keys": [HEX, ...]}`, with `"first_lives"` and `"start_by"` if it
+/// has them, and other fields are ignored. Pass it round in a text format such as that: its binary
+/// form is only what the race's hash is taken of.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "RosterFile")]
 pub struct Roster {
     race: String,
     keys: Vec<VerificationKey>,
+    first_lives: Option<Vec<Life>>,
+    start_by: Option<u64>,
 }
 
 /// Why some keys don't make a roster.
@@ -81,6 +85,9 @@ pub enum RosterError {
     /// The key at this index is there twice.
     #[error("the key of seat {0} is also an earlier seat's")]
     RepeatedKey(usize),
+    /// There are this many first lives, which is not one for each key.
+    #[error("a roster needs one first life for each key, not {0}")]
+    FirstLives(usize),
 }
 
 impl Roster {
@@ -101,7 +108,34 @@ impl Roster {
                 .ok_or(RosterError::BadKey(seat))
         };
         let keys = keys.iter().enumerate().map(check).collect::<Result<_, _>>()?;
-        Ok(Roster { race: race.into(), keys })
+        Ok(Roster { race: race.into(), keys, first_lives: None, start_by: None })
+    }
+
+    /// Names the life of each seat's first process, in seat order. Only those can start the race, so
+    /// it starts once, whatever happens to disks. They are part of what the race is.
+    pub fn with_first_lives(self, lives: &[Life]) -> Result<Roster, RosterError> {
+        if lives.len() != self.keys.len() {
+            return Err(RosterError::FirstLives(lives.len()));
+        }
+        Ok(Roster { first_lives: Some(lives.into()), ..self })
+    }
+
+    /// Sets the second of Unix time after which no process helps to start the race.
+    ///
+    /// It is for a roster that is made before its processes, and is not part of what the race is.
+    pub fn with_start_by(self, unix_seconds: u64) -> Roster {
+        Roster { start_by: Some(unix_seconds), ..self }
+    }
+
+    /// The life of the first process of `seat`, if the roster names them.
+    pub fn first_life(&self, seat: Seat) -> Option<Life> {
+        self.first_lives.as_ref()?.get(seat.index()).copied()
+    }
+
+    /// The deadline for the start, in seconds of Unix time. A session has no such clock, so whoever
+    /// drives it must call [`recall_start`](crate::Session::recall_start) once this has passed.
+    pub fn start_by(&self) -> Option<u64> {
+        self.start_by
     }
 
     /// The name of the race.
@@ -135,18 +169,75 @@ impl Roster {
 struct RosterFile {
     race: String,
     keys: Vec<PublicKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_lives: Option<Vec<Life>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    start_by: Option<u64>,
 }
 
 impl TryFrom<RosterFile> for Roster {
     type Error = RosterError;
     fn try_from(file: RosterFile) -> Result<Roster, RosterError> {
-        Roster::new(file.race, &file.keys)
+        let roster = Roster { start_by: file.start_by, ..Roster::new(file.race, &file.keys)? };
+        match file.first_lives {
+            Some(lives) => roster.with_first_lives(&lives),
+            None => Ok(roster),
+        }
     }
 }
 
-impl From<Roster> for RosterFile {
-    fn from(roster: Roster) -> RosterFile {
-        let keys = roster.seats().iter().filter_map(|seat| roster.key(seat)).collect();
-        RosterFile { race: roster.race, keys }
+impl Serialize for Roster {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let file = RosterFile {
+            race: self.race.clone(),
+            keys: self.seats().iter().filter_map(|seat| self.key(seat)).collect(),
+            first_lives: self.first_lives.clone(),
+            // The binary form is hashed, and a result must verify with or without the deadline.
+            start_by: self.start_by.filter(|_| serializer.is_human_readable()),
+        };
+        file.serialize(serializer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::signing::Notary;
+
+    fn plain() -> Roster {
+        Roster::new("race", &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public())).unwrap()
+    }
+
+    fn with_lives(second: u8) -> Roster {
+        plain().with_first_lives(&[Bytes([1; 8]), Bytes([second; 8])]).unwrap()
+    }
+
+    #[test]
+    fn first_lives_are_part_of_the_race_and_the_deadline_is_not() {
+        let hash = |roster| Notary::new(roster, None).race().to_owned();
+        let keys = Vec::from_iter(plain().seats().iter().filter_map(|seat| plain().key(seat)));
+        assert_eq!(
+            hash(plain()),
+            crate::Hash::of(&postcard::to_extend(&("race", keys), Vec::new()).unwrap())
+        );
+        assert_eq!(hash(plain()), hash(plain().with_start_by(5)));
+        assert_ne!(hash(plain()), hash(with_lives(2)));
+        assert_ne!(hash(with_lives(2)), hash(with_lives(3)));
+    }
+
+    #[test]
+    fn both_come_back_from_json_and_every_seat_needs_a_life() {
+        let json = serde_json::to_string(&with_lives(2).with_start_by(5)).unwrap();
+        assert!(
+            json.ends_with(
+                r#""first_lives":["0101010101010101","0202020202020202"],"start_by":5}"#
+            )
+        );
+        let read: Roster = serde_json::from_str(&json).unwrap();
+        assert_eq!(read.first_life(Seat::new(1).unwrap()), Some(Bytes([2; 8])));
+        assert_eq!(read.start_by(), Some(5));
+        assert!(
+            serde_json::from_str::<Roster>(&json.replace(r#""0101010101010101","#, "")).is_err()
+        );
     }
 }

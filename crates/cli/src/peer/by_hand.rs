@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 use skidline_lab::plan::Plan;
 use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
-use skidline_net::{DataFolder, Peer, RosterFile, Udp, read_key};
+use skidline_net::{DataFolder, Peer, RosterFile, Udp, fresh_life, read_key};
 use skidline_sync::{Roster, Seat, SecretKey};
 use skidline_terminal::{Flag, say};
 
@@ -76,7 +76,7 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
         say!("{}", describe(&statement));
     } else {
         let udp = Udp::new(socket, file.routes(&pinned))?;
-        let peer = Peer::new(Traced::new(&plan, seat, 0, trace)?, udp, data.clone());
+        let peer = Peer::new(Traced::new(&plan, seat, 0, fresh_life(), trace)?, udp, data.clone());
         drive(peer, &quit, &mut Announcer { data, roster })?;
     }
     Ok(ExitCode::SUCCESS)

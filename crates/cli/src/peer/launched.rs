@@ -11,7 +11,7 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::{SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_net::{DataFolder, Peer, Udp, now};
+use skidline_net::{DataFolder, Peer, Udp, fresh_life, now};
 use skidline_sync::{Frame, Tick, Time};
 use skidline_terminal::Flag;
 
@@ -42,7 +42,8 @@ pub fn launched() -> Result<ExitCode> {
 
     let socket = io::stdin().as_fd().try_clone_to_owned()?.into();
     let udp = Udp::new(socket, orders.routes())?;
-    let mut racer = Traced::new(&plan, seat, restarts, trace)?;
+    let life = plan.named_life(seat, restarts).unwrap_or_else(fresh_life);
+    let mut racer = Traced::new(&plan, seat, restarts, life, trace)?;
     let network = Network::new(&plan, seat, restarts);
     racer.stamper = Some(Stamper::new(network, Time(orders.launched_us)));
     let holder = Holder::new(udp, Queue::downlink(&plan, seat), Time(orders.launched_us));

@@ -10,8 +10,8 @@ use anyhow::Result;
 use skidline_lab::plan::Plan;
 use skidline_lab::racer::{Racer, Setup};
 use skidline_lab::trace::{End, Entry, Line, Outcome, Writer};
-use skidline_net::{Endpoint, FileError, fresh_life, now};
-use skidline_sync::{Divergence, Ending, Roster, Seat, Statement, Tick, Time};
+use skidline_net::{Endpoint, FileError, now};
+use skidline_sync::{Divergence, Ending, Life, Roster, Seat, Statement, Tick, Time};
 
 use super::machine::{Lateness, RealMachine};
 use crate::impaired::Stamper;
@@ -63,8 +63,14 @@ pub struct Traced {
 }
 
 impl Traced {
-    pub fn new(plan: &Plan, seat: Seat, restarts: usize, trace: TraceFile) -> Result<Traced> {
-        let setup = Setup { seat, restarts, life: fresh_life(), checked: None };
+    pub fn new(
+        plan: &Plan,
+        seat: Seat,
+        restarts: usize,
+        life: Life,
+        trace: TraceFile,
+    ) -> Result<Traced> {
+        let setup = Setup { seat, restarts, life, checked: None };
         Ok(Traced { racer: Racer::new(plan, setup, RealMachine)?, trace, stamper: None })
     }
 

@@ -14,11 +14,18 @@ pub fn host() -> Ipv4Addr {
 
 /// Keys and a roster for seats that listen on `ports`.
 fn enrol(ports: &[u16]) -> Bench {
+    enrol_with(ports, "")
+}
+
+fn enrol_with(ports: &[u16], flags: &str) -> Bench {
     let bench = Bench::new();
     let player = |(seat, port)| {
         format!("{}@{}:{port} ", bench.ok(&format!("keygen {seat}.key")).trim(), host())
     };
-    bench.ok(&format!("roster {}", ports.iter().enumerate().map(player).collect::<String>()));
+    bench.ok(&format!(
+        "roster {flags} {}",
+        ports.iter().enumerate().map(player).collect::<String>()
+    ));
     bench
 }
 
@@ -59,6 +66,21 @@ fn a_race_that_has_begun_is_not_run_again_from_the_same_disks() {
     drop(peers);
     let said = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60")).map(Running::ok);
     assert_eq!(said, ["no_quorum; no result\n"; 2]);
+}
+
+#[test]
+fn a_race_starts_before_its_deadline_and_not_after() {
+    let late = enrol_with(&[7041, 7042], "--start-by 1000");
+    let timely = enrol_with(&[7043, 7044], "--start-within 600");
+    let waiting = [0, 1].map(|seat| peer(&late, seat, "--seconds 3"));
+    wait_until("both run", || {
+        (0..2).all(|seat| !late.events(&format!("seat-{seat}.jsonl"), "start").is_empty())
+    });
+    let said = [0, 1].map(|seat| peer(&timely, seat, "--seconds 3")).map(Running::ok);
+    assert!(said.iter().all(|text| text.contains("finished")), "{said:?}");
+    waiting.iter().for_each(|peer| peer.signal(Signal::SIGINT));
+    assert!(waiting.map(Running::ok).iter().all(|text| text.contains("no result")));
+    assert!(late.events("seat-0.jsonl", "input").is_empty());
 }
 
 #[test]

@@ -108,3 +108,20 @@ fn faults_strike_at_the_start_and_at_the_finish() {
     assert_eq!(bench.lines("race-0000/faults.jsonl").len(), 3);
     assert!((0..8).all(|seat| outcome(&bench, seat) == "finished"));
 }
+
+#[test]
+fn three_race_over_recorded_and_shared_lines_and_are_checked_without_the_recordings() {
+    let bench = Bench::new();
+    bench.write("a.link", "2\n4\n");
+    let keys = "seat = [{ seat = 1, uplink_trace = 'a.link', downlink_trace = 'a.link' },
+            { seat = 2, downlink_kbit = 5000, queue_ms = 500 }]
+        fault = [{ at_s = 1, kind = 'transfer', direction = 'in', seats = [2], for_s = 1 }]";
+    bench.write("race.toml", &format!("seconds = 6\n{keys}"));
+    bench.ok("race race.toml --set players=3 --set config.max_rollback=4 --out .");
+    std::fs::remove_file(bench.path("a.link")).unwrap();
+    bench.ok("check .");
+    bench.ok("report .");
+    assert!((0..3).all(|seat| outcome(&bench, seat) == "finished"));
+    assert!(!events(&bench, 2, "wait").is_empty());
+    assert_eq!(bench.lines("race-0000/roster.json")[0]["first_lives"].as_array().unwrap().len(), 3);
+}

@@ -1,6 +1,6 @@
 //! One seat's simulated machine: a disk, and at most one process.
 
-use skidline_sync::{Bytes, CheckedSignatures, RaceResult, Seat, Status, Time};
+use skidline_sync::{CheckedSignatures, RaceResult, Seat, Status, Time};
 
 use super::post::Post;
 use super::process::Process;
@@ -56,7 +56,7 @@ impl Station {
             let end = End { outcome, sent_bytes: 0, cpu_us: 0, wake_late_us: None, rss_kb: None };
             return trace.push(Line { t: now.0, entry: Entry::End(end) });
         }
-        let life = Bytes(plan.lives.derive("life", seat.index()).bytes("restart", restarts));
+        let life = plan.life(seat, restarts);
         let setup = Setup { seat, restarts, life, checked: Some(checked.clone()) };
         let mut process = Process::new(now, plan, setup);
         if self.start_note.is_some() {

@@ -119,8 +119,10 @@ fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
 
 /// The race and script for a roster that has raced before, under the name that `rename` gives.
 fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Finished, Script) {
-    let plan = plan(it.network, 10, it.seed, &[KILL]);
+    let mut plan = plan(it.network, 10, it.seed, &[KILL]);
     let keys = plan.keys.0.each_ref().map(SecretKey::public);
+    // Only a roster that names no first lives can race twice.
+    plan.roster = Roster::new(plan.roster.race(), &keys).unwrap();
     let roster = Roster::new(rename(plan.roster.race()), &keys).unwrap();
     let (earlier, script) = overhear(&Plan { lives: Seed(0), roster, ..plan.clone() }, seat(6));
     (plan, earlier, script)
