@@ -66,7 +66,7 @@ peer: who supplies the number that this goes by?
 
 | attack | what happened | fix | now |
 |---|---|---|---|
-| `tease`, one liar: no inputs to the victim, but unchecked links for old frames, counting up | The link looked alive, so the victim asked for no relays. 90% stall. Far, the honest victim was **removed** in 8 races of 8. | A stream that is stuck is asked for however its link looks. | Nobody is suspended. The victim stalls 2.6%, or 5.9% with three liars (far). |
+| `junk_links`, one liar: no inputs to the victim, but unchecked links for old frames, counting up | The link looked alive, so the victim asked for no relays. 90% stall. Far, the honest victim was **removed** in 8 races of 8. | A stream that is stuck is asked for however its link looks. | Nobody is suspended. The victim stalls 2.6%, or 5.9% with three liars (far). |
 | `half_snapshot`, one liar, 64 KiB: claims a round trip of 2 s, and sits on pieces | It was waited for longer than a checkpoint, so the fetch began again, for ever. The restarted seat was **removed**, 16 of 16. | Patience is capped, and fixed at the asking. | Back in 2.3 s, or 2.4 s with three (far). |
 | `slow_snapshot`, one liar, heard for 2.5 s before anyone else | It began a fetch that nobody else could serve, and kept it making progress. **Removed** in 7 of 8. Without the head start it failed. | A fetch that most peers have never served gives way after 6 s. | Back in 7 s to 8 s. |
 | `beg`, two liars, a restart | They filled the uplinks, and snapshots came last. With 256 KiB the seat was **removed** in 10 of 16, and later in all. | Suspended seats have 15% of the line, which may overdraw it. | 5.4 s (far); 16 s with 1 MiB. |

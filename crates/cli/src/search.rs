@@ -1,5 +1,7 @@
 //! `skidline search`: random races in the simulator, and a small scenario for each that breaks a promise.
 
+mod adversary;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::num::NonZeroUsize;
@@ -35,6 +37,16 @@ pub struct SearchArgs {
     /// Runs nothing, and writes every drawn scenario to the folder, for `race` or `sim`.
     #[arg(long, requires = "out")]
     draw_only: bool,
+    /// Instead, breeds liars toward the most damage.
+    #[arg(long, conflicts_with = "draw_only")]
+    adversary: bool,
+    /// How many seats the adversary holds.
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "adversary")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=3))]
+    liars: u8,
+    /// The races that the adversary joins. With none, short ones on one continent and on four.
+    #[arg(value_name = "SCENARIO.toml", requires = "adversary")]
+    bases: Vec<PathBuf>,
 }
 
 pub fn search(args: SearchArgs) -> Result<ExitCode> {
@@ -46,6 +58,9 @@ pub fn search(args: SearchArgs) -> Result<ExitCode> {
             (0..races).try_for_each(|race| save(out, race, &plan_of(race), "").map(drop))?;
             return Ok(ExitCode::SUCCESS);
         }
+    }
+    if args.adversary {
+        return adversary::search(&args);
     }
     let (mut outcomes, mut failed) = (BTreeMap::<_, BTreeMap<Outcome, usize>>::new(), Vec::new());
     let note = |race, report: &Report| {

@@ -4,6 +4,7 @@
 //! them and adds its own, and they are sealed again. The session never knows, and needs no switch.
 
 mod accuse;
+pub(crate) mod adversary;
 mod beg;
 mod claims;
 mod dawdle;
@@ -22,6 +23,8 @@ mod runs;
 mod scribe;
 mod silence;
 mod snapshot;
+mod tardy;
+mod two_faced;
 mod votes;
 
 use std::collections::VecDeque;
@@ -147,7 +150,12 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::FatRuns => Box::new(Scribe::new(Hand::Fat)),
         Lie::FalseNews => Box::new(Scribe::new(Hand::FalseNews)),
         Lie::FalseTerm => Box::new(Scribe::new(Hand::FalseTerm)),
-        Lie::Tease => Box::new(routes::Tease::default()),
+        Lie::Burst => Box::new(tardy::Tardy::Burst(fault.frames())),
+        Lie::Peek => Box::new(tardy::Tardy::Peek(fault.frames())),
+        Lie::Tease => Box::new(two_faced::Tease::default()),
+        Lie::SplitFarewell => Box::new(two_faced::SplitFarewell::default()),
+        Lie::Adversary => Box::new(adversary::Adversary::new(&fault.rules, seat)),
+        Lie::JunkLinks => Box::new(routes::JunkLinks::default()),
         Lie::FalseLinks => Box::new(routes::FalseLinks),
         Lie::BlackHole => Box::new(routes::BlackHole::default()),
         Lie::HalfSnapshot => Box::new(dawdle::HalfSnapshot),
@@ -232,7 +240,7 @@ impl Liar {
     /// Takes a datagram of the session's. Only what goes on `wire` is sent.
     pub fn outgoing(&mut self, now: Time, to: Seat, datagram: &[u8], wire: &mut Wire) {
         let Some(genuine) = self.mail.open_outgoing(to, datagram) else { return };
-        genuine.iter().for_each(|part| self.forger.sent.note(self.forger.me, part));
+        genuine.iter().for_each(|part| self.forger.sent.note(now, self.forger.me, part));
         let parts = genuine.into_iter().filter_map(|part| match part {
             Part::Gossip(message) if author(&message) == Some(self.forger.me) => {
                 self.version_for(now, to, &message).map(gossip)
@@ -278,7 +286,9 @@ impl Liar {
     }
 
     fn post(&mut self, now: Time, mut letter: Letter, wire: &mut Wire) {
-        self.each_cheat(now, |cheat, turn| cheat.rewrite(turn, &mut letter));
+        if !letter.is_final {
+            self.each_cheat(now, |cheat, turn| cheat.rewrite(turn, &mut letter));
+        }
         self.forger.note_sent(&letter.parts);
         self.mail.send(now, letter, wire);
     }

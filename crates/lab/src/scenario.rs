@@ -3,6 +3,7 @@
 //! Fields have the names and units of the file's keys.
 
 mod fault;
+mod rule;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use skidline_sync::{Seat, Seats};
 
 pub use fault::{Direction, Disk, Fault, FaultKind, Lie, Onset};
+pub use rule::{Action, Change, Edit, PartKind, Rule};
 
 /// One kind of race.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //!
 //! A race is drawn from its own seed alone, so the scenario and that seed run it again anywhere.
 
+pub mod adversary;
 mod conditions;
 mod draw;
 mod shrink;

@@ -11,7 +11,7 @@ LIES = {
     "fat_runs": {},
     "false_news": {},
     "false_term": {},
-    "tease": {},
+    "junk_links": {},
     "false_links": {},
     "black_hole": {},
     "half_snapshot": {},

@@ -1,39 +1,63 @@
 //! All that the liars know about how inputs are signed.
 
+use std::collections::VecDeque;
+use std::iter::successors;
+
 use skidline_sync::wire::{Claim, MAX_RUN, Part, Run, Signed, Span};
-use skidline_sync::{Frame, Seat, Signature};
+use skidline_sync::{Frame, Seat, Signature, Time};
 
 use super::Letter;
 use super::forger::Forger;
 
-/// The newest of its own inputs that a liar's session has sent.
+/// Longer than any cheat holds its inputs back.
+const CLAIMS_KEPT: usize = 600;
+
+/// The liar's own inputs as its session sent them: each claim that went further, and when.
 #[derive(Default)]
-pub(super) struct Sent(Option<Claim>);
+pub(super) struct Sent(VecDeque<(Time, Claim)>);
 
 impl Sent {
-    pub fn note(&mut self, me: Seat, part: &Part) {
-        match (part, &mut self.0) {
-            _ if stream_of(part) != Some(me) => {}
-            (Part::Same(_, frame, link), Some(newest)) => _ = newest.prolong(*frame, *link),
-            (Part::Inputs(claim), newest) => {
-                newest.take_if(|newest| newest.last() < claim.last());
-                newest.get_or_insert_with(|| claim.clone());
+    pub fn note(&mut self, now: Time, me: Seat, part: &Part) {
+        let further = match part {
+            _ if stream_of(part) != Some(me) => None,
+            Part::Same(_, frame, link) if self.last() < Some(*frame) => {
+                self.claim().cloned().and_then(|mut it| it.prolong(*frame, *link).then_some(it))
             }
-            _ => {}
+            Part::Inputs(claim) if self.last() < Some(claim.last()) => Some(claim.clone()),
+            _ => None,
+        };
+        self.0.extend(further.map(|claim| (now, claim)));
+        if self.0.len() > CLAIMS_KEPT {
+            self.0.pop_front();
         }
     }
 
     pub fn last(&self) -> Option<Frame> {
-        self.0.as_ref().map(Claim::last)
+        self.claim().map(Claim::last)
     }
 
     pub fn claim(&self) -> Option<&Claim> {
-        self.0.as_ref()
+        self.0.back().map(|(_, claim)| claim)
     }
 
     /// What says so.
     pub fn part(&self) -> Option<Part> {
-        self.0.clone().map(Part::Inputs)
+        self.claim().cloned().map(Part::Inputs)
+    }
+
+    /// The last frame that had been sent by `time`.
+    pub fn last_by(&self, time: Time) -> Option<Frame> {
+        self.0.iter().rev().find(|(at, _)| *at <= time).map(|(_, claim)| claim.last())
+    }
+
+    /// The fewest claims that take a seat from `held` toward `until`, and no further.
+    pub fn between(&self, held: Frame, until: Frame) -> impl Iterator<Item = Part> {
+        let after = move |held: Frame| {
+            let claims = self.0.iter().rev().map(|(_, claim)| claim);
+            let mut useful = claims.take_while(|claim| claim.last() > held);
+            useful.find(|claim| claim.last() <= until && claim.first() <= held + 1)
+        };
+        successors(after(held), move |claim| after(claim.last())).cloned().map(Part::Inputs)
     }
 }
 
@@ -66,7 +90,7 @@ pub(super) fn run(last: Frame, value: u64, frames: u8, forger: &Forger) -> Part 
 pub(super) fn fork(part: Part, frame: Frame, forger: &Forger) -> (Vec<Part>, bool) {
     let claim = match part {
         Part::Inputs(claim) => Some(claim),
-        _ => forger.sent.0.clone(),
+        _ => forger.sent.claim().cloned(),
     };
     let Some(claim) = claim.as_ref().filter(|claim| claim.value(frame).is_some()) else {
         return (Vec::from_iter(claim.map(Part::Inputs)), false);

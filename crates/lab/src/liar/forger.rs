@@ -1,8 +1,8 @@
 //! What a liar knows of the race, and the keys it signs with.
 
 use skidline_sync::wire::{
-    Ballot, Certificate, Checkpoint, CheckpointCertificate, Height, Insight, Log, Message, Notary,
-    Part, Report, Round, Ruling, Signable, Signed, Vote,
+    Ballot, Certificate, Checkpoint, CheckpointCertificate, Height, Insight, Knock, Log, Message,
+    Notary, Part, Report, Round, Ruling, Signable, Signed, Vote,
 };
 use skidline_sync::{Frame, PerSeat, Seat, Seats, SecretKey, Signature};
 
@@ -22,6 +22,8 @@ pub(super) struct Forger {
     pub newest_certificate: Option<CheckpointCertificate>,
     /// The last checkpoint that its session voted for.
     pub checkpoint: Option<Checkpoint>,
+    /// The last knock that its session signed.
+    pub knock: Option<Knock>,
     /// What each seat last reported.
     pub reports: PerSeat<Option<Report>>,
     /// The highest round that anyone has been heard voting in.
@@ -58,6 +60,7 @@ impl Forger {
             oldest_certificate: None,
             newest_certificate: None,
             checkpoint: None,
+            knock: None,
             reports: PerSeat::default(),
             round: (0, 0),
             answered: None,
@@ -90,8 +93,10 @@ impl Forger {
 
     /// Notes what its session signed.
     pub fn note_own(&mut self, genuine: &Message) {
-        if let Message::Checkpoint(vote) = genuine {
-            self.checkpoint = Some(vote.body.checkpoint);
+        match genuine {
+            Message::Checkpoint(vote) => self.checkpoint = Some(vote.body.checkpoint),
+            Message::Knock(knock) => self.knock = Some(knock.body),
+            _ => {}
         }
     }
 
@@ -110,6 +115,16 @@ impl Forger {
     /// Whether there is a race to rule on.
     pub fn is_racing(&self) -> bool {
         self.log.started() && self.log.outcome().is_none()
+    }
+
+    /// The first frame of its latest stream.
+    pub fn term_begins(&self) -> Frame {
+        self.log.lineup().terms(self.me).last().map_or(Frame(0), |term| term.from)
+    }
+
+    /// The newest frame that it has of any stream.
+    pub fn front(&self) -> Frame {
+        self.held.0.into_iter().max().unwrap_or_default()
     }
 
     /// The round of the next ruling that the others are in, or about to be.

@@ -16,11 +16,21 @@ pub(super) struct Letter {
     pub replay: bool,
     pub lane: Lane,
     pub hold_until: Option<Time>,
+    /// It has been through the cheats once, and is not rewritten again.
+    pub is_final: bool,
 }
 
 impl Letter {
     pub fn new(to: Seat, parts: Vec<Part>) -> Letter {
-        Letter { to, parts, raw: None, replay: false, lane: Lane::Uplink, hold_until: None }
+        Letter {
+            to,
+            parts,
+            raw: None,
+            replay: false,
+            lane: Lane::Uplink,
+            hold_until: None,
+            is_final: false,
+        }
     }
 }
 
@@ -66,7 +76,7 @@ impl Mail {
 
     /// Seals a letter into as many datagrams as it takes, and sends or holds them.
     pub fn send(&mut self, now: Time, letter: Letter, wire: &mut Wire) {
-        let Letter { to, parts, raw, replay, lane, hold_until } = letter;
+        let Letter { to, parts, raw, replay, lane, hold_until, .. } = letter;
         let Some(link) = &mut self.links[to] else { return };
         let mut datagrams = Vec::from_iter(raw);
         datagrams.extend(replay.then(|| link.last_sent.clone()));

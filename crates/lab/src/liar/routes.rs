@@ -1,4 +1,4 @@
-//! `tease`, `false_links` and `black_hole`: misleading peers about which way inputs will come.
+//! `junk_links`, `false_links` and `black_hole`: misleading peers about which way inputs will come.
 
 use skidline_sync::wire::{FIRST_FRAME, Held, Part};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
@@ -20,16 +20,16 @@ fn junk_link(seat: Seat, frame: Frame) -> Part {
 /// Gives the victims no inputs, but keeps the link looking as if they came over it, and in good
 /// time. Nobody checks a link for a frame that is already held, so it counts up through those.
 #[derive(Default)]
-pub(super) struct Tease {
+pub(super) struct JunkLinks {
     sent: PerSeat<i32>,
 }
 
-impl Tease {
+impl JunkLinks {
     /// Far enough back to count up for a day.
     const FROM: Frame = Frame(FIRST_FRAME.0 - 10_000_000);
 }
 
-impl Cheat for Tease {
+impl Cheat for JunkLinks {
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
         let (me, to) = (turn.forger.me, letter.to);
         if !turn.victims.contains(to) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Seat, Seats};
 
-use super::{is_default, millis};
+use super::{Rule, is_default, millis};
 
 /// One thing that goes wrong. Keys that its kind has no use for are ignored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub struct Fault {
     pub ms: Option<f64>,
     /// See [`Fault::frames`].
     pub frames: Option<u32>,
+    /// What [`Lie::Adversary`] does.
+    #[serde(default, rename = "rule", skip_serializing_if = "Vec::is_empty")]
+    pub rules: Vec<Rule>,
 }
 
 /// What happens to the seats.
@@ -94,6 +97,16 @@ pub enum Lie {
     BadResult,
     /// Sends the victims 5,000 packets a second, past any uplink cap.
     Flood,
+    /// Sends its inputs only every `frames` frames.
+    Burst,
+    /// Commits to each input `frames` late, when it has the others'.
+    Peek,
+    /// Drops out, and keeps offering to come back, to the victims only.
+    Tease,
+    /// Tells the victims that it is leaving now and the rest that it leaves much later, and races on.
+    SplitFarewell,
+    /// Follows the fault's [`Rule`]s.
+    Adversary,
     /// Says that it will leave `frames` from now, and plays on.
     FalseFarewell,
     /// Votes for a ruling that names its next frame, and holds its inputs back meanwhile.
@@ -127,7 +140,7 @@ pub enum Lie {
     /// Also signs other inputs for the same frames, in its last term and its next.
     FalseTerm,
     /// Sends the victims no inputs, only links that make it seem to.
-    Tease,
+    JunkLinks,
     /// Sends the victims false chain links in everyone's name.
     FalseLinks,
     /// Claims to hear, hold and have received everything, and passes nothing on.
@@ -212,6 +225,7 @@ impl Fault {
             direction: Direction::Both,
             ms: None,
             frames: None,
+            rules: Vec::new(),
         }
     }
 
@@ -252,7 +266,12 @@ impl Fault {
 
     /// By how many frames a liar misreports its position, or runs ahead of the race.
     pub fn frames(&self) -> i32 {
-        self.frames.unwrap_or(300) as i32
+        let usual = match self.lie {
+            Some(Lie::Burst) => 7,
+            Some(Lie::Peek) => 10,
+            _ => 300,
+        };
+        self.frames.unwrap_or(usual) as i32
     }
 
     /// Whether, while it is on, it loses the packets from one seat to another.
@@ -265,7 +284,7 @@ impl Fault {
 }
 
 /// A set of seats as a list of their numbers.
-mod seat_list {
+pub(super) mod seat_list {
     use serde::{Deserialize, Deserializer, Serializer};
     use skidline_sync::{Seat, Seats};
 

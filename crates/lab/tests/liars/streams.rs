@@ -68,7 +68,7 @@ fn inputs_signed_for_another_term_count_for_nothing() {
 #[test]
 fn a_link_that_only_seems_to_carry_inputs_is_relayed_around() {
     for it in settings() {
-        let race = it.survived(0, 8, &[&it.lie("tease", "at_s = 1, others = [3]")]);
+        let race = it.survived(0, 8, &[&it.lie("junk_links", "at_s = 1, others = [3]")]);
         assert!(race.report.figures[Figure::FreezeMs] < 500.0);
     }
 }
@@ -77,9 +77,10 @@ fn a_link_that_only_seems_to_carry_inputs_is_relayed_around() {
 #[test]
 fn so_is_one_that_owes_only_the_inputs_of_an_earlier_term() {
     for it in settings() {
-        let (tease, dropout) = ("at_s = 2.2, others = [3]", "at_s = 2.4, for_s = 0.5");
+        let (junk, dropout) = ("at_s = 2.2, others = [3]", "at_s = 2.4, for_s = 0.5");
         let kill = "{ kind = 'kill', seats = [3], at_s = 2.1, for_s = 1.2 }";
-        let race = it.survived(0, 10, &[&it.lie("tease", tease), &it.lie("yo_yo", dropout), kill]);
+        let race =
+            it.survived(0, 10, &[&it.lie("junk_links", junk), &it.lie("yo_yo", dropout), kill]);
         race.assert_back_by(seat(3), 340);
     }
 }

@@ -1,0 +1,105 @@
+//! `skidline search --adversary`: liars that are bred toward the most damage.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use skidline_lab::scenario::Scenario;
+use skidline_lab::search::adversary::{Cost, Damage, Harm, Search, Trial, shrink};
+use skidline_lab::seed::Seed;
+use skidline_terminal::say;
+
+use super::{SearchArgs, announce, save};
+
+/// Of each harm, this many finds are cut down and shown.
+const MOST_SHOWN: usize = 10;
+/// A race that is cut down must still cost this share of what it did.
+const NEARLY: f64 = 0.95;
+
+/// What is worth telling of the races so far.
+#[derive(Default)]
+struct Finds {
+    voids: usize,
+    /// How many races did each harm, and the first that didn't inherit it.
+    harms: BTreeMap<Harm, (usize, Vec<Trial>)>,
+    /// For each base.
+    worst: BTreeMap<(String, Cost), Trial>,
+}
+
+impl Finds {
+    fn add(&mut self, trial: Trial) {
+        self.voids += usize::from(trial.damage.is_void);
+        for cost in Cost::ALL {
+            let key = (trial.plan.scenario.name.clone(), cost);
+            if self.worst.get(&key).is_none_or(|it| trial.damage[cost] > it.damage[cost]) {
+                self.worst.insert(key, trial.clone());
+            }
+        }
+        let Some(harm) = trial.damage.harm else { return };
+        let (count, shown) = self.harms.entry(harm).or_default();
+        *count += 1;
+        if shown.is_empty() || trial.inherited < Some(harm) && shown.len() < MOST_SHOWN {
+            shown.push(trial);
+        }
+    }
+}
+
+pub fn search(args: &SearchArgs) -> Result<ExitCode> {
+    let (races, liars) = (args.races.get(), usize::from(args.liars));
+    let bases = match &args.bases[..] {
+        [] => Search::usual_bases(liars),
+        files => Scenario::load_all(files)?,
+    };
+    for base in &bases {
+        ensure!(base.steady().len() > liars, "{}: too few steady seats for the liars", base.name);
+    }
+    let mut search = Search::new(Seed(args.seed), bases, liars);
+    let (mut finds, mut left) = (Finds::default(), races);
+    while left > 0 {
+        let trials = search.next_generation(left, |all| all.par_iter().map(Damage::of).collect());
+        left -= trials.len();
+        trials.into_iter().for_each(|trial| finds.add(trial));
+    }
+    show_harms(args, &finds)?;
+    show_costs(args, &finds)?;
+    say!("{races} races, {} void with a liar named", finds.voids);
+    finds.harms.iter().for_each(|(harm, (count, _))| say!("{count} with {harm}"));
+    if finds.harms.is_empty() {
+        say!("none with a denied result, a broken promise or a benched rival");
+        return Ok(ExitCode::SUCCESS);
+    }
+    Ok(ExitCode::FAILURE)
+}
+
+fn show_harms(args: &SearchArgs, finds: &Finds) -> Result<()> {
+    let shown = finds.harms.iter().flat_map(|(harm, (_, all))| all.iter().map(|it| (*harm, it)));
+    let cut_down = |(harm, trial): (Harm, &Trial)| {
+        let plan = shrink(trial.plan.clone(), |plan| Damage::of(plan).harm == Some(harm));
+        (trial.race, format!("{harm}\n{}", Damage::of(&plan).details), plan)
+    };
+    let all: Vec<_> = Vec::from_iter(shown).into_par_iter().map(cut_down).collect();
+    all.iter().try_for_each(|(race, what, plan)| announce(args.out.as_deref(), *race, plan, what))
+}
+
+fn show_costs(args: &SearchArgs, finds: &Finds) -> Result<()> {
+    let cut_down = |((_, cost), trial): (&(String, Cost), &Trial)| {
+        let enough = trial.damage[*cost] * NEARLY;
+        shrink(trial.plan.clone(), |plan| Damage::of(plan)[*cost] >= enough)
+    };
+    let plans: Vec<_> = finds.worst.par_iter().map(cut_down).collect();
+    for (((base, cost), trial), plan) in finds.worst.iter().zip(plans) {
+        let (label, worst) = (cost.figure().label(), trial.damage[*cost]);
+        let line = format!("worst {label} on {base}: {worst:.2}, in race {}", trial.race);
+        say!("{line}, and nearly that with seed {} and:", plan.seed.0);
+        let genome = plan.scenario.to_toml();
+        match args.out.as_deref().map(|out| out.join(format!("worst-{cost:?}").to_lowercase())) {
+            Some(folder) => {
+                std::fs::create_dir_all(&folder)?;
+                say!("    {}", save(&folder, trial.race, &plan, &line)?.display());
+            }
+            None => say!("\n{}", &genome[genome.rfind("[[fault]]").unwrap_or(0)..]),
+        }
+    }
+    Ok(())
+}

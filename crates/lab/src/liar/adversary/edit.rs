@@ -1,0 +1,63 @@
+//! Changing any field of any part. The part is edited as JSON, so this knows none of the types.
+
+use serde_json::Value;
+use skidline_sync::wire::Part;
+use skidline_sync::{Hash, MAX_SEATS, Seats};
+
+use super::wire;
+use crate::liar::forger::Forger;
+use crate::scenario::{Change, Edit, Rule};
+
+/// `part` after the rule's edits, signed again where the gang can. An edit that would leave a
+/// value outside its type is passed over.
+pub(super) fn edited(part: Part, rule: &Rule, forger: &Forger) -> Part {
+    let apply = |part: Part, edit: &Edit| {
+        let Ok(mut tree) = serde_json::to_value(&part) else { return part };
+        let path = Vec::from_iter(edit.field.split('.'));
+        find(&mut tree, &path, &mut |value| change(value, edit, rule.about));
+        serde_json::from_value(tree).unwrap_or(part)
+    };
+    let changed = rule.edits.iter().fold(part.clone(), apply);
+    if changed == part { part } else { wire::signed_again(changed, forger) }
+}
+
+/// Visits what is at the end of `path`, wherever in `tree` that begins.
+fn find(tree: &mut Value, path: &[&str], visit: &mut dyn FnMut(&mut Value)) {
+    if let Some(value) = tree.pointer_mut(&format!("/{}", path.join("/"))) {
+        return visit(value);
+    }
+    match tree {
+        Value::Array(items) => items.iter_mut().for_each(|item| find(item, path, visit)),
+        Value::Object(fields) => fields.values_mut().for_each(|item| find(item, path, visit)),
+        _ => {}
+    }
+}
+
+fn change(value: &mut Value, edit: &Edit, about: Seats) {
+    let mask = about.iter().map(|seat| 1 << seat.index()).sum::<i64>();
+    match value {
+        Value::Array(items) if items.len() == MAX_SEATS && !about.is_empty() => {
+            about.iter().for_each(|seat| change(&mut items[seat.index()], edit, about));
+        }
+        Value::Array(items) if edit.change == Change::Erase => items.clear(),
+        _ if edit.change == Change::Erase => *value = Value::Null,
+        Value::Array(items) => items.iter_mut().for_each(|item| change(item, edit, about)),
+        Value::Object(fields) => fields.values_mut().for_each(|item| change(item, edit, about)),
+        Value::Bool(flag) => *flag = edit.value != 0,
+        Value::String(text) => {
+            *text = wire::another_word(text, edit.value).unwrap_or_else(|| {
+                let other = Hash::of(format!("{text} {}", edit.value).as_bytes()).to_string();
+                other.chars().cycle().take(text.len()).collect()
+            })
+        }
+        Value::Null | Value::Number(_) => {
+            let old = value.as_i64().unwrap_or(0);
+            *value = Value::from(match edit.change {
+                Change::Add => old.saturating_add(edit.value),
+                Change::Include => old | mask,
+                Change::Exclude => old & !mask,
+                Change::Set | Change::Erase => edit.value,
+            });
+        }
+    }
+}
