@@ -70,6 +70,16 @@ pub(super) fn stream_of(part: &Part) -> Option<Seat> {
     }
 }
 
+/// The last frame of the stream of `seat` that a letter carries.
+pub(super) fn newest_in(letter: &Letter, seat: Seat) -> Option<Frame> {
+    let last = |part: &Part| match part {
+        Part::Inputs(claim) => Some(claim.last()),
+        Part::Same(_, frame, _) => Some(*frame),
+        _ => None,
+    };
+    letter.parts.iter().filter(|part| stream_of(part) == Some(seat)).filter_map(last).max()
+}
+
 /// Takes the inputs of `seat` out of a letter. Says whether it had any.
 pub(super) fn remove(letter: &mut Letter, seat: Seat) -> bool {
     letter.parts.extract_if(.., |part| stream_of(part) == Some(seat)).count() > 0
