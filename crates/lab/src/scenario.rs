@@ -6,6 +6,7 @@ mod config;
 mod fault;
 mod recording;
 mod setting;
+mod rule;
 #[cfg(test)]
 mod tests;
 mod validate;
@@ -22,6 +23,7 @@ pub use recording::Recording;
 pub use setting::Setting;
 
 const BUILT_IN: &str = include_str!("scenario/built_in.toml");
+pub use rule::{Action, Change, Edit, PartKind, Rule};
 
 /// One kind of race.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
