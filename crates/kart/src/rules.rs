@@ -148,6 +148,10 @@ impl Game for Skidline {
         self.is_over(race).then(|| race.standings())
     }
 
+    fn standings(&self, race: &Race) -> Vec<Seat> {
+        race.standings()
+    }
+
     fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
         race.karts.get(seat.index())?.finished
     }

@@ -3,25 +3,35 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rejoin::snapshot::Outline;
-use crate::rulings::lineup::{Lineup, Term};
+use crate::roll::Digest;
+use crate::rulings::lineup::Lineup;
 use crate::rulings::log::Log;
-use crate::rulings::{Height, quorum};
+use crate::rulings::{Height, Tally, quorum};
 use crate::signing::{Certificate, Notary, Signable, Signed};
-use crate::timeline::Digest;
-use crate::{Certified, Frame, Hash, PerSeat, Seat, Seats, Signature};
+use crate::{Certified, Frame, Hash, MAX_SEATS, PerSeat, Seat, Seats, Signature, Standings};
 
 /// Votes are kept for this many checkpoints.
 const KEPT: i32 = 4;
-/// Frames after a checkpoint by which a racing seat's vote must have come.
-const VOTE_DUE: i32 = 45;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub frame: Frame,
     pub state: Hash,
     pub inputs: Digest,
-    /// How a state too big for one piece is checked piece by piece.
-    pub outline: Option<Outline>,
+    /// How the snapshot is checked piece by piece.
+    pub outline: Outline,
+    /// The game's standings, leader first, and what each seat has been charged.
+    pub standings: [Option<Seat>; MAX_SEATS],
+    pub charged: PerSeat<u32>,
+}
+
+impl Checkpoint {
+    /// What a void result records, if this is the last one certified.
+    pub fn tally(&self) -> Tally {
+        let ranking = self.standings.into_iter().flatten().collect();
+        let standings = Some(Standings { frame: self.frame, hash: self.state, ranking });
+        Tally { charged: self.charged, standings }
+    }
 }
 
 /// One peer's word, and how much of the log it knew.
@@ -173,38 +183,12 @@ impl Checkpoints {
             && Seats::ALL.iter().flat_map(|seat| self.votes_at(seat, own.frame)).any(backed)
     }
 
-    /// If `seat` disagreed with the last two certified checkpoints, the frame of the next one.
-    ///
-    /// Not voting is disagreeing, but only for a seat that went on sending inputs.
-    pub fn convicts(
-        &self,
-        seat: Seat,
-        lineup: &Lineup,
-        held: Frame,
-        settled: Frame,
-    ) -> Option<Frame> {
-        let disagreed = |certificate: &CheckpointCertificate| {
-            let frame = certificate.body.frame;
-            let mut votes = self.votes_at(seat, frame).peekable();
-            if votes.peek().is_some() {
-                // A seat that a ruling left out had settled other inputs, and voted, in good faith.
-                let stayed = |term: &Term| term.from <= frame && frame + self.interval < term.until;
-                let answerable = |its: &Checkpoint| {
-                    its.inputs == certificate.body.inputs || lineup.terms(seat).iter().any(stayed)
-                };
-                return votes.any(|its| *its != certificate.body && answerable(its));
-            }
-            let raced = lineup.latest(seat).is_some_and(|term| !term.cut && term.from <= frame);
-            let due = frame + VOTE_DUE.min(self.interval / 2);
-            // Once the race is this far on, a later vote may have taken that one's place.
-            let kept = held.max(settled) <= frame + (KEPT - 1) * self.interval;
-            raced && kept && !certificate.signers().contains(seat) && held.min(settled) >= due
-        };
-        let last_two = self.certificates.windows(2).rev().take(2);
-        let mut in_a_row =
-            last_two.filter(|pair| pair[1].body.frame - pair[0].body.frame == self.interval);
-        let pair = in_a_row.find(|pair| pair.iter().all(disagreed))?;
-        Some(pair[1].body.frame + self.interval)
+    /// Whether `tally` is that of one of the last two certified checkpoints. Peers that have stopped
+    /// racing can differ for good on which was the last.
+    pub fn backs(&self, tally: &Tally) -> bool {
+        let mut recent = self.certificates.iter().rev().take(2);
+        self.certificates.len() < 2 && *tally == Tally::default()
+            || recent.any(|certificate| certificate.body.tally() == *tally)
     }
 
     fn votes_at(&self, seat: Seat, frame: Frame) -> impl Iterator<Item = &Checkpoint> {

@@ -5,13 +5,14 @@ use std::time::Duration;
 /// How a race is run. Every peer must use the same first four values, or it counts as a no-show.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// Frames from reading the controls to the frame they count in. At most 30.
+    /// Frames from reading the controls to the frame they count in. At most 12.
     pub input_delay: u8,
-    /// The most frames ever shown on guessed inputs, and so the deepest rollback. At most 16.
+    /// The most frames ever shown on guessed inputs, and so the deepest rollback. At most 8,
+    /// and at least 4 together with the input delay.
     pub max_rollback: u8,
-    /// Frames between checkpoints. From 60 to 600.
+    /// Frames between checkpoints. From 120 to 600.
     pub checkpoint_interval: u16,
-    /// How long a peer may be away and still come back.
+    /// How long a peer may be away and still come back. From 2 to 20 s.
     pub rejoin_window: Duration,
     /// How long to wait for every seat before starting without some. They may still join late.
     pub lobby_wait: Duration,
@@ -38,12 +39,16 @@ impl Default for Config {
 impl Config {
     /// What is wrong with it, if anything.
     pub(crate) fn problem(&self) -> Option<&'static str> {
-        if self.input_delay > 30 {
-            Some("input_delay is over 30 frames")
-        } else if self.max_rollback > 16 {
-            Some("max_rollback is over 16 frames")
-        } else if !(60..=600).contains(&self.checkpoint_interval) {
-            Some("checkpoint_interval is not between 60 and 600 frames")
+        if self.input_delay > 12 {
+            Some("input_delay is over 12 frames")
+        } else if self.max_rollback > 8 {
+            Some("max_rollback is over 8 frames")
+        } else if self.input_delay + self.max_rollback < 4 {
+            Some("input_delay and max_rollback add up to under 4 frames")
+        } else if !(120..=600).contains(&self.checkpoint_interval) {
+            Some("checkpoint_interval is not between 120 and 600 frames")
+        } else if !(2_000..=20_000).contains(&self.rejoin_window.as_millis()) {
+            Some("rejoin_window is not between 2 and 20 s")
         } else if self.uplink_kbit < 100 {
             Some("uplink_kbit is under 100")
         } else {

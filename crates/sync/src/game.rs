@@ -54,7 +54,8 @@ pub trait Game {
     /// The state before frame 0. It must be the same on every peer.
     fn start(&mut self) -> Self::State;
 
-    /// Simulates `frame`, with an input for each seat of the roster: `None` where it doesn't count.
+    /// Simulates `frame`, with an input for each seat of the roster: `None` where it is away.
+    /// An input that was [dropped](Event::Dropped) is given as the seat's last that counted.
     ///
     /// The inputs may be guesses and the frame may be simulated again, so play no sounds here.
     fn step(&mut self, state: &mut Self::State, frame: Frame, inputs: &[Option<Self::Input>]);
@@ -67,6 +68,11 @@ pub trait Game {
 
     /// Every seat, winner first, once the race is over; `None` until then.
     fn ranking(&self, state: &Self::State) -> Option<Vec<Seat>>;
+
+    /// Every seat, leader first, as the race stands. A void result records the last certified.
+    fn standings(&self, _state: &Self::State) -> Vec<Seat> {
+        Vec::new()
+    }
 
     /// The frame in which `seat` crossed the line. It keeps its place if it drops out after that.
     fn finished_at(&self, _state: &Self::State, _seat: Seat) -> Option<Frame> {
@@ -94,13 +100,21 @@ pub enum Event<I> {
         /// What was read.
         input: I,
     },
+    /// The inputs of these racing seats came too late, and each plays as its last that counted.
+    /// It comes just before `frame` is [settled](Game::settled).
+    Dropped {
+        /// The frame that they were for.
+        frame: Frame,
+        /// Whose they were.
+        seats: Seats,
+    },
     /// Datagrams have begun to come straight from this seat, for the first time or again.
     LinkUp(Seat),
     /// None has for half a second. The seat may still be racing, through the other peers.
     LinkDown(Seat),
     /// A quorum has signed the state at a checkpoint.
     Certified(Certified),
-    /// The peers have agreed, for good, on a change to who is racing.
+    /// A quorum has recorded a change to who is racing. That is a moment after it took effect.
     Ruled {
         /// Whom it is about.
         seat: Seat,
@@ -134,7 +148,7 @@ pub struct Certified {
 }
 
 /// What a ruling does to a seat's inputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
     /// They stop counting, but it may come back.
@@ -151,7 +165,7 @@ pub enum Change {
 pub enum Why {
     /// It was not there at the start.
     NoShow,
-    /// Its inputs were long overdue, or late again and again.
+    /// Its inputs were dropped for too long, or it made the others wait too much.
     Late,
     /// It came back and caught up.
     Returned,

@@ -17,6 +17,8 @@ mod pacing;
 mod rejoin;
 mod replay;
 mod result;
+#[allow(missing_docs)]
+mod roll;
 mod roster;
 #[allow(missing_docs)]
 mod rulings;
@@ -32,6 +34,8 @@ mod time;
 mod timeline;
 #[doc(hidden)]
 pub mod wire;
+#[allow(missing_docs)]
+mod witness;
 
 pub use bytes::{Bytes, Hash};
 pub use config::Config;
@@ -40,7 +44,7 @@ pub use divergence::Divergence;
 pub use game::{Certified, Change, Event, Game, Input, LoadReason, Why};
 pub use link::packet::MAX_DATAGRAM;
 pub use replay::{InvalidReplay, MalformedReplay, Replay, Replayed};
-pub use result::{InvalidResult, MalformedResult, Outcome, RaceResult, Statement};
+pub use result::{InvalidResult, MalformedResult, Outcome, RaceResult, Standings, Statement};
 pub use roster::{Life, PublicKey, Roster, RosterError, SecretKey, Signature};
 pub use seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter};
 pub use session::{Ending, Session, Setup, SetupError, Status, Tick, Wake};

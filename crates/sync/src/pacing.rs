@@ -45,8 +45,17 @@ impl Least {
     }
 
     pub fn get(&self, now: Time) -> Option<i64> {
+        self.within(4, now)
+    }
+
+    /// The same of half the time, to see a change sooner.
+    pub fn lately(&self, now: Time) -> Option<i64> {
+        self.within(2, now)
+    }
+
+    fn within(&self, slices: u64, now: Time) -> Option<i64> {
         let slice = now.0 / Self::SLICE_US;
-        self.slices.iter().flatten().filter(|kept| kept.0 + 4 > slice).map(|kept| kept.1).min()
+        self.slices.iter().flatten().filter(|kept| kept.0 + slices > slice).map(|kept| kept.1).min()
     }
 }
 
@@ -59,8 +68,6 @@ pub struct Clock {
     /// For each seat: when its clock's frame 0 was, plus the time its inputs take to get here.
     phases: PerSeat<Phase>,
     deaf_until: Time,
-    /// The gap to the median at the last beat, if enough was known.
-    gap: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,7 +84,7 @@ impl Clock {
     /// A clock whose first beat, `frame`, is due at `now`.
     pub fn new(now: Time, frame: Frame) -> Clock {
         let origin = now.0 as i64 - micros(frame);
-        Clock { origin, frame: frame - 1, phases: PerSeat::default(), deaf_until: now, gap: None }
+        Clock { origin, frame: frame - 1, phases: PerSeat::default(), deaf_until: now }
     }
 
     pub fn frame(&self) -> Frame {
@@ -88,17 +95,9 @@ impl Clock {
         self.time_of(self.frame + 1)
     }
 
-    /// Whether it is within a frame of the median.
-    pub fn in_step(&self) -> bool {
-        self.gap.is_some_and(|gap| gap.abs() < micros(Frame(1)))
-    }
-
-    /// Whether a beat has come. The frame is kept within `floor..=ceiling`: a clock that is too
+    /// Takes the beat that has come. The frame is kept within `floor..=ceiling`: a clock that is too
     /// far ahead of the inputs marks time, and one that all the inputs have passed jumps.
-    pub fn beat(&mut self, now: Time, floor: Frame, ceiling: Frame) -> bool {
-        if now < self.next_beat() {
-            return false;
-        }
+    pub fn beat(&mut self, now: Time, floor: Frame, ceiling: Frame) {
         let due = Frame(((now.0 as i64 - self.origin) * 3 / 50_000 - 1) as i32).max(self.frame + 1);
         let due =
             (0..3).map(|more| due + more).rfind(|&frame| self.time_of(frame) <= now).unwrap_or(due);
@@ -108,7 +107,6 @@ impl Clock {
             // Everyone else is marking time too, so what was known of their clocks is void.
             self.phases = PerSeat::default();
         }
-        true
     }
 
     /// Notes that the input which `seat` signed at its own frame `beat` came straight from it.
@@ -137,14 +135,12 @@ impl Clock {
         let blind = gaps.is_empty();
         gaps.extend(std::iter::repeat_n(0, abstaining));
         gaps.sort_unstable();
-        if now < self.deaf_until {
+        if now < self.deaf_until || blind {
             return;
         }
-        self.gap = (!blind).then(|| median(&gaps));
-        let Some(gap) = self.gap else { return };
+        let gap = median(&gaps);
         if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
             self.jump(now, proven);
-            self.gap = Some(gap - proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
             // is not, but a liar can move it, so it gets only a very light touch.

@@ -31,6 +31,17 @@ pub enum Outcome {
     },
 }
 
+/// How a race stood at a checkpoint that a quorum signed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Standings {
+    /// The checkpoint.
+    pub frame: Frame,
+    /// The hash of the state there.
+    pub hash: Hash,
+    /// What [`Game::standings`](crate::Game::standings) made of it.
+    pub ranking: Vec<Seat>,
+}
+
 /// What a result says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement {
@@ -40,12 +51,19 @@ pub struct Statement {
     pub removed: Vec<Seat>,
     /// How it ended.
     pub outcome: Outcome,
+    /// For each seat, the refreshes that a quorum of the others missed for want of its inputs.
+    pub charged: Vec<u32>,
+    /// For a void race, how it stood at its last certified checkpoint, if it had one.
+    pub standings: Option<Standings>,
 }
 
 impl Statement {
     pub(crate) fn of(log: &Log, roster: &Roster) -> Option<Statement> {
         let removed = log.lineup().removals().into_iter().map(|(_, seat)| seat).collect();
-        Some(Statement { race: roster.race().into(), removed, outcome: log.outcome()?.clone() })
+        let (outcome, tally) = log.end()?;
+        let charged = roster.seats().iter().map(|seat| tally.charged[seat]).collect();
+        let (outcome, standings) = (outcome.clone(), tally.standings.clone());
+        Some(Statement { race: roster.race().into(), removed, outcome, charged, standings })
     }
 
     /// The one text that every signer signs: compact JSON with its keys in order.
@@ -53,6 +71,8 @@ impl Statement {
         use serde_json::json;
         let mut fields =
             BTreeMap::from([("race", json!(self.race)), ("removed", json!(self.removed))]);
+        fields.insert("charged", json!(self.charged));
+        fields.extend(self.standings.as_ref().map(|standings| ("standings", json!(standings))));
         match &self.outcome {
             Outcome::Finished { frame, hash, ranking } => fields.extend([
                 ("outcome", json!("finished")),
@@ -185,7 +205,7 @@ impl RaceResult {
     /// Checks each ruling against the members that the ones before it leave.
     pub(crate) fn follow_log(&self, roster: &Roster) -> Result<(Log, Notary), InvalidResult> {
         let mut notary = Notary::new(roster.clone(), None);
-        let mut log = Log::new(roster.seats());
+        let mut log = Log::new(roster);
         for (height, entry) in self.log.iter().enumerate() {
             if !log.is_next(entry, &notary) {
                 return Err(InvalidResult::UnprovedRuling(height));

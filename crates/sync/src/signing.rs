@@ -20,7 +20,7 @@ pub trait Signable: Serialize {
 }
 
 /// A statement and one seat's signature.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Signed<T> {
     pub seat: Seat,
     pub body: T,
@@ -140,7 +140,7 @@ impl Notary {
     /// The bytes that are signed. They can't be mistaken for a result, which begins with `{`.
     fn message<T: Signable>(&self, seat: Seat, body: &T) -> Vec<u8> {
         let start = if body.follows_start() { self.start } else { Hash::default() };
-        encode(&(b"skidline/1", self.race, start, T::KIND, seat, body))
+        encode(&(b"skidline/2", self.race, start, T::KIND, seat, body))
     }
 }
 

@@ -5,14 +5,7 @@
 use std::collections::VecDeque;
 
 use crate::inputs::FrameInputs;
-use crate::signing::encode;
-use crate::{Bytes, Frame, Game, Input};
-
-/// A running hash of every settled input.
-pub type Digest = Bytes<16>;
-
-/// How many frames back the digest can be compared with another peer's.
-const DIGESTS_KEPT: usize = 256;
+use crate::{Event, Frame, Game, Input, Seats};
 
 /// How far one call may go.
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +14,8 @@ pub struct Limits {
     pub target: Frame,
     /// The last frame whose real inputs may be settled.
     pub frontier: Frame,
+    /// Whose inputs were dropped in the next frame to settle.
+    pub dropped: Seats,
 }
 
 /// What one unit of work did.
@@ -38,16 +33,12 @@ pub struct Timeline<G: Game> {
     seats: usize,
     max_guesses: usize,
     settled: Frame,
-    /// The last frame that was settled before a load took some back.
-    given_up: Frame,
     state: G::State,
     /// The settled state ends the race.
     over: bool,
     guesses: VecDeque<(FrameInputs, G::State)>,
     /// States to copy into, since a big game's are costly to allocate.
     spare: Vec<G::State>,
-    /// Of the last settled frames, newest last.
-    digests: VecDeque<Digest>,
 }
 
 impl<G: Game> Timeline<G> {
@@ -56,22 +47,15 @@ impl<G: Game> Timeline<G> {
             seats,
             max_guesses: max_rollback.into(),
             settled: Frame::START,
-            given_up: Frame::START,
             state,
             over: false,
             guesses: VecDeque::new(),
             spare: Vec::new(),
-            digests: [Digest::default()].into(),
         }
     }
 
     pub fn settled(&self) -> Frame {
         self.settled
-    }
-
-    /// The furthest that it has ever settled.
-    pub fn furthest(&self) -> Frame {
-        self.settled.max(self.given_up)
     }
 
     pub fn settled_state(&self) -> &G::State {
@@ -91,20 +75,11 @@ impl<G: Game> Timeline<G> {
         self.guesses.back().map_or(&self.state, |(_, state)| state)
     }
 
-    pub fn digest(&self) -> Digest {
-        self.digests.back().copied().unwrap_or_default()
-    }
-
-    pub fn digest_at(&self, frame: Frame) -> Option<Digest> {
-        self.digests.iter().rev().nth(usize::try_from(self.settled - frame).ok()?).copied()
-    }
-
     /// Gives up everything for a certified state.
-    pub fn load(&mut self, game: &G, frame: Frame, state: G::State, digest: Digest) {
+    pub fn load(&mut self, game: &G, frame: Frame, state: G::State) {
         self.over = game.ranking(&state).is_some();
-        (self.given_up, self.settled, self.state) = (self.furthest(), frame, state);
+        (self.settled, self.state) = (frame, state);
         self.guesses.clear();
-        self.digests = [digest].into();
     }
 
     /// Takes back every guess from the first whose inputs have turned out otherwise. Says how many.
@@ -135,7 +110,7 @@ impl<G: Game> Timeline<G> {
             *budget = left;
         }
         if settling {
-            self.settle(game, inputs(self.settled + 1));
+            self.settle(game, inputs(self.settled + 1), limits.dropped);
             Progress::Settled
         } else {
             self.guess(game, inputs(self.head() + 1));
@@ -143,16 +118,15 @@ impl<G: Game> Timeline<G> {
         }
     }
 
-    fn settle(&mut self, game: &mut G, inputs: FrameInputs) {
+    fn settle(&mut self, game: &mut G, inputs: FrameInputs, dropped: Seats) {
         self.settled = self.settled + 1;
         let typed = &typed::<G>(&inputs)[..self.seats];
         match self.guesses.pop_front() {
             Some((_, state)) => self.spare.push(std::mem::replace(&mut self.state, state)),
             None => game.step(&mut self.state, self.settled, typed),
         }
-        self.digests.push_back(Digest::of(&encode(&(self.digest(), inputs))));
-        if self.digests.len() > DIGESTS_KEPT {
-            self.digests.pop_front();
+        if !dropped.is_empty() {
+            game.notice(Event::Dropped { frame: self.settled, seats: dropped });
         }
         game.settled(self.settled, typed, &self.state);
         self.over = game.ranking(&self.state).is_some();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_kart::{Race, Skidline};
-use skidline_sync::{Event, Frame, Game, Hash, Seat};
+use skidline_sync::{Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats};
 
 use super::Machine;
 use crate::plan::Plan;
@@ -32,6 +32,8 @@ pub(super) struct Recorder<M> {
     /// How many `diverge` faults are on.
     divergences: u32,
     saved: Vec<u8>,
+    /// Whose inputs don't count in the frame that is about to be settled.
+    dropped: Seats,
 }
 
 /// A flipped bit on its way to the settled state.
@@ -59,6 +61,7 @@ impl<M: Machine> Recorder<M> {
             glitch_dice: plan.seed.dice("glitch", seat.index()),
             divergences: 0,
             saved: Vec::new(),
+            dropped: Seats::NONE,
         }
     }
 
@@ -126,6 +129,10 @@ impl<M: Machine> Game for Recorder<M> {
         self.game.ranking(race)
     }
 
+    fn standings(&self, race: &Race) -> Vec<Seat> {
+        self.game.standings(race)
+    }
+
     fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
         self.game.finished_at(race, seat)
     }
@@ -133,7 +140,10 @@ impl<M: Machine> Game for Recorder<M> {
     fn settled(&mut self, frame: Frame, inputs: &[Option<bool>], race: &Race) {
         self.saved.clear();
         self.game.save(race, &mut self.saved);
-        self.record(Entry::settle(frame, inputs, Hash::of(&self.saved)));
+        let (mut counted, dropped) = ([None; MAX_SEATS], std::mem::take(&mut self.dropped));
+        counted[..inputs.len()].copy_from_slice(inputs);
+        dropped.iter().for_each(|seat| counted[seat.index()] = None);
+        self.record(Entry::settle(frame, &counted, Hash::of(&self.saved)));
         if self.keeps_checkpoints && frame.0 > 0 && frame.0 % self.checkpoint_interval == 0 {
             self.checkpoint = Some((frame, self.saved.clone()));
         }
@@ -146,6 +156,10 @@ impl<M: Machine> Game for Recorder<M> {
             self.newest = snapshot.frame;
             self.glitches.iter_mut().for_each(|glitch| glitch.frame = None);
         }
+        if let Event::Dropped { frame, seats } = event {
+            self.dropped = seats;
+            seats.iter().for_each(|seat| self.record(Entry::Drop { seat, frame, frames: 1 }));
+        }
         if let Some(entry) = Entry::of_event(event) {
             self.record(entry);
         }
@@ -154,7 +168,7 @@ impl<M: Machine> Game for Recorder<M> {
 
 #[cfg(test)]
 mod tests {
-    use skidline_sync::{Certified, LoadReason, Seats};
+    use skidline_sync::{Certified, LoadReason};
 
     use super::*;
     use crate::scenario::Scenario;

@@ -1,15 +1,14 @@
 //! This peer's own controls, on their way into its stream.
 
 use super::chain::{Chain, ChainLink};
-use super::run::{Claim, MAX_RUN, MAX_SPANS, MIN_RUN, Run, Span};
+use super::mark::{Cell, Term};
+use super::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
 use super::stream::Stream;
-use crate::rulings::Height;
-use crate::rulings::lineup::Term;
 use crate::signing::{Notary, encode};
 use crate::{Frame, Life, Seat, SecretKey};
 
-/// A run goes back beyond what is unacknowledged while it has fewer spans than this, so that a
-/// backlog takes few signature checks.
+/// A run goes back beyond what is unacknowledged while it has one mark and no more spans than
+/// this, so that a backlog takes few signature checks.
 const CHEAP_SPANS: usize = 6;
 
 /// The controls between two frames. A tap that begins and ends before the next is signed, as it
@@ -37,17 +36,15 @@ impl Controls {
     }
 }
 
-/// Where new inputs stand in their stream.
+/// Where new cells stand in their stream.
 #[derive(Clone, Copy, Debug)]
 pub struct Place {
-    pub index: u16,
     pub term: Term,
-    pub news: Height,
     /// The oldest frame that some peer still lacks.
     pub unacknowledged: Frame,
 }
 
-/// Adds this peer's inputs to its stream: with a link while they stay the same, or else a new run.
+/// Adds this peer's cells to its stream: with a link while they stay the same, or else a new run.
 #[derive(Clone)]
 pub struct Signer {
     seat: Seat,
@@ -62,57 +59,59 @@ impl Signer {
         Signer { seat, secret: blake3::derive_key("skidline/1 chains", &material), chain: None }
     }
 
-    /// Adds `values`, at most [`MAX_RUN`] of them, to the end of `stream`.
+    /// Adds `cells`, at most [`MIN_RUN`] of them, to the end of `stream`.
     pub fn add(
         &mut self,
         stream: &mut Stream,
-        values: &[u64],
+        cells: &[Cell],
         place: Place,
         notary: &Notary,
         key: &SecretKey,
     ) {
-        let last = stream.held() + values.len() as i32;
-        let goes_on = stream.newest().is_some_and(|newest| {
-            (newest.run.body.term, newest.run.body.news) == (place.index, place.news)
-                && values.iter().all(|&value| Some(value) == newest.value(stream.held()))
-        });
+        let last = stream.held() + cells.len() as i32;
+        let goes_on = cells.iter().all(|cell| Some(cell) == stream.cell(stream.held()));
         if let Some(link) =
             self.chain.as_ref().filter(|_| goes_on).and_then(|chain| chain.link(last))
         {
-            stream.prolong(last, link, &place.term);
+            stream.prolong(last, link);
             return;
         }
         let secret: ChainLink =
-            blake3::keyed_hash(&self.secret, &encode(&(place.index, last))).into();
+            blake3::keyed_hash(&self.secret, &encode(&(place.term, last))).into();
         let anchor = self.chain.insert(Chain::new(self.seat, last, secret)).anchor();
-        let run = Run {
-            term: place.index,
-            news: place.news,
-            last,
-            spans: spans(stream, values, place),
-            anchor,
-        };
-        stream.extend(Claim { run: notary.sign(key, self.seat, run), same: None }, &place.term);
+        let mut run = Run { term: place.term, last, spans: Vec::new(), marks: Vec::new(), anchor };
+        let older = (0..).map_while(|back| stream.cell(stream.held() - back));
+        let needed = place.unacknowledged.min(last - (MIN_RUN - 1));
+        fill(&mut run, cells.iter().rev().chain(older), needed);
+        stream.extend(Claim { run: notary.sign(key, self.seat, run), same: None });
     }
 }
 
-/// `values`, and what came before them in `stream`, newest first.
-fn spans(stream: &Stream, values: &[u64], place: Place) -> Vec<Span> {
-    let last = stream.held() + values.len() as i32;
-    let older = (0..).map_while(|back| stream.value(stream.held() - back));
-    let newest_first = values.iter().rev().copied().chain(older);
-    let needed = place.unacknowledged.min(stream.held() + 1).min(last - (MIN_RUN - 1));
-    let mut spans: Vec<Span> = Vec::new();
-    for (frame, value) in (0..MAX_RUN).map(|back| last - back).zip(newest_first) {
-        let wanted = spans.len() < if frame >= needed { MAX_SPANS } else { CHEAP_SPANS };
-        match spans.last_mut() {
-            _ if frame < place.term.from => break,
-            Some(span) if span.value == value => span.frames += 1,
-            _ if wanted => spans.push(Span { value, frames: 1 }),
-            _ => break,
+/// Fills `run` with cells, newest first: back to `needed` if there is room, and further if it is cheap.
+fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame) {
+    let last = run.last;
+    for (frame, cell) in (0..MAX_RUN).map(|back| last - back).zip(cells) {
+        let (spans, marks) =
+            (count_with(&run.spans, &cell.value), count_with(&run.marks, &cell.mark));
+        let free = (spans, marks) == (run.spans.len(), run.marks.len());
+        let cheap = spans <= CHEAP_SPANS && marks == run.marks.len();
+        if !Run::has_room_for(spans, marks) || !(frame >= needed || free || cheap) {
+            return;
         }
+        append(&mut run.spans, cell.value);
+        append(&mut run.marks, cell.mark);
     }
-    spans
+}
+
+fn count_with<T: PartialEq>(spans: &[Span<T>], value: &T) -> usize {
+    spans.len() + usize::from(spans.last().is_none_or(|span| span.value != *value))
+}
+
+fn append<T: PartialEq>(spans: &mut Vec<Span<T>>, value: T) {
+    match spans.last_mut() {
+        Some(span) if span.value == value => span.frames += 1,
+        _ => spans.push(Span { value, frames: 1 }),
+    }
 }
 
 #[cfg(test)]

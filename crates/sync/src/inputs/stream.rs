@@ -1,12 +1,12 @@
-//! One seat's stream: the values held so far, and the signed originals that prove them.
+//! One term's stream: the cells held so far, and the signed originals that prove them.
 
 use std::collections::VecDeque;
 
 use super::FIRST_FRAME;
 use super::chain::ChainLink;
+use super::mark::Cell;
 use super::run::{Claim, MIN_RUN};
-use crate::rulings::lineup::{Lineup, Term};
-use crate::{Frame, Seat};
+use crate::Frame;
 
 /// What a claim means for a stream, if its signature turns out to be good.
 #[derive(Debug)]
@@ -14,67 +14,73 @@ pub enum Fit<'a> {
     /// It adds nothing, is too short, or comes after a gap.
     Useless,
     Extends,
-    /// It gives another value to a frame that this earlier claim covers.
+    /// It gives another cell to a frame that this earlier claim covers.
     Contradicts(&'a Claim),
 }
 
 #[derive(Debug)]
 pub struct Stream {
-    /// The frame of `values[0]`.
+    /// The frame of `cells[0]`.
     first: Frame,
-    /// Zero for frames between two terms.
-    values: VecDeque<u64>,
+    /// `None` for frames that were skipped, because nobody needs them.
+    cells: VecDeque<Option<Cell>>,
     /// In the order they extended the stream.
     claims: VecDeque<Claim>,
 }
 
-impl Default for Stream {
-    fn default() -> Stream {
-        Stream { first: FIRST_FRAME, values: VecDeque::new(), claims: VecDeque::new() }
+impl From<Frame> for Stream {
+    fn from(first: Frame) -> Stream {
+        Stream { first, cells: VecDeque::new(), claims: VecDeque::new() }
     }
 }
 
 impl Stream {
+    /// Earlier than any cell.
+    pub const NOTHING: Frame = Frame(FIRST_FRAME.0 - MIN_RUN - 1);
+
+    /// The last frame up to which nothing that is needed is missing.
     pub fn held(&self) -> Frame {
-        self.first + (self.values.len() as i32 - 1)
+        self.first + (self.cells.len() as i32 - 1)
     }
 
-    pub fn value(&self, frame: Frame) -> Option<u64> {
-        self.values.get(usize::try_from(frame - self.first).ok()?).copied()
+    /// The newest frame that is known to have been signed.
+    pub fn signed(&self) -> Frame {
+        self.newest().map_or(Self::NOTHING, Claim::last)
     }
 
-    pub fn guess(&self, frame: Frame) -> u64 {
-        self.value(frame).or(self.values.back().copied()).unwrap_or(0)
+    pub fn cell(&self, frame: Frame) -> Option<&Cell> {
+        self.cells.get(usize::try_from(frame - self.first).ok()?)?.as_ref()
     }
 
-    pub fn fit(&self, claim: &Claim, term: &Term) -> Fit<'_> {
-        let (first, last) = (claim.first().max(term.from), claim.last().min(term.until - 1));
-        let overlap = (first.max(self.first).0..=last.min(self.held()).0).map(Frame);
-        for frame in overlap.filter(|&frame| self.value(frame) != claim.value(frame)) {
-            let differs = |earlier: &&Claim| {
-                earlier.term() == claim.term()
-                    && earlier.value(frame).is_some_and(|value| Some(value) != claim.value(frame))
-            };
-            if let Some(earlier) = self.claims.iter().rev().find(differs) {
+    pub fn newest_cell(&self) -> Option<&Cell> {
+        self.cell(self.signed())
+    }
+
+    pub fn fit(&self, claim: &Claim) -> Fit<'_> {
+        let differs =
+            |&(frame, cell): &(Frame, Cell)| self.cell(frame).is_some_and(|it| *it != cell);
+        for (frame, cell) in claim.cells().filter(differs) {
+            let other = |earlier: &&Claim| earlier.cell(frame).is_some_and(|it| it != cell);
+            if let Some(earlier) = self.claims.iter().rev().find(other) {
                 return Fit::Contradicts(earlier);
             }
         }
-        let long_enough = first == term.from || claim.last() - first >= MIN_RUN - 1;
-        let extends = long_enough && (first..=last).contains(&(self.held() + 1));
+        let (first, last) = (claim.first(), claim.last());
+        let extends = last - first >= MIN_RUN - 1 && (first..=last).contains(&(self.held() + 1));
         if extends { Fit::Extends } else { Fit::Useless }
     }
 
     /// Takes in a claim that [`fit`](Self::fit)s and holds.
-    pub fn extend(&mut self, claim: Claim, term: &Term) {
+    pub fn extend(&mut self, claim: Claim) {
         self.claims.pop_back_if(|newest| newest.run == claim.run);
         self.claims.push_back(claim);
-        self.follow_newest(term);
+        self.follow_newest();
     }
 
     /// Takes in a link, if it belongs to the newest claim's chain and adds to it.
-    pub fn prolong(&mut self, frame: Frame, link: ChainLink, term: &Term) -> bool {
+    pub fn prolong(&mut self, frame: Frame, link: ChainLink) -> bool {
         let good = self.claims.back_mut().is_some_and(|newest| newest.prolong(frame, link));
-        self.follow_newest(term);
+        self.follow_newest();
         good
     }
 
@@ -82,38 +88,35 @@ impl Stream {
         self.claims.back()
     }
 
-    fn follow_newest(&mut self, term: &Term) {
+    fn follow_newest(&mut self) {
         let Some(newest) = self.claims.back() else { return };
-        let frames = ((self.held() + 1).0..term.until.0).map(Frame);
-        self.values.extend(frames.map_while(|frame| newest.value(frame)));
+        let frames = ((self.held() + 1).0..=newest.last().0).map(Frame);
+        self.cells.extend(frames.map(|frame| newest.cell(frame)));
     }
 
-    /// The claim that takes a peer who holds everything before `frame` the furthest.
-    pub fn claim_for(&self, frame: Frame, lineup: &Lineup) -> Option<&Claim> {
-        let useful = |claim: &&Claim| {
-            let term = lineup.terms(claim.seat()).get(claim.term());
-            term.is_some_and(|term| (term.from..term.until).contains(&frame))
-                && (claim.first()..=claim.last()).contains(&frame)
-        };
-        if frame <= self.held() { self.claims.iter().rev().find(useful) } else { None }
+    /// The claim that takes a peer who holds everything before `frame` the furthest. If that frame
+    /// was skipped, it is the first one after the gap.
+    pub fn claim_for(&self, frame: Frame) -> Option<&Claim> {
+        let reaching = self.claims.iter().rev().take_while(|claim| claim.last() >= frame);
+        reaching.clone().find(|claim| claim.first() <= frame).or_else(|| reaching.last())
     }
 
-    /// Drops what a ruling has cut off.
-    pub fn cut(&mut self, until: Frame) {
-        self.values.truncate((until - self.first).max(0) as usize);
+    /// The fewest claims that cover what there is from `frame` on.
+    pub fn claims_from(&self, frame: Frame) -> impl Iterator<Item = &Claim> {
+        std::iter::successors(self.claim_for(frame), |claim| self.claim_for(claim.last() + 1))
     }
 
-    /// Steps over frames in which the seat had no term, if a new one has begun.
-    pub fn skip_absence(&mut self, seat: Seat, lineup: &Lineup) {
-        if let Some(next) = lineup.next_counted(seat, self.held() + 1) {
-            self.values.resize((next - self.first) as usize, 0);
+    /// No longer waits for the frames before `frame`.
+    pub fn skip_to(&mut self, frame: Frame) {
+        if frame > self.held() + 1 {
+            self.cells.resize((frame - self.first) as usize, None);
         }
     }
 
     /// Forgets every frame before `frame`, and no longer waits for those it lacked.
     pub fn forget_before(&mut self, frame: Frame) {
         if frame > self.first {
-            self.values.drain(..((frame - self.first) as usize).min(self.values.len()));
+            self.cells.drain(..((frame - self.first) as usize).min(self.cells.len()));
             self.first = frame;
         }
         // The newest claim stays: its chain may yet go on.
@@ -121,10 +124,5 @@ impl Stream {
         {
             self.claims.pop_front();
         }
-    }
-
-    /// The oldest frame that it still has.
-    pub fn oldest(&self) -> Frame {
-        self.first
     }
 }

@@ -12,20 +12,23 @@ use serde::{Deserialize, Serialize};
 use super::Link;
 use super::packet::{Packet, Part};
 use crate::checkpoints::CheckpointVote;
+use crate::inputs::mark::Term;
 use crate::inputs::proof::Proof;
 use crate::pacing::FRAME;
-use crate::rejoin::knock::{Farewell, Knock};
+use crate::rejoin::knock::Knock;
 use crate::rulings::Height;
 use crate::rulings::log::Vote;
-use crate::rulings::seals::Stance;
+use crate::rulings::seals::{Complaint, Seal};
 use crate::signing::{Certificate, Signed, encode};
 use crate::{Bytes, Frame, PerSeat, Seat, Seats, Signature, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     Knock(Signed<Knock>),
-    Farewell(Signed<Farewell>),
-    Stance(Signed<Stance>),
+    Complaint(Signed<Complaint>),
+    /// A quorum's complaints.
+    Condemnation(Certificate<Complaint>),
+    Seal(Signed<Seal>),
     Vote(Signed<Vote>),
     Polka(Certificate<Vote>),
     Checkpoint(Signed<CheckpointVote>),
@@ -46,8 +49,9 @@ impl Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
     Knock,
-    Farewell,
-    Stance { height: Height, late: bool },
+    Complaint(Seat),
+    Condemnation(Seat, Term),
+    Seal(Seat, Term),
     Prevote(Height),
     Precommit(Height),
     GiveUp(Height),
@@ -62,10 +66,14 @@ impl Topic {
     pub fn height(self) -> Option<Height> {
         use Topic::*;
         match self {
-            Stance { height, .. } | Prevote(height) | Precommit(height) => Some(height),
-            GiveUp(height) | Polka(height) => Some(height),
+            Prevote(height) | Precommit(height) | GiveUp(height) | Polka(height) => Some(height),
             _ => None,
         }
+    }
+
+    /// Whether someone is frozen, or soon will be, until it arrives.
+    fn is_pressing(self) -> bool {
+        !matches!(self, Topic::Checkpoint { .. } | Topic::Condemnation(..) | Topic::Proof)
     }
 }
 
@@ -73,8 +81,6 @@ impl Topic {
 const REPLACE: Duration = Duration::from_millis(80);
 /// A message that has only just gone to a seat's last life goes to its next as an ordinary resend.
 const RESTART: Duration = Duration::from_millis(100);
-/// A knock says that its seat is here now, so one that has been held up this long is not passed on.
-const KNOCK_KEEPS: Duration = Duration::from_secs(1);
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
 
@@ -139,15 +145,9 @@ impl Board {
             _ => None,
         };
         let (mut lacking, mut deliveries) = (Seats::NONE, PerSeat::<Delivery>::default());
-        // A knock takes over the wait of the one before, or fast knocks would never be passed on.
-        let replaced = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
-        let replaced = replaced.filter(|_| topic == Topic::Knock);
         for link in links {
             let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
-            let waiting = replaced.filter(|old| old.lacking.contains(link.seat));
-            let waiting = waiting.map(|old| old.deliveries[link.seat]).filter(|it| it.sends == 0);
-            let since = waiting.map_or(now, |delivery| delivery.since);
-            deliveries[link.seat] = Delivery { receipt, sends: 0, since };
+            deliveries[link.seat] = Delivery { receipt, sends: 0, since: now };
             if !receipts.early.contains(&receipt) {
                 lacking.insert(link.seat);
             }
@@ -250,22 +250,20 @@ impl Board {
 
 impl Post {
     fn is_due(&self, link: &Link, repeats: u32, now: Time) -> bool {
-        let outdated = self.topic == Topic::Knock && !self.own && now - self.posted > KNOCK_KEEPS;
-        if !self.lacking.contains(link.seat) || outdated {
+        if !self.lacking.contains(link.seat) {
             return false;
         }
         let Delivery { sends, since, .. } = self.deliveries[link.seat];
-        // Someone is frozen, or soon will be, until these arrive: one loss shouldn't cost a round trip.
-        let pressing = self.topic.height().is_some() || self.topic == Topic::Endorsement;
         let answer_due = link.answer_due();
         let first_hand =
             self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
         let wait = match sends {
             0 if first_hand => Duration::ZERO,
             0 => answer_due + 3 * FRAME,
-            sends if sends <= repeats && first_hand && pressing => FRAME * 3 / 4,
+            // One loss shouldn't cost a round trip.
+            sends if sends <= repeats && first_hand && self.topic.is_pressing() => FRAME * 3 / 4,
             // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.
-            ..12 if self.own && matches!(self.topic, Topic::Stance { .. }) => answer_due / 2,
+            ..12 if self.own && matches!(self.topic, Topic::Seal(..)) => answer_due / 2,
             sends => answer_due * (1 + sends.min(12) / 4),
         };
         now - since >= wait

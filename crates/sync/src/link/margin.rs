@@ -17,6 +17,8 @@ const NEEDS_DOUBLE: (f32, f32) = (2e-5, 1e-5);
 /// What the receiver asks the sender to spend on a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Care {
+    /// The receiver's queue is full: send in every other beat only.
+    Sparse,
     /// There is time to spare: signatures and reports needn't be in every datagram.
     Light,
     #[default]

@@ -1,5 +1,6 @@
 //! Links: what this peer knows of the path to one other, and of the process at its far end.
 
+pub mod downlink;
 pub mod gossip;
 pub mod margin;
 pub mod packet;
@@ -10,6 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::inputs::mark::Term;
 use crate::pacing::{FRAME, Least};
 use crate::rejoin::snapshot::{PieceId, Snapshot};
 use crate::rulings::Height;
@@ -111,9 +113,9 @@ pub struct Owed {
     /// Its digest of the inputs, until this peer has settled that far.
     pub digest: Option<(Frame, Bytes<8>)>,
     /// The last frame at which the digests matched.
-    pub agreed: Frame,
+    pub agreed: Option<Frame>,
     /// They differ: the stream and frame whose signed original goes next.
-    pub audit: Option<(Seat, Frame)>,
+    pub audit: Option<(Seat, Term, Frame)>,
 }
 
 fn stamp_of(time: Time) -> u32 {

@@ -6,6 +6,7 @@ use super::gossip::Message;
 use super::margin::Care;
 use crate::checkpoints::CheckpointCertificate;
 use crate::inputs::chain::ChainLink;
+use crate::inputs::mark::{Term, Terms};
 use crate::inputs::run::Claim;
 use crate::rejoin::snapshot::PieceId;
 use crate::rulings::Height;
@@ -34,7 +35,8 @@ pub struct Header {
 pub enum Part {
     Report(Report),
     Inputs(Claim),
-    /// A link of the chain of the seat's newest run: its input is still the same at that frame.
+    /// A link of the chain of the seat's newest run, in the term that the receiver follows: its
+    /// cell is still the same at that frame.
     Same(Seat, Frame, ChainLink),
     /// The sender's digest of all inputs up to a frame.
     Digest(Frame, Bytes<8>),
@@ -72,7 +74,7 @@ pub struct Report {
     pub need: Need,
     /// What it asks the receiver to spend on this link.
     pub care: Care,
-    /// The seats that it complains of, or is keeping out for a penalty.
+    /// The seats whose streams it is stalled for.
     pub late: Seats,
     pub relays: Relays,
     /// The seats whose links from the receiver fit no run that it holds.
@@ -80,6 +82,20 @@ pub struct Report {
     /// The members whose admitted process the sender hears directly.
     pub heard: Seats,
     pub held: Held,
+    /// The term of each seat that `held` is about, where that is not the first.
+    pub terms: Terms,
+}
+
+impl Report {
+    /// The term of `seat` that the sender follows.
+    pub fn term(&self, seat: Seat) -> Term {
+        self.terms.0[seat].unwrap_or(0)
+    }
+
+    /// How much of this stream the sender holds, if it follows it.
+    pub fn holds(&self, seat: Seat, term: Term) -> Option<Frame> {
+        (self.term(seat) == term).then(|| self.held.of(seat))
+    }
 }
 
 /// The seats whose inputs the receiver is asked to pass on.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::packet::Relays;
 use super::{Link, Links};
+use crate::inputs::mark::Term;
 use crate::screen::TOLERANCE;
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
@@ -11,8 +12,10 @@ use crate::{Frame, PerSeat, Seat, Seats, Time};
 const QUIET: Duration = Duration::from_millis(70);
 /// A stream that has grown this recently is flowing.
 const FLOWING: Duration = Duration::from_millis(500);
-/// Once the chosen relays have let a stream run late, everyone is asked for this long.
-const WIDE: Duration = Duration::from_secs(2);
+/// A link that has been quiet for this long may start again from any frame.
+const FORGOTTEN: Duration = Duration::from_secs(2);
+/// A stream that ran late here while others had it is relayed for this long, however its link does.
+const STANDING: Duration = Duration::from_secs(10);
 const RELAYS: usize = 2;
 /// Inputs that usually come this early, in microseconds, outlast nearly any outage of their link.
 const ROOMY: i64 = 65_000;
@@ -33,13 +36,25 @@ struct Route {
     progressed: Option<Time>,
     /// The newest frame that came straight from the seat, and when.
     direct: Option<(Frame, Time)>,
-    wide_until: Time,
+    standing_until: Time,
     /// How late its inputs usually come straight from it, in microseconds after they are needed.
     direct_wait: Option<i64>,
     /// The same through each other peer, if that peer passed them on.
     relayed_wait: PerSeat<Option<i64>>,
     /// The peer chosen to pass them on all the time.
     standby: Option<Seat>,
+}
+
+/// What this peer lacks.
+pub struct Wants {
+    /// The streams of which it needs more.
+    pub awaited: Seats,
+    /// Those that are overdue.
+    pub urgent: Seats,
+    /// The term that it follows of each seat, and how much of that it holds.
+    pub held: PerSeat<(Term, Frame)>,
+    /// The copies of streams that its downlink has room for, beyond one of each.
+    pub extras: usize,
 }
 
 #[derive(Debug, Default)]
@@ -58,8 +73,9 @@ impl Routes {
 
     /// Notes that `seat` itself sent its input for `frame`. Says whether that is its newest yet.
     pub fn came_direct(&mut self, seat: Seat, frame: Frame, now: Time) -> bool {
-        let newest =
-            self.seats[seat].direct.is_none_or(|(newest, at)| frame > newest || now - at > WIDE);
+        let newest = self.seats[seat]
+            .direct
+            .is_none_or(|(newest, at)| frame > newest || now - at > FORGOTTEN);
         if newest {
             self.seats[seat].direct = Some((frame, now));
         }
@@ -79,49 +95,52 @@ impl Routes {
         Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < FLOWING))
     }
 
-    /// Whether inputs are coming, but none of them straight from its seat.
-    pub fn all_relayed(&self, now: Time) -> bool {
-        let direct = |seat| self.seats[seat].direct.is_some_and(|(_, at)| now - at < FLOWING);
-        !self.flowing(now).is_empty() && !Seats::ALL.iter().any(direct)
-    }
-
-    /// For each peer, the streams to ask it to pass on. Of the `awaited` ones, `urgent` are overdue.
+    /// For each peer, the streams to ask it to pass on.
     ///
-    /// A seat can keep its link looking busy and send nothing new. So those that are `stuck` are
-    /// asked for however well their own link seems to be doing.
-    pub fn requests(
-        &mut self,
-        awaited: Seats,
-        urgent: Seats,
-        stuck: Seats,
-        links: &Links,
-        now: Time,
-    ) -> PerSeat<Relays> {
+    /// A stream that isn't coming gets one relay in any case. All other copies are extras, and go to
+    /// what is missing before what is only at risk.
+    pub fn requests(&mut self, wants: &Wants, links: &Links, now: Time) -> PerSeat<Relays> {
+        let sound = |link: &Link| !link.is_suspect(now);
+        let heard = links.seats(|link| link.silence(now) < 2 * QUIET && sound(link));
         let mut requests = PerSeat::<Relays>::default();
-        for seat in awaited {
-            let route = &mut self.seats[seat];
-            let sound = |link: &Link| !link.is_suspect(now);
-            let heard = links
-                .seats(|link| link.seat != seat && link.silence(now) < 2 * QUIET && sound(link));
-            route.choose_standby(heard);
-            if let Some(relay) = route.standby {
-                let Relays { needed, standby } = &mut requests[relay];
-                if route.is_detoured() { needed } else { standby }.insert(seat);
-            }
-            let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
-            if direct && !stuck.contains(seat) && links.get(seat).is_some_and(sound) {
-                continue;
-            }
-            if urgent.contains(seat) {
-                route.wide_until = now + WIDE;
-            }
-            let heard = links.iter().filter(|link| heard.contains(link.seat));
+        // Each with its rank, and whether it is needed.
+        let mut extras: Vec<(usize, Seat, Seat, bool)> = Vec::new();
+        for seat in wants.awaited {
+            let (route, (term, held)) = (&mut self.seats[seat], wants.held[seat]);
             // What a peer reports holding is what this one would hold, had that peer passed it on.
-            let mut relays: Vec<_> =
-                heard.filter_map(|link| Some((link.report()?.held.of(seat), link.seat))).collect();
+            let holds = |relay| {
+                let its = links.get(relay)?.report().filter(|its| its.term(seat) >= term)?;
+                Some((its.holds(seat, term).unwrap_or(Frame::NEVER), relay))
+            };
+            let mut relays: Vec<_> = heard.without(seat).iter().filter_map(holds).collect();
             relays.sort_unstable_by(|a, b| b.cmp(a));
-            let count = if now < route.wide_until { relays.len() } else { RELAYS };
-            relays.iter().take(count).for_each(|&(_, relay)| requests[relay].needed.insert(seat));
+            let ahead = relays.partition_point(|&(holds, _)| holds > held);
+            // A seat can keep its link looking busy and send nothing new.
+            let starved = wants.urgent.contains(seat) && ahead > 0;
+            if starved {
+                route.standing_until = now + STANDING;
+            }
+            let standing = now < route.standing_until;
+            route.choose_standby(heard.without(seat), standing);
+            let needed = standing || route.is_detoured();
+            extras.extend(route.standby.map(|relay| (RELAYS, seat, relay, needed)));
+            let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
+            let count = match () {
+                () if starved => ahead.max(RELAYS),
+                () if direct && links.get(seat).is_some_and(sound) => 0,
+                () => RELAYS,
+            };
+            for (rank, &(_, relay)) in relays.iter().take(count).enumerate() {
+                match rank {
+                    0 => requests[relay].needed.insert(seat),
+                    _ => extras.push((rank, seat, relay, true)),
+                }
+            }
+        }
+        extras.sort_by_key(|&(rank, ..)| rank);
+        for &(_, seat, relay, needed) in extras.iter().take(wants.extras) {
+            let requests = &mut requests[relay];
+            if needed { &mut requests.needed } else { &mut requests.standby }.insert(seat);
         }
         requests
     }
@@ -136,10 +155,10 @@ impl Route {
 
     /// A second datagram is lost in the same outage as the first. A link with little margin needs
     /// a second path, and needs it before the outage begins.
-    fn choose_standby(&mut self, heard: Seats) {
+    fn choose_standby(&mut self, heard: Seats, standing: bool) {
         let loyalty = |kept: bool| if kept { LOYALTY } else { 0 };
-        let tight =
-            self.direct_wait.is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
+        let tight = standing
+            || self.direct_wait.is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
         let wait = |relay: Seat| {
             Some((self.relayed_wait[relay]? - loyalty(self.standby == Some(relay)), relay))
         };

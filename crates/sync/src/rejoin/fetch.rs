@@ -26,8 +26,6 @@ struct Request {
 #[derive(Debug)]
 pub struct Fetch {
     pub checkpoint: Checkpoint,
-    /// The hash of the top piece.
-    top: Hash,
     levels: Vec<Vec<u8>>,
     /// Pieces whose hashes are known, and are still to come.
     missing: BTreeMap<PieceId, Option<Request>>,
@@ -43,15 +41,13 @@ pub struct Fetch {
 
 impl Fetch {
     pub fn new(checkpoint: Checkpoint, now: Time) -> Fetch {
-        let mut levels =
-            vec![vec![0; checkpoint.outline.map_or(0, |outline| outline.bytes as usize)]];
+        let mut levels = vec![vec![0; checkpoint.outline.bytes as usize]];
         while let Some(level) = levels.last().filter(|level| level.len() > PIECE) {
             levels.push(vec![0; level.len().div_ceil(PIECE) * HASH]);
         }
         let top = PieceId { level: (levels.len() - 1) as u8, index: 0 };
         Fetch {
             checkpoint,
-            top: checkpoint.outline.map_or(checkpoint.state, |outline| outline.top),
             levels,
             missing: [(top, None)].into(),
             unasked: [top].into(),
@@ -73,10 +69,12 @@ impl Fetch {
             && (now - self.began < WIDELY_SERVED || 2 * idle.len() <= in_touch.len())
     }
 
-    /// Which pieces to ask of whom now, among `servers`. Those that deliver best get the first pick.
+    /// Which pieces to ask of whom now, among `servers`. Those that deliver best get the
+    /// first pick. None has more than `most` on their way.
     pub fn asks(
         &mut self,
         servers: Seats,
+        most: usize,
         round_trip: impl Fn(Seat) -> Duration,
         now: Time,
     ) -> Vec<(Seat, Vec<PieceId>)> {
@@ -87,7 +85,8 @@ impl Fetch {
         self.unasked.retain(|id| self.missing.contains_key(id));
         let mut asks = Vec::new();
         for seat in order {
-            let room = self.windows[seat].saturating_sub(waiting[seat]).min(self.unasked.len());
+            let room = self.windows[seat].min(most).saturating_sub(waiting[seat]);
+            let room = room.min(self.unasked.len());
             let pieces: Vec<_> = self.unasked.drain(..room).collect();
             let patience =
                 round_trip(seat).min(LONGEST_ROUND_TRIP) * 3 / 2 + Duration::from_millis(100);
@@ -130,15 +129,12 @@ impl Fetch {
         }
         let (level, index) = (usize::from(id.level), id.index as usize);
         let above = self.levels.get(level + 1);
-        let expected = above.map_or(&self.top.0[..], |hashes| &hashes[index * HASH..][..HASH]);
-        if Hash::of(bytes).0 != expected {
-            self.windows[from] = 0;
-            return;
-        }
+        let top = &self.checkpoint.outline.top.0[..];
+        let expected = above.map_or(top, |hashes| &hashes[index * HASH..][..HASH]);
+        let genuine = Hash::of(bytes).0 == expected;
         match self.levels[level].chunks_mut(PIECE).nth(index) {
-            Some(place) if place.len() == bytes.len() => place.copy_from_slice(bytes),
-            // A state of one piece has no outline to give its size.
-            _ => self.levels[level] = bytes.to_vec(),
+            Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
+            _ => return self.windows[from] = 0,
         }
         self.missing.remove(&id);
         if let Some(level) = id.level.checked_sub(1) {

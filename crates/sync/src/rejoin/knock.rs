@@ -1,22 +1,21 @@
-//! Knocks and farewells: what a process that isn't racing says for itself.
+//! Knocks: how a process asks for a term of its own, and how soon the others grant it.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::signing::Signable;
-use crate::{Frame, Hash, Life, PerSeat, Seat};
+use crate::inputs::mark::Term;
+use crate::signing::{Signable, Signed};
+use crate::{Hash, Life, PerSeat, Seat, Time};
 
-/// "This life is here, and would like to race." Repeated before the start and while suspended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// "This life is here, and would like this term."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Knock {
     pub life: Life,
-    /// Counts up within a life, so that an old knock can't be passed off as a new one.
-    pub attempt: u32,
-    /// The term it asks for: the number that the seat has had.
-    pub term: u16,
+    /// The number of terms that the seat has had, so that an old knock is of no use later.
+    pub term: Term,
     /// The hash of its settings and starting state.
     pub setup: Hash,
-    /// Once it has caught up: the frame from which it offers inputs.
-    pub from: Option<Frame>,
 }
 
 impl Signable for Knock {
@@ -26,51 +25,55 @@ impl Signable for Knock {
     }
 }
 
-/// "I am leaving, and have signed every input before this frame."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Farewell {
-    pub frame: Frame,
-}
-
-impl Signable for Farewell {
-    const KIND: u8 = 6;
-}
-
-/// The latest knock of each seat's last few lives. Lives have no order, so the last to knock leads.
+/// Each seat's knocks for its next term.
 #[derive(Debug, Default)]
 pub struct Door {
-    knocks: PerSeat<Vec<Knock>>,
+    /// Of its first few lives to knock, oldest first.
+    knocks: PerSeat<Vec<Signed<Knock>>>,
+    /// When it may next be admitted. Every admission is an entry that all must keep and check.
+    opens: PerSeat<Time>,
 }
 
 impl Door {
-    const LIVES_KEPT: usize = 6;
+    /// With this many lives, voters can't be expected to have seen the same ones.
     const FICKLE: usize = 3;
+    /// A seat gets this many terms at once. Then it waits, twice as long each time, up to the longest.
+    const FREE_TERMS: u8 = 5;
+    const FIRST_WAIT: Duration = Duration::from_millis(500);
+    const LONGEST_WAIT: Duration = Duration::from_secs(16);
 
     pub fn is_news(&self, seat: Seat, knock: &Knock) -> bool {
-        self.knocks[seat].iter().all(|old| old.life != knock.life || old.attempt < knock.attempt)
+        !self.has_knocked(seat, knock.life) && !self.is_fickle(seat)
     }
 
-    pub fn record(&mut self, seat: Seat, knock: Knock) {
-        let knocks = &mut self.knocks[seat];
-        knocks.retain(|old| old.life != knock.life);
-        if knocks.len() == Self::LIVES_KEPT {
-            knocks.remove(0);
+    /// Takes in a checked knock for the seat's next term.
+    pub fn handle_knock(&mut self, knock: Signed<Knock>) {
+        self.knocks[knock.seat].push(knock);
+    }
+
+    /// The seat has been given `term`.
+    pub fn handle_admission(&mut self, seat: Seat, term: Term, now: Time) {
+        self.knocks[seat].clear();
+        if let Some(over) = term.checked_sub(Self::FREE_TERMS) {
+            self.opens[seat] =
+                now + (Self::FIRST_WAIT * (1 << over.min(8))).min(Self::LONGEST_WAIT);
         }
-        knocks.push(knock);
     }
 
-    pub fn latest(&self, seat: Seat) -> Option<&Knock> {
+    pub fn latest(&self, seat: Seat) -> Option<&Signed<Knock>> {
         self.knocks[seat].last()
     }
 
-    /// Whether the seat has asked for `term` with so many lives that voters can't be expected to
-    /// have seen the same one last. Any life will do for it then: a wrong one costs it one dropout.
-    pub fn is_fickle(&self, seat: Seat, term: usize) -> bool {
-        let lives = self.knocks[seat].iter().filter(|knock| usize::from(knock.term) == term);
-        lives.count() >= Self::FICKLE
+    pub fn is_open(&self, seat: Seat, now: Time) -> bool {
+        now >= self.opens[seat]
+    }
+
+    /// Whether any life will do for the seat at the start. A wrong one costs it one dropout.
+    pub fn is_fickle(&self, seat: Seat) -> bool {
+        self.knocks[seat].len() >= Self::FICKLE
     }
 
     pub fn has_knocked(&self, seat: Seat, life: Life) -> bool {
-        self.knocks[seat].iter().any(|knock| knock.life == life)
+        self.knocks[seat].iter().any(|knock| knock.body.life == life)
     }
 }

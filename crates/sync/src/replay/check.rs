@@ -2,12 +2,12 @@
 
 use super::footage::Footage;
 use super::{Conditions, Header, Replay};
-use crate::inputs::FIRST_FRAME;
+use crate::inputs::FrameInputs;
 use crate::result::final_ranking;
-use crate::rulings::Ruling;
+use crate::rulings::lineup::Lineup;
 use crate::rulings::log::Log;
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
-use crate::{Seat, Seats, Statement, Why};
+use crate::{Seat, Statement, Why};
 
 /// Why well-formed replays don't confirm a result. A `file` is an index into those given.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,7 +48,8 @@ pub struct Replayed<G> {
     /// Who dropped out or came back and why, in order of the first frame that it applies to.
     pub changes: Vec<(Frame, Seat, Change, Why)>,
     seats: usize,
-    footage: Footage,
+    /// From frame 0.
+    inputs: Vec<FrameInputs>,
 }
 
 impl<G: Game> Replayed<G> {
@@ -65,25 +66,26 @@ impl<G: Game> Replayed<G> {
         let statement = result.verify(roster)?;
         let (log, notary) = result.follow_log(roster)?;
         let conditions = conditions(files, &log)?;
-        let footage = Footage::merge(files, log.lineup().clone(), &notary)?;
-        let last = footage.reach(match statement.outcome {
+        let footage = Footage::merge(files, log.lineup(), &notary)?;
+        let last = match statement.outcome {
             Outcome::Finished { frame, .. } => Some(frame),
             Outcome::Void { .. } => None,
-        })?;
+        };
+        let inputs = footage.inputs(roster.seats(), conditions.roll_rules(), last)?;
         let game = make_game(&conditions.rules).ok_or(InvalidReplay::OtherGame)?;
-        let (changes, seats) = (changes(&log, roster.seats()), roster.seats().len());
-        let mut race = Replayed { game, statement, last, changes, seats, footage };
-        race.run(conditions.state)?;
+        let (last, seats) = (Frame(inputs.len() as i32 - 1), roster.seats().len());
+        let mut race = Replayed { game, statement, last, changes: changes(&log), seats, inputs };
+        race.run(conditions.state, log.lineup())?;
         Ok(race)
     }
 
     /// What to give [`Game::step`] for `frame`, from 0 to [`last`](Self::last).
     pub fn inputs(&self, frame: Frame) -> Vec<Option<G::Input>> {
-        let bits = self.footage.inputs(frame).0;
+        let bits = self.inputs.get(frame.0 as usize).copied().unwrap_or_default().0;
         bits[..self.seats].iter().map(|bits| bits.map(G::Input::from_bits)).collect()
     }
 
-    fn run(&mut self, start: Hash) -> Result<(), InvalidReplay> {
+    fn run(&mut self, start: Hash, lineup: &Lineup) -> Result<(), InvalidReplay> {
         let mut state = self.game.start();
         if self.hash(&state) != start {
             return Err(InvalidReplay::OtherGame);
@@ -104,7 +106,7 @@ impl<G: Game> Replayed<G> {
         let finished_at = |seat| self.game.finished_at(&state, seat);
         if self.hash(&state) != *hash {
             Err(other("state"))
-        } else if final_ranking(by_game, &self.footage.lineup, finished_at) != *ranking {
+        } else if final_ranking(by_game, lineup, finished_at) != *ranking {
             Err(other("ranking"))
         } else {
             Ok(())
@@ -128,28 +130,9 @@ fn conditions<'a>(files: &'a [Replay], log: &Log) -> Result<&'a Conditions, Inva
     Ok(&header.ok_or(InvalidReplay::Empty)?.conditions)
 }
 
-fn changes(log: &Log, seats: Seats) -> Vec<(Frame, Seat, Change, Why)> {
-    let (lineup, mut changes) = (log.lineup(), Vec::new());
-    for seat in seats {
-        let mut note =
-            |frame: Frame, change, why| changes.push((frame.max(Frame(0)), seat, change, why));
-        if lineup.terms(seat).first().is_none_or(|term| term.from > FIRST_FRAME) {
-            note(Frame(0), Change::Suspend, Why::NoShow);
-        }
-        for term in lineup.terms(seat) {
-            if term.from > FIRST_FRAME {
-                note(term.from, Change::Readmit, Why::Returned);
-            }
-            if term.cut {
-                note(term.until, Change::Suspend, Why::Late);
-            }
-        }
-    }
-    for ruling in (0..log.height()).filter_map(|height| log.ruling(height)) {
-        if let Ruling::Remove { seat, frame, why } = *ruling {
-            changes.push((frame.max(lineup.absent_from(seat)), seat, Change::Remove, why));
-        }
-    }
+fn changes(log: &Log) -> Vec<(Frame, Seat, Change, Why)> {
+    let decisions = (0..log.height()).flat_map(|height| log.decisions(height));
+    let mut changes: Vec<_> = decisions.map(|it| (it.frame, it.seat, it.change, it.why)).collect();
     changes.sort_by_key(|&(frame, ..)| frame);
     changes
 }

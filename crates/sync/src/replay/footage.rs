@@ -1,26 +1,47 @@
-//! The inputs that count, merged from the claims of any number of replay files.
+//! The cells of any number of replay files, merged, and the inputs that the roll makes of them.
 
 use std::collections::{BTreeMap, HashSet};
 
 use super::{InvalidReplay, Replay};
 use crate::inputs::FrameInputs;
+use crate::inputs::mark::{Cell, Term, Terms};
 use crate::inputs::run::Claim;
+use crate::roll::verdict::{Evidence, Fate, Known, fate};
+use crate::roll::{Roll, Rules};
 use crate::rulings::lineup::Lineup;
 use crate::signing::{Notary, encode};
 use crate::{Frame, PerSeat, Seat, Seats};
 
 #[derive(Debug)]
-pub struct Footage {
-    pub lineup: Lineup,
-    values: PerSeat<BTreeMap<Frame, u64>>,
-    /// The first frame for which a seat signed two values.
-    fork: Option<(Frame, Seat)>,
+pub struct Footage<'a> {
+    lineup: &'a Lineup,
+    /// `None` where a seat signed two cells.
+    cells: BTreeMap<(Seat, Term, Frame), Option<Cell>>,
 }
 
-impl Footage {
+impl Evidence for Footage<'_> {
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_> {
+        let cell = self.cells.get(&(seat, term, frame)).and_then(Option::as_ref);
+        self.lineup.known((seat, term), frame, None, cell)
+    }
+
+    fn resumed(&self, frame: Frame) -> Option<&Terms> {
+        self.lineup.resumed(frame)
+    }
+
+    fn own(&self) -> Option<(Seat, Term)> {
+        None
+    }
+}
+
+impl<'a> Footage<'a> {
     /// Checks every claim, needed or not, so that no change to a file goes unremarked.
-    pub fn merge(files: &[Replay], lineup: Lineup, notary: &Notary) -> Result<Self, InvalidReplay> {
-        let mut footage = Footage { lineup, values: PerSeat::default(), fork: None };
+    pub fn merge(
+        files: &[Replay],
+        lineup: &'a Lineup,
+        notary: &Notary,
+    ) -> Result<Self, InvalidReplay> {
+        let mut footage = Footage { lineup, cells: BTreeMap::new() };
         let (mut seen, mut forged) = (HashSet::new(), None);
         for (file, replay) in files.iter().enumerate() {
             for claim in replay.claims.iter().filter(|claim| seen.insert(encode(claim))) {
@@ -37,56 +58,76 @@ impl Footage {
         }
     }
 
-    /// The inputs of a frame that is not after [`reach`](Self::reach).
-    pub fn inputs(&self, frame: Frame) -> FrameInputs {
-        PerSeat::from_fn(|seat| self.values[seat].get(&frame).copied())
-    }
-
-    /// The last frame that can be run: `last` if the race has one, or else where its inputs end or fork.
-    pub fn reach(&self, last: Option<Frame>) -> Result<Frame, InvalidReplay> {
-        let holes = Seats::ALL.iter().filter_map(|seat| Some((self.first_hole(seat)?, seat)));
-        let Some((frame, seat)) = holes.chain(self.fork).min() else {
-            return Ok(last.unwrap_or(Frame::START));
-        };
-        let forked = self.fork == Some((frame, seat));
-        let resumes = self.values[seat].range(frame..).next().map(|(&resumes, _)| resumes - 1);
-        match (last, resumes.or(last)) {
-            (Some(last), _) if frame > last => Ok(last),
-            (Some(_), _) if forked => Err(InvalidReplay::Forked { seat, frame }),
-            (_, Some(through)) if !forked => Err(InvalidReplay::Missing { seat, frame, through }),
-            _ => Ok(frame - 1),
+    /// The inputs from frame 0 to `last` if the race has one, or else to where they end or fork.
+    pub fn inputs(
+        &self,
+        seats: Seats,
+        rules: Rules,
+        last: Option<Frame>,
+    ) -> Result<Vec<FrameInputs>, InvalidReplay> {
+        let (mut roll, mut inputs) = (Roll::new(seats, self.lineup.starters()), Vec::new());
+        while last.is_none_or(|last| roll.frame() < last) {
+            let frame = roll.frame() + 1;
+            if let Some(terms) = self.resumed(roll.frame()) {
+                roll.resume(terms, &mut Vec::new());
+            }
+            if roll.is_halted() {
+                break;
+            }
+            let mut cells = PerSeat::default();
+            for seat in roll.active() {
+                cells[seat] = match fate(&roll, seat, self) {
+                    Fate::Counts(cell) => Some(*cell),
+                    // The last verdicts may be signed after the result, whose hash then shows what they were.
+                    Fate::Unconfirmed(cell, _) if last.is_some() => Some(*cell),
+                    Fate::Dropped => None,
+                    Fate::Unconfirmed(..) => return Ok(inputs),
+                    Fate::Awaited(_) => {
+                        return self.hole(&roll, seat, frame, last).map_or(Ok(inputs), Err);
+                    }
+                };
+            }
+            roll.step(&cells, rules, &mut Vec::new());
+            inputs.extend((frame.0 >= 0).then(|| roll.inputs()));
         }
+        Ok(inputs)
     }
 
     fn add(&mut self, claim: &Claim) {
-        for (frame, value) in self.counted(claim) {
-            if *self.values[claim.seat()].entry(frame).or_insert(value) != value {
-                self.fork = self.fork.into_iter().chain([(frame, claim.seat())]).min();
+        for (frame, cell) in claim.cells() {
+            let kept = self.cells.entry((claim.seat(), claim.term(), frame)).or_insert(Some(cell));
+            *kept = kept.filter(|kept| *kept == cell);
+        }
+    }
+
+    /// What is wrong with a replay that lacks the input of `seat`, unless it is where a void race stops.
+    fn hole(
+        &self,
+        roll: &Roll,
+        seat: Seat,
+        frame: Frame,
+        last: Option<Frame>,
+    ) -> Option<InvalidReplay> {
+        let term = roll.term(seat)?;
+        let next = self.cells.range((seat, term, frame)..=(seat, term, Frame::NEVER)).next();
+        match next.map(|(&(.., at), _)| at) {
+            Some(at) if at == frame => last.map(|_| InvalidReplay::Forked { seat, frame }),
+            resumes => {
+                let through = resumes.map(|at| at - 1).or(last)?;
+                Some(InvalidReplay::Missing { seat, frame, through })
             }
         }
     }
 
-    /// What `claim` says of the race's frames within its own term.
-    fn counted(&self, claim: &Claim) -> Vec<(Frame, u64)> {
-        let term = self.lineup.terms(claim.seat()).get(claim.term());
-        let Some(term) = term.filter(|_| claim.is_well_formed()) else { return Vec::new() };
-        let frames = claim.first().max(term.from).0.max(0)..=claim.last().min(term.until - 1).0;
-        frames.map(Frame).filter_map(|frame| Some((frame, claim.value(frame)?))).collect()
-    }
-
-    /// The first frame in which the seat's input counts, and is not here.
-    fn first_hole(&self, seat: Seat) -> Option<Frame> {
-        let next = |from| self.lineup.next_counted(seat, from);
-        let mut counted = std::iter::successors(next(Frame(0)), |&frame| next(frame + 1));
-        counted.find(|frame| !self.values[seat].contains_key(frame))
-    }
-
     /// One signature covers many frames. The good claims say which of them was changed, if they can.
     fn blame(&self, file: usize, claim: &Claim) -> InvalidReplay {
-        let (seat, said) = (claim.seat(), self.counted(claim));
-        let known = |frame| self.values[seat].get(frame);
-        let changed = said.iter().find(|(frame, value)| known(frame).is_some_and(|it| it != value));
-        let unproved = || said.iter().find(|(frame, _)| known(frame).is_none());
+        let seat = claim.seat();
+        let mut said: Vec<_> = claim.cells().take_while(|_| claim.is_well_formed()).collect();
+        said.reverse();
+        let known = |frame| self.cells.get(&(seat, claim.term(), frame));
+        let changed =
+            said.iter().find(|&&(frame, cell)| known(frame).is_some_and(|it| *it != Some(cell)));
+        let unproved = || said.iter().find(|&&(frame, _)| known(frame).is_none());
         let frame = changed.or_else(unproved).map_or(claim.first(), |&(frame, _)| frame);
         InvalidReplay::Forged { file, seat, frame, through: claim.last() }
     }

@@ -10,6 +10,7 @@ pub(crate) mod tape;
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::run::Claim;
+use crate::roll::Rules;
 use crate::rulings::Ruling;
 use crate::rulings::log::Log;
 use crate::signing::encode;
@@ -40,6 +41,10 @@ impl Conditions {
             rules,
             state,
         }
+    }
+
+    pub fn roll_rules(&self) -> Rules {
+        Rules::new(self.checkpoint_interval, self.rejoin_window_ms)
     }
 
     pub fn hash(&self) -> Hash {

@@ -1,11 +1,13 @@
 //! Writes a replay from the claims that the streams keep anyway, and so stores none itself.
 
+use std::collections::BTreeMap;
+
 use super::{Conditions, Header, Line};
 use crate::inputs::Streams;
+use crate::inputs::mark::Term;
 use crate::inputs::stream::Stream;
-use crate::rulings::lineup::Lineup;
 use crate::rulings::log::Log;
-use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat};
+use crate::{FRAMES_PER_SECOND, Frame, Seat};
 
 /// Frames between two writes. Streams keep their claims many times as long.
 const STRIDE: i32 = 2 * FRAMES_PER_SECOND;
@@ -15,13 +17,13 @@ pub struct Tape {
     conditions: Conditions,
     /// The settled frame at the last write. `None` before the header.
     wound: Option<Frame>,
-    /// The term of each seat's last claim on the tape, and the frame after that claim.
-    marks: PerSeat<(usize, Frame)>,
+    /// For each stream, the frame after its last claim on the tape.
+    written: BTreeMap<(Seat, Term), Frame>,
 }
 
 impl Tape {
     pub fn new(conditions: Conditions) -> Tape {
-        Tape { conditions, wound: None, marks: PerSeat::default() }
+        Tape { conditions, wound: None, written: BTreeMap::new() }
     }
 
     /// The lines that take the file up to `settled`, if it is time. [`Frame::NEVER`] ends the tape.
@@ -37,33 +39,18 @@ impl Tape {
             write(&Line::Race(header), &mut out);
         }
         self.wound = Some(settled);
-        for (seat, stream) in streams.0.iter() {
-            self.cover(seat, stream, settled, log.lineup(), &mut out);
-        }
-        out
-    }
-
-    /// Runs overlap, so taking the one that reaches furthest each time leaves most of them out.
-    fn cover(
-        &mut self,
-        seat: Seat,
-        stream: &Stream,
-        to: Frame,
-        lineup: &Lineup,
-        out: &mut Vec<u8>,
-    ) {
-        let (marked_term, marked) = self.marks[seat];
-        for (index, term) in lineup.terms(seat).iter().enumerate().skip(marked_term) {
-            let unwritten = if index == marked_term { marked } else { Frame(0) };
-            let mut next = unwritten.max(term.from).max(stream.oldest());
-            while next <= to.min(term.until - 1)
-                && let Some(claim) = stream.claim_for(next, lineup)
-            {
-                next = claim.last() + 1;
-                self.marks[seat] = (index, next);
-                write(&Line::Claim(claim.clone()), out);
+        // Runs overlap, so taking the one that reaches furthest each time leaves most of them out.
+        for (seat, term, stream) in streams.iter() {
+            let next = self.written.entry((seat, term)).or_insert(Stream::NOTHING);
+            for claim in stream.claims_from(*next) {
+                if *next > settled {
+                    break;
+                }
+                *next = claim.last() + 1;
+                write(&Line::Claim(claim.clone()), &mut out);
             }
         }
+        out
     }
 }
 

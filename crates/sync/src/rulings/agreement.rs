@@ -84,20 +84,6 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.voters.iter().nth(turn.checked_rem(self.voters.len())?)
     }
 
-    /// Everyone known to have cast any ballot.
-    pub fn participants(&self) -> Seats {
-        self.prevotes.present() | self.precommits.present() | self.given_up.present()
-    }
-
-    /// The seats whose latest prevote is for `value`.
-    pub fn backers(&self, value: &V) -> Seats {
-        self.voters.filter(|seat| self.prevotes[seat].as_ref().is_some_and(|vote| vote.1 == *value))
-    }
-
-    pub fn has_prevoted(&self) -> bool {
-        self.prevotes[self.me].is_some()
-    }
-
     /// Whether this round's prevotes are so split that those still to come from `hoped_for` can't
     /// make a polka.
     pub fn is_split(&self, hoped_for: Seats) -> bool {

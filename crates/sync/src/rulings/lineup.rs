@@ -1,36 +1,39 @@
-//! The lineup: whose inputs count in which frames, and who is still a member.
+//! The lineup: what the log adds up to. It says who votes, and which life signs each stream.
 
-use super::{Cuts, Height, Ruling, quorum};
-use crate::inputs::FIRST_FRAME;
-use crate::{Frame, Life, PerSeat, Seat, Seats};
+use super::{Cut, Ruling, quorum};
+use crate::inputs::mark::{Cell, Term, Terms};
+use crate::roll::verdict::Known;
+use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
 
-/// A stretch of frames in which one life of a seat supplies its inputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Term {
+/// One term of a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tenure {
     pub life: Life,
-    pub from: Frame,
-    /// The first frame after it.
-    pub until: Frame,
-    /// Ended by a suspension, so that all of its inputs exist and nobody waits for more.
-    pub cut: bool,
+    /// The last frame of its stream, if that has been cut.
+    pub cut: Option<Frame>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lineup {
-    terms: PerSeat<Vec<Term>>,
+    terms: PerSeat<Vec<Tenure>>,
     members: Seats,
-    /// In the order of the log.
+    /// The seats that began the race, and those that are racing as far as the log has recorded.
+    starters: Seats,
+    racing: Seats,
+    /// The frame whose decisions were recorded last.
+    recorded: Option<Frame>,
+    /// In the order of the log, each with the frame it is gone from.
     removals: Vec<(Frame, Seat)>,
-    /// For each ruling that named a future frame: that frame, and the height that includes it.
-    news: Vec<(Frame, Height)>,
+    resumptions: Vec<(Frame, Terms)>,
 }
 
 impl Lineup {
-    pub(super) fn new(members: Seats) -> Lineup {
-        Lineup { terms: PerSeat::default(), members, removals: Vec::new(), news: Vec::new() }
+    pub fn new(members: Seats) -> Lineup {
+        let (terms, starters, racing, recorded, removals, resumptions) = Default::default();
+        Lineup { terms, members, starters, racing, recorded, removals, resumptions }
     }
 
-    /// Every seat not removed, suspended ones too.
+    /// Every seat whose removal has not been recorded.
     pub fn members(&self) -> Seats {
         self.members
     }
@@ -39,105 +42,112 @@ impl Lineup {
         quorum(self.members.len())
     }
 
-    /// Seats that still owe inputs. One that is removed from a future frame is among them.
-    pub fn streaming(&self) -> Seats {
-        Seats::ALL.filter(|seat| self.latest(seat).is_some_and(|term| !term.cut))
+    pub fn starters(&self) -> Seats {
+        self.starters
     }
 
-    /// Members that are not suspended.
-    pub fn active(&self) -> Seats {
-        self.members & self.streaming()
+    /// Who was active at the last record. The roll may be further on.
+    pub fn racing(&self) -> Seats {
+        self.racing
     }
 
-    pub fn suspended(&self) -> Seats {
-        self.members - self.streaming()
+    pub fn recorded(&self) -> Option<Frame> {
+        self.recorded
     }
 
-    pub fn terms(&self, seat: Seat) -> &[Term] {
+    pub fn terms(&self, seat: Seat) -> &[Tenure] {
         &self.terms[seat]
     }
 
-    pub fn latest(&self, seat: Seat) -> Option<&Term> {
-        self.terms[seat].last()
+    pub fn term(&self, seat: Seat, term: Term) -> Option<&Tenure> {
+        self.terms[seat].get(usize::from(term))
     }
 
-    /// Whether `life` is the one process that may sign and vote for `seat`.
+    pub fn latest(&self, seat: Seat) -> Option<Term> {
+        Term::try_from(self.terms[seat].len().checked_sub(1)?).ok()
+    }
+
+    /// The term that the seat would be given next, unless it has had them all.
+    pub fn next_term(&self, seat: Seat) -> Option<Term> {
+        Term::try_from(self.terms[seat].len()).ok()
+    }
+
+    /// Whether `life` is the one process that may vote for `seat`.
     pub fn admits(&self, seat: Seat, life: Life) -> bool {
-        self.latest(seat).is_some_and(|term| term.life == life)
+        self.terms[seat].last().is_some_and(|tenure| tenure.life == life)
     }
 
-    /// The first frame, `frame` or later, in which the seat's input counts.
-    pub fn next_counted(&self, seat: Seat, frame: Frame) -> Option<Frame> {
-        let ahead = self.terms[seat].iter().rev().take_while(|term| term.until > frame);
-        ahead.filter(|term| term.from < term.until).last().map(|term| term.from.max(frame))
+    /// Whether the term exists and has not been cut.
+    pub fn is_open(&self, seat: Seat, term: Term) -> bool {
+        self.term(seat, term).is_some_and(|tenure| tenure.cut.is_none())
     }
 
-    pub fn counts(&self, seat: Seat, frame: Frame) -> bool {
-        self.next_counted(seat, frame) == Some(frame)
-    }
-
-    /// The first frame of the race after the seat's last input.
-    pub fn absent_from(&self, seat: Seat) -> Frame {
-        self.latest(seat).map_or(Frame(0), |term| term.until.max(Frame(0)))
-    }
-
-    /// The height that a peer must have reached to know whose inputs count at `frame`.
-    pub fn news_by(&self, frame: Frame) -> Height {
-        self.news.iter().rev().find(|(at, _)| *at <= frame).map_or(0, |&(_, height)| height)
-    }
-
-    /// Each removed seat and the frame it is gone from, in the order of the frames that their removals name.
-    pub fn removals(&self) -> Vec<(Frame, Seat)> {
-        let gone = |&(frame, seat): &(Frame, Seat)| (frame.min(self.absent_from(seat)), seat);
-        let mut removals = self.removals.clone();
-        removals.sort_by_key(|&(frame, _)| frame);
-        removals.iter().map(gone).collect()
-    }
-
-    /// The first frame in which the two lineups count different seats.
-    pub fn first_difference(&self, other: &Lineup) -> Option<Frame> {
-        let differs = |seat: Seat| {
-            let terms = self.terms[seat].iter().chain(&other.terms[seat]);
-            let edges = terms.flat_map(|term| [term.from, term.until]);
-            edges.filter(|&edge| self.counts(seat, edge) != other.counts(seat, edge)).min()
-        };
-        Seats::ALL.iter().filter_map(differs).min()
-    }
-
-    pub(super) fn apply(&mut self, ruling: &Ruling, height: Height) {
-        let open = |life, from| Term { life, from, until: Frame::NEVER, cut: false };
-        match *ruling {
-            Ruling::Start { lives, .. } => {
-                for seat in self.members {
-                    self.terms[seat].extend(lives[seat].map(|life| open(life, FIRST_FRAME)));
-                }
-            }
-            Ruling::Suspend { cuts } => self.suspend(&cuts),
-            Ruling::Readmit { seat, life, frame } if self.suspended().contains(seat) => {
-                self.terms[seat].push(open(life, frame));
-                self.news.push((frame, height + 1));
-            }
-            Ruling::Remove { seat, frame, .. } if self.members.contains(seat) => {
-                self.members.remove(seat);
-                let mut gone = frame;
-                if let Some(term) = self.terms[seat].last_mut().filter(|term| !term.cut) {
-                    gone = frame.max(term.from);
-                    term.until = gone;
-                    self.news.push((frame, height + 1));
-                }
-                self.removals.push((gone, seat));
-            }
-            _ => {}
+    /// What a peer may make of one frame of a stream, given its own seal and the cell if it has it.
+    pub fn known<'a>(
+        &self,
+        (seat, term): (Seat, Term),
+        frame: Frame,
+        sealed: Option<Frame>,
+        cell: Option<&'a Cell>,
+    ) -> Known<'a> {
+        match self.term(seat, term).and_then(|tenure| tenure.cut) {
+            Some(last) if frame > last => Known::Cut,
+            None if sealed.is_some_and(|holds| frame > holds) => Known::Missing,
+            _ => cell.map_or(Known::Missing, Known::Held),
         }
     }
 
-    pub(crate) fn suspend(&mut self, cuts: &Cuts) {
-        for (seat, cut) in cuts.iter() {
-            let term = self.terms[seat].last_mut().filter(|term| !term.cut);
-            if let (Some(term), Some(cut)) = (term, *cut) {
-                term.until = (cut + 1).min(term.until).max(term.from);
-                term.cut = true;
+    /// Who goes on after `frame`, if frames stood still there.
+    pub fn resumed(&self, frame: Frame) -> Option<&Terms> {
+        self.resumptions.iter().find(|(at, _)| *at == frame).map(|(_, terms)| terms)
+    }
+
+    /// Each removed seat and the frame it is gone from, earliest first.
+    pub fn removals(&self) -> Vec<(Frame, Seat)> {
+        let mut removals = self.removals.clone();
+        removals.sort_by_key(|&(frame, _)| frame);
+        removals
+    }
+
+    pub fn apply(&mut self, ruling: &Ruling) {
+        let open = |life| Tenure { life, cut: None };
+        match ruling {
+            Ruling::Start { lives, .. } => {
+                self.starters = lives.present() & self.members;
+                self.racing = self.starters;
+                self.starters
+                    .iter()
+                    .for_each(|seat| self.terms[seat].extend(lives[seat].map(open)));
             }
+            Ruling::Admit(knock) if self.next_term(knock.seat).is_some() => {
+                self.terms[knock.seat].push(open(knock.body.life));
+            }
+            Ruling::Cut(cuts) => {
+                for &Cut { seat, term, last } in cuts {
+                    if let Some(tenure) = self.terms[seat].get_mut(usize::from(term)) {
+                        tenure.cut.get_or_insert(last);
+                    }
+                }
+            }
+            Ruling::Resume { frame, terms } => self.resumptions.push((*frame, *terms)),
+            Ruling::Record { frame, decisions } => {
+                self.recorded = Some(*frame);
+                for decision in decisions {
+                    self.record(decision.seat, decision.change, decision.frame);
+                }
+            }
+            Ruling::Admit(_) | Ruling::End(..) => {}
+        }
+    }
+
+    fn record(&mut self, seat: Seat, change: Change, frame: Frame) {
+        match change {
+            Change::Readmit => self.racing.insert(seat),
+            Change::Suspend | Change::Remove => self.racing.remove(seat),
+        }
+        if change == Change::Remove && self.members.contains(seat) {
+            self.members.remove(seat);
+            self.removals.push((frame, seat));
         }
     }
 }

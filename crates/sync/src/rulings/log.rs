@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::agreement::{Ballot, Round};
 use super::lineup::Lineup;
-use super::{Height, Ruling, quorum, start_quorum};
+use super::{Decision, Height, Ruling, Tally, quorum, start_quorum};
 use crate::signing::{Certificate, Notary, Signable, encode};
-use crate::{Hash, Outcome, Seats};
+use crate::{Change, Frame, Hash, Outcome, Roster, Seats, Why};
 
 /// A ballot in the agreement on one ruling.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,11 +32,15 @@ pub struct Log {
     /// The members at each height, up to and including the present one.
     members: Vec<Seats>,
     lineup: Lineup,
+    start_quorum: usize,
 }
 
 impl Log {
-    pub fn new(seats: Seats) -> Log {
-        Log { entries: Vec::new(), members: vec![seats], lineup: Lineup::new(seats) }
+    pub fn new(roster: &Roster) -> Log {
+        let (seats, entries) = (roster.seats(), Vec::new());
+        let named = seats.iter().all(|seat| roster.first_life(seat).is_some());
+        let start_quorum = if named { quorum(seats.len()) } else { start_quorum(seats.len()) };
+        Log { entries, members: vec![seats], lineup: Lineup::new(seats), start_quorum }
     }
 
     pub fn height(&self) -> Height {
@@ -60,9 +64,25 @@ impl Log {
     }
 
     pub fn outcome(&self) -> Option<&Outcome> {
+        self.end().map(|(outcome, _)| outcome)
+    }
+
+    pub fn end(&self) -> Option<(&Outcome, &Tally)> {
         match self.ruling(self.height().checked_sub(1)?)? {
-            Ruling::End(outcome) => Some(outcome),
+            Ruling::End(outcome, tally) => Some((outcome, tally)),
             _ => None,
+        }
+    }
+
+    /// The changes to who is racing that the entry at `height` makes final.
+    pub fn decisions(&self, height: Height) -> Vec<Decision> {
+        let no_show = |seat| Decision::new(seat, Change::Suspend, Frame(0), Why::NoShow);
+        match self.ruling(height) {
+            Some(Ruling::Start { lives, .. }) => {
+                (self.members[0] - lives.present()).iter().map(no_show).collect()
+            }
+            Some(Ruling::Record { decisions, .. }) => decisions.clone(),
+            _ => Vec::new(),
         }
     }
 
@@ -73,14 +93,18 @@ impl Log {
 
     /// The votes that the next ruling needs.
     pub fn quorum(&self) -> usize {
-        let members = self.lineup.members().len();
-        if self.started() { quorum(members) } else { start_quorum(members) }
+        if self.started() { self.lineup.quorum() } else { self.start_quorum }
     }
 
     /// Whether a quorum of the present members signed `votes`, at the present height.
     pub fn is_quorum(&self, votes: &Certificate<Vote>, notary: &Notary) -> bool {
         votes.body.height == self.height()
             && notary.check_quorum(votes, self.lineup.members(), self.quorum())
+    }
+
+    /// Whether `signers` have been a quorum of the members at any height.
+    pub fn was_quorum(&self, signers: Seats) -> bool {
+        self.members.iter().any(|&members| (signers & members).len() >= quorum(members.len()))
     }
 
     /// Whether `entry` is proved to be the next one.
@@ -97,7 +121,7 @@ impl Log {
         if !self.started() {
             notary.bind_to_start(Hash::of(&encode(ruling)));
         }
-        self.lineup.apply(ruling, self.entries.len() as Height);
+        self.lineup.apply(ruling);
         self.members.push(self.lineup.members());
         self.entries.push(entry);
     }

@@ -1,134 +1,150 @@
-//! Seals: how late inputs are dropped the same way by everyone.
+//! Seals: the way out when verdicts can't decide, as when two seats fall silent at once.
 //!
-//! A timeout can never drop an input, because someone else may have settled it. So a peer that has
-//! lost a seat *seals*: it says how much it holds of every stream, and settles no further until the
-//! next ruling. That ruling cuts the seat at the most that any sealer holds.
+//! A peer that is stuck for want of a stream *complains*, which binds it to nothing. A quorum of
+//! complaints *condemns* the stream, and is proof for anyone that it will be cut. Only then does a
+//! peer *seal*: it says how much of the stream it holds, and uses no more until the cut. That comes
+//! at the most that any sealer holds, so it undoes nothing that one of them has settled.
+//!
+//! There are no clocks or signatures here, so that the model check can run it as it is.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cuts, Height};
-use crate::signing::Signable;
+use super::Cut;
+use crate::inputs::mark::Term;
+use crate::signing::{Certificate, Signable};
 use crate::{Frame, PerSeat, Seat, Seats};
 
+/// "I am stuck for want of this stream."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Complaint {
+    pub seat: Seat,
+    pub term: Term,
+    /// The checkpoint before the frame, so that complaints about different stalls don't add up.
+    pub checkpoint: Frame,
+}
+
+impl Signable for Complaint {
+    const KIND: u8 = 6;
+}
+
+/// "I hold this condemned stream this far, and will use no more of it until it is cut."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seal {
-    pub lost: Seats,
-    pub holds: PerSeat<Frame>,
+    pub seat: Seat,
+    pub term: Term,
+    pub holds: Frame,
 }
 
-/// Between two rulings a peer signs at most one of the first two, and the third only after a refusal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Answer {
-    Seal(Seal),
-    /// It has lost nobody, or has already voted for something else.
-    Refusal,
-    LateSeal(Seal),
-}
-
-impl Answer {
-    pub fn is_late(&self) -> bool {
-        matches!(self, Answer::LateSeal(_))
-    }
-
-    /// Whether no honest peer would sign both.
-    pub fn contradicts(&self, other: &Answer) -> bool {
-        match (self, other) {
-            (Answer::Refusal, Answer::LateSeal(_)) | (Answer::LateSeal(_), Answer::Refusal) => {
-                false
-            }
-            _ => self != other,
-        }
-    }
-}
-
-/// An [`Answer`] as it is signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stance {
-    pub height: Height,
-    pub answer: Answer,
-}
-
-impl Signable for Stance {
+impl Signable for Seal {
     const KIND: u8 = 3;
 }
 
-/// The answers known at one height.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Seals {
-    quorum: usize,
-    first: PerSeat<Option<Answer>>,
-    late: PerSeat<Option<Seal>>,
+/// What a voter knows, besides the seals, when it weighs a cut.
+pub struct View<F: Fn(Seat, Term) -> Frame> {
+    /// The seats whose seals are waited for. It is empty once they have had their time.
+    pub awaited: Seats,
+    /// How much of a stream this peer holds, or has no more need of.
+    pub held: F,
 }
 
-impl Seals {
-    pub fn new(quorum: usize) -> Seals {
-        Seals { quorum, first: PerSeat::default(), late: PerSeat::default() }
+/// `S` stands for a signature that the caller has checked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Seals<S> {
+    me: Seat,
+    /// For each accused seat, everyone's latest complaint.
+    complaints: PerSeat<PerSeat<Option<(Complaint, S)>>>,
+    /// The condemned streams that are not yet cut, with how much each sealer holds.
+    condemned: BTreeMap<(Seat, Term), PerSeat<Option<Frame>>>,
+}
+
+impl<S: Clone> Seals<S> {
+    pub fn new(me: Seat) -> Self {
+        let complaints = PerSeat::from_fn(|_| PerSeat::from_fn(|_| None));
+        Seals { me, complaints, condemned: BTreeMap::new() }
     }
 
-    pub fn record(&mut self, seat: Seat, answer: Answer) {
-        match answer {
-            Answer::LateSeal(seal) => _ = self.late[seat].get_or_insert(seal),
-            first => _ = self.first[seat].get_or_insert(first),
+    pub fn is_news(&self, by: Seat, complaint: &Complaint) -> bool {
+        let latest = self.complaints[complaint.seat][by].as_ref();
+        !self.is_condemned(complaint.seat, complaint.term)
+            && latest.is_none_or(|(latest, _)| latest < complaint)
+    }
+
+    /// Takes in a complaint that [is news](Self::is_news). Gives any condemnation that it completes.
+    pub fn handle_complaint(
+        &mut self,
+        (by, complaint, signature): (Seat, Complaint, S),
+        members: Seats,
+        quorum: usize,
+    ) -> Option<Certificate<Complaint, S>> {
+        let complaints = &mut self.complaints[complaint.seat];
+        complaints[by] = Some((complaint, signature));
+        let alike = members.iter().filter_map(|by| {
+            let (_, signature) = complaints[by].as_ref().filter(|(its, _)| *its == complaint)?;
+            Some((by, signature.clone()))
+        });
+        let signatures: Vec<_> = alike.collect();
+        (signatures.len() >= quorum).then_some(Certificate { body: complaint, signatures })
+    }
+
+    pub fn handle_condemnation(&mut self, seat: Seat, term: Term) {
+        self.condemned.entry((seat, term)).or_default();
+    }
+
+    /// Takes in the first seal of `by` on a condemned stream, this peer's own included.
+    pub fn handle_seal(&mut self, by: Seat, seal: Seal) {
+        if let Some(holds) = self.condemned.get_mut(&(seal.seat, seal.term)) {
+            holds[by].get_or_insert(seal.holds);
         }
     }
 
-    pub fn first_answer(&self, seat: Seat) -> Option<&Answer> {
-        self.first[seat].as_ref()
+    pub fn handle_cut(&mut self, cut: &Cut) {
+        self.condemned.remove(&(cut.seat, cut.term));
     }
 
-    pub fn seal(&self, seat: Seat) -> Option<&Seal> {
-        match &self.first[seat] {
-            Some(Answer::Seal(seal)) => Some(seal),
-            _ => self.late[seat].as_ref(),
-        }
+    /// `by` has a new life, which is not bound by the seals of its last and has to make its own.
+    pub fn handle_new_life(&mut self, by: Seat) {
+        self.condemned.values_mut().for_each(|holds| holds[by] = None);
     }
 
-    pub fn sealers(&self) -> Seats {
-        Seats::ALL.filter(|seat| self.seal(seat).is_some())
+    pub fn is_condemned(&self, seat: Seat, term: Term) -> bool {
+        self.condemned.contains_key(&(seat, term))
     }
 
-    pub fn refusers(&self) -> Seats {
-        Seats::ALL.filter(|seat| self.first[seat] == Some(Answer::Refusal))
+    pub fn condemned(&self) -> impl Iterator<Item = (Seat, Term)> {
+        self.condemned.keys().copied()
     }
 
-    /// The seats that anyone has lost.
-    pub fn accused(&self) -> Seats {
-        self.lost_by(Seats::ALL, 1)
+    /// How much of a condemned stream `by` has sealed.
+    pub fn seal(&self, by: Seat, seat: Seat, term: Term) -> Option<Frame> {
+        self.condemned.get(&(seat, term))?[by]
     }
 
-    /// The seats that a quorum of `pool` has lost.
-    pub fn condemned(&self, pool: Seats) -> Seats {
-        self.lost_by(pool, self.quorum)
+    /// The cuts that this peer would propose, once it has the seals for every condemned stream.
+    pub fn cuts(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Option<Vec<Cut>> {
+        let cut = |(seat, term)| Some(Cut { seat, term, last: self.lowest_cut(seat, term, view)? });
+        self.condemned().map(cut).collect::<Option<Vec<_>>>().filter(|cuts| !cuts.is_empty())
     }
 
-    /// The seats of which some sealer holds more than `held`.
-    pub fn ahead_of(&self, held: &PerSeat<Frame>) -> Seats {
-        let seals = || Seats::ALL.iter().filter_map(|seat| self.seal(seat));
-        self.accused().filter(|seat| seals().any(|seal| seal.holds[seat] > held[seat]))
+    /// Whether `cut` undoes nothing that a known sealer may have settled, and can be reached.
+    pub fn accepts(&self, cut: &Cut, view: &View<impl Fn(Seat, Term) -> Frame>) -> bool {
+        let lowest = self.lowest_cut(cut.seat, cut.term, view);
+        lowest.is_some_and(|lowest| (lowest..=(view.held)(cut.seat, cut.term)).contains(&cut.last))
     }
 
-    /// The seats of `pool` whose first answer is known, and is not a seal that lost exactly `lost`.
-    pub fn dissenters(&self, pool: Seats, lost: Seats) -> Seats {
-        let agrees = |answer: &Answer| matches!(answer, Answer::Seal(seal) if seal.lost == lost);
-        pool.filter(|seat| self.first[seat].as_ref().is_some_and(|answer| !agrees(answer)))
-    }
-
-    /// Where the seals of `pool` cut the seats in `lost`, and whose seals that rests on.
-    ///
-    /// A seal counts only once this peer holds all it claims, so a liar can't name a cut that
-    /// nobody can reach. It takes a quorum, so that no checkpoint beyond the cut can be certified.
-    pub fn cuts(&self, pool: Seats, lost: Seats, held: &PerSeat<Frame>) -> Option<(Cuts, Seats)> {
-        let backed = |seal: &Seal| lost.iter().all(|seat| seal.holds[seat] <= held[seat]);
-        let usable = pool.filter(|seat| self.seal(seat).is_some_and(backed));
-        let highest = |seat| usable.iter().filter_map(|by| Some(self.seal(by)?.holds[seat])).max();
-        let cuts = PerSeat::from_fn(|seat| highest(seat).filter(|_| lost.contains(seat)));
-        (!lost.is_empty() && usable.len() >= self.quorum).then_some((cuts, usable))
-    }
-
-    fn lost_by(&self, pool: Seats, at_least: usize) -> Seats {
-        let lost = |by, seat| self.seal(by).is_some_and(|seal| seal.lost.contains(seat));
-        let sealers = pool & self.sealers();
-        Seats::ALL.filter(|seat| sealers.filter(|by| lost(by, seat)).len() >= at_least)
+    /// A seal counts only once this peer holds all that it claims, so a liar can't name a cut that
+    /// nobody can reach. Those of the condemned are left out, or voters would differ on them.
+    fn lowest_cut(
+        &self,
+        seat: Seat,
+        term: Term,
+        view: &View<impl Fn(Seat, Term) -> Frame>,
+    ) -> Option<Frame> {
+        let (holds, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
+        let staying = Seats::ALL - self.condemned().map(|(seat, _)| seat).collect();
+        let backed = staying.filter(|by| holds[by].is_some_and(|holds| holds <= held));
+        let highest = backed.iter().filter_map(|by| holds[by]).fold(holds[self.me]?, Frame::max);
+        ((view.awaited & staying) - backed).is_empty().then_some(highest)
     }
 }

@@ -1,20 +1,20 @@
-//! The docket: which rulings this peer's own observations call for, apart from suspensions.
+//! The docket: which rulings this peer would vote for. It only reads.
+//!
+//! Every ruling but the start follows from things that all honest peers come to hold alike: signed
+//! messages and the roll. So the same wish turns up everywhere, and no private timer can split a vote.
 
 use std::time::Duration;
 
 use super::Session;
-use crate::inputs::frontier;
+use crate::inputs::mark::{Term, Terms};
 use crate::result::final_ranking;
-use crate::rulings::Ruling;
+use crate::roll::Standing;
+use crate::roll::history::Made;
 use crate::rulings::agreement::Opinion;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Outcome, Seats, Why};
+use crate::rulings::seals::View;
+use crate::rulings::{Ruling, Tally};
+use crate::{Change, Frame, Game, Outcome, PerSeat, Seat, Seats};
 
-/// A ruling may name a frame at most this far ahead, beyond one checkpoint interval.
-const FURTHEST: i32 = 2 * FRAMES_PER_SECOND;
-/// What is assumed of a link that hasn't been measured yet.
-const FARTHEST_ROUND_TRIP: Duration = Duration::from_millis(270);
-/// The first round in which a leader may propose something other than its most pressing motion.
-const VARY_FROM: u32 = 5;
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
 const LAST_WORD: Duration = Duration::from_millis(1500);
@@ -25,148 +25,143 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
     fn wish(&self) -> Option<Ruling> {
         let session = self.0;
         if let Some(cheater) = session.proofs.present().iter().next() {
-            return Some(Ruling::End(Outcome::Void { cheater }));
+            let tally = session.checkpoints.newest().map(|newest| newest.body.tally());
+            return Some(Ruling::End(Outcome::Void { cheater }, tally.unwrap_or_default()));
         }
         if !session.log.started() {
             return session.start();
         }
-        // Voters can differ for good on whose window has closed, or on a frame. So that the leaders
-        // don't all keep proposing what some refuse, later rounds go through the other motions too.
-        let mut motions = session.motions();
-        let round = session.hearing.court.agreement.round();
-        // If none of them can pass, a release at least frees those whom a promise holds.
-        if round >= VARY_FROM && !motions.is_empty() {
-            motions.push(Ruling::Release);
-        }
-        // Shifted with each lap, or a leader would make the same motion whenever it leads.
-        let lap = round as usize / session.log.lineup().members().len().max(1);
-        let turn = if round < VARY_FROM { 0 } else { round as usize + lap };
-        Some(motions.swap_remove(turn.checked_rem(motions.len())?))
+        // What holds up the race goes first, and then what holds up one seat.
+        (session.finish())
+            .or_else(|| session.seals.cuts(&session.seal_view()).map(Ruling::Cut))
+            .or_else(|| session.resumption())
+            .or_else(|| session.admission())
+            .or_else(|| session.record())
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {
         let session = self.0;
-        match *ruling {
-            Ruling::End(Outcome::Void { cheater }) => session.proofs[cheater].is_some(),
+        match ruling {
+            Ruling::End(Outcome::Void { cheater }, tally) => {
+                session.proofs[*cheater].is_some() && session.checkpoints.backs(tally)
+            }
             _ if session.has_failed_closed() => false,
-            Ruling::Start { ref lives, setup } => {
-                !session.log.started() && setup == session.setup && session.accepts_lives(lives)
+            Ruling::Start { lives, setup } => {
+                !session.log.started() && *setup == session.setup && session.accepts_lives(lives)
             }
             _ if !session.log.started() => false,
-            Ruling::Release => true,
-            Ruling::Readmit { seat, life, frame } => {
-                session.may_readmit(seat, frame)
-                    && (session.knock_of(seat).is_some_and(|knock| knock.life == life)
-                        || session.is_fickle(seat))
+            // A vote is taken in only if the knock in it is signed.
+            Ruling::Admit(knock) => session.fits(knock) && session.may_admit(knock.seat),
+            Ruling::Cut(cuts) => {
+                let view = session.seal_view();
+                !cuts.is_empty() && cuts.iter().all(|cut| session.seals.accepts(cut, &view))
             }
-            Ruling::Remove { seat, frame, why } => {
-                let lineup = session.log.lineup();
-                let timely = match lineup.active().contains(seat) {
-                    true => {
-                        session.can_promise(frame)
-                            && session.is_held_back(frame)
-                            && frame <= session.removal_due(seat)
-                    }
-                    false => lineup.members().contains(seat) && frame == lineup.absent_from(seat),
-                };
-                timely && session.has_grounds(seat, why)
-            }
-            Ruling::End(Outcome::Finished { .. }) => session.finish().as_ref() == Some(ruling),
-            Ruling::Suspend { .. } => false,
+            Ruling::Resume { frame, terms } => session.accepts_resumption(*frame, terms),
+            Ruling::Record { .. } => session.record().as_ref() == Some(ruling),
+            Ruling::End(Outcome::Finished { .. }, _) => session.finish().as_ref() == Some(ruling),
         }
     }
 }
 
 impl<G: Game> Session<G> {
-    /// Every ruling that this peer would propose during the race, the most pressing first.
-    fn motions(&self) -> Vec<Ruling> {
-        let lineup = self.log.lineup();
-        // A suspended peer has missed too much to know what can pass, so it leaves the first vote to others.
-        let racing = lineup.active() & self.in_touch();
-        let led = !(racing & self.hearing.court.agreement.participants()).is_empty();
-        let in_turn = self.is_active() || racing.is_empty() || led;
-        let removals = lineup.members().iter().filter_map(|seat| self.removal(seat));
-        let readmissions = lineup.suspended().iter().filter_map(|seat| self.readmission(seat));
-        // These bind their voters. One whose motions keep failing waits until the rest will answer,
-        // but seconds another's: or each would take its turn alone, and fail, for ever.
-        let free = |motion: &Ruling| {
-            let movers = self.hearing.court.agreement.backers(motion) & lineup.active();
-            movers.with(self.me).iter().any(|seat| self.petitions.is_free(seat, self.now.session))
+    fn seal_view(&self) -> View<impl Fn(Seat, Term) -> Frame> {
+        let now = self.now.session;
+        let waited = self.standstill.has_waited_out(now, self.links.longest_round_trip(now));
+        let held = |seat, term| {
+            let held = self.streams.get(seat, term).map(|stream| stream.held());
+            held.map_or(self.history.frame(), |held| held.max(self.history.frame()))
         };
-        // While the race or its result waits for a removal, asking for it costs nothing more.
-        let awaited = |it: &Ruling| match it {
-            Ruling::Remove { why: Why::Divergent, .. } => self.holds_out(),
-            Ruling::Remove { why: Why::TimedOut, .. } => self.timeline.is_over(),
+        View { awaited: if waited { Seats::NONE } else { self.racing() }, held }
+    }
+
+    fn may_admit(&self, seat: Seat) -> bool {
+        self.door.is_open(seat, self.now.session) && self.history.roll().members().contains(seat)
+    }
+
+    /// The seat with the fewest terms goes first, so that one which keeps knocking holds up no other.
+    fn admission(&self) -> Option<Ruling> {
+        let members = self.log.lineup().members();
+        let knocks = members.iter().filter_map(|seat| self.door.latest(seat));
+        let first = knocks.filter(|it| self.may_admit(it.seat)).min_by_key(|it| it.body.term);
+        first.cloned().map(Ruling::Admit)
+    }
+
+    /// If frames stand still, the suspended seats whose next input is here.
+    fn ready_to_resume(&self) -> Option<Terms> {
+        let roll = Some(self.history.roll()).filter(|roll| roll.is_halted())?;
+        let ready = |seat| {
+            let term = self.streams.followed_term(seat);
+            self.streams.cell(seat, term, roll.frame() + 1)?;
+            (roll.suspended().contains(seat) && self.is_open(seat, term)).then_some(term)
+        };
+        Some(Terms(PerSeat::from_fn(ready)))
+    }
+
+    fn resumption(&self) -> Option<Ruling> {
+        let (frame, terms) = (self.history.frame(), self.ready_to_resume()?);
+        self.accepts_resumption(frame, &terms).then_some(Ruling::Resume { frame, terms })
+    }
+
+    fn accepts_resumption(&self, frame: Frame, terms: &Terms) -> bool {
+        let roll = self.history.roll();
+        frame == roll.frame()
+            && (roll.active() | terms.0.present()).len() >= roll.quorum()
+            && self
+                .ready_to_resume()
+                .is_some_and(|ready| terms.iter().all(|(seat, term)| ready.0[seat] == Some(term)))
+    }
+
+    /// The roll's decisions that bear on the race, and that the log has yet to record.
+    ///
+    /// After the last frame those are only the removals of seats whose windows were open at it.
+    pub(super) fn unrecorded(&self) -> impl Iterator<Item = &Made> {
+        let (decisions, recorded) = (self.history.decisions(), self.log.lineup().recorded());
+        let (settled, over) = (self.timeline.settled(), self.timeline.is_over());
+        let reached = settled.min(self.history.frame());
+        let awaited = self.awaited_at_finish().unwrap_or_default();
+        let closed = over.then(|| self.history.windows_closed(settled, awaited)).flatten();
+        let bears = move |&&(at, decision): &&Made| {
+            let timed_out = decision.change == Change::Remove
+                && awaited.contains(decision.seat)
+                && closed.is_none_or(|closed| at <= closed);
+            (at <= reached || timed_out) && (!over || decision.frame <= settled)
+        };
+        decisions[decisions.partition_point(|&(at, _)| Some(at) <= recorded)..].iter().filter(bears)
+    }
+
+    fn record(&self) -> Option<Ruling> {
+        let &(frame, _) = self.unrecorded().next()?;
+        let made = self.unrecorded().take_while(|&&(at, _)| at == frame);
+        Some(Ruling::Record { frame, decisions: made.map(|&(_, decision)| decision).collect() })
+    }
+
+    /// The seats that were away at the last frame, and had not crossed the line.
+    fn awaited_at_finish(&self) -> Option<Seats> {
+        let last = self.history.at(self.timeline.settled()).filter(|_| self.timeline.is_over())?;
+        let unfinished = |seat| match last.standing(seat) {
+            Standing::Suspended { since } => {
+                let finished = self.game.finished_at(self.timeline.settled_state(), seat);
+                finished.is_none_or(|at| at >= since)
+            }
             _ => false,
         };
-        let binding =
-            removals.chain(readmissions).filter(|it| in_turn && (free(it) || awaited(it)));
-        binding.chain(self.finish()).collect()
-    }
-
-    /// A frame that a ruling proposed now will have been decided before.
-    pub(super) fn frame_after_ruling(&self) -> Frame {
-        // The request, the prevotes and the precommits each cross once, and any may need resending.
-        let unmeasured =
-            self.links.seats(|link| link.round_trip().is_none()) & self.log.lineup().active();
-        let unknown = if unmeasured.is_empty() { Duration::ZERO } else { FARTHEST_ROUND_TRIP };
-        let wait = self.links.longest_round_trip(self.now.session).max(unknown) * 3 / 2
-            + Duration::from_millis(120);
-        self.clock.frame()
-            + (self.input_delay() + (wait.as_millis() as i32 * FRAMES_PER_SECOND / 1000))
-    }
-
-    /// Whether this peer has yet to sign or settle `frame`, and so can promise not to.
-    pub(super) fn can_promise(&self, frame: Frame) -> bool {
-        let due = self.clock.frame() + self.input_delay();
-        // A suspended peer signs nothing. It goes by whether everyone else has signed the frame.
-        let everyone = || frontier(&self.streams.held(), Seats::ALL, self.log.lineup()).min(due);
-        let signed = if self.is_active() { self.streams.0[self.me].held() } else { everyone() };
-        frame > signed.max(self.timeline.settled()) && frame <= self.furthest()
-    }
-
-    /// Only a racing seat's promise holds the race back. Where a quorum needn't include an honest
-    /// one, the suspended vote for a future frame only after they have seen one.
-    pub(super) fn is_held_back(&self, frame: Frame) -> bool {
-        let lineup = self.log.lineup();
-        let active = lineup.active();
-        self.is_active()
-            || active.is_empty()
-            || active.len() + lineup.quorum() > lineup.members().len() + 1
-            || active.iter().any(|voter| self.hearing.court.promise_of(voter) <= frame)
-    }
-
-    /// The last frame that a ruling may name.
-    fn furthest(&self) -> Frame {
-        let ahead = self.input_delay() + FURTHEST + i32::from(self.config.checkpoint_interval);
-        self.clock.frame() + ahead
-    }
-
-    /// Whether any seat might be readmitted, or removed while it races.
-    pub(super) fn calls_for_a_promise(&self) -> bool {
-        let lineup = self.log.lineup();
-        let leaving = |seat| self.farewells[seat].is_some_and(|it| it.frame <= self.furthest());
-        let going = |seat| leaving(seat) || self.conviction(seat).is_some();
-        !lineup.suspended().is_empty() || lineup.active().iter().any(going)
+        Some((Seats::ALL - last.played()).filter(unfinished))
     }
 
     fn finish(&self) -> Option<Ruling> {
         let over_for = self.now.session - self.finale.over_since()?;
         let last = &self.shelf.at(self.timeline.settled())?.checkpoint;
-        let (lineup, state) = (self.log.lineup(), self.timeline.settled_state());
-        let finished_at = |seat| self.game.finished_at(state, seat);
-        let window_open = |seat| {
-            let had_finished = finished_at(seat).is_some_and(|at| at < lineup.absent_from(seat));
-            !had_finished && !self.windows.saw_the_finish(seat)
-        };
-        let unanimous = (lineup.active() - self.checkpoints.voters_for(last)).is_empty();
-        let ready = self.timeline.is_over()
-            && !self.recovery.is_needed()
-            && (unanimous || over_for >= LAST_WORD);
-        if !ready || lineup.suspended().iter().any(window_open) {
+        let finishers = self.history.at(last.frame)?.active();
+        let unanimous = (finishers - self.checkpoints.voters_for(last)).is_empty();
+        self.history.windows_closed(last.frame, self.awaited_at_finish()?)?;
+        let ready = !self.recovery.is_needed() && (unanimous || over_for >= LAST_WORD);
+        if !ready || self.unrecorded().next().is_some() {
             return None;
         }
-        let ranking = final_ranking(self.game.ranking(state)?, lineup, finished_at);
-        Some(Ruling::End(Outcome::Finished { frame: last.frame, hash: last.state, ranking }))
+        let state = self.timeline.settled_state();
+        let finished_at = |seat| self.game.finished_at(state, seat);
+        let ranking = final_ranking(self.game.ranking(state)?, self.log.lineup(), finished_at);
+        let outcome = Outcome::Finished { frame: last.frame, hash: last.state, ranking };
+        Some(Ruling::End(outcome, Tally { charged: last.charged, standings: None }))
     }
 }

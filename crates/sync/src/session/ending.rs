@@ -6,7 +6,6 @@ use super::Session;
 use crate::link::Link;
 use crate::link::gossip::Message;
 use crate::link::packet::Need;
-use crate::rejoin::knock::Farewell;
 use crate::rulings::log::Log;
 use crate::{Game, Outcome, PerSeat, RaceResult, Roster, Seat, Signature, Statement, Time, Why};
 
@@ -85,8 +84,14 @@ impl Finale {
         !self.out_of_touch.is_zero()
     }
 
-    pub fn fruitless(&self) -> Duration {
-        self.fruitless
+    /// Runs the timers that count only time with a quorum, or only time without. Once a beat.
+    pub fn keep_time(&mut self, now: Time, has_quorum: bool) {
+        let elapsed = now - std::mem::replace(&mut self.last_beat, now);
+        if has_quorum {
+            (self.out_of_touch, self.fruitless) = (Duration::ZERO, self.fruitless + elapsed);
+        } else {
+            self.out_of_touch += elapsed;
+        }
     }
 
     pub fn over_since(&self) -> Option<Time> {
@@ -131,6 +136,7 @@ impl<G: Game> Session<G> {
     /// Leaves the race so that nobody has to wait. Keep ticking: the ending comes within seconds.
     pub fn leave(&mut self) {
         self.finale.leaving_since.get_or_insert(self.now.session);
+        self.witness.handle_leaving();
     }
 
     /// Whether this peer knows that someone equivocated, and has stopped racing.
@@ -138,28 +144,6 @@ impl<G: Game> Session<G> {
         match self.log.outcome() {
             Some(outcome) => matches!(outcome, Outcome::Void { .. }),
             None => !self.proofs.present().is_empty(),
-        }
-    }
-
-    /// Runs the timers that count only time with a quorum, or only time without. Once a beat.
-    pub(super) fn keep_time(&mut self) {
-        let now = self.now.session;
-        let elapsed = now - std::mem::replace(&mut self.finale.last_beat, now);
-        if self.in_touch().len() < self.log.quorum() {
-            self.finale.out_of_touch += elapsed;
-            return;
-        }
-        self.finale.out_of_touch = Duration::ZERO;
-        self.finale.fruitless += elapsed;
-        if self.log.started() {
-            self.windows.snapshot_bytes = self.shelf.trusted().saved().len() as u32;
-            let moving = !self.timeline.is_over() && !self.screen.is_stalled();
-            self.windows.pass(elapsed, self.log.lineup().suspended(), moving);
-            // In a stall a racing seat signs nothing, and that must not use up its window.
-            let present = self.heard() & self.log.lineup().active();
-            for link in self.links.iter().filter(|link| present.contains(link.seat)) {
-                self.windows.heard_racing(link.seat, link.silence(now));
-            }
         }
     }
 
@@ -173,11 +157,10 @@ impl<G: Game> Session<G> {
         }
         self.finale.over_since =
             self.timeline.is_over().then(|| self.finale.over_since.unwrap_or(now));
-        self.say_farewell();
         self.endorse();
         let ending = self.find_ending();
         if ending == Some(Ending::NoQuorum) && !self.others_can_rule() {
-            self.report_foregone();
+            self.report_unrecorded();
         }
         self.finale.ended = ending.map(|ending| (ending, now));
     }
@@ -187,14 +170,6 @@ impl<G: Game> Session<G> {
         let hears_me = |link: &Link| link.report().is_some_and(|its| its.heard.contains(self.me));
         let near = (self.heard() & self.links.seats(hears_me)).with(self.me);
         (self.log.lineup().members() - near).len() >= self.log.quorum()
-    }
-
-    fn say_farewell(&mut self) {
-        let racing = self.log.started() && self.log.outcome().is_none();
-        if self.finale.leaving_since.is_some() && racing && self.farewells[self.me].is_none() {
-            let farewell = Farewell { frame: self.frame_after_ruling().max(self.signed + 1) };
-            self.publish(Message::Farewell(self.notary.sign(&self.key, self.me, farewell)));
-        }
     }
 
     /// Whether the outcome is one that this peer has seen for itself.

@@ -2,9 +2,11 @@
 
 use super::Session;
 use crate::checkpoints::CheckpointCertificate;
+use crate::inputs::Streams;
+use crate::roll::Roll;
 use crate::rulings::log::Log;
 use crate::signing::Notary;
-use crate::{Frame, Game, PerSeat};
+use crate::{Frame, Game, PerSeat, Time};
 
 /// What a session knows just now.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +17,14 @@ pub struct Insight<'a> {
     pub notary: &'a Notary,
     /// The last frame held of each stream.
     pub held: PerSeat<Frame>,
+    /// Every cell and claim that it holds.
+    pub streams: &'a Streams,
+    /// The roll that its next frame goes by.
+    pub roll: &'a Roll,
+    /// The frame that is due to be signed.
+    pub due: Frame,
+    /// When the next will be, by the caller's clock.
+    pub next_beat: Time,
     /// The newest certified checkpoint.
     pub certificate: Option<&'a CheckpointCertificate>,
 }
@@ -23,6 +33,9 @@ impl<G: Game> Session<G> {
     #[doc(hidden)]
     pub fn insight(&self) -> Insight<'_> {
         let (held, certificate) = (self.streams.held(), self.checkpoints.newest());
-        Insight { log: &self.log, notary: &self.notary, held, certificate }
+        let (log, notary, streams, roll) =
+            (&self.log, &self.notary, &self.streams, self.history.roll());
+        let next_beat = self.now.caller + (self.clock.next_beat() - self.now.session);
+        Insight { log, notary, held, streams, roll, due: self.due(), next_beat, certificate }
     }
 }

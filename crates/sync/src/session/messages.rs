@@ -2,16 +2,15 @@
 
 use super::Session;
 use crate::checkpoints::CheckpointCertificate;
-use crate::inputs::proof::Proof;
+use crate::inputs::mark::Term;
 use crate::link::gossip::{Message, Topic};
 use crate::rejoin::knock::Knock;
 use crate::rulings::agreement::Ballot;
-use crate::rulings::court::Say;
 use crate::rulings::log::Vote;
-use crate::rulings::seals::Stance;
+use crate::rulings::seals::{Complaint, Seal};
 use crate::rulings::{Height, Ruling};
 use crate::signing::{Certificate, Notary, Signed};
-use crate::{Event, Frame, Game, MAX_SEATS, Outcome, Seat};
+use crate::{Event, Frame, Game, Seat};
 
 /// Why a message is not taken in.
 enum Declined {
@@ -32,8 +31,9 @@ impl<G: Game> Session<G> {
     pub(super) fn take_gossip(&mut self, from: Seat, message: Message) {
         let id = message.id();
         if !self.board.has(&id) {
-            let message = self.contradiction(&message).map_or(message, Message::Proof);
             match self.slot(&message) {
+                // This process has all that it signed itself. An earlier life's word must not pass for its own.
+                Ok((Topic::Knock | Topic::Seal(..), seat)) if seat == self.me => {}
                 Ok((topic, seat)) => {
                     if !self.board.may_replace(topic, seat, self.now.session)
                         || !self.vet(from, |session, notary| session.is_signed(&message, notary))
@@ -59,39 +59,49 @@ impl<G: Game> Session<G> {
         }
     }
 
-    fn contradiction(&self, message: &Message) -> Option<Proof> {
-        let Message::Stance(new) = message else { return None };
-        let contradicted = self.hearing.stances.iter().find(|old| {
-            (old.seat, old.body.height) == (new.seat, new.body.height)
-                && old.body.answer.contradicts(&new.body.answer)
-        });
-        contradicted.map(|old| Proof::Stances(old.clone(), new.clone()))
+    /// Puts up a certificate that this peer has put together, for any peer that still lacks it in a while.
+    pub(super) fn pass_on(&mut self, slot: (Topic, Seat), message: Message) {
+        self.board.post(slot, message, false, self.links.iter(), self.now.session);
     }
 
     fn slot(&self, message: &Message) -> Slot {
         let members = self.log.lineup().members();
         match message {
-            Message::Knock(Signed { seat, body, .. }) => self.knock_slot(*seat, body),
+            Message::Knock(knock) => self.knock_slot(knock),
             Message::Vote(Signed { seat, body, .. }) => self.vote_slot(*seat, body),
             Message::Polka(Certificate { body, .. }) => {
                 self.at_height(body.height)?;
-                let is_news = !self.hearing.court.agreement.has_polka_in(body.round);
+                let is_news = !self.hearing.agreement().has_polka_in(body.round);
                 news(is_news, Topic::Polka(body.height), self.me)
             }
             _ if !self.log.started() => Err(Declined::Early),
-            Message::Stance(Signed { seat, body: Stance { height, answer }, .. }) => {
-                self.at_height(*height)?;
-                let late = answer.is_late();
-                let known =
-                    |old: &Signed<Stance>| old.seat == *seat && old.body.answer.is_late() == late;
-                let is_news = members.contains(*seat) && !self.hearing.stances.iter().any(known);
-                news(is_news, Topic::Stance { height: *height, late }, *seat)
+            Message::Complaint(Signed { seat: by, body, .. }) => {
+                self.is_uncut(body.seat, body.term)?;
+                if self.is_premature(body.checkpoint) {
+                    return Err(Declined::Early);
+                }
+                let interval = self.history.rules().interval;
+                let fits = members.contains(*by) && body.checkpoint.0 % interval == 0;
+                let recent = body.checkpoint >= self.checkpoints.horizon() - interval;
+                let is_news = fits && recent && self.seals.is_news(*by, body);
+                news(is_news, Topic::Complaint(body.seat), *by)
             }
-            Message::Farewell(Signed { seat, .. }) => news(
-                members.contains(*seat) && self.farewells[*seat].is_none(),
-                Topic::Farewell,
-                *seat,
-            ),
+            Message::Condemnation(complaints) => {
+                let Complaint { seat, term, .. } = complaints.body;
+                self.is_uncut(seat, term)?;
+                if !self.log.was_quorum(complaints.signers()) {
+                    return Err(Declined::Early);
+                }
+                news(!self.seals.is_condemned(seat, term), Topic::Condemnation(seat, term), self.me)
+            }
+            &Message::Seal(Signed { seat: by, body: Seal { seat, term, .. }, .. }) => {
+                self.is_uncut(seat, term)?;
+                if !self.seals.is_condemned(seat, term) {
+                    return Err(Declined::Early);
+                }
+                let is_news = members.contains(by) && self.seals.seal(by, seat, term).is_none();
+                news(is_news, Topic::Seal(seat, term), by)
+            }
             Message::Checkpoint(vote) if self.is_premature(vote.body.checkpoint.frame) => {
                 Err(Declined::Early)
             }
@@ -111,14 +121,15 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// Whether the race can't have come to `frame`. A vote on it would take the place of a true one
-    /// at some peers only, and they would disagree on whether its seat had voted.
+    /// Whether the race can't have come to `frame`. A liar could otherwise replace its messages without end.
     fn is_premature(&self, frame: Frame) -> bool {
-        if self.is_active() {
-            return frame > self.signed && self.log.lineup().counts(self.me, frame);
-        }
-        let interval = i32::from(self.config.checkpoint_interval);
-        self.reported_frame().is_some_and(|reported| frame > reported + interval)
+        let reached = self.reported_frame().map_or(self.due(), |reported| reported.max(self.due()));
+        frame > reached + self.history.rules().interval
+    }
+
+    fn is_uncut(&self, seat: Seat, term: Term) -> Result<(), Declined> {
+        let tenure = self.log.lineup().term(seat, term).ok_or(Declined::Early)?;
+        tenure.cut.map_or(Ok(()), |_| Err(Declined::Stale))
     }
 
     fn at_height(&self, height: Height) -> Result<(), Declined> {
@@ -129,16 +140,22 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// A knock that doesn't fit is not kept: it could displace one that does before that is passed on.
-    fn knock_slot(&self, seat: Seat, knock: &Knock) -> Slot {
+    /// Whether a member is asking for its next term, in a race with the same settings.
+    pub(super) fn fits(&self, &Signed { seat, body, .. }: &Signed<Knock>) -> bool {
         let lineup = self.log.lineup();
-        let (term, next_term) = (usize::from(knock.term), lineup.terms(seat).len());
-        if term > next_term {
+        lineup.members().contains(seat)
+            && Some(body.term) == lineup.next_term(seat)
+            && body.setup == self.setup
+    }
+
+    /// A knock that doesn't fit is not kept: it could displace one that does before that is passed on.
+    fn knock_slot(&self, knock: &Signed<Knock>) -> Slot {
+        let Signed { seat, body: Knock { life, term, .. }, .. } = *knock;
+        let unknown_term = usize::from(term) > self.log.lineup().terms(seat).len();
+        if unknown_term || !self.log.started() && !self.may_start(seat, life) {
             return Err(Declined::Early);
         }
-        let fits =
-            lineup.members().contains(seat) && term == next_term && knock.setup == self.setup;
-        news(fits && self.door.is_news(seat, knock), Topic::Knock, seat)
+        news(self.fits(knock) && self.door.is_news(seat, &knock.body), Topic::Knock, seat)
     }
 
     fn vote_slot(&self, seat: Seat, &Vote { height, round, ref ballot }: &Vote) -> Slot {
@@ -148,19 +165,22 @@ impl<G: Game> Session<G> {
             Ballot::Precommit(_) => Topic::Precommit(height),
             Ballot::GiveUp => Topic::GiveUp(height),
         };
-        let padded = match ballot.value() {
-            Some(Ruling::End(Outcome::Finished { ranking, .. })) => ranking.len() > MAX_SEATS,
-            _ => false,
-        };
-        news(!padded && self.hearing.court.agreement.is_news(seat, round, ballot), topic, seat)
+        let padded = ballot.value().is_some_and(Ruling::is_padded);
+        news(!padded && self.hearing.agreement().is_news(seat, round, ballot), topic, seat)
     }
 
     fn is_signed(&self, message: &Message, notary: &Notary) -> bool {
         match message {
             Message::Knock(knock) => notary.check(knock),
-            Message::Farewell(farewell) => notary.check(farewell),
-            Message::Stance(stance) => notary.check(stance),
-            Message::Vote(vote) => notary.check(vote),
+            Message::Complaint(complaint) => notary.check(complaint),
+            Message::Condemnation(it) => notary.check_quorum(it, it.signers(), 1),
+            Message::Seal(seal) => notary.check(seal),
+            Message::Vote(vote) => match vote.body.ballot.value() {
+                Some(Ruling::Admit(knock)) if self.door.latest(knock.seat) != Some(knock) => {
+                    notary.check(knock) && notary.check(vote)
+                }
+                _ => notary.check(vote),
+            },
             Message::Polka(polka) => {
                 matches!(polka.body.ballot, Ballot::Prevote(_)) && self.log.is_quorum(polka, notary)
             }
@@ -176,33 +196,34 @@ impl<G: Game> Session<G> {
     fn accept(&mut self, slot: (Topic, Seat), message: Message, own: bool) {
         self.board.post(slot, message.clone(), own, self.links.iter(), self.now.session);
         match message {
-            Message::Knock(Signed { seat, body, .. }) => {
-                self.door.record(seat, body);
-                self.windows.heard_knock(seat);
-                if self.timeline.is_over() {
-                    self.windows.heard_at_finish(seat);
-                } else if body.from.is_some_and(|frame| self.can_promise(frame)) {
-                    self.windows.heard_offer(seat);
+            Message::Knock(knock) => self.door.handle_knock(knock),
+            Message::Complaint(Signed { seat: by, body, signature }) => {
+                let (members, quorum) = (self.log.lineup().members(), self.log.quorum());
+                if let Some(all) =
+                    self.seals.handle_complaint((by, body, signature), members, quorum)
+                {
+                    let slot = (Topic::Condemnation(body.seat, body.term), self.me);
+                    self.accept(slot, Message::Condemnation(all), false);
                 }
             }
-            Message::Farewell(Signed { seat, body, .. }) => self.farewells[seat] = Some(body),
-            Message::Stance(stance) => {
-                self.hearing.record(stance.seat, Say::Answer(stance.body.answer), stance.signature);
-                self.hearing.stances.push(stance);
+            Message::Condemnation(Certificate { body, .. }) => {
+                self.seals.handle_condemnation(body.seat, body.term);
+                self.board.retain(|post| {
+                    post.topic != Topic::Complaint(body.seat) || post.seat == self.me
+                });
             }
-            Message::Vote(Signed { seat, body, signature }) => {
-                self.hearing.record(seat, Say::Ballot(body.round, body.ballot), signature);
-            }
-            Message::Polka(Certificate { body: Vote { round, ballot, .. }, signatures }) => {
-                if let Ballot::Prevote(body) = ballot {
-                    self.hearing
-                        .court
-                        .agreement
-                        .record_polka(round, Certificate { body, signatures });
-                    // It may have replaced a later polka on the board.
-                    self.hearing.polka_posted = Some(round);
+            Message::Seal(Signed { seat: by, body, .. }) => self.seals.handle_seal(by, body),
+            Message::Vote(vote) => {
+                // A knock that was whispered to a few reaches the rest in their votes.
+                if let Some(Ruling::Admit(knock)) = vote.body.ballot.value()
+                    && let Ok(slot) = self.knock_slot(knock)
+                    && knock.seat != self.me
+                {
+                    self.accept(slot, Message::Knock(knock.clone()), false);
                 }
+                self.hearing.handle_vote(vote);
             }
+            Message::Polka(polka) => self.hearing.handle_polka(polka),
             Message::Checkpoint(vote) => {
                 if let Some(certified) = self.checkpoints.record(vote, &self.log) {
                     self.certified(certified);

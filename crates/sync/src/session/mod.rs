@@ -3,17 +3,16 @@
 //!
 //! The rules live in the other modules. This one owns them and passes things between them.
 
+mod attend;
 mod beat;
 mod divergence;
 mod docket;
 mod ending;
 pub mod insight;
 mod messages;
-mod readmission;
 mod readout;
 mod receive;
 mod recover;
-mod removal;
 mod rule;
 mod send;
 mod serve;
@@ -29,26 +28,29 @@ use crate::checkpoints::Checkpoints;
 use crate::inputs::proof::Proof;
 use crate::inputs::signer::{Controls, Signer};
 use crate::inputs::{FIRST_FRAME, Streams};
+use crate::link::downlink::Downlink;
 use crate::link::gossip::Board;
 use crate::link::packet::LinkKey;
 use crate::link::routes::Routes;
 use crate::link::uplink::Uplink;
 use crate::link::{Link, Links, Now};
 use crate::pacing::{Clock, Stopwatch};
-use crate::rejoin::knock::{Door, Farewell};
+use crate::rejoin::knock::Door;
 use crate::rejoin::snapshot::{Shelf, Snapshot};
-use crate::rejoin::window::Windows;
 use crate::replay::Conditions;
 use crate::replay::tape::Tape;
-use crate::rulings::hearing::{Hearing, Petitions};
-use crate::rulings::lateness::Lateness;
-use crate::rulings::lineup::Lineup;
+use crate::roll::Roll;
+use crate::roll::history::History;
+use crate::rulings::hearing::Hearing;
 use crate::rulings::log::Log;
+use crate::rulings::seals::Seals;
+use crate::rulings::standstill::Standstill;
 use crate::screen::Screen;
 use crate::signing::Notary;
-use crate::timeline::{Digest, Timeline};
+use crate::timeline::Timeline;
+use crate::witness::Witness;
 use crate::{CheckedSignatures, Config, Frame, Game, Hash, Input, Life, PerSeat, Roster};
-use crate::{Seat, Seats, SecretKey, Time};
+use crate::{Seat, Seats, SecretKey, Signature, Time};
 pub use ending::Ending;
 
 /// What a session needs besides its game.
@@ -145,13 +147,15 @@ pub struct Session<G: Game> {
     links: Links,
     routes: Routes,
     uplink: Uplink,
+    downlink: Downlink,
     board: Board,
 
     controls: Controls,
     signer: Signer,
-    /// The last frame that this life has signed an input for.
-    signed: Frame,
+    own: Option<attend::Own>,
     streams: Streams,
+    witness: Witness,
+    history: History,
     clock: Clock,
     beats: u32,
     timeline: Timeline<G>,
@@ -161,12 +165,9 @@ pub struct Session<G: Game> {
 
     log: Log,
     hearing: Hearing,
-    /// The lineup as the next ruling is bound to leave it, while that ruling is still being agreed.
-    foregone: Option<Lineup>,
-    petitions: Petitions,
-    lateness: Lateness,
+    seals: Seals<Signature>,
+    standstill: Standstill,
     proofs: PerSeat<Option<Proof>>,
-    farewells: PerSeat<Option<Farewell>>,
 
     checkpoints: Checkpoints,
     /// The last frame whose checkpoint this life has voted on.
@@ -174,9 +175,9 @@ pub struct Session<G: Game> {
     shelf: Shelf,
     recovery: recover::Recovery,
     autopsy: divergence::Autopsy,
-    knocking: readmission::Knocking,
     door: Door,
-    windows: Windows,
+    /// It began the race, or has since learned enough of it to vote.
+    caught_up: bool,
 
     finale: ending::Finale,
     tape: Tape,
@@ -198,10 +199,10 @@ impl<G: Game> Session<G> {
         let state = game.start();
         let mut saved = Vec::new();
         game.save(&state, &mut saved);
-        let start = Snapshot::new(Frame::START, Digest::default(), saved);
-        let Config { input_delay, max_rollback, checkpoint_interval, rejoin_window, .. } = config;
+        let start = Snapshot::start(saved);
+        let Config { input_delay, max_rollback, checkpoint_interval, .. } = config;
         let conditions = Conditions::new(&config, game.rules(), start.checkpoint.state);
-        let log = Log::new(seats);
+        let log = Log::new(notary.roster());
         Ok(Session {
             game,
             me,
@@ -216,10 +217,13 @@ impl<G: Game> Session<G> {
             }),
             routes: Routes::default(),
             uplink: Uplink::new(config.uplink_kbit, now.session),
+            downlink: Downlink::new(now.session),
             board: Board::default(),
             controls: Controls::default(),
             signer: Signer::new(me, &key, life, &notary),
-            signed: FIRST_FRAME - 1,
+            own: None,
+            witness: Witness::new(me, &config),
+            history: History::new(conditions.roll_rules(), Roll::new(seats, Seats::NONE)),
             streams: Streams::default(),
             clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),
             beats: 0,
@@ -228,19 +232,16 @@ impl<G: Game> Session<G> {
             screen: Screen::default(),
             hearing: Hearing::new(me, &log),
             log,
-            foregone: None,
-            petitions: Petitions::default(),
-            lateness: Lateness::default(),
+            seals: Seals::new(me),
+            standstill: Standstill::default(),
             proofs: PerSeat::default(),
-            farewells: PerSeat::default(),
             checkpoints: Checkpoints::new(checkpoint_interval),
             voted: Frame::START,
             shelf: Shelf::new(start),
             recovery: recover::Recovery::default(),
             autopsy: divergence::Autopsy::default(),
-            knocking: readmission::Knocking::default(),
             door: Door::default(),
-            windows: Windows::new(rejoin_window),
+            caught_up: false,
             finale: ending::Finale::new(now.session),
             readout: readout::Readout::default(),
             tape: Tape::new(conditions),
@@ -252,9 +253,9 @@ impl<G: Game> Session<G> {
 
     /// Says, before the first tick, that an earlier process of this seat got past [`Status::Lobby`].
     ///
-    /// This one will then rejoin the race, but never help to start it. Otherwise, if three quarters
-    /// of the seats restart together, they run it a second time and can sign a second result. So
-    /// note on disk when the lobby ends, and have the note synced by [`Status::Finishing`].
+    /// This one will then rejoin the race, but never help to start it. Unless the roster names
+    /// [first lives](Roster::with_first_lives), seats that restart together could otherwise run it a
+    /// second time. So note on disk when the lobby ends, and have the note synced by [`Status::Finishing`].
     pub fn recall_start(&mut self) {
         self.begun = true;
     }
@@ -266,12 +267,16 @@ impl<G: Game> Session<G> {
     pub fn tick(&mut self, now: Time, input: G::Input, mut send: impl FnMut(Seat, &[u8])) -> Tick {
         self.set_time(now);
         self.controls.read(input.to_bits());
+        self.attend();
         let beat = self.beat();
         if self.ending().is_none() {
             self.recover();
             self.deliberate();
         }
         let signed = self.sign_inputs();
+        if signed {
+            self.attend();
+        }
         self.conclude();
         self.transmit(beat || signed, &mut send);
         // A transport that batches flushes on this, so that no datagram waits for the physics.
@@ -295,13 +300,15 @@ impl<G: Game> Session<G> {
         self.tape.wind(settled, &self.streams, &self.log)
     }
 
-    /// The next frame to settle, and the seats whose inputs it still lacks: whom a stall is waiting for.
+    /// The next frame to settle, and the seats whose inputs are undecided: whom a stall is waiting for.
     ///
     /// If the screen is [stalled](Status::Stalled) and there are none, it is waiting for a ruling.
     pub fn waiting_for(&self) -> (Frame, Seats) {
-        let (next, lineup) = (self.timeline.settled() + 1, self.racing_lineup());
-        let lacks = |seat| lineup.counts(seat, next) && self.streams.0[seat].held() < next;
-        (next, Seats::ALL.filter(lacks))
+        let waits = self.history.frame() <= self.timeline.settled();
+        (
+            self.timeline.settled() + 1,
+            if waits { self.history.waiting().inputs } else { Seats::NONE },
+        )
     }
 
     /// This player's seat.
@@ -337,17 +344,21 @@ impl<G: Game> Session<G> {
     /// Whether this process may sign for its seat. A restarted one has forgotten what it signed,
     /// so it may not until a ruling names its new life.
     fn is_admitted(&self) -> bool {
-        if self.log.started() { self.log.lineup().admits(self.me, self.life) } else { !self.begun }
+        match self.log.started() {
+            true => self.log.lineup().admits(self.me, self.life),
+            false => !self.begun && self.may_start(self.me, self.life),
+        }
     }
 
+    /// Whether the inputs of this process count, by its own roll.
     fn is_active(&self) -> bool {
-        self.is_admitted() && self.log.lineup().active().contains(self.me)
+        self.own.is_some_and(|own| self.history.roll().term(self.me) == Some(own.term))
     }
 
     /// The seats whose admitted process this peer hears directly.
     fn heard(&self) -> Seats {
         let (now, lineup) = (self.now.session, self.log.lineup());
-        let admitted = |link: &Link| match lineup.latest(link.seat) {
+        let admitted = |link: &Link| match lineup.terms(link.seat).last() {
             Some(term) => link.is_life(term.life),
             None => !self.log.started(),
         };
@@ -395,7 +406,8 @@ impl<G: Game> Session<G> {
             .into_iter()
             .chain(refresh.map(|(at, _)| at))
             .fold(self.clock.next_beat(), Time::min);
-        let agreeing = !self.hearing.court.petitioners().is_empty() || self.timeline.is_over();
+        let sealing = self.seals.condemned().next().is_some();
+        let agreeing = self.hearing.is_sitting() || sealing || self.timeline.is_over();
         let waiting =
             refresh.is_some_and(|(_, waits)| waits) || agreeing || self.recovery.is_needed();
         Some(Wake {

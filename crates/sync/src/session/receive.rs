@@ -2,7 +2,7 @@
 
 use super::Session;
 use crate::inputs::chain::ChainLink;
-use crate::inputs::frontier;
+use crate::inputs::mark::Term;
 use crate::inputs::proof::Proof;
 use crate::inputs::run::{Claim, MAX_RUN};
 use crate::inputs::stream::Fit;
@@ -12,7 +12,7 @@ use crate::link::packet::{Part, Report, claimed_sender};
 use crate::rulings::log::Entry;
 use crate::screen::TOLERANCE;
 use crate::signing::Notary;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Seats, Time};
+use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Time};
 
 /// Inputs further ahead of the settled frame are not stored.
 const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
@@ -32,8 +32,10 @@ impl<G: Game> Session<G> {
         self.readout.totals.received_bytes += datagram.len() as u64;
         if arrival == Arrival::NewLife {
             self.board.forget(from, now);
+            self.downlink.handle_new_life(from);
         }
         let arrived = self.stopwatch.convert(arrived);
+        self.downlink.handle_datagram(from, stamp, arrived, now);
         let mut first_of_beat = true;
         for part in parts.take(MOST_PARTS) {
             if let Some(frame) = part.input_of(from).filter(|_| std::mem::take(&mut first_of_beat))
@@ -45,7 +47,10 @@ impl<G: Game> Session<G> {
                 Part::Extra => first_of_beat = false,
                 Part::Report(report) => self.take_report(from, stamp, report, arrived),
                 Part::Inputs(claim) => self.take_claim(from, claim, arrived),
-                Part::Same(seat, frame, link) => self.take_link(from, seat, frame, link, arrived),
+                Part::Same(seat, frame, link) => {
+                    let stream = (seat, self.streams.followed_term(seat));
+                    self.take_link(from, stream, frame, link, arrived)
+                }
                 Part::Digest(frame, digest) => {
                     self.links.get_mut(from)?.owed.digest = Some((frame, digest))
                 }
@@ -61,6 +66,7 @@ impl<G: Game> Session<G> {
                 }
             }
         }
+        self.note_acknowledgement(from);
         (arrival != Arrival::Overtaken).then_some(from)
     }
 
@@ -78,32 +84,27 @@ impl<G: Game> Session<G> {
     }
 
     fn take_claim(&mut self, from: Seat, claim: Claim, arrived: Time) {
-        let (seat, last) = (claim.seat(), claim.last());
-        let Some(&term) = self.log.lineup().terms(seat).get(claim.term()) else { return };
-        let stream = &self.streams.0[seat];
-        let base = self.timeline.settled().max(stream.oldest());
-        if self.ending().is_some()
-            || !claim.is_well_formed()
-            || claim.run.body.news > self.log.height()
-            || last - base > MOST_AHEAD
-        {
+        let (seat, term, last) = (claim.seat(), claim.term(), claim.last());
+        let Some(stream) = self.streams.get(seat, term) else { return };
+        let base = self.history.frame().max(self.streams.needed_from());
+        if self.ending().is_some() || !claim.is_well_formed() || last - base > MOST_AHEAD {
             return;
         }
         if stream.newest().is_some_and(|newest| newest.run == claim.run) {
             // Its signature has been checked before.
             return match claim.same {
-                Some((_, link)) => self.take_link(from, seat, last, link, arrived),
+                Some((_, link)) => self.take_link(from, (seat, term), last, link, arrived),
                 None => self.note_arrival(from, seat, last, arrived),
             };
         }
-        match stream.fit(&claim, &term) {
-            Fit::Useless => {}
-            Fit::Extends => {
+        match stream.fit(&claim) {
+            Fit::Extends if term == self.streams.followed_term(seat) => {
                 if self.vet(from, |_, notary| claim.holds(notary)) {
-                    self.streams.0[seat].extend(claim, &term);
+                    self.streams.extend(claim);
                     self.note_growth(seat, arrived);
                 }
             }
+            Fit::Extends | Fit::Useless => {}
             Fit::Contradicts(earlier) => {
                 let proof = Proof::Inputs(earlier.clone(), claim);
                 if self.proofs[seat].is_none() && self.vet(from, |_, notary| proof.holds(notary)) {
@@ -115,16 +116,20 @@ impl<G: Game> Session<G> {
         self.note_arrival(from, seat, last, arrived);
     }
 
-    fn take_link(&mut self, from: Seat, seat: Seat, frame: Frame, link: ChainLink, arrived: Time) {
-        let stream = &mut self.streams.0[seat];
-        let held = stream.held();
-        if frame > held {
-            let term =
-                stream.newest().and_then(|newest| self.log.lineup().terms(seat).get(newest.term()));
-            if !term.is_some_and(|term| stream.prolong(frame, link, term)) {
-                self.routes.unanchored[from].insert(seat);
-            } else if stream.held() > held {
+    fn take_link(
+        &mut self,
+        from: Seat,
+        (seat, term): (Seat, Term),
+        frame: Frame,
+        link: ChainLink,
+        arrived: Time,
+    ) {
+        let Some(stream) = self.streams.get_mut(seat, term) else { return };
+        if frame > stream.held() {
+            if stream.prolong(frame, link) {
                 self.note_growth(seat, arrived);
+            } else {
+                self.routes.unanchored[from].insert(seat);
             }
         }
         self.note_arrival(from, seat, frame, arrived);
@@ -135,7 +140,7 @@ impl<G: Game> Session<G> {
             link.take_report(stamp, report, self.now.session);
         }
         // What a peer reports holding is what this one would now hold, had it been passed on.
-        for seat in self.log.lineup().active().without(from).without(self.me) {
+        for seat in self.racing().without(from).without(self.me) {
             self.routes.timed(seat, from, self.wait_for(report.held.of(seat), arrived));
         }
     }
@@ -159,19 +164,16 @@ impl<G: Game> Session<G> {
     }
 
     fn note_growth(&mut self, seat: Seat, arrived: Time) {
-        self.streams.0[seat].skip_absence(seat, self.log.lineup());
         self.routes.progressed(seat, self.now.session);
-        self.windows.heard_input(seat);
-        let complete =
-            frontier(&self.streams.held(), Seats::ALL.without(self.me), self.racing_lineup());
-        if complete != Frame::NEVER {
+        let (held, jurors) = (self.streams.held(), self.history.roll().jurors().without(self.me));
+        if let Some(complete) = jurors.iter().map(|seat| held[seat]).min() {
             self.screen.inputs_complete(complete, self.wait_for(complete, arrived));
         }
     }
 
     /// Learns about a seat's clock and link from an input of its own that is known to be signed.
     fn note_arrival(&mut self, from: Seat, seat: Seat, frame: Frame, arrived: Time) {
-        let signed = frame <= self.streams.0[seat].held();
+        let signed = self.streams.followed(seat).is_some_and(|it| it.cell(frame).is_some());
         // When a backlog arrives says nothing of its signer's clock.
         let report = self.links.get(from).and_then(|link| link.report());
         let live = report.is_none_or(|its| its.held.of(seat) - frame < MAX_RUN);

@@ -5,10 +5,9 @@ use std::time::Duration;
 
 use super::Session;
 use crate::checkpoints::{Checkpoint, CheckpointCertificate};
-use crate::inputs::frontier;
+use crate::inputs::FIRST_FRAME;
 use crate::rejoin::fetch::Fetch;
-
-use crate::rejoin::snapshot::{PieceId, Snapshot};
+use crate::rejoin::snapshot::{PIECE, PieceId, Snapshot};
 use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, Seats, Time};
 
 /// If fewer peers than it would like have offered a snapshot, a peer waits this long for more.
@@ -25,7 +24,7 @@ const QUICK_FETCH: u32 = 32 * 1024;
 const LONG_REPLAY: i32 = 12 * FRAMES_PER_SECOND;
 
 fn is_slow(checkpoint: &Checkpoint) -> bool {
-    checkpoint.outline.is_some_and(|outline| outline.bytes > QUICK_FETCH)
+    checkpoint.outline.state_bytes > QUICK_FETCH
 }
 
 #[derive(Debug)]
@@ -35,6 +34,8 @@ pub(super) struct Recovery {
     loaded: Frame,
     /// The newest checkpoint that a repair was made for.
     repaired: Frame,
+    /// How far the newest checkpoint was ahead of the last snapshot, by the time that had come.
+    stale_by: i32,
 }
 
 #[derive(Debug)]
@@ -47,7 +48,7 @@ struct Need {
 
 impl Default for Recovery {
     fn default() -> Recovery {
-        Recovery { need: None, loaded: Frame::START, repaired: Frame::START }
+        Recovery { need: None, loaded: Frame::START, repaired: Frame::START, stale_by: 0 }
     }
 }
 
@@ -118,13 +119,29 @@ impl<G: Game> Session<G> {
         self.diagnose();
         let Some(why) = self.recovery.need.as_ref().map(|need| need.why) else { return };
         // Settled frames are never given up by a peer that is still racing in step with the rest.
-        let dropped_out = !self.is_active() || self.log.outcome().is_some();
-        if why == LoadReason::Rejoin && !dropped_out {
+        if why == LoadReason::Rejoin && !self.has_dropped_out() {
             return;
         }
         if let Some((snapshot, certified)) = self.obtain(why) {
             self.load(snapshot, certified, why);
         }
+    }
+
+    /// Whether this peer's own roll, or the log, says that it is not racing.
+    fn has_dropped_out(&self) -> bool {
+        !self.is_active()
+            || !self.log.lineup().racing().contains(self.me)
+            || self.log.outcome().is_some()
+    }
+
+    /// Whether the newest snapshot is a quicker way to the present than its inputs and its physics.
+    fn is_left_behind(&self) -> bool {
+        let Some(newest) = self.checkpoints.newest().map(|it| &it.body) else { return false };
+        let interval = self.history.rules().interval;
+        let far = if is_slow(newest) { LONG_REPLAY } else { LONG_REPLAY.min(2 * interval) };
+        // Fetching again is no use while this peer is gaining on the race.
+        let losing = far.max(self.recovery.stale_by + interval);
+        newest.frame - self.history.frame() > far || newest.frame - self.timeline.settled() > losing
     }
 
     fn diagnose(&mut self) {
@@ -136,13 +153,7 @@ impl<G: Game> Session<G> {
         if self.recovery.is_rejoining() {
             return;
         }
-        // Frames whose inputs are here can be replayed, and a big snapshot is worth a long replay.
-        let replayable = frontier(&self.streams.held(), Seats::ALL, self.log.lineup());
-        let big = is_slow(&self.shelf.trusted().checkpoint);
-        let far = replayable
-            + if big { LONG_REPLAY } else { 2 * i32::from(self.config.checkpoint_interval) };
-        let left_behind = self.checkpoints.newest().is_some_and(|newest| newest.body.frame > far);
-        if left_behind && !self.is_active() {
+        if self.is_left_behind() && self.has_dropped_out() {
             self.recovery.rejoin();
         } else if let Some(frame) =
             self.divergence().filter(|&frame| frame > self.recovery.repaired)
@@ -158,7 +169,7 @@ impl<G: Game> Session<G> {
         let own = self.shelf.latest();
         let uncertified = own.filter(|own| {
             // A vote that a ruling or a bad link is holding up may be on this peer's side.
-            let awaited = self.log.lineup().active() - self.checkpoints.voters_at(own.frame);
+            let awaited = self.racing() - self.checkpoints.voters_at(own.frame);
             let late = i32::from(self.config.checkpoint_interval) * 3 / 4;
             self.checkpoints.certificate(own.frame).is_none()
                 && self.clock.frame() - own.frame
@@ -201,9 +212,7 @@ impl<G: Game> Session<G> {
             let behind = newest.is_none_or(|newest| newest.body.frame < self.recovery.repaired);
             let pressed = self.clock.frame() - self.recovery.repaired
                 > i32::from(self.config.checkpoint_interval) * 2 / 3;
-            let replayable = Seats::ALL
-                .iter()
-                .all(|seat| self.streams.0[seat].oldest() <= trusted.checkpoint.frame + 1);
+            let replayable = self.can_replay_from(trusted.checkpoint.frame);
             if let Some(certified) = self
                 .proof_of(trusted)
                 .filter(|_| replayable && (behind || pressed || is_slow(&trusted.checkpoint)))
@@ -228,7 +237,7 @@ impl<G: Game> Session<G> {
                         && its.held.of(link.seat) < stale_at
                 })
         });
-        let up_to_date = own.is_some() && (current & lineup.active()).len() >= lineup.quorum() - 1;
+        let up_to_date = own.is_some() && (current & lineup.racing()).len() >= lineup.quorum() - 1;
         let need = self.recovery.need.as_mut()?;
         // Any quorum has an honest peer in it, and so do this many.
         let offers = (lineup.members().len() - lineup.quorum() + 1)
@@ -244,20 +253,25 @@ impl<G: Game> Session<G> {
         let outdated = |(fetch, _): &(Fetch, _)| {
             fetch.checkpoint.frame < newest.body.frame
                 && (!informed
-                    || fetch.checkpoint.outline.is_none()
+                    || fetch.checkpoint.outline.state_bytes as usize <= PIECE
                     || !fetch.is_worth_finishing(now, in_touch))
         };
         if need.fetch.as_ref().is_none_or(outdated) {
             need.fetch = Some((Fetch::new(newest.body, now), newest.certified()));
             if why == LoadReason::Rejoin {
                 // The inputs since can come while the snapshot does.
-                self.forget_inputs_before(newest.body.frame + 1);
+                self.streams.forget_before(newest.body.frame + 1);
             }
             return None;
         }
         let (fetch, certified) =
             need.fetch.take_if(|(fetch, _)| informed && fetch.is_complete())?;
         Some((Arc::new(fetch.into_snapshot()), certified))
+    }
+
+    /// Whether the inputs after a snapshot of `frame` are still kept. The start has the countdown's.
+    fn can_replay_from(&self, frame: Frame) -> bool {
+        self.streams.needed_from() <= if frame == Frame::START { FIRST_FRAME } else { frame + 1 }
     }
 
     /// Who signed for a snapshot of this peer's own.
@@ -275,16 +289,26 @@ impl<G: Game> Session<G> {
 
     fn load(&mut self, snapshot: Arc<Snapshot>, certified: Certified, why: LoadReason) {
         let Some(state) = self.game.load(snapshot.saved()) else { return };
-        let Checkpoint { frame, inputs, .. } = snapshot.checkpoint;
-        self.timeline.load(&self.game, frame, state, inputs);
-        if Seats::ALL.iter().any(|seat| self.streams.0[seat].held() < frame) {
-            self.forget_inputs_before(frame + 1);
+        let frame = snapshot.checkpoint.frame;
+        if frame == Frame::START {
+            self.history = self.history_at_start();
+        } else if self.history.load(snapshot.history()).is_none() {
+            return;
         }
+        self.timeline.load(&self.game, frame, state);
+        if frame > Frame::START && self.history.frame() == frame {
+            self.streams.skip_to(frame + 1);
+        }
+        if frame > self.voted {
+            self.come_to(&snapshot.checkpoint);
+        }
+        self.recovery.stale_by = self.checkpoints.newest().map_or(0, |it| it.body.frame - frame);
         if why == LoadReason::Repair && self.shelf.matching(&snapshot.checkpoint).is_none() {
             self.keep_divergent(frame);
         }
         self.shelf.restart_from(snapshot);
         (self.recovery.need, self.recovery.loaded) = (None, frame);
         self.game.notice(Event::Loaded { snapshot: certified, why });
+        self.attend();
     }
 }

@@ -1,173 +1,140 @@
 //! Taking part in rulings, and acting on them.
 
 use super::Session;
+use super::attend::{AtHand, Own};
 use super::docket::Docket;
+use crate::inputs::mark::{Deadlines, Term};
 use crate::link::gossip::{Message, Topic};
-use crate::rulings::Ruling;
-use crate::rulings::court::{Say, View};
+use crate::rejoin::knock::Knock;
+use crate::roll::Roll;
+use crate::roll::history::History;
+use crate::rulings::agreement::Opinion;
 use crate::rulings::hearing::Hearing;
-use crate::rulings::lineup::Lineup;
 use crate::rulings::log::{Entry, Vote};
-use crate::rulings::seals::{Answer, Stance};
-use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats, Why};
+use crate::rulings::seals::{Complaint, Seal};
+use crate::rulings::{Cut, Decision, Ruling};
+use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats};
+
+/// Frames beyond a crossing by which verdicts have decided an input, if they are going to.
+const UNDECIDED: i32 = 24;
 
 impl<G: Game> Session<G> {
     /// Says all that there is to say on the next ruling, and enacts it if it is decided.
     pub(super) fn deliberate(&mut self) {
         while self.log.outcome().is_none() {
+            self.knock();
+            if self.may_vote() && !self.has_failed_closed() {
+                self.complain();
+                self.seal();
+            }
             if let Some(entry) = self.hearing.decision() {
                 self.enact(entry);
-            } else if let Some(say) = self.next_say() {
-                self.say(say);
+            } else if let Some(vote) = self.next_vote() {
+                self.publish(Message::Vote(self.notary.sign(&self.key, self.me, vote)));
             } else {
-                return self.pass_on_polka();
+                if let Some(polka) = self.hearing.poll_polka() {
+                    self.pass_on((Topic::Polka(self.log.height()), self.me), Message::Polka(polka));
+                }
+                return;
             }
         }
     }
 
-    fn next_say(&mut self) -> Option<Say> {
-        if !self.is_admitted() || !self.log.lineup().members().contains(self.me) {
+    /// A process that has restarted catches up before it votes, unless there is no race left to see.
+    fn may_vote(&self) -> bool {
+        self.is_admitted()
+            && self.log.lineup().members().contains(self.me)
+            && (self.caught_up || !self.log.started() || self.has_failed_closed())
+    }
+
+    fn next_vote(&mut self) -> Option<Vote> {
+        if !self.may_vote() {
             return None;
         }
-        let now = self.now.session;
-        self.hearing.watch(now, &self.petitions);
-        self.pardon();
+        let (now, wishes) = (self.now.session, Docket(self).wish().is_some());
+        self.hearing.handle_time(now, wishes);
+        if !self.hearing.is_sitting() && self.hearing.agreement().leader().is_none() {
+            return None;
+        }
         let round_trip = self.links.longest_round_trip(now);
-        let mut view = View {
-            held: self.streams.held(),
-            lost: self.lost(),
-            doubted: self.lateness.doubted() | self.seconded(),
-            obliging: self.hearing.obliging(now),
-            patience: self.hearing.patience(now, round_trip),
-            round_expired: false,
-        };
-        self.resume_if_foregone(&view);
-        if !self.hearing.court.is_sitting(&view, &Docket(self)) {
-            return self.hearing.court.answer(&view).map(Say::Answer);
-        }
-        view.round_expired = self.hearing.round_expired(now, round_trip, self.in_touch());
-        self.hearing.court.next(&view, &Docket(self))
+        self.hearing.next_vote(&Docket(self), now, round_trip, self.in_touch())
     }
 
-    /// Races on two crossings early, if the seals leave only one ruling possible.
-    fn resume_if_foregone(&mut self, view: &View) {
-        let open = self.foregone.is_none() && !self.has_failed_closed();
-        if let Some(cuts) = self.hearing.court.foregone(view).filter(|_| open) {
-            let mut lineup = self.log.lineup().clone();
-            lineup.suspend(&cuts);
-            self.foregone = Some(lineup);
+    /// Asks for the seat's next term, if this process has none that it can sign in.
+    fn knock(&mut self) {
+        let lineup = self.log.lineup();
+        let has_term =
+            self.is_admitted() && self.own.is_some_and(|it| lineup.is_open(self.me, it.term));
+        let asks = if self.log.started() { !has_term } else { self.is_admitted() };
+        if let Some(term) = lineup.next_term(self.me).filter(|_| asks)
+            && !self.door.has_knocked(self.me, self.life)
+            && lineup.members().contains(self.me)
+        {
+            let knock = Knock { life: self.life, term, setup: self.setup };
+            self.publish(Message::Knock(self.notary.sign(&self.key, self.me, knock)));
         }
     }
 
-    /// The seats that a quorum complains of.
-    pub(super) fn seconded(&self) -> Seats {
-        let (now, lineup) = (self.now.session, self.log.lineup());
-        let mut complaints = PerSeat::<usize>::default();
-        let heard = self
-            .links
-            .iter()
-            .filter(|link| link.in_touch(now) && lineup.members().contains(link.seat));
-        let late = heard.filter_map(|link| Some(link.report()?.late));
-        late.chain([self.lateness.complaints()]).flatten().for_each(|seat| complaints[seat] += 1);
-        lineup.streaming().filter(|seat| complaints[seat] >= lineup.quorum())
+    fn complain(&mut self) {
+        let (frame, interval) = (self.history.frame(), self.history.rules().interval);
+        for seat in self.lost() {
+            let term = self.streams.followed_term(seat);
+            let complaint =
+                Complaint { seat, term, checkpoint: frame - frame.0.rem_euclid(interval) };
+            if self.is_open(seat, term) && self.seals.is_news(self.me, &complaint) {
+                self.publish(Message::Complaint(self.notary.sign(&self.key, self.me, complaint)));
+            }
+        }
     }
 
-    /// How much of a stream a seal may name: never the frame that a divergent seat must be out by.
-    fn sealable(&self, seat: Seat) -> Frame {
-        self.held_so_far(seat).min(self.removal_due(seat) - 1)
-    }
-
-    /// The seats to seal on.
+    /// The streams that have kept the next frame undecided for too long.
     fn lost(&self) -> Seats {
-        // One that has gone silent in order to be suspended may be needed for the quorum that does it.
-        let accused = self.hearing.court.seals.accused();
-        let silent =
-            self.recovery.is_rejoining() && self.log.lineup().streaming().contains(self.me);
-        if silent && accused.contains(self.me) && !self.has_failed_closed() {
-            return accused & self.lateness.doubted().with(self.me);
-        }
-        if self.lateness.complaints().is_empty() || self.has_failed_closed() {
+        let age = self.due() - self.history.frame();
+        if age < UNDECIDED || !self.standstill.is_informed() {
             return Seats::NONE;
         }
-        // A mere nuisance isn't worth standing still for until the others will answer, nor worth
-        // leaving fewer than a quorum in the race.
-        let free = self.petitions.is_free(self.me, self.now.session);
-        let spare = self.log.lineup().active().len().saturating_sub(self.log.quorum());
-        self.lateness.lost(self.seconded(), if free { spare } else { 0 })
+        let overdue = self.older_than(UNDECIDED);
+        let ripe = age >= UNDECIDED + self.witness.farthest(self.history.roll()).min(self.budget());
+        // With fewer than a quorum in time, the fault may well be on this peer's own line.
+        let sure = (self.in_touch() - overdue).len() >= self.log.quorum();
+        let lost = self.history.waiting().streams & overdue;
+        if ripe && (sure || self.standstill.is_hopeless()) { lost } else { Seats::NONE }
     }
 
-    fn say(&mut self, say: Say) {
-        let (notary, key, height) = (&self.notary, &self.key, self.log.height());
-        self.publish(match say {
-            Say::Answer(mut answer) => {
-                if let Answer::Seal(seal) | Answer::LateSeal(seal) = &mut answer {
-                    seal.holds = PerSeat::from_fn(|seat| self.sealable(seat));
-                }
-                Message::Stance(notary.sign(key, self.me, Stance { height, answer }))
-            }
-            Say::Ballot(round, ballot) => {
-                Message::Vote(notary.sign(key, self.me, Vote { height, round, ballot }))
-            }
-        });
-    }
-
-    /// Puts the newest polka on the board, from where it goes to anyone still undecided a while later.
-    fn pass_on_polka(&mut self) {
-        let round = self.hearing.court.agreement.polka().map(|(round, _)| round);
-        if round > self.hearing.polka_posted
-            && let Some(polka) = self.hearing.polka()
-        {
-            self.hearing.polka_posted = round;
-            let slot = (Topic::Polka(self.log.height()), self.me);
-            self.board.post(
-                slot,
-                Message::Polka(polka),
-                false,
-                self.links.iter(),
-                self.now.session,
-            );
+    fn seal(&mut self) {
+        let unsealed =
+            |&(seat, term): &(Seat, Term)| self.seals.seal(self.me, seat, term).is_none();
+        for (seat, term) in self.seals.condemned().filter(unsealed).collect::<Vec<_>>() {
+            let signed = self.streams.get(seat, term).map(|stream| stream.signed());
+            // What a seat signs far ahead must not be more than the others can fetch in time.
+            let used = self.due().max(self.history.frame() + Deadlines::LONGEST);
+            let holds = signed.unwrap_or(Frame::START).min(used);
+            self.standstill.handle_seal(self.now.session);
+            let seal = Seal { seat, term, holds };
+            self.publish(Message::Seal(self.notary.sign(&self.key, self.me, seal)));
         }
     }
 
     /// Appends a ruling that is known to be the next, and does what it says.
     pub(super) fn enact(&mut self, entry: Entry) {
         let Some(ruling) = entry.body.ballot.value().cloned() else { return };
-        let (height, before) = (self.log.height(), self.log.lineup().clone());
+        let (height, now) = (self.log.height(), self.now.session);
+        if matches!(ruling, Ruling::End(Outcome::Void { .. }, _)) {
+            self.report_unrecorded();
+        }
         self.log.push(entry, &mut self.notary);
-        if matches!(ruling, Ruling::End(Outcome::Void { .. })) {
-            self.report_foregone();
+        match &ruling {
+            Ruling::Start { .. } => self.begin(),
+            Ruling::Admit(knock) => self.open_term(knock.seat),
+            Ruling::Cut(cuts) => self.cut(cuts),
+            Ruling::Resume { .. } | Ruling::Record { .. } => {}
+            Ruling::End(..) => self.finale.state(&self.log, self.notary.roster(), now),
         }
-        let lineup = self.log.lineup();
-        let raced = self.foregone.take().unwrap_or_else(|| before.clone());
-        let undone = raced
-            .first_difference(lineup)
-            .filter(|&frame| frame.max(Frame(0)) <= self.timeline.settled());
-        if undone.is_some() || (height == 0 && !self.is_admitted()) {
-            self.recovery.rejoin();
+        // Any one seat can bring about an admission, so that is no sign that the race is going anywhere.
+        if !matches!(ruling, Ruling::Admit(_)) {
+            self.finale.made_progress();
         }
-        // No quorum can have voted on what is undone, and one may need this peer's vote on what replaces it.
-        self.voted = undone.map_or(self.voted, |frame| self.voted.min(frame.max(Frame(0)) - 1));
-        for seat in Seats::ALL {
-            let stream = &mut self.streams.0[seat];
-            if let Some(term) = lineup.latest(seat).filter(|term| before.latest(seat) != Some(term))
-            {
-                stream.cut(term.until);
-                stream.skip_absence(seat, lineup);
-            }
-        }
-        match ruling {
-            Ruling::Release => {
-                self.petitions.were_in_vain(self.hearing.instigators, self.now.session);
-                self.lateness.released();
-                let rounds = self.hearing.court.agreement.round().saturating_add(1);
-                self.timing_out().iter().for_each(|seat| self.windows.tried_in_vain(seat, rounds));
-            }
-            _ => self.finale.made_progress(),
-        }
-        for seat in before.streaming() - self.log.lineup().streaming() {
-            self.windows.suspend(seat, self.lateness.suspended(seat));
-        }
-        self.announce(&ruling, before.streaming());
+        self.log.decisions(height).into_iter().for_each(|decision| self.announce(decision));
         // Others may still lack this peer's precommit, which is cheaper to send than the whole entry.
         let (me, own) = (self.me, Topic::Precommit(height));
         self.board
@@ -177,56 +144,78 @@ impl<G: Game> Session<G> {
             .iter_mut()
             .filter(|link| link.report().is_some_and(|its| its.height >= height))
         {
-            link.owed.ruling = (height + 1, self.now.session);
+            link.owed.ruling = (height + 1, now);
         }
         self.hearing = Hearing::new(self.me, &self.log);
-        self.measure_lateness();
         self.vote_on_checkpoint();
+        self.attend();
     }
 
-    fn announce(&mut self, ruling: &Ruling, were_streaming: Seats) {
-        let lineup = self.log.lineup();
-        match *ruling {
-            Ruling::Start { .. } => {
-                lineup
-                    .suspended()
-                    .iter()
-                    .for_each(|seat| self.tell(seat, Change::Suspend, Frame(0), Why::NoShow));
-                self.board.retain(|post| post.topic != Topic::Knock);
-            }
-            Ruling::Suspend { .. } => self.tell_suspended(were_streaming, &lineup.clone()),
-            Ruling::Readmit { seat, frame, .. } => {
-                self.windows.heard_input(seat);
-                self.board.retain(|post| (post.topic, post.seat) != (Topic::Knock, seat));
-                self.tell(seat, Change::Readmit, frame.max(Frame(0)), Why::Returned);
-            }
-            Ruling::Remove { seat, why, .. } => {
-                self.tell(seat, Change::Remove, lineup.absent_from(seat), why);
-                if seat == self.me {
-                    self.finale.removed(why);
-                }
-            }
-            Ruling::End(_) => self.finale.state(&self.log, self.notary.roster(), self.now.session),
-            Ruling::Release => {}
+    fn begin(&mut self) {
+        self.history = self.history_at_start();
+        self.log.lineup().starters().iter().for_each(|seat| self.open_term(seat));
+        self.caught_up = self.is_admitted();
+        if !self.is_admitted() {
+            self.recovery.rejoin();
         }
     }
 
-    /// Tells the game of a suspension that it has raced by, in a race that ends before it is ruled.
-    pub(super) fn report_foregone(&mut self) {
-        if let Some(lineup) = self.foregone.clone() {
-            self.tell_suspended(self.log.lineup().streaming(), &lineup);
+    pub(super) fn history_at_start(&self) -> History {
+        let roll = Roll::new(self.roster().seats(), self.log.lineup().starters());
+        History::new(self.history.rules(), roll)
+    }
+
+    /// The log has given `seat` a new term.
+    fn open_term(&mut self, seat: Seat) {
+        let (lineup, now) = (self.log.lineup(), self.now.session);
+        let Some(term) = lineup.latest(seat) else { return };
+        self.streams.open(seat);
+        self.door.handle_admission(seat, term, now);
+        let same_life = matches!(lineup.terms(seat), [.., old, new] if old.life == new.life);
+        if !same_life {
+            self.seals.handle_new_life(seat);
+        }
+        let outdated =
+            |topic| topic == Topic::Knock || !same_life && matches!(topic, Topic::Seal(..));
+        self.board.retain(|post| post.seat != seat || !outdated(post.topic));
+        if seat == self.me && self.is_admitted() {
+            self.own = Some(Own { term, acknowledged: PerSeat::default() });
         }
     }
 
-    fn tell_suspended(&mut self, were_streaming: Seats, lineup: &Lineup) {
-        for seat in were_streaming - lineup.streaming() {
-            self.tell(seat, Change::Suspend, lineup.absent_from(seat), Why::Late);
-        }
+    fn cut(&mut self, cuts: &[Cut]) {
+        cuts.iter().for_each(|cut| self.seals.handle_cut(cut));
+        let is_cut = |seat, term| cuts.iter().any(|cut| (cut.seat, cut.term) == (seat, term));
+        self.board.retain(|post| match post.topic {
+            Topic::Condemnation(seat, term) | Topic::Seal(seat, term) => !is_cut(seat, term),
+            Topic::Complaint(seat) => cuts.iter().all(|cut| cut.seat != seat),
+            _ => true,
+        });
+        let at_hand =
+            AtHand::new((self.me, &self.own), &self.streams, self.log.lineup(), &self.seals);
+        let earliest = cuts.iter().map(|cut| cut.last).min();
+        let undone = earliest.and_then(|last| self.history.handle_cut(last, &at_hand));
+        self.undo(undone);
     }
 
-    fn tell(&mut self, seat: Seat, change: Change, frame: Frame, why: Why) {
+    /// Tells the game of decisions that it has raced by, in a race that ends before they are recorded.
+    pub(super) fn report_unrecorded(&mut self) {
+        let confirmed = self.unrecorded().filter(|&&(at, _)| at <= self.history.confirmed());
+        // A removal that the log lacks is not in the result, so there the seat is merely out.
+        let out = |it: Decision| match it.change {
+            Change::Remove => Decision { change: Change::Suspend, ..it },
+            _ => it,
+        };
+        let decisions: Vec<_> = confirmed.map(|&(_, decision)| out(decision)).collect();
+        decisions.into_iter().for_each(|decision| self.announce(decision));
+    }
+
+    fn announce(&mut self, Decision { seat, change, frame, why }: Decision) {
         if self.ending().is_none() {
             self.game.notice(Event::Ruled { seat, change, frame, why });
+        }
+        if (seat, change) == (self.me, Change::Remove) {
+            self.finale.removed(why);
         }
     }
 }

@@ -4,8 +4,10 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::Session;
+use crate::inputs::mark::{Deadlines, Terms};
 use crate::link::margin::Care;
 use crate::link::packet::{Held, Need, Packet, Part, Relays, Report};
+use crate::link::routes::Wants;
 use crate::link::{Link, Passed};
 use crate::{Game, PerSeat, Seat, Seats};
 
@@ -19,6 +21,8 @@ const RELAY_SHARE: usize = 2;
 const FROZEN_REPEATS: u32 = 5;
 /// Beats between two reminders of the start, from a peer that has lost touch.
 const START_BEATS: u32 = IDLE_BEATS * 8;
+/// Frames that a peer has been stalled for a stream when it says so.
+const STALLED: i32 = 6;
 /// Beats between two digests of the settled inputs.
 const DIGEST_BEATS: u32 = 20;
 
@@ -28,7 +32,7 @@ const DIGEST_BEATS: u32 = 20;
 fn repeats_run(sent: u32, care: Care, line_is_full: bool) -> bool {
     match care {
         _ if line_is_full => sent < 2 || sent.is_multiple_of(4),
-        Care::Light => sent < 2 || sent.is_multiple_of(2),
+        Care::Sparse | Care::Light => sent < 2 || sent.is_multiple_of(2),
         Care::Plain | Care::Double => sent < 4 || sent.is_multiple_of(3),
     }
 }
@@ -36,7 +40,7 @@ fn repeats_run(sent: u32, care: Care, line_is_full: bool) -> bool {
 impl<G: Game> Session<G> {
     pub(super) fn transmit(&mut self, inputs_due: bool, send: &mut impl FnMut(Seat, &[u8])) {
         let now = self.now.session;
-        self.uplink.refill(now, self.links.queueing(now));
+        self.uplink.refill(now, self.links.queueing(now).saturating_sub(self.downlink.queue()));
         if self.uplink.acquit() {
             self.links.rebase();
         }
@@ -72,6 +76,7 @@ impl<G: Game> Session<G> {
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
         let (report, relays) = (self.report(), self.relay_requests());
+        let cares = self.cares(&relays);
         self.readout.relayed = relays.0.iter().flat_map(|it| it.needed | it.standby).collect();
         let doubled = Seats::ALL.filter(|to| self.asked_care(to) == Care::Double);
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
@@ -80,7 +85,11 @@ impl<G: Game> Session<G> {
             if session.can_wait_a_beat(to) {
                 return;
             }
-            session.write_first(to, Report { relays: relays[to], ..report }, packet);
+            session.write_first(
+                to,
+                Report { relays: relays[to], care: cares[to], ..report },
+                packet,
+            );
             if !doubled.contains(to) {
                 session.write_standby(to, packet);
             }
@@ -107,19 +116,18 @@ impl<G: Game> Session<G> {
         let turn = self.beats.wrapping_add(to.index() as u32);
         // A peer that is being sent a snapshot has no screen to feed, and is better off with pieces.
         let link = self.links.get(to);
-        if link.is_some_and(|link| !link.owed.pieces.is_empty())
-            && !self.log.lineup().active().contains(to)
-        {
+        if link.is_some_and(|link| !link.owed.pieces.is_empty()) && !self.racing().contains(to) {
             return !turn.is_multiple_of(IDLE_BEATS);
         }
         let near = link.and_then(Link::round_trip).is_some_and(|time| time < NEAR);
-        (near && self.uplink.is_overdrawn() || self.uplink.is_swamped()) && turn % 2 == 1
+        let full = near && self.uplink.is_overdrawn() || self.uplink.is_swamped();
+        (full || self.asked_care(to) == Care::Sparse) && turn % 2 == 1
     }
 
     fn is_worth_sending(&self, link: &Link) -> bool {
         let lineup = self.log.lineup();
         link.in_touch(self.now.session)
-            || lineup.active().contains(link.seat) && self.ending().is_none()
+            || self.racing().contains(link.seat) && self.ending().is_none()
             || lineup.members().contains(link.seat) && self.beats.is_multiple_of(IDLE_BEATS)
     }
 
@@ -159,46 +167,70 @@ impl<G: Game> Session<G> {
             care: Care::Plain,
             height,
             need,
-            late: self.lateness.complaints() | self.keeping_out(),
+            late: self.overdue(STALLED),
             relays: Relays::default(),
             unanchored: Seats::NONE,
             heard: self.heard(),
             held,
+            terms: Terms(PerSeat::from_fn(|it| {
+                Some(self.streams.followed_term(it)).filter(|&it| it > 0)
+            })),
         }
     }
 
+    /// The streams that have stalled the screen for this many frames, by no fault of this peer's line.
+    fn overdue(&self, frames: i32) -> Seats {
+        let excused = self.downlink.is_full() || self.recovery.is_rejoining();
+        if excused { Seats::NONE } else { self.older_than(self.budget() + frames) }
+    }
+
+    /// What each sender is asked to spend: what its link needs, as far as the downlink has room.
+    fn cares(&self, relays: &PerSeat<Relays>) -> PerSeat<Care> {
+        let needed = relays.0.iter().map(|it| it.needed.len()).sum();
+        let mut extras = self.downlink.extras().saturating_sub(needed);
+        PerSeat::from_fn(|seat| match self.links.get(seat).map(|link| link.margin.care()) {
+            _ if self.downlink.is_full() => Care::Sparse,
+            Some(Care::Double) if extras == 0 => Care::Plain,
+            care => {
+                extras -= usize::from(care == Some(Care::Double));
+                care.unwrap_or_default()
+            }
+        })
+    }
+
     fn relay_requests(&mut self) -> PerSeat<Relays> {
-        let (lineup, held) = (self.log.lineup(), self.streams.held());
-        // A restarted peer needs what its earlier life signed, too.
-        let signs = |seat, next| {
-            seat == self.me
-                && self.is_active()
-                && lineup.latest(seat).is_some_and(|term| next >= term.from)
+        let (now, lineup, held) = (self.now.session, self.log.lineup(), self.streams.held());
+        let term = |seat| self.streams.followed_term(seat);
+        let unfinished = |seat| {
+            let tenure = lineup.term(seat, term(seat));
+            // A restarted peer needs what its earlier life signed, too.
+            let own = seat == self.me && tenure.is_some_and(|it| it.life == self.life);
+            !own && tenure.is_some_and(|it| it.cut.is_none_or(|last| held[seat] < last))
         };
-        let horizon = self.clock.frame() + (self.input_delay() + 1);
-        let lacks = |seat| {
-            lineup
-                .next_counted(seat, held[seat] + 1)
-                .is_some_and(|next| next <= horizon && !signs(seat, next))
+        // A suspended seat that this peer can't hear must be able to show it that it is back.
+        let reports = self.links.iter().filter_map(|link| self.fresh_report(link.seat));
+        let heard_by_others: Seats = reports.flat_map(|its| its.heard).collect();
+        let returning = heard_by_others - self.links.seats(|link| link.in_touch(now));
+        let racing = self.racing().filter(|seat| held[seat] <= self.due() + Deadlines::LONGEST);
+        let awaited = (racing | returning & lineup.members()).filter(unfinished);
+        let wants = Wants {
+            awaited: if self.ending().is_some() { Seats::NONE } else { awaited },
+            urgent: self.overdue(1),
+            held: PerSeat::from_fn(|seat| (term(seat), held[seat])),
+            extras: self.downlink.extras(),
         };
-        let sealed = self.hearing.court.seals.ahead_of(&held);
-        let awaited =
-            if self.ending().is_some() { Seats::NONE } else { Seats::ALL.filter(lacks) | sealed };
-        let past = |seat| lineup.latest(seat).is_some_and(|it| it.cut || held[seat] + 1 < it.from);
-        let old = sealed | awaited.filter(past);
-        let (urgent, stuck) = (self.lateness.overdue_by(1) | old, self.lateness.complaints() | old);
-        self.routes.requests(awaited, urgent, stuck, &self.links, self.now.session)
+        self.routes.requests(&wants, &self.links, now)
     }
 
     /// A beat's first datagram: the newest inputs of each stream that `to` gets from here, and the report.
     fn write_first(&mut self, to: Seat, report: Report, packet: &mut Packet) {
         let Some(link) = self.links.get(to) else { return };
         let (now, asked) = (self.now.session, self.asked_care(to));
-        let (care, unanchored) = (link.margin.care(), self.routes.unanchored[to]);
-        let report = Report { transit: link.transit(now), care, unanchored, ..report };
+        let unanchored = self.routes.unanchored[to];
+        let report = Report { transit: link.transit(now), unanchored, ..report };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
         let own = self.newest_input(self.me, to, true);
-        let late = report.late - self.log.lineup().suspended();
+        let late = report.late;
         let calm =
             asked == Care::Light && (late | report.relays.needed | report.unanchored).is_empty();
         let turn = self.beats.wrapping_add(to.index() as u32);
@@ -218,10 +250,8 @@ impl<G: Game> Session<G> {
             let affordable = count < RELAY_SHARE || self.uplink.allows_standby();
             // Without the inputs that this peer's seal names, the ruling would leave it out. But only
             // one stream at a time may overdraw the line: liars can accuse every seat.
-            let sealed_on = self.hearing.court.own_seal().is_some_and(|seal| {
-                let lacks = |its: Report| its.held.of(seat) < seal.holds[seat];
-                self.hearing.court.seals.accused().contains(seat)
-                    && self.fresh_report(to).is_some_and(lacks)
+            let sealed_on = self.fresh_report(to).is_some_and(|its| {
+                self.seals.seal(self.me, seat, its.term(seat)) > Some(its.held.of(seat))
             });
             let paid_for = affordable && packet.len() < self.uplink.for_relaying();
             if (paid_for || sealed_on && std::mem::take(&mut may_overdraw))
@@ -230,8 +260,9 @@ impl<G: Game> Session<G> {
                 packet.push(&part);
             }
         }
-        if turn.is_multiple_of(DIGEST_BEATS) && !self.recovery.is_rejoining() {
-            packet.push(&Part::Digest(self.timeline.settled(), self.timeline.digest().prefix()));
+        if turn.is_multiple_of(DIGEST_BEATS) && self.log.started() && !self.recovery.is_rejoining()
+        {
+            packet.push(&Part::Digest(self.history.frame(), self.history.roll().digest().prefix()));
         }
         // Restarted peers that this one can't hear must still learn that the race has begun.
         if self.beats % START_BEATS / 2 == IDLE_BEATS / 2 * to.index() as u32
@@ -243,7 +274,7 @@ impl<G: Game> Session<G> {
         }
         self.board.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.
-        if asked == Care::Light || !late.is_empty() {
+        if asked <= Care::Light || !late.is_empty() {
             self.write_gossip(to, packet, self.uplink.for_riding_along());
         }
     }
@@ -265,20 +296,28 @@ impl<G: Game> Session<G> {
     /// The least that takes `to` to the end of `seat`'s stream, if it isn't there.
     fn newest_input(&mut self, seat: Seat, to: Seat, first: bool) -> Option<Part> {
         let theirs = self.fresh_report(to);
-        let (link, stream) = (self.links.get_mut(to)?, &self.streams.0[seat]);
-        if theirs.is_some_and(|its| its.need == Need::Nothing || its.held.of(seat) >= stream.held())
-        {
-            return None;
-        }
-        let claim = stream.claim_for(stream.held(), self.log.lineup())?;
+        let followed = self.streams.followed_term(seat);
+        let lacks = |its: &Report| {
+            self.streams.get(seat, its.term(seat)).is_some_and(|it| it.signed() > its.held.of(seat))
+        };
+        let (term, theirs) = match theirs {
+            Some(its) if its.need == Need::Nothing => return None,
+            Some(its) if lacks(&its) => (its.term(seat), theirs),
+            // It will follow a seat's new term a moment before its reports say so.
+            Some(its) if seat != self.me || its.term(seat) >= followed => return None,
+            _ => (followed, None),
+        };
+        let racing = self.racing();
+        let (link, stream) = (self.links.get_mut(to)?, self.streams.get(seat, term)?);
+        let claim = stream.newest()?;
         // To a peer that is stalled on a gap, the newest is no use, and its backlog may wait long on a
         // full line. So it gets the claims from there on in turn, at the same cost.
         let stalled_at = theirs
-            .filter(|its| its.late.contains(seat) && self.log.lineup().active().contains(to))
+            .filter(|its| its.late.contains(seat) && racing.contains(to))
             .map(|its| its.held.of(seat) + 1);
         if let Some(gap) = stalled_at.filter(|&gap| gap < claim.first()) {
             let next = Some(link.refill[seat]).filter(|next| (gap..=stream.held()).contains(next));
-            if let Some(older) = stream.claim_for(next.unwrap_or(gap), self.log.lineup()) {
+            if let Some(older) = stream.claim_for(next.unwrap_or(gap)) {
                 link.refill[seat] = older.last() + 1;
                 return Some(Part::Inputs(older.clone()));
             }
@@ -300,7 +339,11 @@ impl<G: Game> Session<G> {
 
     fn write_gossip(&mut self, to: Seat, packet: &mut Packet, limit: usize) {
         if let Some(link) = self.links.get(to) {
-            let repeats = if self.hearing.court.own_seal().is_some() { FROZEN_REPEATS } else { 1 };
+            let repeats = if self.history.frame() + self.budget() + STALLED < self.due() {
+                FROZEN_REPEATS
+            } else {
+                1
+            };
             self.board.write(link, packet, limit, repeats, self.now.session);
         }
     }

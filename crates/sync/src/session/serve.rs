@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
-use crate::inputs::Streams;
+use crate::inputs::mark::Deadlines;
+use crate::inputs::run::MIN_RUN;
+use crate::inputs::stream::Stream;
 use crate::link::Link;
 use crate::link::packet::{MAX_DATAGRAM, Need, Packet, Part};
 use crate::rejoin::fetch::WINDOW;
 use crate::rejoin::snapshot::{PIECE, PieceId};
-use crate::rulings::lineup::Lineup;
 use crate::{Frame, Game, Seat, Time};
 
 /// A snapshot that nobody has asked for in this long is no longer being served.
@@ -59,7 +60,8 @@ impl<G: Game> Session<G> {
         let has_state = |link: &Link| link.report().is_some_and(|its| its.need != Need::Snapshot);
         let servers = self.links.seats(|link| link.in_touch(now) && has_state(link));
         let frame = fetch.checkpoint.frame;
-        for (to, pieces) in fetch.asks(servers, round_trip, now) {
+        let most = if self.downlink.is_full() { 1 } else { WINDOW };
+        for (to, pieces) in fetch.asks(servers, most, round_trip, now) {
             packet.push(&Part::Ask(frame, pieces));
             self.flush(to, packet, true, send);
         }
@@ -68,6 +70,7 @@ impl<G: Game> Session<G> {
     /// What a peer that is behind, away or misled needs, as far as the uplink has room.
     pub(super) fn write_bulk(&mut self, to: Seat, packet: &mut Packet) {
         let now = self.now.session;
+        let returning = !self.racing().contains(to);
         let Some(link) = self.links.get_mut(to).filter(|link| link.in_touch(now)) else { return };
         let Some(&report) = link.report().filter(|its| its.need != Need::Nothing) else { return };
         let (lineup, answer_due) = (self.log.lineup(), link.answer_due());
@@ -84,7 +87,6 @@ impl<G: Game> Session<G> {
                 (*next, *sent) = (*next + 1, now);
             }
         }
-        let returning = lineup.suspended().contains(to);
         let room = if returning { self.uplink.for_returning() } else { self.uplink.for_bulk() };
         if !lineup.members().contains(to) || room < LEAST_BULK {
             return;
@@ -104,14 +106,16 @@ impl<G: Game> Session<G> {
             let before = packet.len();
             // A peer that is about to load a snapshot has no use for what came before it.
             let floor = if report.need == Need::Snapshot {
-                self.checkpoints.horizon()
+                self.checkpoints.horizon() - (MIN_RUN + 1)
             } else {
                 Frame(i32::MIN)
             };
             for seat in
                 report.relays.needed.with(self.me).filter(|seat| report.held.of(seat) >= floor - 1)
             {
-                write_backlog(&self.streams, seat, report.held.of(seat) + 1, lineup, packet);
+                if let Some(stream) = self.streams.get(seat, report.term(seat)) {
+                    write_backlog(stream, report.held.of(seat) + 1, packet);
+                }
             }
             if packet.len() > before {
                 owed.backlog_sent = now;
@@ -146,53 +150,43 @@ impl<G: Game> Session<G> {
     /// If `to` has settled other inputs, sends it the signed originals. Two of them will make a proof.
     fn write_audit(&mut self, to: Seat, packet: &mut Packet) {
         let Some(link) = self.links.get_mut(to) else { return };
-        let (owed, settled) = (&mut link.owed, self.timeline.settled());
-        if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= settled) {
-            match self.timeline.digest_at(frame).map(|own| own.prefix() == theirs) {
-                Some(true) => (owed.agreed, owed.audit) = (frame, None),
+        let (owed, decided) = (&mut link.owed, self.history.frame());
+        if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= decided) {
+            match self.history.at(frame).map(|own| own.digest().prefix() == theirs) {
+                Some(true) => (owed.agreed, owed.audit) = (Some(frame), None),
                 Some(false) if owed.audit.is_none() => {
-                    owed.audit = Seat::new(0).map(|seat| (seat, owed.agreed))
+                    owed.audit = Seat::new(0).map(|seat| (seat, 0, Stream::NOTHING))
                 }
                 _ => {}
             }
         }
-        let lineup = self.log.lineup();
-        while let Some((seat, frame)) = owed.audit.filter(|_| packet.len() < MAX_DATAGRAM / 2) {
-            let stream = &self.streams.0[seat];
-            let next = lineup
-                .next_counted(seat, frame.max(stream.oldest()))
-                .filter(|&next| next <= settled);
-            owed.audit = match next.and_then(|next| stream.claim_for(next, lineup)) {
-                Some(claim) if packet.push(&Part::Inputs(claim.clone())) => {
-                    Some((seat, claim.last() + 1))
+        let Some((first_seat, first_term, resume)) = owed.audit.take() else { return };
+        let streams = self
+            .streams
+            .iter()
+            .skip_while(|&(seat, term, _)| (seat, term) < (first_seat, first_term));
+        for (seat, term, stream) in streams {
+            let agreed = owed.agreed.unwrap_or(Stream::NOTHING);
+            let from =
+                if (seat, term) == (first_seat, first_term) { resume.max(agreed) } else { agreed };
+            let mut next = from;
+            for claim in
+                stream.claims_from(from).take_while(|it| it.first() <= decided + Deadlines::LONGEST)
+            {
+                if packet.len() >= MAX_DATAGRAM / 2 || !packet.push(&Part::Inputs(claim.clone())) {
+                    return owed.audit = Some((seat, term, next));
                 }
-                Some(_) => return,
-                None => Seat::new(seat.index() + 1).map(|seat| (seat, owed.agreed)),
-            };
+                next = claim.last() + 1;
+            }
         }
     }
 }
 
-/// The claims of `seat` from `frame` up to where its newest begins. That one goes with every beat.
-fn write_backlog(
-    streams: &Streams,
-    seat: Seat,
-    mut frame: Frame,
-    lineup: &Lineup,
-    packet: &mut Packet,
-) {
-    let stream = &streams.0[seat];
-    let newest = stream.claim_for(stream.held(), lineup);
-    let until = newest.map_or(stream.held() + 1, |claim| claim.first());
-    while let Some(claim) = lineup
-        .next_counted(seat, frame)
-        .filter(|&next| next < until)
-        .and_then(|next| stream.claim_for(next, lineup))
-    {
+/// The claims from `frame` up to where the newest begins. That one goes with every beat.
+fn write_backlog(stream: &Stream, frame: Frame, packet: &mut Packet) {
+    for claim in stream.claims_from(frame).take_while(|&claim| Some(claim) != stream.newest()) {
         if !packet.push(&Part::Inputs(claim.clone())) {
             return;
         }
-        let term = lineup.terms(seat).get(claim.term());
-        frame = term.map_or(Frame::NEVER, |term| term.until).min(claim.last() + 1);
     }
 }

@@ -1,56 +1,78 @@
-//! Signing the controls for each frame that is due.
+//! Signing the controls, and a mark, for each frame that is due.
 
 use super::Session;
-use crate::inputs::run::MAX_RUN;
+use crate::inputs::mark::{Cell, Term};
+use crate::inputs::run::{MAX_RUN, MIN_RUN};
 use crate::inputs::signer::Place;
-use crate::{Event, FRAMES_PER_SECOND, Frame, Game, Input};
-
-/// Further ahead than a ruling may name. A farewell in this seat's name could name any frame.
-const MOST_OWED: i32 = 15 * FRAMES_PER_SECOND;
+use crate::{Event, Frame, Game, Input};
 
 impl<G: Game> Session<G> {
-    /// Signs the controls for every frame that is due. Says whether there was one.
+    /// Signs every frame that is due. Says whether there was one.
     pub(super) fn sign_inputs(&mut self) -> bool {
-        let (me, lineup) = (self.me, self.log.lineup());
-        let Some(&term) = lineup.latest(me).filter(|term| term.life == self.life && !term.cut)
-        else {
-            return false;
-        };
-        // A peer that has settled what a ruling undid goes silent, so as to be suspended and rejoin.
-        if self.recovery.is_rejoining() || self.has_failed_closed() || self.log.outcome().is_some()
-        {
-            return false;
-        }
-        // One that is on its way out signs all it owes at once, so that nobody waits for it.
-        let out = self.farewells[me].map_or(term.until, |farewell| farewell.frame.min(term.until));
-        let due =
-            if out == Frame::NEVER { self.clock.frame() + self.input_delay() } else { out - 1 };
-        let due = due.min(self.signing_limit() - 1).min(self.clock.frame() + MOST_OWED);
-        let acknowledged = self.links.iter().filter(|link| link.in_touch(self.now.session));
-        let acknowledged = acknowledged.filter_map(|link| Some(link.report()?.held.of(me)));
-        // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
-        let acknowledged = acknowledged.filter(|&frame| self.signed - frame < MAX_RUN / 2).min();
+        let Some(term) = self.signing_term() else { return false };
+        let (me, due) = (self.me, self.due().min(self.signing_limit() - 1));
         let mut signed = false;
-        loop {
-            let stream = &mut self.streams.0[me];
-            let next = stream.held() + 1;
-            if next > due || next < term.from {
-                return signed;
-            }
-            let frames = next.0..=due.min(next + (MAX_RUN - 1)).0;
-            let values: Vec<u64> = frames.clone().map(|_| self.controls.take()).collect();
-            let place = Place {
-                index: (lineup.terms(me).len() - 1) as u16,
-                news: lineup.news_by(Frame(*frames.end())),
-                term,
-                unacknowledged: acknowledged.map_or(next, |frame| frame + 1),
-            };
-            self.signer.add(stream, &values, place, &self.notary, &self.key);
-            for (frame, bits) in frames.map(Frame).zip(values).filter(|(frame, _)| frame.0 >= 0) {
-                self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
-            }
-            (signed, self.signed) = (true, stream.held());
-            self.windows.heard_input(me);
+        while let Some(held) = self.streams.get(me, term).map(|it| it.held()).filter(|&it| it < due)
+        {
+            let frames = (held + 1).0..=due.min(held + MIN_RUN).0;
+            let cells: Vec<_> = frames.map(|frame| self.cell_for(Frame(frame), term)).collect();
+            let place = Place { term, unacknowledged: self.unacknowledged(term, held) };
+            let Some(stream) = self.streams.get_mut(me, term) else { break };
+            self.signer.add(stream, &cells, place, &self.notary, &self.key);
+            signed = true;
         }
+        signed
+    }
+
+    /// The term to sign in, if this is a time to sign.
+    ///
+    /// A suspended seat shows that it is ready by delivering, so it signs only while it keeps up. One
+    /// that has settled what did not stand goes silent, so as to be suspended and rejoin.
+    fn signing_term(&self) -> Option<Term> {
+        let term = self.own?.term;
+        let playable = self.history.frame().min(self.clock.frame());
+        let keeps_up = self.timeline.is_over() || playable - self.timeline.settled() <= MIN_RUN;
+        let ready = self.is_active() || keeps_up && !self.recovery.is_needed();
+        let stopped = self.recovery.is_rejoining() || self.has_failed_closed();
+        let counts = self.streams.followed_term(self.me) == term && self.is_open(self.me, term);
+        (ready && counts && !stopped).then_some(term)
+    }
+
+    /// The first frame whose mark must stand for a checkpoint that this peer has yet to come to.
+    pub(super) fn signing_limit(&self) -> Frame {
+        let (rules, voted) = (self.history.rules(), self.voted.max(Frame(0)));
+        let limit = rules.next_state_due(voted - voted.0 % rules.interval);
+        if self.timeline.is_over() { Frame::NEVER } else { limit }
+    }
+
+    fn cell_for(&mut self, frame: Frame, term: Term) -> Cell {
+        let view = self.view(self.history.roll());
+        let mark = self.witness.poll_mark(frame, &view);
+        // What the player pressed for a frame stands, even if the stream that it was in has been cut.
+        let mine =
+            |&it: &Term| self.log.lineup().term(self.me, it).is_some_and(|it| it.life == self.life);
+        let earlier = (0..term).filter(mine).find_map(|it| self.streams.cell(self.me, it, frame));
+        let value = match earlier {
+            Some(cell) => cell.value,
+            None if frame <= self.history.frame() => 0,
+            None => self.read_controls(frame),
+        };
+        Cell { value, mark }
+    }
+
+    fn read_controls(&mut self, frame: Frame) -> u64 {
+        let bits = self.controls.take();
+        if frame.0 >= 0 && self.ending().is_none() {
+            self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
+        }
+        bits
+    }
+
+    /// The oldest frame of this peer's stream that another lacks.
+    fn unacknowledged(&self, term: Term, held: Frame) -> Frame {
+        let reports = self.links.iter().filter_map(|link| self.fresh_report(link.seat));
+        let acknowledged = reports.filter_map(|its| its.holds(self.me, term));
+        // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
+        acknowledged.filter(|&frame| held - frame < MAX_RUN / 2).fold(held, Frame::min) + 1
     }
 }

@@ -1,0 +1,160 @@
+//! Working out the roll from the streams and the log, and showing the witness how they arrive.
+
+use super::Session;
+use crate::inputs::Streams;
+use crate::inputs::mark::{Stance, Term, Terms};
+use crate::roll::verdict::{Evidence, Known};
+use crate::roll::{Roll, Standing};
+use crate::rulings::lineup::Lineup;
+use crate::rulings::seals::Seals;
+use crate::witness::View;
+use crate::{Frame, Game, PerSeat, Seat, Seats, Signature};
+
+/// The history runs at most this far ahead of the physics, since it keeps every frame between.
+const MOST_UNPLAYED: i32 = 1024;
+
+/// The stream that this process signs, and how far each juror has acknowledged it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Own {
+    pub term: Term,
+    pub acknowledged: PerSeat<Option<Frame>>,
+}
+
+/// All that this peer has to decide a frame by.
+pub(super) struct AtHand<'a> {
+    me: Seat,
+    own: &'a Option<Own>,
+    streams: &'a Streams,
+    lineup: &'a Lineup,
+    seals: &'a Seals<Signature>,
+}
+
+impl<'a> AtHand<'a> {
+    pub fn new(
+        (me, own): (Seat, &'a Option<Own>),
+        streams: &'a Streams,
+        lineup: &'a Lineup,
+        seals: &'a Seals<Signature>,
+    ) -> Self {
+        AtHand { me, own, streams, lineup, seals }
+    }
+}
+
+impl Evidence for AtHand<'_> {
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_> {
+        let sealed = self.seals.seal(self.me, seat, term);
+        self.lineup.known((seat, term), frame, sealed, self.streams.cell(seat, term, frame))
+    }
+
+    fn resumed(&self, frame: Frame) -> Option<&Terms> {
+        self.lineup.resumed(frame)
+    }
+
+    fn own(&self) -> Option<(Seat, Term)> {
+        self.own.map(|own| (self.me, own.term))
+    }
+
+    fn is_acknowledged(&self, juror: Seat, frame: Frame) -> bool {
+        self.own.is_some_and(|own| own.acknowledged[juror] >= Some(frame))
+    }
+}
+
+impl<G: Game> Session<G> {
+    /// Decides every frame that the streams and the log allow.
+    pub(super) fn attend(&mut self) {
+        if !self.log.started() || self.has_failed_closed() {
+            return;
+        }
+        let limit = self.timeline.settled() + MOST_UNPLAYED;
+        let limit = if self.timeline.is_over() { Frame::NEVER } else { limit };
+        let at_hand =
+            AtHand::new((self.me, &self.own), &self.streams, self.log.lineup(), &self.seals);
+        let undone = self.history.advance(&at_hand, limit);
+        self.undo(undone);
+        self.witness.handle_roll(self.history.roll());
+        self.follow_streams();
+    }
+
+    /// Gives up what was settled from `frame` on, if anything was.
+    pub(super) fn undo(&mut self, frame: Option<Frame>) {
+        let frame = frame.map(|frame| frame.max(Frame(0)));
+        if let Some(frame) = frame.filter(|&frame| frame <= self.timeline.settled()) {
+            self.recovery.rejoin();
+            // No quorum can have voted on what is undone, and one may need this peer's vote on what replaces it.
+            self.voted = self.voted.min(frame - 1);
+        }
+    }
+
+    /// Follows the term that counts, or else the one that may come to.
+    fn follow_streams(&mut self) {
+        let (roll, lineup) = (self.history.roll(), self.log.lineup());
+        let lost = roll.frame() + 1 < self.streams.needed_from();
+        for seat in self.roster().seats() {
+            let latest = lineup.latest(seat).unwrap_or(0);
+            match roll.standing(seat) {
+                _ if lost => self.streams.follow(seat, latest, self.streams.needed_from()),
+                Standing::Active { term, since } => self.streams.follow(seat, term, since),
+                _ => self.streams.follow(seat, latest, roll.frame() + 1),
+            }
+        }
+    }
+
+    /// The seats whose inputs count. A peer that needs a snapshot has only the log to go by.
+    pub(super) fn racing(&self) -> Seats {
+        let rejoining = self.recovery.is_rejoining();
+        if rejoining { self.log.lineup().racing() } else { self.history.roll().active() }
+    }
+
+    /// The frame that is due to be signed now.
+    pub(super) fn due(&self) -> Frame {
+        self.clock.frame() + self.input_delay()
+    }
+
+    /// The racing seats whose next cell was due to be signed at least this many frames ago.
+    pub(super) fn older_than(&self, frames: i32) -> Seats {
+        let (due, held) = (self.due(), self.streams.held());
+        self.racing().filter(|seat| due - held[seat] >= frames)
+    }
+
+    /// Notes how far `juror` holds this peer's stream. It is as good as a verdict only once every
+    /// mark that the juror had signed by then is here: its later ones will say "had".
+    pub(super) fn note_acknowledgement(&mut self, juror: Seat) {
+        let (Some(own), Some(link)) = (&mut self.own, self.links.get(juror)) else { return };
+        let Some((report, term)) = link.report().zip(self.history.roll().term(juror)) else {
+            return;
+        };
+        let held = self.streams.get(juror, term).map(|stream| stream.held());
+        if self.log.lineup().term(juror, term).is_some_and(|tenure| link.is_life(tenure.life))
+            && report.holds(juror, term).is_some_and(|signed| Some(signed) <= held)
+        {
+            own.acknowledged[juror] = own.acknowledged[juror].max(report.holds(self.me, own.term));
+        }
+    }
+
+    /// What the witness goes by. `roll` is the history's, lent apart so that the witness can change.
+    pub(super) fn view<'a>(&self, roll: &'a Roll) -> View<'a> {
+        let (now, lineup) = (self.now.session, self.log.lineup());
+        let newest = |seat| self.streams.followed(seat)?.newest_cell();
+        let returning = |seat| {
+            let term = self.streams.followed_term(seat);
+            (roll.suspended().contains(seat) && self.is_open(seat, term)).then_some(term)
+        };
+        let heard = self.links.seats(|link| link.in_touch(now)) | self.routes.flowing(now);
+        let acknowledged = roll.jurors().iter().filter_map(|juror| self.own?.acknowledged[juror]);
+        View {
+            roll,
+            due: self.due(),
+            signed: self.streams.signed(),
+            firm: Seats::ALL
+                .filter(|it| newest(it).is_some_and(|it| it.mark.stance == Stance::Firm)),
+            returning: PerSeat::from_fn(returning),
+            unheard: lineup.members().without(self.me) - heard,
+            acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
+        }
+    }
+
+    /// Whether the stream exists, and is neither cut nor about to be.
+    pub(super) fn is_open(&self, seat: Seat, term: Term) -> bool {
+        self.log.lineup().is_open(seat, term) && !self.seals.is_condemned(seat, term)
+    }
+}

@@ -1,0 +1,255 @@
+//! The witness: what this peer says of the others in its marks, from how their streams arrive.
+//!
+//! All of it is policy, but for one rule: it never says that it lacked an input which it holds or has
+//! settled. A stream's *age* is the number of frames since its next cell was due to be signed.
+
+use std::collections::VecDeque;
+
+use crate::inputs::mark::{Deadlines, Mark, Stance, Term, Terms};
+use crate::roll::Roll;
+use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
+
+/// The beats that a stream's usual age is judged on, and the beats between two judgements.
+const SAMPLES: usize = 240;
+const JUDGE_EVERY: u32 = 30;
+/// Frames beyond the budget that a screen can make up for, at under two frames of lag.
+const CUSHION: i32 = 2;
+/// The most frames that a firm seat is waited for beyond the usual deadline.
+const PATIENCE: i32 = 12;
+/// A suspended seat is vouched for once its stream has been in time for this many beats.
+const READY: i32 = 6;
+/// Frames for which nobody is judged after many were late at once, and after the clock stood still.
+const AFTER_CROWD: i32 = 8;
+const AFTER_STANDSTILL: i32 = 60;
+/// Clocks and links are not known well enough before this frame of the countdown.
+const FIRST_JUDGED: Frame = Frame(-20);
+/// Beats of waiting for its own input to be acknowledged, at which a seat turns firm, and back.
+const FIRM: (i32, i32) = (12, 4);
+/// One such beat is forgotten in this many.
+const FORGOTTEN: u32 = 120;
+
+/// What the witness is shown.
+pub struct View<'a> {
+    pub roll: &'a Roll,
+    /// The frame that is due to be signed now.
+    pub due: Frame,
+    /// The newest frame held of each followed stream.
+    pub signed: PerSeat<Frame>,
+    /// The seats whose newest marks are firm.
+    pub firm: Seats,
+    /// The terms in which suspended seats may come back.
+    pub returning: PerSeat<Option<Term>>,
+    pub unheard: Seats,
+    /// The newest of this peer's own inputs that a juror has acknowledged.
+    pub acknowledged: Frame,
+}
+
+#[derive(Debug)]
+struct Watch {
+    /// Its age in recent beats, newest first.
+    ages: VecDeque<u8>,
+    /// Four beats in five, it is no older than this.
+    usual: i32,
+    /// For how many beats running it has been in time, or if negative, late.
+    beats_in_time: i32,
+    /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
+    judged: Frame,
+    counted: Frame,
+}
+
+#[derive(Debug)]
+pub struct Witness {
+    me: Seat,
+    /// The age at which a stream stalls the screen.
+    budget: i32,
+    watches: PerSeat<Watch>,
+    beats: u32,
+    /// Up to this frame of its own it drops and blames nobody.
+    lenient_until: Frame,
+    /// Whom the next mark blames.
+    blamed: Seats,
+    unacknowledged: i32,
+    stance: Stance,
+    state: Bytes<4>,
+}
+
+impl Witness {
+    pub fn new(me: Seat, config: &Config) -> Witness {
+        let budget = i32::from(config.input_delay) + i32::from(config.max_rollback);
+        let never = Frame(i32::MIN);
+        let watch = |_| Watch {
+            ages: VecDeque::new(),
+            usual: budget,
+            beats_in_time: 0,
+            judged: never,
+            counted: never,
+        };
+        Witness {
+            me,
+            budget,
+            watches: PerSeat::from_fn(watch),
+            beats: 0,
+            lenient_until: FIRST_JUDGED,
+            blamed: Seats::NONE,
+            unacknowledged: 0,
+            stance: Stance::Droppable,
+            state: Bytes::default(),
+        }
+    }
+
+    /// Takes a beat of the race clock, which may have `moved` or stood still.
+    pub fn handle_beat(&mut self, view: &View, moved: bool) {
+        self.beats = self.beats.wrapping_add(1);
+        if !moved {
+            // Clocks will start again at different times, and look late until they are back in step.
+            self.lenient_until = view.due + AFTER_STANDSTILL;
+        }
+        let tolerance = self.tolerance(view.roll);
+        for seat in view.roll.members().without(self.me) {
+            let (watch, age) = (&mut self.watches[seat], view.due - view.signed[seat]);
+            let run = watch.beats_in_time;
+            watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
+            if moved && age <= Deadlines::LONGEST {
+                watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
+            }
+        }
+        if self.is_crowded(view) {
+            self.lenient_until = self.lenient_until.max(view.due + AFTER_CROWD);
+        }
+        let late = view.roll.jurors().filter(|seat| view.due - view.signed[seat] > tolerance);
+        self.blame(late, view);
+        self.take_stance(view);
+    }
+
+    /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
+    pub fn handle_stall(&mut self, seats: Seats, view: &View) {
+        self.blame(seats, view);
+    }
+
+    /// Takes the roll's progress. An input that was settled as counting must be said to have come.
+    pub fn handle_roll(&mut self, roll: &Roll) {
+        for seat in Seats::ALL {
+            let watch = &mut self.watches[seat];
+            watch.counted = watch.counted.max(roll.last_counted(seat).0);
+        }
+    }
+
+    /// Takes what stands for the newest checkpoint that this peer has come to.
+    pub fn handle_state(&mut self, state: Bytes<4>) {
+        self.state = state;
+    }
+
+    pub fn handle_leaving(&mut self) {
+        self.stance = Stance::Leaving;
+    }
+
+    /// The mark for `frame`, the next of this peer's stream.
+    pub fn poll_mark(&mut self, frame: Frame, view: &View) -> Mark {
+        let ready =
+            |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= READY);
+        let mut mark = Mark {
+            ready: Terms(PerSeat::from_fn(ready)),
+            blamed: std::mem::take(&mut self.blamed),
+            unheard: view.unheard,
+            stance: self.stance,
+            state: self.state,
+            ..Mark::default()
+        };
+        let farthest = self.farthest(view.roll);
+        for seat in view.roll.members().without(self.me) {
+            self.judge(seat, frame, farthest, view, &mut mark);
+        }
+        mark
+    }
+
+    /// Whether half of the others are later than usual. The fault is then more likely on this side.
+    pub fn is_crowded(&self, view: &View) -> bool {
+        let others = view.roll.active().without(self.me);
+        let late =
+            others.filter(|seat| view.due - view.signed[seat] > self.watches[seat].usual + 1);
+        late.len() >= 2 && 2 * late.len() >= others.len()
+    }
+
+    /// The seats that have been late without a break for some time.
+    pub fn laggards(&self) -> Seats {
+        Seats::ALL.filter(|seat| -self.watches[seat].beats_in_time > Deadlines::LONGEST)
+    }
+
+    /// The usual age of the farthest active stream, which is about how long a mark takes to cross.
+    pub fn farthest(&self, roll: &Roll) -> i32 {
+        let others = roll.active().without(self.me);
+        others.iter().map(|seat| self.watches[seat].usual).max().unwrap_or(0)
+    }
+
+    /// Says "had" as soon as it can, and "lacked" only at the last moment.
+    fn judge(&mut self, seat: Seat, frame: Frame, farthest: i32, view: &View, mark: &mut Mark) {
+        let watch = &mut self.watches[seat];
+        let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
+        let early = watch.usual + 1;
+        // A drop is free while its verdicts can cross within the budget. One that stalls the others
+        // in any case is worth waiting a little longer to avoid.
+        let free = self.budget - farthest;
+        let fair = if early > free + 2 { early + 1 } else { early.max(free) };
+        let patience = view.roll.budget_left(seat).min(PATIENCE);
+        let last = match () {
+            () if lenient => Deadlines::LONGEST,
+            () if view.firm.contains(seat) => fair + patience,
+            () => fair,
+        };
+        mark.deadlines.set(seat, if frame - held <= early { early } else { last });
+        if held > watch.judged {
+            // One verdict must not cover frames that came together with one that didn't.
+            mark.deadlines.set(seat, mark.deadlines.of(seat).max(frame - held));
+        }
+        let judges = mark.judges(frame, seat);
+        if !lenient && frame - held > early && held < judges.max(watch.judged + 1) {
+            mark.lacked.insert(seat);
+        }
+        watch.judged = watch.judged.max(judges);
+    }
+
+    /// The age up to which a stream is in time: within the budget, or no later than most.
+    fn tolerance(&self, roll: &Roll) -> i32 {
+        let others = roll.active().without(self.me);
+        let mut usual: Vec<_> = others.iter().map(|seat| self.watches[seat].usual).collect();
+        usual.sort_unstable();
+        usual.get(usual.len() / 2).map_or(self.budget, |&usual| usual.max(self.budget)) + CUSHION
+    }
+
+    /// Each refresh is blamed on one seat at most, in turn, and no absence for longer than a deadline.
+    fn blame(&mut self, seats: Seats, view: &View) {
+        let recent = |seat| view.due - view.signed[seat] <= Deadlines::LONGEST;
+        let seats = seats.without(self.me).filter(recent);
+        let turn = (self.beats as usize).checked_rem(seats.len());
+        if let Some(turn) = turn.filter(|_| view.due > self.lenient_until) {
+            self.blamed = seats.iter().skip(turn).take(1).collect();
+        }
+    }
+
+    /// A seat turns firm once waiting for its jurors has cost it too much.
+    fn take_stance(&mut self, view: &View) {
+        let waits = view.due - view.acknowledged > self.budget
+            && view.roll.jurors().contains(self.me)
+            && !self.is_crowded(view);
+        let forgotten = self.beats.is_multiple_of(FORGOTTEN);
+        let change = i32::from(waits) - i32::from(forgotten);
+        self.unacknowledged = (self.unacknowledged + change).clamp(0, FIRM.0 + FIRM.1);
+        self.stance = match self.stance {
+            Stance::Droppable if self.unacknowledged >= FIRM.0 => Stance::Firm,
+            Stance::Firm if self.unacknowledged <= FIRM.1 => Stance::Droppable,
+            unchanged => unchanged,
+        };
+    }
+}
+
+impl Watch {
+    fn sample(&mut self, age: i32, judge: bool) {
+        self.ages.truncate(SAMPLES - 1);
+        self.ages.push_front(age.max(0) as u8);
+        if judge {
+            let mut ages = Vec::from(self.ages.clone());
+            let rank = ages.len() * 4 / 5;
+            self.usual = (*ages.select_nth_unstable(rank).1).into();
+        }
+    }
+}
