@@ -1,7 +1,7 @@
 //! Seats, sets of seats, and one value for each seat.
 
 use std::fmt;
-use std::ops::{BitAnd, BitOr, Index, IndexMut, Sub};
+use std::ops::{BitAnd, BitOr, BitXor, Index, IndexMut, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +149,13 @@ impl BitAnd for Seats {
     type Output = Seats;
     fn bitand(self, other: Seats) -> Seats {
         Seats(self.0 & other.0)
+    }
+}
+
+impl BitXor for Seats {
+    type Output = Seats;
+    fn bitxor(self, other: Seats) -> Seats {
+        Seats(self.0 ^ other.0)
     }
 }
 

@@ -6,12 +6,14 @@
 use std::collections::VecDeque;
 
 use crate::inputs::mark::{Deadlines, Mark, Stance, Term, Terms};
-use crate::roll::Roll;
+use crate::roll::{BLAME, Roll};
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
 
 /// The beats that a stream's usual age is judged on, and the beats between two judgements.
 const SAMPLES: usize = 240;
 const JUDGE_EVERY: u32 = 30;
+/// A new mark costs a signature, so what isn't pressing waits this many frames for one that is due anyway.
+const LAZY: i32 = 60;
 /// Frames beyond the budget that a screen can make up for, at under two frames of lag.
 const CUSHION: i32 = 2;
 /// The most frames that a firm seat is waited for beyond the usual deadline.
@@ -48,8 +50,11 @@ pub struct View<'a> {
 struct Watch {
     /// Its age in recent beats, newest first.
     ages: VecDeque<u8>,
-    /// Four beats in five, it is no older than this.
+    /// Four beats in five it is no older than `usual`, and nearly always no older than `ample`.
     usual: i32,
+    ample: i32,
+    /// The refreshes that it has cost, and that no mark has blamed it for yet.
+    unblamed: i32,
     /// For how many beats running it has been in time, or if negative, late.
     beats_in_time: i32,
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
@@ -66,8 +71,9 @@ pub struct Witness {
     beats: u32,
     /// Up to this frame of its own it drops and blames nobody.
     lenient_until: Frame,
-    /// Whom the next mark blames.
-    blamed: Seats,
+    /// The frame at which what isn't pressing was last brought up to date, the mark that it went
+    /// into, and the usual deadline then.
+    refreshed: (Frame, Mark, i32),
     unacknowledged: i32,
     stance: Stance,
     state: Bytes<4>,
@@ -80,6 +86,8 @@ impl Witness {
         let watch = |_| Watch {
             ages: VecDeque::new(),
             usual: budget,
+            ample: budget,
+            unblamed: 0,
             beats_in_time: 0,
             judged: never,
             counted: never,
@@ -90,7 +98,7 @@ impl Witness {
             watches: PerSeat::from_fn(watch),
             beats: 0,
             lenient_until: FIRST_JUDGED,
-            blamed: Seats::NONE,
+            refreshed: (never, Mark::default(), budget),
             unacknowledged: 0,
             stance: Stance::Droppable,
             state: Bytes::default(),
@@ -143,30 +151,45 @@ impl Witness {
         self.stance = Stance::Leaving;
     }
 
-    /// The mark for `frame`, the next of this peer's stream.
-    pub fn poll_mark(&mut self, frame: Frame, view: &View) -> Mark {
+    /// The mark for `frame`, the next of this peer's stream. It takes in all that is waiting if it is `fresh`.
+    pub fn poll_mark(&mut self, frame: Frame, fresh: bool, view: &View) -> Mark {
+        let suffering = self.watches.0.iter().any(|watch| watch.unblamed >= 2 * BLAME);
+        if fresh || suffering || frame - self.refreshed.0 >= LAZY {
+            self.refresh(frame, view.roll);
+        }
+        let (_, lazy, deadline) = self.refreshed;
         let ready =
             |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= READY);
-        let mut mark = Mark {
-            ready: Terms(PerSeat::from_fn(ready)),
-            blamed: std::mem::take(&mut self.blamed),
-            unheard: view.unheard,
-            stance: self.stance,
-            state: self.state,
-            ..Mark::default()
-        };
-        let farthest = self.farthest(view.roll);
+        let ready = Terms(PerSeat::from_fn(ready));
+        let mut mark = Mark { ready, unheard: view.unheard, stance: self.stance, ..lazy };
         for seat in view.roll.members().without(self.me) {
-            self.judge(seat, frame, farthest, view, &mut mark);
+            self.judge(seat, frame, deadline, view, &mut mark);
         }
         mark
+    }
+
+    fn refresh(&mut self, frame: Frame, roll: &Roll) {
+        let blamed = Seats::ALL.filter(|seat| self.watches[seat].unblamed >= BLAME);
+        blamed.iter().for_each(|seat| self.watches[seat].unblamed -= BLAME);
+        let blamed = self.refreshed.1.blamed ^ blamed;
+        let mark = Mark { blamed, state: self.state, ..Mark::default() };
+        self.refreshed = (frame, mark, self.deadline(roll));
+    }
+
+    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner.
+    fn deadline(&self, roll: &Roll) -> i32 {
+        let others = roll.active().without(self.me).iter().map(|seat| self.watches[seat].ample);
+        let ample = others.max().unwrap_or(0).min(self.tolerance(roll) + 1);
+        // A drop is free while its verdicts can cross within the budget. One that stalls the others
+        // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
+        let free = self.budget - self.farthest(roll);
+        if ample > free + 2 { (ample + 1).max(self.budget + CUSHION + 1) } else { ample.max(free) }
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
     pub fn is_crowded(&self, view: &View) -> bool {
         let others = view.roll.active().without(self.me);
-        let late =
-            others.filter(|seat| view.due - view.signed[seat] > self.watches[seat].usual + 1);
+        let late = others.filter(|seat| view.due - view.signed[seat] > self.watches[seat].ample);
         late.len() >= 2 && 2 * late.len() >= others.len()
     }
 
@@ -181,20 +204,15 @@ impl Witness {
         others.iter().map(|seat| self.watches[seat].usual).max().unwrap_or(0)
     }
 
-    /// Says "had" as soon as it can, and "lacked" only at the last moment.
-    fn judge(&mut self, seat: Seat, frame: Frame, farthest: i32, view: &View, mark: &mut Mark) {
+    /// Gives the verdict on `seat` at the usual deadline, or puts off a "lacked" where more is owed.
+    fn judge(&mut self, seat: Seat, frame: Frame, deadline: i32, view: &View, mark: &mut Mark) {
         let watch = &mut self.watches[seat];
         let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
-        let early = watch.usual + 1;
-        // A drop is free while its verdicts can cross within the budget. One that stalls the others
-        // in any case is worth waiting a little longer to avoid.
-        let free = self.budget - farthest;
-        let fair = if early > free + 2 { early + 1 } else { early.max(free) };
-        let patience = view.roll.budget_left(seat).min(PATIENCE);
+        let early = deadline.max(watch.ample);
         let last = match () {
             () if lenient => Deadlines::LONGEST,
-            () if view.firm.contains(seat) => fair + patience,
-            () => fair,
+            () if view.firm.contains(seat) => early + view.roll.budget_left(seat).min(PATIENCE),
+            () => early,
         };
         mark.deadlines.set(seat, if frame - held <= early { early } else { last });
         if held > watch.judged {
@@ -222,7 +240,7 @@ impl Witness {
         let seats = seats.without(self.me).filter(recent);
         let turn = (self.beats as usize).checked_rem(seats.len());
         if let Some(turn) = turn.filter(|_| view.due > self.lenient_until) {
-            self.blamed = seats.iter().skip(turn).take(1).collect();
+            seats.iter().skip(turn).take(1).for_each(|seat| self.watches[seat].unblamed += 1);
         }
     }
 
@@ -248,8 +266,9 @@ impl Watch {
         self.ages.push_front(age.max(0) as u8);
         if judge {
             let mut ages = Vec::from(self.ages.clone());
-            let rank = ages.len() * 4 / 5;
-            self.usual = (*ages.select_nth_unstable(rank).1).into();
+            ages.sort_unstable();
+            let [quick, usual] = [1, 4].map(|fifths| i32::from(ages[ages.len() * fifths / 5]));
+            (self.usual, self.ample) = (usual, usual + (usual - quick).max(1));
         }
     }
 }

@@ -23,7 +23,7 @@ pub struct Mark {
     pub deadlines: Deadlines,
     /// The verdicts: it had the inputs of all other seats.
     pub lacked: Seats,
-    /// The seats that made it wait in this frame.
+    /// A seat goes in or out of this set each time it has cost this one a few more refreshes.
     pub blamed: Seats,
     /// The seats that it has not heard lately.
     pub unheard: Seats,

@@ -20,7 +20,7 @@ use crate::rulings::Height;
 use crate::rulings::log::Vote;
 use crate::rulings::seals::{Complaint, Seal};
 use crate::signing::{Certificate, Signed, encode};
-use crate::{Bytes, Frame, PerSeat, Seat, Seats, Signature, Time};
+use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Signature, Time};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -56,7 +56,11 @@ pub enum Topic {
     Precommit(Height),
     GiveUp(Height),
     Polka(Height),
-    Checkpoint { place: u32 },
+    /// Nobody is waiting for a `regular` one, unlike that of the last frame.
+    Checkpoint {
+        place: u32,
+        regular: bool,
+    },
     Proof,
     Endorsement,
 }
@@ -233,7 +237,7 @@ impl Board {
     ) {
         for own in [true, false] {
             for post in self.posts.iter_mut().filter(|post| post.own == own) {
-                // A peer that never gets its own vote out is removed, so a full line can't stop that.
+                // A quorum may need this peer's word, so a full line can't stop that.
                 let affordable =
                     packet.len() < limit || own && post.deliveries[link.seat].sends == 0;
                 if affordable
@@ -257,9 +261,13 @@ impl Post {
         let answer_due = link.answer_due();
         let first_hand =
             self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
+        // All at once, a checkpoint's votes would hold up the next inputs on the line.
+        let regular = matches!(self.topic, Topic::Checkpoint { regular: true, .. });
+        let stagger = if regular { FRAME } else { Duration::ZERO };
+        let turn = (link.seat.index() + MAX_SEATS - self.seat.index() - 1) % MAX_SEATS;
         let wait = match sends {
-            0 if first_hand => Duration::ZERO,
-            0 => answer_due + 3 * FRAME,
+            0 if first_hand => stagger * turn as u32,
+            0 => answer_due + 3 * FRAME + stagger * MAX_SEATS as u32,
             // One loss shouldn't cost a round trip.
             sends if sends <= repeats && first_hand && self.topic.is_pressing() => FRAME * 3 / 4,
             // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.

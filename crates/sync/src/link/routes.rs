@@ -122,7 +122,7 @@ impl Routes {
             }
             let standing = now < route.standing_until;
             route.choose_standby(heard.without(seat), standing);
-            let needed = standing || route.is_detoured();
+            let needed = route.is_detoured();
             extras.extend(route.standby.map(|relay| (RELAYS, seat, relay, needed)));
             let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
             let count = match () {

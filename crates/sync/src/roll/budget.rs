@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::rulings::quorum;
 use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
+/// The refreshes that one change of a mark's blame stands for.
+pub const BLAME: i32 = 3;
 /// The refreshes that a seat may cost, and what it owes of those when it comes back from sitting out.
 const BUDGET: i32 = 30;
 const PROBATION: i32 = 22;
@@ -57,8 +59,11 @@ impl Budgets {
     fn charge(&mut self, seat: Seat, accusers: Seats, quorum: usize) {
         let account = &mut self.0[seat];
         let before = suffered_by(quorum, account.owed.0.map(i32::from));
-        accusers.iter().for_each(|by| account.owed[by] = account.owed[by].saturating_add(1));
-        account.charged += u32::from(suffered_by(quorum, account.owed.0.map(i32::from)) > before);
+        accusers
+            .iter()
+            .for_each(|by| account.owed[by] = account.owed[by].saturating_add(BLAME as u16));
+        let after = suffered_by(quorum, account.owed.0.map(i32::from));
+        account.charged += (after - before) as u32;
     }
 
     fn judge(&mut self, seat: Seat, frame: Frame, members: Seats) {

@@ -17,6 +17,7 @@ use crate::inputs::{FIRST_FRAME, FrameInputs};
 use crate::rulings::{Decision, quorum};
 use crate::signing::encode;
 use crate::{Bytes, Change, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Why};
+pub use budget::BLAME;
 use budget::Budgets;
 
 /// A running hash of every cell that has counted.
@@ -40,6 +41,11 @@ impl Rules {
     pub fn new(checkpoint_interval: u16, rejoin_window_ms: u64) -> Rules {
         let window = rejoin_window_ms.saturating_mul(FRAMES_PER_SECOND as u64) / 1000;
         Rules { interval: checkpoint_interval.into(), window: window.min(1 << 30) as i32 }
+    }
+
+    /// Whether the mark of `frame` is the last chance to stand for the checkpoint before it.
+    pub fn is_state_due(self, frame: Frame) -> bool {
+        (frame - self.next_state_due(Frame(0))) % self.interval == 0
     }
 
     /// The first frame whose mark must stand for the checkpoint after `checkpoint`. States are
@@ -208,6 +214,10 @@ impl Roll {
     pub fn step(&mut self, cells: &PerSeat<Option<Cell>>, rules: Rules, out: &mut Vec<Decision>) {
         debug_assert!(!self.is_halted() && (cells.present() - self.active()).is_empty());
         let lost = (self.active() - cells.present()).filter(|seat| self.is_on_the_brink(seat));
+        let blame = PerSeat::from_fn(|by| {
+            let before = self.places[by].last.mark.blamed;
+            cells[by].map_or(Seats::NONE, |cell| cell.mark.blamed ^ before)
+        });
         self.count(cells);
         for seat in self.played {
             if self.places[seat].last.mark.stance == Stance::Leaving {
@@ -216,7 +226,6 @@ impl Roll {
                 self.suspend(seat, out);
             }
         }
-        let blame = PerSeat::from_fn(|by| cells[by].map_or(Seats::NONE, |cell| cell.mark.blamed));
         self.budgets.step(self.frame, &blame, self.members());
         for seat in self.active() {
             if self.budgets.sits_out(seat, self.frame) && self.has_spare() {
@@ -313,7 +322,8 @@ impl Roll {
         let standing = Standing::Active { term, since: self.frame + 1 };
         // It is no juror until its first input has counted.
         let counted = self.places[seat].counted.min(self.frame - 1);
-        let last = Cell::default();
+        let mark = Mark { blamed: self.places[seat].last.mark.blamed, ..Mark::default() };
+        let last = Cell { value: 0, mark };
         self.places[seat] =
             Place { standing, last, counted, arrears: 0, unheard: 0, differed: false };
         out.push(Decision::new(seat, Change::Readmit, self.frame + 1, Why::Returned));

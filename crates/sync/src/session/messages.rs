@@ -107,7 +107,8 @@ impl<G: Game> Session<G> {
             }
             Message::Checkpoint(vote) => {
                 let place = self.checkpoints.place(vote).ok_or(Declined::Stale)?;
-                Ok((Topic::Checkpoint { place }, vote.seat))
+                let regular = self.checkpoints.is_due(vote.body.checkpoint.frame);
+                Ok((Topic::Checkpoint { place, regular }, vote.seat))
             }
             Message::Proof(proof) => {
                 news(self.proofs[proof.cheater()].is_none(), Topic::Proof, proof.cheater())

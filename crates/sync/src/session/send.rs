@@ -32,8 +32,8 @@ const DIGEST_BEATS: u32 = 20;
 fn repeats_run(sent: u32, care: Care, line_is_full: bool) -> bool {
     match care {
         _ if line_is_full => sent < 2 || sent.is_multiple_of(4),
-        Care::Sparse | Care::Light => sent < 2 || sent.is_multiple_of(2),
-        Care::Plain | Care::Double => sent < 4 || sent.is_multiple_of(3),
+        Care::Sparse | Care::Light => sent < 2 || sent.is_multiple_of(3),
+        Care::Plain | Care::Double => sent < 3 || sent.is_multiple_of(5),
     }
 }
 

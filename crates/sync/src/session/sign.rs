@@ -46,8 +46,6 @@ impl<G: Game> Session<G> {
     }
 
     fn cell_for(&mut self, frame: Frame, term: Term) -> Cell {
-        let view = self.view(self.history.roll());
-        let mark = self.witness.poll_mark(frame, &view);
         // What the player pressed for a frame stands, even if the stream that it was in has been cut.
         let mine =
             |&it: &Term| self.log.lineup().term(self.me, it).is_some_and(|it| it.life == self.life);
@@ -57,6 +55,11 @@ impl<G: Game> Session<G> {
             None if frame <= self.history.frame() => 0,
             None => self.read_controls(frame),
         };
+        let pressed =
+            self.streams.cell(self.me, term, frame - 1).is_none_or(|it| it.value != value);
+        let fresh = pressed || self.history.rules().is_state_due(frame);
+        let view = self.view(self.history.roll());
+        let mark = self.witness.poll_mark(frame, fresh, &view);
         Cell { value, mark }
     }
 
