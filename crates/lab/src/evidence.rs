@@ -11,9 +11,9 @@ use std::time::Duration;
 use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
 
 use crate::record::{FaultLine, Record};
-use crate::scenario::{ConfigSpec, Fault, FaultKind, Lie, Onset, Scenario};
+use crate::scenario::{ConfigSpec, Fault, FaultKind, Onset, Scenario};
 
-pub use history::History;
+pub use history::{History, Settled};
 pub use life::Life;
 pub use rulings::{Absence, Rulings, quorum};
 
@@ -83,10 +83,7 @@ impl<'a> Evidence<'a> {
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
         let held_up = holding.flat_map(|(_, fault)| fault.seats).collect();
-        let two_faced =
-            scenario.map_or(Seats::NONE, |it| it.named_by(|f| f.lie == Some(Lie::DoubleVote)));
-        let double_voted = first.is_some_and(|it| matches!(it.statement.outcome, Outcome::Void { cheater } if two_faced.contains(cheater)));
-        let ending = history::Ending { held_up, last_frame, double_voted };
+        let ending = history::Ending { held_up, last_frame };
         let history = History::new(&lives, &rulings, unsound, liars, ending);
         let fault_lines = &record.faults;
         Evidence {

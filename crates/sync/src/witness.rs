@@ -71,6 +71,8 @@ pub struct Witness {
     beats: u32,
     /// Up to this frame of its own it drops and blames nobody.
     lenient_until: Frame,
+    /// The last frame that was blamed on anyone.
+    blamed: Frame,
     /// The frame at which what isn't pressing was last brought up to date, the mark that it went
     /// into, and the usual deadline then.
     refreshed: (Frame, Mark, i32),
@@ -98,6 +100,7 @@ impl Witness {
             watches: PerSeat::from_fn(watch),
             beats: 0,
             lenient_until: FIRST_JUDGED,
+            blamed: never,
             refreshed: (never, Mark::default(), budget),
             unacknowledged: 0,
             stance: Stance::Droppable,
@@ -188,8 +191,8 @@ impl Witness {
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
     pub fn is_crowded(&self, view: &View) -> bool {
-        let others = view.roll.active().without(self.me);
-        let late = others.filter(|seat| view.due - view.signed[seat] > self.watches[seat].ample);
+        let others = view.roll.jurors().without(self.me);
+        let late = others.filter(|it| view.due - view.signed[it] > self.watches[it].ample + 1);
         late.len() >= 2 && 2 * late.len() >= others.len()
     }
 
@@ -234,12 +237,13 @@ impl Witness {
         usual.get(usual.len() / 2).map_or(self.budget, |&usual| usual.max(self.budget)) + CUSHION
     }
 
-    /// Each refresh is blamed on one seat at most, in turn, and no absence for longer than a deadline.
+    /// Each beat is blamed on one seat at most, in turn, and no absence for longer than a deadline.
     fn blame(&mut self, seats: Seats, view: &View) {
         let recent = |seat| view.due - view.signed[seat] <= Deadlines::LONGEST;
         let seats = seats.without(self.me).filter(recent);
         let turn = (self.beats as usize).checked_rem(seats.len());
-        if let Some(turn) = turn.filter(|_| view.due > self.lenient_until) {
+        if let Some(turn) = turn.filter(|_| view.due > self.lenient_until.max(self.blamed)) {
+            self.blamed = view.due;
             seats.iter().skip(turn).take(1).for_each(|seat| self.watches[seat].unblamed += 1);
         }
     }
@@ -248,6 +252,7 @@ impl Witness {
     fn take_stance(&mut self, view: &View) {
         let waits = view.due - view.acknowledged > self.budget
             && view.roll.jurors().contains(self.me)
+            && view.due - view.signed[self.me] <= 1
             && !self.is_crowded(view);
         let forgotten = self.beats.is_multiple_of(FORGOTTEN);
         let change = i32::from(waits) - i32::from(forgotten);

@@ -8,9 +8,9 @@ use skidline_sync::{Change, Frame, Seat, Seats};
 
 use super::Found;
 use super::owed::{Owed, begun_by, faults_of};
-use crate::evidence::{Evidence, Life, TWO_SECONDS};
+use crate::evidence::{Evidence, Life, Settled, TWO_SECONDS};
 use crate::scenario::{FaultKind, Lie};
-use crate::trace::{Entry, Inputs, Outcome, Ruling};
+use crate::trace::{Entry, Outcome, Ruling};
 
 pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
@@ -18,10 +18,10 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     dropped_as_ruled(race, found);
     same_drops(race, found);
     race.all_lives().for_each(|life| drops_come_first(life, found));
-    foreseen_alike(race, found);
+    owed.untouchable.iter().for_each(|seat| never_benched(race, seat, found));
     for seat in race.seats - race.liars {
         settled_as_signed(race, seat, found);
-        restarts_wait(&race.lives[seat], found);
+        restarts_wait(race, &race.lives[seat], found);
     }
     if let Some(last) = race.last_frame() {
         equivocation_voids(race, owed, last, found);
@@ -61,10 +61,26 @@ fn removal_is_final(race: &Evidence, found: &mut Found) {
     }
 }
 
+/// The lines of each frame, as long as there is one history.
+fn unsplit<'a>(race: &'a Evidence) -> impl Iterator<Item = &'a [Settled<'a>]> {
+    race.history.frames().take_while(|lines| lines[0].frame < race.history.split)
+}
+
+/// The frame before which every ruling must have been reported. That happens once a quorum has
+/// recorded it, which a race that breaks off may never get to.
+fn recorded(race: &Evidence) -> Frame {
+    race.last_frame().map_or(race.history.reach() - TWO_SECONDS, |_| Frame::NEVER)
+}
+
 fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
-    for lines in race.history.frames() {
+    let recorded = recorded(race);
+    for lines in unsplit(race).take_while(|lines| lines[0].frame < recorded) {
         let counting = race.rulings.counting(lines[0].frame);
-        for line in lines.iter().filter(|line| line.inputs.present() != counting - line.dropped) {
+        let wrong = |line: &&Settled| {
+            line.inputs.present() != counting - line.dropped
+                || !(line.dropped - counting).is_empty()
+        };
+        for line in lines.iter().filter(wrong) {
             let (counted, due) = (line.inputs.present(), counting - line.dropped);
             let source = if line.dropped.is_empty() { "rulings" } else { "rulings and its drops" };
             let what = format_args!("counted seats {counted:?}, but the {source} say {due:?}");
@@ -74,14 +90,30 @@ fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
 }
 
 fn same_drops(race: &Evidence, found: &mut Found) {
-    for lines in race.history.frames() {
-        let (seat, theirs) = (lines[0].seat, lines[0].dropped);
-        for line in lines.iter().filter(|line| line.dropped != theirs) {
-            let ours = line.dropped;
-            let what =
-                format_args!("dropped the inputs of {ours:?}, but seat {seat} those of {theirs:?}");
-            found.add(line.seat, line.frame, what);
+    for lines in unsplit(race) {
+        let first = lines[0];
+        for line in lines {
+            let (seat, ours, theirs) = (first.seat, line.dropped, first.dropped);
+            let (counted, others) = (line.inputs.present(), first.inputs.present());
+            if ours != theirs {
+                let what = format_args!(
+                    "dropped the inputs of {ours:?}, but seat {seat} those of {theirs:?}"
+                );
+                found.add(line.seat, line.frame, what);
+            } else if counted != others {
+                let what = format_args!("counted seats {counted:?}, but seat {seat} {others:?}");
+                found.add(line.seat, line.frame, what);
+            }
         }
+    }
+}
+
+fn never_benched(race: &Evidence, seat: Seat, found: &mut Found) {
+    let dropped = unsplit(race).flatten().find(|line| line.dropped.contains(seat));
+    if let Some(ruling) = race.rulings.about(seat).next() {
+        found.add(seat, ruling.frame, "was put out, though steady and on a good line");
+    } else if let Some(line) = dropped {
+        found.add(seat, line.frame, "lost an input, though steady and on a good line");
     }
 }
 
@@ -100,29 +132,6 @@ fn drops_come_first(life: &Life, found: &mut Found) {
                 }
             }
             _ => {}
-        }
-    }
-}
-
-/// Seals leave only one ruling possible, unless one of them was signed twice.
-fn foreseen_alike(race: &Evidence, found: &mut Found) {
-    let telling = |lies: &[Lie]| -> Seats {
-        let told = race.faults().filter(|it| it.fault.lie.is_some_and(|lie| lies.contains(&lie)));
-        told.flat_map(|befell| befell.fault.seats).collect()
-    };
-    if !telling(&[Lie::DoubleVote]).is_empty() {
-        return;
-    }
-    // A forked stream may have two values, but it counts for all or for none.
-    let unforked = race.seats - telling(&[Lie::Equivocate, Lie::LinkFork]);
-    let differ = |a: &Inputs, b: &Inputs| {
-        a.present() != b.present() || unforked.iter().any(|seat| a[seat] != b[seat])
-    };
-    for lines in race.history.foreseen.chunk_by(|a, b| (a.0, a.1.frame) == (b.0, b.1.frame)) {
-        let (_, first) = lines[0];
-        if let Some((_, line)) = lines.iter().find(|(_, line)| differ(line.inputs, first.inputs)) {
-            let what = format_args!("foresaw other inputs than seat {} did", first.seat);
-            found.add(line.seat, line.frame, what);
         }
     }
 }
@@ -187,19 +196,28 @@ fn unwritten(lives: &[Life]) -> Vec<Range<Frame>> {
         .collect()
 }
 
-/// A restarted process signs nothing until a ruling that its forerunners never saw readmits it.
-fn restarts_wait(lives: &[Life], found: &mut Found) {
+/// A restarted process signs nothing until it has loaded a certified state, and what it signs counts
+/// only from a readmission that its forerunners never saw.
+fn restarts_wait(race: &Evidence, lives: &[Life], found: &mut Found) {
     for (at, life) in lives.iter().enumerate() {
-        let Some((_, frame, _)) = life.inputs().next() else { continue };
+        let Some((_, first, _)) = life.inputs().next() else { continue };
         // If no forerunner got as far as racing, the start itself may have admitted this one.
         if lives[..at].iter().all(|earlier| earlier.inputs().next().is_none()) {
             continue;
         }
+        if !life.before_first_input().entries().any(|entry| matches!(entry, Entry::Load { .. })) {
+            found.add(life.seat, first, "restarted, and signed an input before it had caught up");
+        }
         let old = lives[..at].iter().map(|earlier| earlier.rulings().count()).max().unwrap_or(0);
-        let readmits =
-            |r: Ruling| r.kind == Change::Readmit && r.seat == life.seat && r.frame <= frame;
-        if !life.before_first_input().rulings().skip(old).any(readmits) {
-            found.add(life.seat, frame, "restarted, and signed an input before its readmission");
+        let readmits = |r: &&Ruling| r.kind == Change::Readmit && r.seat == life.seat;
+        let back =
+            race.rulings.log.iter().skip(old).find(readmits).map_or(Frame::NEVER, |r| r.frame);
+        let counts = |frame| race.history.at(frame).iter().any(|it| it.inputs[life.seat].is_some());
+        let signed = life.inputs().map(|(_, frame, _)| frame);
+        if let Some(frame) =
+            signed.take_while(|&it| it < back.min(recorded(race))).find(|&it| counts(it))
+        {
+            found.add(life.seat, frame, "restarted, and its input counted before its readmission");
         }
     }
 }

@@ -23,6 +23,10 @@ pub struct Owed {
     pub steady: Seats,
     /// Steady seats that are also never cut off from a quorum. They are never removed.
     pub well_connected: Seats,
+    /// Steady seats on a good line, while the steady are a quorum. None of their inputs is ever lost.
+    pub untouchable: Seats,
+    /// Honest seats that the others never stop hearing, however slow they are. None is timed out.
+    pub heard: Seats,
     /// Whether the steady seats alone are a quorum, so that rulings can always be made.
     pub steady_quorum: bool,
     /// Whether the race must end with a result.
@@ -42,6 +46,8 @@ impl Owed {
             fit,
             steady,
             well_connected: steady.filter(|seat| steady_quorum || !shunned(seat)),
+            untouchable: steady.filter(|seat| steady_quorum && has_good_line(scenario, seat)),
+            heard: (scenario.honest() & race.seats).filter(|seat| is_heard(scenario, seat)),
             steady_quorum,
             result: starts(scenario, race.seats, fit) && keeps_quorum(scenario, race.seats, fit),
         }
@@ -74,31 +80,69 @@ pub fn loading_time(scenario: &Scenario) -> Duration {
     Duration::from_secs_f64(scenario.game.state_bytes as f64 / bytes_per_s.max(1.0))
 }
 
+/// Whether the seat's line loses little enough, for short enough, that it is always heard.
+fn is_audible(scenario: &Scenario, seat: Seat) -> bool {
+    let (network, own) = (&scenario.network, scenario.seat(seat));
+    let brief = |every_s: f64, ms: f64| every_s == 0.0 || ms <= (every_s * 100.0).min(500.0);
+    network.loss + network.corrupt + own.loss <= 0.2
+        && brief(network.outage_every_s, network.outage_ms)
+        && brief(own.outage_every_s, own.outage_ms)
+        && brief(own.spike_every_s, own.spike_ms)
+        && own.uplink_trace.is_none()
+        && scenario.queue(seat) <= Duration::from_secs(1)
+}
+
 /// Whether the seat's line and machine are good enough to hold the library to its word.
 fn workable(scenario: &Scenario, seat: Seat) -> bool {
     let (network, own) = (&scenario.network, scenario.seat(seat));
-    let brief = |every_s: f64, ms: f64| every_s == 0.0 || ms <= (every_s * 100.0).min(500.0);
     let near =
         |other| network.delay(seat, other).max(network.delay(other, seat)).as_millis() <= 250;
     // A flood fills any ordinary downlink before the library sees a byte of it.
     let floods = |fault: &Fault| fault.lie == Some(Lie::Flood) && fault.others().contains(seat);
     let flooders = scenario.faults.iter().filter(|it| floods(it)).map(|it| it.seats.len());
     let needed_kbit = 600.0 + FLOOD_KBIT * flooders.sum::<usize>() as f64;
-    network.loss + network.corrupt + own.loss <= 0.2
-        && brief(network.outage_every_s, network.outage_ms)
-        && brief(own.outage_every_s, own.outage_ms)
-        && brief(own.spike_every_s, own.spike_ms)
+    is_audible(scenario, seat)
         && scenario.everyone().iter().all(near)
         && network.jitter_ms <= 100.0
         && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 400.0
         && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= needed_kbit)
-        && own.uplink_trace.is_none()
         && own.downlink_trace.is_none()
-        && (Duration::from_millis(20)..=Duration::from_secs(1)).contains(&scenario.queue(seat))
+        && scenario.queue(seat) >= Duration::from_millis(20)
         && own.clump_ms <= 60.0
         && scenario.machine.wake_late_ms <= 20.0
         && own.clock_ppm.abs() <= 5000.0
         && scenario.step_cost(seat) <= Duration::from_millis(5)
+}
+
+/// Whether nothing worse than a slow line or machine befalls the seat.
+fn is_heard(scenario: &Scenario, seat: Seat) -> bool {
+    let slows = |fault: &Fault| matches!(fault.kind, FaultKind::Transfer | FaultKind::Clock);
+    let cut_off =
+        scenario.faults.iter().any(|fault| fault.kind == FaultKind::Cut && shuns(fault, seat));
+    is_audible(scenario, seat) && faults_of(scenario, seat).all(slows) && !cut_off
+}
+
+/// The seats to which the inputs of `seat` usually come within the input delay and the rollback.
+pub fn within_reach(scenario: &Scenario, seat: Seat) -> Seats {
+    let (network, config) = (&scenario.network, scenario.config);
+    let budget_ms = f64::from(config.input_delay + config.max_rollback) * 1e3 / 60.0;
+    let slack_ms = network.jitter_ms / 2.0 + scenario.seat(seat).clump_ms;
+    scenario.everyone().filter(|other| {
+        let farther = network.delay(seat, other).max(network.delay(other, seat));
+        other == seat || farther.as_secs_f64() * 1e3 + slack_ms <= budget_ms
+    })
+}
+
+/// Whether the seat has a line like those of the public scenarios' wired players, or a better one.
+pub fn has_good_line(scenario: &Scenario, seat: Seat) -> bool {
+    let (network, own) = (&scenario.network, scenario.seat(seat));
+    within_reach(scenario, seat) == scenario.everyone()
+        && network.loss + network.corrupt + own.loss <= 0.05
+        && (network.outage_every_s == 0.0 || network.outage_ms <= 2.5 * network.outage_every_s)
+        && own.outage_every_s + own.spike_every_s + own.clump_ms == 0.0
+        && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 1000.0
+        && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= 1000.0)
+        && scenario.machine.wake_late_ms <= 5.0
 }
 
 fn shuns(fault: &Fault, seat: Seat) -> bool {

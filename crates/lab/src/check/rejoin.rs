@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats};
+use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 
-use super::owed::{Owed, begun_by, frames_in, loading_time};
+use super::owed::{Owed, begun_by, frames_in, has_good_line, loading_time, within_reach};
 use super::{Found, certificates};
-use crate::evidence::{Absence, Befell, Evidence, Life, TWO_SECONDS, quorum};
+use crate::evidence::{Absence, Befell, Evidence, Life, TWO_SECONDS};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
@@ -20,8 +20,6 @@ const STILL_WAITING: Duration = Duration::from_secs(24);
 const LOBBY: Duration = Duration::from_secs(6);
 /// Ample time for a returning seat to be heard and ruled on.
 const RETURN: Duration = Duration::from_secs(5);
-/// How long a nuisance sits out the first time. It doubles, up to four times.
-const FIRST_PENALTY: Duration = Duration::from_secs(4);
 /// One outage in 500 million is longer than this many times their mean.
 const LONGEST_OUTAGE: f64 = 20.0;
 /// How much longer than the scenario says a real fault may last, and still be what it says.
@@ -38,6 +36,9 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         let faults: Vec<_> = race.faults_naming(seat).collect();
         if owed.fit.contains(seat) && !faults.is_empty() && always_back_in_time(race, &faults) {
             readmitted(race, scenario, seat, found);
+        }
+        if owed.fit.contains(seat) {
+            back_after_transfer(race, scenario, seat, found);
         }
         let gone = said_farewell(race, seat, &faults);
         let lasting = |it: &&Befell| {
@@ -97,8 +98,7 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     let struck = race.faults_naming(seat);
     let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();
     let since = struck.map_or(last.from, |frame| frame.max(last.from));
-    let loaded = since + frames_in(away + loading_time(scenario));
-    let ready = loaded.max(last.from + frames_in(penalty(race, scenario, seat)));
+    let ready = since + frames_in(away + loading_time(scenario));
     let over = race.faults_naming(seat);
     let over = over.map(|befell| shown_by(race, befell.ended?)).collect::<Option<Vec<_>>>();
     let over = over.and_then(|frames| frames.into_iter().max());
@@ -111,6 +111,7 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         }
     } else if all_ended
         && !came_back
+        && 2 * within_reach(scenario, seat).len() > race.seats.len()
         && race.history.reach().min(race.history.split) - ready > frames_in(RETURN)
     {
         found.add(seat, last.from, format_args!("was never readmitted after {away:.1} s away"));
@@ -151,18 +152,19 @@ fn came_back(race: &Evidence, seat: Seat, over: Frame) -> bool {
         && absences.windows(2).any(raced)
 }
 
-/// The longest penalty that a seat can be serving, if it is too far off not to be a nuisance at times.
-fn penalty(race: &Evidence, scenario: &Scenario, seat: Seat) -> Duration {
-    let network = &scenario.network;
-    // The longest one-way delay that inputs have time for.
-    let budget = u64::from(race.config.input_delay + race.config.max_rollback);
-    let in_reach = Duration::from_micros((budget * 1_000_000).div_ceil(60));
-    let near = race.seats.filter(|other| other == seat || network.delay(seat, other) <= in_reach);
-    let earlier = race.rulings.about(seat).filter(|it| it.kind == Change::Readmit).count();
-    if near.len() + quorum(race.seats) > race.seats.len() {
-        Duration::ZERO
-    } else {
-        FIRST_PENALTY * (1 << earlier.min(4))
+/// A seat whose queue was full, and that nothing else befell, races again within two seconds of its draining.
+fn back_after_transfer(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
+    let [only] = race.faults().collect::<Vec<_>>()[..] else { return };
+    let over = only
+        .ended
+        .filter(|_| only.fault.kind == FaultKind::Transfer && only.fault.seats == seat.into());
+    let Some(over) = over.and_then(|line| shown_by(race, line)) else { return };
+    let due = over + (frames_in(scenario.queue(seat)) + TWO_SECONDS);
+    if due < race.history.reach()
+        && has_good_line(scenario, seat)
+        && race.rulings.out_during(seat, due, due)
+    {
+        found.add(seat, due, "is still out, two seconds after its queue has drained");
     }
 }
 

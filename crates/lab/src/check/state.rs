@@ -117,6 +117,8 @@ fn sound_are_kept(race: &Evidence, owed: &Owed, found: &mut Found) {
         let seat = removal.seat;
         if owed.well_connected.contains(seat) {
             found.add(seat, removal.frame, "was removed, though steady and well connected");
+        } else if removal.why == Some(Why::TimedOut) && owed.heard.contains(seat) {
+            found.add(seat, removal.frame, "was timed out, though it was heard throughout");
         } else if repairable && owed.fit.contains(seat) && glitched_once(seat) {
             found.add(seat, removal.frame, "was removed for one glitch, instead of repaired");
         } else if removal.why == Some(Why::Divergent) && sound.contains(seat) {

@@ -1,9 +1,11 @@
 //! The standing history: which `settle` lines stand, and what they say that each frame was.
 
-use skidline_sync::{Frame, Hash, PerSeat, Seat, Seats};
+use std::collections::HashMap;
 
-use super::{Life, Rulings, TWO_SECONDS, quorum};
-use crate::trace::{Entry, Inputs, Outcome};
+use skidline_sync::{Change, Frame, Hash, PerSeat, Seat, Seats};
+
+use super::{Life, Rulings};
+use crate::trace::{Entry, Inputs, Ruling};
 
 /// One `settle` line.
 #[derive(Clone, Copy)]
@@ -23,8 +25,6 @@ pub struct Ending {
     pub held_up: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
-    /// The race is void, and its cheater signed both sides of votes. Such seals can foretell a ruling wrongly.
-    pub double_voted: bool,
 }
 
 /// A peer signs this far past its settled frame, so one that drops out this near the end isn't missed.
@@ -33,8 +33,6 @@ pub const SIGNED_AHEAD: i32 = 60;
 pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
     lines: Vec<Settled<'a>>,
-    /// The lines that don't stand because they [`foresee`] a ruling, each with how many were known.
-    pub foreseen: Vec<(usize, Settled<'a>)>,
     unsound: Seats,
     /// The first frame in which two seats settled different inputs of a liar, or [`Frame::NEVER`].
     /// From there on there is more than one history.
@@ -49,13 +47,20 @@ impl<'a> History<'a> {
         liars: Seats,
         ending: Ending,
     ) -> History<'a> {
-        let (mut lines, mut foreseen) = (Vec::new(), Vec::new());
+        // What each frame counted, by the seats that were there for it and stayed.
+        let mut counted = HashMap::new();
         for life in lives.0.iter().flatten() {
-            standing(life, rulings, ending, &mut lines, &mut foreseen);
+            let lines = life.entries_with_drops().filter_map(|it| settled(life.seat, it));
+            for line in lines.filter(|it| !may_stray(it, rulings, ending)) {
+                counted.entry(line.frame).or_insert(line.inputs.present());
+            }
         }
-        foreseen.sort_by_key(|(known, line)| (*known, line.frame));
+        let mut lines = Vec::new();
+        for life in lives.0.iter().flatten() {
+            standing(life, rulings, ending, &counted, &mut lines);
+        }
         lines.sort_by_key(|line| line.frame);
-        let mut history = History { lines, foreseen, unsound, split: Frame::NEVER };
+        let mut history = History { lines, unsound, split: Frame::NEVER };
         let split = history.frames().find(|lines| !two_faced(lines, liars).is_empty());
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history
@@ -92,92 +97,48 @@ impl<'a> History<'a> {
     }
 }
 
-/// Those of `seats` whose input is up in one of `lines` and down in another.
+/// Those of `seats` whose input is not the same in all of `lines`.
 fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
-    let has = |seat, value| lines.iter().any(|line| line.inputs[seat] == Some(value));
-    seats.filter(|seat| has(seat, false) && has(seat, true))
+    seats.filter(|seat| lines.iter().any(|line| line.inputs[seat] != lines[0].inputs[seat]))
+}
+
+fn settled<'a>(seat: Seat, (entry, dropped): (&'a Entry, Seats)) -> Option<Settled<'a>> {
+    let Entry::Settle { frame, inputs, hash } = entry else { return None };
+    Some(Settled { seat, frame: *frame, inputs, dropped, hash })
+}
+
+/// Whether the line's seat dropped out around it. Its suspension shows that, unless the race ended first.
+fn may_stray(line: &Settled, rulings: &Rulings, ending: Ending) -> bool {
+    rulings.dropped_out(line.seat, line.frame)
+        || ending.held_up.contains(line.seat) && line.frame + SIGNED_AHEAD >= ending.last_frame
 }
 
 /// Adds the lines of `life` that stand.
 ///
-/// A seat that drops out may miss a ruling, and count the wrong seats' inputs. Its lines from there
-/// to its next `load` don't stand, except any in which it is racing again: those must be right.
-/// No ruling says so of a restarted process that only ever watched, or of one that dropped out at
-/// the end. Those are excused only for counting a seat whose cut they had yet to hear of.
-///
-/// A process may also race on by seals that leave one ruling possible, and be killed, leave or lose
-/// its quorum before that is ruled. Or a liar's seals misled it, and the race is void. It is excused
-/// only for its last lines, if they all [`foresee`] a ruling.
+/// A seat that drops out may count other inputs than those that stayed. Its lines from there to its
+/// next `load` don't stand, except any after it has been told that it is back: those must be right.
 fn standing<'a>(
     life: &Life<'a>,
     rulings: &Rulings,
     ending: Ending,
+    counted: &HashMap<Frame, Seats>,
     lines: &mut Vec<Settled<'a>>,
-    foreseen: &mut Vec<(usize, Settled<'a>)>,
 ) {
-    let watched = life.restarted && life.inputs().next().is_none();
-    let unmissed =
-        |frame| ending.held_up.contains(life.seat) && frame + SIGNED_AHEAD >= ending.last_frame;
-    let cut_short =
-        life.end.is_none_or(|(_, end)| matches!(end.outcome, Outcome::NoQuorum | Outcome::Left));
-    let (mut strayed, mut unaware, mut foresees, mut known) = (false, false, false, 0);
-    for (at, (entry, dropped)) in life.entries_with_drops().enumerate() {
-        match *entry {
-            Entry::Ruling(_) => known += 1,
-            Entry::Load { .. } => (strayed, unaware, foresees) = (false, false, false),
-            Entry::Settle { frame, ref inputs, ref hash } => {
-                let counting = rulings.counting(frame);
-                // A seat whose input was dropped was still taken to be racing.
-                let counted = inputs.present() | (dropped & rulings.counting_by(known, frame));
-                if !strayed && counted != counting {
-                    strayed = true;
-                    let missed = counted == rulings.counting_by(known, frame)
-                        && (counting - counted).is_empty();
-                    let never_ruled = cut_short && known == life.rulings().count();
-                    unaware = missed && (watched || unmissed(frame));
-                    foresees = (never_ruled || ending.double_voted)
-                        && foresee(life.seat, life.entries_with_drops().skip(at), rulings, known);
-                }
-                let line =
-                    Settled { seat: life.seat, frame, inputs, dropped: dropped & counting, hash };
-                if foresees {
-                    foreseen.push((known, line));
-                } else if !(unaware || strayed && rulings.dropped_out(life.seat, frame)) {
-                    lines.push(line);
-                }
-            }
-            _ => {}
+    let mut strayed: Option<Frame> = None;
+    for (entry, dropped) in life.entries_with_drops() {
+        let back = |it: &Ruling| it.seat == life.seat && it.kind == Change::Readmit;
+        strayed.take_if(|&mut since| match entry {
+            Entry::Ruling(ruling) => back(ruling) && ruling.frame > since,
+            _ => matches!(entry, Entry::Load { .. }),
+        });
+        let Some(line) = settled(life.seat, (entry, dropped)) else { continue };
+        let differs = match counted.get(&line.frame) {
+            Some(&counted) => line.inputs.present() != counted,
+            None => line.inputs.present() | dropped != rulings.counting(line.frame),
+        };
+        if strayed.is_none() && differs && may_stray(&line, rulings, ending) {
+            strayed = Some(line.frame);
         }
+        lines.extend(strayed.is_none().then_some(line));
     }
-}
-
-/// Whether `rest`, the end of a trace, is that of a seat racing by a suspension yet to be ruled.
-///
-/// It leaves out others, never takes one back, and keeps a quorum racing. It stops, or loads, within
-/// two seconds: any longer, and the race went on without that ruling.
-fn foresee<'a>(
-    seat: Seat,
-    rest: impl Iterator<Item = (&'a Entry, Seats)>,
-    rulings: &Rulings,
-    known: usize,
-) -> bool {
-    let (mut left_out, mut settled) = (Seats::NONE, 0);
-    let mut fits = |frame, present: Seats, dropped: Seats| {
-        let as_known = rulings.counting_by(known, frame);
-        let counted = present | (dropped & as_known);
-        (left_out, settled) = (left_out | (as_known - counted), settled + 1);
-        // A seat that is readmitted from a later frame has sealed too.
-        let racing = rulings.counting_by(known, Frame::NEVER) - left_out;
-        !left_out.is_empty()
-            && !left_out.contains(seat)
-            && counted == as_known - left_out
-            && racing.len() >= quorum(rulings.members_by(known))
-            && settled <= TWO_SECONDS
-    };
-    rest.take_while(|(entry, _)| !matches!(entry, Entry::Load { .. })).all(|(entry, dropped)| {
-        match *entry {
-            Entry::Settle { frame, ref inputs, .. } => fits(frame, inputs.present(), dropped),
-            _ => true,
-        }
-    })
 }

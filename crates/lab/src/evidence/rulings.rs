@@ -32,13 +32,8 @@ impl Rulings {
 
     /// The seats whose inputs count in `frame`. A later ruling overrides an earlier one.
     pub fn counting(&self, frame: Frame) -> Seats {
-        self.counting_by(self.log.len(), frame)
-    }
-
-    /// The same, for a process that knows only the first `known` rulings.
-    pub fn counting_by(&self, known: usize, frame: Frame) -> Seats {
         let (mut counting, mut removed) = (self.seats, Seats::NONE);
-        for ruling in self.log.iter().take(known).filter(|ruling| ruling.frame <= frame) {
+        for ruling in self.log.iter().filter(|ruling| ruling.frame <= frame) {
             match ruling.kind {
                 Change::Suspend => counting.remove(ruling.seat),
                 Change::Readmit => counting.insert(ruling.seat),
@@ -46,12 +41,6 @@ impl Rulings {
             }
         }
         counting - removed
-    }
-
-    /// The seats that the first `known` rulings have not removed.
-    pub fn members_by(&self, known: usize) -> Seats {
-        let removals = self.log.iter().take(known).filter(|ruling| ruling.kind == Change::Remove);
-        self.seats - removals.map(|ruling| ruling.seat).collect()
     }
 
     /// In order of frame.
@@ -79,7 +68,10 @@ impl Rulings {
     ///
     /// Its own cut can be a little later than the frame, when several seats are cut at once.
     pub fn dropped_out(&self, seat: Seat, frame: Frame) -> bool {
+        // A seat that a quorum needs may be readmitted from the very frame of its suspension.
+        let soon = frame..=frame + TWO_SECONDS;
         self.out_during(seat, frame, frame + TWO_SECONDS)
+            || self.about(seat).any(|it| it.kind == Change::Suspend && soon.contains(&it.frame))
     }
 
     pub fn about(&self, seat: Seat) -> impl Iterator<Item = &Ruling> {

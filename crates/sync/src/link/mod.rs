@@ -18,7 +18,7 @@ use crate::rulings::Height;
 use crate::{Bytes, Frame, Life, MAX_SEATS, PerSeat, Seat, Seats, Time};
 use gossip::MessageId;
 use margin::Margin;
-use packet::{Header, LinkKey, Packet, Parts, Report, STAMP_US};
+use packet::{Header, LinkKey, Need, Packet, Parts, Report, STAMP_US};
 
 /// A peer not heard for this long is out of touch.
 const IN_TOUCH: Duration = Duration::from_millis(500);
@@ -89,6 +89,7 @@ struct FarEnd {
     stamps: VecDeque<u32>,
     heard: Time,
     report: Option<(u32, Report)>,
+    left: bool,
     /// The first (arrival − stamp), which later ones are measured from.
     first_transit: u32,
     transit: Least,
@@ -188,6 +189,7 @@ impl Link {
             stamps: VecDeque::new(),
             heard: Time::default(),
             report: None,
+            left: false,
             first_transit: transit,
             transit: Least::default(),
             round_trip: None,
@@ -230,6 +232,7 @@ impl Link {
             return;
         }
         far.report = Some((stamp, report));
+        far.left |= report.need == Need::Leave;
         let theirs = Some(u16::from_le_bytes(report.transit)).filter(|&transit| transit != 0);
         let sum = theirs.zip(far.least_transit(now)).map(|(a, b)| a.wrapping_add(b) as i16);
         // A little below zero is rounding. Far below, a clock has jumped.
@@ -242,6 +245,11 @@ impl Link {
 
     pub fn report(&self) -> Option<&Report> {
         self.far.as_ref()?.report.as_ref().map(|(_, report)| report)
+    }
+
+    /// Whether the process at the far end has said that its player left.
+    pub fn has_left(&self) -> bool {
+        self.far.as_ref().is_some_and(|far| far.left)
     }
 
     pub fn round_trip(&self) -> Option<Duration> {

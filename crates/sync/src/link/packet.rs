@@ -113,6 +113,8 @@ pub enum Need {
     Snapshot,
     /// It has ended.
     Nothing,
+    /// Its player has left, and it stays only to vote.
+    Leave,
 }
 
 /// The last frame held of each stream, as the highest and how far each is behind that.

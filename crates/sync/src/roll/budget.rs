@@ -8,7 +8,7 @@ use crate::rulings::quorum;
 use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
 /// The refreshes that one change of a mark's blame stands for.
-pub const BLAME: i32 = 3;
+pub const BLAME: i32 = 5;
 /// The refreshes that a seat may cost, and what it owes of those when it comes back from sitting out.
 const BUDGET: i32 = 30;
 const PROBATION: i32 = 22;

@@ -134,7 +134,7 @@ impl<S: Clone> Seals<S> {
     }
 
     /// A seal counts only once this peer holds all that it claims, so a liar can't name a cut that
-    /// nobody can reach. Those of the condemned are left out, or voters would differ on them.
+    /// nobody can reach. Those of the condemned are not waited for.
     fn lowest_cut(
         &self,
         seat: Seat,
@@ -143,7 +143,7 @@ impl<S: Clone> Seals<S> {
     ) -> Option<Frame> {
         let (holds, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
         let staying = Seats::ALL - self.condemned().map(|(seat, _)| seat).collect();
-        let backed = staying.filter(|by| holds[by].is_some_and(|holds| holds <= held));
+        let backed = Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= held));
         let highest = backed.iter().filter_map(|by| holds[by]).fold(holds[self.me]?, Frame::max);
         ((view.awaited & staying) - backed).is_empty().then_some(highest)
     }

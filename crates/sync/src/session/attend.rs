@@ -3,6 +3,7 @@
 use super::Session;
 use crate::inputs::Streams;
 use crate::inputs::mark::{Stance, Term, Terms};
+use crate::link::Link;
 use crate::roll::verdict::{Evidence, Known};
 use crate::roll::{Roll, Standing};
 use crate::rulings::lineup::Lineup;
@@ -140,6 +141,9 @@ impl<G: Game> Session<G> {
             (roll.suspended().contains(seat) && self.is_open(seat, term)).then_some(term)
         };
         let heard = self.links.seats(|link| link.in_touch(now)) | self.routes.flowing(now);
+        // A suspended seat's marks don't count, so this is how it leaves.
+        let left = |link: &Link| link.has_left();
+        let heard = heard - self.links.seats(left);
         let acknowledged = roll.jurors().iter().filter_map(|juror| self.own?.acknowledged[juror]);
         View {
             roll,

@@ -86,10 +86,14 @@ impl<G: Game> Session<G> {
 
     /// Whether a new process has a state, and knows as much of the race as the others can tell it.
     fn has_caught_up(&self) -> bool {
+        let knows = self.is_level() || self.standstill.is_hopeless();
+        self.log.started() && !self.recovery.is_rejoining() && knows
+    }
+
+    /// Whether this peer's history is no further behind the racing peers than their own can be.
+    pub(super) fn is_level(&self) -> bool {
         let near = |reported| reported - self.history.frame() <= LEAD + 2 * self.budget();
-        self.log.started()
-            && !self.recovery.is_rejoining()
-            && (self.reported_frame().is_none_or(near) || self.standstill.is_hopeless())
+        self.reported_frame().is_none_or(near)
     }
 
     /// How far the middle one of the racing peers says that it has signed.

@@ -80,6 +80,10 @@ impl Finale {
         self.created
     }
 
+    pub fn is_leaving(&self) -> bool {
+        self.leaving_since.is_some()
+    }
+
     pub fn is_out_of_touch(&self) -> bool {
         !self.out_of_touch.is_zero()
     }

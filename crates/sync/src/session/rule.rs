@@ -15,8 +15,12 @@ use crate::rulings::seals::{Complaint, Seal};
 use crate::rulings::{Cut, Decision, Ruling};
 use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats};
 
-/// Frames beyond a crossing by which verdicts have decided an input, if they are going to.
-const UNDECIDED: i32 = 24;
+/// The age beyond the budget at which a stream is overdue, and up to which it is in good time.
+/// Verdicts decide an input within a crossing of the first, if they are going to.
+const OVERDUE: i32 = 16;
+const PUNCTUAL: i32 = 6;
+/// A small budget doesn't make links any shorter.
+const LEAST_BUDGET: i32 = 8;
 
 impl<G: Game> Session<G> {
     /// Says all that there is to say on the next ruling, and enacts it if it is decided.
@@ -89,14 +93,15 @@ impl<G: Game> Session<G> {
 
     /// The streams that have kept the next frame undecided for too long.
     fn lost(&self) -> Seats {
-        let age = self.due() - self.history.frame();
-        if age < UNDECIDED || !self.standstill.is_informed() {
+        let (age, budget) = (self.due() - self.history.frame(), self.budget().max(LEAST_BUDGET));
+        if age < budget + OVERDUE || !self.standstill.is_informed() {
             return Seats::NONE;
         }
-        let overdue = self.older_than(UNDECIDED);
-        let ripe = age >= UNDECIDED + self.witness.farthest(self.history.roll()).min(self.budget());
-        // With fewer than a quorum in time, the fault may well be on this peer's own line.
-        let sure = (self.in_touch() - overdue).len() >= self.log.quorum();
+        let ripe = age >= budget + OVERDUE + self.witness.farthest(self.history.roll()).min(budget);
+        // With fewer than a quorum in good time, the fault may well be on this peer's own line.
+        let sure =
+            (self.in_touch() - self.older_than(budget + PUNCTUAL)).len() >= self.log.quorum();
+        let overdue = self.older_than(budget + OVERDUE);
         let lost = self.history.waiting().streams & overdue;
         if ripe && (sure || self.standstill.is_hopeless()) { lost } else { Seats::NONE }
     }

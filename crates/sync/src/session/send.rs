@@ -158,6 +158,7 @@ impl<G: Game> Session<G> {
     fn report(&self) -> Report {
         let need = match (self.ending(), self.recovery.is_needed() && !self.has_failed_closed()) {
             (Some(_), _) => Need::Nothing,
+            _ if self.finale.is_leaving() => Need::Leave,
             (None, true) => Need::Snapshot,
             (None, false) => Need::Inputs,
         };

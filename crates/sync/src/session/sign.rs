@@ -32,7 +32,7 @@ impl<G: Game> Session<G> {
         let term = self.own?.term;
         let playable = self.history.frame().min(self.clock.frame());
         let keeps_up = self.timeline.is_over() || playable - self.timeline.settled() <= MIN_RUN;
-        let ready = self.is_active() || keeps_up && !self.recovery.is_needed();
+        let ready = self.is_active() || keeps_up && !self.recovery.is_needed() && self.is_level();
         let stopped = self.recovery.is_rejoining() || self.has_failed_closed();
         let counts = self.streams.followed_term(self.me) == term && self.is_open(self.me, term);
         (ready && counts && !stopped).then_some(term)
