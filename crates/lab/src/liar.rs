@@ -2,10 +2,12 @@
 //!
 //! The session's datagrams are opened into [`Letter`]s, each [`Cheat`] that is switched on rewrites
 //! them and adds its own, and they are sealed again. The session never knows, and needs no switch.
+//! Lies in its own marks have to be in the session too, and get there by the [`Pen`].
 
 mod accuse;
 pub(crate) mod adversary;
 mod beg;
+mod churn;
 mod claims;
 mod dawdle;
 mod double_vote;
@@ -15,7 +17,7 @@ mod flood;
 mod forger;
 mod knocks;
 mod mail;
-mod motions;
+mod pen;
 mod position;
 mod result;
 mod routes;
@@ -24,22 +26,24 @@ mod scribe;
 mod silence;
 mod snapshot;
 mod tardy;
-mod two_faced;
+mod tease;
 mod votes;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use skidline_sync::wire::{Insight, Message, Part};
+use skidline_sync::wire::{Cell, Insight, Message, Part};
 use skidline_sync::{Bytes, Frame, PerSeat, Seat, Seats, Time, Wake};
 
 use crate::network::Lane;
 use crate::plan::Plan;
 use crate::scenario::{Fault, FaultKind, Lie};
 use crate::trace::Entry;
+use equivocate::{Equivocate, Fork};
 use forger::{Forger, author};
 use knocks::{Knocker, Trick};
 use mail::{Letter, Mail};
+use pen::Pen;
 use scribe::{Hand, Scribe};
 
 /// Where a liar puts datagrams.
@@ -62,7 +66,13 @@ trait Cheat {
         false
     }
     /// Sees the saved state at each checkpoint, whether on or not.
-    fn remember(&mut self, _frame: Frame, _saved: &[u8]) {}
+    fn remember(&mut self, _frame: Frame, _saved: &[u8], _history: &[u8]) {}
+    /// How many frames early it wants to [`write`](Cheat::write) its cells, if it wants to at all.
+    fn lead(&self, _turn: &Turn) -> Option<i32> {
+        None
+    }
+    /// May change a cell of its own stream, for everyone and for its own session.
+    fn write(&mut self, _turn: &mut Turn, _frame: Frame, _cell: &mut Cell) {}
     /// May change what the session is about to hear.
     fn hear(&mut self, _turn: &mut Turn, _from: Seat, _parts: &mut Vec<Part>) {}
     /// May change a message that the session has just signed. The choice stands for every resend.
@@ -100,9 +110,15 @@ impl Turn<'_> {
         self.outbox.push(Letter::new(to, parts));
     }
 
+    /// The same, past any cap on its uplink.
+    fn send_past_uplink(&mut self, to: Seat, parts: Vec<Part>) {
+        self.attempt();
+        self.outbox.push(Letter { lane: Lane::Bypass, ..Letter::new(to, parts) });
+    }
+
     /// Everyone outside the gang.
     fn outsiders(&self) -> Seats {
-        Seats::ALL - self.gang
+        self.forger.seats() - self.gang
     }
 }
 
@@ -119,9 +135,26 @@ struct Plot {
     tallied: (u64, Time),
 }
 
+impl Plot {
+    fn take_turn(
+        &mut self,
+        now: Time,
+        forger: &Forger,
+        outbox: &mut Vec<Letter>,
+        call: impl FnOnce(&mut dyn Cheat, &mut Turn),
+    ) {
+        if self.since.is_some() || self.cheat.keeps_up_pretence() {
+            let (on_for, attempts) = (self.since.map(|since| now - since), &mut self.attempts);
+            let (gang, victims) = (self.gang, self.victims);
+            let mut turn = Turn { now, on_for, gang, victims, forger, outbox, attempts };
+            call(self.cheat.as_mut(), &mut turn);
+        }
+    }
+}
+
 fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat> {
     match lie {
-        Lie::Equivocate => Box::new(equivocate::Equivocate::new(fault.at_finish)),
+        Lie::Equivocate => Box::new(Equivocate::new(Fork::Button, fault.at_finish)),
         Lie::FrameAhead => Box::new(position::Misreport::by(fault.frames())),
         Lie::FrameBehind => Box::new(position::Misreport::by(-fault.frames())),
         Lie::BadSnapshot => Box::new(snapshot::Peddler::new(snapshot::Ware::Altered)),
@@ -131,29 +164,26 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::Withhold => Box::new(silence::Withhold),
         Lie::LagSwitch => Box::new(silence::LagSwitch::new(fault)),
         Lie::Accuse => Box::new(accuse::Accuse::default()),
-        Lie::DoubleVote => Box::new(double_vote::DoubleVote::new(plan.seed)),
+        Lie::DoubleVote => Box::new(double_vote::DoubleVote::default()),
         Lie::BadResult => Box::new(result::BadResult::default()),
         Lie::Flood => Box::new(flood::Flood::new(plan.seed.dice("flood", seat.index()))),
-        Lie::FalseFarewell => Box::new(motions::FalseFarewell::new(fault.frames())),
-        Lie::FalsePromise => Box::new(motions::FalsePromise::default()),
-        Lie::Churn => Box::new(motions::Churn::new(fault.frames())),
+        Lie::Churn => Box::new(churn::Churn::new(fault.frames())),
         Lie::Crumbs => Box::new(runs::Crumbs::default()),
-        Lie::SignAhead => Box::new(runs::SignAhead::new(fault.frames(), None)),
-        Lie::LastGasp => Box::new(runs::SignAhead::new(fault.frames(), Some(fault.span()))),
-        Lie::ManyLives => Box::new(Knocker::new(Trick::ManyLives, fault.frames())),
-        Lie::Whisper => Box::new(Knocker::new(Trick::Whisper, fault.frames())),
-        Lie::YoYo => Box::new(Knocker::new(Trick::YoYo, 0)),
+        Lie::SignAhead => Box::new(runs::SignAhead(fault.frames())),
+        Lie::LastGasp => Box::new(runs::LastGasp::new(fault.frames(), fault.span())),
+        Lie::ManyLives => Box::new(Knocker::new(Trick::ManyLives)),
+        Lie::Whisper => Box::new(Knocker::new(Trick::Whisper)),
+        Lie::YoYo => Box::new(Knocker::new(Trick::YoYo)),
         Lie::LateVotes => Box::new(votes::LateVotes::new(fault.span())),
         Lie::Beg => Box::new(beg::Beg),
         Lie::LinkFork => Box::new(Scribe::new(Hand::LinkFork)),
         Lie::PrivateChains => Box::new(Scribe::new(Hand::PrivateChains)),
         Lie::FatRuns => Box::new(Scribe::new(Hand::Fat)),
-        Lie::FalseNews => Box::new(Scribe::new(Hand::FalseNews)),
         Lie::FalseTerm => Box::new(Scribe::new(Hand::FalseTerm)),
         Lie::Burst => Box::new(tardy::Burst::new(fault.frames())),
         Lie::Peek => Box::new(tardy::Peek(fault.frames())),
-        Lie::Tease => Box::new(two_faced::Tease::default()),
-        Lie::SplitFarewell => Box::new(two_faced::SplitFarewell::default()),
+        Lie::Tease => Box::new(tease::Tease::default()),
+        Lie::SplitFarewell => Box::new(Equivocate::new(Fork::Farewell, fault.at_finish)),
         Lie::Adversary => Box::new(adversary::Adversary::new(&fault.rules, seat)),
         Lie::JunkLinks => Box::new(routes::JunkLinks::default()),
         Lie::FalseLinks => Box::new(routes::FalseLinks),
@@ -161,9 +191,7 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::HalfSnapshot => Box::new(dawdle::HalfSnapshot),
         Lie::SlowSnapshot => Box::new(dawdle::SlowSnapshot::default()),
         Lie::Echo => Box::new(echo::Echo::default()),
-        Lie::TakeTurns => Box::new(Knocker::new(Trick::TakeTurns, 0)),
-        Lie::Filibuster => Box::new(motions::Filibuster::default()),
-        Lie::Squat => Box::new(Knocker::new(Trick::Squat, fault.frames())),
+        Lie::TakeTurns => Box::new(Knocker::new(Trick::TakeTurns)),
     }
 }
 
@@ -172,6 +200,7 @@ pub(crate) struct Liar {
     plots: Vec<Plot>,
     forger: Forger,
     mail: Mail,
+    pen: Pen,
     outbox: Vec<Letter>,
     versions: VecDeque<(Bytes<16>, Versions)>,
 }
@@ -197,6 +226,7 @@ impl Liar {
             plots,
             mail: Mail::new(insight.notary, &plan.keys[seat], seat),
             forger: Forger::new(plan, seat, insight),
+            pen: Pen::default(),
             outbox: Vec::new(),
             versions: VecDeque::new(),
         })
@@ -209,15 +239,19 @@ impl Liar {
         }
     }
 
-    /// Takes the saved state at a checkpoint.
-    pub fn remember(&mut self, frame: Frame, saved: &[u8]) {
-        self.plots.iter_mut().for_each(|plot| plot.cheat.remember(frame, saved));
+    /// Takes the saved state and history at a checkpoint.
+    pub fn remember(&mut self, frame: Frame, saved: &[u8], history: &[u8]) {
+        self.plots.iter_mut().for_each(|plot| plot.cheat.remember(frame, saved, history));
     }
 
     /// What the session is to hear in place of `datagram`, if that is authentic.
     pub fn incoming(&mut self, now: Time, datagram: &[u8]) -> Option<Vec<u8>> {
         let (header, mut parts) = self.mail.open_incoming(datagram)?;
-        self.forger.overhear(header.from, &parts);
+        self.forger.overhear(now, header.from, &parts);
+        // Its session may have come to distrust a fellow liar's link.
+        if self.plots.iter().all(|plot| !plot.gang.contains(header.from)) {
+            self.mail.note_incoming(header);
+        }
         if self.plots.iter().any(|plot| plot.attempts > 0) {
             // Shown its own forgeries, the honest session would turn itself in.
             let me = Some(self.forger.me);
@@ -235,6 +269,19 @@ impl Liar {
         for letter in std::mem::take(&mut self.outbox) {
             self.post(now, letter, wire);
         }
+    }
+
+    /// A datagram for the session, with the liar's next cells in it, if some cheat has a say in them.
+    pub fn dictate(&mut self, now: Time, value: u64, insight: Insight) -> Option<Vec<u8>> {
+        let mut lead = None;
+        self.each_cheat(now, |cheat, turn| lead = lead.max(cheat.lead(turn)));
+        let Liar { pen, plots, forger, outbox, .. } = self;
+        let claim = pen.write((now, value, lead?), insight, forger, |frame, cell| {
+            for plot in plots.iter_mut() {
+                plot.take_turn(now, forger, outbox, |cheat, turn| cheat.write(turn, frame, cell));
+            }
+        })?;
+        self.mail.slip_in(&Part::Inputs(claim))
     }
 
     /// Takes a datagram of the session's. Only what goes on `wire` is sent.
@@ -289,24 +336,12 @@ impl Liar {
         if !letter.is_final {
             self.each_cheat(now, |cheat, turn| cheat.rewrite(turn, &mut letter));
         }
-        self.forger.note_sent(&letter.parts);
         self.mail.send(now, letter, wire);
     }
 
     fn each_cheat(&mut self, now: Time, mut call: impl FnMut(&mut dyn Cheat, &mut Turn)) {
         for plot in &mut self.plots {
-            if plot.since.is_some() || plot.cheat.keeps_up_pretence() {
-                let mut turn = Turn {
-                    now,
-                    on_for: plot.since.map(|since| now - since),
-                    gang: plot.gang,
-                    victims: plot.victims,
-                    forger: &self.forger,
-                    outbox: &mut self.outbox,
-                    attempts: &mut plot.attempts,
-                };
-                call(plot.cheat.as_mut(), &mut turn);
-            }
+            plot.take_turn(now, &self.forger, &mut self.outbox, &mut call);
         }
     }
 }

@@ -121,6 +121,9 @@ impl<M: Machine> Racer<M> {
         };
         if let Some(liar) = liar {
             liar.tick(now, self.session.insight(), &mut wire);
+            if let Some(own) = liar.dictate(now, button.into(), self.session.insight()) {
+                self.session.receive(now, now, &own);
+            }
         }
         let mut tick = self.session.tick(now, button, move |to, datagram: &[u8]| match liar {
             Some(liar) => liar.outgoing(now, to, datagram, &mut wire),
@@ -251,10 +254,11 @@ impl<M: Machine> Racer<M> {
     fn brief_liar(&mut self, now: Time) {
         let racing = self.ending().is_none();
         let Some(liar) = self.liar.as_mut().filter(|_| racing) else { return };
-        let recorder = self.session.game_mut();
-        if let Some((frame, saved)) = recorder.checkpoint.take() {
-            liar.remember(frame, &saved);
+        if let Some((frame, saved)) = self.session.game_mut().checkpoint.take() {
+            let history = self.session.insight().history.save(frame).unwrap_or_default();
+            liar.remember(frame, &saved, &history);
         }
+        let recorder = self.session.game_mut();
         liar.tally(now).for_each(|entry| recorder.record(entry));
     }
 

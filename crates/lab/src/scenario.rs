@@ -5,8 +5,8 @@
 mod config;
 mod fault;
 mod recording;
-mod setting;
 mod rule;
+mod setting;
 #[cfg(test)]
 mod tests;
 mod validate;

@@ -1,8 +1,12 @@
 //! Every lie, alone and three together. In each race the checker must hold, and the traces must
 //! show that every liar really tried.
 
+#[path = "liars/adversary.rs"]
+mod adversary;
 #[path = "liars/attacks.rs"]
 mod attacks;
+#[path = "liars/findings.rs"]
+mod findings;
 #[path = "liars/race.rs"]
 mod race;
 #[path = "liars/returns.rs"]
@@ -10,18 +14,17 @@ mod returns;
 #[path = "liars/streams.rs"]
 mod streams;
 
-use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, motion, seat};
+use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, removed_by, seat};
 use skidline_lab::figures::Figure;
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{Message, Part, Ruling};
+use skidline_sync::wire::{Message, Part};
 use skidline_sync::{Change, Frame, LoadReason, Seats};
 
 /// A race in which the lie changes nothing for the honest seats.
 fn harmless(name: &str) -> [Race; 2] {
     GANGS.map(|gang| {
         let race = Race::run(FAR, 7, 1, &[&lie(name, gang, "at_s = 1")]);
-        race.assert_finished_by_all_honest();
-        race.assert_no_honest_seat(Change::Suspend);
+        race.assert_bystanders_unharmed();
         race.assert_pace_kept();
         race
     })
@@ -212,14 +215,11 @@ fn a_lag_switch_aimed_at_one_seat_does_not_get_it_suspended() {
 
 #[test]
 fn double_votes_during_a_dropout_give_one_history() {
-    let mut voids = 0;
     for seed in 0..12 {
         let dropout = "{ kind = 'pause', seats = [3], at_s = 1.5, for_s = 1.5 }";
         let race = Race::run(FAR, 6, seed, &[&lie("double_vote", ALONE, ""), dropout]);
-        race.assert_one_result_at_all_honest();
-        voids += usize::from(race.cheater().is_some());
+        race.assert_finished_by_all_honest();
     }
-    assert!((1..12).contains(&voids), "with two seals and without: {voids} were void");
 }
 
 /// Seals that claim too much hold up a suspension for seconds, while inputs go on. Seats that were
@@ -231,7 +231,7 @@ fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
         let switch = lie("lag_switch", "[4]", "at_s = 1, ms = 400");
         let dropout = "{ kind = 'cut', seats = [2], at_s = 0, for_s = 3 }";
         let race = Race::watch(FAR, 12, seed, &[&inflate, &switch, dropout], |_, part| {
-            if let Some((_, &Ruling::Remove { seat, .. })) = motion(part) {
+            for seat in removed_by(part) {
                 assert!([1, 4, 6].contains(&seat.index()), "a vote to remove {seat}");
             }
         });
@@ -267,21 +267,8 @@ fn a_certificate_that_comes_three_checkpoints_late_causes_no_repair() {
     assert!(Seats::ALL.iter().all(|seat| race.loads(seat).is_empty()));
 }
 
-/// Alone in voting for the return, it stopped at the frame that it had promised, again and again.
 #[test]
-fn a_restarted_seat_does_not_move_to_readmit_a_liar_whose_penalty_it_missed() {
-    let dropout = "{ kind = 'kill', seats = [0], at_s = 6, for_s = 1 }";
-    let mut releases = 0;
-    Race::watch(NEAR, 16, 1, &[&lie("lag_switch", ALONE, "at_s = 1"), dropout], |_, part| {
-        releases += usize::from(motion(part) == Some((seat(7), &Ruling::Release)));
-    });
-    assert_eq!(releases, 0);
-}
-
-/// Junk votes split a readmission. Those who had promised its frame were then lost by the rest.
-#[test]
-fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
-    // Four honest seats can't suspend the fifth unless a liar helps, so not every race has a readmission.
+fn accusers_neither_keep_a_seat_from_returning_nor_have_another_suspended() {
     let dropout = "{ kind = 'pause', seats = [7], at_s = 2, for_s = 1 }";
     let has_readmission = |&seed: &u64| {
         let race = Race::run(FAR, 8, seed, &[&lie("accuse", THREE, "at_s = 1"), dropout]);
@@ -292,6 +279,7 @@ fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
         assert_eq!(back, honest.contains(seat(7)), "seed {seed}");
         back
     };
+    // Four honest seats can't drop the fifth unless the liars agree, so not every race has a readmission.
     assert_eq!((1..=16).filter(has_readmission).take(8).count(), 8);
 }
 
@@ -300,7 +288,7 @@ fn a_seat_that_keeps_a_promise_is_not_suspended_for_it() {
 fn a_seat_suspended_late_in_a_race_does_not_vote_for_its_own_removal() {
     let dropout = "{ kind = 'pause', seats = [3], at_s = 11, for_s = 1 }";
     let race = Race::watch(NEAR, 14, 1, &[dropout], |_, part| {
-        assert!(!matches!(motion(part), Some((_, Ruling::Remove { .. }))), "{part:?}");
+        assert!(removed_by(part).is_empty(), "{part:?}");
     });
     assert_eq!(race.rulings(Change::Readmit).len(), 1);
 }

@@ -9,7 +9,6 @@ LIES = {
     "link_fork": {},
     "private_chains": {},
     "fat_runs": {},
-    "false_news": {},
     "false_term": {},
     "junk_links": {},
     "false_links": {},
@@ -17,23 +16,19 @@ LIES = {
     "half_snapshot": {},
     "slow_snapshot": {},
     "echo": {},
-    "squat": {"frames": [4, 12, 30]},
     "take_turns": {},
-    "filibuster": {},
-    "false_farewell": {"frames": [30, 200, 3000]},
-    "false_promise": {},
     "churn": {"frames": [0, 480, 3000]},
     "crumbs": {},
     "sign_ahead": {"frames": [60, 600, 3000]},
     "last_gasp": {"ms": [150, 300], "frames": [20, 3500]},
-    "many_lives": {"frames": [0, 10, 60]},
-    "whisper": {"frames": [0, 10, 60]},
+    "many_lives": {},
+    "whisper": {},
     "late_votes": {"ms": [700, 2600]},
     "yo_yo": {},
     "beg": {},
 }
 ON_SNAPSHOTS = ("half_snapshot", "slow_snapshot", "beg")
-ON_RESTARTS = (*ON_SNAPSHOTS, "echo", "false_news")
+ON_RESTARTS = (*ON_SNAPSHOTS, "echo")
 ON_RELAYS = ("private_chains", "fat_runs", "crumbs")
 
 
@@ -59,8 +54,6 @@ def attack(seed, index, _proxied):
     faults = [lie(rng, name, gang, when) | victims]
     if name in ON_RELAYS:
         faults.append(lie(rng, "withhold", gang, when) | {"others": order[-2:]})
-    if name == "filibuster":
-        faults.append(lie(rng, "squat", gang[:1], when) | victims)
     if name == "black_hole":
         faults.append({"kind": "cut", "seats": order[-1:], "others": order[-2:-1], "at_s": 4.0, "for_s": 8.0})
     if name == "false_term":

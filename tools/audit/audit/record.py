@@ -12,13 +12,12 @@ from .signing import Binding, values
 
 SECOND = 1_000_000
 SEATS = range(8)
-EQUIVOCATIONS = ("equivocate", "link_fork")
+EQUIVOCATIONS = ("equivocate", "link_fork", "split_farewell")
 # These liars send other inputs than their own game plays, so their files hold a second race that nobody else saw.
 GHOSTWRITERS = (
     "link_fork",
     "private_chains",
     "fat_runs",
-    "false_news",
     "false_term",
     "sign_ahead",
     "last_gasp",

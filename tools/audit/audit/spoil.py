@@ -89,7 +89,7 @@ def uncertify(race):
 
 
 def keep_waiting(race):
-    race.faults[:] = [{"kind": "lie", "lie": "squat", "seats": [7]}]
+    race.faults[:] = [{"kind": "lie", "lie": "whisper", "seats": [7]}]
     line(race, 0, "end")["t"] += 16 * SECOND
 
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use skidline_sync::wire::{Answer, Height, Held, Message, Part, Round, Ruling, Seal, Stance};
-use skidline_sync::{PerSeat, Seats, Why};
+use skidline_sync::wire::{Cell, Cut, Decision, Height, Held, Message, Part, Round, Ruling, Seal};
+use skidline_sync::{Change, Frame, PerSeat, Seats, Why};
 
 use super::{Cheat, Letter, Timer, Turn, Versions, gossip, show};
 
@@ -13,50 +13,62 @@ const DENIED: i32 = 30;
 
 #[derive(Default)]
 pub(super) struct Accuse {
-    /// Its false seal. No true one may follow at that height, or the two would be a proof.
-    seal: Option<(Height, Message)>,
+    /// Whether it accuses every outsider, and not only its victims.
+    everyone: bool,
     motion: Option<(Height, Round, [Message; 2])>,
+    /// Its complaints, and the checkpoint that they name.
+    complaints: Option<(Frame, Height, Vec<Message>)>,
     repeat: Timer,
 }
 
 impl Accuse {
-    fn seal(turn: &Turn, lost: Seats) -> Seal {
-        let denied = |seat| if lost.contains(seat) { DENIED } else { 0 };
-        Seal { lost, holds: PerSeat::from_fn(|seat| turn.forger.held[seat] - denied(seat)) }
+    pub fn everyone() -> Accuse {
+        Accuse { everyone: true, ..Accuse::default() }
+    }
+
+    fn accused(&self, turn: &Turn) -> Seats {
+        let accused = if self.everyone { turn.outsiders() } else { turn.victims };
+        accused & turn.forger.log.lineup().members()
     }
 
     /// The charge changes with each round and ruling, the same way for the whole gang.
     fn charge(turn: &Turn, accused: Seats, number: u32) -> Option<Ruling> {
         let seat = accused.iter().nth((number as usize / 3).checked_rem(accused.len())?)?;
-        let now = turn.forger.held[turn.forger.me];
-        let frame = now - now.0.rem_euclid(60);
-        let cuts = PerSeat::from_fn(|seat| accused.contains(seat).then_some(frame));
+        let frame = turn.forger.checkpoint_before();
+        let removal = |why| {
+            let decisions = vec![Decision::new(seat, Change::Remove, frame + 1, why)];
+            Ruling::Record { frame, decisions }
+        };
+        let cut = |seat| Cut { seat, term: turn.forger.terms[seat], last: frame };
         Some(match number % 3 {
-            0 => Ruling::Suspend { cuts },
-            1 => Ruling::Remove { seat, frame: frame + 120, why: Why::Divergent },
-            _ => {
-                let frame = turn.forger.log.lineup().absent_from(seat).min(frame + 120);
-                Ruling::Remove { seat, frame, why: Why::TimedOut }
-            }
+            0 => Ruling::Cut(accused.iter().map(cut).collect()),
+            1 => removal(Why::Divergent),
+            _ => removal(Why::TimedOut),
         })
     }
 }
 
 impl Cheat for Accuse {
-    fn keeps_up_pretence(&self) -> bool {
-        self.seal.is_some()
+    fn lead(&self, _: &Turn) -> Option<i32> {
+        Some(0)
+    }
+
+    fn write(&mut self, turn: &mut Turn, _: Frame, cell: &mut Cell) {
+        let (accused, mark) = (self.accused(turn), &mut cell.mark);
+        (mark.lacked, mark.blamed) = (mark.lacked | accused, accused);
+        mark.unheard = mark.unheard | accused;
+        accused.iter().for_each(|seat| mark.ready.0[seat] = None);
     }
 
     fn act(&mut self, turn: &mut Turn) {
-        let forger = turn.forger;
-        let accused = turn.victims & forger.log.lineup().members();
-        let (height, round) = (forger.log.height(), forger.round());
-        if turn.on_for.is_none() || !forger.is_racing() || accused.is_empty() {
+        let (forger, accused) = (turn.forger, self.accused(turn));
+        let (height, round, at) = (forger.log.height(), forger.round(), forger.checkpoint_before());
+        if !forger.is_racing() || accused.is_empty() {
             return;
         }
-        if forger.answered < Some(height) {
-            let answer = Answer::Seal(Self::seal(turn, accused));
-            self.seal = Some((height, Message::Stance(forger.sign(Stance { height, answer }))));
+        if self.complaints.as_ref().is_none_or(|it| (it.0, it.1) != (at, height)) {
+            let complain = |seat| Message::Complaint(forger.sign(forger.complaint(seat)));
+            self.complaints = Some((at, height, accused.iter().map(complain).collect()));
             self.repeat = Timer::default();
         }
         if self.motion.as_ref().is_none_or(|motion| (motion.0, motion.1) != (height, round)) {
@@ -65,29 +77,31 @@ impl Cheat for Accuse {
             self.repeat = Timer::default();
         }
         if self.repeat.fires(turn.now, REPEAT) {
-            let seal = self.seal.iter().map(|(_, seal)| seal);
+            let complaints = self.complaints.iter().flat_map(|(_, _, all)| all);
             let votes = self.motion.iter().flat_map(|(_, _, votes)| votes);
-            let parts: Vec<_> = seal.chain(votes).cloned().map(gossip).collect();
-            turn.outsiders().iter().for_each(|to| turn.send(to, parts.clone()));
+            let parts: Vec<_> = complaints.chain(votes).cloned().map(gossip).collect();
+            // Seven complaints to seven seats would otherwise crowd out its own inputs.
+            turn.outsiders().iter().for_each(|to| turn.send_past_uplink(to, parts.clone()));
         }
     }
 
-    fn forge(&mut self, _: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        let height = match genuine {
-            Message::Stance(stance) => stance.body.height,
-            _ => return,
-        };
-        if self.seal.as_ref().is_some_and(|(sealed, _)| *sealed == height) {
-            show(versions, Seats::ALL, None);
+    fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
+        if let Message::Seal(seal) = genuine
+            && self.accused(turn).contains(seal.body.seat)
+        {
+            let lower = turn.forger.sign(Seal { holds: seal.body.holds - DENIED, ..seal.body });
+            show(versions, Seats::ALL, Some(Message::Seal(lower)));
         }
     }
 
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
-        for part in letter.parts.iter_mut().filter(|_| turn.on_for.is_some()) {
+        let accused = self.accused(turn);
+        for part in &mut letter.parts {
             if let Part::Report(report) = part {
-                report.late = report.late | turn.victims;
-                report.relays.needed = report.relays.needed | turn.victims;
-                report.held = Held::new(&Self::seal(turn, turn.victims).holds);
+                let denied = |seat| if accused.contains(seat) { DENIED } else { 0 };
+                (report.late, report.heard) = (report.late | accused, report.heard - accused);
+                report.relays.needed = report.relays.needed | accused;
+                report.held = Held::new(&PerSeat::from_fn(|it| report.held.of(it) - denied(it)));
             }
         }
     }

@@ -9,8 +9,8 @@ mod wire;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use skidline_sync::wire::Part;
-use skidline_sync::{PerSeat, Seat, Time, Wake};
+use skidline_sync::wire::{Cell, Part};
+use skidline_sync::{Frame, PerSeat, Seat, Time, Wake};
 
 use super::{Cheat, Letter, Timer, Turn};
 use crate::scenario::{Action, Rule};
@@ -67,6 +67,13 @@ impl Adversary {
         Adversary { genes: genes.collect(), held: Vec::new(), kept: BTreeMap::new() }
     }
 
+    /// The rules that have a say in its own cells just now. Those are the same for every receiver.
+    fn mark_rules(&self, now: Time) -> impl Iterator<Item = &Rule> {
+        let open = self.genes.iter().filter(move |gene| gene.window.is_open(&gene.rule, now));
+        let writes = |rule: &&Rule| matches!(rule.action, Action::Alter | Action::Invent);
+        open.map(|gene| &gene.rule).filter(|rule| rule.part == PartKind::Mark).filter(writes)
+    }
+
     fn keep(&mut self, turn: &Turn, parts: &[Part]) {
         let rules = self.genes.iter().map(|gene| &gene.rule);
         for rule in rules.filter(|rule| rule.action == Action::Replay) {
@@ -101,6 +108,20 @@ impl Adversary {
 }
 
 impl Cheat for Adversary {
+    fn lead(&self, turn: &Turn) -> Option<i32> {
+        let early = |rule: &Rule| {
+            if rule.action == Action::Invent { rule.ms.saturating_mul(60) / 1000 } else { 0 }
+        };
+        self.mark_rules(turn.now).map(|rule| early(rule) as i32).max()
+    }
+
+    fn write(&mut self, turn: &mut Turn, _: Frame, cell: &mut Cell) {
+        for rule in self.mark_rules(turn.now) {
+            turn.attempt();
+            *cell = wire::PlainCell::edit(*cell, |plain| edit::changed(plain, rule));
+        }
+    }
+
     fn hear(&mut self, turn: &mut Turn, from: Seat, parts: &mut Vec<Part>) {
         self.keep(turn, parts);
         self.open_windows(turn, parts);

@@ -1,9 +1,11 @@
 //! All that the liars know about how inputs are signed.
 
 use std::collections::VecDeque;
-use std::iter::successors;
+use std::iter::{repeat_n, successors};
 
-use skidline_sync::wire::{Claim, MAX_RUN, Part, Run, Signed, Span};
+use skidline_sync::wire::{
+    Cell, ChainLink, Claim, MAX_RUN, MIN_RUN, Part, Run, Signed, Span, Term,
+};
 use skidline_sync::{Frame, Seat, Signature, Time};
 
 use super::Letter;
@@ -12,14 +14,20 @@ use super::forger::Forger;
 /// Longer than any cheat holds its inputs back.
 const CLAIMS_KEPT: usize = 600;
 
-/// The liar's own inputs as its session sent them: each claim that went further, and when.
+/// The liar's latest stream as its session sent them: each claim that went further, and when.
 #[derive(Default)]
 pub(super) struct Sent(VecDeque<(Time, Claim)>);
 
 impl Sent {
     pub fn note(&mut self, now: Time, me: Seat, part: &Part) {
+        let term = self.claim().map(Claim::term);
         let further = match part {
             _ if stream_of(part) != Some(me) => None,
+            Part::Inputs(claim) if term > Some(claim.term()) => None,
+            Part::Inputs(claim) if term < Some(claim.term()) => {
+                self.0.clear();
+                Some(claim.clone())
+            }
             Part::Same(_, frame, link) if self.last() < Some(*frame) => {
                 self.claim().cloned().and_then(|mut it| it.prolong(*frame, *link).then_some(it))
             }
@@ -40,6 +48,10 @@ impl Sent {
         self.0.back().map(|(_, claim)| claim)
     }
 
+    pub fn cell(&self, frame: Frame) -> Option<Cell> {
+        self.0.iter().rev().find_map(|(_, claim)| claim.cell(frame))
+    }
+
     /// What says so.
     pub fn part(&self) -> Option<Part> {
         self.claim().cloned().map(Part::Inputs)
@@ -54,8 +66,10 @@ impl Sent {
     pub fn between(&self, held: Frame, until: Frame) -> impl Iterator<Item = Part> {
         let after = move |held: Frame| {
             let claims = self.0.iter().rev().map(|(_, claim)| claim);
-            let mut useful = claims.take_while(|claim| claim.last() > held);
-            useful.find(|claim| claim.last() <= until && claim.first() <= held + 1)
+            let useful = claims.take_while(|claim| claim.last() > held);
+            let useful = useful.filter(|claim| claim.last() <= until);
+            // A stream that began late has nothing for the frames before.
+            useful.clone().find(|claim| claim.first() <= held + 1).or_else(|| useful.last())
         };
         successors(after(held), move |claim| after(claim.last())).cloned().map(Part::Inputs)
     }
@@ -85,42 +99,84 @@ pub(super) fn remove(letter: &mut Letter, seat: Seat) -> bool {
     letter.parts.extract_if(.., |part| stream_of(part) == Some(seat)).count() > 0
 }
 
-/// A run of the liar's latest term, with no chain: `value`, for the `frames` that end at `last`.
-pub(super) fn run(last: Frame, value: u64, frames: u8, forger: &Forger) -> Part {
-    let term = forger.log.lineup().terms(forger.me).len().saturating_sub(1) as u16;
-    let spans = vec![Span { value, frames }];
-    let run = Run { term, news: 0, last, spans, anchor: Default::default() };
-    Part::Inputs(Claim { run: forger.sign(run), same: None })
+/// A run that ends at `last`, with as many of the cells as it has room for.
+pub(super) fn run(
+    term: Term,
+    last: Frame,
+    newest_first: impl Iterator<Item = Cell>,
+    anchor: ChainLink,
+) -> Run {
+    fn append<T: PartialEq>(spans: &mut Vec<Span<T>>, value: T) {
+        match spans.last_mut() {
+            Some(span) if span.value == value => span.frames += 1,
+            _ => spans.push(Span { value, frames: 1 }),
+        }
+    }
+    let (mut spans, mut marks) = (Vec::<Span>::new(), Vec::<Span<_>>::new());
+    for cell in newest_first.take(MAX_RUN as usize) {
+        let new_value = spans.last().is_none_or(|span| span.value != cell.value);
+        let new_mark = marks.last().is_none_or(|span| span.value != cell.mark);
+        let counts = (spans.len() + usize::from(new_value), marks.len() + usize::from(new_mark));
+        if !Run::has_room_for(counts.0, counts.1) {
+            break;
+        }
+        append(&mut spans, cell.value);
+        append(&mut marks, cell.mark);
+    }
+    Run { term, last, spans, marks, anchor }
 }
 
-/// What stands for a part of the liar's own stream in the one with the other button in `frame`.
+/// The same, signed.
+pub(super) fn sign(
+    term: Term,
+    last: Frame,
+    newest_first: impl Iterator<Item = Cell>,
+    anchor: ChainLink,
+    forger: &Forger,
+) -> Claim {
+    Claim { run: forger.sign(run(term, last, newest_first, anchor)), same: None }
+}
+
+/// A run of the liar's latest term, with no chain: `cell`, for the `frames` that end at `last`.
+pub(super) fn plain(last: Frame, cell: Cell, frames: i32, forger: &Forger) -> Part {
+    let term = forger.sent.claim().map_or(0, Claim::term);
+    Part::Inputs(sign(term, last, repeat_n(cell, frames as usize), Default::default(), forger))
+}
+
+/// What stands for a part of the liar's own stream in the one where `change` was made to `frame`.
 /// The flag says whether the two differ.
 ///
 /// The second stream has no chains: each of its frames is signed outright.
-pub(super) fn fork(part: Part, frame: Frame, forger: &Forger) -> (Vec<Part>, bool) {
+pub(super) fn fork(
+    part: Part,
+    frame: Frame,
+    change: impl Fn(&mut Cell),
+    forger: &Forger,
+) -> (Vec<Part>, bool) {
     let claim = match part {
         Part::Inputs(claim) => Some(claim),
         _ => forger.sent.claim().cloned(),
     };
-    let Some(claim) = claim.as_ref().filter(|claim| claim.value(frame).is_some()) else {
+    let Some(claim) = claim.as_ref().filter(|claim| claim.cell(frame).is_some()) else {
         return (Vec::from_iter(claim.map(Part::Inputs)), false);
     };
-    let value = |at: i32| claim.value(Frame(at)).unwrap_or(0) ^ u64::from(at == frame.0);
-    let frames = Vec::from_iter(claim.first().0..=claim.last().0);
-    let sign = |frames: &[i32]| {
-        let alike = frames.chunk_by(|&a, &b| value(a) == value(b)).rev();
-        let spans = alike.map(|it| Span { value: value(it[0]), frames: it.len() as u8 }).collect();
-        let last = Frame(frames[frames.len() - 1]);
-        let run = Run { last, spans, anchor: Default::default(), ..claim.run.body };
-        Part::Inputs(Claim { run: forger.sign(run), same: None })
-    };
-    (frames.rchunks(MAX_RUN as usize).rev().map(sign).collect(), true)
+    let mut cells = Vec::from_iter(claim.cells());
+    cells.iter_mut().filter(|(at, _)| *at == frame).for_each(|(_, cell)| change(cell));
+    let (mut parts, mut back) = (Vec::new(), 0);
+    while back < cells.len() {
+        // The oldest run overlaps the next, or it could be too short to count.
+        back = back.min(cells.len().saturating_sub(MIN_RUN as usize));
+        let older = cells[back..].iter().map(|&(_, cell)| cell);
+        let signed = sign(claim.term(), cells[back].0, older, Default::default(), forger);
+        back += signed.cells().count();
+        parts.insert(0, Part::Inputs(signed));
+    }
+    (parts, true)
 }
 
 /// Inputs in the name of `seat` that are sure to be news, so that `signature` has to be checked.
 pub(super) fn counterfeit(seat: Seat, signature: Signature, forger: &Forger) -> Part {
-    let term = forger.log.lineup().terms(seat).len().saturating_sub(1) as u16;
-    let (last, spans) = (forger.held[seat] + 32, vec![Span { value: 1, frames: 40 }]);
-    let body = Run { term, news: 0, last, spans, anchor: Default::default() };
+    let cells = repeat_n(Cell { value: 1, ..Cell::default() }, 40);
+    let body = run(forger.terms[seat], forger.held[seat] + 32, cells, Default::default());
     Part::Inputs(Claim { run: Signed { seat, body, signature }, same: None })
 }

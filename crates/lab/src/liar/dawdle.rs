@@ -64,8 +64,8 @@ impl SlowSnapshot {
 }
 
 impl Cheat for SlowSnapshot {
-    fn remember(&mut self, frame: Frame, saved: &[u8]) {
-        self.stock.get_or_insert_with(|| Snapshot::new(frame, Default::default(), saved.to_vec()));
+    fn remember(&mut self, frame: Frame, saved: &[u8], history: &[u8]) {
+        self.stock.get_or_insert_with(|| Snapshot::of_bytes(frame, saved.to_vec(), history));
     }
 
     fn hear(&mut self, turn: &mut Turn, from: Seat, parts: &mut Vec<Part>) {
@@ -91,7 +91,7 @@ impl Cheat for SlowSnapshot {
 
     /// Votes would add up to a newer certificate.
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
-        let racing = turn.forger.log.lineup().active().contains(letter.to);
+        let racing = turn.forger.log.lineup().racing().contains(letter.to);
         letter.parts.retain_mut(|part| match part {
             Part::Offer(offer) => {
                 *offer = Self::offer(turn);

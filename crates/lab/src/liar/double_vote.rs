@@ -4,53 +4,30 @@
 //! every honest disagreement is pushed toward two decisions. Where its own session speaks first,
 //! the victims are shown a rival.
 
-use skidline_sync::wire::{Answer, Ballot, Height, Message, Part, Round, Ruling, Seal};
-use skidline_sync::wire::{Signed, Stance, Vote};
-use skidline_sync::{Config, Outcome, PerSeat, Seat, Time, Wake};
+use skidline_sync::wire::{Ballot, Height, Message, Part, Round, Ruling, Seal, Signed, Vote};
+use skidline_sync::{Outcome, PerSeat, Seat, Time, Wake};
 
 use super::forger::vote_in;
 use super::votes::wrong_vote;
 use super::{Cheat, Turn, Versions, gossip, show};
-use crate::seed::Seed;
 
+#[derive(Default)]
 pub(super) struct DoubleVote {
-    seed: Seed,
     /// The last vote of each seat that it has agreed with.
     flattered: PerSeat<Option<(Height, Round)>>,
-}
-
-impl DoubleVote {
-    pub fn new(seed: Seed) -> DoubleVote {
-        DoubleVote { seed, flattered: PerSeat::default() }
-    }
-
-    /// Two seals are a proof that ends the race, and with it the other attacks. So the gang tosses
-    /// a coin for each ruling.
-    fn dares_two_seals(&self, height: Height) -> bool {
-        self.seed.derive("two seals", height as usize).0.is_multiple_of(2)
-    }
 }
 
 /// The nearest thing to `ruling` that can't stand beside it.
 fn rival(ruling: &Ruling) -> Ruling {
     let mut rival = ruling.clone();
     match &mut rival {
-        Ruling::Suspend { cuts } => cuts.0.iter_mut().flatten().for_each(|cut| *cut = *cut - 1),
-        Ruling::Readmit { frame, .. } | Ruling::Remove { frame, .. } => *frame = *frame + 1,
-        Ruling::End(Outcome::Finished { ranking, .. }) => ranking.reverse(),
+        Ruling::Cut(cuts) => cuts.iter_mut().for_each(|cut| cut.last = cut.last - 1),
+        Ruling::Resume { frame, .. } | Ruling::Record { frame, .. } => *frame = *frame + 1,
+        Ruling::End(Outcome::Finished { ranking, .. }, _) => ranking.reverse(),
         Ruling::Start { lives, .. } => lives.0.rotate_left(1),
-        _ => return Ruling::Release,
+        Ruling::Admit(_) | Ruling::End(..) => return Ruling::Cut(Vec::new()),
     }
     rival
-}
-
-fn rival_answer(answer: Answer, turn: &Turn) -> Answer {
-    let lower = |seal: Seal| Seal { holds: PerSeat(seal.holds.0.map(|frame| frame - 2)), ..seal };
-    match answer {
-        Answer::Seal(seal) => Answer::Seal(lower(seal)),
-        Answer::LateSeal(seal) => Answer::LateSeal(lower(seal)),
-        Answer::Refusal => Answer::Seal(Seal { lost: turn.victims, holds: turn.forger.held }),
-    }
 }
 
 impl Cheat for DoubleVote {
@@ -69,7 +46,6 @@ impl Cheat for DoubleVote {
 
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
         let forger = turn.forger;
-        let interval = i32::from(Config::default().checkpoint_interval);
         let other = match *genuine {
             Message::Vote(Signed { ref body, .. }) => {
                 let ballot = match &body.ballot {
@@ -79,16 +55,10 @@ impl Cheat for DoubleVote {
                 };
                 ballot.map(|ballot| Message::Vote(forger.sign(Vote { ballot, ..*body })))
             }
-            Message::Stance(Signed { body, .. }) if self.dares_two_seals(body.height) => {
-                let answer = rival_answer(body.answer, turn);
-                Some(Message::Stance(forger.sign(Stance { answer, ..body })))
+            Message::Seal(Signed { body, .. }) => {
+                Some(Message::Seal(forger.sign(Seal { holds: body.holds - 2, ..body })))
             }
-            // Two checkpoints in a row would have it removed.
-            Message::Checkpoint(Signed { body, .. })
-                if body.checkpoint.frame.0 % (2 * interval) != 0 =>
-            {
-                Some(wrong_vote(body, forger))
-            }
+            Message::Checkpoint(Signed { body, .. }) => Some(wrong_vote(body, forger)),
             _ => return,
         };
         turn.attempt();

@@ -1,15 +1,33 @@
-//! `equivocate`: a second stream for the victims, which differs in one frame.
+//! `equivocate` and `split_farewell`: a second stream for the victims, which differs in one frame.
 //!
 //! The victims never get the first stream from the gang, nor a digest that would warn them. The
 //! honest peers have to find the proof among themselves, and get no help with the ruling.
 
-use skidline_sync::wire::{Message, Part, Ruling};
+use skidline_sync::wire::{Cell, Message, Part, Ruling, Stance};
 use skidline_sync::{Frame, Outcome, Seat};
 
 use super::forger::vote_in;
 use super::{Cheat, Letter, Turn, claims};
 
+/// How the victims' frame differs.
+#[derive(Clone, Copy)]
+pub(super) enum Fork {
+    Button,
+    /// It is the liar's last. A mark can't name a later frame, so the rest just see it race on.
+    Farewell,
+}
+
+impl Fork {
+    fn apply(self, cell: &mut Cell) {
+        match self {
+            Fork::Button => cell.value ^= 1,
+            Fork::Farewell => cell.mark.stance = Stance::Leaving,
+        }
+    }
+}
+
 pub(super) struct Equivocate {
+    how: Fork,
     /// A new frame would count for nothing at the finish. So it contradicts one that the victims
     /// already hold, which hands them a proof while the rest are voting for the result.
     at_finish: bool,
@@ -18,8 +36,8 @@ pub(super) struct Equivocate {
 }
 
 impl Equivocate {
-    pub fn new(at_finish: bool) -> Equivocate {
-        Equivocate { at_finish, begun: false, fork: None }
+    pub fn new(how: Fork, at_finish: bool) -> Equivocate {
+        Equivocate { how, at_finish, begun: false, fork: None }
     }
 }
 
@@ -53,7 +71,8 @@ impl Cheat for Equivocate {
         for part in std::mem::take(&mut letter.parts) {
             match claims::stream_of(&part) {
                 Some(seat) if misled && seat == me => {
-                    let (parts, differs) = claims::fork(part, fork, turn.forger);
+                    let (parts, differs) =
+                        claims::fork(part, fork, |it| self.how.apply(it), turn.forger);
                     *turn.attempts += u64::from(differs);
                     letter.parts.extend(parts);
                 }
@@ -67,6 +86,6 @@ impl Cheat for Equivocate {
 
 fn incriminates(part: &Part) -> bool {
     let ruling = vote_in(part).and_then(|vote| vote.body.ballot.value());
-    matches!(ruling, Some(Ruling::End(Outcome::Void { .. })))
+    matches!(ruling, Some(Ruling::End(Outcome::Void { .. }, _)))
         || matches!(part, Part::Gossip(message) if matches!(**message, Message::Proof(_)))
 }

@@ -48,14 +48,14 @@ impl Flood {
         let mut signature = self.bytes::<64>();
         // A scalar in range, or the check would be over before it cost anything.
         signature.0[63] &= 0x0f;
-        let ballot = Ballot::Precommit(Ruling::Release);
+        let ballot = Ballot::Precommit(Ruling::Cut(Vec::new()));
         let body = Vote { height: turn.forger.log.height(), round: self.dice.random(), ballot };
         match self.dice.random_range(0..4) {
             0 => claims::counterfeit(seat, signature, turn.forger),
             1 => gossip(Message::Vote(Signed { seat, body, signature })),
             2 => {
                 let (life, setup) = (self.bytes(), self.bytes());
-                let body = Knock { life, attempt: 0, term: 1, setup, from: None };
+                let body = Knock { life, term: 1, setup };
                 gossip(Message::Knock(Signed { seat, body, signature }))
             }
             _ => {

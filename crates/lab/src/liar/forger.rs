@@ -1,12 +1,13 @@
 //! What a liar knows of the race, and the keys it signs with.
 
 use skidline_sync::wire::{
-    Ballot, Certificate, Checkpoint, CheckpointCertificate, Height, Insight, Knock, Log, Message,
-    Notary, Part, Report, Round, Ruling, Signable, Signed, Vote,
+    Ballot, Certificate, Checkpoint, CheckpointCertificate, Complaint, Height, Insight, Knock, Log,
+    Mark, Message, Notary, Part, Report, Round, Ruling, Signable, Signed, Term, Vote,
 };
-use skidline_sync::{Frame, PerSeat, Seat, Seats, SecretKey, Signature};
+use skidline_sync::{Frame, PerSeat, Seat, Seats, SecretKey, Signature, Time};
 
 use super::claims::Sent;
+use super::pen;
 use crate::plan::Plan;
 use crate::scenario::FaultKind;
 
@@ -28,8 +29,17 @@ pub(super) struct Forger {
     pub reports: PerSeat<Option<Report>>,
     /// The highest round that anyone has been heard voting in.
     round: (Height, Round),
-    /// The last height at which it has shown anyone an answer to the seals.
-    pub answered: Option<Height>,
+    /// When each seat was last heard.
+    pub heard: PerSeat<Time>,
+    /// The term that its session follows of each seat.
+    pub terms: PerSeat<Term>,
+    /// The last frame that its session has decided, and who is suspended after it.
+    decided: (Frame, Seats),
+    /// The last mark that its session signed for itself.
+    pub honest_mark: Mark,
+    pub interval: i32,
+    /// The frames from signing an input to the last moment at which it stalls nobody.
+    pub budget: i32,
     pub sent: Sent,
 }
 
@@ -37,8 +47,8 @@ pub(super) struct Forger {
 pub(super) fn author(message: &Message) -> Option<Seat> {
     match *message {
         Message::Knock(Signed { seat, .. })
-        | Message::Farewell(Signed { seat, .. })
-        | Message::Stance(Signed { seat, .. })
+        | Message::Complaint(Signed { seat, .. })
+        | Message::Seal(Signed { seat, .. })
         | Message::Vote(Signed { seat, .. })
         | Message::Checkpoint(Signed { seat, .. })
         | Message::Endorsement(seat, _) => Some(seat),
@@ -63,7 +73,12 @@ impl Forger {
             knock: None,
             reports: PerSeat::default(),
             round: (0, 0),
-            answered: None,
+            heard: PerSeat::from_fn(|_| Time(0)),
+            terms: PerSeat::default(),
+            decided: (insight.roll.frame(), Seats::NONE),
+            honest_mark: Mark::default(),
+            interval: plan.config.checkpoint_interval.into(),
+            budget: i32::from(plan.config.input_delay) + i32::from(plan.config.max_rollback),
             sent: Sent::default(),
         }
     }
@@ -78,9 +93,16 @@ impl Forger {
                 self.oldest_certificate.take().or_else(|| insight.certificate.cloned());
         }
         self.held = insight.held;
+        self.terms = PerSeat::from_fn(|seat| insight.streams.followed_term(seat));
+        self.decided = (insight.roll.frame(), insight.roll.suspended());
+        let own = insight.streams.followed(self.me).and_then(|stream| stream.newest_cell());
+        if let Some(cell) = own.filter(|cell| pen::is_honest(&cell.mark, self)) {
+            self.honest_mark = cell.mark;
+        }
     }
 
-    pub fn overhear(&mut self, from: Seat, parts: &[Part]) {
+    pub fn overhear(&mut self, now: Time, from: Seat, parts: &[Part]) {
+        self.heard[from] = now;
         for part in parts {
             if let Part::Report(report) = part {
                 self.reports[from] = Some(*report);
@@ -100,26 +122,45 @@ impl Forger {
         }
     }
 
-    /// Notes what really went out.
-    pub fn note_sent(&mut self, parts: &[Part]) {
-        for part in parts {
-            if let Part::Gossip(message) = part
-                && let Message::Stance(stance) = &**message
-                && stance.seat == self.me
-            {
-                self.answered = self.answered.max(Some(stance.body.height));
-            }
-        }
+    pub fn seats(&self) -> Seats {
+        self.notary.roster().seats()
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.decided.1.contains(self.me)
+    }
+
+    /// Whether `term` is this process's own, and has not been cut.
+    pub fn owns(&self, term: Term) -> bool {
+        let tenure = self.log.lineup().term(self.me, term).filter(|it| it.cut.is_none());
+        tenure.zip(self.knock).is_some_and(|(tenure, knock)| tenure.life == knock.life)
+    }
+
+    /// The newest regular checkpoint that it has come to, or seen certified.
+    pub fn last_checkpoint(&self) -> Option<Checkpoint> {
+        let known =
+            self.checkpoint.into_iter().chain(self.newest_certificate.as_ref().map(|it| it.body));
+        known.filter(|it| it.frame.0 % self.interval == 0).max_by_key(|it| it.frame)
+    }
+
+    /// The checkpoint before the frame that the race is at.
+    pub fn checkpoint_before(&self) -> Frame {
+        self.decided.0 - self.decided.0.0.rem_euclid(self.interval)
+    }
+
+    /// What anyone would say who was stuck for want of `seat` just now.
+    pub fn complaint(&self, seat: Seat) -> Complaint {
+        Complaint { seat, term: self.terms[seat], checkpoint: self.checkpoint_before() }
+    }
+
+    /// How much `seat` says that it holds of the stream that the liar is signing.
+    pub fn acknowledged(&self, seat: Seat) -> Option<Frame> {
+        self.reports[seat]?.holds(self.me, self.sent.claim()?.term())
     }
 
     /// Whether there is a race to rule on.
     pub fn is_racing(&self) -> bool {
         self.log.started() && self.log.outcome().is_none()
-    }
-
-    /// The first frame of its latest stream.
-    pub fn term_begins(&self) -> Frame {
-        self.log.lineup().terms(self.me).last().map_or(Frame(0), |term| term.from)
     }
 
     /// The newest frame that it has of any stream.

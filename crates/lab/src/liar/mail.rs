@@ -45,6 +45,9 @@ struct Link {
 pub(super) struct Mail {
     links: PerSeat<Option<Link>>,
     held: Vec<(Time, Lane, Seat, Vec<u8>)>,
+    /// That of the last datagram heard, and how many the liar has slipped in beside such ones.
+    incoming: Option<Header>,
+    slipped: u32,
 }
 
 impl Mail {
@@ -53,7 +56,7 @@ impl Mail {
             let [outgoing, incoming] = LinkKey::pair(notary, key, me, seat)?;
             Some(Link { outgoing, incoming, header: None, last_sent: Vec::new() })
         };
-        Mail { links: PerSeat::from_fn(link), held: Vec::new() }
+        Mail { links: PerSeat::from_fn(link), held: Vec::new(), incoming: None, slipped: 0 }
     }
 
     pub fn open_incoming(&self, datagram: &[u8]) -> Option<(Header, Vec<Part>)> {
@@ -65,6 +68,19 @@ impl Mail {
         let mut packet = Packet::default();
         parts.iter().for_each(|part| _ = packet.push(part));
         Some(packet.seal(header, &self.links[header.from].as_ref()?.incoming).to_vec())
+    }
+
+    pub fn note_incoming(&mut self, header: Header) {
+        self.incoming = Some(header);
+    }
+
+    /// A datagram for the liar's own session, which seems to be one that the last had overtaken.
+    /// Its stamp falls between two of that peer's beats.
+    pub fn slip_in(&mut self, part: &Part) -> Option<Vec<u8>> {
+        let last = self.incoming?;
+        self.slipped += 1;
+        let header = Header { stamp: last.stamp.wrapping_sub(16 + self.slipped % 64), ..last };
+        self.reseal_incoming(&header, std::slice::from_ref(part))
     }
 
     pub fn open_outgoing(&mut self, to: Seat, datagram: &[u8]) -> Option<Vec<Part>> {

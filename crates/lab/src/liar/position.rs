@@ -3,7 +3,7 @@
 //! Stamps have no origin, so the only time that a peer reports is the round trip. Half of that is
 //! taken off its inputs' arrival: a long one makes its clock seem ahead, and a short one behind.
 
-use skidline_sync::wire::{Answer, Held, Message, Part, Report, STAMP_US, Seal, Signed, Stance};
+use skidline_sync::wire::{Held, Message, Part, Report, STAMP_US, Seal, Signed};
 use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats};
 
 use super::{Cheat, Letter, Turn, Versions, show};
@@ -47,21 +47,11 @@ pub(super) fn claim_round_trip(own: &mut Report, theirs: &Report, stamps: u16) {
 
 impl Cheat for Misreport {
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        let Message::Stance(Signed { body: Stance { height, answer }, .. }) = *genuine else {
-            return;
-        };
-        let shift = |seal: Seal| Seal {
-            holds: PerSeat(seal.holds.0.map(|frame| frame + self.frames)),
-            ..seal
-        };
-        let answer = match answer {
-            Answer::Seal(seal) => Answer::Seal(shift(seal)),
-            Answer::LateSeal(seal) => Answer::LateSeal(shift(seal)),
-            Answer::Refusal => return,
-        };
-        turn.attempt();
-        let forged = turn.forger.sign(Stance { height, answer });
-        show(versions, Seats::ALL, Some(Message::Stance(forged)));
+        if let Message::Seal(Signed { body, .. }) = *genuine {
+            turn.attempt();
+            let forged = turn.forger.sign(Seal { holds: body.holds + self.frames, ..body });
+            show(versions, Seats::ALL, Some(Message::Seal(forged)));
+        }
     }
 
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use serde_json::json;
-use skidline_sync::wire::{Ballot, Message, Part, Ruling, Vote};
-use skidline_sync::{Frame, Outcome, Seat, Seats, Why};
+use skidline_sync::wire::{Ballot, Decision, Message, Part, Ruling, Tally, Vote};
+use skidline_sync::{Change, Frame, Outcome, Seat, Seats, Why};
 
 use super::{Cheat, Timer, Turn, Versions, gossip, show};
 
@@ -26,9 +26,15 @@ fn outcome(turn: &Turn) -> Outcome {
     Outcome::Finished { frame, hash, ranking: turn.gang.iter().chain(turn.outsiders()).collect() }
 }
 
+fn end(turn: &Turn) -> Ruling {
+    let charged = turn.forger.checkpoint.map(|checkpoint| checkpoint.charged).unwrap_or_default();
+    Ruling::End(outcome(turn), Tally { charged, standings: None })
+}
+
 fn endorsement(turn: &Turn) -> Option<Message> {
     let Outcome::Finished { frame, hash, ranking } = outcome(turn) else { return None };
-    let removed: Vec<Seat> = (Seats::ALL - turn.forger.log.lineup().members()).iter().collect();
+    let removed: Vec<Seat> =
+        (turn.forger.seats() - turn.forger.log.lineup().members()).iter().collect();
     let statement = json!({
         "frame": frame, "hash": hash, "outcome": "finished", "race": turn.forger.race(),
         "ranking": ranking, "removed": removed,
@@ -41,7 +47,7 @@ impl BadResult {
     fn certificate(&mut self, turn: &Turn) -> Option<Part> {
         let (forger, gang) = (turn.forger, turn.gang);
         let vote = |ballot| Vote { height: forger.log.height(), round: forger.round(), ballot };
-        let (end, quorum) = (Ruling::End(outcome(turn)), forger.log.quorum());
+        let (end, quorum) = (end(turn), forger.log.quorum());
         let repeated = (0..quorum).flat_map(|_| gang).take(quorum);
         let padded = gang.iter().chain(turn.outsiders()).take(quorum);
         self.certified += 1;
@@ -56,7 +62,8 @@ impl BadResult {
             // With the rest removed, the gang would be the majority.
             _ => {
                 let seat = turn.outsiders().iter().next()?;
-                let removal = Ruling::Remove { seat, frame: Frame(0), why: Why::TimedOut };
+                let decisions = vec![Decision::new(seat, Change::Remove, Frame(0), Why::TimedOut)];
+                let removal = Ruling::Record { frame: Frame(0), decisions };
                 forger.certify(vote(Ballot::Precommit(removal)), gang.iter())
             }
         };
@@ -68,7 +75,7 @@ impl Cheat for BadResult {
     fn act(&mut self, turn: &mut Turn) {
         let (forger, mut parts) = (turn.forger, Vec::new());
         if forger.log.started() && self.vote.fires(turn.now, VOTE_EVERY) {
-            let end = Ruling::End(outcome(turn));
+            let end = end(turn);
             parts.extend(forger.votes_for(forger.log.height(), forger.round(), &end).map(gossip));
             parts.extend(endorsement(turn).map(gossip));
             if self.certify.fires(turn.now, CERTIFY_EVERY) {
@@ -81,10 +88,9 @@ impl Cheat for BadResult {
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
         let forged = match genuine {
             Message::Endorsement(..) => endorsement(turn),
-            Message::Vote(vote) if matches!(vote.body.ballot.value(), Some(Ruling::End(_))) => {
+            Message::Vote(vote) if matches!(vote.body.ballot.value(), Some(Ruling::End(..))) => {
                 let Vote { height, round, ref ballot } = vote.body;
-                let [prevote, precommit] =
-                    turn.forger.votes_for(height, round, &Ruling::End(outcome(turn)));
+                let [prevote, precommit] = turn.forger.votes_for(height, round, &end(turn));
                 Some(if matches!(ballot, Ballot::Prevote(_)) { prevote } else { precommit })
             }
             _ => return,

@@ -1,22 +1,16 @@
-//! `link_fork`, `private_chains`, `fat_runs`, `false_news` and `false_term`: a stream written by
-//! hand, to play with the fields of a run that the honest session always fills in truly.
-//!
-//! The liar's session goes on with inputs that nobody sees, and so with a state of its own. To keep
-//! its seat, the liar copies the others' checkpoint votes.
+//! `link_fork`, `private_chains`, `fat_runs` and `false_term`: a stream written out by hand, to play
+//! with the fields of a run that the honest session always fills in truly.
 
 use std::ops::Range;
 
-use skidline_sync::wire::{CHAIN, Chain, ChainLink, CheckpointVote, Claim, MAX_SPANS, MIN_RUN};
-use skidline_sync::wire::{Message, Part, Run, Span, encode};
-use skidline_sync::{Frame, Seat, Seats};
+use skidline_sync::wire::{CHAIN, Cell, Chain, ChainLink, Claim, MAX_RUN, MIN_RUN, Part, encode};
+use skidline_sync::{Frame, Seat};
 
-use super::{Cheat, Letter, Turn, Versions, claims, gossip, show};
+use super::{Cheat, Letter, Turn, claims};
 use crate::network::Lane;
 
 /// The frames that share one chain.
 const STRETCH: i32 = CHAIN as i32 / 2;
-/// Its session sees a certificate often enough not to give up, and never two in a row.
-const SHOWN_EVERY: i32 = 600;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Hand {
@@ -27,8 +21,6 @@ pub(super) enum Hand {
     PrivateChains,
     /// Every frame has a value of its own, as long as can be, in runs as long as can be.
     Fat,
-    /// The victims' runs wait for a ruling that is yet to be made. The others' know of none.
-    FalseNews,
     /// Every run comes with others for the same frames, with other values, in the terms around it.
     FalseTerm,
 }
@@ -37,20 +29,11 @@ pub(super) struct Scribe {
     hand: Hand,
     /// The last claim of the true stream in this term.
     parting: Option<Claim>,
-    copied: Frame,
 }
 
 impl Scribe {
     pub fn new(hand: Hand) -> Scribe {
-        Scribe { hand, parting: None, copied: Frame::START }
-    }
-
-    fn copy(&mut self, vote: CheckpointVote, turn: &mut Turn) {
-        if vote.checkpoint.frame > self.copied {
-            self.copied = vote.checkpoint.frame;
-            let parts = vec![gossip(Message::Checkpoint(turn.forger.sign(vote)))];
-            turn.outbox.extend(turn.outsiders().iter().map(|to| Letter::new(to, parts.clone())));
-        }
+        Scribe { hand, parting: None }
     }
 }
 
@@ -76,35 +59,27 @@ impl Version<'_> {
         begins + 7..begins + 15
     }
 
-    fn value(&self, frame: Frame) -> Option<u64> {
-        let since = frame - self.parting.last();
-        match self.hand {
-            _ if since <= 0 => self.parting.value(frame),
-            Hand::LinkFork if self.fork().contains(&frame) => Some((!self.is_for_victim()).into()),
-            Hand::Fat => Some(u64::MAX - u64::from(frame.0.unsigned_abs())),
-            _ => Some(0),
+    fn cell(&self, frame: Frame) -> Option<Cell> {
+        if self.hand != Hand::LinkFork || frame <= self.parting.last() {
+            return self.turn.forger.sent.cell(frame);
         }
+        let pressed = self.fork().contains(&frame) && !self.is_for_victim();
+        Some(Cell { value: pressed.into(), ..self.parting.cell(self.parting.last())? })
     }
 
     /// What it would send when `frame` is its newest.
     fn claim(&self, frame: Frame) -> Claim {
         let forger = self.turn.forger;
         let begins = frame - (frame - self.parting.last() - 1).rem_euclid(STRETCH);
-        let changes = |at: &Frame| self.value(*at) != self.value(*at - 1);
+        let changes = |at: &Frame| self.cell(*at) != self.cell(*at - 1);
         let last = (begins.0..=frame.0).rev().map(Frame).find(changes).unwrap_or(begins);
         let owner = (self.hand == Hand::PrivateChains).then_some(self.to);
         let chain = Chain::new(forger.me, begins, ChainLink::of(&encode(&(begins, owner))));
         let link = |at| chain.link(at).expect("a stretch is shorter than a chain");
-        let length = if self.hand == Hand::Fat { MAX_SPANS as i32 } else { MIN_RUN };
-        let values = (0..length).map_while(|back| self.value(last - back));
-        let news = match self.hand {
-            Hand::FalseNews if self.is_for_victim() => forger.log.height() + 1,
-            _ => 0,
-        };
-        let spans = values.map(|value| Span { value, frames: 1 }).collect();
-        let run = Run { news, last, spans, anchor: link(last), ..self.parting.run.body };
+        let length = if self.hand == Hand::Fat { MAX_RUN } else { MIN_RUN };
+        let cells = (0..length).map_while(|back| self.cell(last - back));
         let same = (frame > last).then(|| ((frame - last) as u8, link(frame)));
-        Claim { run: forger.sign(run), same }
+        Claim { same, ..claims::sign(self.parting.term(), last, cells, link(last), forger) }
     }
 
     /// What takes a seat that holds everything up to `held` toward `newest`.
@@ -130,11 +105,10 @@ impl Version<'_> {
     }
 
     /// An earlier term's frames are over, and it names none of a later one's: neither is a proof.
-    fn in_other_term(&self, claim: &Claim, by: i16) -> Claim {
+    fn in_other_term(&self, claim: &Claim, by: i8) -> Claim {
         let (term, last) = (claim.run.body.term.wrapping_add_signed(by), claim.last());
-        let spans = vec![Span { value: 1, frames: MIN_RUN as u8 }];
-        let run = Run { term, last, spans, ..claim.run.body };
-        Claim { run: self.turn.forger.sign(run), same: None }
+        let cells = std::iter::repeat_n(Cell { value: 1, ..Cell::default() }, MIN_RUN as usize);
+        claims::sign(term, last, cells, claim.run.body.anchor, self.turn.forger)
     }
 }
 
@@ -143,25 +117,19 @@ impl Cheat for Scribe {
         self.parting.is_some()
     }
 
-    fn forge(&mut self, _: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if matches!(genuine, Message::Checkpoint(_)) {
-            show(versions, Seats::ALL, None);
+    fn lead(&self, _: &Turn) -> Option<i32> {
+        (self.hand == Hand::Fat).then_some(0)
+    }
+
+    fn write(&mut self, _: &mut Turn, frame: Frame, cell: &mut Cell) {
+        if self.hand == Hand::Fat {
+            cell.value = u64::MAX - u64::from(frame.0.unsigned_abs());
         }
     }
 
-    /// Shown the other stream, or all the others' votes, its session would turn itself in.
+    /// Shown the other stream, its session would turn itself in.
     fn hear(&mut self, turn: &mut Turn, _: Seat, parts: &mut Vec<Part>) {
-        parts.retain(|part| match part {
-            Part::Gossip(message) => match &**message {
-                Message::Checkpoint(vote) => {
-                    self.copy(vote.body, turn);
-                    vote.body.checkpoint.frame.0 % SHOWN_EVERY == 0
-                }
-                _ => true,
-            },
-            Part::Digest(..) => false,
-            _ => claims::stream_of(part) != Some(turn.forger.me),
-        });
+        parts.retain(|part| claims::stream_of(part) != Some(turn.forger.me));
     }
 
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
@@ -169,11 +137,14 @@ impl Cheat for Scribe {
         let Some(newest) = forger.sent.claim() else { return };
         self.parting.take_if(|parting| parting.term() != newest.term());
         let parting = self.parting.get_or_insert_with(|| newest.clone());
-        letter.parts.retain(|part| !matches!(part, Part::Digest(..)));
-        let had_inputs = claims::remove(letter, forger.me);
-        if let Some(theirs) = forger.reports[letter.to].filter(|_| had_inputs) {
+        letter
+            .parts
+            .retain(|part| self.hand != Hand::LinkFork || !matches!(part, Part::Digest(..)));
+        if let Some(held) = forger.acknowledged(letter.to)
+            && claims::remove(letter, forger.me)
+        {
             let version = Version { hand: self.hand, parting, to: letter.to, turn };
-            letter.parts.extend(version.parts(theirs.held.of(forger.me), newest.last()));
+            letter.parts.extend(version.parts(held, newest.last()));
             letter.lane = Lane::Bypass;
             if self.hand != Hand::LinkFork || newest.last() >= version.fork().start {
                 turn.attempt();

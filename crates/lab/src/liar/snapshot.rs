@@ -62,14 +62,14 @@ pub(super) fn is_customer(turn: &Turn, seat: Seat) -> bool {
 }
 
 impl Cheat for Peddler {
-    fn remember(&mut self, frame: Frame, saved: &[u8]) {
+    fn remember(&mut self, frame: Frame, saved: &[u8], history: &[u8]) {
         let mut saved = saved.to_vec();
         match self.ware {
             Ware::Altered => saved.iter_mut().rev().step_by(1000).for_each(|byte| *byte ^= 1),
             Ware::Oldest if self.stock.is_some() => return,
             Ware::Oldest => {}
         }
-        self.stock = Some(Snapshot::new(frame, Default::default(), saved));
+        self.stock = Some(Snapshot::of_bytes(frame, saved, history));
     }
 
     fn hear(&mut self, turn: &mut Turn, from: Seat, parts: &mut Vec<Part>) {

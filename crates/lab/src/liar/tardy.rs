@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use skidline_sync::wire::{FIRST_FRAME, Held, Part};
+use skidline_sync::wire::{Held, Part};
 use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Time};
 
 use super::{Cheat, Letter, Turn, claims};
@@ -59,8 +59,7 @@ fn send_only_until(last: Frame, turn: &mut Turn, letter: &mut Letter) {
     let (forger, me) = (turn.forger, turn.forger.me);
     if claims::remove(letter, me) {
         turn.attempt();
-        let held = forger.reports[letter.to].map_or(FIRST_FRAME - 1, |its| its.held.of(me));
-        let held = held.max(forger.term_begins() - 1).min(last - 1);
+        let held = forger.acknowledged(letter.to).unwrap_or(last).min(last - 1);
         letter.parts.extend(forger.sent.between(held, last).take(AT_ONCE));
     }
     for part in &mut letter.parts {

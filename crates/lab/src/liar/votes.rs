@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use skidline_sync::wire::{Checkpoint, CheckpointVote, Message, Part};
-use skidline_sync::{Hash, Seats, Time};
+use skidline_sync::wire::{Cell, Checkpoint, CheckpointVote, Message, Part};
+use skidline_sync::{Bytes, Frame, Hash, Seats, Time};
 
 use super::forger::Forger;
 use super::{Cheat, Letter, Turn, Versions, gossip, show};
@@ -19,6 +19,16 @@ pub(super) fn wrong_vote(genuine: CheckpointVote, forger: &Forger) -> Message {
 pub(super) struct BadHash;
 
 impl Cheat for BadHash {
+    fn lead(&self, _: &Turn) -> Option<i32> {
+        Some(0)
+    }
+
+    fn write(&mut self, turn: &mut Turn, _: Frame, cell: &mut Cell) {
+        if turn.forger.last_checkpoint().is_some() {
+            cell.mark.state = Bytes::of(&cell.mark.state.0);
+        }
+    }
+
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
         if let Message::Checkpoint(vote) = genuine {
             turn.attempt();
@@ -30,8 +40,17 @@ impl Cheat for BadHash {
 pub(super) struct NoVotes;
 
 impl Cheat for NoVotes {
+    fn lead(&self, _: &Turn) -> Option<i32> {
+        Some(0)
+    }
+
+    /// Its marks stand for no checkpoint.
+    fn write(&mut self, _: &mut Turn, _: Frame, cell: &mut Cell) {
+        cell.mark.state = Bytes::default();
+    }
+
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if !matches!(genuine, Message::Knock(_) | Message::Farewell(_)) {
+        if !matches!(genuine, Message::Knock(_)) {
             turn.attempt();
             show(versions, Seats::ALL, None);
         }
@@ -44,6 +63,7 @@ impl Cheat for NoVotes {
             Part::Offer(Some(certificate)) => certificate.signers(),
             Part::Gossip(message) => match &**message {
                 Message::Polka(polka) => polka.signers(),
+                Message::Condemnation(complaints) => complaints.signers(),
                 _ => Seats::NONE,
             },
             _ => Seats::NONE,

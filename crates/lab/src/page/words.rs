@@ -71,8 +71,6 @@ fn lie(lie: Lie) -> &'static str {
         Lie::DoubleVote => "double votes",
         Lie::BadResult => "a forged result",
         Lie::Flood => "a flood of junk",
-        Lie::FalseFarewell => "a farewell that it never keeps",
-        Lie::FalsePromise => "false promises",
         Lie::Churn => "ever new votes",
         Lie::Crumbs => "a signature for every frame",
         Lie::SignAhead => "signing far ahead",
@@ -85,7 +83,6 @@ fn lie(lie: Lie) -> &'static str {
         Lie::LinkFork => "a chain link against a signed input",
         Lie::PrivateChains => "a chain for each peer",
         Lie::FatRuns => "the longest runs allowed",
-        Lie::FalseNews => "false news in its runs",
         Lie::FalseTerm => "inputs for other terms",
         Lie::Burst => "inputs in bursts",
         Lie::Peek => "signing late",
@@ -98,9 +95,7 @@ fn lie(lie: Lie) -> &'static str {
         Lie::HalfSnapshot => "half-served snapshots",
         Lie::SlowSnapshot => "a snapshot by the drop",
         Lie::Echo => "an earlier life's messages",
-        Lie::Squat => "offers that come to nothing",
         Lie::TakeTurns => "knocking in turns",
-        Lie::Filibuster => "proposing nothing but releases",
     }
 }
 

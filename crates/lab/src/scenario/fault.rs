@@ -112,10 +112,6 @@ pub enum Lie {
     SplitFarewell,
     /// Follows the fault's [`Rule`]s.
     Adversary,
-    /// Says that it will leave `frames` from now, and plays on.
-    FalseFarewell,
-    /// Votes for a ruling that names its next frame, and holds its inputs back meanwhile.
-    FalsePromise,
     /// Keeps replacing its ballots with long ones, and its checkpoint votes with ones `frames` ahead.
     Churn,
     /// Signs each frame in a run of its own.
@@ -124,11 +120,11 @@ pub enum Lie {
     SignAhead,
     /// Falls silent, and `ms` later gives the victims alone `frames` more inputs.
     LastGasp,
-    /// Sends no inputs, and knocks with ever new lives, offering a frame `frames` ahead.
+    /// Sends no inputs, and knocks with ever new lives.
     ManyLives,
     /// The same with one life, and only to the victims.
     Whisper,
-    /// Sends no inputs, but asks back in whenever it is suspended.
+    /// Sends its inputs only while they don't count, and so is readmitted again and again.
     YoYo,
     /// Claims to lack the log, a snapshot and every input, and keeps asking for them.
     Beg,
@@ -140,8 +136,6 @@ pub enum Lie {
     PrivateChains,
     /// Signs a new run in every frame, as long as a run can be.
     FatRuns,
-    /// Sets its runs' `news` too high for the victims, and to zero for the rest.
-    FalseNews,
     /// Also signs other inputs for the same frames, in its last term and its next.
     FalseTerm,
     /// Sends the victims no inputs, only links that make it seem to.
@@ -156,12 +150,8 @@ pub enum Lie {
     SlowSnapshot,
     /// Keeps what the victims sign, and sends it round once they have restarted.
     Echo,
-    /// Sends no inputs, and now and then offers one victim a frame only `frames` ahead.
-    Squat,
     /// Sends no inputs, and knocks only in its turn, so that the gang is never all in touch at once.
     TakeTurns,
-    /// Votes only for a release, and proposes one whenever it leads a round.
-    Filibuster,
 }
 
 /// What a killed seat finds on its disk when it comes back.

@@ -1,4 +1,4 @@
-//! Attacks on the protocol's own machinery: knocks, farewells, promises and the shape of runs.
+//! Attacks on the protocol's own machinery: knocks, votes and the shape of runs.
 //! `journal/attacks.md` tells what each did when it was first tried.
 
 use skidline_lab::figures::Figure;
@@ -16,17 +16,17 @@ fn survived(network: &str, seconds: u32, faults: &[&str]) -> Race {
 #[test]
 fn ever_new_lives_block_neither_the_start_nor_the_race() {
     let absent = "{ kind = 'absent', seats = [2] }";
-    let in_the_lobby = lie("many_lives", ALONE, "at_start = true, frames = 0");
+    let in_the_lobby = lie("many_lives", ALONE, "at_start = true");
     let silent = lie("no_votes", ALONE, "at_start = true");
     let race = Race::run(FAR, 8, 1, &[&in_the_lobby, &silent, absent]);
     assert_eq!(race.ranking().last(), Some(&seat(2)));
-    survived(FAR, 8, &[&lie("many_lives", ALONE, "at_s = 1, frames = 30")]);
+    survived(FAR, 8, &[&lie("many_lives", ALONE, "at_s = 1")]);
 }
 
 /// Each knock replaced the last before that was passed on, so half the voters waited out its window.
 #[test]
 fn knocks_that_only_some_hear_do_not_hold_up_the_result() {
-    let race = survived(FAR, 20, &[&lie("whisper", ALONE, "at_s = 1, frames = 20")]);
+    let race = survived(FAR, 20, &[&lie("whisper", ALONE, "at_s = 1")]);
     assert!(race.report.figures[Figure::ResultWaitMs] < 3000.0);
 }
 
@@ -39,22 +39,10 @@ fn a_seat_that_returns_only_to_drop_out_gets_ever_fewer_chances() {
 }
 
 #[test]
-fn neither_a_distant_farewell_nor_signing_ahead_puts_off_a_removal() {
-    for (shield, offence) in [("false_farewell", "bad_hash"), ("sign_ahead", "no_votes")] {
-        let shield = lie(shield, ALONE, "at_s = 1, frames = 600");
-        let race = survived(FAR, 8, &[&shield, &lie(offence, ALONE, "at_s = 1")]);
-        assert_eq!(race.rulings(Change::Remove), [(seat(6), Frame(360))]);
-    }
-}
-
-/// Every clock waited for the promised frame, so the stall was nobody's fault. And once the liar
-/// was out, voters that disagreed on its penalty froze the race for 3 s.
-#[test]
-fn a_promise_that_nothing_calls_for_is_no_excuse() {
-    let race = survived(FAR, 30, &[&lie("false_promise", ALONE, "at_s = 1")]);
-    let first = race.rulings(Change::Suspend).first().copied();
-    assert!(first.is_some_and(|(_, frame)| frame < Frame(120)), "{first:?}");
-    assert!(race.report.figures[Figure::FreezeMs] < 2000.0);
+fn signing_ahead_does_not_put_off_a_removal() {
+    let shield = lie("sign_ahead", ALONE, "at_s = 1, frames = 600");
+    let race = survived(FAR, 8, &[&shield, &lie("no_votes", ALONE, "at_s = 1")]);
+    assert_eq!(race.rulings(Change::Remove), [(seat(6), Frame(360))]);
 }
 
 /// The victim's seal held more than the others could fetch, so it was left out of the ruling.
@@ -103,7 +91,7 @@ fn asking_for_everything_overfills_no_uplink() {
 #[test]
 fn voters_put_out_of_step_by_failed_motions_still_agree() {
     let kill = "{ kind = 'kill', seats = [3], at_s = 4, for_s = 2 }";
-    survived(FAR, 45, &[&lie("whisper", "[1, 2]", "at_s = 1, frames = 12"), kill]);
+    survived(FAR, 45, &[&lie("whisper", "[1, 2]", "at_s = 1"), kill]);
 }
 
 #[test]
@@ -115,7 +103,7 @@ fn votes_that_come_at_the_last_moment_stall_nobody() {
 }
 
 #[test]
-fn sealing_in_vain_is_no_excuse_for_not_voting() {
+fn complaining_in_vain_is_no_excuse_for_not_voting() {
     let race =
         survived(FAR, 8, &[&lie("accuse", THREE, "at_s = 4"), &lie("no_votes", THREE, "at_s = 1")]);
     assert_eq!(race.rulings(Change::Remove), [1, 4, 6].map(|liar| (seat(liar), Frame(360))));

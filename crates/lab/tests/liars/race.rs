@@ -72,10 +72,16 @@ pub fn lie(name: &str, gang: &str, keys: &str) -> String {
 }
 
 /// Who votes for what, if `part` is a vote.
-pub fn motion(part: &Part) -> Option<(Seat, &Ruling)> {
+fn motion(part: &Part) -> Option<(Seat, &Ruling)> {
     let Part::Gossip(message) = part else { return None };
     let Message::Vote(vote) = &**message else { return None };
     Some((vote.seat, vote.body.ballot.value()?))
+}
+
+/// The seats that `part` would remove, if it is a vote.
+pub fn removed_by(part: &Part) -> Seats {
+    let Some((_, Ruling::Record { decisions, .. })) = motion(part) else { return Seats::NONE };
+    decisions.iter().filter(|it| it.change == Change::Remove).map(|it| it.seat).collect()
 }
 
 pub struct Race {
@@ -223,6 +229,7 @@ impl Race {
             assert!(suspended.iter().all(|(seat, _)| *seat != bystander), "{suspended:?}");
             assert_eq!(self.loads(bystander), []);
         }
+        assert_eq!(self.report.figures.dropped_percent, 0.0, "a bystander's input was dropped");
     }
 
     /// The last ruling on `seat` takes it back, from before this frame.

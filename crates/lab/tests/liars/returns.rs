@@ -10,7 +10,7 @@ use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{Header, Message, Packet, Part, encode};
-use skidline_sync::{Change, Frame, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
+use skidline_sync::{Change, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
 
 use crate::race::{
     ALONE, FAR, KILL, NEAR, Race, Setting, THREE, lie, link_keys, plan, seat, settings,
@@ -70,7 +70,7 @@ fn a_liar_that_alone_has_raced_throughout_cannot_sit_on_a_return() {
         format!("{{ kind = 'pause', seats = [{seat}], at_s = {}, for_s = 0.8 }}", 1 + 2 * turn)
     };
     let mut faults = Vec::from_iter([3, 0, 1, 2, 4, 5, 7, 3].into_iter().enumerate().map(pause));
-    faults.push(lie("echo", ALONE, "at_s = 14, others = [3]"));
+    faults.push(lie("accuse", ALONE, "at_s = 14, others = [3]"));
     let race = Race::run(NEAR, 20, 1, &Vec::from_iter(faults.iter().map(String::as_str)));
     race.assert_finished_by_all_honest();
     race.assert_back_by(seat(3), 1050);
@@ -113,7 +113,8 @@ fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
     });
     let finished = sim.finish();
     let said: usize = scripts.0.iter().map(|left| script.len() - left.len()).sum();
-    assert!(said >= 14, "only {said} parts got out");
+    // A life knocks once, so a script may have just one part for each of the other seats.
+    assert!(said >= 7, "only {said} parts got out");
     finished
 }
 
@@ -176,21 +177,21 @@ fn the_first_runs_start_keeps_a_second_from_having_another_result() {
 
 /// This one works: see the threat model. What it must not do is harm anyone who stays.
 #[test]
-fn a_seat_that_keeps_its_place_with_empty_offers_takes_nobody_elses() {
-    let squat = lie("squat", ALONE, "at_s = 1, frames = 8, others = [0, 1, 2, 3, 4, 5, 7]");
+fn a_seat_that_keeps_its_place_with_empty_knocks_takes_nobody_elses() {
+    let squat = lie("whisper", ALONE, "at_s = 1, others = [0, 1, 2, 3, 4, 5, 7]");
     let race = Race::run(FAR, 35, 1, &[&squat]);
     race.assert_bystanders_unharmed();
     assert_eq!(race.rulings(Change::Readmit), []);
 }
 
-/// The liar let its window close at three voters only. They would have given way in round 4, but
-/// some liar led a round before that and ended the height, each time: no result.
+/// The liar lets its window close at some voters only, and its friends vote for nonsense at the finish.
 #[test]
-fn voters_split_on_a_window_agree_though_every_height_is_cut_short() {
-    let squat = lie("squat", ALONE, "at_s = 1, frames = 8, others = [0, 2]");
-    let filibuster = lie("filibuster", THREE, "at_s = 25");
+fn voters_split_on_a_window_still_agree_on_the_result() {
+    let squat = lie("whisper", ALONE, "at_s = 1, others = [0, 2]");
+    let unheard = lie("withhold", ALONE, "at_s = 1, others = [3, 5, 7]");
+    let nonsense = lie("churn", THREE, "at_s = 25, frames = 0, others = [0, 2, 3, 5, 7]");
     for it in settings().into_iter().filter(|it| it.gang == THREE) {
-        let race = it.survived(0, 32, &[&squat, &filibuster]);
+        let race = it.survived(0, 32, &[&squat, &unheard, &nonsense]);
         assert!(race.report.figures[Figure::ResultWaitMs] < 10_000.0);
     }
 }
@@ -214,15 +215,4 @@ fn no_moment_of_dropping_out_for_good_is_better_than_last() {
         let last = race.ranking().split_off(8 - race.liars().len());
         assert!(last.iter().all(|&seat| race.liars().contains(seat)), "{last:?}");
     }
-}
-
-/// A farewell is good for a removal up to 4 s ahead, and the liar falls silent long before that.
-#[test]
-fn a_farewell_for_later_outranks_only_those_who_leave_before_its_frame() {
-    let farewell = lie("false_farewell", ALONE, "at_s = 1, frames = 200");
-    let silence = lie("yo_yo", ALONE, "at_s = 1");
-    let quit = |seat, at_s| format!("{{ kind = 'quit', seats = [{seat}], at_s = {at_s} }}");
-    let race = Race::run(NEAR, 9, 1, &[&farewell, &silence, &quit(0, 3), &quit(1, 6)]);
-    assert!(race.rulings(Change::Suspend)[0] < (seat(6), Frame(120)));
-    assert_eq!(race.ranking()[5..], [1, 6, 0].map(seat));
 }

@@ -45,21 +45,12 @@ fn the_longest_runs_allowed_keep_no_seat_from_returning() {
     }
 }
 
-/// Seats 0 and 3 can use none of the liars' runs, and the rest get no warning of the readmission.
-#[test]
-fn false_news_neither_stops_a_seat_nor_hides_a_ruling() {
-    for it in settings() {
-        let race = it.survived(0, 8, &[&it.lie("false_news", "at_s = 1, others = [0, 3]"), KILL]);
-        race.assert_back_by(seat(3), 400);
-    }
-}
-
 /// Had the other values been taken for a frame of the present term, the race would be void.
 #[test]
 fn inputs_signed_for_another_term_count_for_nothing() {
     for it in settings() {
-        let dropout = it.lie("yo_yo", "at_s = 2, for_s = 0.5");
-        let race = it.survived(0, 8, &[&it.lie("false_term", "at_s = 1"), &dropout]);
+        let dropout = "{ kind = 'kill', seats = [6], at_s = 2, for_s = 0.5 }";
+        let race = it.survived(0, 8, &[&it.lie("false_term", "at_s = 1"), dropout]);
         assert!(!race.rulings(Change::Readmit).is_empty(), "it has had two terms");
     }
 }
@@ -77,10 +68,10 @@ fn a_link_that_only_seems_to_carry_inputs_is_relayed_around() {
 #[test]
 fn so_is_one_that_owes_only_the_inputs_of_an_earlier_term() {
     for it in settings() {
-        let (junk, dropout) = ("at_s = 2.2, others = [3]", "at_s = 2.4, for_s = 0.5");
+        let junk = it.lie("junk_links", "at_s = 2.2, others = [3]");
+        let dropout = "{ kind = 'kill', seats = [6], at_s = 2.4, for_s = 0.5 }";
         let kill = "{ kind = 'kill', seats = [3], at_s = 2.1, for_s = 1.2 }";
-        let race =
-            it.survived(0, 10, &[&it.lie("junk_links", junk), &it.lie("yo_yo", dropout), kill]);
+        let race = it.survived(0, 10, &[&junk, dropout, kill]);
         race.assert_back_by(seat(3), 340);
     }
 }

@@ -4,6 +4,7 @@ use super::Session;
 use crate::checkpoints::CheckpointCertificate;
 use crate::inputs::Streams;
 use crate::roll::Roll;
+use crate::roll::history::History;
 use crate::rulings::log::Log;
 use crate::signing::Notary;
 use crate::{Frame, Game, PerSeat, Time};
@@ -21,6 +22,8 @@ pub struct Insight<'a> {
     pub streams: &'a Streams,
     /// The roll that its next frame goes by.
     pub roll: &'a Roll,
+    /// The rolls of its recent frames.
+    pub history: &'a History,
     /// The frame that is due to be signed.
     pub due: Frame,
     /// When the next will be, by the caller's clock.
@@ -36,6 +39,7 @@ impl<G: Game> Session<G> {
         let (log, notary, streams, roll) =
             (&self.log, &self.notary, &self.streams, self.history.roll());
         let next_beat = self.now.caller + (self.clock.next_beat() - self.now.session);
-        Insight { log, notary, held, streams, roll, due: self.due(), next_beat, certificate }
+        let (history, due) = (&self.history, self.due());
+        Insight { log, notary, held, streams, roll, history, due, next_beat, certificate }
     }
 }

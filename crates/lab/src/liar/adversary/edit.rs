@@ -1,5 +1,7 @@
 //! Changing any field of any part. The part is edited as JSON, so this knows none of the types.
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use skidline_sync::wire::Part;
 use skidline_sync::{Hash, MAX_SEATS, Seats};
@@ -8,22 +10,30 @@ use super::wire;
 use crate::liar::forger::Forger;
 use crate::scenario::{Change, Edit, Rule};
 
-/// `part` after the rule's edits, signed again where the gang can. An edit that would leave a
-/// value outside its type is passed over.
+/// `part` after the rule's edits, signed again where the gang can.
 pub(super) fn edited(part: Part, rule: &Rule, forger: &Forger) -> Part {
-    let apply = |part: Part, edit: &Edit| {
-        let Ok(mut tree) = serde_json::to_value(&part) else { return part };
-        let path = Vec::from_iter(edit.field.split('.'));
-        find(&mut tree, &path, &mut |value| change(value, edit, rule.about));
-        serde_json::from_value(tree).unwrap_or(part)
+    let new = match part.clone() {
+        Part::Report(report) => {
+            Part::Report(wire::PlainReport::edit(report, |it| changed(it, rule)))
+        }
+        other => changed(other, rule),
     };
-    let changed = rule.edits.iter().fold(part.clone(), apply);
-    if changed == part { part } else { wire::signed_again(changed, forger) }
+    if new == part { part } else { wire::signed_again(new, forger) }
+}
+
+/// `whole` after the rule's edits. One that would leave a value outside its type is passed over.
+pub(super) fn changed<T: Serialize + DeserializeOwned>(whole: T, rule: &Rule) -> T {
+    rule.edits.iter().fold(whole, |whole, edit| {
+        let Ok(mut tree) = serde_json::to_value(&whole) else { return whole };
+        let path = format!("/{}", edit.field.replace('.', "/"));
+        find(&mut tree, &path, &mut |value| change(value, edit, rule.about));
+        serde_json::from_value(tree).unwrap_or(whole)
+    })
 }
 
 /// Visits what is at the end of `path`, wherever in `tree` that begins.
-fn find(tree: &mut Value, path: &[&str], visit: &mut dyn FnMut(&mut Value)) {
-    if let Some(value) = tree.pointer_mut(&format!("/{}", path.join("/"))) {
+fn find(tree: &mut Value, path: &str, visit: &mut dyn FnMut(&mut Value)) {
+    if let Some(value) = tree.pointer_mut(path) {
         return visit(value);
     }
     match tree {

@@ -1,9 +1,10 @@
 //! All that the adversary knows of the wire: the kinds of part, their fields, and how to sign one.
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::wire::{Answer, Ballot, CheckpointVote, Farewell, Knock, Message, Part};
-use skidline_sync::wire::{PieceId, Ruling, Seal, Signable, Signed, Stance, Vote};
-use skidline_sync::{Outcome, PerSeat, Seat, Seats, Why};
+use skidline_sync::wire::{Ballot, Cell, CheckpointVote, Cut, Deadlines, Decision, Held, Knock};
+use skidline_sync::wire::{Message, Part, PieceId, Report, Ruling, Seal, Signable, Signed, Term};
+use skidline_sync::wire::{Terms, Vote};
+use skidline_sync::{Change, Frame, Outcome, PerSeat, Seat, Why};
 
 use crate::liar::forger::Forger;
 use crate::liar::{claims, gossip};
@@ -17,7 +18,9 @@ pub enum PartKind {
     Report,
     /// The liar's own stream.
     Inputs,
-    /// Any other seat's.
+    /// A cell of that stream, before it is signed.
+    Mark,
+    /// Any other seat's stream.
     Relayed,
     Digest,
     Receipt,
@@ -26,8 +29,9 @@ pub enum PartKind {
     Ask,
     Piece,
     Knock,
-    Farewell,
-    Stance,
+    Complaint,
+    Condemnation,
+    Seal,
     Vote,
     Polka,
     Checkpoint,
@@ -37,31 +41,67 @@ pub enum PartKind {
 
 use PartKind as Kind;
 
-const RUN: &[&str] = &["term", "news", "last", "value", "frames", "anchor", "same", "Same.1"];
-const VOTE: &[&str] = &["height", "round", "frame", "cuts", "life", "why", "hash", "ranking"];
-const CHECKPOINT: &[&str] = &["frame", "state", "inputs", "outline", "height"];
+const MARK: &[&str] =
+    &["due", "lacked", "blamed", "unheard", "vouched", "stance", "state", "cell.value"];
+const RUN: &[&str] = &[
+    "term",
+    "last",
+    "value",
+    "frames",
+    "anchor",
+    "same",
+    "Same.1",
+    "deadlines",
+    "lacked",
+    "blamed",
+    "unheard",
+    "ready",
+    "stance",
+    "state",
+];
+const VOTE: &[&str] = &[
+    "height",
+    "round",
+    "frame",
+    "last",
+    "term",
+    "terms",
+    "life",
+    "lives",
+    "setup",
+    "change",
+    "why",
+    "decisions",
+    "cut",
+    "hash",
+    "ranking",
+    "cheater",
+    "charged",
+    "standings",
+];
+const CHECKPOINT: &[&str] =
+    &["frame", "state", "inputs", "outline", "standings", "charged", "height"];
+const REPORT: &[&str] = &[
+    "transit.1",
+    "height",
+    "need",
+    "care",
+    "late",
+    "needed",
+    "standby",
+    "unanchored",
+    "heard",
+    "holds",
+    "follows",
+];
 
 impl PartKind {
     /// Each kind, with the names of its fields.
     pub(crate) const FIELDS: &[(PartKind, &[&str])] = &[
         (Kind::Any, &[]),
-        (
-            Kind::Report,
-            &[
-                "transit.1",
-                "height",
-                "need",
-                "care",
-                "late",
-                "needed",
-                "standby",
-                "unanchored",
-                "heard",
-                "held.0",
-                "held.1",
-            ],
-        ),
+        (Kind::Report, REPORT),
         (Kind::Inputs, RUN),
+        (Kind::Mark, MARK),
         (Kind::Relayed, RUN),
         (Kind::Digest, &["Digest.0", "Digest.1"]),
         (Kind::Receipt, &["Have"]),
@@ -69,9 +109,10 @@ impl PartKind {
         (Kind::Offer, CHECKPOINT),
         (Kind::Ask, &["Ask.0", "level", "index"]),
         (Kind::Piece, &["Piece.0", "level", "index", "Piece.2"]),
-        (Kind::Knock, &["life", "attempt", "term", "setup", "from"]),
-        (Kind::Farewell, &["frame"]),
-        (Kind::Stance, &["height", "lost", "holds"]),
+        (Kind::Knock, &["life", "term", "setup"]),
+        (Kind::Complaint, &["body.seat", "term", "checkpoint"]),
+        (Kind::Condemnation, &["body.seat", "term", "checkpoint", "signatures"]),
+        (Kind::Seal, &["body.seat", "term", "holds"]),
         (Kind::Vote, VOTE),
         (Kind::Polka, VOTE),
         (Kind::Checkpoint, CHECKPOINT),
@@ -79,17 +120,19 @@ impl PartKind {
         (Kind::Endorsement, &["Endorsement.1"]),
     ];
     /// The fields that are sets of seats.
-    pub(crate) const SETS: &[&str] = &["late", "needed", "standby", "unanchored", "heard", "lost"];
+    pub(crate) const SETS: &[&str] =
+        &["late", "needed", "standby", "unanchored", "heard", "lacked", "blamed", "unheard"];
     /// The kinds that a session sends all the time, and that can be altered without leaving a proof.
-    pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report];
-    /// The kinds that [`invent`] can make.
+    pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
+    /// The kinds that can be made up.
     pub(crate) const INVENTED: &[PartKind] = &[
         Kind::Knock,
-        Kind::Farewell,
-        Kind::Stance,
+        Kind::Complaint,
+        Kind::Seal,
         Kind::Vote,
         Kind::Checkpoint,
         Kind::Inputs,
+        Kind::Mark,
         Kind::Offer,
         Kind::Ask,
     ];
@@ -108,8 +151,9 @@ impl PartKind {
             Part::Extra => Kind::Any,
             Part::Gossip(message) => match **message {
                 Message::Knock(_) => Kind::Knock,
-                Message::Farewell(_) => Kind::Farewell,
-                Message::Stance(_) => Kind::Stance,
+                Message::Complaint(_) => Kind::Complaint,
+                Message::Condemnation(_) => Kind::Condemnation,
+                Message::Seal(_) => Kind::Seal,
                 Message::Vote(_) => Kind::Vote,
                 Message::Polka(_) => Kind::Polka,
                 Message::Checkpoint(_) => Kind::Checkpoint,
@@ -121,11 +165,48 @@ impl PartKind {
     }
 }
 
+/// A report, with what it packs tightly spelt out for each seat.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PlainReport {
+    report: Report,
+    holds: PerSeat<Frame>,
+    follows: PerSeat<Option<Term>>,
+}
+
+impl PlainReport {
+    pub fn edit(report: Report, edit: impl FnOnce(Self) -> Self) -> Report {
+        let holds = PerSeat::from_fn(|seat| report.held.of(seat));
+        let plain = edit(PlainReport { report, holds, follows: report.terms.0 });
+        Report { held: Held::new(&plain.holds), terms: Terms(plain.follows), ..plain.report }
+    }
+}
+
+/// The same for a cell: its deadlines, and the terms that it vouches for.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PlainCell {
+    cell: Cell,
+    due: PerSeat<i32>,
+    vouched: PerSeat<Option<Term>>,
+}
+
+impl PlainCell {
+    pub fn edit(cell: Cell, edit: impl FnOnce(Self) -> Self) -> Cell {
+        let due = PerSeat::from_fn(|seat| cell.mark.deadlines.of(seat));
+        let PlainCell { mut cell, due, vouched } =
+            edit(PlainCell { cell, due, vouched: cell.mark.ready.0 });
+        (cell.mark.deadlines, cell.mark.ready) = (Deadlines::default(), Terms(vouched));
+        due.iter().for_each(|(seat, &frames)| cell.mark.deadlines.set(seat, frames));
+        cell
+    }
+}
+
 /// Another value for a field that is one of a few words, if `word` is such a one.
 pub(super) fn another_word(word: &str, choice: i64) -> Option<String> {
-    const WORDS: [&[&str]; 3] = [
+    const WORDS: [&[&str]; 5] = [
         &["Inputs", "Snapshot", "Nothing"],
-        &["Light", "Plain", "Double"],
+        &["droppable", "firm", "leaving"],
+        &["suspend", "readmit", "remove"],
+        &["Sparse", "Light", "Plain", "Double"],
         &["no_show", "late", "returned", "timed_out", "divergent", "left"],
     ];
     let words = WORDS.iter().find(|words| words.contains(&word))?;
@@ -150,8 +231,8 @@ fn sign(mut part: Part, by: Option<Seat>, forger: &Forger) -> Part {
         Part::Inputs(claim) => again(&mut claim.run, by, forger),
         Part::Gossip(message) => match &mut **message {
             Message::Knock(it) => again(it, by, forger),
-            Message::Farewell(it) => again(it, by, forger),
-            Message::Stance(it) => again(it, by, forger),
+            Message::Complaint(it) => again(it, by, forger),
+            Message::Seal(it) => again(it, by, forger),
             Message::Vote(it) => again(it, by, forger),
             Message::Checkpoint(it) => again(it, by, forger),
             _ => {}
@@ -163,19 +244,13 @@ fn sign(mut part: Part, by: Option<Seat>, forger: &Forger) -> Part {
 
 /// A part of the rule's kind that fits the race as it stands.
 pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
-    let (height, frame) = (forger.log.height(), forger.front() + 10);
+    let (height, seat) = (forger.log.height(), rule.about.iter().next().unwrap_or(forger.me));
     let message = match rule.part {
-        Kind::Knock => {
-            let term = forger.log.lineup().terms(forger.me).len() as u16;
-            let attempt = frame.0.max(0).unsigned_abs();
-            Message::Knock(forger.sign(Knock { term, attempt, from: Some(frame), ..forger.knock? }))
-        }
-        Kind::Farewell => Message::Farewell(forger.sign(Farewell { frame })),
-        Kind::Stance => {
-            let seal = Seal { lost: rule.about, holds: forger.held };
-            let answers = [Answer::Seal(seal), Answer::Refusal, Answer::LateSeal(seal)];
-            let answer = answers[usize::from(rule.form) % answers.len()];
-            Message::Stance(forger.sign(Stance { height, answer }))
+        Kind::Knock => Message::Knock(knock(forger)?),
+        Kind::Complaint => Message::Complaint(forger.sign(forger.complaint(seat))),
+        Kind::Seal => {
+            let (term, holds) = (forger.terms[seat], forger.held[seat]);
+            Message::Seal(forger.sign(Seal { seat, term, holds }))
         }
         Kind::Vote => {
             let ballot = match rule.form % 3 {
@@ -189,7 +264,10 @@ pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
             let checkpoint = forger.checkpoint?;
             Message::Checkpoint(forger.sign(CheckpointVote { checkpoint, height }))
         }
-        Kind::Inputs => return Some(claims::run(forger.sent.last()? + 8, 0, 8, forger)),
+        Kind::Inputs => {
+            let (last, cell) = forger.sent.claim()?.cells().next()?;
+            return Some(claims::plain(last + 8, cell, 8, forger));
+        }
         Kind::Offer => return Some(Part::Offer(forger.oldest_certificate.clone().map(Box::new))),
         Kind::Ask => {
             let pieces = (0..8).map(|index| PieceId { level: 0, index }).collect();
@@ -200,20 +278,24 @@ pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
     Some(gossip(message))
 }
 
+fn knock(forger: &Forger) -> Option<Signed<Knock>> {
+    Some(forger.sign(Knock { term: forger.log.lineup().next_term(forger.me)?, ..forger.knock? }))
+}
+
 fn ruling(rule: &Rule, forger: &Forger) -> Option<Ruling> {
-    let (seat, frame) = (rule.about.iter().next().unwrap_or(forger.me), forger.front() + 10);
+    let (seat, frame) = (rule.about.iter().next().unwrap_or(forger.me), forger.front());
+    let named = |seat| rule.about.contains(seat).then_some(forger.terms[seat]);
+    let cut = |seat| Cut { seat, term: forger.terms[seat], last: forger.held[seat] };
+    let removal = Decision::new(seat, Change::Remove, frame, Why::TimedOut);
     Some(match rule.form / 3 % 6 {
-        0 => Ruling::Release,
-        1 => {
-            let cut = |seat| rule.about.contains(seat).then_some(forger.held[seat]);
-            Ruling::Suspend { cuts: PerSeat::from_fn(cut) }
-        }
-        2 => Ruling::Readmit { seat: forger.me, life: forger.knock?.life, frame },
-        3 => Ruling::Remove { seat, frame, why: Why::Left },
-        4 => Ruling::End(Outcome::Void { cheater: seat }),
+        0 => Ruling::Admit(knock(forger)?),
+        1 => Ruling::Cut(rule.about.iter().map(cut).collect()),
+        2 => Ruling::Resume { frame, terms: Terms(PerSeat::from_fn(named)) },
+        3 => Ruling::Record { frame, decisions: vec![removal] },
+        4 => Ruling::End(Outcome::Void { cheater: seat }, forger.checkpoint?.tally()),
         _ => {
-            let (at, ranking) = (forger.checkpoint?, Seats::ALL.iter().collect());
-            Ruling::End(Outcome::Finished { frame: at.frame, hash: at.state, ranking })
+            let (at, ranking) = (forger.checkpoint?, forger.seats().iter().collect());
+            Ruling::End(Outcome::Finished { frame: at.frame, hash: at.state, ranking }, at.tally())
         }
     })
 }

@@ -8,7 +8,10 @@ use crate::search::draw::Draw;
 /// An action that is listed twice is twice as likely.
 const ACTIONS: &[Action] = {
     use Action::*;
-    &[Drop, Drop, Hold, Bunch, Alter, Alter, Alter, Invent, Invent, Invent, Replay, Mirror, Ignore]
+    &[
+        Drop, Drop, Hold, Bunch, Alter, Alter, Alter, Alter, Invent, Invent, Invent, Replay,
+        Mirror, Ignore,
+    ]
 };
 
 /// The race that rules are drawn for.
@@ -57,7 +60,7 @@ impl Table {
         let action = draw.one_of(ACTIONS);
         let part = match action {
             Action::Invent => draw.one_of(PartKind::INVENTED),
-            Action::Alter if draw.chance(0.5) => draw.one_of(PartKind::CONSTANT),
+            Action::Alter if draw.chance(0.7) => draw.one_of(PartKind::CONSTANT),
             Action::Drop | Action::Hold | Action::Bunch if draw.chance(0.6) => {
                 draw.one_of(&[PartKind::Any, PartKind::Inputs, PartKind::Inputs])
             }
@@ -68,7 +71,8 @@ impl Table {
             Action::Invent | Action::Replay | Action::Mirror => draw.one_of(&[0, 0, 1, 1, 2]),
             _ => 0,
         };
-        let timed = matches!(action, Action::Hold | Action::Bunch | Action::Replay);
+        let timed = matches!(action, Action::Hold | Action::Bunch | Action::Replay)
+            || (action, part) == (Action::Invent, PartKind::Mark);
         let mut rule = Rule {
             action,
             part,

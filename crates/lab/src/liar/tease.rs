@@ -1,0 +1,54 @@
+//! `tease`: dropping out, and then seeming ready to come back, to some seats only.
+//!
+//! A seat offers to return by knocking, and by delivering its stream while that doesn't count.
+
+use skidline_sync::wire::{Cell, Message, Part};
+use skidline_sync::{Frame, Seats};
+
+use super::accuse::Accuse;
+use super::position::{LONGEST_TRIP, claim_round_trip};
+use super::{Cheat, Letter, Turn, Versions, claims, show};
+
+pub(super) struct Tease(Accuse);
+
+impl Default for Tease {
+    fn default() -> Tease {
+        Tease(Accuse::everyone())
+    }
+}
+
+impl Cheat for Tease {
+    fn lead(&self, turn: &Turn) -> Option<i32> {
+        self.0.lead(turn)
+    }
+
+    fn write(&mut self, turn: &mut Turn, frame: Frame, cell: &mut Cell) {
+        self.0.write(turn, frame, cell);
+    }
+
+    fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
+        if matches!(genuine, Message::Knock(_)) {
+            show(versions, Seats::ALL - turn.victims, None);
+        }
+        self.0.forge(turn, genuine, versions);
+    }
+
+    fn act(&mut self, turn: &mut Turn) {
+        self.0.act(turn);
+    }
+
+    /// Its reports stay true about what it holds, or it would fall too far behind to offer anything.
+    fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
+        let (forger, outsiders) = (turn.forger, turn.outsiders());
+        if !forger.is_suspended() || !turn.victims.contains(letter.to) {
+            claims::remove(letter, forger.me);
+        }
+        for part in &mut letter.parts {
+            if let (Part::Report(report), Some(theirs)) = (part, &forger.reports[letter.to]) {
+                claim_round_trip(report, theirs, LONGEST_TRIP as u16);
+                report.late = outsiders;
+                turn.attempt();
+            }
+        }
+    }
+}
