@@ -129,7 +129,9 @@ impl Cheat for Scribe {
 
     /// Shown the other stream, its session would turn itself in.
     fn hear(&mut self, turn: &mut Turn, _: Seat, parts: &mut Vec<Part>) {
-        parts.retain(|part| claims::stream_of(part) != Some(turn.forger.me));
+        if self.hand == Hand::LinkFork {
+            parts.retain(|part| claims::stream_of(part) != Some(turn.forger.me));
+        }
     }
 
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
