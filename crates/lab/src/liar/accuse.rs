@@ -55,7 +55,8 @@ impl Cheat for Accuse {
 
     fn write(&mut self, turn: &mut Turn, _: Frame, cell: &mut Cell) {
         let (accused, mark) = (self.accused(turn), &mut cell.mark);
-        (mark.lacked, mark.blamed) = (mark.lacked | accused, accused);
+        // Each time a seat goes in or out of `blamed`, it is blamed once more.
+        (mark.lacked, mark.blamed) = (mark.lacked | accused, mark.blamed ^ accused);
         mark.unheard = mark.unheard | accused;
         accused.iter().for_each(|seat| mark.ready.0[seat] = None);
     }

@@ -45,11 +45,13 @@ impl Pen {
         if last <= held || insight.due - held > STOPPED {
             return None;
         }
+        let mut previous = before.mark;
         let cell = |frame| {
-            let mark = true_mark(before.mark, Frame(frame), now, insight, forger);
+            let mark = true_mark(previous, Frame(frame), now, insight, forger);
             let mut cell = Cell { value, mark };
             lie(Frame(frame), &mut cell);
             cell.mark.deadlines.set(me, WATERMARK);
+            previous = cell.mark;
             cell
         };
         let cells = Vec::from_iter((held.0 + 1..=last.0).map(cell));
@@ -74,7 +76,10 @@ fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &F
     let (roll, signed) = (insight.roll, insight.streams.signed());
     let others = roll.members().without(forger.me);
     let mut deadlines = forger.honest_mark.deadlines;
-    others.iter().for_each(|seat| deadlines.set(seat, deadlines.of(seat).max(forger.budget - 2)));
+    for seat in others {
+        // That mark may be from an unusual moment, such as the countdown.
+        deadlines.set(seat, deadlines.of(seat).clamp(forger.budget - 2, forger.budget + 3));
+    }
     let ready = |seat| {
         let term = insight.streams.followed_term(seat);
         let open = insight.log.lineup().is_open(seat, term);
@@ -86,7 +91,7 @@ fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &F
     Mark {
         deadlines,
         lacked: judged.filter(|seat| signed[seat] < frame - deadlines.of(seat)),
-        blamed: Seats::NONE,
+        blamed: before.blamed,
         unheard: others.filter(|seat| now - forger.heard[seat] > UNHEARD),
         ready: Terms(PerSeat::from_fn(ready)),
         stance: forger.honest_mark.stance,

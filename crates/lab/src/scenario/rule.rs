@@ -82,6 +82,8 @@ pub enum Change {
     Include,
     /// Takes them out of it.
     Exclude,
+    /// Puts in those that are out, and takes out those that are in.
+    Toggle,
     /// Empties a list, or leaves out what is optional.
     Erase,
 }

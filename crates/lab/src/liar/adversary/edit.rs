@@ -66,6 +66,7 @@ fn change(value: &mut Value, edit: &Edit, about: Seats) {
                 Change::Add => old.saturating_add(edit.value),
                 Change::Include => old | mask,
                 Change::Exclude => old & !mask,
+                Change::Toggle => old ^ mask,
                 Change::Set | Change::Erase => edit.value,
             });
         }

@@ -45,7 +45,7 @@ fn edit(draw: &mut Draw, kind: PartKind) -> Option<Edit> {
     let field = draw.one_of(fields);
     let (change, value) = match draw.count(0, 9) {
         _ if PartKind::SETS.contains(&field) => {
-            (draw.one_of(&[Change::Include, Change::Include, Change::Exclude]), 0)
+            (draw.one_of(&[Change::Include, Change::Exclude, Change::Toggle]), 0)
         }
         0 => (Change::Erase, 0),
         1 | 2 => (Change::Set, draw.one_of(&[0, 0, 1, 2, 255, 65_535, 2_000_000_000])),
