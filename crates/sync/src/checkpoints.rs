@@ -63,7 +63,7 @@ impl CheckpointCertificate {
     /// Whether, at some height, a quorum of the members voted who all knew the log that far.
     ///
     /// Votes cast in ignorance of a removal are held to the larger quorum of before it.
-    fn has_quorum(&self, log: &Log) -> bool {
+    pub fn has_quorum(&self, log: &Log) -> bool {
         self.signatures.iter().any(|&(_, (height, _))| {
             let height = height.min(log.height());
             let aware = self.signatures.iter().filter(|(_, (knew, _))| *knew >= height);

@@ -73,9 +73,8 @@ pub struct Witness {
     lenient_until: Frame,
     /// The last frame that was blamed on anyone.
     blamed: Frame,
-    /// The frame at which what isn't pressing was last brought up to date, the mark that it went
-    /// into, and the usual deadline then.
-    refreshed: (Frame, Mark, i32),
+    /// The frame at which what isn't pressing was last brought up to date, and what it came to.
+    refreshed: (Frame, Mark),
     unacknowledged: i32,
     stance: Stance,
     state: Bytes<4>,
@@ -101,7 +100,7 @@ impl Witness {
             beats: 0,
             lenient_until: FIRST_JUDGED,
             blamed: never,
-            refreshed: (never, Mark::default(), budget),
+            refreshed: (never, Mark::default()),
             unacknowledged: 0,
             stance: Stance::Droppable,
             state: Bytes::default(),
@@ -160,13 +159,13 @@ impl Witness {
         if fresh || suffering || frame - self.refreshed.0 >= LAZY {
             self.refresh(frame, view.roll);
         }
-        let (_, lazy, deadline) = self.refreshed;
+        let (_, lazy) = self.refreshed;
         let ready =
             |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= READY);
         let ready = Terms(PerSeat::from_fn(ready));
         let mut mark = Mark { ready, unheard: view.unheard, stance: self.stance, ..lazy };
         for seat in view.roll.members().without(self.me) {
-            self.judge(seat, frame, deadline, view, &mut mark);
+            self.judge(seat, frame, view, &mut mark);
         }
         mark
     }
@@ -175,14 +174,24 @@ impl Witness {
         let blamed = Seats::ALL.filter(|seat| self.watches[seat].unblamed >= BLAME);
         blamed.iter().for_each(|seat| self.watches[seat].unblamed -= BLAME);
         let blamed = self.refreshed.1.blamed ^ blamed;
-        let mark = Mark { blamed, state: self.state, ..Mark::default() };
-        self.refreshed = (frame, mark, self.deadline(roll));
+        let (deadlines, state) = (self.deadlines(roll), self.state);
+        self.refreshed = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
     }
 
-    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner.
-    fn deadline(&self, roll: &Roll) -> i32 {
-        let others = roll.active().without(self.me).iter().map(|seat| self.watches[seat].ample);
-        let ample = others.max().unwrap_or(0).min(self.tolerance(roll) + 1);
+    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. And
+    /// no seat earns more time than is tolerated by being usually late.
+    fn deadlines(&self, roll: &Roll) -> Deadlines {
+        let shared = self.second_highest(roll, |watch| watch.ample);
+        let longest = self.tolerance(roll) + 1;
+        let mut deadlines = Deadlines::default();
+        for seat in roll.members().without(self.me) {
+            let own = self.watches[seat].ample;
+            deadlines.set(seat, self.deadline(own.max(shared).min(longest), roll));
+        }
+        deadlines
+    }
+
+    fn deadline(&self, ample: i32, roll: &Roll) -> i32 {
         // A drop is free while its verdicts can cross within the budget. One that stalls the others
         // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
         let free = self.budget - self.farthest(roll);
@@ -201,17 +210,24 @@ impl Witness {
         Seats::ALL.filter(|seat| -self.watches[seat].beats_in_time > Deadlines::LONGEST)
     }
 
-    /// The usual age of the farthest active stream, which is about how long a mark takes to cross.
+    /// The usual age of the farthest streams, which is about how long a mark takes to cross.
     pub fn farthest(&self, roll: &Roll) -> i32 {
+        self.second_highest(roll, |watch| watch.usual)
+    }
+
+    /// No one seat's link sets anything for the rest.
+    fn second_highest(&self, roll: &Roll, of: impl Fn(&Watch) -> i32) -> i32 {
         let others = roll.active().without(self.me);
-        others.iter().map(|seat| self.watches[seat].usual).max().unwrap_or(0)
+        let mut values: Vec<_> = others.iter().map(|seat| of(&self.watches[seat])).collect();
+        values.sort_unstable();
+        values.get(values.len().saturating_sub(2)).copied().unwrap_or(0)
     }
 
     /// Gives the verdict on `seat` at the usual deadline, or puts off a "lacked" where more is owed.
-    fn judge(&mut self, seat: Seat, frame: Frame, deadline: i32, view: &View, mark: &mut Mark) {
+    fn judge(&mut self, seat: Seat, frame: Frame, view: &View, mark: &mut Mark) {
         let watch = &mut self.watches[seat];
         let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
-        let early = deadline.max(watch.ample);
+        let early = mark.deadlines.of(seat);
         let last = match () {
             () if lenient => Deadlines::LONGEST,
             () if view.firm.contains(seat) => early + view.roll.budget_left(seat).min(PATIENCE),
@@ -237,10 +253,10 @@ impl Witness {
         usual.get(usual.len() / 2).map_or(self.budget, |&usual| usual.max(self.budget)) + CUSHION
     }
 
-    /// Each beat is blamed on one seat at most, in turn, and no absence for longer than a deadline.
+    /// Each beat is blamed on one seat at most, in turn, and no stall for longer than a deadline.
     fn blame(&mut self, seats: Seats, view: &View) {
-        let recent = |seat| view.due - view.signed[seat] <= Deadlines::LONGEST;
-        let seats = seats.without(self.me).filter(recent);
+        let recent = view.due - view.roll.frame() <= self.budget + Deadlines::LONGEST;
+        let seats = if recent { seats.without(self.me) } else { Seats::NONE };
         let turn = (self.beats as usize).checked_rem(seats.len());
         if let Some(turn) = turn.filter(|_| view.due > self.lenient_until.max(self.blamed)) {
             self.blamed = view.due;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::run::Claim;
-use crate::Seat;
 use crate::signing::Notary;
+use crate::{Frame, Seat};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,11 +19,18 @@ impl Proof {
         one.seat()
     }
 
+    /// The first frame on which the two differ.
+    pub fn frame(&self) -> Option<Frame> {
+        let Proof::Inputs(one, other) = self;
+        let forked = one.cells().filter(|&(at, cell)| other.cell(at).is_some_and(|it| it != cell));
+        forked.last().map(|(frame, _)| frame)
+    }
+
     pub fn holds(&self, notary: &Notary) -> bool {
         let Proof::Inputs(one, other) = self;
         (one.seat(), one.term()) == (other.seat(), other.term())
             && one.holds(notary)
             && other.holds(notary)
-            && one.cells().any(|(frame, cell)| other.cell(frame).is_some_and(|it| it != cell))
+            && self.frame().is_some()
     }
 }

@@ -70,10 +70,8 @@ impl Signer {
     ) {
         let last = stream.held() + cells.len() as i32;
         let goes_on = cells.iter().all(|cell| Some(cell) == stream.cell(stream.held()));
-        if let Some(link) =
-            self.chain.as_ref().filter(|_| goes_on).and_then(|chain| chain.link(last))
-        {
-            stream.prolong(last, link);
+        let link = self.chain.as_ref().filter(|_| goes_on).and_then(|chain| chain.link(last));
+        if link.is_some_and(|link| stream.prolong(last, link)) {
             return;
         }
         let secret: ChainLink =

@@ -88,13 +88,9 @@ impl Recovery {
 
 impl<G: Game> Session<G> {
     pub(super) fn take_offer(&mut self, from: Seat, offer: Option<CheckpointCertificate>) {
-        // Whether a certificate has a quorum depends on the log, so that must have come first.
-        let level = self
-            .links
-            .get(from)
-            .and_then(|link| link.report())
-            .is_some_and(|its| its.height <= self.log.height());
-        if !self.recovery.is_needed() || !level {
+        // Whether a certificate has a quorum depends on the log, of which more may be to come.
+        let early = offer.as_ref().is_some_and(|it| !it.has_quorum(&self.log));
+        if !self.recovery.is_needed() || !self.log.started() || early {
             return;
         }
         let newest = self.checkpoints.newest().map(|newest| newest.body.frame);

@@ -4,6 +4,7 @@ use super::Session;
 use super::attend::{AtHand, Own};
 use super::docket::Docket;
 use crate::inputs::mark::{Deadlines, Term};
+use crate::inputs::proof::Proof;
 use crate::link::gossip::{Message, Topic};
 use crate::rejoin::knock::Knock;
 use crate::roll::Roll;
@@ -205,7 +206,10 @@ impl<G: Game> Session<G> {
 
     /// Tells the game of decisions that it has raced by, in a race that ends before they are recorded.
     pub(super) fn report_unrecorded(&mut self) {
-        let confirmed = self.unrecorded().filter(|&&(at, _)| at <= self.history.confirmed());
+        // After a fork, others may have raced by other decisions.
+        let forks = self.proofs.0.iter().flatten().filter_map(Proof::frame);
+        let sure = forks.fold(self.history.confirmed(), |sure, fork| sure.min(fork - 1));
+        let confirmed = self.unrecorded().filter(|&&(at, _)| at <= sure);
         // A removal that the log lacks is not in the result, so there the seat is merely out.
         let out = |it: Decision| match it.change {
             Change::Remove => Decision { change: Change::Suspend, ..it },

@@ -163,6 +163,7 @@ impl<G: Game> Session<G> {
             (None, false) => Need::Inputs,
         };
         let (height, held) = (self.log.height(), Held::new(&self.streams.held()));
+        let signed = self.streams.signed();
         Report {
             transit: [0; 2],
             care: Care::Plain,
@@ -170,7 +171,7 @@ impl<G: Game> Session<G> {
             need,
             late: self.overdue(STALLED),
             relays: Relays::default(),
-            unanchored: Seats::NONE,
+            unanchored: self.racing().filter(|seat| signed[seat] < held.of(seat)),
             heard: self.heard(),
             held,
             terms: Terms(PerSeat::from_fn(|it| {
@@ -227,7 +228,7 @@ impl<G: Game> Session<G> {
     fn write_first(&mut self, to: Seat, report: Report, packet: &mut Packet) {
         let Some(link) = self.links.get(to) else { return };
         let (now, asked) = (self.now.session, self.asked_care(to));
-        let unanchored = self.routes.unanchored[to];
+        let unanchored = report.unanchored | self.routes.unanchored[to];
         let report = Report { transit: link.transit(now), unanchored, ..report };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
         let own = self.newest_input(self.me, to, true);
