@@ -1,40 +1,62 @@
-//! Writes damaged copies of the rulings' source for `tests/mutants.rs`, so that the library needs no
-//! switch that weakens it.
+//! Writes a copy of the library's source in which `tests/mutants.rs` can damage one rule at a time,
+//! so that the library needs no switch that weakens it.
 
 use std::path::Path;
-use std::{env, fs};
+use std::{env, fs, io};
 
-const SOURCE: &str = "../sync/src/rulings";
+const SOURCE: &str = "../sync/src";
 
-/// Each mutant's name, the text it replaces, and what it puts there.
-const MUTANTS: [(&str, &str, &str); 8] = [
-    ("no_lock", "locked == value ||", "true ||"),
-    ("no_promise", "self.promise_of(self.me)", "Frame::NEVER"),
-    ("no_release", "stranded && self.docket", "false && self.docket"),
-    ("lowest_cut", "?.holds[seat])).max()", "?.holds[seat])).min()"),
-    ("gives_up", " || complete(lost)", ""),
-    ("any_height", ">= rest.len() - self.quorum + 2", ">= 1"),
-    ("unbound_accepts", "_ if self.court.bound_to(self.view).is_some() => false,", ""),
-    ("unbound_wishes", "court.bound_to(view).is_none() && (recovered", "(recovered"),
+/// Each mutant's name, some code with `$` for an expression in it, that expression, and its stand-in.
+const MUTANTS: [[&str; 4]; 11] = [
+    ["no_lock", "$ || later", "locked == value", "true"],
+    ["cut_lacked", "Known::Cut => return $", "Some(true)", "Some(false)"],
+    ["cut_abstains", "Some(true) => $,", "return counts", ABSTAIN],
+    ["seal_ignored", "sealed.is_some_and(|holds| $)", "frame > holds", "false"],
+    ["one_lacked", "_ if $ => Fate::Dropped", "undecided.is_empty()", "undecided != jury"],
+    ["own_word", "&& $\n", "had(roll, me, seat, evidence) != Some(false)", "true"],
+    ["lowest_cut", "fold(holds[self.me]?, $)", "Frame::max", "Frame::min"],
+    ["unbacked_seal", "is_some_and(|holds| $)", "holds <= held", "true"],
+    ["cut_unnoticed", "$.iter().any(|seat| match", "before.active()", "Seats::NONE"],
+    ["blind_trust", "self.on_trust.extend($.then_some", "count.on_trust", "false"],
+    ["no_resumption", "let named = if $ {", "self.is_halted()", "false"],
 ];
 
-fn main() -> std::io::Result<()> {
-    println!("cargo::rerun-if-changed={SOURCE}");
-    let mut source = String::new();
-    for module in ["agreement", "court", "seals"] {
-        let text = fs::read_to_string(format!("{SOURCE}/{module}.rs"))?;
-        let text = text.split("#[cfg(test)]").next().unwrap_or_default();
-        source += &format!("mod {module} {{\n{text}}}\npub use {module}::*;\n");
+/// Passes over a juror whose "had" comes of a cut, unless all the others are cut as well.
+const ABSTAIN: &str = "
+    let is_cut = |by| evidence.cell(by, roll.term(by).unwrap(), frame + 2) == Known::Cut;
+    if !is_cut(juror) || jury.iter().all(is_cut) { return counts }";
+
+/// A file as an inline module, without its tests and with `children` in place of their declarations.
+fn module(name: &str, file: &str, children: &[&str]) -> io::Result<String> {
+    let text = fs::read_to_string(format!("{SOURCE}/{file}.rs"))?;
+    let mut text = text.replace("#[cfg(test)]", "#[cfg(any())]");
+    for child in children {
+        let inline = module(child, &format!("{name}/{child}"), &[])?;
+        text = text.replace(&format!("mod {child};"), &inline);
     }
-    let source = source
-        .replace("crate::signing::", "skidline_sync::wire::")
-        .replace("crate::", "skidline_sync::");
-    let out = env::var("OUT_DIR").expect("cargo sets OUT_DIR");
-    for (name, sound, damaged) in MUTANTS {
-        if source.matches(sound).count() != 1 {
-            println!("cargo::warning=the mutant {name} needs `{sound}` once in {SOURCE}");
+    Ok(format!("mod {name} {{\n{text}}}\n"))
+}
+
+fn main() -> io::Result<()> {
+    println!("cargo::rerun-if-changed={SOURCE}/roll");
+    println!("cargo::rerun-if-changed={SOURCE}/rulings");
+    let mut source =
+        format!("pub {}", module("roll", "roll/mod", &["budget", "history", "verdict"])?);
+    for name in ["agreement", "lineup", "seals"] {
+        source += &module(name, &format!("rulings/{name}"), &[])?;
+    }
+    for path in ["inputs::mark::", "inputs::", "rulings::", "signing::"] {
+        source = source.replace(&format!("crate::{path}"), "skidline_sync::wire::");
+    }
+    source = source.replace("crate::", "skidline_sync::");
+    source = source.replace("skidline_sync::roll::", "crate::code::roll::");
+    for [name, code, sound, damaged] in MUTANTS {
+        let either = format!("(if crate::is({name:?}) {{ {damaged} }} else {{ {sound} }})");
+        let original = code.replace('$', sound);
+        if source.matches(&original).count() != 1 {
+            println!("cargo::warning=the mutant {name} needs {original:?} once in {SOURCE}");
         }
-        fs::write(Path::new(&out).join(format!("{name}.rs")), source.replace(sound, damaged))?;
+        source = source.replace(&original, &code.replace('$', &either));
     }
-    Ok(())
+    fs::write(Path::new(&env::var("OUT_DIR").expect("cargo sets it")).join("code.rs"), source)
 }

@@ -1,11 +1,15 @@
-//! A model check of one ruling, run over the library's own `Court`, `Agreement` and `Seals`.
+//! A model check of the roll and the rulings, run over the library's own code.
 //!
-//! A [`check::Case`] says who takes part and what may happen to them. [`check::search`] covers
-//! every run of a small case, and [`check::walk`] samples runs of a large one.
+//! A [`check::Case`] says who races and what may happen to them. [`check::search`] covers every run
+//! of a small case, and [`check::walk`] samples runs of a large one. Both take it that the log is
+//! agreed, which is what a [`check::Vote`] checks.
 
 pub mod check;
 
-/// The code under test. `tests/mutants.rs` builds `check` again over damaged copies of it.
+/// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
-    pub use skidline_sync::wire::{Answer, Ballot, Court, Opinion, Patience, Say, Seal, View};
+    pub use skidline_sync::wire::{
+        Agreement, Ballot, Complaint, Evidence, History, Known, Lineup, Opinion, Roll, Rules, Seal,
+        Seals, View,
+    };
 }

@@ -1,36 +1,33 @@
-//! The larger cases: `cargo test -p skidline-model --test long -- --ignored --nocapture`.
+//! The larger cases: `cargo test -p skidline-model --test long -- --ignored --show-output`.
 
-use skidline_model::check::{Case, search, walk};
-
-/// States for each case that is too large to search.
-const SAMPLED: usize = 2_000_000;
+use skidline_model::check::Sight::*;
+use skidline_model::check::{Case, Vote, search, walk};
 
 macro_rules! sound {
-    ($($name:ident: $check:expr;)*) => {$(
+    ($($name:ident: $check:expr => $sights:expr;)*) => {$(
         #[test]
         #[ignore = "takes many seconds"]
         fn $name() {
-            $check.assert_sound();
+            $check.assert_sound(&$sights);
         }
     )*};
 }
 
 sound! {
-    four_seats_agree_in_three_rounds: search(Case::rivals(4).with_rounds(3));
-    five_seats_agree: search(Case::rivals(5));
-    four_seats_start_in_two_rounds: search(Case::start(4));
-    four_seats_seal_while_the_late_one_votes: search(Case::seals(4));
-    four_seats_seal_in_two_rounds: search(Case::seals(4).with_last_silent().with_rounds(2));
-    four_seats_shortcut_while_the_late_one_votes: search(Case::shortcut(4));
-    four_seats_shortcut_in_two_rounds: search(Case::shortcut(4).with_last_silent().with_rounds(2));
-    five_seats_shortcut: search(Case::shortcut(5).with_last_silent());
-    four_seats_blackout_while_the_late_one_votes: search(Case::blackout(4));
-    five_seats_readmit: search(Case::readmission(5).with_last_silent());
-    eight_seats_start: walk(Case::start(8).with_rounds(3), 2, SAMPLED);
-    eight_seats_seal: walk(Case::seals(8).with_rounds(3), 2, SAMPLED);
-    eight_seats_shortcut: walk(Case::shortcut(8).with_rounds(3), 2, SAMPLED);
-    six_seats_shortcut: walk(Case::shortcut(6).with_rounds(3), 2, SAMPLED);
-    eight_seats_blackout: walk(Case::blackout(8).with_rounds(3), 2, SAMPLED);
-    eight_seats_readmit: walk(Case::readmission(8).with_rounds(3), 2, SAMPLED);
-    eight_seats_meet_everything: walk(Case::everything(8).with_rounds(3), 2, SAMPLED);
+    four_seats_agree_in_three_rounds: Vote::of(4, 3).search() => [ChangedLock];
+    five_seats_agree: Vote::of(5, 2).search() => [ChangedLock];
+
+    two_inputs_are_late: search(Case::of(3).late(&[0, 1]).firm(&[1]).acknowledged()) => [Betrayal];
+    a_late_seat_and_its_juror_are_cut: search(Case::of(3).late(&[0]).suspects(&[0, 2])) => [LeftOut];
+    a_liar_is_late_and_cut: search(Case::of(4).liar(3).late(&[3]).suspects(&[3])) => [LeftOut];
+    a_lying_juror_is_cut: search(Case::of(4).liar(3).late(&[0]).suspects(&[3])) => [LeftOut];
+
+    three_seats: walk(Case::wild(3), 1000..21_000) => [LeftOut, Readmission, Resumption];
+    four_seats_with_a_restart: walk(Case::wild(4), 1000..11_000) => [LeftOut, Readmission, Resumption];
+    four_seats_with_a_liar: walk(Case::wild(4).liar(3).reborn(&[]), 1000..11_000) => [LeftOut, Resumption];
+    four_seats_with_both: walk(Case::wild(4).liar(3), 1000..11_000) => [LeftOut, Resumption];
+    five_seats_with_both: walk(Case::wild(5).liar(4), 1000..9000) => [LeftOut, Resumption];
+    eight_seats_with_a_restart: walk(Case::wild(8), 1000..4000) => [Drop, LeftOut];
+    eight_seats_with_a_liar: walk(Case::wild(8).liar(7).reborn(&[]), 1000..4000) => [Drop, LeftOut];
+    eight_seats_with_both: walk(Case::wild(8).liar(7), 1000..4000) => [Drop, LeftOut];
 }

@@ -1,41 +1,62 @@
-//! The same check over copies of the library's source with one rule taken out (see `build.rs`).
-//! It must find each bug.
+//! The same check over a copy of the library's source with one rule damaged (see `build.rs`). It must
+//! find each bug.
 
-#![allow(clippy::duplicate_mod)]
+use std::sync::{Mutex, PoisonError, RwLock};
 
-macro_rules! mutant {
-    ($name:ident breaks $claim:ident in $($check:expr),+) => {
-        #[path = "../src"]
-        mod $name {
-            #[allow(unused, clippy::all)]
-            mod code {
-                use skidline_sync::wire::{Cuts, Height, Ruling};
-                include!(concat!(env!("OUT_DIR"), "/", stringify!($name), ".rs"));
-            }
-            #[allow(unused)]
-            mod check;
+#[allow(unused)]
+#[path = "../src/check/mod.rs"]
+mod check;
 
-            #[test]
-            fn is_caught() {
-                use check::*;
-                $($check(Claim::$claim).assert_breaks(Claim::$claim);)+
-            }
-        }
-    };
+#[allow(unused, clippy::all)]
+mod code {
+    use skidline_sync::wire::{Cut, Ruling, quorum};
+    include!(concat!(env!("OUT_DIR"), "/code.rs"));
+    pub use self::roll::{Roll, Rules, history::History, verdict::*};
+    pub use self::{agreement::*, lineup::*, seals::*};
 }
 
-mutant!(no_lock breaks OneRuling in
-    |claim| search(Case::rivals(4).only(claim)),
-    |claim| walk(Case::rivals(8).with_rounds(3).only(claim), 1, 500_000));
-mutant!(no_promise breaks NoQuorumUnaware in |claim| search(Case::readmission(4).only(claim)));
-mutant!(any_height breaks ForegoneHolds in
-    |claim| walk(Case::shortcut(6).with_last_silent().only(claim), 1, 2_000_000));
-mutant!(unbound_accepts breaks ForegoneHolds in
-    |claim| walk(Case::shortcut(4).with_rounds(2).only(claim), 1, 2_000_000));
-mutant!(unbound_wishes breaks ForegoneHolds in
-    |claim| walk(Case::shortcut(4).only(claim), 1, 2_000_000));
-mutant!(gives_up breaks NoQuorumUndone in
-    |claim| search(Case::blackout(4).with_last_silent().only(claim)));
-mutant!(lowest_cut breaks SealsAreCovered in
-    |claim| search(Case::seals(4).with_last_silent().only(claim)));
-mutant!(no_release breaks NoDeadlock in |claim| search(Case::readmission(4).only(claim)));
+use check::{Case, Claim, Findings, Vote, search, walk};
+
+/// There is one copy for all mutants, which is quick to build, so they take turns.
+static TURN: Mutex<()> = Mutex::new(());
+static MUTANT: RwLock<&str> = RwLock::new("");
+
+fn is(name: &str) -> bool {
+    *MUTANT.read().unwrap() == name
+}
+
+fn damaged(name: &'static str, check: impl FnOnce() -> Findings) -> Findings {
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    *MUTANT.write().unwrap() = name;
+    check()
+}
+
+macro_rules! mutants {
+    ($($name:ident breaks $claim:ident in $check:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            let check = || $check(Claim::$claim);
+            damaged(stringify!($name), check).assert_breaks(Claim::$claim);
+            damaged("nothing", check).assert_sound(&[]);
+        }
+    )*};
+}
+
+/// Seat 0's input is late, and the stream of seat 2, which judges it, may be cut.
+fn cut_juror(claim: Claim) -> Findings {
+    search(Case::of(3).late(&[0]).suspects(&[2]).only(claim))
+}
+
+mutants! {
+    no_lock breaks OneRuling in |_| Vote::of(4, 2).search();
+    cut_lacked breaks HadCounts in cut_juror;
+    cut_abstains breaks HadCounts in cut_juror;
+    seal_ignored breaks SealersStand in cut_juror;
+    lowest_cut breaks SealersStand in cut_juror;
+    one_lacked breaks OneRoll in cut_juror;
+    own_word breaks OneRoll in cut_juror;
+    cut_unnoticed breaks OneRoll in cut_juror;
+    blind_trust breaks OneRoll in |claim| search(Case::of(3).late(&[0]).firm(&[0]).only(claim));
+    unbacked_seal breaks NoDeadlock in |claim| walk(Case::wild(4).liar(3).only(claim), 0..100);
+    no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
+}

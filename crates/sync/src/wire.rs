@@ -1,11 +1,11 @@
 //! The protocol's own types, for tools that watch, attack or model it. Not a stable interface.
 
 pub use crate::checkpoints::{Checkpoint, CheckpointCertificate, CheckpointVote};
-pub use crate::inputs::FIRST_FRAME;
 pub use crate::inputs::chain::{CHAIN, Chain, ChainLink};
 pub use crate::inputs::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
 pub use crate::inputs::proof::Proof;
 pub use crate::inputs::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
+pub use crate::inputs::{FIRST_FRAME, FrameInputs};
 pub use crate::link::gossip::Message;
 pub use crate::link::margin::Care;
 pub use crate::link::packet::{

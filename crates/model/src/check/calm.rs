@@ -1,88 +1,122 @@
-//! The calm after the storm: the liar falls silent, messages flow and timers run out.
+//! The calm: the liar falls silent, all that the living hold is delivered, and every timer runs out.
+
+use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use skidline_sync::wire::Ruling;
-use skidline_sync::{Frame, Outcome, PerSeat, Seat, Seats};
+use skidline_sync::Frame;
 
-use super::Case;
-use super::code::{Answer, Court, Patience, Say, View};
-use super::history::History;
-use super::senses::{Docket, next_say, show_polka};
+use super::code::{Complaint, Seals, View};
+use super::stream::{NOTHING, StreamId};
+use super::world::{Action, World, plain_mark};
+use super::{Case, Claim};
 
-/// The honest peers that are still running.
-pub type Bench = Vec<(Seat, Court<()>)>;
+/// Beats after which a calm that still has something to do is going round in circles.
+const MOST_BEATS: i32 = 500;
 
-/// Whether a quorum is left, one of them has asked for a ruling, and none ever comes.
-pub fn deadlocks(case: &Case, history: &History, mut bench: Bench) -> bool {
-    let running: Seats = bench.iter().map(|&(seat, _)| seat).collect();
-    let asked = running.iter().any(|seat| !history.peers[seat].said.is_empty());
-    if running.len() < case.quorum || !asked {
-        return false;
-    }
-    let cheater = relay_stances(case, &mut bench);
-    for seat in running {
-        history.said_by(seat).for_each(|say| broadcast(&mut bench, seat, say));
-    }
-    // The worst case: the grounds for any motion have gone, and its frame has been passed.
-    let wish = match case.height {
-        0 => case.motions.first().cloned(),
-        _ => cheater.map(|cheater| Ruling::End(Outcome::Void { cheater })),
-    };
-    let docket = Docket { wish, started: case.height > 0, settled: Frame::NEVER };
-    let lost = case.active - case.liars - running;
-    let mut view = View {
-        held: PerSeat::from_fn(|_| case.last_frame),
-        lost,
-        doubted: lost,
-        obliging: true,
-        patience: Patience::Exhausted,
-        ..View::default()
-    };
-    // Time for the last to catch up, and then for every seat to lead a round.
-    for _ in 0..=case.rounds as usize + case.members.len() {
-        view.round_expired = false;
-        while speak(&mut bench, &view, &docket) {}
-        if bench.iter().any(|(_, court)| court.agreement.decision().is_some()) {
-            return false;
-        }
-        view.round_expired = true;
-        speak(&mut bench, &view, &docket);
-    }
-    true
+#[derive(Clone, Copy)]
+pub struct Calm {
+    /// How many more frames everyone has to decide.
+    pub frames: i32,
+    /// How far a peer signs beyond its history before it marks time.
+    pub lead: i32,
 }
 
-/// Gives everyone each stance that anyone holds. Names a seat that this proves a cheat.
-fn relay_stances(case: &Case, bench: &mut Bench) -> Option<Seat> {
-    let mut cheater = None;
-    for seat in case.members {
-        let known = bench.iter().flat_map(|(_, court)| {
-            let first = court.seals.first_answer(seat).copied();
-            let sealed_first = matches!(first, Some(Answer::Seal(_)));
-            let late = court.seals.seal(seat).filter(|_| !sealed_first);
-            [first, late.copied().map(Answer::LateSeal)]
+impl Calm {
+    /// Runs `world` on until everyone has come through, or a claim is broken.
+    pub fn run(self, case: &Case, world: &mut World) {
+        if !case.checks(Claim::NoDeadlock) {
+            return;
+        }
+        let (start, goal) = (case.last, case.last + self.frames);
+        world.limit = Frame::NEVER;
+        for due in (1..MOST_BEATS).map(|beat| start + beat) {
+            world.deliver(case);
+            let through = |me| world.peers[&me].history.confirmed() >= goal;
+            if world.broken.is_some() || world.alive().iter().all(through) {
+                return;
+            }
+            let ruled = world.deliberate(case);
+            if !ruled && !self.sign(case, world, due) && !world.complain(case) {
+                break;
+            }
+        }
+        world.require(case, Claim::NoDeadlock, false);
+    }
+
+    /// Signs what is due. Says whether anyone did, or will when more is due.
+    fn sign(self, case: &Case, world: &mut World, due: Frame) -> bool {
+        let mut busy = false;
+        for me in world.alive() {
+            let peer = &world.peers[&me];
+            let (own, ceiling) = (peer.own(), peer.history.frame() + self.lead);
+            if peer.is_open(own) && world.signed(own) < ceiling {
+                busy = true;
+                while world.signed(own) < ceiling.min(due) {
+                    world.apply(case, plain_mark(case, me));
+                }
+            }
+        }
+        busy
+    }
+}
+
+impl World {
+    fn deliver(&mut self, case: &Case) {
+        let reaches = self.streams.keys().map(|&id| (id, self.reach(id))).collect_vec();
+        for me in self.alive() {
+            while self.allows(case, Action::Enact(me)) {
+                self.enact(case, me);
+            }
+            reaches.iter().for_each(|&(id, frame)| self.peer_mut(me).hear(id, frame));
+            self.attend(case, me);
+        }
+    }
+
+    /// How much of a stream is still to be had. The voters of a cut are taken to have kept it.
+    fn reach(&self, id @ (seat, term): StreamId) -> Frame {
+        let cut = self.lineup.term(seat, term).and_then(|tenure| tenure.cut);
+        let held = self.alive().iter().map(|me| self.peers[&me].held(id));
+        held.fold(cut.unwrap_or(NOTHING), Frame::max)
+    }
+
+    /// Has everyone seal the condemned streams and vote. Says whether that came to a ruling.
+    fn deliberate(&mut self, case: &Case) -> bool {
+        let alive = self.alive();
+        let condemned: BTreeSet<_> =
+            alive.iter().flat_map(|me| self.peers[&me].seals.condemned()).collect();
+        for (me, &id) in alive.iter().cartesian_product(&condemned) {
+            self.peer_mut(me).seal(id);
+        }
+        let wishes = alive.iter().map(|me| &self.peers[&me]).flat_map(|peer| {
+            let view = View { awaited: alive, held: |seat, term| peer.held((seat, term)) };
+            let cuts = self.seals_at(peer, alive).cuts(&view).unwrap_or_default();
+            let frame = peer.history.frame();
+            let others = [Action::Resume(frame, peer.returning(frame + 1)), Action::Admit(peer.me)];
+            cuts.into_iter().map(Action::Cut).chain(others)
         });
-        let known = known.flatten().unique().collect_vec();
-        if known.iter().tuple_combinations().any(|(one, other)| one.contradicts(other)) {
-            cheater = Some(seat);
+        let carried = wishes.collect_vec().into_iter().find(|wish| match wish {
+            Action::Cut(cut) => self.cutters(cut, alive).len() >= case.quorum(),
+            Action::Resume(frame, terms) => self.resumers(*frame, terms).len() >= case.quorum(),
+            _ => self.allows(case, *wish),
+        });
+        carried.map(|ruling| self.apply(case, ruling)).is_some()
+    }
+
+    /// Condemns the streams that a quorum is stuck for want of. Says whether there were any.
+    fn complain(&mut self, case: &Case) -> bool {
+        let first = self.alive().iter().next().expect("a quorum is alive");
+        let (mut tally, mut condemned) = (Seals::new(first), Vec::new());
+        for peer in self.peers.values().filter(|peer| peer.alive) {
+            let frame = peer.history.frame();
+            let checkpoint = frame - frame.0.rem_euclid(peer.history.rules().interval);
+            let lost = peer.history.waiting().streams.iter().map(|seat| peer.followed(seat));
+            for id @ (seat, term) in lost.filter(|&id| peer.is_open(id)) {
+                let complaint = (peer.me, Complaint { seat, term, checkpoint }, ());
+                let proof = tally.handle_complaint(complaint, case.seats, case.quorum());
+                condemned.extend(proof.map(|_| id));
+            }
         }
-        known.into_iter().for_each(|answer| broadcast(bench, seat, &Say::Answer(answer)));
+        condemned.iter().for_each(|&id| self.peer_mut(first).seal(id));
+        !condemned.is_empty()
     }
-    cheater
-}
-
-/// Passes on the newest polka, and lets everyone say one thing at once. Says whether anyone did.
-fn speak(bench: &mut Bench, view: &View, docket: &Docket) -> bool {
-    let polkas = bench.iter().filter_map(|(_, court)| court.agreement.polka());
-    if let Some((round, ruling)) = polkas.map(|(round, it)| (round, it.body.clone())).max() {
-        bench.iter_mut().for_each(|(_, court)| show_polka(court, round, &ruling));
-    }
-    let says =
-        bench.iter().filter_map(|(seat, court)| Some((*seat, next_say(court, view, docket)?)));
-    let says = says.collect_vec();
-    says.iter().for_each(|(seat, say)| broadcast(bench, *seat, say));
-    !says.is_empty()
-}
-
-fn broadcast(bench: &mut Bench, from: Seat, say: &Say) {
-    bench.iter_mut().for_each(|(_, court)| court.record(from, say.clone(), ()));
 }

@@ -1,97 +1,110 @@
-//! A case: who takes part in one ruling, and everything that may happen to them.
+//! A case: who races, and everything that may happen to them.
 
-use itertools::Itertools;
-use skidline_sync::wire::{Cuts, Height, Round, Ruling};
-use skidline_sync::{Frame, PerSeat, Seat, Seats};
+use skidline_sync::wire::{FIRST_FRAME, quorum};
+use skidline_sync::{Frame, Seat, Seats};
 
 use super::Claim;
-use super::code::{Answer, Court, Patience, Seal};
+
+/// The first frame in which anything goes wrong. The one before it declares each seat's stance.
+pub const OPENING: Frame = Frame(FIRST_FRAME.0 + 1);
+/// The shortest deadline that a mark can give.
+pub const SOON: i32 = 2;
 
 #[derive(Clone, Debug)]
 pub struct Case {
-    /// Zero is the start. It also sets the order of leaders.
-    pub height: Height,
-    pub members: Seats,
-    pub active: Seats,
-    pub quorum: usize,
-    /// Casts any ballot, and another to each peer.
-    pub liars: Seats,
-    /// Whether the liar also signs stances that prove it a cheat.
-    pub double_signs: bool,
-    /// Say nothing: they crashed, or are new lives not yet admitted. Others may fall silent too.
-    pub silent: Seats,
-    /// May forget all that they said, once, and vote again.
-    pub restarts: Seats,
-    pub rounds: Round,
-    /// Peers hold the suspects' inputs up to some frame from 0 to this one.
-    pub last_frame: Frame,
-    /// The sets of seats that a peer may lose.
-    pub suspects: Vec<Seats>,
-    /// What a peer's own observations may call for.
-    pub motions: Vec<Ruling>,
-    /// The longest that anyone waits before the calm.
-    pub patience: Patience,
-    /// Whether peers resume as soon as a suspension is foregone.
-    pub shortcuts: bool,
-    pub claims: Vec<Claim>,
+    pub(super) seats: Seats,
+    /// Sign any marks and seals, show them to anyone, and vote for everything.
+    pub(super) liars: Seats,
+    /// Their first inputs reach nobody until a run delivers them.
+    pub(super) late: Seats,
+    pub(super) firm: Seats,
+    /// Their streams may be condemned at any time, whether or not anyone is stuck.
+    pub(super) suspects: Seats,
+    /// May crash, while a quorum of honest seats is left.
+    pub(super) mortal: Seats,
+    /// One of them may lose everything and be admitted as a new life.
+    pub(super) reborn: Seats,
+    /// Whether jurors give their unsigned word.
+    pub(super) acknowledges: bool,
+    /// The last frame that is decided before the calm.
+    pub(super) last: Frame,
+    /// The one claim to check, if not all.
+    only: Option<Claim>,
+}
+
+fn set(seats: &[usize]) -> Seats {
+    seats.iter().filter_map(|&index| Seat::new(index)).collect()
 }
 
 impl Case {
-    /// The honest peers that speak.
-    pub(super) fn speakers(&self) -> Seats {
-        self.members - self.liars - self.silent
-    }
-
-    pub(super) fn court(&self, me: Seat) -> Court<()> {
-        Court::new(me, self.height, self.members, self.active, self.quorum)
-    }
-
-    pub(super) fn suspected(&self) -> Seats {
-        self.suspects.iter().fold(Seats::NONE, |all, &some| all | some)
-    }
-
-    /// Every way to hold the suspects' streams up to `last`. The other streams are held in full.
-    pub(super) fn holdings(&self, last: Frame) -> Vec<PerSeat<Frame>> {
-        let suspected = self.suspected();
-        let each = suspected.iter().map(|_| 0..=last.0).multi_cartesian_product();
-        each.map(|frames| {
-            let mut held = PerSeat::from_fn(|_| self.last_frame);
-            suspected.iter().zip(frames).for_each(|(seat, frame)| held[seat] = Frame(frame));
-            held
-        })
-        .collect()
-    }
-
-    /// Every ruling that a liar might usefully propose.
-    pub(super) fn rulings(&self) -> Vec<Ruling> {
-        let suspensions = self.possible_seals(self.last_frame).map(|Seal { lost, holds }| {
-            let cuts = Cuts::from_fn(|seat| lost.contains(seat).then_some(holds[seat]));
-            Ruling::Suspend { cuts }
-        });
-        suspensions.unique().chain(self.motions.clone()).chain([Ruling::Release]).collect()
-    }
-
-    /// The sets of stances that the liar may sign. Unless it double-signs, the library's own test of
-    /// contradiction limits them. Some claim a frame that nobody can have.
-    pub(super) fn lies(&self) -> Vec<Vec<Answer>> {
-        if self.liars.is_empty() || self.suspects.is_empty() {
-            return vec![Vec::new()];
+    /// One frame, in which nothing goes wrong.
+    pub fn of(seats: usize) -> Case {
+        Case {
+            seats: Seats::first(seats),
+            liars: Seats::NONE,
+            late: Seats::NONE,
+            firm: Seats::NONE,
+            suspects: Seats::NONE,
+            mortal: Seats::NONE,
+            reborn: Seats::NONE,
+            acknowledges: false,
+            last: OPENING,
+            only: None,
         }
-        let seals = || self.possible_seals(self.last_frame + 1);
-        let first = seals().map(Answer::Seal).chain([Answer::Refusal]);
-        let late = seals().map(Answer::LateSeal).collect_vec();
-        if self.double_signs {
-            return vec![first.chain(late).collect()];
-        }
-        let pair = |(first, late): (Answer, Answer)| match first.contradicts(&late) {
-            true => vec![first],
-            false => vec![first, late],
-        };
-        first.cartesian_product(late).map(pair).unique().collect()
     }
 
-    fn possible_seals(&self, last: Frame) -> impl Iterator<Item = Seal> {
-        let each = self.suspects.iter().cartesian_product(self.holdings(last));
-        each.map(|(&lost, holds)| Seal { lost, holds })
+    /// Ten frames, in which anything may happen to anyone.
+    pub fn wild(seats: usize) -> Case {
+        let (case, all) = (Case::of(seats).acknowledged().frames(10), Seats::first(seats));
+        Case { late: all, suspects: all, mortal: all, reborn: all, ..case }
+    }
+
+    pub fn liar(self, seat: usize) -> Case {
+        Case { liars: set(&[seat]), ..self }
+    }
+
+    pub fn late(self, seats: &[usize]) -> Case {
+        Case { late: set(seats), ..self }
+    }
+
+    pub fn firm(self, seats: &[usize]) -> Case {
+        Case { firm: set(seats), ..self }
+    }
+
+    pub fn suspects(self, seats: &[usize]) -> Case {
+        Case { suspects: set(seats), ..self }
+    }
+
+    pub fn mortal(self, seats: &[usize]) -> Case {
+        Case { mortal: set(seats), ..self }
+    }
+
+    pub fn reborn(self, seats: &[usize]) -> Case {
+        Case { reborn: set(seats), ..self }
+    }
+
+    pub fn acknowledged(self) -> Case {
+        Case { acknowledges: true, ..self }
+    }
+
+    pub fn frames(self, frames: i32) -> Case {
+        Case { last: OPENING + (frames - 1), ..self }
+    }
+
+    pub fn only(self, claim: Claim) -> Case {
+        Case { only: Some(claim), ..self }
+    }
+
+    pub(super) fn checks(&self, claim: Claim) -> bool {
+        self.only.is_none_or(|only| only == claim)
+    }
+
+    pub(super) fn quorum(&self) -> usize {
+        quorum(self.seats.len())
+    }
+
+    /// Whether these honest seats make a quorum, with the liar's help.
+    pub(super) fn carries(&self, honest: Seats) -> bool {
+        (honest | self.liars).len() >= self.quorum()
     }
 }

@@ -1,65 +1,60 @@
-//! The two models, and what they share.
+//! The models, and what they report.
 
 mod calm;
 mod case;
-mod cases;
 mod claims;
-mod history;
+mod log;
+mod peer;
 mod search;
-mod senses;
+mod stream;
+mod vote;
 mod walk;
+mod world;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 
-use stateright::{Checker, Expectation, Model};
+use itertools::Itertools;
 
 use super::code;
 pub use case::Case;
-pub use claims::Claim;
+pub use claims::{Claim, Sight};
 pub use search::search;
+pub use vote::Vote;
 pub use walk::walk;
 
+/// Threads for one check. Tests run several checks at once.
+const THREADS: usize = 4;
+
 /// What a check found.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Findings {
     pub states: usize,
-    /// Each claim that failed, with the run that breaks it or a note that it never came about.
-    failures: BTreeMap<&'static str, String>,
+    /// A claim that failed, with the run that breaks it.
+    broken: Option<(Claim, String)>,
+    seen: BTreeSet<Sight>,
 }
 
 impl Findings {
-    fn of<M: Model>(checker: impl Checker<M>) -> Findings
-    where
-        M::State: Clone + PartialEq + Debug,
-        M::Action: Clone + PartialEq + Debug,
-    {
-        let mut runs = checker.discoveries();
-        let failures = checker.model().properties().into_iter().filter_map(|property| {
-            let story = match (property.expectation, runs.remove(property.name)) {
-                (Expectation::Always, Some(run)) => {
-                    format!("{:?}\nafter {:?}", run.last_state().clone(), run.into_actions())
-                }
-                (Expectation::Sometimes, None) => "never came about".to_owned(),
-                _ => return None,
-            };
-            Some((property.name, story))
-        });
-        Findings { failures: failures.collect(), states: checker.unique_state_count() }
-    }
-
+    /// Every claim held, and not for want of runs in which `sights` came about.
     #[track_caller]
-    pub fn assert_sound(&self) {
+    pub fn assert_sound(&self, sights: &[Sight]) {
         println!("{} states", self.states);
-        self.failures.iter().for_each(|(claim, story)| println!("{claim}: {story}"));
-        assert!(self.failures.is_empty(), "failed: {:?}", self.failures.keys());
+        if let Some((claim, run)) = &self.broken {
+            panic!("{claim:?} broke: {run}");
+        }
+        let unseen = sights.iter().filter(|sight| !self.seen.contains(sight)).collect_vec();
+        assert!(unseen.is_empty(), "never came about: {unseen:?}");
     }
 
     #[track_caller]
-    pub fn assert_breaks(&self, claim: Claim) {
-        let Some(story) = self.failures.get(claim.name()) else {
-            panic!("{claim:?} held in {} states", self.states)
-        };
-        println!("{claim:?} broke within {} states: {story}", self.states);
+    pub fn assert_breaks(&self, expected: Claim) {
+        let Some((claim, run)) = &self.broken else { panic!("all held in {} states", self.states) };
+        println!("{claim:?} broke within {} states: {run}", self.states);
+        assert_eq!(*claim, expected);
     }
+}
+
+fn tell(run: impl IntoIterator<Item = impl Debug>) -> String {
+    run.into_iter().map(|action| format!("\n    {action:?}")).collect()
 }

@@ -1,230 +1,133 @@
-//! The sampled model, for cases too large to search.
-//!
-//! Nothing is abstracted here: each peer keeps its court from step to step, hears single messages in
-//! any order, and enters a round only when a quorum has given up the last.
+//! The sampled model. It takes none of the search's shortcuts, and reaches eight seats.
+
+use std::ops::Range;
 
 use fastrand::Rng;
-use itertools::Itertools;
-use skidline_sync::wire::Ruling;
-use skidline_sync::{Frame, PerSeat, Seat, Seats};
-use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
+use skidline_sync::wire::{Cut, Deadlines, MOST_DROPS, Mark, Stance, Terms};
+use skidline_sync::{Bytes, Frame, PerSeat, Seat, Seats};
 
-use super::calm::{self, Bench};
-use super::claims::Subject;
-use super::code::{Ballot, Court, Patience, Say, View};
-use super::history::{Deed, History};
-use super::senses::{dockets, next_say, show_polka, views};
-use super::{Case, Findings};
+use super::calm::Calm;
+use super::case::SOON;
+use super::code::Seal;
+use super::stream::NOTHING;
+use super::world::{Action, World};
+use super::{Case, Claim, Findings, tell};
 
-/// The most turns that a run gives each seat, for each round of the case.
-const TURNS: usize = 6;
+/// Long enough for drops alone to suspend a seat, and with the session's own lead.
+const CALM: Calm = Calm { frames: MOST_DROPS + 5, lead: 60 };
 
-/// Checks runs of `case` drawn from `seed`, until one breaks a claim or `states` have been seen.
-pub fn walk(case: Case, seed: u64, states: usize) -> Findings {
-    let (rulings, beginnings) = (case.rulings(), History::beginnings(&case).collect());
-    let checker = Walk { case, rulings, beginnings }.checker().target_state_count(states);
-    let checker = checker.finish_when(HasDiscoveries::AnyFailures);
-    Findings::of(checker.spawn_simulation(seed, UniformChooser).join())
-}
-
-struct Walk {
-    case: Case,
-    rulings: Vec<Ruling>,
-    beginnings: Vec<History>,
-}
-
-/// The odds for one run. Runs with odds of their own reach corners that even odds never would.
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-struct Weather {
-    /// Percentages, for each turn.
-    delivery: u8,
-    lying: u8,
-    expiry: u8,
-    trouble: u8,
-    whim: u8,
-    motion: u8,
-    haste: u8,
-    catching_up: u8,
-    /// What most peers lose, unless a whim takes them.
-    lost: Seats,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Hash)]
-struct Run {
-    history: History,
-    bench: Bench,
-    weather: Weather,
-    held: PerSeat<PerSeat<Frame>>,
-    /// `None` until the run has been drawn.
-    turns_left: Option<usize>,
-    /// All choices so far, which seed the next.
-    dice: u64,
-}
-
-fn chance(rng: &mut Rng, percent: u8) -> bool {
-    rng.u8(..100) < percent
-}
-
-impl Walk {
-    fn begin(&self, rng: &mut Rng) -> Run {
-        let case = &self.case;
-        let mut odds = |options: [u8; 3]| options[rng.usize(..3)];
-        let weather = Weather {
-            delivery: odds([25, 60, 95]),
-            lying: odds([10, 50, 90]),
-            expiry: odds([5, 30, 70]),
-            trouble: odds([20, 100, 100]),
-            whim: odds([0, 10, 50]),
-            motion: odds([0, 0, 70]),
-            haste: odds([0, 20, 80]),
-            catching_up: odds([0, 30, 90]),
-            lost: rng.choice(&case.suspects).copied().unwrap_or_default(),
-        };
-        let holdings = case.holdings(case.last_frame);
-        Run {
-            history: self.beginnings[rng.usize(..self.beginnings.len())].clone(),
-            bench: case.speakers().iter().map(|seat| (seat, case.court(seat))).collect(),
-            weather,
-            held: PerSeat::from_fn(|_| holdings[rng.usize(..holdings.len())]),
-            turns_left: Some(rng.usize(1..=TURNS * case.members.len() * case.rounds as usize)),
-            dice: 0,
-        }
-    }
-
-    /// One peer crashes, restarts, or hears some news and acts on it.
-    fn turn(&self, run: &mut Run, rng: &mut Rng) {
-        let (case, place) = (&self.case, rng.usize(..run.bench.len()));
-        let (me, mut court) = run.bench.swap_remove(place);
-        if run.bench.len() >= case.quorum && chance(rng, 2) {
-            return;
-        }
-        if run.history.may_restart(case, me) && chance(rng, 30) {
-            run.history.apply(case, me, Deed::Restart);
-            court = case.court(me);
-        }
-        self.hear_honest(run, &mut court, rng);
-        self.hear_liar(run, &mut court, rng);
-        self.act(run, me, &mut court, rng);
-        run.bench.push((me, court));
-    }
-
-    fn hear_honest(&self, run: &Run, court: &mut Court<()>, rng: &mut Rng) {
-        // Its own are among them, for an earlier life's ballots may be relayed back.
-        let sent = self
-            .case
-            .members
-            .iter()
-            .flat_map(|seat| run.history.said_by(seat).map(move |say| (seat, say)));
-        let mut arriving = sent.filter(|_| chance(rng, run.weather.delivery)).collect_vec();
-        rng.shuffle(&mut arriving);
-        arriving.into_iter().for_each(|(seat, say)| court.record(seat, say.clone(), ()));
-    }
-
-    fn hear_liar(&self, run: &Run, court: &mut Court<()>, rng: &mut Rng) {
-        let (round, history) = (court.agreement.round(), &run.history);
-        let prevote = Ballot::Prevote(self.rulings[rng.usize(..self.rulings.len())].clone());
-        let ballots = [prevote, Ballot::GiveUp].map(|ballot| Say::Ballot(round, ballot));
-        let stance = rng.choice(&history.lies).copied().map(Say::Answer);
-        for (say, liar) in ballots.into_iter().chain(stance).cartesian_product(self.case.liars) {
-            if chance(rng, run.weather.lying) {
-                court.record(liar, say, ());
+/// Makes one run of `case` for each seed, or stops at the first that breaks a claim.
+pub fn walk(case: Case, seeds: Range<u64>) -> Findings {
+    let mut findings = Findings::default();
+    for seed in seeds {
+        let (mut dice, mut world) = (Dice::new(&case, seed), World::new(&case));
+        let mut run = Vec::new();
+        for _ in 0..dice.rng.usize(1..=150 * case.seats.len().pow(2)) {
+            let action = dice.action(&case, &world);
+            if world.broken.is_none() && world.allows(&case, action) {
+                world.apply(&case, action);
+                findings.seen.extend(world.sights());
+                run.push(action);
             }
         }
-        if let Some((round, ruling)) = rng.choice(&history.polkas)
-            && chance(rng, run.weather.lying / 2)
-        {
-            show_polka(court, *round, ruling);
+        findings.states += run.len();
+        CALM.run(&case, &mut world);
+        if let Some(claim) = world.broken {
+            findings.broken =
+                Some((claim, format!("seed {seed}{}", tell(shorten(&case, run, claim)))));
+            break;
         }
     }
-
-    fn act(&self, run: &mut Run, me: Seat, court: &mut Court<()>, rng: &mut Rng) {
-        let (case, mut view) = (&self.case, self.view(run, me, court, rng));
-        run.held[me] = view.held;
-        let peer = &run.history.peers[me];
-        let reach = view.held.0.into_iter().fold(peer.reach(case, me), Ord::min);
-        if peer.settled < reach && chance(rng, run.weather.whim) {
-            run.history.apply(case, me, Deed::Settle);
-        }
-        let mut dockets = dockets(case, run.history.peers[me].settled);
-        let choice = if chance(rng, run.weather.whim) { rng.usize(..dockets.len()) } else { 0 };
-        let idle = dockets.len() - 1;
-        let docket =
-            dockets.swap_remove(if chance(rng, run.weather.motion) { choice } else { idle });
-        while let Some(say) = next_say(court, &view, &docket) {
-            run.history.apply(case, me, Deed::saying(say.clone(), case, court, &view));
-            court.record(me, say, ());
-            view.round_expired = false;
-        }
-        if let Some(cuts) = court.foregone(&view).filter(|_| case.shortcuts) {
-            run.history.apply(case, me, Deed::Foresee(cuts));
-        }
-    }
-
-    fn view(&self, run: &Run, me: Seat, court: &Court<()>, rng: &mut Rng) -> View {
-        let (case, weather) = (&self.case, &run.weather);
-        let views = views(case, me, court, &run.held[me]);
-        let mut view = views[rng.usize(..views.len())];
-        if !chance(rng, weather.catching_up) {
-            view.held = run.held[me];
-        }
-        if !chance(rng, weather.haste) {
-            view.patience = Patience::Waiting;
-        }
-        if !chance(rng, weather.whim) {
-            let troubled = chance(rng, weather.trouble);
-            view.lost = if troubled { weather.lost.without(me) } else { Seats::NONE };
-            view.doubted = view.lost;
-        }
-        let rounds_left = court.agreement.round() + 1 < case.rounds;
-        View { round_expired: rounds_left && chance(rng, weather.expiry), ..view }
-    }
+    findings
 }
 
-impl Model for Walk {
-    type State = Run;
-    /// A throw of the dice. The choices of a turn are too many to list.
-    type Action = u8;
-
-    fn init_states(&self) -> Vec<Run> {
-        vec![Run::default()]
-    }
-
-    fn actions(&self, run: &Run, throws: &mut Vec<u8>) {
-        if run.turns_left != Some(0) {
-            throws.extend(0..=u8::MAX);
-        }
-    }
-
-    fn next_state(&self, run: &Run, throw: u8) -> Option<Run> {
-        let mut rng = Rng::with_seed(run.dice ^ u64::from(throw));
-        let mut next = run.clone();
-        match run.turns_left {
-            // It takes several throws to draw a run, or there would be only 256 kinds.
-            None if chance(&mut rng, 20) => next = self.begin(&mut rng),
-            None => {}
-            Some(turns) => {
-                self.turn(&mut next, &mut rng);
-                next.turns_left = Some(turns - 1);
+/// Leaves out every action that the run can break `claim` without.
+fn shorten(case: &Case, mut run: Vec<Action>, claim: Claim) -> Vec<Action> {
+    for index in (0..run.len()).rev() {
+        let (left_out, mut world) = (run.remove(index), World::new(case));
+        for &action in &run {
+            if world.allows(case, action) {
+                world.apply(case, action);
             }
         }
-        Some(Run { dice: rng.u64(..), ..next })
+        CALM.run(case, &mut world);
+        if world.broken != Some(claim) {
+            run.insert(index, left_out);
+        }
     }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        self.case.claims.iter().map(|claim| claim.property()).collect()
-    }
+    run
 }
 
-impl Subject for Walk {
-    fn case(&self) -> &Case {
-        &self.case
+/// Each run has its own odds. With even ones, no seat would ever be late for everyone at once.
+struct Dice {
+    rng: Rng,
+    /// Seldom heard, and now and then condemned.
+    slow: Seats,
+    suspects: Seats,
+    firm: Seats,
+    /// One in this many tries at a crash, a restart or a condemnation is made.
+    rarity: u32,
+}
+
+impl Dice {
+    fn new(case: &Case, seed: u64) -> Dice {
+        let mut rng = Rng::with_seed(seed);
+        let mut some = |one_in| case.seats.filter(|_| rng.u32(..one_in) == 0);
+        let (slow, suspects, firm) = (some(3), some(3), some(2));
+        Dice { slow, suspects, firm, rarity: 1 << rng.u32(..7), rng }
     }
 
-    fn history(run: &Run) -> &History {
-        &run.history
+    /// Something that may or may not be allowed.
+    fn action(&mut self, case: &Case, world: &World) -> Action {
+        let me = self.seat(case.seats - case.liars);
+        let (peer, seat) = (&world.peers[&me], self.seat(case.seats));
+        let id @ (_, term) = (seat, self.rng.u8(..=world.lineup.latest(seat).unwrap_or(0)));
+        let frame = Frame(self.rng.i32(NOTHING.0..=world.signed(id).0));
+        let rare = self.rng.u32(..self.rarity) == 0;
+        let condemned = world.peers.values().any(|peer| peer.seals.is_condemned(seat, term));
+        let halted_at = peer.history.frame();
+        match self.rng.u32(..16 + 4 * case.seats.len() as u32) {
+            0..=2 => Action::Sign(me, self.deadlines(SOON + 1), self.stance(me)),
+            3 => Action::Lie(self.lie(case, world)),
+            4 => Action::Acknowledge(me, seat),
+            5..=7 if condemned || rare && self.suspects.contains(seat) => Action::Seal(me, id),
+            8 => Action::FalseSeal(me, Seal { seat, term, holds: frame + self.rng.i32(0..4) }),
+            9..=11 => Action::Cut(Cut { seat, term, last: frame }),
+            12 => Action::Resume(halted_at, peer.returning(halted_at + 1)),
+            13 => Action::Admit(me),
+            14 if rare && self.rng.u32(..8) == 0 => Action::Crash(me),
+            15 if rare && self.rng.u32(..8) == 0 => Action::Restart(me),
+            _ if self.rng.u32(..8) == 0 => Action::Enact(me),
+            _ if self.slow.contains(seat) && self.rng.u32(..16) > 0 => Action::Enact(me),
+            _ => Action::Hear(me, id, world.signed(id) - self.rng.i32(0..2)),
+        }
     }
 
-    fn deadlocks(&self, run: &Run) -> bool {
-        run.turns_left == Some(0) && calm::deadlocks(&self.case, &run.history, run.bench.clone())
+    fn seat(&mut self, seats: Seats) -> Seat {
+        seats.iter().nth(self.rng.usize(..seats.len())).expect("there are seats")
+    }
+
+    fn stance(&mut self, seat: Seat) -> Stance {
+        let firm = self.firm.contains(seat) != (self.rng.u32(..8) == 0);
+        if firm { Stance::Firm } else { Stance::Droppable }
+    }
+
+    fn deadlines(&mut self, long: i32) -> Deadlines {
+        let mut deadlines = Deadlines::default();
+        Seats::ALL.filter(|_| self.rng.u32(..4) == 0).iter().for_each(|it| deadlines.set(it, long));
+        deadlines
+    }
+
+    fn lie(&mut self, case: &Case, world: &World) -> Mark {
+        let long = self.rng.i32(SOON..=Deadlines::LONGEST);
+        let mut some = || Seats::ALL.filter(|_| self.rng.bool());
+        let (lacked, blamed, unheard, vouched) = (some(), some(), some(), some());
+        let term = |seat| self.rng.u8(..=world.lineup.next_term(seat).unwrap_or(0));
+        let terms = PerSeat::from_fn(term);
+        let ready = Terms(PerSeat::from_fn(|seat| vouched.contains(seat).then_some(terms[seat])));
+        let seat = self.seat(case.seats);
+        let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { self.stance(seat) };
+        let (deadlines, state) = (self.deadlines(long), Bytes([self.rng.u8(..); 4]));
+        Mark { deadlines, lacked, blamed, unheard, ready, stance, state }
     }
 }

@@ -1,0 +1,204 @@
+//! The world: what has been signed and ruled, what each honest peer has of it, and what can happen next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skidline_sync::wire::{Cut, Deadlines, FIRST_FRAME, Mark, Ruling, Stance, Terms};
+use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Seat, Seats};
+
+use super::case::{OPENING, SOON};
+use super::code::{Lineup, Seal};
+use super::log::Entry;
+use super::peer::Peer;
+use super::stream::{StreamId, Streams};
+use super::{Case, Claim};
+
+/// Something that happens. The first seat in it is the honest peer that it happens to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Gets a stream up to a frame.
+    Hear(Seat, StreamId, Frame),
+    Sign(Seat, Deadlines, Stance),
+    /// Gets a juror's unsigned word on how far it holds the peer's stream.
+    Acknowledge(Seat, Seat),
+    /// Learns that a stream is condemned, and seals it.
+    Seal(Seat, StreamId),
+    /// Learns the next ruling.
+    Enact(Seat),
+    Crash(Seat),
+    Restart(Seat),
+    /// Is given a new term, since its last was cut.
+    Admit(Seat),
+    /// Is shown a seal by the liar.
+    FalseSeal(Seat, Seal),
+    /// The liar signs its next frame.
+    Lie(Mark),
+    Cut(Cut),
+    Resume(Frame, Terms),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    pub streams: Streams,
+    pub peers: BTreeMap<Seat, Arc<Peer>>,
+    /// The rulings after the start, and what they add up to.
+    pub log: Vec<Entry>,
+    pub lineup: Lineup,
+    /// No frame after this one is decided.
+    pub limit: Frame,
+    pub restarted: bool,
+    /// Frames that a quorum has decided alike.
+    pub certified: BTreeSet<(Frame, Bytes<16>)>,
+    pub broken: Option<Claim>,
+}
+
+impl World {
+    /// Everyone has signed all that comes before the verdicts on the opening frame.
+    pub fn new(case: &Case) -> World {
+        let mut lineup = Lineup::new(case.seats);
+        let lives = PerSeat::from_fn(|_| Some(Life::default()));
+        lineup.apply(&Ruling::Start { lives, setup: Hash::default() });
+        let peer = |me| (me, Arc::new(Peer::new(me, &lineup, 0)));
+        let mut world = World {
+            streams: case.seats.iter().map(|seat| ((seat, 0), Arc::default())).collect(),
+            peers: (case.seats - case.liars).iter().map(peer).collect(),
+            log: Vec::new(),
+            lineup,
+            limit: case.last,
+            restarted: false,
+            certified: BTreeSet::new(),
+            broken: None,
+        };
+        for frame in (FIRST_FRAME.0..OPENING.0 + SOON).map(Frame) {
+            case.seats.iter().for_each(|seat| world.apply(case, plain_mark(case, seat)));
+            for seat in if frame < OPENING { case.seats } else { case.seats - case.late } {
+                for me in world.alive() {
+                    world.apply(case, Action::Hear(me, (seat, 0), frame));
+                }
+            }
+        }
+        world
+    }
+
+    pub fn alive(&self) -> Seats {
+        self.peers.values().filter(|peer| peer.alive).map(|peer| peer.me).collect()
+    }
+
+    pub fn signed(&self, id: StreamId) -> Frame {
+        self.streams[&id].signed()
+    }
+
+    pub fn peer_mut(&mut self, seat: Seat) -> &mut Peer {
+        Arc::make_mut(self.peers.get_mut(&seat).expect("the seat is honest"))
+    }
+
+    /// Whether the case and the protocol let `action` happen now.
+    pub fn allows(&self, case: &Case, action: Action) -> bool {
+        let peer = |me| self.peers.get(&me).filter(|peer| peer.alive);
+        let has_more = |id| self.signed(id) <= self.limit + (SOON - 1);
+        let others = |me| self.alive().without(me);
+        match action {
+            Action::Hear(me, id @ (seat, term), frame) => peer(me).is_some_and(|peer| {
+                peer.lineup.term(seat, term).is_some()
+                    && (peer.held(id) + 1..=self.signed(id)).contains(&frame)
+            }),
+            Action::Sign(me, ..) => {
+                peer(me).is_some_and(|it| it.is_open(it.own()) && has_more(it.own()))
+            }
+            Action::Acknowledge(me, juror) => peer(me).is_some_and(|peer| {
+                case.acknowledges && self.word(peer, juror) > peer.acknowledged[juror]
+            }),
+            Action::Seal(me, id @ (seat, term)) => {
+                case.suspects.contains(seat)
+                    && self.lineup.is_open(seat, term)
+                    && peer(me).is_some_and(|peer| peer.is_open(id))
+            }
+            Action::Enact(me) => peer(me).is_some_and(|peer| peer.height < self.log.len()),
+            Action::Crash(me) => {
+                (case.mortal & self.alive()).contains(me) && others(me).len() >= case.quorum()
+            }
+            Action::Restart(me) => {
+                (case.reborn - case.liars).contains(me)
+                    && !self.restarted
+                    && case.carries(others(me))
+            }
+            Action::Admit(me) => peer(me).is_some_and(|peer| {
+                self.lineup.latest(me) == Some(peer.term) && !peer.lineup.is_open(me, peer.term)
+            }),
+            Action::FalseSeal(me, seal) => {
+                !case.liars.is_empty()
+                    && peer(me).is_some_and(|peer| peer.seals.is_condemned(seal.seat, seal.term))
+            }
+            Action::Lie(_) => case.liars.iter().any(|liar| has_more((liar, 0))),
+            Action::Cut(cut) => [Seats::NONE, self.alive()]
+                .into_iter()
+                .any(|awaited| case.carries(self.cutters(&cut, awaited))),
+            Action::Resume(frame, terms) => case.carries(self.resumers(frame, &terms)),
+        }
+    }
+
+    pub fn apply(&mut self, case: &Case, action: Action) {
+        match action {
+            Action::Hear(me, id, frame) => {
+                self.peer_mut(me).hear(id, frame);
+                self.attend(case, me);
+            }
+            Action::Sign(me, deadlines, stance) => {
+                let id = self.peers[&me].own();
+                let mut own = self.streams.remove(&id).expect("each term has a stream");
+                self.peer_mut(me).sign(Arc::make_mut(&mut own), deadlines, stance);
+                self.streams.insert(id, own);
+                self.attend(case, me);
+            }
+            Action::Acknowledge(me, juror) => {
+                // A session takes the word only with every mark that was signed before it.
+                let (word, id) =
+                    (self.word(&self.peers[&me], juror), self.peers[&me].followed(juror));
+                self.peer_mut(me).acknowledged[juror] = word;
+                self.apply(case, Action::Hear(me, id, self.signed(id)));
+            }
+            Action::Seal(me, id) => self.peer_mut(me).seal(id),
+            Action::Enact(me) => self.enact(case, me),
+            Action::Crash(me) => self.peer_mut(me).alive = false,
+            Action::Restart(me) => self.restart(case, me),
+            Action::Admit(me) => self.admit(me),
+            Action::FalseSeal(me, seal) => {
+                case.liars.iter().for_each(|by| self.peer_mut(me).seals.handle_seal(by, seal));
+            }
+            Action::Lie(mark) => {
+                for liar in case.liars {
+                    Arc::make_mut(self.streams.entry((liar, 0)).or_default()).sign(mark);
+                }
+            }
+            Action::Cut(cut) => self.cut(case, cut),
+            Action::Resume(frame, terms) => self.rule(Ruling::Resume { frame, terms }, Seats::NONE),
+        }
+    }
+
+    pub fn attend(&mut self, case: &Case, me: Seat) {
+        let peer = Arc::make_mut(self.peers.get_mut(&me).expect("the seat is honest"));
+        let before = (peer.history.frame(), peer.history.confirmed());
+        let undone = peer.attend(&self.streams, self.limit);
+        if undone.is_some() || before != (peer.history.frame(), peer.history.confirmed()) {
+            self.require(case, Claim::SealersStand, undone.is_none_or(|frame| frame > before.1));
+            self.check(case, me);
+        }
+    }
+
+    /// How far `juror` would say that it holds the stream of `peer`. The liar says all of it.
+    fn word(&self, peer: &Peer, juror: Seat) -> Option<Frame> {
+        let term = peer.history.roll().term(juror).filter(|_| juror != peer.me)?;
+        let Some(juror) = self.peers.get(&juror) else { return Some(self.signed(peer.own())) };
+        let follows = juror.alive && juror.term == term && juror.followed(peer.me) == peer.own();
+        follows.then(|| juror.held(peer.own()))
+    }
+}
+
+/// The next mark of `seat`, with the shortest deadlines and the stance that the case gives it.
+pub fn plain_mark(case: &Case, seat: Seat) -> Action {
+    let stance = if case.firm.contains(seat) { Stance::Firm } else { Stance::Droppable };
+    match case.liars.contains(seat) {
+        true => Action::Lie(Mark { stance, ..Mark::default() }),
+        false => Action::Sign(seat, Deadlines::default(), stance),
+    }
+}

@@ -1,0 +1,54 @@
+//! The small cases of the roll. `long.rs` has the larger ones.
+
+use skidline_model::check::Sight::*;
+use skidline_model::check::{Case, search, walk};
+
+#[test]
+fn a_late_input_has_one_fate_whatever_the_liar_says() {
+    search(Case::of(4).liar(3).late(&[0]).acknowledged()).assert_sound(&[Drop, Betrayal]);
+}
+
+#[test]
+fn a_late_seat_is_cut() {
+    search(Case::of(3).late(&[0]).suspects(&[0]).mortal(&[0])).assert_sound(&[Drop, Cut, LeftOut]);
+}
+
+#[test]
+fn a_juror_is_cut() {
+    search(Case::of(3).late(&[0]).suspects(&[2]).mortal(&[2])).assert_sound(&[Drop, Cut, LeftOut]);
+}
+
+#[test]
+fn a_juror_dies_while_a_firm_seat_goes_on_trust() {
+    search(Case::of(3).late(&[0]).firm(&[0, 2]).mortal(&[2])).assert_sound(&[Betrayal]);
+}
+
+#[test]
+fn a_juror_restarts() {
+    search(Case::of(3).late(&[0]).suspects(&[0]).reborn(&[2])).assert_sound(&[Drop, Cut]);
+}
+
+#[test]
+fn a_restart_and_a_liar_undo_no_quorum() {
+    search(Case::of(4).liar(3).late(&[3]).suspects(&[3]).reborn(&[0])).assert_sound(&[Cut]);
+}
+
+#[test]
+fn three_seats_meet_everything() {
+    walk(Case::wild(3), 0..300).assert_sound(&[Drop, LeftOut, Betrayal, Readmission, Resumption]);
+}
+
+#[test]
+fn four_seats_meet_everything() {
+    walk(Case::wild(4).liar(3), 0..200).assert_sound(&[Drop, LeftOut, Betrayal, Readmission]);
+}
+
+#[test]
+fn five_seats_meet_everything() {
+    walk(Case::wild(5).liar(4), 0..200).assert_sound(&[Drop, LeftOut, Readmission]);
+}
+
+#[test]
+fn eight_seats_meet_everything() {
+    walk(Case::wild(8).liar(7), 0..40).assert_sound(&[Drop, Cut]);
+}
