@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use skidline_sync::Frame;
+use skidline_sync::wire::Term;
+use skidline_sync::{Frame, Seat, Seats};
 
 use super::code::{Complaint, Seals, View};
+use super::peer::Peer;
 use super::stream::{NOTHING, StreamId};
 use super::world::{Action, World, plain_mark};
 use super::{Case, Claim};
@@ -87,15 +89,16 @@ impl World {
         for (me, &id) in alive.iter().cartesian_product(&condemned) {
             self.peer_mut(me).seal(id);
         }
-        let wishes = alive.iter().map(|me| &self.peers[&me]).flat_map(|peer| {
-            let view = View { awaited: alive, held: |seat, term| peer.held((seat, term)) };
-            let cuts = self.seals_at(peer, alive).cuts(&view).unwrap_or_default();
+        let peers = || alive.iter().map(|me| self.peers[&me].as_ref());
+        let wishes = peers().flat_map(|peer| {
+            let cuts = self.seals_at(peer, alive).cuts(&view(peer, alive)).unwrap_or_default();
             let frame = peer.history.frame();
             let others = [Action::Resume(frame, peer.returning(frame + 1)), Action::Admit(peer.me)];
             cuts.into_iter().map(Action::Cut).chain(others)
         });
+        let accepts = |peer, cut: &_| self.seals_at(peer, alive).accepts(cut, &view(peer, alive));
         let carried = wishes.collect_vec().into_iter().find(|wish| match wish {
-            Action::Cut(cut) => self.cutters(cut, alive).len() >= case.quorum(),
+            Action::Cut(cut) => peers().filter(|it| accepts(it, cut)).count() >= case.quorum(),
             Action::Resume(frame, terms) => self.resumers(*frame, terms).len() >= case.quorum(),
             _ => self.allows(case, *wish),
         });
@@ -119,4 +122,8 @@ impl World {
         condemned.iter().for_each(|&id| self.peer_mut(first).seal(id));
         !condemned.is_empty()
     }
+}
+
+fn view(peer: &Peer, awaited: Seats) -> View<impl Fn(Seat, Term) -> Frame> {
+    View { awaited, held: |seat, term| peer.held((seat, term)) }
 }
