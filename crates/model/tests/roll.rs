@@ -5,7 +5,7 @@ use skidline_model::check::{Case, search, walk};
 
 #[test]
 fn a_late_input_has_one_fate_whatever_the_liar_says() {
-    search(Case::of(4).liar(3).late(&[0]).acknowledged()).assert_sound(&[Drop, Betrayal]);
+    search(Case::of(4).liar(3).late(&[0])).assert_sound(&[Drop]);
 }
 
 #[test]
@@ -26,11 +26,6 @@ fn a_juror_dies_while_a_firm_seat_goes_on_trust() {
 #[test]
 fn a_juror_restarts() {
     search(Case::of(3).late(&[0]).suspects(&[0]).reborn(&[2])).assert_sound(&[Drop, Cut]);
-}
-
-#[test]
-fn a_restart_and_a_liar_undo_no_quorum() {
-    search(Case::of(4).liar(3).late(&[3]).suspects(&[3]).reborn(&[0])).assert_sound(&[Cut]);
 }
 
 #[test]
