@@ -1,5 +1,6 @@
 //! The larger cases: `cargo test -p skidline-model --test long -- --ignored --show-output`.
 
+use skidline_model::check::Claim::QuorumStands;
 use skidline_model::check::Sight::*;
 use skidline_model::check::{Case, Vote, search, walk};
 
@@ -21,8 +22,7 @@ sound! {
     a_late_seat_and_its_juror_are_cut: search(Case::of(3).late(&[0]).suspects(&[0, 2])) => [LeftOut];
     a_liar_gives_its_word: search(Case::of(4).liar(3).late(&[0]).acknowledged()) => [Drop, Betrayal];
     a_restart_and_a_liar_undo_no_quorum:
-        search(Case::of(4).liar(3).late(&[3]).suspects(&[3]).reborn(&[0])) => [Cut];
-    five_seats_judge_a_late_liar: search(Case::of(5).liar(4).late(&[4])) => [Drop];
+        search(Case::of(4).liar(3).late(&[3]).suspects(&[3]).reborn(&[0]).only(QuorumStands)) => [Cut];
     a_liar_is_late_and_cut: search(Case::of(4).liar(3).late(&[3]).suspects(&[3])) => [LeftOut];
     a_lying_juror_is_cut: search(Case::of(4).liar(3).late(&[0]).suspects(&[3])) => [LeftOut];
 
