@@ -52,7 +52,7 @@ with a quorum of the others. Walks count steps, and searches distinct states.
 | a late input and a cut, with the liar as its owner / a juror | 4 | 589,347 / 252,120 |
 | a juror dies while a firm seat goes on trust | 3 | 1,476 |
 | a juror restarts, and the late seat is cut | 3 | 40,395 |
-| a late liar is cut and a juror restarts, for the quorum's claim alone | 4 | COUNT |
+| a late liar is cut and a juror restarts, for the quorum's claim alone | 4 | 2,222,455 |
 | 20,000 / 30,000 / 8,000 / 9,000 walks | 3 / 4 / 5 / 8 | 1.4 / 3.4 / 1.4 / 3.5 million |
 
 A search of five seats with a late liar did not finish in 100 s, so only walks cover the roll from five seats up.
