@@ -3,8 +3,8 @@
 mod draw;
 
 use skidline_sync::wire::{
-    Answer, Chain, Claim, Header, LinkKey, Message, Notary, Packet, Part, Run, STAMP_US, Signable,
-    Signed, Span, Stance, claimed_sender, encode,
+    Cell, Chain, Claim, Header, Insight, LinkKey, MIN_RUN, Mark, Message, Notary, Packet, Part,
+    Run, STAMP_US, Signable, Signed, Span, Term, claimed_sender, encode,
 };
 use skidline_sync::{Bytes, Frame, Seat, SecretKey};
 
@@ -47,17 +47,49 @@ impl Liar {
         self.notary.sign(&self.key, self.seat, body)
     }
 
-    pub fn stance(&self, height: u32, answer: Answer) -> Part {
-        gossip(Message::Stance(self.sign(Stance { height, answer })))
+    /// `spans` are (value, frames), newest first, and the first value goes on for `same` frames.
+    pub fn claim(&self, term: Term, last: Frame, spans: &[(u64, u8)], same: u8) -> Claim {
+        let frames = spans.iter().fold(0, |sum: u8, span| sum.saturating_add(span.1));
+        let spans = spans.iter().map(|&(value, frames)| Span { value, frames }).collect();
+        self.run(term, last, spans, vec![Span { value: Mark::default(), frames }], same)
     }
 
-    /// `spans` are (value, frames), newest first, and the first value goes on for `same` frames.
-    pub fn claim(&self, term: u16, last: Frame, spans: &[(u64, u8)], same: u8) -> Claim {
+    pub fn run(
+        &self,
+        term: Term,
+        last: Frame,
+        spans: Vec<Span>,
+        marks: Vec<Span<Mark>>,
+        same: u8,
+    ) -> Claim {
         let chain = Chain::new(self.seat, last, Bytes([7; _]));
-        let spans = spans.iter().map(|&(value, frames)| Span { value, frames }).collect();
-        let run = self.sign(Run { term, news: 0, last, spans, anchor: chain.anchor() });
+        let run = self.sign(Run { term, last, spans, marks, anchor: chain.anchor() });
         let link = chain.link(last + i32::from(same)).unwrap_or_default();
         Claim { run, same: (same > 0).then_some((same, link)) }
+    }
+
+    /// The term that seat 0 follows of this seat, and the newest cells that it holds of it.
+    pub fn newest(&self, table: &Table) -> (Term, Frame, Vec<Cell>) {
+        let Insight { streams, held, .. } = table.sessions[0].insight();
+        let (term, held) = (streams.followed_term(self.seat), held[self.seat]);
+        let cells = (0..MIN_RUN).map_while(|back| streams.cell(self.seat, term, held - back));
+        (term, held, cells.copied().collect())
+    }
+
+    /// Its stream as seat 0 holds it, with `cell` for some frames more. That contradicts nothing if
+    /// its own session has stopped.
+    pub fn sequel(&self, table: &Table, cell: Cell, frames: u8) -> Claim {
+        let (term, held, older) = self.newest(table);
+        let cells = || [(cell, frames)].into_iter().chain(older.iter().map(|&cell| (cell, 1)));
+        let spans = cells().map(|(cell, frames)| Span { value: cell.value, frames }).collect();
+        let marks = cells().map(|(cell, frames)| Span { value: cell.mark, frames }).collect();
+        self.run(term, held + i32::from(frames), spans, marks, 0)
+    }
+
+    /// Stops its session, once all that it has signed has arrived, so that it can sign for itself.
+    pub fn take_over(&self, table: &mut Table) {
+        table.dead.insert(self.seat);
+        table.step();
     }
 
     /// Sends these bytes in place of parts, under a good tag.

@@ -30,11 +30,11 @@ pub fn play(script: &[u8]) {
 /// A move that is not a part.
 fn manoeuvre(table: &mut Table, liar: &mut Liar, choice: u8, detail: u8) {
     match choice {
-        19 => liar.life = Bytes([detail; _]),
-        20 => liar.stamp_shift = u32::from(detail).rotate_right(u32::from(detail % 32)),
-        21 => table.dead.insert(liar.seat),
-        22 => table.dead.remove(liar.seat),
-        23 => {
+        21 => liar.life = Bytes([detail; _]),
+        22 => liar.stamp_shift = u32::from(detail).rotate_right(u32::from(detail % 32)),
+        23 => liar.take_over(table),
+        24 => table.dead.remove(liar.seat),
+        25 => {
             let (to, again) = table.overheard[usize::from(detail) % table.overheard.len()].clone();
             table.deliver(to, &again);
         }
@@ -47,7 +47,8 @@ fn manoeuvre(table: &mut Table, liar: &mut Liar, choice: u8, detail: u8) {
 
 /// Every honest seat that had no trouble of its own has the one result, which blames none of them.
 pub fn judge(table: &Table, phase: Phase) {
-    let troubled = if phase == Phase::Sealed { seat(1).into() } else { Seats::NONE };
+    let troubled =
+        if phase == Phase::Sealed { Seats::NONE.with(seat(1)).with(seat(2)) } else { Seats::NONE };
     let log = table.sessions[0].insight().log.entries();
     let mut statements = table.honest().map(|session| {
         let result = session.ending().and_then(Ending::result);

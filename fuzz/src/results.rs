@@ -1,7 +1,7 @@
 //! Genuine results of each kind, and the judge of what is made from them.
 
-use skidline_sync::wire::{Answer, Part, Seal};
-use skidline_sync::{Ending, Frame, PerSeat, RaceResult, Roster, Seats, Statement};
+use skidline_sync::wire::Part;
+use skidline_sync::{Ending, Frame, RaceResult, Roster, Statement};
 
 use crate::Table;
 use crate::forger::Liar;
@@ -9,23 +9,22 @@ use crate::forger::Liar;
 pub struct Genuine(Vec<(Roster, String, Statement)>);
 
 impl Genuine {
-    /// Runs a race that removes a seat, and one that is voided by each kind of proof.
+    /// Runs a race that removes a seat, and two that are voided: by an input, and after a checkpoint by a mark.
     pub fn race() -> Genuine {
         let dies = |table: &mut Table, _: &mut Liar| table.dead.insert(table.liar());
         let two_inputs = |table: &mut Table, liar: &mut Liar| {
             let claim = liar.claim(0, Frame(5), &[(1, 3)], 2);
             liar.tell_everyone(table, &Part::Inputs(claim));
         };
-        let two_stances = |table: &mut Table, liar: &mut Liar| {
-            let seal = Seal { lost: Seats::first(1), holds: PerSeat([Frame(3); _]) };
-            for answer in [Answer::Refusal, Answer::Seal(seal)] {
-                liar.tell_everyone(table, &liar.stance(1, answer));
-            }
+        let two_marks = |table: &mut Table, liar: &mut Liar| {
+            table.run_to(Frame(130));
+            let claim = liar.claim(0, Frame(125), &[(0, 3)], 2);
+            liar.tell_everyone(table, &Part::Inputs(claim));
         };
         Genuine(vec![
             result_of("removal", dies),
             result_of("inputs", two_inputs),
-            result_of("stances", two_stances),
+            result_of("marks", two_marks),
         ])
     }
 
@@ -49,7 +48,7 @@ impl Genuine {
 }
 
 fn result_of(race: &str, cheat: fn(&mut Table, &mut Liar)) -> (Roster, String, Statement) {
-    let mut table = Table::new(race, 4, Frame(100));
+    let mut table = Table::new(race, 4, Frame(150));
     table.run_to(Frame(10));
     let mut liar = Liar::new(&table);
     cheat(&mut table, &mut liar);

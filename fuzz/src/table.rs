@@ -17,17 +17,20 @@ const STEP: Duration = Duration::from_micros(16_667);
 /// Long enough for every timeout that one liar can cause, and for a race to give up.
 const MOST_STEPS: usize = 90 * 60;
 const OVERHEARD: usize = 64;
+pub const INTERVAL: u16 = 120;
+/// Late enough for a second checkpoint.
+const FINISH: Frame = Frame(260);
 
 /// Every race makes much the same signatures, and checking them would be most of the work.
 static CHECKED: LazyLock<CheckedSignatures> = LazyLock::new(CheckedSignatures::default);
 
-/// The moment at which an attack begins. In two of them seat 1 is in trouble.
+/// The moment at which an attack begins. In two of them honest seats are in trouble.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Lobby,
     Countdown,
     Racing,
-    /// Seat 1 has died, and the rest have begun to seal.
+    /// Seats 1 and 2 have died at once, and the rest have begun to seal.
     Sealed,
     /// Seat 1 has restarted, and needs a snapshot.
     Rejoining,
@@ -65,8 +68,9 @@ pub fn first_life(seat: Seat) -> Life {
 }
 
 fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> Session<Stir> {
-    let (lobby_wait, rejoin_window) = (Duration::from_millis(500), Duration::from_secs(1));
-    let config = Config { checkpoint_interval: 60, lobby_wait, rejoin_window, ..Config::default() };
+    let (lobby_wait, rejoin_window) = (Duration::from_millis(500), Duration::from_secs(2));
+    let config =
+        Config { checkpoint_interval: INTERVAL, lobby_wait, rejoin_window, ..Config::default() };
     let checked = Some(CHECKED.clone());
     let setup = Setup { config, checked, ..Setup::new(roster.clone(), key(seat), life) };
     Session::new(Stir { seats: roster.seats().len(), last }, setup, now).expect("a good setup")
@@ -84,25 +88,30 @@ impl Table {
 
     /// A race in `phase`, with the fewest seats that have a quorum without the last.
     pub fn at(phase: Phase) -> Table {
-        let troubled = matches!(phase, Phase::Sealed | Phase::Rejoining);
-        let seats = if troubled || phase == Phase::Lobby { 6 } else { 4 };
-        let mut table = Table::new("fuzz", seats, Frame(200));
+        let seats = match phase {
+            Phase::Sealed => 8,
+            Phase::Lobby | Phase::Rejoining => 6,
+            _ => 4,
+        };
+        let mut table = Table::new("fuzz", seats, FINISH);
         match phase {
             Phase::Lobby => table.run_until(|table| !table.overheard.is_empty()),
             Phase::Countdown => table.run_until(|table| table.sessions[0].insight().log.started()),
-            Phase::Finishing => table.run_to(Frame(198)),
-            Phase::Racing | Phase::Sealed | Phase::Rejoining => table.run_to(Frame(50)),
+            Phase::Finishing => table.run_to(FINISH - 2),
+            Phase::Racing | Phase::Sealed | Phase::Rejoining => table.run_to(Frame(110)),
         }
-        if troubled {
-            table.dead.insert(seat(1));
+        if phase == Phase::Sealed {
+            table.dead = Seats::NONE.with(seat(1)).with(seat(2));
             let ear = Liar::new(&table);
-            let is_seal = |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Stance(_)));
+            let is_seal =
+                |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Seal(_)));
             table.run_until(|table| ear.overheard(table).iter().any(is_seal));
         }
         if phase == Phase::Rejoining {
-            table.run_to(Frame(85));
+            table.dead.insert(seat(1));
+            table.run_to(Frame(165));
             table.sessions[1] =
-                session(&table.roster, seat(1), Bytes([0xee; _]), Frame(200), table.now);
+                session(&table.roster, seat(1), Bytes([0xee; _]), FINISH, table.now);
             table.dead = Seats::NONE;
             table.step();
         }

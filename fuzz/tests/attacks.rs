@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use skidline_fuzz::forger::{Liar, gossip};
+use arbitrary::Unstructured;
+use skidline_fuzz::forger::{Draw, Kind, Liar};
 use skidline_fuzz::results::Genuine;
 use skidline_fuzz::{Phase, Table, hostile, stranger};
-use skidline_sync::wire::{
-    CheckpointVote, Farewell, MAX_RUN, Message, Part, Report, Snapshot, encode,
-};
-use skidline_sync::{Bytes, Ending, Frame, Seat};
+use skidline_sync::wire::{Cell, Insight, MAX_RUN, Mark, Part, Report, Stance, encode};
+use skidline_sync::{Bytes, Ending, Frame, Seat, Seats};
 
 fn result(table: &mut Table) -> String {
     table.finish();
@@ -61,23 +60,55 @@ fn a_cheater_cannot_stop_one_peer_with_a_proof_too_long_to_pass_on() {
 }
 
 #[test]
-fn a_distant_farewell_does_not_shield_a_divergent_seat() {
-    let mut table = Table::at(Phase::Racing);
+fn a_seat_whose_marks_stand_for_another_state_is_removed_by_the_third_checkpoint() {
+    let mut table = Table::new("divergent", 4, Frame(400));
+    table.run_to(Frame(50));
     let mut liar = Liar::new(&table);
-    let farewell = liar.sign(Farewell { frame: Frame(1_000_000) });
-    liar.tell_everyone(&mut table, &gossip(Message::Farewell(farewell)));
-    for frame in [Frame(60), Frame(120)] {
-        // A vote is not taken in before its frame has been signed.
-        while table.sessions[0].insight().held[liar.seat] < frame + 3 {
-            table.step();
-        }
-        let checkpoint = Snapshot::new(frame, Bytes::default(), Vec::new()).checkpoint;
-        let vote = liar.sign(CheckpointVote { checkpoint, height: 1 });
-        liar.tell_everyone(&mut table, &gossip(Message::Checkpoint(vote)));
+    liar.take_over(&mut table);
+    let cell = Cell { value: 0, mark: Mark { state: Bytes([9; _]), ..Mark::default() } };
+    for _ in 0..8 {
+        let sequel = Part::Inputs(liar.sequel(&table, cell, 50));
+        liar.tell_everyone(&mut table, &sequel);
     }
     table.finish();
     hostile::judge(&table, Phase::Racing);
-    assert!(!table.sessions[0].insight().log.lineup().members().contains(liar.seat));
+    assert_eq!(table.sessions[0].insight().log.lineup().removals(), [(Frame(360), liar.seat)]);
+}
+
+#[test]
+fn scripts_of_noise_leave_a_result_in_every_phase() {
+    for seed in 0..120u8 {
+        let mut script = [0; 1500];
+        blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut script);
+        script[0] = seed;
+        hostile::play(&script);
+    }
+}
+
+#[test]
+fn a_seat_that_signs_any_marks_in_good_time_costs_no_honest_seat_an_input() {
+    for seed in 0..24u8 {
+        let mut noise = blake3::Hasher::new().update(&[seed]).finalize_xof();
+        let mut table = Table::at(Phase::Racing);
+        let mut liar = Liar::new(&table);
+        liar.take_over(&mut table);
+        while table.sessions[0].ending().is_none() {
+            let Insight { held, due, roll, .. } = table.sessions[0].insight();
+            assert_eq!(roll.dropped().without(liar.seat), Seats::NONE);
+            assert_eq!(roll.active().with(liar.seat), table.roster.seats());
+            if held[liar.seat] <= due {
+                let mut bytes = [0; 64];
+                noise.fill(&mut bytes);
+                let part =
+                    Draw { bytes: &mut Unstructured::new(&bytes), table: &table, liar: &liar }
+                        .part(Kind::Sequel);
+                Seats::first(3).iter().for_each(|to| liar.send(&mut table, to, &part));
+            }
+            table.step();
+        }
+        table.finish();
+        hostile::judge(&table, Phase::Racing);
+    }
 }
 
 #[test]
@@ -96,19 +127,6 @@ fn a_new_life_in_every_datagram_does_not_fill_the_uplink() {
 }
 
 #[test]
-fn a_distant_farewell_in_its_own_name_does_not_keep_a_session_signing() {
-    let mut table = Table::at(Phase::Racing);
-    let mut liar = Liar::new(&table);
-    let farewell = liar.sign(Farewell { frame: Frame(100_000) });
-    // Coming from another life, it is passed on to the seat's own session.
-    liar.life = Bytes([9; _]);
-    liar.tell_everyone(&mut table, &gossip(Message::Farewell(farewell)));
-    table.run_to(Frame(100));
-    let signed = table.sessions[liar.seat.index()].insight().held[liar.seat];
-    assert!((Frame(200)..Frame(2000)).contains(&signed), "it signed up to {signed}");
-}
-
-#[test]
 fn a_report_of_the_highest_height_does_not_panic_a_rejoining_peer() {
     let mut table = Table::at(Phase::Rejoining);
     let mut liar = Liar::new(&table);
@@ -124,13 +142,15 @@ fn a_report_of_the_highest_height_does_not_panic_a_rejoining_peer() {
 }
 
 #[test]
-fn a_farewell_in_the_countdown_does_not_deadlock_the_race() {
+fn a_seat_that_leaves_in_the_countdown_does_not_deadlock_the_race() {
     for steps in 0..40 {
         let mut table = Table::at(Phase::Countdown);
         (0..steps).for_each(|_| table.step());
         let mut liar = Liar::new(&table);
-        let farewell = gossip(Message::Farewell(liar.sign(Farewell { frame: Frame(-90) })));
-        // The others hear of it later, and so name another frame.
+        liar.take_over(&mut table);
+        let cell = Cell { value: 0, mark: Mark { stance: Stance::Leaving, ..Mark::default() } };
+        let farewell = Part::Inputs(liar.sequel(&table, cell, 16));
+        // The others hear of it only by relay.
         liar.send(&mut table, Seat::new(0).unwrap(), &encode(&farewell));
         table.finish();
         hostile::judge(&table, Phase::Countdown);

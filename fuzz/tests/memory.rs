@@ -4,7 +4,7 @@ use arbitrary::Unstructured;
 use peak_alloc::PeakAlloc;
 use skidline_fuzz::forger::{Draw, Kind, Liar};
 use skidline_fuzz::{Table, stranger};
-use skidline_sync::wire::{MAX_SPANS, Part, encode};
+use skidline_sync::wire::{Insight, Part, Span, encode};
 use skidline_sync::{Frame, Seat};
 
 #[global_allocator]
@@ -13,6 +13,7 @@ static HEAP: PeakAlloc = PeakAlloc;
 const KIB: usize = 1024;
 /// Half a flood: a little longer than settled inputs are kept.
 const HALF: usize = 18 * 60;
+const MOST_MARKS: i32 = 15;
 const DATAGRAMS_A_STEP: usize = 8;
 
 /// The most heap that four sessions use in each half of a flood of `attack` at one of them.
@@ -51,15 +52,21 @@ fn no_flood_makes_a_session_keep_growing() {
     // The worst that is known: the longest run there is for every frame, as far ahead as is taken.
     // It goes first because it also fills the table's memo of signatures, which is no session's.
     let (hoard, table) = peaks(|table, liar, to| {
-        let last = table.sessions[0].insight().held[liar.seat] + 1;
-        let claim = liar.claim(0, last, &[(0, 1); MAX_SPANS], 0);
+        if table.dead.is_empty() {
+            liar.take_over(table);
+        }
+        // Runs of many marks take the most room, and these repeat those that were signed before.
+        let Insight { held, streams, .. } = table.sessions[0].insight();
+        let last = held[liar.seat] + 1;
+        let cell = |back| streams.cell(liar.seat, 0, last - back).copied().unwrap_or_default();
+        let marks =
+            (0..MOST_MARKS).map(|back| Span { value: cell(back).mark, frames: 1 }).collect();
+        let claim = liar.run(0, last, vec![Span { value: 0, frames: MOST_MARKS as u8 }], marks, 0);
         liar.send(table, to, &encode(&Part::Inputs(claim)));
     });
     let (held, shown) = (table.sessions[0].insight().held, table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
-    // The other ceilings stand on this one, so it needs a limit of its own.
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
-    assert_bounded("no flood", quiet, 640 * KIB);
     assert_bounded("runs far ahead", hoard, calm + 5120 * KIB);
 
     let (outsider, _) = peaks(|table, _, _| {
@@ -80,4 +87,6 @@ fn no_flood_makes_a_session_keep_growing() {
         });
         assert_bounded(&format!("{kinds:?}"), peaks, calm + 128 * KIB);
     }
+    // The other ceilings stand on this one, so it needs a limit of its own.
+    assert_bounded("no flood", quiet, 640 * KIB);
 }

@@ -292,7 +292,7 @@ mod tests {
         let jumps = |frame, gap_ms| {
             let mut clock = Clock { frame: Frame(frame), ..measured(&[gap_ms]) };
             clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::ZERO));
-            clock.gap == Some(0)
+            clock.deaf_until > NOW
         };
         assert!(jumps(100, 26) && jumps(-16, 3));
         assert!(!jumps(100, 25) && !jumps(-16, 2) && !jumps(-15, 3));

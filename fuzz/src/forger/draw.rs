@@ -3,17 +3,19 @@
 
 use arbitrary::Unstructured;
 use skidline_sync::wire::*;
-use skidline_sync::{Bytes, Frame, Outcome, PerSeat, Seat, Seats, Why};
+use skidline_sync::{Bytes, Change, Frame, Outcome, PerSeat, Seat, Seats, Why};
 
 use super::{Liar, gossip};
 use crate::Table;
-use crate::table::{first_life, seat};
+use crate::table::{INTERVAL, first_life, seat};
 
 /// Every kind of part and of message, and what needs no forging.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Report,
     Inputs,
+    /// A run that goes on from its stream as it stands, with any mark.
+    Sequel,
     Same,
     Digest,
     Have,
@@ -22,8 +24,9 @@ pub enum Kind {
     Ask,
     Piece,
     Knock,
-    Farewell,
-    Stance,
+    Complaint,
+    Condemnation,
+    Seal,
     Vote,
     Polka,
     Checkpoint,
@@ -36,10 +39,10 @@ pub enum Kind {
 
 impl Kind {
     #[rustfmt::skip]
-    pub const ALL: [Kind; 19] = {
+    pub const ALL: [Kind; 21] = {
         use Kind::*;
-        [Report, Inputs, Same, Digest, Have, Ruled, Offer, Ask, Piece, Knock, Farewell, Stance,
-         Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk]
+        [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, Knock, Complaint,
+         Condemnation, Seal, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk]
     };
 }
 
@@ -57,22 +60,28 @@ impl Draw<'_, '_> {
         encode(&match kind {
             Kind::Report => Part::Report(self.report()),
             Kind::Inputs => Part::Inputs(self.claim()),
+            Kind::Sequel => {
+                let cell = Cell { value: self.number(0).into(), mark: self.mark() };
+                Part::Inputs(liar.sequel(self.table, cell, 1 + self.below(16) as u8))
+            }
             Kind::Same => Part::Same(self.seat(), self.frame(), self.hash()),
             Kind::Digest => Part::Digest(self.frame(), self.hash()),
             Kind::Have => Part::Have(self.list(Self::hash)),
-            Kind::Ruled => Part::Ruled(Box::new(self.certificate())),
+            Kind::Ruled => Part::Ruled(Box::new(self.certificate(Self::vote))),
             Kind::Offer => Part::Offer(self.offer().map(Box::new)),
             Kind::Ask => Part::Ask(self.checkpoint().frame, self.list(Self::piece)),
             Kind::Piece => {
                 Part::Piece(self.checkpoint().frame, self.piece(), self.list(Self::byte))
             }
             Kind::Knock => gossip(Message::Knock(liar.sign(self.knock()))),
-            Kind::Farewell => {
-                gossip(Message::Farewell(liar.sign(Farewell { frame: self.frame() })))
+            Kind::Complaint => gossip(Message::Complaint(liar.sign(self.complaint()))),
+            Kind::Condemnation => gossip(Message::Condemnation(self.certificate(Self::complaint))),
+            Kind::Seal => {
+                let Cut { seat, term, last: holds } = self.cut();
+                gossip(Message::Seal(liar.sign(Seal { seat, term, holds })))
             }
-            Kind::Stance => gossip(Message::Stance(self.stance())),
             Kind::Vote => gossip(Message::Vote(liar.sign(self.vote()))),
-            Kind::Polka => gossip(Message::Polka(self.certificate())),
+            Kind::Polka => gossip(Message::Polka(self.certificate(Self::vote))),
             Kind::Checkpoint => gossip(Message::Checkpoint(self.checkpoint_vote())),
             Kind::Proof => gossip(Message::Proof(self.proof())),
             Kind::Endorsement => gossip(Message::Endorsement(self.seat(), liar.key.sign(b"{}"))),
@@ -163,27 +172,79 @@ impl Draw<'_, '_> {
             transit: [self.byte(), self.byte()],
             height: self.height(),
             need: [Need::Inputs, Need::Snapshot, Need::Nothing][self.below(3)],
-            care: [Care::Light, Care::Plain, Care::Double][self.below(3)],
+            care: [Care::Light, Care::Plain, Care::Double, Care::Sparse][self.below(4)],
             late: self.seats(),
             relays: Relays { needed: self.seats(), standby: self.seats() },
             unanchored: self.seats(),
             heard: self.seats(),
             held: Held::new(&self.held()),
+            terms: self.terms(),
+        }
+    }
+
+    fn term(&mut self, seat: Seat) -> Term {
+        self.number(self.insight().streams.followed_term(seat).into()) as Term
+    }
+
+    fn terms(&mut self) -> Terms {
+        let named = self.seats();
+        Terms(PerSeat::from_fn(|seat| named.contains(seat).then(|| self.term(seat))))
+    }
+
+    fn mark(&mut self) -> Mark {
+        let honest = self.insight().roll.last_counted(seat(0)).1.mark;
+        Mark {
+            deadlines: Deadlines(Bytes([(); _].map(|()| self.byte()))),
+            lacked: self.seats(),
+            blamed: self.seats(),
+            unheard: self.seats(),
+            ready: self.terms(),
+            stance: match self.byte() {
+                0..128 => Stance::Droppable,
+                128..248 => Stance::Firm,
+                _ => Stance::Leaving,
+            },
+            state: if self.byte() < 192 { honest.state } else { self.hash() },
         }
     }
 
     fn claim(&mut self) -> Claim {
         let last = self.near(self.insight().held[self.liar.seat] + 1);
         // Its session only ever signs 0, so that value contradicts nothing.
-        let value = [0, 0, 1, u64::MAX][self.below(4)];
-        let spans = vec![(value, self.number(1) as u8); self.below(66)];
-        self.liar.claim(self.number(0) as u16, last, &spans, self.number(0) as u8)
+        let span = Span { value: [0, 0, 1, u64::MAX][self.below(4)], frames: self.number(1) as u8 };
+        let spans = vec![span; self.below(66)];
+        let signed = self.liar.newest(self.table).2.first().map(|cell| cell.mark);
+        let value = signed.filter(|_| self.byte() < 128).unwrap_or_else(|| self.mark());
+        let frames = self.number(spans.len() as u32 * u32::from(span.frames)) as u8;
+        let marks = vec![Span { value, frames }; self.number(1) as usize % 20];
+        self.liar.run(self.term(self.liar.seat), last, spans, marks, self.number(0) as u8)
     }
 
-    fn stance(&mut self) -> Signed<Stance> {
-        let seal = Seal { lost: self.seats(), holds: self.held() };
-        let answer = [Answer::Seal(seal), Answer::Refusal, Answer::LateSeal(seal)][self.below(3)];
-        self.liar.sign(Stance { height: self.height(), answer })
+    fn complaint(&mut self) -> Complaint {
+        let (seat, frame) = (self.seat(), self.frame());
+        let checkpoint = self.near(frame - frame.0.rem_euclid(INTERVAL.into()));
+        Complaint { seat, term: self.term(seat), checkpoint }
+    }
+
+    fn cut(&mut self) -> Cut {
+        let seat = self.seat();
+        Cut { seat, term: self.term(seat), last: self.near(self.insight().held[seat]) }
+    }
+
+    fn decision(&mut self) -> Decision {
+        use Why::*;
+        let change = [Change::Suspend, Change::Readmit, Change::Remove][self.below(3)];
+        let why = [NoShow, Late, Returned, TimedOut, Divergent, Left][self.below(6)];
+        Decision { seat: self.seat(), change, frame: self.frame(), why }
+    }
+
+    fn tally(&mut self) -> Tally {
+        let mut tally =
+            if self.byte() < 128 { Tally::default() } else { self.checkpoint().tally() };
+        if let Some(standings) = tally.standings.as_mut().filter(|_| self.byte() >= 224) {
+            standings.ranking = self.list(Self::seat);
+        }
+        tally
     }
 
     fn proof(&mut self) -> Proof {
@@ -191,8 +252,7 @@ impl Draw<'_, '_> {
             Part::Inputs(claim) => Some(claim),
             _ => None,
         });
-        match (self.below(3), honest) {
-            (0, _) => Proof::Stances(self.stance(), self.stance()),
+        match (self.below(2), honest) {
             (1, Some(honest)) => {
                 let mut framed = self.claim();
                 framed.run.seat = honest.seat();
@@ -204,42 +264,34 @@ impl Draw<'_, '_> {
 
     fn knock(&mut self) -> Knock {
         let terms = self.insight().log.lineup().terms(self.liar.seat).len();
-        Knock {
-            life: self.hash(),
-            attempt: self.number((self.table.now.0 / 1000) as u32),
-            term: self.number(terms as u32) as u16,
-            setup: self.setup(),
-            from: (self.byte() < 192).then(|| self.frame()),
-        }
+        Knock { life: self.hash(), term: self.number(terms as u32) as Term, setup: self.setup() }
     }
 
     fn ruling(&mut self) -> Ruling {
         let (seats, seat) = (self.seats(), self.seat());
         match self.below(7) {
-            0 => Ruling::Release,
+            0 => Ruling::Admit(Signed {
+                seat: if self.byte() < 192 { self.liar.seat } else { seat },
+                ..self.liar.sign(self.knock())
+            }),
             1 => {
                 let lives = PerSeat::from_fn(|it| seats.contains(it).then(|| first_life(it)));
                 Ruling::Start { lives, setup: self.setup() }
             }
-            2 => {
-                let held = self.held();
-                Ruling::Suspend {
-                    cuts: PerSeat::from_fn(|it| seats.contains(it).then(|| held[it])),
-                }
-            }
-            3 => Ruling::Readmit { seat, life: self.hash(), frame: self.frame() },
+            2 => Ruling::Cut((0..self.number(1) % 20).map(|_| self.cut()).collect()),
+            3 => Ruling::Resume {
+                frame: self.near(self.insight().roll.frame()),
+                terms: self.terms(),
+            },
             4 => {
-                let why = [Why::Left, Why::TimedOut, Why::Divergent, Why::Late][self.below(4)];
-                Ruling::Remove { seat, frame: self.frame(), why }
+                let decisions = (0..self.number(1) % 30).map(|_| self.decision()).collect();
+                Ruling::Record { frame: self.frame(), decisions }
             }
-            5 => Ruling::End(Outcome::Void { cheater: seat }),
+            5 => Ruling::End(Outcome::Void { cheater: seat }, self.tally()),
             _ => {
-                let Checkpoint { frame, state, .. } = self.checkpoint();
-                Ruling::End(Outcome::Finished {
-                    frame,
-                    hash: state,
-                    ranking: self.list(Self::seat),
-                })
+                let Checkpoint { frame, state: hash, .. } = self.checkpoint();
+                let ranking = self.list(Self::seat);
+                Ruling::End(Outcome::Finished { frame, hash, ranking }, self.tally())
             }
         }
     }
@@ -255,22 +307,28 @@ impl Draw<'_, '_> {
     }
 
     /// Its one signature, passed off as several seats'.
-    fn certificate(&mut self) -> Certificate<Vote> {
-        let Signed { body, signature, seat } = self.liar.sign(self.vote());
+    fn certificate<T: Signable>(&mut self, body: fn(&mut Self) -> T) -> Certificate<T> {
+        let Signed { body, signature, seat } = self.liar.sign(body(self));
         let mut signers = self.seats().iter().chain([seat]).collect::<Vec<_>>();
         signers.resize(signers.len() + self.below(6), seat);
         Certificate { body, signatures: signers.into_iter().map(|it| (it, signature)).collect() }
     }
 
     fn checkpoint(&mut self) -> Checkpoint {
-        let blank = Snapshot::new(Frame(0), Bytes::default(), Vec::new()).checkpoint;
+        let blank = Snapshot::of_bytes(Frame(0), Vec::new(), &[]).checkpoint;
         let mut checkpoint = self.insight().certificate.map_or(blank, |newest| newest.body);
-        let due = checkpoint.frame + 60 * self.below(4) as i32;
+        let due = checkpoint.frame + i32::from(INTERVAL) * self.below(4) as i32;
         checkpoint.frame = self.near(due);
         match self.byte() {
             0..192 => {}
-            192..224 => checkpoint.state = self.hash(),
-            _ => checkpoint.outline = Some(Outline { bytes: self.number(0), top: self.hash() }),
+            192..216 => checkpoint.state = self.hash(),
+            216..224 => checkpoint.inputs = self.hash(),
+            224..232 => checkpoint.charged = PerSeat::from_fn(|_| self.number(0)),
+            232..240 => checkpoint.standings = [(); _].map(|()| Seat::new(self.below(9))),
+            _ => {
+                let (bytes, state_bytes) = (self.number(0), self.number(0));
+                checkpoint.outline = Outline { bytes, state_bytes, top: self.hash() };
+            }
         }
         checkpoint
     }

@@ -1,1 +1,258 @@
+//! The roll of eight seats, a frame at a time.
 
+mod budget;
+mod history;
+
+use super::*;
+use crate::tests::{seat, seats};
+
+const RULES: Rules = Rules { interval: 120, window: 600 };
+
+/// A race whose seats go on saying the same until they are told otherwise.
+struct Race {
+    roll: Roll,
+    cells: PerSeat<Cell>,
+    decisions: Vec<Decision>,
+}
+
+impl Race {
+    /// Frame 0 has just counted, with only `present` racing.
+    fn of(present: &str) -> Race {
+        let (roll, cells) = (Roll::new(Seats::ALL, seats(present)), PerSeat::default());
+        let mut race = Race { roll, cells, decisions: Vec::new() };
+        race.run_to(0);
+        race
+    }
+
+    fn full() -> Race {
+        Race::of("01234567")
+    }
+
+    fn say(&mut self, by: &str, change: impl Fn(&mut Mark)) -> &mut Race {
+        seats(by).iter().for_each(|by| change(&mut self.cells[by].mark));
+        self
+    }
+
+    /// Some frames in which the inputs of `late` are dropped.
+    fn drop(&mut self, late: &str, frames: i32) -> &mut Race {
+        for _ in 0..frames {
+            let counting = self.roll.active() - seats(late);
+            let cells = PerSeat::from_fn(|it| counting.contains(it).then_some(self.cells[it]));
+            self.roll.step(&cells, RULES, &mut self.decisions);
+        }
+        self
+    }
+
+    fn run(&mut self, frames: i32) -> &mut Race {
+        self.drop("", frames)
+    }
+
+    fn run_to(&mut self, frame: i32) -> &mut Race {
+        self.run(frame - self.roll.frame().0)
+    }
+
+    /// The decisions since the last call: whom each is about, from which frame, and why.
+    fn decided(&mut self) -> Vec<(usize, i32, Why)> {
+        self.decisions.drain(..).map(|it| (it.seat.index(), it.frame.0, it.why)).collect()
+    }
+}
+
+fn ready(of: usize, term: Term) -> impl Fn(&mut Mark) {
+    move |mark| mark.ready.0[seat(of)] = Some(term)
+}
+
+fn unheard(of: &str) -> impl Fn(&mut Mark) {
+    move |mark| mark.unheard = seats(of)
+}
+
+fn state(state: u8) -> impl Fn(&mut Mark) {
+    move |mark| mark.state = Bytes([state; _])
+}
+
+fn stance(stance: Stance) -> impl Fn(&mut Mark) {
+    move |mark| mark.stance = stance
+}
+
+#[test]
+fn a_dropped_input_plays_as_the_last_that_counted_and_an_absent_one_as_nothing() {
+    let mut race = Race::of("0123456");
+    race.cells[seat(6)].value = 5;
+    race.run(1).cells[seat(6)].value = 9;
+    let roll = &race.drop("6", 2).roll;
+    assert_eq!((&roll.inputs().0[6..], roll.dropped()), (&[Some(5), None][..], seats("6")));
+    assert_eq!((roll.active(), roll.jurors()), (seats("0123456"), seats("012345")));
+    let roll = &race.run(1).roll;
+    assert_eq!(
+        (roll.inputs()[seat(6)], roll.dropped(), roll.jurors()),
+        (Some(9), Seats::NONE, roll.active())
+    );
+}
+
+#[test]
+fn the_digest_covers_every_value_mark_and_drop_so_far() {
+    let changes: [fn(&mut Race); 5] = [
+        |race| _ = race.run(1),
+        |race| _ = race.drop("7", 1),
+        |race| _ = race.drop("6", 1),
+        |race| _ = race.say("7", unheard("1")).run(1),
+        |race| {
+            race.cells[seat(7)].value = 1;
+            race.run(1);
+        },
+    ];
+    let digests = changes.map(|change| {
+        let mut race = Race::full();
+        change(&mut race);
+        race.cells = PerSeat::default();
+        race.run(9).roll.digest()
+    });
+    assert_eq!(std::collections::BTreeSet::from(digests).len(), changes.len());
+}
+
+#[test]
+fn a_seat_is_suspended_by_thirty_drops_in_a_row() {
+    let mut race = Race::full();
+    assert_eq!(race.drop("7", MOST_DROPS - 1).decided(), []);
+    assert_eq!(race.drop("7", 1).decided(), [(7, MOST_DROPS + 1, Why::Late)]);
+    assert_eq!((race.run(1).roll.inputs()[seat(7)], race.roll.suspended()), (None, seats("7")));
+}
+
+#[test]
+fn a_seat_is_suspended_for_losing_half_of_its_inputs_but_not_for_a_spike_now_and_then() {
+    let stays = |dropped, counted| {
+        let mut race = Race::full();
+        (0..50).for_each(|_| _ = race.drop("7", dropped).run(counted));
+        race.decided().is_empty()
+    };
+    assert!(stays(20, 100) && !stays(1, 1) && !stays(20, 20));
+}
+
+#[test]
+fn a_firm_seat_is_suspended_by_its_first_drop() {
+    let mut race = Race::full();
+    race.say("7", stance(Stance::Firm)).run(1).drop("67", 1);
+    assert_eq!(race.decided(), [(7, 3, Why::Late)]);
+}
+
+#[test]
+fn no_input_is_droppable_without_a_jury_that_makes_a_quorum_with_its_owner() {
+    let droppable = |late| Race::full().drop(late, 1).roll.is_droppable(seat(0));
+    assert_eq!(["567", "0567", "4567"].map(droppable), [true, true, false]);
+    let among = |count| Roll::new(Seats::first(count), Seats::ALL).is_droppable(seat(0));
+    assert_eq!([2, 3].map(among), [false, true], "one juror never decides alone");
+}
+
+#[test]
+fn the_drop_that_would_suspend_a_seat_which_the_quorum_needs_is_not_made() {
+    let mut race = Race::of("01234");
+    assert!(race.drop("4", MOST_DROPS - 2).roll.is_droppable(seat(4)));
+    assert!(!race.drop("4", 1).roll.is_droppable(seat(4)));
+    let firm = |present| {
+        Race::of(present).say("4", stance(Stance::Firm)).run(1).roll.is_droppable(seat(4))
+    };
+    assert_eq!(["01234", "012345"].map(firm), [false, true]);
+}
+
+#[test]
+fn a_seat_leaves_with_the_first_input_that_says_so_and_counts() {
+    let mut race = Race::full();
+    assert_eq!(race.say("67", stance(Stance::Leaving)).drop("67", 2).decided(), []);
+    assert_eq!(race.run(1).decided(), [(6, 4, Why::Left), (7, 4, Why::Left)]);
+    assert_eq!((race.roll.played(), race.roll.quorum()), (Seats::ALL, 4));
+    assert_eq!(race.say("012345", ready(7, 1)).run(9).roll.members(), seats("012345"));
+}
+
+#[test]
+fn a_suspended_seat_is_removed_once_a_quorum_has_not_heard_it_for_the_window() {
+    let mut race = Race::full();
+    race.say("01234", unheard("7")).drop("7", RULES.window + TRANSIT);
+    assert_eq!(race.decided(), [(7, 31, Why::Late)]);
+    assert_eq!(race.run(1).decided(), [(7, 31, Why::TimedOut)]);
+}
+
+#[test]
+fn a_seat_that_is_heard_or_racing_is_never_timed_out() {
+    assert_eq!(Race::of("0123456").say("0123", unheard("7")).run(9999).decided(), []);
+    assert_eq!(Race::full().say("0123456", unheard("7")).run(9999).decided(), []);
+}
+
+#[test]
+fn the_window_begins_again_when_the_seat_is_heard() {
+    let mut race = Race::of("0123456");
+    assert!(race.say("01234", unheard("7")).run(RULES.window).roll.is_unheard(seat(7)));
+    assert!(!race.say("0", unheard("")).run(1).roll.is_unheard(seat(7)));
+    assert_eq!(race.say("0", unheard("7")).run(RULES.window).decided(), []);
+}
+
+#[test]
+fn a_seat_that_differs_at_two_checkpoints_running_is_gone_by_the_third() {
+    let mut race = Race::full();
+    assert_eq!(race.say("567", state(9)).run_to(358).decided(), []);
+    assert_eq!(race.run(1).decided(), [5, 6, 7].map(|of| (of, 360, Why::Divergent)));
+}
+
+#[test]
+fn a_seat_that_repairs_itself_in_time_stays() {
+    let mut race = Race::full();
+    for (says, until) in [(9, 240), (0, 360), (9, 480), (0, 600)] {
+        assert_eq!(race.say("7", state(says)).run_to(until).decided(), []);
+    }
+}
+
+#[test]
+fn nobody_is_divergent_unless_a_quorum_agrees() {
+    assert_eq!(Race::full().say("4567", state(9)).run(999).decided(), []);
+}
+
+#[test]
+fn a_seat_is_held_only_to_checkpoints_that_it_has_raced_since() {
+    let removed_at = |back| {
+        let mut race = Race::of("0123456");
+        race.say("7", state(9)).run_to(back - 2).say("0123", ready(7, 0)).run_to(999).decided()[1]
+    };
+    assert_eq!([120, 121].map(removed_at), [360, 480].map(|at| (7, at, Why::Divergent)));
+}
+
+#[test]
+fn a_mark_that_is_dropped_for_as_long_as_can_be_still_stands_for_the_right_checkpoint() {
+    let mut race = Race::full();
+    for checkpoint in [120, 240, 360] {
+        let due = RULES.next_state_due(Frame(checkpoint - 120)).0;
+        let before = checkpoint + 119 - (MOST_DROPS - 1);
+        race.run_to(due - 1).say("01234567", state((checkpoint / 120) as u8)).run_to(before);
+        assert!(!race.drop("7", MOST_DROPS - 1).roll.places[seat(7)].differed);
+        race.roll.places[seat(7)].arrears = 0;
+    }
+}
+
+#[test]
+fn a_seat_comes_back_once_half_of_those_racing_vouch_for_one_term() {
+    let mut race = Race::of("0123456");
+    assert_eq!(race.say("012", ready(7, 2)).say("345", ready(7, 1)).run(9).decided(), []);
+    assert_eq!(race.say("6", ready(7, 1)).run(1).decided(), [(7, 11, Why::Returned)]);
+    assert_eq!((race.roll.term(seat(7)), race.roll.inputs()[seat(7)]), (Some(1), None));
+    assert!(!race.roll.jurors().contains(seat(7)) && race.run(1).roll.jurors().contains(seat(7)));
+}
+
+#[test]
+fn a_seat_comes_back_with_its_hands_off_and_no_arrears() {
+    let mut race = Race::full();
+    race.cells[seat(7)].value = 5;
+    race.run(1).drop("7", MOST_DROPS).say("0123", ready(7, 0)).run(1).decided();
+    assert_eq!(race.drop("7", MOST_DROPS - 1).decided(), []);
+    assert_eq!(race.roll.inputs()[seat(7)], Some(0));
+}
+
+#[test]
+fn frames_stand_still_below_a_quorum_until_the_log_names_who_goes_on() {
+    let (mut race, terms) = (Race::of("012345"), vec![(seat(0), 9), (seat(5), 1)].into());
+    race.drop("5", MOST_DROPS).decided();
+    race.roll.resume(&terms, &mut race.decisions);
+    assert!(!race.roll.is_halted() && race.decided().is_empty());
+
+    assert!(race.drop("4", MOST_DROPS).roll.is_halted());
+    race.roll.resume(&terms, &mut race.decisions);
+    assert_eq!(race.decided(), [(4, 61, Why::Late), (5, 61, Why::Returned)]);
+    assert_eq!([0, 5].map(|of| race.roll.term(seat(of))), [Some(0), Some(1)]);
+    assert!(!race.roll.is_halted());
+}

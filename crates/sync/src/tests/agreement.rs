@@ -61,8 +61,6 @@ fn a_round_opens_when_a_quorum_has_given_up_the_one_before() {
     assert_eq!(round(&[("12", 7, GiveUp)]), (0, None));
     assert_eq!(round(&[("12", 7, GiveUp), ("3", 1, GiveUp)]), (2, Some(seat(2))));
     assert_eq!(round(&[("123", 5, Prevote('a'))]), (5, Some(seat(1))));
-    let all = after(&[("01", 0, Prevote('a')), ("12", 0, Precommit('a')), ("23", 0, GiveUp)]);
-    assert_eq!(all.participants(), seats("0123"));
 }
 
 #[test]

@@ -98,63 +98,16 @@ fn a_peer_is_outvoted_only_alone_against_nearly_a_quorum_with_the_same_inputs() 
 }
 
 #[test]
-fn two_wrong_votes_in_a_row_convict_by_the_third_checkpoint() {
-    let field = Field::after(&[]);
-    let convicts = |states: &[(i32, u8)]| {
-        let votes =
-            |&(frame, state)| [("01234", checkpoint(frame, 1)), ("7", checkpoint(frame, state))];
-        let checkpoints = after(&field, &Vec::from_iter(states.iter().flat_map(votes)));
-        checkpoints.convicts(seat(7), field.log.lineup(), Frame(0), Frame(0)).map(|frame| frame.0)
-    };
-    assert_eq!(convicts(&[(120, 2), (240, 2)]), Some(360));
-    assert_eq!(convicts(&[(120, 2), (120, 1), (240, 1), (240, 2)]), Some(360));
-    assert_eq!(convicts(&[(120, 2), (240, 2), (360, 1)]), Some(360));
-    assert_eq!(convicts(&[(120, 2), (240, 2), (360, 1), (480, 1)]), None);
-    assert_eq!(convicts(&[(120, 2), (240, 1), (360, 2)]), None);
-    assert_eq!(convicts(&[(120, 2), (360, 2)]), None);
-}
-
-#[test]
-fn votes_on_inputs_that_a_ruling_undid_convict_nobody() {
-    let convicts = |rulings: &[_], inputs| {
-        let field = Field::after(rulings);
-        let wrong = |frame| Checkpoint { inputs: Bytes([inputs; _]), ..checkpoint(frame, 2) };
-        let votes = |frame| [("01234", checkpoint(frame, 1)), ("7", wrong(frame))];
-        let checkpoints = after(&field, &[votes(120), votes(240)].concat());
-        checkpoints.convicts(seat(7), field.log.lineup(), Frame(0), Frame(0)).is_some()
-    };
-    let cut_twice = [suspend("7", 119), readmit(7, 227), suspend("7", 226)];
-    assert!(!convicts(&cut_twice, 1) && !convicts(&cut_twice[..2], 1));
-    assert!(convicts(&cut_twice, 0) && convicts(&[], 1));
-}
-
-#[test]
-fn silence_convicts_only_a_seat_that_raced_on_past_both_checkpoints() {
-    let convicts = |interval: u16, rulings: &[_], signers, held, settled| {
-        let (field, mut checkpoints) = (Field::after(rulings), Checkpoints::new(interval));
-        for frame in [interval, 2 * interval] {
-            checkpoints.certify(field.certificate(signers, checkpoint(frame.into(), 1)));
-        }
-        checkpoints.convicts(seat(7), field.log.lineup(), Frame(held), Frame(settled)).is_some()
-    };
-    let raced_to = |(held, settled)| convicts(120, &[], "", held, settled);
-    assert_eq!([(285, 285), (480, 480)].map(raced_to), [true; 2]);
-    assert_eq!([(284, 300), (300, 284), (481, 300), (300, 481)].map(raced_to), [false; 4]);
-    assert_eq!([149, 150].map(|frame| convicts(60, &[], "", frame, frame)), [false, true]);
-    assert!(!convicts(120, &[], "7", 300, 300));
-    assert!(!convicts(120, &[suspend("7", 300)], "", 300, 300));
-    let back_at = |frame| convicts(120, &[suspend("7", 9), readmit(7, frame)], "", 300, 300);
-    assert_eq!([120, 121].map(back_at), [true, false]);
-}
-
-#[test]
-fn a_vote_on_other_inputs_counts_against_a_seat_that_raced_through_the_next_checkpoint() {
-    let convicts = |cut| {
-        let field = Field::after(&[suspend("7", cut)]);
-        let other = |frame| Checkpoint { inputs: Bytes([1; _]), ..checkpoint(frame, 2) };
-        let votes = [120, 240].map(|frame| [("01234", checkpoint(frame, 1)), ("7", other(frame))]);
-        let checkpoints = after(&field, votes.as_flattened());
-        checkpoints.convicts(seat(7), field.log.lineup(), Frame(0), Frame(0)).is_some()
-    };
-    assert_eq!([359, 360].map(convicts), [false, true]);
+fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
+    let (field, mut checkpoints) = (Field::after(&[]), Checkpoints::new(120));
+    let tallies = [Tally::default(), checkpoint(120, 1).tally(), checkpoint(240, 1).tally()];
+    let backed = [120, 240, 360].map(|frame| {
+        checkpoints.certify(field.certificate("", checkpoint(frame, 1)));
+        tallies.each_ref().map(|tally| checkpoints.backs(tally))
+    });
+    assert_eq!(backed, [[true, true, false], [false, true, true], [false, false, true]]);
+    assert!(
+        !checkpoints.backs(&Checkpoint { charged: PerSeat([1; _]), ..checkpoint(360, 1) }.tally())
+    );
+    assert!(!checkpoints.backs(&checkpoint(360, 2).tally()));
 }

@@ -1,50 +1,46 @@
-//! The timers of a hearing, and the limit on petitions in vain.
+//! The timers of a hearing, and the certificates that come of it.
 
 use super::*;
-use crate::rulings::hearing::{Hearing, Petitions};
+use crate::rulings::hearing::Hearing;
 
-const RELEASE: Say = Say::Ballot(0, Ballot::Prevote(Ruling::Release));
+/// Wishes for nothing, and accepts nothing.
+struct Aloof;
 
-fn hear(hearing: &mut Hearing, by: &str, say: Say, now: Time) {
-    seats(by).iter().for_each(|seat| hearing.record(seat, say.clone(), Bytes::default()));
-    hearing.watch(now, &Petitions::default());
+impl Opinion<Ruling> for Aloof {
+    fn wish(&self) -> Option<Ruling> {
+        None
+    }
+    fn accepts(&self, _: &Ruling) -> bool {
+        false
+    }
 }
 
 fn hearing() -> Hearing {
     Hearing::new(seat(0), &Field::after(&[]).log)
 }
 
-#[track_caller]
-fn assert_turns_at(moment: Time, mut holds: impl FnMut(Time) -> bool) {
-    assert_eq!([holds(moment - MICROSECOND), holds(moment)], [false, true]);
+fn hear(hearing: &mut Hearing, by: &str, round: Round, ballot: Ballot<Ruling>) {
+    let body = Vote { height: 1, round, ballot };
+    for seat in seats(by) {
+        hearing.handle_vote(Signed { seat, body: body.clone(), signature: Bytes::default() });
+    }
 }
 
-#[test]
-fn patience_runs_from_the_first_petition_or_this_peers_own_seal() {
-    let mut hearing = hearing();
-    hear(&mut hearing, "", RELEASE, at(0));
-    assert_eq!(hearing.patience(at(9000), ms(100)), Patience::Waiting);
-    let sealed = Say::Answer(Answer::Seal(seal("7", 10)));
-    for (by, say, now, ends) in
-        [("1", RELEASE, 1000, 1170), ("2", sealed.clone(), 1100, 1600), ("0", sealed, 5000, 5600)]
-    {
-        hear(&mut hearing, by, say, at(now));
-        assert_turns_at(at(ends), |now| hearing.patience(now, ms(100)) == Patience::WaitedOut);
-        let exhausted = |now| hearing.patience(now, ms(100)) == Patience::Exhausted;
-        assert_turns_at(at(ends + 3000), exhausted);
-    }
+fn gives_up(hearing: &Hearing, now: Time, in_touch: Seats) -> bool {
+    hearing.next_vote(&Aloof, now, ms(100), in_touch).is_some_and(|it| it.ballot == Ballot::GiveUp)
 }
 
 #[test]
 fn each_round_is_longer_and_one_without_its_leader_is_short() {
     let lasts = |given_up: Option<Round>, in_touch, length: u64| {
         let mut hearing = hearing();
-        hearing.round_expired(at(given_up.map_or(1000, |_| 0)), ms(100), Seats::ALL);
+        hearing.handle_time(at(given_up.map_or(1000, |_| 0)), true);
         if let Some(round) = given_up {
-            hear(&mut hearing, "12345", Say::Ballot(round, Ballot::GiveUp), at(0));
+            hear(&mut hearing, "12345", round, Ballot::GiveUp);
         }
-        hearing.round_expired(at(1000), ms(100), Seats::ALL);
-        assert_turns_at(at(1000 + length), |now| hearing.round_expired(now, ms(100), in_touch));
+        hearing.handle_time(at(1000), true);
+        let moments = [at(1000 + length) - MICROSECOND, at(1000 + length)];
+        assert_eq!(moments.map(|now| gives_up(&hearing, now, in_touch)), [false, true]);
     };
     lasts(None, Seats::ALL, 320);
     lasts(Some(0), Seats::ALL, 440);
@@ -55,49 +51,33 @@ fn each_round_is_longer_and_one_without_its_leader_is_short() {
 #[test]
 fn a_split_round_is_over_at_once() {
     let mut hearing = hearing();
-    hear(&mut hearing, "0123", RELEASE, at(0));
-    hear(&mut hearing, "4567", Say::Ballot(0, Ballot::Prevote(remove(7, 9))), at(0));
-    assert!(hearing.round_expired(at(0), ms(100), Seats::ALL));
+    hear(&mut hearing, "0123", 0, Ballot::Prevote(idle()));
+    hear(&mut hearing, "4567", 0, Ballot::Prevote(remove(7, 9)));
+    hearing.handle_time(at(0), true);
+    assert!(gives_up(&hearing, at(0), Seats::ALL));
+}
+
+#[test]
+fn a_peer_sits_only_for_its_own_wish_or_a_polka() {
+    let sits = |voters, wishes| {
+        let mut hearing = hearing();
+        hear(&mut hearing, voters, 0, Ballot::Prevote(idle()));
+        hearing.handle_time(at(0), wishes);
+        hearing.is_sitting()
+    };
+    assert!(sits("12345", false) && sits("", true) && !sits("1234", false));
 }
 
 #[test]
 fn polkas_and_decisions_come_out_as_certificates_that_others_can_check() {
     let (field, mut hearing) = (Field::after(&[]), hearing());
-    let polka = field.certify(seats("01234"), field.vote(Ballot::Prevote(Ruling::Release)));
-    let entry = field.entry("01234", Ruling::Release);
+    let polka = field.certify(seats("01234"), field.vote(Ballot::Prevote(idle())));
+    let entry = field.entry("01234", idle());
     for votes in [&polka, &entry] {
         for &(seat, signature) in &votes.signatures {
-            hearing.record(seat, Say::Ballot(0, votes.body.ballot.clone()), signature);
+            hearing.handle_vote(Signed { seat, body: votes.body.clone(), signature });
         }
     }
-    assert_eq!((hearing.polka(), hearing.decision()), (Some(polka), Some(entry)));
-}
-
-#[test]
-fn whoever_spoke_first_or_asked_for_more_than_a_release_is_to_blame() {
-    let mut hearing = hearing();
-    hear(&mut hearing, "12", RELEASE, at(0));
-    hear(&mut hearing, "3", Say::Answer(Answer::Refusal), at(0));
-    hear(&mut hearing, "4", Say::Answer(Answer::Seal(seal("7", 10))), at(0));
-    hear(&mut hearing, "5", Say::Ballot(0, Ballot::Prevote(remove(7, 9))), at(0));
-    assert_eq!(hearing.instigators, seats("145"));
-}
-
-#[test]
-fn petitions_in_vain_wait_ever_longer_until_they_are_forgotten() {
-    let (mut petitions, mut now) = (Petitions::default(), at(1));
-    for (pause, wait) in [0, 0, 250, 500, 1000, 2000, 4000, 8000, 8000]
-        .map(|wait| (0, wait))
-        .into_iter()
-        .chain([(10_000, 8000), (10_001, 0)])
-    {
-        now += ms(pause);
-        petitions.were_in_vain(seats("1"), now);
-        now += ms(wait);
-        assert_turns_at(now, |now| petitions.is_free(seat(1), now));
-        let mut hearing = hearing();
-        hearing.record(seat(1), RELEASE, Bytes::default());
-        hearing.watch(now, &petitions);
-        assert_turns_at(now, |now| hearing.obliging(now));
-    }
+    assert_eq!((hearing.poll_polka(), hearing.decision()), (Some(polka), Some(entry)));
+    assert_eq!(hearing.poll_polka(), None);
 }

@@ -3,17 +3,11 @@
 use super::*;
 use crate::inputs::signer::{Place, Signer};
 use crate::inputs::stream::{Fit, Stream};
-use crate::rulings::lineup::Term;
-
-fn term(from: i32, until: i32) -> Term {
-    Term { life: life(seat(1)), from: Frame(from), until: Frame(until), cut: false }
-}
 
 /// A stream that begins at frame 0.
-fn stream(claims: &[&Claim], term: &Term) -> Stream {
-    let mut stream = Stream::default();
-    stream.forget_before(Frame(0));
-    claims.iter().for_each(|&claim| stream.extend(claim.clone(), term));
+fn stream(claims: &[&Claim]) -> Stream {
+    let mut stream = Stream::from(Frame(0));
+    claims.iter().for_each(|&claim| stream.extend(claim.clone()));
     stream
 }
 
@@ -26,7 +20,8 @@ fn a_claim_gives_values_for_just_its_own_frames() {
     let claim = Field::after(&[]).claim(1, 10, &[(7, 1), (8, 2)]);
     let claim = Claim { same: Some((2, link(10, 12))), ..claim };
     assert_eq!((claim.first(), claim.last()), (Frame(8), Frame(12)));
-    let values = [7, 8, 9, 10, 11, 12, 13].map(|frame| claim.value(Frame(frame)).unwrap_or(0));
+    let values = [7, 8, 9, 10, 11, 12, 13]
+        .map(|frame| claim.cell(Frame(frame)).map_or(0, |cell| cell.value));
     assert_eq!(values, [0, 8, 8, 7, 7, 7, 0]);
 }
 
@@ -34,8 +29,8 @@ fn a_claim_gives_values_for_just_its_own_frames() {
 fn a_claim_holds_only_if_well_formed_signed_and_linked() {
     let field = Field::after(&[]);
     let holds = |spans: &[_]| field.claim(1, 10, spans).holds(&field.notary);
-    assert!(holds(&[(1, 64)]) && holds(&[(1, 1); MAX_SPANS]));
-    assert!(!holds(&[(1, 65)]) && !holds(&[(1, 1); MAX_SPANS + 1]));
+    assert!(holds(&[(1, 64)]) && holds(&[(1, 1); 40]));
+    assert!(!holds(&[(1, 65)]) && !holds(&[(1, 1); 41]));
     assert!(!holds(&[]) && !holds(&[(1, 1), (2, 0)]));
 
     let claim = field.claim(1, 10, &[(1, 1)]);
@@ -85,71 +80,96 @@ fn inputs_prove_a_cheat_only_if_one_seat_signed_two_values_for_a_frame_of_one_te
 }
 
 #[test]
-fn stances_prove_a_cheat_only_if_one_seat_signed_both_at_one_height() {
+fn a_claim_fits_a_stream_only_where_it_meets_its_end() {
     let field = Field::after(&[]);
-    let refusal = |by, height| field.sign(by, Stance { height, answer: Answer::Refusal });
-    let sealed = field.sign(1, Stance { height: 1, answer: Answer::Seal(seal("7", 10)) });
-    let proves = |one: &Signed<_>, other| Proof::Stances(one.clone(), other).holds(&field.notary);
-    assert!(proves(&sealed, refusal(1, 1)));
-    for other in [refusal(2, 1), refusal(1, 2), forged(refusal(1, 1)), sealed.clone()] {
-        assert!(!proves(&sealed, other));
-    }
-    assert!(!proves(&forged(sealed), refusal(1, 1)));
+    let stream = stream(&[&field.claim(1, 4, &[(1, 5)])]);
+    let extends =
+        |last, frames| matches!(stream.fit(&field.claim(1, last, &[(1, frames)])), Fit::Extends);
+    assert!(extends(5, 8) && extends(12, 8) && !extends(11, 7));
+    assert!(!extends(4, 8) && !extends(13, 8));
 }
 
 #[test]
-fn a_claim_fits_a_stream_only_where_it_meets_its_end_within_the_term() {
-    let field = Field::after(&[]);
-    let stream = stream(&[&field.claim(1, 4, &[(1, 5)])], &term(0, 99));
-    let extends = |last, frames, until| {
-        matches!(stream.fit(&field.claim(1, last, &[(1, frames)]), &term(0, until)), Fit::Extends)
-    };
-    assert!(extends(5, 6, 6) && extends(9, 9, 99));
-    assert!(extends(12, 8, 99) && !extends(11, 7, 99), "too short, and not from the term's start");
-    assert!(!extends(4, 5, 99) && !extends(13, 8, 99) && !extends(9, 9, 5));
-}
-
-#[test]
-fn a_contradiction_is_traced_to_the_claim_of_that_term_which_said_otherwise() {
+fn a_contradiction_is_traced_to_the_claim_that_said_otherwise() {
     let field = Field::after(&[]);
     let (old, new) = (field.claim(1, 4, &[(1, 5)]), field.claim(1, 9, &[(2, 5)]));
-    let stream = stream(&[&old, &new], &term(0, 99));
-    let contradicted = |claim: &Claim, until| match stream.fit(claim, &term(0, until)) {
+    let stream = stream(&[&old, &new]);
+    let contradicted = |claim: &Claim| match stream.fit(claim) {
         Fit::Contradicts(earlier) => Some(earlier),
         _ => None,
     };
     let (twos, ones) = (field.claim(1, 12, &[(2, 9)]), field.claim(1, 5, &[(1, 3)]));
-    assert_eq!([contradicted(&twos, 99), contradicted(&ones, 99)], [Some(&old), Some(&new)]);
-    assert_eq!(contradicted(&ones, 5), None);
-    assert_eq!(contradicted(&field.reworded(&twos, |run| run.term = 1), 99), None);
+    assert_eq!([contradicted(&twos), contradicted(&ones)], [Some(&old), Some(&new)]);
+    let remarked = field.reworded(&new, |run| run.marks[0].value.lacked = seats("2"));
+    assert_eq!([contradicted(&new), contradicted(&remarked)], [None, Some(&new)]);
+    assert!(Proof::Inputs(new.clone(), remarked).holds(&field.notary));
 }
 
 #[test]
-fn a_stream_stops_at_the_end_of_a_term_and_goes_on_at_the_next() {
-    let field = Field::after(&[suspend("1", 2), readmit(1, 10)]);
-    let claim = field.claim(1, 4, &[(7, 5)]);
-    assert_eq!(stream(&[&claim], &term(0, 3)).held(), Frame(2));
-    let mut stream = stream(&[&claim], &term(0, 99));
-    assert!(!stream.prolong(Frame(6), link(4, 5), &term(0, 99)));
-    assert!(stream.prolong(Frame(6), link(4, 6), &term(0, 99)));
-    assert_eq!((stream.held(), stream.guess(Frame(50))), (Frame(6), 7));
-    stream.cut(Frame(3));
-    assert_eq!(stream.held(), Frame(2));
-    stream.skip_absence(seat(1), field.log.lineup());
-    assert_eq!((stream.held(), stream.guess(Frame(2)), stream.guess(Frame(50))), (Frame(9), 7, 0));
-    let served = |frame| stream.claim_for(Frame(frame), field.log.lineup()).is_some();
-    assert_eq!([-1, 0, 2, 3].map(served), [false, true, true, false]);
+fn a_run_has_one_mark_for_each_of_its_frames() {
+    let field = Field::after(&[]);
+    let holds = |lengths: &[u8]| {
+        let marks = lengths.iter().map(|&frames| Span { value: firm(), frames }).collect();
+        field
+            .reworded(&field.claim(1, 10, &[(1, 16)]), |run| run.marks = marks)
+            .holds(&field.notary)
+    };
+    assert!(holds(&[16]) && holds(&[9, 7]));
+    assert!(!holds(&[15]) && !holds(&[17]) && !holds(&[16, 0]) && !holds(&[]) && !holds(&[1; 16]));
+}
+
+#[test]
+fn a_proof_of_the_two_bulkiest_claims_fits_a_datagram() {
+    let field = Field::after(&[]);
+    let mark = Mark { ready: Terms(PerSeat([Some(Term::MAX); _])), ..firm() };
+    let sizes = (1..=64).flat_map(|spans| (1..=64).map(move |marks| (spans, marks)));
+    for (spans, marks) in sizes.filter(|&(spans, marks)| Run::has_room_for(spans, marks)) {
+        let mut claim = field.claim(1, 1 << 29, &vec![(u64::MAX, 1); spans]);
+        claim.run.body.marks = vec![Span { value: mark, frames: 1 }; marks];
+        claim.same = Some((CHAIN, Bytes::default()));
+        let proof = Message::Proof(Proof::Inputs(claim.clone(), claim));
+        assert!(Packet::default().push(&Part::Gossip(proof.into())), "{spans} and {marks}");
+    }
+}
+
+#[test]
+fn a_deadline_is_the_shortest_that_is_long_enough_and_leaves_the_others_alone() {
+    for (of, frames) in Seats::ALL.iter().flat_map(|of| (-1..40).map(move |it| (of, it))) {
+        let mut deadlines = Deadlines::default();
+        deadlines.set(of, 99);
+        deadlines.set(of, frames);
+        assert!((frames.min(Deadlines::LONGEST)..=Deadlines::LONGEST).contains(&deadlines.of(of)));
+        assert!(!(2..=12).contains(&frames) || deadlines.of(of) == frames);
+        assert!(Seats::ALL.without(of).iter().all(|other| deadlines.of(other) == 2));
+    }
+}
+
+#[test]
+fn a_stream_grows_by_its_own_links_and_goes_on_after_frames_that_are_skipped() {
+    let field = Field::after(&[]);
+    let mut stream = stream(&[&field.claim(1, 4, &[(7, 5)])]);
+    assert!(!stream.prolong(Frame(6), link(4, 5)) && stream.prolong(Frame(6), link(4, 6)));
+    assert_eq!((stream.held(), stream.newest_cell().unwrap().value), (Frame(6), 7));
+    stream.skip_to(Frame(20));
+    assert_eq!(
+        (stream.held(), stream.signed(), stream.cell(Frame(7))),
+        (Frame(19), Frame(6), None)
+    );
+    stream.extend(field.claim(1, 27, &[(8, 8)]));
+    let served = |frame| stream.claim_for(Frame(frame)).map(|claim| claim.last().0);
+    assert_eq!([6, 7, 27, 28].map(served), [Some(6), Some(27), Some(27), None]);
 }
 
 #[test]
 fn a_stream_forgets_old_frames_but_never_its_newest_claim() {
     let field = Field::after(&[]);
     let (old, new) = (field.claim(1, 4, &[(1, 5)]), field.claim(1, 9, &[(2, 5)]));
-    let mut stream = stream(&[&old, &new], &term(0, 99));
-    for (frame, kept) in [(4, Some(&old)), (2, Some(&old)), (5, None)] {
+    let mut stream = stream(&[&old, &new]);
+    for (frame, kept) in [(4, &old), (2, &old), (5, &new)] {
         stream.forget_before(Frame(frame));
-        assert_eq!(stream.claim_for(Frame(4), field.log.lineup()), kept);
-        assert_eq!((stream.oldest(), stream.held()), (Frame(frame.max(4)), Frame(9)));
+        assert_eq!(stream.claim_for(Frame(4)), Some(kept));
+        let oldest = (0..9).find(|&frame| stream.cell(Frame(frame)).is_some());
+        assert_eq!((oldest, stream.held()), (Some(frame.max(4)), Frame(9)));
     }
     stream.forget_before(Frame(20));
     assert_eq!((stream.held(), stream.newest()), (Frame(19), Some(&new)));
@@ -161,19 +181,22 @@ struct Own {
     signer: Signer,
     stream: Stream,
     place: Place,
+    mark: Mark,
 }
 
 impl Own {
     fn new(life: Life) -> Own {
         let field = Field::after(&[]);
         let signer = Signer::new(seat(1), &key(seat(1)), life, &field.notary);
-        let place = Place { index: 0, term: term(0, 999), news: 0, unacknowledged: Frame::NEVER };
-        Own { field, signer, stream: stream(&[], &place.term), place }
+        let place = Place { term: 0, unacknowledged: Frame::NEVER };
+        Own { field, signer, stream: stream(&[]), place, mark: firm() }
     }
 
     fn add(&mut self, values: impl IntoIterator<Item = u64>) -> Claim {
-        let (values, notary) = (Vec::from_iter(values), &self.field.notary);
-        self.signer.add(&mut self.stream, &values, self.place, notary, &key(seat(1)));
+        let cells: Vec<_> =
+            values.into_iter().map(|value| Cell { value, mark: self.mark }).collect();
+        let notary = &self.field.notary;
+        self.signer.add(&mut self.stream, &cells, self.place, notary, &key(seat(1)));
         let newest = self.stream.newest().unwrap();
         assert!(newest.holds(notary));
         assert_eq!(newest.last(), self.stream.held());
@@ -182,26 +205,36 @@ impl Own {
 }
 
 #[test]
-fn an_input_is_signed_anew_only_when_it_its_news_or_its_chain_changes() {
+fn an_input_is_signed_anew_only_when_it_its_mark_or_its_chain_changes() {
     let mut own = Own::new(life(seat(1)));
     let first = own.add([1]);
     assert_ne!(first.run.body.anchor, Own::new(life(seat(2))).add([1]).run.body.anchor);
     assert_eq!(own.add([1; 64]).run, first.run);
     assert_eq!(own.add([1]).run.body.last, Frame(65));
     assert_eq!(own.add([1, 2]).run.body.last, Frame(67));
-    own.place.news = 1;
+    own.mark.blamed = seats("2");
     assert_eq!(own.add([2]).run.body.last, Frame(68));
 }
 
 #[test]
-fn a_run_reaches_back_to_what_is_unacknowledged_but_not_before_its_term() {
-    let first = |from, unacknowledged, new: u64| {
+fn a_run_reaches_back_to_what_is_unacknowledged_but_not_before_its_stream() {
+    let first = |from, unacknowledged| {
         let mut own = Own::new(life(seat(1)));
-        own.add(0..30);
-        own.add(30..60 - new);
-        (own.place.term.from, own.place.unacknowledged) = (Frame(from), Frame(unacknowledged));
-        own.add(60 - new..60).first().0
+        (0..59).for_each(|value| _ = own.add([value]));
+        own.stream.forget_before(Frame(from));
+        own.place.unacknowledged = Frame(unacknowledged);
+        own.add([59]).first().0
     };
-    assert_eq!([first(0, 59, 1), first(0, 40, 1), first(0, 0, 1)], [52, 40, 20]);
-    assert_eq!([first(57, 0, 1), first(0, 99, 10)], [57, 50]);
+    assert_eq!([first(0, 59), first(0, 40), first(0, 0), first(57, 0)], [52, 40, 20, 57]);
+}
+
+#[test]
+fn a_run_is_long_enough_to_be_taken_however_often_inputs_and_marks_change() {
+    let mut own = Own::new(life(seat(1)));
+    own.add(0..8);
+    for value in 8..99 {
+        own.mark.state = Bytes([value as u8; _]);
+        let claim = own.add([value]);
+        assert!(claim.last() - claim.first() >= MIN_RUN - 1);
+    }
 }

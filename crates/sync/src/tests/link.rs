@@ -10,7 +10,7 @@ fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
     let (field, mut board) = (Field::lobby(), Board::default());
     let keys = LinkKey::pair(&field.notary, &key(seat(0)), seat(0), seat(1)).unwrap();
     let link = Link::new(seat(0), life(seat(0)), seat(1), keys);
-    let message = Message::Farewell(field.sign(2, Farewell { frame: Frame(0) }));
+    let message = Message::Vote(field.sign(2, field.vote(Ballot::GiveUp)));
     board.post((topic, seat(2)), message, own, [&link].into_iter(), at(0));
     let sent = |&time: &u64| {
         let mut packet = Packet::default();
@@ -21,15 +21,8 @@ fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
 }
 
 #[test]
-fn only_another_seats_knock_goes_out_of_date() {
-    let sent = |topic, own, time| !sent_at(topic, own, &[time]).is_empty();
-    assert!(sent(Topic::Knock, false, 1000) && !sent(Topic::Knock, false, 1001));
-    assert!(sent(Topic::Knock, true, 1001) && sent(Topic::Farewell, false, 1001));
-}
-
-#[test]
 fn a_peers_own_seal_is_resent_twice_as_often_as_other_gossip() {
-    let (seal, times) = (Topic::Stance { height: 1, late: false }, [300, 313, 413, 414, 515]);
+    let (seal, times) = (Topic::Seal(seat(7), 0), [300, 313, 413, 414, 515]);
     assert_eq!(sent_at(seal, true, &times), [300, 313, 414, 515]);
     assert_eq!(sent_at(Topic::Prevote(1), true, &times), [300, 313, 515]);
     assert_eq!(sent_at(seal, false, &times), [300, 515]);

@@ -1,8 +1,6 @@
 //! The log of rulings, and the lineup that it adds up to.
 
 use super::*;
-use crate::Outcome;
-use crate::inputs::frontier;
 
 #[test]
 fn the_start_takes_six_of_eight_and_comes_first_and_only_once() {
@@ -12,20 +10,19 @@ fn the_start_takes_six_of_eight_and_comes_first_and_only_once() {
     };
     assert!(is_next(&Field::lobby(), "012345", &start));
     assert!(!is_next(&Field::lobby(), "01234", &start));
-    assert!(!is_next(&Field::lobby(), "012345", &Ruling::Release));
+    assert!(!is_next(&Field::lobby(), "012345", &idle()));
     assert!(!is_next(&Field::after(&[]), "012345", &start));
 }
 
 #[test]
 fn a_ruling_takes_the_precommits_of_a_quorum_of_the_members_at_its_height() {
     let mut field = Field::after(&[remove(7, 10)]);
-    let passes = |field: &Field, signers| {
-        field.log.is_next(&field.entry(signers, Ruling::Release), &field.notary)
-    };
+    let passes =
+        |field: &Field, signers| field.log.is_next(&field.entry(signers, idle()), &field.notary);
     assert_eq!(["01234", "0123", "01237"].map(|by| passes(&field, by)), [true, false, false]);
 
-    let precommit = field.vote(Ballot::Precommit(Ruling::Release));
-    let prevote = field.vote(Ballot::Prevote(Ruling::Release));
+    let precommit = field.vote(Ballot::Precommit(idle()));
+    let prevote = field.vote(Ballot::Prevote(idle()));
     for vote in [prevote, Vote { height: 1, ..precommit.clone() }, Vote { height: 3, ..precommit }]
     {
         assert!(!field.log.is_next(&field.certify(seats("01234"), vote), &field.notary));
@@ -35,7 +32,7 @@ fn a_ruling_takes_the_precommits_of_a_quorum_of_the_members_at_its_height() {
     assert!(passes(&field, "0123"));
     let members = [1, 2, 3, 9].map(|height| field.log.members_at(height).len());
     assert_eq!(members, [8, 7, 6, 6]);
-    field.rule(Ruling::End(Outcome::Void { cheater: seat(0) }));
+    field.rule(void(0));
     assert!(!passes(&field, "012345"));
 }
 
@@ -44,62 +41,59 @@ fn a_no_show_is_a_suspended_member_with_no_life() {
     let mut field = Field::lobby();
     field.rule(start("0123456", Hash::default()));
     let lineup = field.log.lineup();
-    assert_eq!((lineup.active(), lineup.suspended()), (seats("0123456"), seats("7")));
+    assert_eq!((lineup.racing(), lineup.members()), (seats("0123456"), Seats::ALL));
     assert!(lineup.admits(seat(1), life(seat(1))));
     assert!(!lineup.admits(seat(1), life(seat(2))) && !lineup.admits(seat(7), life(seat(7))));
-    assert_eq!(lineup.absent_from(seat(7)), Frame(0));
+    let no_show = Decision::new(seat(7), Change::Suspend, Frame(0), Why::NoShow);
+    assert_eq!(field.log.decisions(0), [no_show]);
 }
 
 #[test]
-fn inputs_count_up_to_the_cut_and_again_from_the_readmission() {
-    let field = Field::after(&[suspend("7", 10), readmit(7, 20), suspend("7", 30)]);
+fn the_start_takes_five_of_eight_if_the_roster_names_first_lives() {
+    let field = Field::of(roster("field").with_first_lives(&PerSeat::from_fn(life).0).unwrap());
+    let is_next =
+        |by| field.log.is_next(&field.entry(by, start(by, Hash::default())), &field.notary);
+    assert_eq!(["0123", "01234"].map(is_next), [false, true]);
+}
+
+#[test]
+fn an_admission_gives_the_seat_a_new_term_and_takes_the_vote_from_its_last_life() {
+    let (mut field, reborn) = (Field::after(&[]), Bytes([0xee; _]));
+    field.rule(field.admission(7, reborn, Hash::default()));
     let lineup = field.log.lineup();
-    let counted: Vec<_> = (9..40).filter(|&frame| lineup.counts(seat(7), Frame(frame))).collect();
-    assert_eq!(counted, Vec::from_iter((9..=10).chain(20..=30)));
-    assert_eq!(lineup.next_counted(seat(7), Frame(11)), Some(Frame(20)));
-    assert_eq!(lineup.absent_from(seat(7)), Frame(31));
-    assert_eq!([19, 20].map(|frame| lineup.news_by(Frame(frame))), [0, 3]);
-
-    let frontier = |of_7, among| frontier(&held_but(50, "7", of_7), seats(among), lineup);
-    assert_eq!([9, 10, 29, 30].map(|of_7| frontier(of_7, "07").0), [9, 19, 29, 50]);
-    assert_eq!(frontier(30, "7"), Frame::NEVER);
+    assert!(lineup.admits(seat(7), reborn) && !lineup.admits(seat(7), life(seat(7))));
+    assert_eq!((lineup.latest(seat(7)), lineup.next_term(seat(7))), (Some(1), Some(2)));
+    assert_eq!([0, 1, 2].map(|term| lineup.is_open(seat(7), term)), [true, true, false]);
 }
 
 #[test]
-fn a_term_that_is_cut_before_it_begins_counts_nowhere() {
-    let field = Field::after(&[suspend("7", 10), readmit(7, 20), suspend("7", 10)]);
-    assert_eq!(field.log.lineup().next_counted(seat(7), Frame(11)), None);
+fn a_seat_that_has_had_every_term_gets_no_more() {
+    let field = Field::after(&[]);
+    let (mut lineup, again) =
+        (field.log.lineup().clone(), field.admission(7, life(seat(7)), Hash::default()));
+    (0..300).for_each(|_| lineup.apply(&again));
+    assert_eq!((lineup.latest(seat(7)), lineup.next_term(seat(7))), (Some(Term::MAX), None));
 }
 
 #[test]
-fn a_ruling_that_does_not_fit_its_seat_changes_nothing() {
-    let before = [suspend("6", 10), remove(7, 50)];
-    for unfit in [readmit(0, 20), readmit(7, 60), remove(7, 40), suspend("6", 5)] {
-        let mut field = Field::after(&before);
-        field.rule(unfit);
-        assert_eq!(field.log.lineup(), Field::after(&before).log.lineup());
-    }
-}
-
-#[test]
-fn a_removed_seat_owes_its_inputs_up_to_the_frame_named() {
-    let mut field = Field::after(&[remove(7, 50)]);
-    let lineup = field.log.lineup();
-    assert_eq!((lineup.streaming(), lineup.active()), (Seats::ALL, seats("0123456")));
-    assert_eq!([49, 50].map(|frame| lineup.counts(seat(7), Frame(frame))), [true, false]);
-    assert_eq!([49, 50].map(|frame| lineup.news_by(Frame(frame))), [0, 2]);
-
-    field.rule(suspend("67", 40));
-    field.rule(remove(6, 41));
-    assert_eq!(field.log.lineup().removals(), [(Frame(41), seat(6)), (Frame(41), seat(7))]);
-}
-
-#[test]
-fn lineups_differ_from_the_first_frame_that_only_one_counts() {
-    let difference = |one, other| {
-        Field::after(&[one]).log.lineup().first_difference(Field::after(&[other]).log.lineup())
+fn a_seal_hides_cells_until_the_cut_and_the_first_cut_stands() {
+    let cell = Cell::default();
+    let known = |rulings: &[_]| {
+        let lineup = Field::after(rulings).log.lineup().clone();
+        [10, 11, 13].map(|at| lineup.known((seat(7), 0), Frame(at), Some(Frame(10)), Some(&cell)))
     };
-    assert_eq!(difference(suspend("7", 10), suspend("7", 10)), None);
-    assert_eq!(difference(suspend("7", 12), suspend("7", 10)), Some(Frame(11)));
-    assert_eq!(difference(suspend("6", 12), Ruling::Release), Some(Frame(13)));
+    let held = Known::Held(&cell);
+    assert_eq!(known(&[]), [held, Known::Missing, Known::Missing]);
+    assert_eq!(known(&[cut("7", 12)]), [held, held, Known::Cut]);
+    assert_eq!(known(&[cut("7", 12), cut("7", 5)]), [held, held, Known::Cut]);
+}
+
+#[test]
+fn records_say_who_races_and_who_went_when() {
+    let back = record("6", Change::Readmit, 20, Why::Returned);
+    let field =
+        Field::after(&[suspend("56", 10), back, remove(7, 50), remove(5, 11), remove(7, 9)]);
+    let lineup = field.log.lineup();
+    assert_eq!((lineup.racing(), lineup.members()), (seats("012346"), seats("012346")));
+    assert_eq!(lineup.removals(), [(Frame(11), seat(5)), (Frame(50), seat(7))]);
 }

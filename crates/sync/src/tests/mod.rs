@@ -2,22 +2,25 @@
 
 mod agreement;
 mod checkpoints;
-mod court;
+mod downlink;
 mod hearing;
 mod inputs;
-mod lateness;
 mod link;
 mod log;
 mod packet;
 mod rejoin;
 mod result;
+mod seals;
 mod signing;
 pub mod timeline;
+mod witness;
 
 use std::time::Duration;
 
 use crate::wire::*;
-use crate::{Bytes, Frame, Hash, Life, PerSeat, Roster, Seat, Seats, SecretKey, Time, Why};
+use crate::{
+    Bytes, Change, Frame, Hash, Life, Outcome, PerSeat, Roster, Seat, Seats, SecretKey, Time, Why,
+};
 
 pub const MICROSECOND: Duration = Duration::from_micros(1);
 
@@ -55,30 +58,42 @@ pub fn held_but(frame: i32, behind: &str, theirs: i32) -> PerSeat<Frame> {
     PerSeat::from_fn(|seat| Frame(if seats(behind).contains(seat) { theirs } else { frame }))
 }
 
-pub fn cuts(lost: &str, frame: i32) -> Cuts {
-    PerSeat::from_fn(|seat| seats(lost).contains(seat).then_some(Frame(frame)))
-}
-
 pub fn start(present: &str, setup: Hash) -> Ruling {
     let lives = PerSeat::from_fn(|seat| seats(present).contains(seat).then(|| life(seat)));
     Ruling::Start { lives, setup }
 }
 
-pub fn suspend(lost: &str, frame: i32) -> Ruling {
-    Ruling::Suspend { cuts: cuts(lost, frame) }
+/// Ends the first terms of `lost`.
+pub fn cut(lost: &str, last: i32) -> Ruling {
+    Ruling::Cut(seats(lost).iter().map(|seat| Cut { seat, term: 0, last: Frame(last) }).collect())
 }
 
-pub fn readmit(index: usize, frame: i32) -> Ruling {
-    Ruling::Readmit { seat: seat(index), life: life(seat(index)), frame: Frame(frame) }
+/// A ruling that changes nothing.
+pub fn idle() -> Ruling {
+    cut("", 0)
+}
+
+/// The record of a change that was decided in `frame`.
+pub fn record(of: &str, change: Change, frame: i32, why: Why) -> Ruling {
+    let decision = |seat| Decision::new(seat, change, Frame(frame + 1), why);
+    Ruling::Record { frame: Frame(frame), decisions: seats(of).iter().map(decision).collect() }
+}
+
+pub fn suspend(lost: &str, frame: i32) -> Ruling {
+    record(lost, Change::Suspend, frame, Why::Late)
+}
+
+pub fn void(cheater: usize) -> Ruling {
+    Ruling::End(Outcome::Void { cheater: seat(cheater) }, Tally::default())
+}
+
+/// The mark of a [`Field::claim`]. It is firm, so a peer's own input waits for no verdict.
+pub fn firm() -> Mark {
+    Mark { stance: Stance::Firm, ..Mark::default() }
 }
 
 pub fn remove(index: usize, frame: i32) -> Ruling {
-    Ruling::Remove { seat: seat(index), frame: Frame(frame), why: Why::Left }
-}
-
-/// A seal on `lost`, whose streams end at `frame` while the others reach 100.
-pub fn seal(lost: &str, frame: i32) -> Seal {
-    Seal { lost: seats(lost), holds: held_but(100, lost, frame) }
+    record(&index.to_string(), Change::Remove, frame - 1, Why::Left)
 }
 
 /// Eight seats with all their keys, and the log that they have agreed on.
@@ -89,7 +104,11 @@ pub struct Field {
 
 impl Field {
     pub fn lobby() -> Field {
-        Field { notary: Notary::new(roster("field"), None), log: Log::new(Seats::ALL) }
+        Field::of(roster("field"))
+    }
+
+    pub fn of(roster: Roster) -> Field {
+        Field { log: Log::new(&roster), notary: Notary::new(roster, None) }
     }
 
     /// Everyone started, and then there were these rulings.
@@ -126,9 +145,10 @@ impl Field {
 
     /// A run of the first term up to `last`, from values and their lengths, newest first.
     pub fn claim(&self, by: usize, last: i32, spans: &[(u64, u8)]) -> Claim {
+        let marks = vec![Span { value: firm(), frames: spans.iter().map(|span| span.1).sum() }];
         let spans = spans.iter().map(|&(value, frames)| Span { value, frames }).collect();
         let anchor = chain(by, last).anchor();
-        let run = Run { term: 0, news: 0, last: Frame(last), spans, anchor };
+        let run = Run { term: 0, last: Frame(last), spans, marks, anchor };
         Claim { run: self.sign(by, run), same: None }
     }
 
@@ -137,6 +157,12 @@ impl Field {
         let mut run = claim.run.body.clone();
         change(&mut run);
         Claim { run: self.sign(claim.seat().index(), run), same: claim.same }
+    }
+
+    /// The admission of `life` to the next term of its seat.
+    pub fn admission(&self, by: usize, life: Life, setup: Hash) -> Ruling {
+        let term = self.log.lineup().next_term(seat(by)).unwrap();
+        Ruling::Admit(self.sign(by, Knock { life, term, setup }))
     }
 
     pub fn equivocation(&self, by: usize) -> Proof {
@@ -165,6 +191,24 @@ pub fn forged<T>(mut signed: Signed<T>) -> Signed<T> {
 }
 
 pub fn checkpoint(frame: i32, state: u8) -> Checkpoint {
-    let (state, inputs) = (Bytes([state; _]), Bytes::default());
-    Checkpoint { frame: Frame(frame), state, inputs, outline: None }
+    let (inputs, outline, standings, charged) = Default::default();
+    Checkpoint {
+        frame: Frame(frame),
+        state: Bytes([state; _]),
+        inputs,
+        outline,
+        standings,
+        charged,
+    }
+}
+
+/// Numbers that look random, and are the same in every run.
+pub struct Dice(pub u64);
+
+impl Dice {
+    pub fn below(&mut self, count: i32) -> i32 {
+        self.0 =
+            self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (self.0 >> 33) as i32 % count
+    }
 }

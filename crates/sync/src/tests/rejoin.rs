@@ -1,4 +1,4 @@
-//! Snapshots and fetching them, knocks, and the rejoin window.
+//! Snapshots and fetching them, and the door.
 
 use std::sync::Arc;
 
@@ -6,18 +6,17 @@ use super::*;
 use crate::rejoin::fetch::{Fetch, WINDOW};
 use crate::rejoin::knock::Door;
 use crate::rejoin::snapshot::{PIECE, Shelf};
-use crate::rejoin::window::Windows;
 
 /// With this round trip, a server has 400 ms to answer.
 const ROUND_TRIP: Duration = Duration::from_millis(200);
 
 fn snapshot(frame: i32, bytes: usize) -> Snapshot {
-    Snapshot::new(Frame(frame), Bytes::default(), (0..bytes).map(|at| (at % 251) as u8).collect())
+    Snapshot::of_bytes(Frame(frame), (0..bytes).map(|at| (at % 251) as u8).collect(), &[])
 }
 
 /// Whom of `among` it asks, in the order of their picks, and for what. Lower seats are nearer.
 fn asks(fetch: &mut Fetch, among: &str, now: Time) -> Vec<(usize, Vec<PieceId>)> {
-    let asks = fetch.asks(seats(among), |_| ROUND_TRIP, now);
+    let asks = fetch.asks(seats(among), WINDOW, |_| ROUND_TRIP, now);
     asks.into_iter().map(|(seat, pieces)| (seat.index(), pieces)).collect()
 }
 
@@ -43,7 +42,7 @@ fn under_way() -> (Fetch, Snapshot) {
 fn a_snapshot_of_any_size_is_fetched_whole_a_growing_window_at_a_time() {
     for bytes in [1, PIECE, PIECE + 1, 16 * PIECE, 16 * PIECE + 1, 257 * PIECE] {
         let snapshot = snapshot(120, bytes);
-        assert_eq!(snapshot.checkpoint.outline.is_some(), bytes > PIECE);
+        assert_eq!(snapshot.piece(PieceId { level: 1, index: 0 }).is_some(), bytes > PIECE);
         let (mut fetch, mut most) = (Fetch::new(snapshot.checkpoint, at(0)), 0);
         while !fetch.is_complete() {
             let ids = ask(&mut fetch, 1, at(0));
@@ -94,8 +93,8 @@ fn the_last_piece_goes_round_all_servers_and_first_to_one_that_has_delivered_sin
 fn a_server_gains_little_time_by_claiming_to_be_far_and_none_once_it_is_asked() {
     for (claimed, limit) in [(0, 100), (2000, 700)] {
         let (mut fetch, _) = under_way();
-        let (_, ids) = fetch.asks(seats("1"), |_| ms(claimed), at(0)).remove(0);
-        assert_eq!(fetch.asks(seats("1"), |_| ms(2000), at(limit)), []);
+        let (_, ids) = fetch.asks(seats("1"), WINDOW, |_| ms(claimed), at(0)).remove(0);
+        assert_eq!(fetch.asks(seats("1"), WINDOW, |_| ms(2000), at(limit)), []);
         let (next, taken_back) = asks(&mut fetch, "12", at(limit) + MICROSECOND).remove(0);
         assert!(next == 2 && taken_back.contains(&ids[0]));
     }
@@ -156,127 +155,54 @@ fn a_shelf_keeps_the_last_three_snapshots_and_the_trusted_one() {
 }
 
 #[test]
-fn a_knock_is_news_only_from_a_new_life_or_as_a_later_attempt() {
-    let setup = Hash::default();
-    let knock =
-        |life, attempt| Knock { life: Bytes([life; _]), attempt, term: 0, setup, from: None };
+fn the_roll_is_fetched_with_the_state_but_is_no_part_of_its_hash() {
+    let snapshot = Snapshot::of_bytes(Frame(120), vec![1; 500], &[2; 99]);
+    assert_eq!(snapshot.checkpoint.state, Hash::of(&[1; 500]));
+    assert_ne!(
+        snapshot.checkpoint,
+        Snapshot::of_bytes(Frame(120), vec![1; 500], &[3; 99]).checkpoint
+    );
+    let mut fetch = Fetch::new(snapshot.checkpoint, at(0));
+    for _ in 0..2 {
+        let ids = ask(&mut fetch, 1, at(0));
+        serve(&mut fetch, 1, &snapshot, &ids, at(0));
+    }
+    let fetched = fetch.into_snapshot();
+    assert_eq!((fetched.saved(), fetched.history()), (&[1; 500][..], &[2; 99][..]));
+}
+
+#[test]
+fn no_server_is_asked_for_more_than_the_downlink_allows() {
+    let (mut fetch, _) = under_way();
+    let asks = fetch.asks(seats("17"), 1, |_| ROUND_TRIP, at(0));
+    assert_eq!(Vec::from_iter(asks.iter().map(|(_, ids)| ids.len())), [1, 1]);
+    assert_eq!(fetch.asks(seats("17"), 1, |_| ROUND_TRIP, at(0)), []);
+}
+
+fn knock(life: u8) -> Signed<Knock> {
+    let body = Knock { life: Bytes([life; _]), term: 1, setup: Hash::default() };
+    Signed { seat: seat(1), body, signature: Bytes::default() }
+}
+
+#[test]
+fn a_knock_is_news_only_from_a_new_life_and_from_no_more_than_three_a_term() {
     let mut door = Door::default();
-    door.record(seat(1), knock(0, 5));
-    door.record(seat(1), knock(1, 0));
-    let news = [4, 5, 6].map(|attempt| door.is_news(seat(1), &knock(0, attempt)));
-    assert_eq!((news, door.is_news(seat(1), &knock(2, 0))), ([false, false, true], true));
-    door.record(seat(1), knock(0, 6));
-    assert_eq!(door.latest(seat(1)), Some(&knock(0, 6)));
-    (2..7).for_each(|life| door.record(seat(1), knock(life, 0)));
-    assert_eq!([0, 1].map(|life| door.has_knocked(seat(1), Bytes([life; _]))), [true, false]);
-}
-
-/// Seat 7 has just been suspended, for the last of these times. Each says if it was as a nuisance.
-fn suspended(times: &[bool]) -> Windows {
-    let mut windows = Windows::new(ms(10_000));
-    times.iter().for_each(|&nuisance| windows.suspend(seat(7), nuisance));
-    windows
+    let news = [0, 0, 1, 0, 2, 3].map(|life| {
+        door.is_news(seat(1), &knock(life).body).then(|| door.handle_knock(knock(life))).is_some()
+    });
+    assert_eq!(news, [true, false, true, false, true, false]);
+    assert_eq!((door.latest(seat(1)), door.latest(seat(2))), (Some(&knock(2)), None));
+    door.handle_admission(seat(1), 1, at(0));
+    assert!(door.latest(seat(1)).is_none() && door.is_news(seat(1), &knock(3).body));
 }
 
 #[test]
-fn the_window_runs_from_the_last_input_and_stays_shut() {
-    let mut windows = suspended(&[]);
-    windows.pass(ms(60_000), Seats::NONE, true);
-    assert!(!windows.expired(seat(7)));
-    windows.heard_input(seat(7));
-    windows.pass(ms(800), Seats::NONE, true);
-    windows.suspend(seat(7), false);
-    windows.pass(ms(10_000), seats("7"), true);
-    assert!(!windows.expired(seat(7)) && !windows.is_back_in_touch(seat(7)));
-    windows.pass(MICROSECOND, seats("7"), true);
-    windows.heard_knock(seat(7));
-    windows.pass(MICROSECOND, seats("7"), true);
-    assert!(windows.expired(seat(7)));
-    assert!(!windows.is_back_in_touch(seat(7)));
-}
-
-#[test]
-fn only_a_seat_that_is_knocking_can_be_pardoned() {
-    let mut windows = suspended(&[false]);
-    windows.pass(ms(40_000), seats("7"), true);
-    windows.pardon(seat(7), 4);
-    assert!(windows.expired(seat(7)));
-    windows.heard_knock(seat(7));
-    windows.pardon(seat(7), 4);
-    windows.pass(ms(1000), seats("7"), true);
-    assert!(!windows.expired(seat(7)) && windows.is_back_in_touch(seat(7)));
-}
-
-#[test]
-fn knocking_holds_the_window_open_only_so_long() {
-    for (nuisance, seconds) in [(false, 30), (true, 34)] {
-        let mut windows = suspended(&[nuisance]);
-        for _ in 0..seconds / 2 {
-            assert!(!windows.is_back_in_touch(seat(7)));
-            windows.heard_knock(seat(7));
-            windows.pass(ms(1999), seats("7"), true);
-            assert!(windows.is_back_in_touch(seat(7)));
-            windows.pass(ms(1), seats("7"), true);
-        }
-        assert!(!windows.expired(seat(7)));
-        windows.pass(MICROSECOND, seats("7"), true);
-        assert!(windows.expired(seat(7)));
-    }
-}
-
-#[test]
-fn a_nuisance_or_a_fifth_dropout_sits_out_a_penalty_that_doubles() {
-    let penalty = |times: &[bool]| {
-        let mut windows = suspended(times);
-        (0..).step_by(100).take(999).find(|_| {
-            let served = windows.has_served_penalty(seat(7));
-            windows.heard_knock(seat(7));
-            windows.pass(ms(100), seats("7"), true);
-            served
-        })
+fn a_seat_gets_a_few_terms_at_once_and_then_waits_twice_as_long_for_each() {
+    let wait = |term| {
+        let mut door = Door::default();
+        door.handle_admission(seat(1), term, at(1000));
+        assert!(door.is_open(seat(2), at(1000)));
+        (0..).step_by(100).find(|wait| door.is_open(seat(1), at(1000 + wait))).unwrap()
     };
-    assert_eq!([1, 2, 3, 6].map(|n| penalty(&vec![true; n]).unwrap()), [4000, 8000, 16000, 64000]);
-    assert_eq!([4, 5, 6].map(|n| penalty(&vec![false; n]).unwrap()), [0, 500, 1000]);
-    assert_eq!(penalty(&[true, false]), Some(0));
-}
-
-#[test]
-fn loading_is_not_timed_while_the_race_stands_still() {
-    let mut windows = suspended(&[false]);
-    for _ in 0..9 {
-        windows.heard_knock(seat(7));
-        windows.pass(ms(10_000), seats("7"), false);
-    }
-    assert!(!windows.expired(seat(7)));
-    windows.pass(ms(1000), seats("7"), false);
-    assert!(windows.expired(seat(7)), "silence still is");
-}
-
-#[test]
-fn a_big_snapshot_gets_longer_to_load() {
-    let mut windows = suspended(&[false]);
-    windows.snapshot_bytes = 1_000_000;
-    for _ in 0..6 {
-        windows.pass(ms(10_000), seats("7"), true);
-        windows.heard_knock(seat(7));
-    }
-    assert!(!windows.expired(seat(7)));
-    windows.pass(MICROSECOND, seats("7"), true);
-    assert!(windows.expired(seat(7)));
-}
-
-#[test]
-fn a_seat_heard_at_the_finish_can_be_pardoned_for_a_window_after_its_last_knock() {
-    let pardoned = |at_finish: bool, silence| {
-        let mut windows = suspended(&[false]);
-        windows.pass(ms(40_000), seats("7"), true);
-        windows.heard_knock(seat(7));
-        if at_finish {
-            windows.heard_at_finish(seat(7));
-        }
-        windows.pass(ms(silence), seats("7"), false);
-        windows.pardon(seat(7), 4);
-        !windows.expired(seat(7))
-    };
-    assert!(pardoned(true, 9999) && !pardoned(true, 10_000) && !pardoned(false, 9999));
+    assert_eq!([0, 4, 5, 6, 7, 10, Term::MAX].map(wait), [0, 0, 500, 1000, 2000, 16_000, 16_000]);
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::result::final_ranking;
-use crate::{InvalidResult, Outcome, RaceResult, Statement};
+use crate::{InvalidResult, RaceResult, Standings, Statement};
 
 fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
     let Field { log, notary } = Field::after(rulings);
@@ -17,7 +17,10 @@ fn rejection(result: &RaceResult) -> Option<InvalidResult> {
 
 fn finished(ranking: &[usize]) -> Ruling {
     let ranking = ranking.iter().copied().map(seat).collect();
-    Ruling::End(Outcome::Finished { frame: Frame(9), hash: Hash::default(), ranking })
+    Ruling::End(
+        Outcome::Finished { frame: Frame(9), hash: Hash::default(), ranking },
+        Tally::default(),
+    )
 }
 
 #[test]
@@ -31,7 +34,7 @@ fn a_ranking_has_every_seat_once() {
 
 #[test]
 fn a_void_needs_a_good_proof_against_the_seat_it_names_and_a_quorum() {
-    let (field, void) = (Field::after(&[]), [Ruling::End(Outcome::Void { cheater: seat(1) })]);
+    let (field, void) = (Field::after(&[]), [void(1)]);
     let proved = |signers| result(&void, Some(field.equivocation(1)), signers);
     assert_eq!((rejection(&proved("02345")), proved("02345").signers()), (None, seats("02345")));
     let too_few = InvalidResult::TooFewSigners { signed: 4, needed: 5 };
@@ -66,7 +69,25 @@ fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
 
 #[test]
 fn the_signed_text_is_compact_json_with_its_keys_in_order() {
-    let rulings = [remove(7, 9), Ruling::End(Outcome::Void { cheater: seat(1) })];
-    let text = r#"{"cheater":1,"outcome":"void","race":"field","removed":[7]}"#;
+    let rulings = [remove(7, 9), void(1)];
+    let text = r#"{"charged":[0,0,0,0,0,0,0,0],"cheater":1,"outcome":"void","race":"field","removed":[7]}"#;
     assert_eq!(result(&rulings, None, "").statement, text);
+}
+
+#[test]
+fn what_was_charged_and_how_a_void_race_stood_are_proved_and_cannot_be_changed() {
+    let mut last = Checkpoint { charged: PerSeat([0, 31, 0, 0, 0, 0, 0, 2]), ..checkpoint(120, 1) };
+    last.standings[..2].copy_from_slice(&[Some(seat(5)), Some(seat(3))]);
+    let end = Ruling::End(Outcome::Void { cheater: seat(1) }, last.tally());
+    let result = result(&[end], Some(Field::after(&[]).equivocation(1)), "02345");
+    let proved =
+        RaceResult::from_json(&result.to_json()).unwrap().verify(&roster("field")).unwrap();
+    let standings =
+        Standings { frame: Frame(120), hash: last.state, ranking: vec![seat(5), seat(3)] };
+    assert_eq!((&proved.charged[..], proved.standings), (&last.charged.0[..], Some(standings)));
+    for (said, instead) in [("[0,31,", "[31,0,"), ("[5,3]", "[3,5]")] {
+        let changed =
+            RaceResult { statement: result.statement.replace(said, instead), ..result.clone() };
+        assert_eq!(rejection(&changed), Some(InvalidResult::OtherStatement));
+    }
 }

@@ -3,7 +3,7 @@
 use super::*;
 use crate::{CheckedSignatures, RosterError};
 
-const FAREWELL: Farewell = Farewell { frame: Frame(7) };
+const GIVE_UP: Vote = Vote { height: 1, round: 7, ballot: Ballot::GiveUp };
 
 #[test]
 fn a_roster_takes_two_to_eight_different_usable_keys() {
@@ -44,14 +44,14 @@ fn a_secret_key_is_stored_by_its_seed_and_prints_only_its_public_half() {
 #[test]
 fn a_signature_is_bound_to_its_seat_body_race_and_start() {
     let field = Field::after(&[]);
-    let signed = field.sign(1, FAREWELL);
+    let signed = field.sign(1, GIVE_UP);
     assert!(field.notary.check(&signed));
     assert!(!field.notary.check(&forged(signed.clone())));
     assert!(!field.notary.check(&Signed { seat: seat(2), ..signed.clone() }));
-    assert!(!field.notary.check(&Signed { body: Farewell { frame: Frame(8) }, ..signed.clone() }));
+    assert!(!field.notary.check(&Signed { body: Vote { round: 8, ..GIVE_UP }, ..signed.clone() }));
 
     let mut rerun = Field::lobby();
-    assert!(!Notary::new(roster("other"), None).check(&rerun.sign(1, FAREWELL)));
+    assert!(!Notary::new(roster("other"), None).check(&rerun.sign(1, GIVE_UP)));
     rerun.rule(start("0123456", Hash::default()));
     assert!(!rerun.notary.check(&signed));
 }
@@ -60,7 +60,7 @@ fn a_signature_is_bound_to_its_seat_body_race_and_start() {
 fn only_knocks_and_votes_on_the_start_are_good_both_before_and_after_it() {
     let (before, after) = (Field::lobby(), Field::after(&[]));
     let setup = Hash::default();
-    let knock = Knock { life: life(seat(1)), attempt: 0, term: 0, setup, from: None };
+    let knock = Knock { life: life(seat(1)), term: 0, setup };
     assert!(before.notary.check(&after.sign(1, knock)));
     let vote = |height| after.sign(1, Vote { height, round: 0, ballot: Ballot::GiveUp });
     assert_eq!([0, 1, 2].map(|height| before.notary.check(&vote(height))), [true, false, false]);
@@ -70,7 +70,7 @@ fn only_knocks_and_votes_on_the_start_are_good_both_before_and_after_it() {
 fn a_certificate_needs_enough_voters_each_once_and_nobody_else() {
     let field = Field::after(&[]);
     let holds = |certificate: &_| field.notary.check_quorum(certificate, seats("0123"), 3);
-    let by = |signers| field.certify(seats(signers), FAREWELL);
+    let by = |signers| field.certify(seats(signers), GIVE_UP);
     assert_eq!(["012", "0123", "01", "0124"].map(|it| holds(&by(it))), [true, true, false, false]);
 
     let mut repeated = by("012");
@@ -85,7 +85,7 @@ fn a_certificate_needs_enough_voters_each_once_and_nobody_else() {
 fn shared_checks_remember_only_what_was_good_in_that_race() {
     let checked = CheckedSignatures::default();
     let notary = Notary::new(roster("field"), Some(checked.clone()));
-    let signed = notary.sign(&key(seat(1)), seat(1), FAREWELL);
+    let signed = notary.sign(&key(seat(1)), seat(1), GIVE_UP);
     for _ in 0..2 {
         assert!(notary.check(&signed));
         assert!(!notary.check(&forged(signed.clone())));
@@ -100,4 +100,13 @@ fn a_shared_secret_is_the_same_at_both_ends_and_nobody_elses() {
     let shared = |own, other| key(seat(own)).shared_with(&key(seat(other)).public());
     assert_eq!(shared(1, 2), shared(2, 1));
     assert_ne!(shared(1, 2), shared(3, 2));
+}
+
+#[test]
+fn a_complaint_does_not_pass_for_a_seal() {
+    let field = Field::after(&[]);
+    let Signed { seat, signature, .. } =
+        field.sign(1, Complaint { seat: seat(7), term: 0, checkpoint: Frame(120) });
+    let body = Seal { seat: super::seat(7), term: 0, holds: Frame(120) };
+    assert!(!field.notary.check(&Signed { seat, body, signature }));
 }

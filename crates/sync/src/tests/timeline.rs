@@ -39,6 +39,9 @@ impl Game for Diary {
     fn ranking(&self, state: &Vec<u8>) -> Option<Vec<Seat>> {
         (state.len() >= self.frames).then(|| Seats::ALL.iter().collect())
     }
+    fn standings(&self, _: &Vec<u8>) -> Vec<Seat> {
+        vec![seat(3), seat(0)]
+    }
     fn finished_at(&self, _: &Vec<u8>, _: Seat) -> Option<Frame> {
         self.crossed
     }
@@ -61,7 +64,8 @@ impl Run {
 
     /// Gives the settled frame, the head and what is left of the budget.
     fn advance(&mut self, target: i32, frontier: i32, change: i32, mut budget: u32) -> [i32; 3] {
-        let limits = Limits { target: Frame(target), frontier: Frame(frontier) };
+        let limits =
+            Limits { target: Frame(target), frontier: Frame(frontier), dropped: Seats::NONE };
         while let Progress::Settled | Progress::Guessed =
             self.0.advance(&mut self.1, limits, inputs(change), &mut budget)
         {}
@@ -100,21 +104,8 @@ fn nothing_is_guessed_or_settled_beyond_the_finish() {
     let mut run = Run::new(3);
     assert_eq!((run.advance(9, 1, 99, 9), run.0.is_over()), ([1, 2, 6], false));
     assert_eq!((run.advance(9, 9, 99, 9), run.0.is_over()), ([2, 2, 9], true));
-    run.0.load(&run.1, Frame(0), vec![1], Bytes([5; _]));
-    assert_eq!((run.0.is_over(), run.0.head(), run.0.digest()), (false, Frame(0), Bytes([5; _])));
-}
-
-#[test]
-fn the_digest_covers_every_settled_input_and_is_kept_for_256_frames() {
-    let settled = |frames, change| {
-        let mut run = Run::new(999);
-        run.advance(frames, frames, change, 999);
-        run.0
-    };
-    let timeline = settled(300, 1);
-    assert_ne!(timeline.digest(), settled(300, 0).digest());
-    assert_eq!(timeline.digest_at(Frame(45)), Some(settled(45, 1).digest()));
-    assert_eq!([44, 301].map(|frame| timeline.digest_at(Frame(frame))), [None; 2]);
+    run.0.load(&run.1, Frame(0), vec![1]);
+    assert_eq!((run.0.is_over(), run.0.head()), (false, Frame(0)));
 }
 
 #[test]

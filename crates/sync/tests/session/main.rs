@@ -57,7 +57,7 @@ fn one_of_two_seats_is_no_quorum() {
 
 #[test]
 fn other_settings_are_kept_to_and_wide_inputs_arrive_whole() {
-    for (input_delay, max_rollback, checkpoint_interval) in [(0, 8, 60), (4, 0, 90), (30, 16, 200)]
+    for (input_delay, max_rollback, checkpoint_interval) in [(0, 8, 120), (4, 0, 150), (12, 8, 200)]
     {
         let config = Config { input_delay, max_rollback, checkpoint_interval, ..Config::default() };
         let mut table = Table::new(4, &config);
@@ -81,9 +81,9 @@ fn other_settings_are_kept_to_and_wide_inputs_arrive_whole() {
 
 #[test]
 fn a_shorter_window_closes_sooner() {
-    let mut table = Table::new(4, &Config { rejoin_window: SECOND, ..Config::default() });
+    let mut table = Table::new(4, &Config { rejoin_window: 2 * SECOND, ..Config::default() });
     table.run_until(|table| table.settled(0) >= Frame(30));
-    table.pause(3, 3 * SECOND);
+    table.pause(3, 4 * SECOND);
     table.finish(0..4);
     assert_eq!(table.peers[3].session.ending(), Some(&Ending::Removed(Why::TimedOut)));
 }

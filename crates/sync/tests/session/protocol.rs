@@ -42,12 +42,16 @@ impl Example {
     fn claim(&self, value: u64) -> Claim {
         let chain = Chain::new(seat(1), Frame(10), Bytes([7; _]));
         let spans = vec![Span { value, frames: 2 }, Span { value: 300, frames: 3 }];
-        let run = Run { term: 0, news: 0, last: Frame(10), spans, anchor: chain.anchor() };
+        let mut mark =
+            Mark { lacked: seat(0).into(), state: Bytes([1, 2, 3, 4]), ..Mark::default() };
+        mark.deadlines.set(seat(0), 5);
+        let marks = vec![Span { value: mark, frames: 5 }];
+        let run = Run { term: 0, last: Frame(10), spans, marks, anchor: chain.anchor() };
         Claim { run: self.sign(1, run), same: Some((2, chain.link(Frame(12)).unwrap())) }
     }
 
     fn void(&self) -> Vote {
-        let ruling = Ruling::End(Outcome::Void { cheater: seat(1) });
+        let ruling = Ruling::End(Outcome::Void { cheater: seat(1) }, Tally::default());
         Vote { height: 1, round: 0, ballot: Ballot::Precommit(ruling) }
     }
 }
@@ -89,7 +93,7 @@ fn a_run_with_a_link_and_a_vote_are_as_documented() {
 fn a_datagram_is_as_documented() {
     let example = Example::new();
     let [key, _] = LinkKey::pair(&example.notary, &example.keys[0], seat(0), seat(1)).unwrap();
-    let mut held = PerSeat([FIRST_FRAME - 1; _]);
+    let mut held = PerSeat([FIRST_FRAME - (MIN_RUN + 1); _]);
     (held[seat(0)], held[seat(1)]) = (Frame(14), Frame(12));
     let mut packet = Packet::default();
     packet.push(&Part::Report(Report {
@@ -102,6 +106,7 @@ fn a_datagram_is_as_documented() {
         unanchored: Seats::NONE,
         heard: seat(1).into(),
         held: Held::new(&held),
+        terms: Terms::default(),
     }));
     packet.push(&Part::Same(seat(1), Frame(12), example.claim(1).same.unwrap().1));
     let vote = Message::Vote(example.sign(0, example.void()));
@@ -115,7 +120,7 @@ fn a_result_is_as_documented() {
     let example = Example::new();
     let signatures = [0, 1].map(|by| (seat(by), example.sign(by, example.void()).signature));
     let end = Entry { body: example.void(), signatures: signatures.into() };
-    let statement = r#"{"cheater":1,"outcome":"void","race":"table","removed":[]}"#;
+    let statement = r#"{"charged":[0,0],"cheater":1,"outcome":"void","race":"table","removed":[]}"#;
     let [first, second] = example.keys.each_ref().map(|key| key.sign(statement.as_bytes()));
     let file = json!({
         "statement": statement,

@@ -27,13 +27,13 @@ fn a_peer_signs_only_an_outcome_that_it_saw_for_itself() {
     };
     let finished = |checkpoint: Checkpoint| {
         let (frame, hash) = (checkpoint.frame, checkpoint.state);
-        Ruling::End(Outcome::Finished { frame, hash, ranking: Vec::new() })
+        Ruling::End(Outcome::Finished { frame, hash, ranking: Vec::new() }, Tally::default())
     };
     let own = finished(Rig::racing(120).own(120));
     assert!(signs(&mut Rig::racing(120), own.clone()));
     assert!(!signs(&mut Rig::racing(121), own.clone()));
     assert!(!signs(&mut Rig::racing(120), finished(checkpoint(120, 9))));
-    assert!(!signs(Rig::racing(120).rule(suspend("7", 100)), own));
+    assert!(!signs(Rig::racing(120).rule(cut("7", 100)), own));
     assert!(
         signs(Rig::racing(10).expose(2), void(2)) && !signs(Rig::racing(10).expose(3), void(2))
     );
@@ -64,32 +64,32 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
 }
 
 #[test]
-fn a_peer_that_leaves_says_farewell_after_all_it_signed_and_stays_two_seconds() {
+fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_two_seconds() {
     let mut rig = Rig::racing(100);
-    rig.hold("0", 200).session.leave();
+    rig.clock_at(101).session.leave();
+    rig.session.sign_inputs();
+    assert_eq!(rig.stream(0).cell(Frame(107)).unwrap().mark.stance, Stance::Leaving);
     assert_eq!([1999, 1].map(|wait| rig.ending_in(wait)), [None, Some(Ending::Left)]);
-    assert_eq!(rig.session.farewells[seat(0)], Some(Farewell { frame: Frame(201) }));
 
     let mut lobby = Rig::lobby(REBORN);
     lobby.session.leave();
-    assert_eq!((lobby.ending_in(0), lobby.session.farewells[seat(0)]), (Some(Ending::Left), None));
+    assert_eq!(lobby.ending_in(0), Some(Ending::Left));
     let mut ruled = Rig::racing(100);
     ruled.rule(void(2)).session.leave();
-    assert_eq!((ruled.ending_in(0), ruled.session.farewells[seat(0)]), (None, None));
+    assert_eq!(ruled.ending_in(0), None);
     assert_eq!(Rig::racing(100).rule(remove(0, 150)).ending_in(0), Some(Ending::Left));
 }
 
 #[test]
 fn thirty_seconds_without_a_quorum_or_without_progress_end_the_race() {
-    for (in_touch, window_closes) in [("123", false), ("1234", true)] {
+    for in_touch in ["123", "1234"] {
         let mut rig = Rig::racing(100);
-        rig.pass(ms(20_000)).report(in_touch, |_| {}).session.keep_time();
+        rig.pass(ms(20_000)).report(in_touch, |_| {}).keep_time();
         rig.rule(suspend("7", 100));
         for (wait, ending) in [(29_999, None), (1, Some(Ending::NoQuorum))] {
-            rig.pass(ms(wait)).report(in_touch, |_| {}).session.keep_time();
+            rig.pass(ms(wait)).report(in_touch, |_| {}).keep_time();
             assert_eq!(rig.ending_in(0), ending);
         }
-        assert_eq!(rig.session.windows.expired(seat(7)), window_closes);
     }
 }
 
@@ -106,17 +106,10 @@ fn a_peer_lingers_only_with_a_result_and_only_while_someone_may_come_for_it() {
 }
 
 #[test]
-fn a_seat_is_timed_for_loading_only_while_the_screen_moves() {
-    let expires = |settled, shown| {
-        let mut rig = Rig::racing(50);
-        let Session { screen, now, .. } = &mut rig.rule(suspend("7", 50)).race_to(settled).session;
-        screen.beat(now.session, shown);
-        screen.refresh(now.session, shown, false);
-        for _ in 0..4 {
-            rig.knock("7", None).pass(ms(9000)).report("1234", |_| {}).session.keep_time();
-        }
-        rig.session.windows.expired(seat(7))
-    };
-    assert!(expires(100, Frame(100)));
-    assert!(!expires(100, Frame::START) && !expires(FINISH, Frame(FINISH)));
+fn admissions_are_no_progress() {
+    let mut rig = Rig::racing(100);
+    for _ in 0..3 {
+        rig.admit(7, REBORN).pass(ms(10_000)).report("1234", |_| {}).keep_time();
+    }
+    assert_eq!(rig.ending_in(0), Some(Ending::NoQuorum));
 }

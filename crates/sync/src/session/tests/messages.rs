@@ -9,10 +9,10 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
     }
     let (height, checkpoint) = (rig.field.log.height(), checkpoint(120, 1));
     [
-        Message::Knock(sign(rig, by, forge, rig.knock_of(by, None))),
+        Message::Knock(sign(rig, by, forge, rig.knock_of(by))),
         Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
-        Message::Stance(sign(rig, by, forge, Stance { height, answer: Answer::Refusal })),
-        Message::Farewell(sign(rig, by, forge, Farewell { frame: Frame(50) })),
+        Message::Complaint(sign(rig, by, forge, complaint(6, 0))),
+        Message::Seal(sign(rig, by, forge, Seal { seat: seat(7), term: 0, holds: Frame(9) })),
         Message::Checkpoint(sign(rig, by, forge, CheckpointVote { checkpoint, height })),
     ]
 }
@@ -21,7 +21,7 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
 fn nothing_forged_is_taken_in() {
     for forge in [false, true] {
         for message in each_kind(&Rig::racing(114), 2, forge) {
-            assert_eq!(Rig::racing(114).takes(message), !forge);
+            assert_eq!(Rig::racing(114).condemn(7).takes(message), !forge);
         }
     }
     let mut rig = Rig::racing(10);
@@ -33,7 +33,7 @@ fn nothing_forged_is_taken_in() {
 #[test]
 fn a_removed_seat_has_no_say_and_the_lobby_hears_only_knocks_and_votes() {
     let mut rig = Rig::racing(10);
-    rig.rule(remove(2, 50));
+    rig.condemn(7).rule(remove(2, 50));
     assert_eq!(each_kind(&rig, 2, false).map(|message| rig.takes(message))[..4], [false; 4]);
     let mut rig = Rig::lobby(life(seat(0)));
     let taken = each_kind(&rig, 2, false).map(|message| rig.takes(message));
@@ -47,10 +47,10 @@ fn a_polka_is_a_quorum_of_prevotes_and_is_taken_once_a_round() {
         let polka = rig.field.certify(seats(by), rig.field.vote(ballot));
         rig.pass(ms(100)).takes(Message::Polka(polka))
     };
-    assert!(!takes("1234", Ballot::Prevote(Ruling::Release)));
-    assert!(!takes("12345", Ballot::Precommit(Ruling::Release)));
-    assert!(takes("12345", Ballot::Prevote(Ruling::Release)));
-    assert!(!takes("23456", Ballot::Prevote(Ruling::Release)));
+    assert!(!takes("1234", Ballot::Prevote(idle())));
+    assert!(!takes("12345", Ballot::Precommit(idle())));
+    assert!(takes("12345", Ballot::Prevote(idle())));
+    assert!(!takes("23456", Ballot::Prevote(idle())));
 }
 
 #[test]
@@ -63,32 +63,60 @@ fn a_stale_vote_gets_a_receipt_and_an_early_one_must_come_again() {
         rig.session.board.write_receipts(seat(1), &mut receipts);
         (taken, !receipts.is_empty())
     };
-    let fates = [1, 2, 3].map(|height| fate(Ruling::Release, height));
+    let fates = [1, 2, 3].map(|height| fate(idle(), height));
     assert_eq!(fates, [(false, true), (true, true), (false, false)]);
     assert_eq!(fate(void(3), 2), (false, true));
 }
 
 #[test]
-fn two_stances_make_a_proof_unless_an_honest_seat_could_sign_both() {
-    let second = |by, height, answer| {
-        let mut rig = Rig::racing(10);
-        let stance = rig.answer("2", Answer::Refusal).field.sign(by, Stance { height, answer });
-        (rig.takes(Message::Stance(stance)), rig.session.proofs.present())
+fn a_complaint_is_of_an_uncut_stream_and_a_checkpoint_near_the_present() {
+    let takes = |complaint| {
+        let mut rig = Rig::racing(480);
+        rig.vouch("1234", rig.own(480)).rule(cut("6", 480));
+        rig.takes(Message::Complaint(rig.field.sign(2, complaint)))
     };
-    let seal = seal("7", 10);
-    assert_eq!(second(2, 1, Answer::Seal(seal)), (false, seats("2")));
-    assert_eq!(second(2, 1, Answer::LateSeal(seal)), (true, seats("")));
-    assert_eq!(second(3, 1, Answer::Seal(seal)), (true, seats("")));
-    assert_eq!(second(2, 2, Answer::Seal(seal)), (false, seats("")));
+    assert_eq!(
+        [120, 240, 481, 600, 720].map(|at| takes(complaint(7, at))),
+        [false, true, false, true, false]
+    );
+    assert!(!takes(complaint(6, 480)) && !takes(Complaint { term: 1, ..complaint(7, 480) }));
 }
 
 #[test]
-fn a_farewell_is_final_and_an_old_knock_is_no_news() {
+fn a_condemnation_takes_a_quorums_signatures_and_comes_before_any_seal() {
     let mut rig = Rig::racing(10);
-    let old = rig.field.sign(2, rig.knock_of(2, Some(50)));
-    rig.farewell("2", 50).knock("2", None).knock("2", None).pass(ms(100));
-    assert!(!rig.takes(Message::Farewell(rig.field.sign(2, Farewell { frame: Frame(60) }))));
-    assert!(!rig.takes(Message::Knock(old)));
+    let seal = Message::Seal(rig.field.sign(2, Seal { seat: seat(7), term: 0, holds: Frame(9) }));
+    let [few, enough] = ["1234", "12345"].map(|by| rig.field.certify(seats(by), complaint(7, 0)));
+    let mut forged = enough.clone();
+    forged.signatures[4].1 = forged.signatures[3].1;
+    assert!(!rig.takes(Message::Condemnation(few)) && !rig.takes(Message::Condemnation(forged)));
+    assert!(!rig.takes(seal.clone()));
+    assert!(rig.takes(Message::Condemnation(enough)) && rig.takes(seal));
+}
+
+#[test]
+fn an_earlier_lifes_seal_or_knock_does_not_pass_for_this_ones() {
+    let mut rig = Rig::racing(10);
+    let seal = Seal { seat: seat(7), term: 0, holds: Frame(5) };
+    let own = [
+        Message::Seal(rig.field.sign(0, seal)),
+        Message::Knock(rig.field.sign(0, rig.knock_of(0))),
+    ];
+    assert_eq!(own.map(|message| rig.condemn(7).takes(message)), [false; 2]);
+}
+
+#[test]
+fn a_vote_to_admit_counts_only_with_a_signed_knock_and_spreads_it() {
+    for forge in [false, true] {
+        let mut rig = Rig::racing(10);
+        let knock = rig.field.sign(7, rig.knock_of(7));
+        let admission = Ruling::Admit(if forge { forged(knock) } else { knock });
+        let vote = rig.field.sign(2, rig.field.vote(Ballot::Prevote(admission.clone())));
+        assert_eq!(
+            (rig.takes(Message::Vote(vote)), rig.wish() == Some(admission)),
+            (!forge, !forge)
+        );
+    }
 }
 
 #[test]
@@ -109,7 +137,7 @@ fn an_endorsement_is_a_members_signature_on_the_statement() {
 #[test]
 fn votes_from_before_the_last_two_certificates_are_no_longer_passed_on() {
     let mut rig = Rig::racing(10);
-    rig.hold("0", 360);
+    rig.clock_at(360);
     let ids = [120, 240, 360].map(|frame| {
         rig.vouch("12345", checkpoint(frame, 1));
         Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))).id()
@@ -122,7 +150,7 @@ fn a_vote_on_a_frame_that_the_race_has_not_reached_waits() {
     let takes = |rig: &mut Rig, frame| {
         rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))))
     };
-    assert_eq!([113, 114].map(|settled| takes(&mut Rig::racing(settled), 120)), [false, true]);
+    assert_eq!([113, 114].map(|settled| takes(&mut Rig::racing(settled), 240)), [false, true]);
     let mut rig = Rig::racing(130);
     rig.rule(suspend("0", 130)).report("123", |_| {});
     assert_eq!([360, 240].map(|frame| takes(&mut rig, frame)), [false, true]);
@@ -131,7 +159,7 @@ fn a_vote_on_a_frame_that_the_race_has_not_reached_waits() {
 #[test]
 fn a_knock_for_another_term_or_setup_displaces_no_other() {
     let mut rig = Rig::racing(10);
-    let fitting = rig.rule(suspend("7", 10)).knock_of(7, None);
+    let fitting = rig.rule(suspend("7", 10)).knock_of(7);
     let others = [0, 2].map(|term| Knock { term, ..fitting });
     for knock in others.into_iter().chain([Knock { setup: Bytes::default(), ..fitting }]) {
         assert!(!rig.takes(Message::Knock(rig.field.sign(7, knock))));
@@ -142,8 +170,8 @@ fn a_knock_for_another_term_or_setup_displaces_no_other() {
 #[test]
 fn a_proof_is_passed_on_at_once_and_other_gossip_is_left_to_its_author() {
     let field = Rig::racing(10).field;
-    let farewell = Message::Farewell(field.sign(2, Farewell { frame: Frame(50) }));
-    for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (farewell, false)] {
+    let complaint = Message::Complaint(field.sign(2, complaint(7, 0)));
+    for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (complaint, false)] {
         let (mut rig, mut packet) = (Rig::racing(10), Packet::default());
         assert!(rig.takes(message));
         let Session { board, links, now, .. } = &mut rig.session;
@@ -157,7 +185,7 @@ fn a_vote_for_a_ranking_longer_than_any_roster_is_not_kept() {
     let takes = |places| {
         let (mut rig, (frame, hash)) = (Rig::racing(10), Default::default());
         let outcome = Outcome::Finished { frame, hash, ranking: vec![seat(1); places] };
-        let vote = rig.field.vote(Ballot::Prevote(Ruling::End(outcome)));
+        let vote = rig.field.vote(Ballot::Prevote(Ruling::End(outcome, Tally::default())));
         rig.takes(Message::Vote(rig.field.sign(2, vote)))
     };
     assert_eq!([8, 9].map(takes), [true, false]);
@@ -170,15 +198,14 @@ fn a_suspended_peer_takes_votes_up_to_one_checkpoint_past_what_the_racers_report
         rig.rule(suspend("0", 16)).report("123", |its| its.held = held);
         rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(240, 1))))
     };
-    // A report is taken to be four frames old.
-    assert_eq!([115, 116].map(takes), [false, true]);
+    assert_eq!([119, 120].map(takes), [false, true]);
 }
 
 #[test]
 fn a_knock_for_a_past_term_gets_a_receipt_and_one_for_a_later_term_must_come_again() {
     let acknowledged = |term| {
         let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
-        rig.takes(Message::Knock(rig.field.sign(7, Knock { term, ..rig.knock_of(7, None) })));
+        rig.takes(Message::Knock(rig.field.sign(7, Knock { term, ..rig.knock_of(7) })));
         rig.session.board.write_receipts(seat(1), &mut receipts);
         !receipts.is_empty()
     };

@@ -1,5 +1,6 @@
 //! One session, seat 0 of eight, put into each situation by hand. The test plays the other seats.
 
+mod attend;
 mod docket;
 mod ending;
 mod messages;
@@ -15,13 +16,13 @@ use std::time::Duration;
 
 use super::docket::Docket;
 use super::{Session, Setup};
-use crate::link::packet::STAMP_US;
+use crate::inputs::stream::Stream;
 use crate::link::uplink::Uplink;
 use crate::pacing::{Clock, FRAME};
 use crate::tests::timeline::Diary;
 use crate::tests::*;
 use crate::wire::*;
-use crate::{Bytes, Event, Frame, Life, Outcome, Seat, Seats, Time, Why};
+use crate::{Bytes, Change, Event, Frame, Life, Outcome, PerSeat, Roster, Seat, Seats, Time, Why};
 
 /// The last frame of the race.
 const FINISH: i32 = 2030;
@@ -39,9 +40,13 @@ struct Rig {
 
 impl Rig {
     fn lobby(life: Life) -> Rig {
-        let setup = Setup::new(roster("field"), key(seat(0)), life);
+        Rig::of(roster("field"), life)
+    }
+
+    fn of(roster: Roster, life: Life) -> Rig {
+        let setup = Setup::new(roster.clone(), key(seat(0)), life);
         let session = Session::new(Diary::of(FINISH as usize + 1), setup, Time(0)).unwrap();
-        Rig { session, field: Field::lobby(), now: Time(0), stamp: 0 }
+        Rig { session, field: Field::of(roster), now: Time(0), stamp: 0 }
     }
 
     fn started(life: Life) -> Rig {
@@ -55,6 +60,23 @@ impl Rig {
         let mut rig = Rig::started(life(seat(0)));
         rig.race_to(frame);
         rig
+    }
+
+    /// It has settled `frame`, the last before `away` are suspended. Their streams are cut.
+    fn without(away: &str, frame: i32) -> Rig {
+        let mut rig = Rig::racing(frame - 1);
+        rig.lose(away);
+        rig
+    }
+
+    /// Cuts the streams of `away`, settles the frame that suspends them, and records that.
+    fn lose(&mut self, away: &str) -> &mut Rig {
+        let frame = self.session.history.frame().0;
+        self.rule(cut(away, frame)).race_to(frame + 1).rule(suspend(away, frame + 1))
+    }
+
+    fn admit(&mut self, of: usize, life: Life) -> &mut Rig {
+        self.rule(self.field.admission(of, life, self.session.setup))
     }
 
     fn rule(&mut self, ruling: Ruling) -> &mut Rig {
@@ -76,39 +98,70 @@ impl Rig {
         self
     }
 
-    /// Fills these seats' streams with inputs of 1, up to `frame` or the end of their terms.
+    /// Runs the timers of the ending, as a beat does.
+    fn keep_time(&mut self) {
+        let has_quorum = self.session.in_touch().len() >= self.field.log.quorum();
+        self.session.finale.keep_time(self.session.now.session, has_quorum);
+    }
+
+    /// Fills these seats' streams with inputs of 1, up to `frame` or their cuts.
     fn hold(&mut self, of: &str, frame: i32) -> &mut Rig {
+        self.say(of, frame, firm())
+    }
+
+    /// The same, with this mark.
+    fn say(&mut self, of: &str, frame: i32, mark: Mark) -> &mut Rig {
         for seat in seats(of) {
-            let Some(&term) = self.field.log.lineup().latest(seat) else { continue };
-            let (stream, last) = (&mut self.session.streams.0[seat], frame.min(term.until.0 - 1));
+            let term = self.session.streams.followed_term(seat);
+            let Some(tenure) = self.field.log.lineup().term(seat, term) else { continue };
+            let last = tenure.cut.map_or(frame, |cut| frame.min(cut.0));
+            let stream = self.session.streams.get_mut(seat, term).unwrap();
             while stream.held().0 < last {
                 let claim =
                     self.field.claim(seat.index(), last.min(stream.held().0 + 64), &[(1, 64)]);
-                stream.extend(claim, &term);
+                stream.extend(
+                    self.field
+                        .reworded(&claim, |run| (run.term, run.marks[0].value) = (term, mark)),
+                );
             }
         }
-        if self.session.is_admitted() {
-            self.session.signed = self.session.streams.0[seat(0)].held();
-        }
+        self.session.attend();
         self
+    }
+
+    fn stream(&self, of: usize) -> &Stream {
+        self.session.streams.followed(seat(of)).unwrap()
+    }
+
+    /// The first frame whose inputs are still kept.
+    fn oldest(&self) -> i32 {
+        self.session.streams.needed_from().0
     }
 
     /// Simulates as far as the clock and the inputs allow, and gives the settled frame.
     fn catch_up(&mut self) -> i32 {
         self.session.behind = true;
         while self.session.behind {
+            self.session.attend();
             self.session.simulate();
         }
         self.session.timeline.settled().0
     }
 
     fn race_to(&mut self, frame: i32) -> &mut Rig {
-        self.hold("0", frame + 6).hold("1234567", frame).clock_at(frame).catch_up();
+        self.hold("0", frame + 6).hold("1234567", frame);
+        // A peer that is no juror has to wait for the verdicts of the others.
+        if !self.session.history.roll().jurors().contains(seat(0))
+            && self.session.history.frame().0 < frame
+        {
+            self.hold("1234567", frame + 2);
+        }
+        self.clock_at(frame).catch_up();
         self
     }
 
     fn held(&self, of: usize) -> i32 {
-        self.session.streams.0[seat(of)].held().0
+        self.stream(of).held().0
     }
 
     fn datagram(&mut self, from: usize, life: Life, parts: &[Part]) -> Vec<u8> {
@@ -137,6 +190,7 @@ impl Rig {
             unanchored: Seats::NONE,
             heard: Seats::NONE,
             held: Held::new(&self.session.streams.held()),
+            terms: Terms::default(),
         };
         change(&mut report);
         seats(from).iter().for_each(|from| _ = self.send(from.index(), Part::Report(report)));
@@ -198,12 +252,22 @@ impl Rig {
         self.hear(by, Message::Vote, self.field.vote(Ballot::Prevote(ruling)))
     }
 
-    fn answer(&mut self, by: &str, answer: Answer) -> &mut Rig {
-        self.hear(by, Message::Stance, Stance { height: self.field.log.height(), answer })
+    /// A quorum has complained of the first term of this seat.
+    fn condemn(&mut self, of: usize) -> &mut Rig {
+        self.hear("12345", Message::Complaint, complaint(of, self.session.checkpoints.horizon().0))
     }
 
-    fn farewell(&mut self, by: &str, frame: i32) -> &mut Rig {
-        self.hear(by, Message::Farewell, Farewell { frame: Frame(frame) })
+    fn seal(&mut self, by: &str, of: usize, holds: i32) -> &mut Rig {
+        self.hear(by, Message::Seal, Seal { seat: seat(of), term: 0, holds: Frame(holds) })
+    }
+
+    fn own_seal(&self, of: usize) -> Option<i32> {
+        self.session.seals.seal(seat(0), seat(of), 0).map(|holds| holds.0)
+    }
+
+    fn deliberate(&mut self) -> &mut Rig {
+        self.session.deliberate();
+        self
     }
 
     fn vouch(&mut self, by: &str, checkpoint: Checkpoint) -> &mut Rig {
@@ -211,16 +275,14 @@ impl Rig {
         self.hear(by, Message::Checkpoint, CheckpointVote { checkpoint, height })
     }
 
-    fn knock_of(&self, by: usize, from: Option<i32>) -> Knock {
-        let (term, setup) =
-            (self.field.log.lineup().terms(seat(by)).len() as u16, self.session.setup);
-        let attempt = self.session.door.latest(seat(by)).map_or(0, |last| last.attempt + 1);
-        Knock { life: life(seat(by)), attempt, term, setup, from: from.map(Frame) }
+    fn knock_of(&self, by: usize) -> Knock {
+        let term = self.field.log.lineup().next_term(seat(by)).unwrap();
+        Knock { life: life(seat(by)), term, setup: self.session.setup }
     }
 
-    fn knock(&mut self, by: &str, from: Option<i32>) -> &mut Rig {
+    fn knock(&mut self, by: &str) -> &mut Rig {
         for by in seats(by) {
-            self.hear(&by.to_string(), Message::Knock, self.knock_of(by.index(), from));
+            self.hear(&by.to_string(), Message::Knock, self.knock_of(by.index()));
         }
         self
     }
@@ -230,23 +292,8 @@ impl Rig {
         self
     }
 
-    /// Closes the rejoin window of these suspended seats.
-    fn time_out(&mut self, of: &str) -> &mut Rig {
-        self.session.windows.pass(ms(11_000), seats(of), true);
-        self
-    }
-
     fn own(&self, frame: i32) -> Checkpoint {
         self.session.shelf.at(Frame(frame)).unwrap().checkpoint
-    }
-
-    /// Races on to these checkpoints, and has each certified with seat 7 voting for another state.
-    fn certify_against_7(&mut self, frames: [i32; 2]) -> &mut Rig {
-        for frame in frames {
-            let own = self.race_to(frame).own(frame);
-            self.vouch("1234", own).vouch("7", checkpoint(frame, 9));
-        }
-        self
     }
 
     fn wish(&self) -> Option<Ruling> {
@@ -260,7 +307,10 @@ impl Rig {
     /// The outcome that this peer has come to itself.
     fn finished(&self) -> Ruling {
         let (frame, ranking) = (Frame(FINISH), Seats::ALL.iter().collect());
-        Ruling::End(Outcome::Finished { frame, hash: self.own(FINISH).state, ranking })
+        Ruling::End(
+            Outcome::Finished { frame, hash: self.own(FINISH).state, ranking },
+            Tally::default(),
+        )
     }
 
     fn events<T>(&self, pick: impl Fn(&Event<u8>) -> Option<T>) -> Vec<T> {
@@ -268,12 +318,8 @@ impl Rig {
     }
 }
 
-fn void(cheater: usize) -> Ruling {
-    Ruling::End(Outcome::Void { cheater: seat(cheater) })
-}
-
-fn removal(of: usize, frame: i32, why: Why) -> Ruling {
-    Ruling::Remove { seat: seat(of), frame: Frame(frame), why }
+fn complaint(of: usize, checkpoint: i32) -> Complaint {
+    Complaint { seat: seat(of), term: 0, checkpoint: Frame(checkpoint) }
 }
 
 /// The seat and last frame of each claim among `parts`.

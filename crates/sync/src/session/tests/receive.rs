@@ -3,12 +3,11 @@
 use super::*;
 
 #[test]
-fn a_claim_is_taken_only_if_signed_for_a_known_term_and_known_news() {
+fn a_claim_is_taken_only_if_signed_for_a_known_term() {
     let field = Rig::racing(10).field;
     let claim = field.claim(2, 20, &[(1, 20)]);
     let held = |claim| Rig::racing(10).send(1, Part::Inputs(claim)).held(2);
-    assert_eq!(held(field.reworded(&claim, |run| run.news = 1)), 20);
-    assert_eq!(held(field.reworded(&claim, |run| run.news = 2)), 10);
+    assert_eq!(held(claim.clone()), 20);
     assert_eq!(held(field.reworded(&claim, |run| run.term = 1)), 10);
     assert_eq!(held(field.claim(2, 20, &[(1, 65)])), 10);
     assert_eq!(held(Claim { run: forged(claim.run), same: None }), 10);
@@ -27,7 +26,7 @@ fn inputs_are_stored_up_to_a_minute_ahead() {
 #[test]
 fn a_link_prolongs_its_own_run_with_no_signature_check() {
     let mut rig = Rig::racing(10);
-    let claim = rig.session.streams.0[seat(2)].newest().unwrap().clone();
+    let claim = rig.stream(2).newest().unwrap().clone();
     let link = |frame| chain(2, 10).link(Frame(frame)).unwrap();
     let checks = rig.session.public_key_operations();
     let mut after = |part| (rig.send(1, part).held(2), rig.session.routes.unanchored[seat(1)]);
@@ -41,7 +40,7 @@ fn a_link_prolongs_its_own_run_with_no_signature_check() {
 #[test]
 fn links_beyond_the_end_of_a_term_are_no_sign_of_life() {
     let mut rig = Rig::racing(10);
-    rig.rule(suspend("2", 10));
+    rig.rule(cut("2", 10));
     rig.send(1, Part::Same(seat(2), Frame(12), chain(2, 10).link(Frame(12)).unwrap()));
     assert_eq!(rig.session.routes.flowing(rig.session.now.session), Seats::NONE);
 }
@@ -69,7 +68,7 @@ fn a_link_that_passed_on_three_forgeries_gets_no_checks_for_a_while() {
 #[test]
 fn a_ruling_is_enacted_only_with_its_quorum_and_only_once() {
     let mut rig = Rig::racing(10);
-    let [short, full] = ["1234", "12345"].map(|by| rig.field.entry(by, Ruling::Release));
+    let [short, full] = ["1234", "12345"].map(|by| rig.field.entry(by, idle()));
     let mut height =
         |entry: &Entry| rig.send(1, Part::Ruled(entry.clone().into())).session.log.height();
     assert_eq!([&short, &full, &full].map(&mut height), [1, 2, 2]);
@@ -87,7 +86,7 @@ fn only_a_seats_newest_datagram_says_where_to_reply() {
 #[test]
 fn only_a_new_life_is_sent_everything_again() {
     let mut rig = Rig::racing(10);
-    assert!(rig.takes(Message::Farewell(rig.field.sign(2, Farewell { frame: Frame(50) }))));
+    assert!(rig.takes(Message::Complaint(rig.field.sign(2, complaint(7, 0)))));
     for (life, pending) in [(life(seat(1)), false), (REBORN, true)] {
         let datagram = rig.datagram(1, life, &[]);
         rig.session.receive(rig.now, rig.now, &datagram);
@@ -117,7 +116,9 @@ fn a_clock_is_learned_only_from_a_seats_own_live_and_signed_inputs() {
         let before = clock.next_beat();
         clock.steer(now.session, seats("2"), 0, |_| Some(Duration::ZERO));
         assert_eq!(clock.next_beat(), before, "they were signed the input delay ahead");
-        clock.in_step()
+        // Had it not learned the phase, no round trip could make that look wrong.
+        clock.steer(now.session, seats("2"), 0, |_| Some(ms(40)));
+        clock.next_beat() != before
     };
     assert!(learns(2, 10, 0) && learns(2, 10, 63));
     assert!(!learns(1, 10, 0) && !learns(2, 11, 0) && !learns(2, 10, 64));

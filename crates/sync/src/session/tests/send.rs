@@ -32,14 +32,9 @@ impl Rig {
         })
     }
 
-    fn waits_at(&mut self, frame: i32) -> &mut Rig {
-        self.clock_at(frame).session.measure_lateness();
-        self
-    }
-
     /// Which of seats 1 to 4 are asked to pass on seat 7's inputs.
     fn relays_of_7(&mut self) -> Seats {
-        let sent = self.report("1234", |_| {}).line(ROOMY).sends();
+        let sent = self.report("1234", holding(120)).line(ROOMY).sends();
         let asks =
             |parts: &[Part]| report_in(parts).is_some_and(|it| it.relays.needed == seats("7"));
         sent.iter().filter(|(_, parts)| asks(parts)).map(|&(to, _)| to).collect()
@@ -58,8 +53,8 @@ fn pattern(beats: usize, mut happens: impl FnMut() -> bool) -> String {
 /// Its newest run is of frames -47 to 16, and a link has prolonged that to 18.
 fn prolonged() -> Rig {
     let mut rig = Rig::racing(10);
-    let (term, link) = (rig.field.log.lineup().latest(seat(0)), chain(0, 16).link(Frame(18)));
-    assert!(rig.session.streams.0[seat(0)].prolong(Frame(18), link.unwrap(), term.unwrap()));
+    let stream = rig.session.streams.get_mut(seat(0), 0).unwrap();
+    assert!(stream.prolong(Frame(18), chain(0, 16).link(Frame(18)).unwrap()));
     rig
 }
 
@@ -92,9 +87,9 @@ fn a_second_datagram_has_only_the_link_of_the_chain() {
 #[test]
 fn a_racing_peer_that_is_stalled_on_a_gap_gets_the_claims_from_there_in_turn() {
     let lasts = |rig: &mut Rig| [(); 5].map(|()| claims(&rig.sends_1(ROOMY)[0])[0].1);
-    assert_eq!(lasts(Rig::racing(300).stalled_on_0(101)), [165, 229, 293, 306, 165]);
-    assert_eq!(lasts(Rig::racing(300).report("1", holding(101))), [306; 5]);
-    assert_eq!(lasts(Rig::racing(300).rule(suspend("1", 300)).stalled_on_0(101)), [306; 5]);
+    assert_eq!(lasts(Rig::racing(300).stalled_on_0(93)), [157, 221, 285, 306, 157]);
+    assert_eq!(lasts(Rig::racing(300).report("1", holding(93))), [306; 5]);
+    assert_eq!(lasts(Rig::without("1", 300).stalled_on_0(93)), [306; 5]);
 }
 
 #[test]
@@ -111,25 +106,24 @@ fn a_near_peer_gets_every_other_beat_on_a_full_line_and_any_peer_on_a_swamped_on
 #[test]
 fn a_suspended_peer_that_is_owed_pieces_gets_one_beat_in_four() {
     let beats = |away, asks| {
-        let mut rig = Rig::racing(120);
+        let mut rig = Rig::without(away, 120);
         let ask = Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }; asks]);
-        rig.rule(suspend(away, 120));
         pattern(4, || rig.send(1, ask.clone()).reports(ROOMY).is_some())
     };
     assert_eq!([beats("1", 1), beats("1", 0), beats("2", 1)], ["..x.", "xxxx", "xxxx"]);
 }
 
 #[test]
-fn a_report_tells_of_its_own_link_and_of_the_seats_kept_out() {
-    let mut rig = Rig::racing(10);
-    rig.rule(suspend("7", 10)).report("1", |_| {}).session.windows.suspend(seat(7), true);
+fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
+    let mut rig = Rig::without("7", 10);
+    rig.admit(7, REBORN).report("1", |_| {});
     rig.session.routes.unanchored[seat(1)] = seats("2");
     let link = rig.session.links.get_mut(seat(1)).unwrap();
     link.margin.beat();
     let transit = link.transit(rig.session.now.session);
     let report = rig.reports(ROOMY).unwrap();
     assert_eq!((report.transit, report.care), (transit, Care::Double));
-    assert_eq!([report.unanchored, report.late], [seats("2"), seats("7")]);
+    assert_eq!((report.unanchored, report.terms), (seats("2"), vec![(seat(7), 1)].into()));
 }
 
 #[test]
@@ -147,40 +141,53 @@ fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
 fn gossip_rides_with_the_inputs_only_on_an_easy_link_or_in_a_stall() {
     let rides = |care, clock| {
         let mut rig = Rig::racing(10);
-        let sent = rig.waits_at(clock).farewell("0", 99).asked_for(care, 10).sends_1(ROOMY);
+        let sent = rig
+            .clock_at(clock)
+            .hear("0", Message::Complaint, complaint(7, 0))
+            .asked_for(care, 10)
+            .sends_1(ROOMY);
         sent[0].iter().any(|part| matches!(part, Part::Gossip(_)))
     };
     assert!(rides(Care::Light, 10) && rides(Care::Plain, 30) && !rides(Care::Plain, 10));
 }
 
 #[test]
-fn two_peers_are_asked_for_a_stream_that_has_gone_quiet_and_all_for_one_that_is_overdue() {
-    let quiet = |wait| awaiting_7(true).pass(ms(wait)).relays_of_7();
-    assert_eq!([69, 70, 71].map(quiet), ["", "34", "34"].map(seats));
-    assert_eq!(awaiting_7(false).waits_at(103).relays_of_7(), seats("1234"));
-    let busy = |clock| awaiting_7(true).waits_at(clock).relays_of_7();
-    assert_eq!([107, 108].map(busy), ["", "1234"].map(seats));
+fn a_stream_that_has_gone_quiet_is_asked_of_some_peers_and_an_overdue_one_of_all_who_have_it() {
+    let quiet = |wait| awaiting_7(true).pass(ms(wait)).relays_of_7().len();
+    assert!(quiet(17) == 0 && (1..4).contains(&quiet(200)));
+    assert_eq!(awaiting_7(false).clock_at(110).relays_of_7(), seats("1234"));
+    let busy = |clock| awaiting_7(true).clock_at(clock).relays_of_7();
+    assert_eq!([100, 110].map(busy), ["", "1234"].map(seats));
 }
 
 #[test]
-fn all_are_asked_for_the_inputs_of_a_past_term_and_for_those_that_a_seal_names() {
-    let asked = |rulings: &[Ruling]| {
-        let mut rig = awaiting_7(true);
-        rulings.iter().for_each(|ruling| _ = rig.rule(ruling.clone()));
-        rig.relays_of_7()
-    };
-    assert_eq!(asked(&[suspend("7", 110)]), seats("1234"));
-    assert_eq!(asked(&[suspend("7", 110), readmit(7, 115)]), seats("1234"));
-    assert_eq!(asked(&[suspend("7", 100), readmit(7, 105)]), Seats::NONE);
-    let mut rig = awaiting_7(true);
-    assert_eq!(rig.answer("1", Answer::Seal(seal("7", 101))).relays_of_7(), seats("1234"));
+fn a_stream_that_has_been_cut_is_asked_for_up_to_the_cut() {
+    let asked = |last| awaiting_7(false).rule(cut("7", last)).relays_of_7().is_empty();
+    assert_eq!([100, 110].map(asked), [true, false]);
+}
+
+#[test]
+fn a_peer_whose_queue_is_full_asks_for_less_and_gets_every_other_beat() {
+    let mut rig = awaiting_7(false);
+    // The stamps of these datagrams hardly move, so each is later than the last.
+    for _ in 0..20 {
+        rig.pass(ms(50)).report("123456", holding(120));
+        rig.session.downlink.handle_time(rig.now);
+    }
+    assert_eq!(rig.clock_at(130).relays_of_7().len(), 1);
+    let report = rig.reports(ROOMY).unwrap();
+    assert_eq!((report.care, report.late), (Care::Sparse, Seats::NONE));
+
+    let mut sender = Rig::racing(10);
+    sender.asked_for(Care::Sparse, 10);
+    assert_eq!(pattern(4, || sender.reports(ROOMY).is_some()), "x.x.");
 }
 
 #[test]
 fn a_line_too_full_for_relaying_still_carries_the_inputs_that_this_peers_seal_names() {
     let relayed = |held| {
         let mut rig = Rig::racing(100);
-        rig.answer("0", Answer::Seal(seal("7", 100))).hold("67", 104).report("1", |its| {
+        rig.condemn(7).seal("0", 7, 100).hold("67", 104).report("1", |its| {
             (its.held, its.relays.needed) = (Held::new(&held_but(106, "67", held)), seats("67"));
         });
         claims(&rig.sends_1(-600)[0])
@@ -189,14 +196,14 @@ fn a_line_too_full_for_relaying_still_carries_the_inputs_that_this_peers_seal_na
 }
 
 #[test]
-fn a_second_path_is_asked_for_where_inputs_come_less_than_65_ms_early() {
+fn a_second_path_is_asked_for_where_inputs_come_only_just_in_time() {
     let standby = |frame| {
         let mut rig = Rig::racing(10);
         let claim = rig.field.claim(7, frame, &[(1, 20)]);
         rig.send(7, Part::Inputs(claim)).report("1", holding(frame));
         rig.reports(ROOMY).unwrap().relays.standby
     };
-    assert_eq!([12, 13].map(standby), ["7", ""].map(seats));
+    assert_eq!([11, 20].map(standby), ["7", ""].map(seats));
 }
 
 #[test]

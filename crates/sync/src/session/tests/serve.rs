@@ -34,7 +34,7 @@ impl Rig {
 
 #[test]
 fn a_peer_that_settled_other_inputs_is_sent_the_signed_originals_of_every_seat() {
-    let own = Rig::racing(10).session.timeline.digest().prefix();
+    let own = Rig::racing(10).session.history.roll().digest().prefix();
     assert_eq!(Rig::racing(10).audit(10, own), []);
     assert_eq!(Rig::racing(9).audit(10, Bytes::default()), []);
     let sent = Rig::racing(10).audit(10, Bytes::default());
@@ -109,14 +109,14 @@ fn a_snapshot_is_kept_for_three_seconds_after_it_was_last_asked_for() {
 #[test]
 fn an_audit_begins_where_the_digests_last_agreed() {
     let mut rig = Rig::racing(100);
-    assert_eq!(rig.audit(100, rig.session.timeline.digest().prefix()), []);
+    assert_eq!(rig.audit(100, rig.session.history.roll().digest().prefix()), []);
     assert_eq!(rig.race_to(110).audit(110, Bytes::default())[..2], [(0, 116), (1, 110)]);
 }
 
 #[test]
 fn missing_rulings_go_in_order_as_the_line_allows_and_again_once_an_answer_is_overdue() {
     let mut rig = Rig::racing(10);
-    (0..3).for_each(|_| _ = rig.rule(Ruling::Release));
+    (0..3).for_each(|_| _ = rig.rule(idle()));
     let mut heights = |wait, left| -> Vec<_> {
         let parts = rig.pass(wait).report("1", |its| its.height = 1).line(left).bulk();
         let height = |part| if let Part::Ruled(entry) = part { entry.body.height } else { 0 };
@@ -132,8 +132,8 @@ fn missing_rulings_go_in_order_as_the_line_allows_and_again_once_an_answer_is_ov
 fn bulk_waits_for_room_on_the_line_but_a_returning_seat_has_a_share_of_its_own() {
     let offered = |left| !Rig::racing(10).needs_snapshot().line(left).bulk().is_empty();
     assert_eq!([127, 128].map(offered), [false, true]);
-    let mut rig = Rig::racing(10);
-    let share = rig.rule(suspend("1", 10)).needs_snapshot().line(0).session.uplink.for_returning();
+    let mut rig = Rig::without("1", 10);
+    let share = rig.needs_snapshot().line(0).session.uplink.for_returning();
     assert_eq!(rig.bulk(), [Part::Offer(None)]);
     assert_eq!(share - rig.session.uplink.for_returning(), encode(&Part::Offer(None)).len());
 }
@@ -165,14 +165,8 @@ fn pieces_go_in_the_order_asked_while_the_line_has_room() {
 #[test]
 fn a_backlog_runs_from_the_first_frame_lacking_up_to_the_newest_claim() {
     let backlog = |held| claims(&Rig::racing(300).served(holding(held)));
-    assert_eq!(backlog(101), [(0, 165), (0, 229), (0, 293)]);
-    assert_eq!([backlog(241), backlog(242)], [vec![(0, 293)], vec![]]);
-
-    let mut rig = Rig::racing(100);
-    let parts = rig.rule(suspend("7", 100)).rule(readmit(7, 102)).served(|its| {
-        (its.held, its.relays.needed) = (Held::new(&held_but(106, "7", 99)), seats("7"));
-    });
-    assert_eq!(claims(&parts), [(7, 100)], "a new term has no claim yet");
+    assert_eq!(backlog(93), [(0, 157), (0, 221), (0, 285)]);
+    assert_eq!([backlog(241), backlog(242)], [vec![(0, 285)], vec![]]);
 }
 
 #[test]
@@ -185,7 +179,7 @@ fn a_peer_that_will_load_a_snapshot_is_sent_no_backlog_from_before_it() {
         });
         !claims(&parts).is_empty()
     };
-    assert!(sent(Need::Snapshot, 119) && !sent(Need::Snapshot, 118) && sent(Need::Inputs, 118));
+    assert!(sent(Need::Snapshot, 110) && !sent(Need::Snapshot, 109) && sent(Need::Inputs, 109));
 }
 
 #[test]

@@ -9,15 +9,14 @@ fn the_status_follows_the_race() {
     let racing = [-2, -1, 0, FINISH].map(|frame| Rig::racing(frame).session.status());
     assert_eq!(racing, [Status::Countdown, Status::Countdown, Status::Racing, Status::Finishing]);
     assert_eq!(Rig::racing(10).expose(2).session.status(), Status::Finishing);
-    for undoing in [suspend("0", 16), suspend("7", 5)] {
-        assert_eq!(Rig::racing(10).rule(undoing).session.status(), Status::Rejoining);
-    }
+    assert_eq!(Rig::without("0", 10).session.status(), Status::Rejoining);
+    assert_eq!(Rig::racing(10).rule(cut("7", 5)).session.status(), Status::Rejoining);
 }
 
 #[test]
 fn a_stall_is_put_down_to_the_seats_whose_next_input_counts_and_is_missing() {
-    let mut rig = Rig::racing(10);
-    rig.rule(suspend("7", 10)).hold("123", 11).hold("4", 20);
+    let mut rig = Rig::without("7", 10);
+    rig.hold("123", 11).hold("4", 20);
     assert_eq!(rig.session.waiting_for(), (Frame(11), seats("56")));
     assert_eq!(rig.session.screen().map(|(frame, state)| (frame.0, state.len())), Some((10, 11)));
     assert_eq!(Rig::racing(-1).session.screen(), None);
@@ -32,7 +31,7 @@ fn only_a_seats_admitted_life_counts_toward_being_in_touch_with_a_quorum() {
     rig.session.receive(rig.now, rig.now, &restarted);
     assert_eq!(rig.session.in_touch(), seats("01"));
     for (others, out_of_touch) in [("134", true), ("1345", false)] {
-        rig.pass(ms(10)).report(others, |_| {}).session.keep_time();
+        rig.pass(ms(10)).report(others, |_| {}).keep_time();
         assert_eq!(rig.session.finale.is_out_of_touch(), out_of_touch);
     }
 }

@@ -1,0 +1,66 @@
+//! Drops and acknowledgements, as one peer meets them.
+
+use super::*;
+
+fn lacking(of: &str) -> Mark {
+    Mark { lacked: seats(of), ..Mark::default() }
+}
+
+/// Every seat is droppable, and this peer's own input of frame 99 waits for a juror.
+fn droppable() -> Rig {
+    let mut rig = Rig::started(life(seat(0)));
+    rig.say("0", 106, Mark::default()).say("1234567", 100, Mark::default());
+    assert_eq!(rig.clock_at(100).catch_up(), 98);
+    rig
+}
+
+#[test]
+fn an_acknowledgement_settles_this_peers_input_only_with_all_of_the_jurors_marks() {
+    let settled = |juror_signed| {
+        let held = Held::new(&held_but(juror_signed, "0", 99));
+        droppable().report("1", |its| its.held = held).catch_up()
+    };
+    assert_eq!([100, 101].map(settled), [99, 98]);
+    let other_term = |its: &mut Report| its.terms.0[seat(0)] = Some(1);
+    assert_eq!(droppable().report("1", other_term).catch_up(), 98);
+}
+
+#[test]
+fn a_peer_whose_input_is_dropped_tells_the_game_and_races_on_with_no_snapshot() {
+    let mut rig = droppable();
+    rig.say("1234567", 102, lacking("0")).say("01234567", 112, Mark::default());
+    assert_eq!(rig.clock_at(110).catch_up(), 110);
+    let dropped = rig.events(|event| match *event {
+        Event::Dropped { frame, seats } => Some((frame.0, seats)),
+        _ => None,
+    });
+    assert_eq!(dropped, [(99, seats("0")), (100, seats("0"))]);
+    assert!(rig.session.is_active() && !rig.session.recovery.is_needed());
+    assert_eq!(rig.session.timeline.settled_state(), &[1; 111]);
+}
+
+#[test]
+fn a_firm_peer_whose_settled_input_is_dropped_has_to_rejoin() {
+    let mut rig = Rig::racing(100);
+    assert!(rig.say("1234567", 102, lacking("0")).session.recovery.is_rejoining());
+}
+
+#[test]
+fn a_seat_is_unheard_only_if_neither_its_datagrams_nor_its_inputs_come() {
+    let mut rig = Rig::racing(100);
+    let relayed = Part::Inputs(rig.field.claim(5, 110, &[(1, 20)]));
+    rig.report("1234", |_| {}).send(1, relayed).clock_at(101).session.sign_inputs();
+    assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("67"));
+}
+
+#[test]
+fn three_liars_cannot_stop_the_race_for_good_by_vouching_for_a_term_that_does_not_exist() {
+    let mut rig = Rig::without("34", 100);
+    rig.say("567", 160, Mark { ready: vec![(seat(4), 200)].into(), ..firm() }).hold("012", 160);
+    rig.clock_at(150).report("1234", |_| {});
+    let frame = rig.session.history.frame();
+    (0..999).for_each(|_| rig.session.standstill.handle_beat(frame, true));
+    let complaint = Complaint { term: 200, ..complaint(4, 0) };
+    let complains = !rig.deliberate().session.seals.is_news(seat(0), &complaint);
+    assert!(complains || frame > Frame(150), "it is stuck at {frame}, and says nothing");
+}

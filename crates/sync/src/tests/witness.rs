@@ -1,0 +1,235 @@
+//! What seat 0 of eight says of the others, and above all what it never says.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::Config;
+use crate::witness::{self, Witness};
+
+/// How old a stream is when all is well.
+const USUAL: i32 = 2;
+
+struct Stand {
+    witness: Witness,
+    roll: Roll,
+    due: Frame,
+    signed: PerSeat<Frame>,
+    firm: Seats,
+    returning: PerSeat<Option<Term>>,
+    /// How old this peer's own stream is by the time a juror acknowledges it.
+    own_age: i32,
+    /// The last frame of its stream, and the newest of each seat that a mark in it has judged.
+    marked: Frame,
+    judged: PerSeat<Frame>,
+    /// The first verdict on each input, which is the one that counts.
+    lacked: BTreeMap<(Seat, Frame), bool>,
+}
+
+impl Stand {
+    /// Ten quiet seconds into the race.
+    fn new(config: &Config) -> Stand {
+        let mut stand = Stand {
+            witness: Witness::new(seat(0), config),
+            roll: Roll::new(Seats::ALL, Seats::ALL),
+            due: FIRST_FRAME,
+            signed: PerSeat([FIRST_FRAME; _]),
+            firm: Seats::NONE,
+            returning: PerSeat::default(),
+            own_age: 2 * USUAL,
+            marked: FIRST_FRAME,
+            judged: PerSeat([FIRST_FRAME; _]),
+            lacked: BTreeMap::new(),
+        };
+        stand.pass(600, "");
+        stand
+    }
+
+    fn usual() -> Stand {
+        Stand::new(&Config::default())
+    }
+
+    fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &witness::View) -> T) -> T {
+        let Stand { due, signed, firm, returning, .. } = *self;
+        let (roll, unheard, acknowledged) = (&self.roll, Seats::NONE, due - self.own_age);
+        act(
+            &mut self.witness,
+            &witness::View { roll, due, signed, firm, returning, unheard, acknowledged },
+        )
+    }
+
+    fn beat(&mut self, moved: bool) {
+        self.due = self.due + i32::from(moved);
+        self.show(|witness, view| witness.handle_beat(view, moved));
+    }
+
+    /// Signs every mark that is due, and holds each to the one rule.
+    fn sign(&mut self) -> Vec<Mark> {
+        let mut marks = Vec::new();
+        while self.marked < self.due {
+            let frame = self.marked + 1;
+            let mark = self.show(|witness, view| witness.poll_mark(frame, view));
+            for seat in seats("1234567") {
+                let has = self.signed[seat].max(self.roll.last_counted(seat).0);
+                for input in (self.judged[seat].0 + 1..=mark.judges(frame, seat).0).map(Frame) {
+                    let lacked = mark.lacked.contains(seat);
+                    assert!(
+                        !lacked || input > has,
+                        "mark {frame} lacked {input} of seat {seat}, but had {has}"
+                    );
+                    self.lacked.insert((seat, input), lacked);
+                    self.judged[seat] = input;
+                }
+            }
+            self.marked = frame;
+            marks.push(mark);
+        }
+        marks
+    }
+
+    /// The marks of some beats in which nothing comes from `silent`.
+    fn pass(&mut self, beats: i32, silent: &str) -> Vec<Mark> {
+        let beat = |_| {
+            (Seats::ALL - seats(silent))
+                .iter()
+                .for_each(|it| self.signed[it] = self.due + 1 - USUAL);
+            self.beat(true);
+            self.sign()
+        };
+        (0..beats).flat_map(beat).collect()
+    }
+
+    /// Settles the next frame, with every input counting.
+    fn settle(&mut self) {
+        let cells = PerSeat([Some(Cell::default()); _]);
+        self.roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
+        self.witness.handle_roll(&self.roll);
+    }
+
+    /// Streams come in fits and starts, and the clock and the signing sometimes stop.
+    fn jumble(&mut self, beats: i32, dice: &mut Dice) {
+        let mut resumes = PerSeat([self.due; _]);
+        for _ in 0..beats {
+            for seat in Seats::ALL {
+                if dice.below(150) == 0 {
+                    resumes[seat] = self.due + dice.below(45);
+                    self.firm = if dice.below(2) == 0 { seat.into() } else { Seats::NONE };
+                }
+                if resumes[seat] <= self.due {
+                    let age = 2 * seat.index() as i32 - dice.below(5);
+                    self.signed[seat] =
+                        self.signed[seat].max(self.due - age).min(self.signed[seat] + 9);
+                }
+            }
+            self.beat(dice.below(400) > 0);
+            // A snapshot can settle inputs that this peer never held.
+            while dice.below(40) == 0 && self.roll.frame() < self.due - 3 {
+                (self.roll.frame().0..self.due.0 - 3 - dice.below(20)).for_each(|_| self.settle());
+            }
+            if dice.below(4) > 0 {
+                self.sign();
+            }
+        }
+    }
+
+    /// How many beats seat 7 can be silent for before its next input is lacked.
+    fn patience(&mut self) -> usize {
+        self.pass(40, "7").iter().position(|mark| mark.lacked.contains(seat(7))).unwrap()
+    }
+}
+
+fn any_config(dice: &mut Dice) -> Config {
+    let (input_delay, max_rollback) = (2 + dice.below(11) as u8, 2 + dice.below(7) as u8);
+    Config { input_delay, max_rollback, ..Config::default() }
+}
+
+#[test]
+fn it_never_says_that_it_lacked_an_input_which_it_holds_or_has_settled() {
+    let mut lacked = 0;
+    for mut dice in (0..60).map(Dice) {
+        let mut stand = Stand::new(&any_config(&mut dice));
+        stand.jumble(1500, &mut dice);
+        lacked += stand.lacked.values().filter(|&&lacked| lacked).count();
+    }
+    assert!(lacked > 1000, "only {lacked} inputs were ever lacked");
+}
+
+#[test]
+fn nor_does_it_in_a_new_term_that_begins_before_the_last_one_ended() {
+    for mut dice in (0..60).map(Dice) {
+        let mut stand = Stand::new(&any_config(&mut dice));
+        for _ in 0..20 {
+            stand.jumble(100, &mut dice);
+            // Its stream was cut in a stall, and the next begins where the roll stands.
+            stand.marked = stand.due - dice.below(60);
+            stand.judged = PerSeat([stand.marked; _]);
+            stand.sign();
+        }
+    }
+}
+
+#[test]
+fn the_mark_stays_the_same_while_all_is_well() {
+    let marks = Stand::usual().pass(300, "");
+    assert!(marks.iter().all(|mark| *mark == marks[0]));
+    assert_eq!(Mark { deadlines: Deadlines::default(), ..marks[0] }, Mark::default());
+}
+
+#[test]
+fn a_silent_seat_is_lacked_from_its_first_missing_input_and_nobody_else_is() {
+    let mut stand = Stand::usual();
+    let last = stand.signed[seat(7)];
+    stand.pass(40, "7");
+    let lacked: Vec<_> = stand.lacked.iter().filter(|it| *it.1).map(|it| *it.0).collect();
+    assert_eq!(lacked[0], (seat(7), last + 1));
+    assert_eq!(lacked.len() as i32, stand.judged[seat(7)] - last);
+    assert!(stand.pass(40, "")[1..].iter().all(|mark| mark.lacked.is_empty()));
+}
+
+#[test]
+fn a_near_seat_is_lacked_before_it_stalls_the_screen_and_a_firm_one_later() {
+    let (droppable, mut stand) = (Stand::usual().patience(), Stand::usual());
+    stand.firm = seats("7");
+    assert!(droppable as i32 + USUAL < 8 && stand.patience() > droppable);
+}
+
+#[test]
+fn nobody_is_lacked_or_blamed_when_everyone_is_late_at_once() {
+    let marks = Stand::usual().pass(25, "1234567");
+    assert!(marks.iter().all(|mark| (mark.lacked | mark.blamed).is_empty()));
+}
+
+#[test]
+fn a_stall_is_blamed_once_and_on_one_seat() {
+    let mut stand = Stand::usual();
+    stand.show(|witness, view| witness.handle_stall(seats("067"), view));
+    let marks = stand.pass(2, "");
+    assert!([seats("6"), seats("7")].contains(&marks[0].blamed) && marks[1].blamed.is_empty());
+}
+
+#[test]
+fn a_returning_seat_is_vouched_for_only_while_its_stream_keeps_coming_in_time() {
+    let mut stand = Stand::usual();
+    stand.returning[seat(7)] = Some(3);
+    let mut ready = |beats, silent| stand.pass(beats, silent).pop().unwrap().ready.0[seat(7)];
+    assert_eq!(
+        [ready(40, "7"), ready(1, ""), ready(30, ""), ready(40, "7")],
+        [None, None, Some(3), None]
+    );
+}
+
+#[test]
+fn a_seat_is_firm_while_no_juror_is_near_and_leaves_for_good() {
+    let mut stand = Stand::usual();
+    let stance = |stand: &mut Stand, own_age, beats| {
+        stand.own_age = own_age;
+        while stand.roll.frame() < stand.due {
+            stand.settle();
+        }
+        stand.pass(beats, "").pop().unwrap().stance
+    };
+    assert_eq!(stance(&mut stand, 20, 2), Stance::Droppable);
+    assert_eq!(stance(&mut stand, 20, 120), Stance::Firm);
+    assert_eq!(stance(&mut stand, 4, 7200), Stance::Droppable);
+    stand.witness.handle_leaving();
+    assert_eq!([stance(&mut stand, 20, 120), stance(&mut stand, 4, 7200)], [Stance::Leaving; 2]);
+}
