@@ -34,11 +34,13 @@ fn peaks(mut attack: impl FnMut(&mut Table, &mut Liar, Seat)) -> ([usize; 2], Ta
     (peaks, table)
 }
 
-fn assert_bounded(name: &str, [early, late]: [usize; 2], most: usize) {
+/// What is wrong with the peaks of one flood.
+fn excesses(name: &str, [early, late]: [usize; 2], most: usize) -> Vec<String> {
     println!("{name}: {} KiB, then {} KiB", early / KIB, late / KIB);
     // Keeping 8 bytes of each datagram would show.
-    assert!(late < early + 8 * HALF * DATAGRAMS_A_STEP, "{name} keeps growing");
-    assert!(late < most, "{name} takes too much");
+    let grows = late >= early + 8 * HALF * DATAGRAMS_A_STEP;
+    let faults = [(grows, "keeps growing"), (late >= most, "takes too much")];
+    faults.iter().filter(|fault| fault.0).map(|(_, fault)| format!("{name} {fault}")).collect()
 }
 
 #[test]
@@ -67,7 +69,9 @@ fn no_flood_makes_a_session_keep_growing() {
     let (held, shown) = (table.sessions[0].insight().held, table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
-    assert_bounded("runs far ahead", hoard, calm + 5120 * KIB);
+    // The other ceilings stand on this one, so it needs a limit of its own.
+    let mut faults = excesses("no flood", quiet, 640 * KIB);
+    faults.extend(excesses("runs far ahead", hoard, calm + 5120 * KIB));
 
     let (outsider, _) = peaks(|table, _, _| {
         let bytes = noise();
@@ -75,7 +79,7 @@ fn no_flood_makes_a_session_keep_growing() {
         let (to, again) = table.overheard[usize::from(bytes[0]) % table.overheard.len()].clone();
         table.deliver(to, &again);
     });
-    assert_bounded("junk and replays", outsider, calm + 128 * KIB);
+    faults.extend(excesses("junk and replays", outsider, calm + 128 * KIB));
 
     // One kind at a time as well, or the first proof or bad signature would stop the rest.
     for kinds in Kind::ALL.chunks(1).chain([&Kind::ALL[..]]) {
@@ -85,8 +89,7 @@ fn no_flood_makes_a_session_keep_growing() {
             let part = Draw { bytes: &mut Unstructured::new(&bytes[1..]), table, liar }.part(kind);
             liar.send(table, to, &part);
         });
-        assert_bounded(&format!("{kinds:?}"), peaks, calm + 128 * KIB);
+        faults.extend(excesses(&format!("{kinds:?}"), peaks, calm + 128 * KIB));
     }
-    // The other ceilings stand on this one, so it needs a limit of its own.
-    assert_bounded("no flood", quiet, 640 * KIB);
+    assert!(faults.is_empty(), "{faults:?}");
 }

@@ -12,6 +12,8 @@ const RULES: Rules = Rules { interval: 120, window: 600 };
 struct Race {
     roll: Roll,
     cells: PerSeat<Cell>,
+    /// Whom each seat blames anew in every frame.
+    blames: PerSeat<Seats>,
     decisions: Vec<Decision>,
 }
 
@@ -19,7 +21,7 @@ impl Race {
     /// Frame 0 has just counted, with only `present` racing.
     fn of(present: &str) -> Race {
         let (roll, cells) = (Roll::new(Seats::ALL, seats(present)), PerSeat::default());
-        let mut race = Race { roll, cells, decisions: Vec::new() };
+        let mut race = Race { roll, cells, blames: PerSeat::default(), decisions: Vec::new() };
         race.run_to(0);
         race
     }
@@ -36,6 +38,9 @@ impl Race {
     /// Some frames in which the inputs of `late` are dropped.
     fn drop(&mut self, late: &str, frames: i32) -> &mut Race {
         for _ in 0..frames {
+            for by in Seats::ALL {
+                self.cells[by].mark.blamed = self.cells[by].mark.blamed ^ self.blames[by];
+            }
             let counting = self.roll.active() - seats(late);
             let cells = PerSeat::from_fn(|it| counting.contains(it).then_some(self.cells[it]));
             self.roll.step(&cells, RULES, &mut self.decisions);

@@ -67,7 +67,7 @@ impl Stand {
         let mut marks = Vec::new();
         while self.marked < self.due {
             let frame = self.marked + 1;
-            let mark = self.show(|witness, view| witness.poll_mark(frame, view));
+            let mark = self.show(|witness, view| witness.poll_mark(frame, frame.0 % 7 == 0, view));
             for seat in seats("1234567") {
                 let has = self.signed[seat].max(self.roll.last_counted(seat).0);
                 for input in (self.judged[seat].0 + 1..=mark.judges(frame, seat).0).map(Frame) {
@@ -132,8 +132,11 @@ impl Stand {
     }
 
     /// How many beats seat 7 can be silent for before its next input is lacked.
-    fn patience(&mut self) -> usize {
-        self.pass(40, "7").iter().position(|mark| mark.lacked.contains(seat(7))).unwrap()
+    fn patience(&mut self) -> i32 {
+        let next = (seat(7), self.signed[seat(7)] + 1);
+        (0..40)
+            .find(|_| self.pass(1, "7").len() == 1 && self.lacked.get(&next) == Some(&true))
+            .unwrap()
     }
 }
 
@@ -189,7 +192,7 @@ fn a_silent_seat_is_lacked_from_its_first_missing_input_and_nobody_else_is() {
 fn a_near_seat_is_lacked_before_it_stalls_the_screen_and_a_firm_one_later() {
     let (droppable, mut stand) = (Stand::usual().patience(), Stand::usual());
     stand.firm = seats("7");
-    assert!(droppable as i32 + USUAL < 8 && stand.patience() > droppable);
+    assert!(droppable + USUAL < 8 && stand.patience() > droppable);
 }
 
 #[test]
@@ -199,11 +202,14 @@ fn nobody_is_lacked_or_blamed_when_everyone_is_late_at_once() {
 }
 
 #[test]
-fn a_stall_is_blamed_once_and_on_one_seat() {
+fn each_stall_is_blamed_once_and_on_one_seat() {
     let mut stand = Stand::usual();
-    stand.show(|witness, view| witness.handle_stall(seats("067"), view));
-    let marks = stand.pass(2, "");
-    assert!([seats("6"), seats("7")].contains(&marks[0].blamed) && marks[1].blamed.is_empty());
+    (0..crate::roll::BLAME)
+        .for_each(|_| stand.show(|it, view| it.handle_stall(seats("067"), view)));
+    let mut blamed: Vec<_> = stand.pass(300, "").iter().map(|mark| mark.blamed).collect();
+    blamed.dedup();
+    blamed.retain(|seats| !seats.is_empty());
+    assert!(blamed == [seats("6")] || blamed == [seats("7")], "{blamed:?}");
 }
 
 #[test]

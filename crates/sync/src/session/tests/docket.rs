@@ -83,7 +83,13 @@ fn the_finish_says_what_each_seat_was_charged() {
     let Some(Ruling::End(_, tally)) = rig.vouch("1234567", rig.own(FINISH)).wish() else {
         panic!()
     };
-    assert_eq!(tally, Tally { charged: PerSeat([0, 0, 0, 0, 0, 0, 0, 5]), standings: None });
+    assert_eq!(
+        tally,
+        Tally {
+            charged: PerSeat([0, 0, 0, 0, 0, 0, 0, 2 * crate::roll::BLAME as u32]),
+            standings: None
+        }
+    );
     assert!(!rig.accepts(rig.finished()));
 }
 

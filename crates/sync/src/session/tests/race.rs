@@ -203,7 +203,7 @@ fn a_link_is_judged_only_while_its_seat_races_signs_and_is_heard() {
 #[test]
 fn the_clock_falls_back_to_most_members_or_to_laggards_who_are_half_of_the_race() {
     let falls_back = |behind, laggards| {
-        let mut rig = Rig::without("67", 90);
+        let mut rig = Rig::without("67", 80);
         let punctual = (Seats::ALL - seats(laggards)).iter().map(|seat| seat.to_string());
         rig.hold(&punctual.collect::<String>(), 116).clock_at(110).measure(behind, Duration::ZERO);
         for _ in 0..31 {
@@ -216,7 +216,10 @@ fn the_clock_falls_back_to_most_members_or_to_laggards_who_are_half_of_the_race(
         rig.session.beat();
         rig.session.clock.time_of(Frame(111)) - rig.session.now.session > ms(90)
     };
-    assert!(falls_back("12345", "") && falls_back("123", "123") && !falls_back("123", "12"));
+    assert_eq!(
+        [falls_back("12345", ""), falls_back("123", "123"), falls_back("123", "12")],
+        [true, true, false]
+    );
 }
 
 #[test]

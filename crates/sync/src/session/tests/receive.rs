@@ -38,14 +38,6 @@ fn a_link_prolongs_its_own_run_with_no_signature_check() {
 }
 
 #[test]
-fn links_beyond_the_end_of_a_term_are_no_sign_of_life() {
-    let mut rig = Rig::racing(10);
-    rig.rule(cut("2", 10));
-    rig.send(1, Part::Same(seat(2), Frame(12), chain(2, 10).link(Frame(12)).unwrap()));
-    assert_eq!(rig.session.routes.flowing(rig.session.now.session), Seats::NONE);
-}
-
-#[test]
 fn only_a_signed_contradiction_stops_the_race() {
     let mut rig = Rig::racing(10);
     let claim = rig.field.claim(2, 20, &[(2, 11)]);

@@ -13,8 +13,8 @@ fn ruled(rig: &Rig) -> Vec<(usize, Change, i32)> {
 #[test]
 fn only_the_admitted_life_of_a_member_votes() {
     let votes = |mut rig: Rig| {
-        rig.prevote("12345", idle()).session.deliberate();
-        !rig.session.hearing.agreement().is_news(seat(0), 0, &Ballot::Precommit(idle()))
+        let own = Message::Vote(rig.field.sign(0, rig.field.vote(Ballot::Precommit(idle()))));
+        rig.prevote("12345", idle()).deliberate().session.board.has(&own.id())
     };
     let mut removed = Rig::racing(10);
     removed.rule(remove(0, 50));

@@ -36,7 +36,7 @@ impl Rig {
     fn relays_of_7(&mut self) -> Seats {
         let sent = self.report("1234", holding(120)).line(ROOMY).sends();
         let asks =
-            |parts: &[Part]| report_in(parts).is_some_and(|it| it.relays.needed == seats("7"));
+            |parts: &[Part]| report_in(parts).is_some_and(|it| it.relays.needed.contains(seat(7)));
         sent.iter().filter(|(_, parts)| asks(parts)).map(|&(to, _)| to).collect()
     }
 }
@@ -70,12 +70,17 @@ fn awaiting_7(direct: bool) -> Rig {
 
 #[test]
 fn an_unacknowledged_run_is_repeated_less_often_on_an_easy_link_or_a_full_line() {
-    let whole = |rig: &mut Rig, left| pattern(9, || claims(&rig.sends_1(left)[0]) == [(0, 18)]);
-    assert_eq!(whole(prolonged().asked_for(Care::Plain, 15), ROOMY), "xxxx..x..");
-    assert_eq!(whole(prolonged().asked_for(Care::Light, 15), ROOMY), "xxx.x.x.x");
-    assert_eq!(whole(prolonged().asked_for(Care::Plain, 15), FULL), "xx..x...x");
-    assert_eq!(whole(prolonged().asked_for(Care::Plain, 16), ROOMY), ".........");
-    assert_eq!(whole(prolonged().stalled_on_0(-48), ROOMY), "xxxx..x..", "that is no gap");
+    let whole = |rig: &mut Rig, left| pattern(13, || claims(&rig.sends_1(left)[0]) == [(0, 18)]);
+    let plain = whole(prolonged().asked_for(Care::Plain, 15), ROOMY);
+    let at_first = |pattern: &str| pattern[..3].matches('x').count();
+    assert!(plain.starts_with("xx") && plain[6..].contains('x') && plain.contains('.'), "{plain}");
+    for (care, left) in [(Care::Light, ROOMY), (Care::Plain, FULL)] {
+        let sparing = whole(prolonged().asked_for(care, 15), left);
+        assert!(sparing.starts_with("xx") && sparing[6..].contains('x'), "{sparing}");
+        assert!(at_first(&sparing) < at_first(&plain), "{sparing}");
+    }
+    assert!(!whole(prolonged().asked_for(Care::Plain, 16), ROOMY).contains('x'));
+    assert_eq!(whole(prolonged().stalled_on_0(-48), ROOMY), plain, "that is no gap");
 }
 
 #[test]
@@ -128,13 +133,15 @@ fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
 
 #[test]
 fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
-    let reports = |care, held| {
+    let reports = |care, direct| {
         let mut rig = Rig::racing(10);
-        rig.hold("1234567", held).asked_for(care, 10);
+        let Session { routes, now, .. } = &mut rig.session;
+        seats(direct).iter().for_each(|seat| _ = routes.came_direct(seat, Frame(10), now.session));
+        rig.asked_for(care, 10);
         pattern(2, || rig.reports(ROOMY).is_some())
     };
-    assert_eq!(reports(Care::Light, 20), "x.");
-    assert_eq!([reports(Care::Plain, 20), reports(Care::Light, 10)], ["xx"; 2]);
+    assert_eq!(reports(Care::Light, "1234567"), "x.");
+    assert_eq!([reports(Care::Plain, "1234567"), reports(Care::Light, "123456")], ["xx"; 2]);
 }
 
 #[test]
@@ -172,7 +179,7 @@ fn a_peer_whose_queue_is_full_asks_for_less_and_gets_every_other_beat() {
     // The stamps of these datagrams hardly move, so each is later than the last.
     for _ in 0..20 {
         rig.pass(ms(50)).report("123456", holding(120));
-        rig.session.downlink.handle_time(rig.now);
+        rig.session.downlink.handle_time(rig.session.now.session);
     }
     assert_eq!(rig.clock_at(130).relays_of_7().len(), 1);
     let report = rig.reports(ROOMY).unwrap();

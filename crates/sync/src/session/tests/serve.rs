@@ -24,7 +24,7 @@ impl Rig {
     /// The claims sent to seat 1 once it has given this digest of a frame.
     fn audit(&mut self, frame: i32, digest: Bytes<8>) -> Vec<(usize, i32)> {
         let turn = |_| claims(&self.send(1, Part::Digest(Frame(frame), digest)).served(|_| {}));
-        (0..2).flat_map(turn).collect()
+        (0..3).flat_map(turn).collect()
     }
 
     fn needs_snapshot(&mut self) -> &mut Rig {
@@ -38,7 +38,8 @@ fn a_peer_that_settled_other_inputs_is_sent_the_signed_originals_of_every_seat()
     assert_eq!(Rig::racing(10).audit(10, own), []);
     assert_eq!(Rig::racing(9).audit(10, Bytes::default()), []);
     let sent = Rig::racing(10).audit(10, Bytes::default());
-    assert_eq!(sent, Vec::from_iter((0..8).map(|of| (of, if of == 0 { 16 } else { 10 }))));
+    let claims = (0..8).flat_map(|of| [(of, -35), (of, if of == 0 { 16 } else { 10 })]);
+    assert_eq!(sent, Vec::from_iter(claims));
 }
 
 #[test]
