@@ -171,7 +171,7 @@ impl Draw<'_, '_> {
         Report {
             transit: [self.byte(), self.byte()],
             height: self.height(),
-            need: [Need::Inputs, Need::Snapshot, Need::Nothing][self.below(3)],
+            need: [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave][self.below(4)],
             care: [Care::Light, Care::Plain, Care::Double, Care::Sparse][self.below(4)],
             late: self.seats(),
             relays: Relays { needed: self.seats(), standby: self.seats() },

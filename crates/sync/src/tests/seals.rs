@@ -79,8 +79,9 @@ fn a_seal_that_claims_more_than_this_peer_can_get_is_waited_for_and_then_left_ou
 }
 
 #[test]
-fn the_condemned_seats_own_seal_does_not_move_the_cut() {
-    assert_eq!(wish(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(10));
+fn the_condemned_seats_own_seal_counts_but_is_not_waited_for() {
+    assert_eq!(wish(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(15));
+    assert_eq!(wish(&sealed(&[("0123456", 10)]), "01234567", 20), Some(10));
 }
 
 #[test]

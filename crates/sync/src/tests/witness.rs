@@ -92,6 +92,7 @@ impl Stand {
             (Seats::ALL - seats(silent))
                 .iter()
                 .for_each(|it| self.signed[it] = self.due + 1 - USUAL);
+            self.signed[seat(0)] = self.marked;
             self.beat(true);
             self.sign()
         };
@@ -202,14 +203,16 @@ fn nobody_is_lacked_or_blamed_when_everyone_is_late_at_once() {
 }
 
 #[test]
-fn each_stall_is_blamed_once_and_on_one_seat() {
-    let mut stand = Stand::usual();
-    (0..crate::roll::BLAME)
-        .for_each(|_| stand.show(|it, view| it.handle_stall(seats("067"), view)));
-    let mut blamed: Vec<_> = stand.pass(300, "").iter().map(|mark| mark.blamed).collect();
+fn each_stall_is_blamed_once_and_never_on_this_peer() {
+    let (mut stand, mut blamed) = (Stand::usual(), vec![Seats::NONE]);
+    for beat in 0..300 {
+        if beat < crate::roll::BLAME {
+            stand.show(|it, view| (0..3).for_each(|_| it.handle_stall(seats("07"), view)));
+        }
+        blamed.push(stand.pass(1, "")[0].blamed);
+    }
     blamed.dedup();
-    blamed.retain(|seats| !seats.is_empty());
-    assert!(blamed == [seats("6")] || blamed == [seats("7")], "{blamed:?}");
+    assert_eq!(blamed, ["", "7"].map(seats));
 }
 
 #[test]

@@ -64,3 +64,19 @@ fn three_liars_cannot_stop_the_race_for_good_by_vouching_for_a_term_that_does_no
     let complains = !rig.deliberate().session.seals.is_news(seat(0), &complaint);
     assert!(complains || frame > Frame(150), "it is stuck at {frame}, and says nothing");
 }
+
+#[test]
+fn a_seat_that_says_it_has_left_is_unheard_from_then_on() {
+    let mut rig = Rig::without("7", 100);
+    rig.report("7", |its| its.need = Need::Leave).report("1234567", |_| {});
+    rig.clock_at(101).session.sign_inputs();
+    assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("7"));
+}
+
+#[test]
+fn one_liars_report_does_not_keep_a_seat_from_ending_a_standstill() {
+    let mut rig = Rig::without("012345", 100);
+    rig.admit(0, life(seat(0))).report("123456", |_| {}).report("7", holding(9999));
+    (0..999).for_each(|_| rig.session.standstill.handle_beat(Frame(100), true));
+    assert!(rig.session.sign_inputs(), "it signs nothing, so the log can't name it");
+}
