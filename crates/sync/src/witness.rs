@@ -16,6 +16,13 @@ const JUDGE_EVERY: u32 = 30;
 const LAZY: i32 = 60;
 /// Frames beyond the budget that a screen can make up for, at under two frames of lag.
 const CUSHION: i32 = 2;
+/// No deadline is shorter: votes and snapshots can hold up an honest seat's inputs on its own line.
+const SHORTEST: i32 = 5;
+/// A stream that hovers at its deadline would cost a signature in every frame. Each crossing adds
+/// to its unrest, of which each frame takes one away. At too much, the deadline is put off.
+const CROSSING: i32 = 10;
+const TOO_RESTLESS: i32 = 40;
+const PUT_OFF: i32 = 4;
 /// The most frames that a firm seat is waited for beyond the usual deadline.
 const PATIENCE: i32 = 12;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
@@ -57,6 +64,12 @@ struct Watch {
     unblamed: i32,
     /// For how many beats running it has been in time, or if negative, late.
     beats_in_time: i32,
+    /// It has been late since this peer turned lenient.
+    excused: bool,
+    /// It was past its deadline at the last mark. Its unrest, and the frames added to its deadline for that.
+    late: bool,
+    unrest: i32,
+    put_off: i32,
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
     judged: Frame,
     counted: Frame,
@@ -71,7 +84,8 @@ pub struct Witness {
     beats: u32,
     /// Up to this frame of its own it drops and blames nobody.
     lenient_until: Frame,
-    /// The last frame that was blamed on anyone.
+    /// The last frame that was given a mark, and the last that was blamed on anyone.
+    marked: Frame,
     blamed: Frame,
     /// The frame at which what isn't pressing was last brought up to date, and what it came to.
     refreshed: (Frame, Mark),
@@ -90,6 +104,10 @@ impl Witness {
             ample: budget,
             unblamed: 0,
             beats_in_time: 0,
+            excused: false,
+            late: false,
+            unrest: 0,
+            put_off: 0,
             judged: never,
             counted: never,
         };
@@ -99,6 +117,7 @@ impl Witness {
             watches: PerSeat::from_fn(watch),
             beats: 0,
             lenient_until: FIRST_JUDGED,
+            marked: never,
             blamed: never,
             refreshed: (never, Mark::default()),
             unacknowledged: 0,
@@ -155,6 +174,10 @@ impl Witness {
 
     /// The mark for `frame`, the next of this peer's stream. It takes in all that is waiting if it is `fresh`.
     pub fn poll_mark(&mut self, frame: Frame, fresh: bool, view: &View) -> Mark {
+        // A new term may begin before the end of the last, and gives its verdicts afresh.
+        if frame <= std::mem::replace(&mut self.marked, frame) {
+            self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
+        }
         let suffering = self.watches.0.iter().any(|watch| watch.unblamed >= 2 * BLAME);
         if fresh || suffering || frame - self.refreshed.0 >= LAZY {
             self.refresh(frame, view.roll);
@@ -195,7 +218,8 @@ impl Witness {
         // A drop is free while its verdicts can cross within the budget. One that stalls the others
         // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
         let free = self.budget - self.farthest(roll);
-        if ample > free + 2 { (ample + 1).max(self.budget + CUSHION + 1) } else { ample.max(free) }
+        let soon = ample.max(free).max(SHORTEST);
+        if ample > free + 2 { (ample + 1).max(self.budget + CUSHION + 1) } else { soon }
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
@@ -227,19 +251,26 @@ impl Witness {
     fn judge(&mut self, seat: Seat, frame: Frame, view: &View, mark: &mut Mark) {
         let watch = &mut self.watches[seat];
         let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
+        mark.deadlines.set(seat, mark.deadlines.of(seat) + watch.put_off);
         let early = mark.deadlines.of(seat);
+        // No verdict on a suspended seat counts, so none is worth a new mark.
+        let held = if view.roll.term(seat).is_some() { held } else { frame - early };
         let last = match () {
             () if lenient => Deadlines::LONGEST,
             () if view.firm.contains(seat) => early + view.roll.budget_left(seat).min(PATIENCE),
             () => early,
         };
-        mark.deadlines.set(seat, if frame - held <= early { early } else { last });
+        // Going back and forth would cost a signature each time, on lines that may be full.
+        let late = frame - held > early;
+        watch.note_lateness(late);
+        watch.excused = lenient && (late || watch.excused);
+        mark.deadlines.set(seat, if late || watch.excused { last } else { early });
         if held > watch.judged {
             // One verdict must not cover frames that came together with one that didn't.
             mark.deadlines.set(seat, mark.deadlines.of(seat).max(frame - held));
         }
         let judges = mark.judges(frame, seat);
-        if !lenient && frame - held > early && held < judges.max(watch.judged + 1) {
+        if !lenient && late && held < judges.max(watch.judged + 1) {
             mark.lacked.insert(seat);
         }
         watch.judged = watch.judged.max(judges);
@@ -282,6 +313,17 @@ impl Witness {
 }
 
 impl Watch {
+    fn note_lateness(&mut self, late: bool) {
+        let crossed = std::mem::replace(&mut self.late, late) != late;
+        self.unrest += if crossed { CROSSING } else { -1 };
+        if self.unrest >= TOO_RESTLESS {
+            (self.unrest, self.put_off) =
+                (TOO_RESTLESS / 2, (self.put_off + PUT_OFF).min(Deadlines::LONGEST));
+        } else if self.unrest < 0 {
+            (self.unrest, self.put_off) = (0, 0);
+        }
+    }
+
     fn sample(&mut self, age: i32, judge: bool) {
         self.ages.truncate(SAMPLES - 1);
         self.ages.push_front(age.max(0) as u8);

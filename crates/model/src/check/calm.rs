@@ -110,10 +110,9 @@ impl World {
         let first = self.alive().iter().next().expect("a quorum is alive");
         let (mut tally, mut condemned) = (Seals::new(first), Vec::new());
         for peer in self.peers.values().filter(|peer| peer.alive) {
-            let frame = peer.history.frame();
+            let (frame, lost) = peer.lost(&self.streams);
             let checkpoint = frame - frame.0.rem_euclid(peer.history.rules().interval);
-            let lost = peer.history.waiting().streams.iter().map(|seat| peer.followed(seat));
-            for id @ (seat, term) in lost.filter(|&id| peer.is_open(id)) {
+            for id @ (seat, term) in lost.into_iter().filter(|&id| peer.is_open(id)) {
                 let complaint = (peer.me, Complaint { seat, term, checkpoint }, ());
                 let proof = tally.handle_complaint(complaint, case.seats, case.quorum());
                 condemned.extend(proof.map(|_| id));

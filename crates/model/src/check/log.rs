@@ -64,11 +64,15 @@ impl World {
         self.rule(Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) }), Seats::NONE);
     }
 
-    /// The new life votes at once, having caught up with nothing but the log.
+    /// The new life first catches up with the fewest honest seats that could have admitted it.
     pub fn restart(&mut self, case: &Case, seat: Seat) {
         self.admit(seat);
         self.restarted = true;
-        self.peers.insert(seat, Arc::new(Peer::new(seat, &self.lineup, self.log.len())));
+        let mut peer = Peer::new(seat, &self.lineup, self.log.len());
+        for voter in self.alive().without(seat).iter().take(case.quorum() - case.liars.len()) {
+            self.streams.keys().for_each(|&id| peer.hear(id, self.peers[&voter].held(id)));
+        }
+        self.peers.insert(seat, Arc::new(peer));
         self.attend(case, seat);
     }
 

@@ -104,6 +104,16 @@ impl Peer {
         }))
     }
 
+    /// The streams that it is stuck for want of, and the last frame that it has without them.
+    pub fn lost(&self, streams: &Streams) -> (Frame, Vec<StreamId>) {
+        let doubts = self.history.doubts(&AtHand(self, streams));
+        if !doubts.is_empty() {
+            return (self.history.confirmed(), doubts);
+        }
+        let waiting = self.history.waiting().streams.iter();
+        (self.history.frame(), waiting.map(|seat| self.followed(seat)).collect())
+    }
+
     pub fn hear(&mut self, id: StreamId, frame: Frame) {
         self.held.insert(id, self.held(id).max(frame));
     }

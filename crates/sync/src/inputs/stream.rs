@@ -20,17 +20,18 @@ pub enum Fit<'a> {
 
 #[derive(Debug)]
 pub struct Stream {
-    /// The frame of `cells[0]`.
+    /// The first frame that is kept, and the last up to which nothing that is needed is missing.
     first: Frame,
-    /// `None` for frames that were skipped, because nobody needs them.
-    cells: VecDeque<Option<Cell>>,
+    held: Frame,
+    /// Each cell with the first frame that has it. `None` for frames that nobody needs.
+    changes: VecDeque<(Frame, Option<Cell>)>,
     /// In the order they extended the stream.
     claims: VecDeque<Claim>,
 }
 
 impl From<Frame> for Stream {
     fn from(first: Frame) -> Stream {
-        Stream { first, cells: VecDeque::new(), claims: VecDeque::new() }
+        Stream { first, held: first - 1, changes: VecDeque::new(), claims: VecDeque::new() }
     }
 }
 
@@ -40,7 +41,7 @@ impl Stream {
 
     /// The last frame up to which nothing that is needed is missing.
     pub fn held(&self) -> Frame {
-        self.first + (self.cells.len() as i32 - 1)
+        self.held
     }
 
     /// The newest frame that is known to have been signed.
@@ -49,7 +50,11 @@ impl Stream {
     }
 
     pub fn cell(&self, frame: Frame) -> Option<&Cell> {
-        self.cells.get(usize::try_from(frame - self.first).ok()?)?.as_ref()
+        let kept = (self.first..=self.held).contains(&frame);
+        match self.changes.back().filter(|_| kept)? {
+            (from, cell) if *from <= frame => cell.as_ref(),
+            _ => self.changes[self.changes.partition_point(|it| it.0 <= frame) - 1].1.as_ref(),
+        }
     }
 
     pub fn newest_cell(&self) -> Option<&Cell> {
@@ -90,8 +95,13 @@ impl Stream {
 
     fn follow_newest(&mut self) {
         let Some(newest) = self.claims.back() else { return };
-        let frames = ((self.held() + 1).0..=newest.last().0).map(Frame);
-        self.cells.extend(frames.map(|frame| newest.cell(frame)));
+        for frame in ((self.held + 1).0..=newest.last().0).map(Frame) {
+            let cell = newest.cell(frame);
+            if self.changes.back().is_none_or(|(_, last)| *last != cell) {
+                self.changes.push_back((frame, cell));
+            }
+            self.held = frame;
+        }
     }
 
     /// The claim that takes a peer who holds everything before `frame` the furthest. If that frame
@@ -108,16 +118,20 @@ impl Stream {
 
     /// No longer waits for the frames before `frame`.
     pub fn skip_to(&mut self, frame: Frame) {
-        if frame > self.held() + 1 {
-            self.cells.resize((frame - self.first) as usize, None);
+        if frame > self.held + 1 {
+            if self.changes.back().is_none_or(|(_, last)| last.is_some()) {
+                self.changes.push_back((self.held + 1, None));
+            }
+            self.held = frame - 1;
         }
     }
 
     /// Forgets every frame before `frame`, and no longer waits for those it lacked.
     pub fn forget_before(&mut self, frame: Frame) {
-        if frame > self.first {
-            self.cells.drain(..((frame - self.first) as usize).min(self.cells.len()));
-            self.first = frame;
+        self.skip_to(frame);
+        self.first = self.first.max(frame);
+        while self.changes.get(1).is_some_and(|&(from, _)| from <= frame) {
+            self.changes.pop_front();
         }
         // The newest claim stays: its chain may yet go on.
         while self.claims.front().is_some_and(|claim| claim.last() < frame && self.claims.len() > 1)

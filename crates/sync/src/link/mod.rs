@@ -89,6 +89,7 @@ struct FarEnd {
     stamps: VecDeque<u32>,
     heard: Time,
     report: Option<(u32, Report)>,
+    first_report: Option<Report>,
     left: bool,
     /// The first (arrival − stamp), which later ones are measured from.
     first_transit: u32,
@@ -189,6 +190,7 @@ impl Link {
             stamps: VecDeque::new(),
             heard: Time::default(),
             report: None,
+            first_report: None,
             left: false,
             first_transit: transit,
             transit: Least::default(),
@@ -232,6 +234,7 @@ impl Link {
             return;
         }
         far.report = Some((stamp, report));
+        far.first_report.get_or_insert(report);
         far.left |= report.need == Need::Leave;
         let theirs = Some(u16::from_le_bytes(report.transit)).filter(|&transit| transit != 0);
         let sum = theirs.zip(far.least_transit(now)).map(|(a, b)| a.wrapping_add(b) as i16);
@@ -245,6 +248,11 @@ impl Link {
 
     pub fn report(&self) -> Option<&Report> {
         self.far.as_ref()?.report.as_ref().map(|(_, report)| report)
+    }
+
+    /// What the process at the far end reported when this one first heard it.
+    pub fn first_report(&self) -> Option<&Report> {
+        self.far.as_ref()?.first_report.as_ref()
     }
 
     /// Whether the process at the far end has said that its player left.

@@ -28,8 +28,17 @@ const REACTION: Duration = Duration::from_millis(1200);
 const SLOWEST: f64 = 44_000.0;
 const RECOVERY: f64 = 500.0;
 
+/// The same for a line that has yet to carry a race. It is probed until a queue first shows.
+const UNTRIED: f64 = 56_000.0;
+const PROBING: f64 = 30_000.0;
+/// A queue this long makes inputs late by itself. Next to nothing is sent until it has gone.
+const DEEP: Duration = Duration::from_millis(80);
+const DRAINING: f64 = 32_000.0;
+
 /// In bytes a second: below this, one signed run to every peer is more than a beat can take.
 const THIN: f64 = 85_000.0;
+/// The most beats of a thin line that are remembered as overdrawn.
+const DEEPEST: f64 = 8.0;
 /// With fewer bytes left than this, the rest of a beat's datagrams won't fit in it.
 const NEARLY_FULL: f64 = 450.0;
 
@@ -39,6 +48,9 @@ pub struct Uplink {
     limit: f64,
     rate: f64,
     used: f64,
+    /// What a second of calm adds to the rate.
+    growth: f64,
+    draining: bool,
     /// The rate when there last was no queue.
     calm_rate: f64,
     /// How often in a row a queue has been seen although this peer was sending next to nothing.
@@ -60,6 +72,8 @@ impl Uplink {
             limit,
             rate: limit,
             used: 0.0,
+            growth: RECOVERY,
+            draining: false,
             calm_rate: limit,
             in_vain: 0,
             line: 0.0,
@@ -72,20 +86,28 @@ impl Uplink {
         }
     }
 
+    /// The countdown begins. A queue takes most of a second to show, so redundancy comes in by degrees.
+    pub fn handle_start(&mut self) {
+        (self.rate, self.growth) = (self.rate.min(UNTRIED), PROBING);
+    }
+
     /// Lets time pass. `queueing` is how far the links' round trips are above their usual.
     pub fn refill(&mut self, now: Time, queueing: Duration) {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         if queueing < QUEUEING {
-            self.rate = (self.rate + RECOVERY * elapsed).min(self.limit);
+            self.rate = (self.rate + self.growth * elapsed).min(self.limit);
             (self.calm_rate, self.in_vain) = (self.rate, 0);
         } else if now - self.slowed >= REACTION {
+            self.growth = RECOVERY;
             let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
             self.in_vain = if least { self.in_vain + 1 } else { 0 };
             (self.rate, self.slowed) = ((self.rate * 0.85).min(self.used * 0.92).max(SLOWEST), now);
         }
+        self.draining = queueing >= DEEP;
         self.used *= 1.0 - elapsed.min(1.0);
-        let (earned, depth) = (self.rate * elapsed, self.depth());
-        self.line = (self.line + earned).clamp(-3.0 * depth, depth);
+        let (earned, depth) = (self.pace() * elapsed, self.depth());
+        let debt = if self.pace() < THIN { DEEPEST } else { 3.0 };
+        self.line = (self.line + earned).clamp(-debt * depth, depth);
         self.steady = (self.steady + earned * STEADY_SHARE).clamp(-depth, 2.0 * depth);
         self.reserve = (self.reserve + RESERVE_RATE * elapsed).clamp(-RESERVE, RESERVE);
         self.returning = (self.returning + earned * RETURNING_SHARE).clamp(-RESERVE, RESERVE / 2.0);
@@ -126,12 +148,17 @@ impl Uplink {
 
     /// Whether the line is thin, and this beat's datagrams are about to spill into the next beat.
     pub fn is_overdrawn(&self) -> bool {
-        self.rate < THIN && self.line < NEARLY_FULL
+        self.pace() < THIN && self.line < NEARLY_FULL
     }
 
     /// Whether the inputs alone are more than the line takes.
     pub fn is_swamped(&self) -> bool {
-        self.rate < THIN && self.line < -self.depth()
+        self.pace() < THIN && self.line < -self.depth()
+    }
+
+    /// Whether they are even in every other beat.
+    pub fn is_drowning(&self) -> bool {
+        self.pace() < THIN && self.line < -3.0 * self.depth()
     }
 
     /// The bytes left for what is bulky and can wait.
@@ -164,6 +191,11 @@ impl Uplink {
     /// The same within a datagram of inputs, which the reserve doesn't pay for.
     pub fn for_riding_along(&self) -> usize {
         (self.line + self.depth()) as usize
+    }
+
+    /// The bytes a second that may be sent just now.
+    fn pace(&self) -> f64 {
+        if self.draining { DRAINING } else { self.rate }
     }
 
     fn depth(&self) -> f64 {

@@ -48,6 +48,9 @@ impl Budgets {
             let debts = self.0.0.iter_mut().flat_map(|account| &mut account.owed.0);
             debts.for_each(|owed| *owed = owed.saturating_sub(1));
         }
+        for gone in Seats::ALL - members {
+            self.0.0.iter_mut().for_each(|account| account.owed[gone] = 0);
+        }
         let blamed = blame.0.into_iter().fold(Seats::NONE, |all, some| all | some);
         for seat in blamed & members {
             let accusers = members.without(seat).filter(|by| blame[by].contains(seat));

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use super::verdict::{Evidence, Fate, Waiting, count, fate};
 use super::{Roll, Rules};
 use crate::inputs::FrameInputs;
-use crate::inputs::mark::Deadlines;
+use crate::inputs::mark::{Deadlines, Term};
 use crate::rulings::Decision;
 use crate::signing::encode;
-use crate::{Frame, PerSeat, Seats};
+use crate::{Frame, PerSeat, Seat, Seats};
 
 /// A decision, and the frame whose step made it.
 pub type Made = (Frame, Decision);
@@ -72,6 +72,16 @@ impl History {
     /// What the next frame was waiting for at the last [`advance`](Self::advance).
     pub fn waiting(&self) -> Waiting {
         self.waiting
+    }
+
+    /// The streams whose verdicts could settle the oldest input that this peer has taken on trust.
+    ///
+    /// Others may be stuck there for want of them, while in this history their seats are long gone.
+    pub fn doubts(&self, evidence: &impl Evidence) -> Vec<(Seat, Term)> {
+        let before = self.on_trust.front().and_then(|&frame| self.before(frame, evidence));
+        let Some((roll, (me, _))) = before.zip(evidence.own()) else { return Vec::new() };
+        let Fate::Unconfirmed(_, jurors) = fate(&roll, me, evidence) else { return Vec::new() };
+        jurors.iter().filter_map(|juror| Some((juror, roll.term(juror)?))).collect()
     }
 
     /// The inputs of `frame`. Beyond the decided ones, a missing input is guessed to be as it last was.

@@ -284,18 +284,19 @@ impl Roll {
         }
     }
 
-    /// Just before each checkpoint, holds the seats that have raced since the last to that one.
+    /// Just before each checkpoint, holds the racing seats to the last one.
     fn compare_states(&mut self, rules: Rules, out: &mut Vec<Decision>) {
         let checkpoint = self.frame + 1 - rules.interval;
         if checkpoint.0 <= 0 || checkpoint.0 % rules.interval != 0 {
             return;
         }
-        let raced = |seat| matches!(self.standing(seat), Standing::Active { since, .. } if since <= checkpoint);
+        let counted = |seat| self.places[seat].counted;
+        let raced = |seat| matches!(self.standing(seat), Standing::Active { since, .. } if since <= counted(seat));
         let judged = Seats::ALL.filter(raced);
         let state = |seat: Seat| self.places[seat].last.mark.state;
         let mut sides =
             judged.iter().map(|seat| judged.filter(|other| state(other) == state(seat)));
-        let agreeing = sides.find(|side| side.len() >= self.quorum()).unwrap_or(judged);
+        let Some(agreeing) = sides.find(|side| side.len() >= self.quorum()) else { return };
         for seat in judged {
             let differs = !agreeing.contains(seat);
             if std::mem::replace(&mut self.places[seat].differed, differs) && differs {

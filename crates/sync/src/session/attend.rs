@@ -86,15 +86,23 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// Follows the term that counts, or else the one that may come to.
+    pub(super) fn at_hand(&self) -> AtHand<'_> {
+        AtHand::new((self.me, &self.own), &self.streams, self.log.lineup(), &self.seals)
+    }
+
+    /// Follows the term that counts, or whose verdicts are still wanted, or else the one that may come to.
     fn follow_streams(&mut self) {
         let (roll, lineup) = (self.history.roll(), self.log.lineup());
+        let confirmed = self.history.at(self.history.confirmed()).unwrap_or(roll);
         let lost = roll.frame() + 1 < self.streams.needed_from();
         for seat in self.roster().seats() {
             let latest = lineup.latest(seat).unwrap_or(0);
-            match roll.standing(seat) {
+            match (roll.standing(seat), confirmed.standing(seat)) {
                 _ if lost => self.streams.follow(seat, latest, self.streams.needed_from()),
-                Standing::Active { term, since } => self.streams.follow(seat, term, since),
+                (Standing::Active { term, since }, _) => self.streams.follow(seat, term, since),
+                (_, Standing::Active { term, since }) if seat != self.me => {
+                    self.streams.follow(seat, term, since)
+                }
                 _ => self.streams.follow(seat, latest, roll.frame() + 1),
             }
         }
@@ -143,7 +151,9 @@ impl<G: Game> Session<G> {
         let heard = self.links.seats(|link| link.in_touch(now)) | self.routes.flowing(now);
         // A suspended seat's marks don't count, so this is how it leaves.
         let left = |link: &Link| link.has_left();
-        let heard = heard - self.links.seats(left);
+        // One with other settings can never be given a term.
+        let fits = |seat| lineup.latest(seat).is_some() || self.door.latest(seat).is_some();
+        let heard = (heard - self.links.seats(left)).filter(fits);
         let acknowledged = roll.jurors().iter().filter_map(|juror| self.own?.acknowledged[juror]);
         View {
             roll,

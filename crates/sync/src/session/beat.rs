@@ -3,6 +3,7 @@
 use super::Session;
 use crate::inputs::FIRST_FRAME;
 use crate::link::Link;
+use crate::link::packet::Report;
 use crate::pacing::FRAME;
 use crate::{Frame, Game};
 
@@ -84,16 +85,30 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// Whether a new process has a state, and knows as much of the race as the others can tell it.
+    /// Whether a new process has a state, and holds what a quorum of the others held when it came.
+    /// Its seals then cover all that a quorum may have settled with its last life among them.
     fn has_caught_up(&self) -> bool {
-        let knows = self.is_level() || self.standstill.is_hopeless();
-        self.log.started() && !self.recovery.is_rejoining() && knows
+        let (racing, held) = (self.racing(), self.streams.held());
+        let covers = |its: &Report| {
+            // What a seat has signed far ahead of the rest, nobody has settled.
+            let mut frames: Vec<_> = racing.iter().map(|seat| its.held.of(seat)).collect();
+            frames.sort_unstable();
+            let used = frames.get(frames.len() / 2).map_or(Frame::NEVER, |&it| it + LEAD);
+            let same = racing.filter(|seat| its.term(seat) == self.streams.followed_term(seat));
+            same.iter().all(|seat| held[seat] >= its.held.of(seat).min(used))
+        };
+        let others = self.log.lineup().members().without(self.me);
+        let covered = others & self.links.seats(|link| link.first_report().is_some_and(covers));
+        let knows = covered.len() >= self.log.quorum().min(others.len());
+        self.log.started()
+            && !self.recovery.is_rejoining()
+            && (knows || self.standstill.is_hopeless())
     }
 
     /// Whether this peer's history is no further behind the racing peers than their own can be.
     pub(super) fn is_level(&self) -> bool {
         let near = |reported| reported - self.history.frame() <= LEAD + 2 * self.budget();
-        self.reported_frame().is_none_or(near)
+        self.reported_frame().is_none_or(near) || self.standstill.is_hopeless()
     }
 
     /// How far the middle one of the racing peers says that it has signed.
@@ -101,6 +116,6 @@ impl<G: Game> Session<G> {
         let heard = self.racing().iter().filter_map(|seat| Some((seat, self.fresh_report(seat)?)));
         let mut frames: Vec<_> = heard.map(|(seat, its)| its.held.of(seat)).collect();
         frames.sort_unstable();
-        frames.get(frames.len() / 2).copied()
+        frames.get(frames.len().saturating_sub(1) / 2).copied()
     }
 }

@@ -32,8 +32,10 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
             return session.start();
         }
         // What holds up the race goes first, and then what holds up one seat.
+        if session.seals.condemned().next().is_some() {
+            return session.finish().or(session.seals.cuts(&session.seal_view()).map(Ruling::Cut));
+        }
         (session.finish())
-            .or_else(|| session.seals.cuts(&session.seal_view()).map(Ruling::Cut))
             .or_else(|| session.resumption())
             .or_else(|| session.admission())
             .or_else(|| session.record())

@@ -97,8 +97,12 @@ impl<G: Game> Session<G> {
                 None => self.note_arrival(from, seat, last, arrived),
             };
         }
+        // A mark that vouches for a term is early until the log has that term. So the roll never
+        // waits for a stream that doesn't exist.
+        let exists = |(seat, term)| self.log.lineup().term(seat, term).is_some();
+        let known = claim.run.body.marks.iter().all(|span| span.value.ready.iter().all(exists));
         match stream.fit(&claim) {
-            Fit::Extends if term == self.streams.followed_term(seat) => {
+            Fit::Extends if known && term == self.streams.followed_term(seat) => {
                 if self.vet(from, |_, notary| claim.holds(notary)) {
                     self.streams.extend(claim);
                     self.note_growth(seat, arrived);

@@ -62,6 +62,10 @@ impl Recovery {
         self.need.as_ref().is_some_and(|need| need.why == LoadReason::Rejoin)
     }
 
+    pub fn loaded(&self) -> Option<Frame> {
+        Some(self.loaded).filter(|&frame| frame > Frame::START)
+    }
+
     pub fn rejoin(&mut self) {
         self.begin(LoadReason::Rejoin).why = LoadReason::Rejoin;
     }

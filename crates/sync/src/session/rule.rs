@@ -5,6 +5,7 @@ use super::attend::{AtHand, Own};
 use super::docket::Docket;
 use crate::inputs::mark::{Deadlines, Term};
 use crate::inputs::proof::Proof;
+use crate::inputs::stream::Stream;
 use crate::link::gossip::{Message, Topic};
 use crate::rejoin::knock::Knock;
 use crate::roll::Roll;
@@ -14,7 +15,7 @@ use crate::rulings::hearing::Hearing;
 use crate::rulings::log::{Entry, Vote};
 use crate::rulings::seals::{Complaint, Seal};
 use crate::rulings::{Cut, Decision, Ruling};
-use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats};
+use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat};
 
 /// The age beyond the budget at which a stream is overdue, and up to which it is in good time.
 /// Verdicts decide an input within a crossing of the first, if they are going to.
@@ -81,30 +82,41 @@ impl<G: Game> Session<G> {
     }
 
     fn complain(&mut self) {
-        let (frame, interval) = (self.history.frame(), self.history.rules().interval);
-        for seat in self.lost() {
-            let term = self.streams.followed_term(seat);
-            let complaint =
-                Complaint { seat, term, checkpoint: frame - frame.0.rem_euclid(interval) };
+        // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
+        let waiting = self.history.waiting().streams & self.racing();
+        let waiting = waiting.iter().map(|seat| (seat, self.streams.followed_term(seat)));
+        let stuck = [
+            (self.history.confirmed(), self.history.doubts(&self.at_hand())),
+            (self.history.frame(), waiting.collect()),
+        ];
+        let lost = stuck.into_iter().map(|(frame, streams)| (frame, self.lost(frame, streams)));
+        let Some((frame, lost)) = { lost }.find(|(_, lost)| !lost.is_empty()) else { return };
+        let checkpoint = frame - frame.0.rem_euclid(self.history.rules().interval);
+        // Seats that have fallen silent too would be next, and one ruling can cut them all.
+        let silent = self.older_than(self.budget().max(LEAST_BUDGET) + OVERDUE) - self.in_touch();
+        let silent: Vec<_> = silent.iter().map(|it| (it, self.streams.followed_term(it))).collect();
+        for (seat, term) in lost.into_iter().chain(silent) {
+            let complaint = Complaint { seat, term, checkpoint };
             if self.is_open(seat, term) && self.seals.is_news(self.me, &complaint) {
                 self.publish(Message::Complaint(self.notary.sign(&self.key, self.me, complaint)));
             }
         }
     }
 
-    /// The streams that have kept the next frame undecided for too long.
-    fn lost(&self) -> Seats {
-        let (age, budget) = (self.due() - self.history.frame(), self.budget().max(LEAST_BUDGET));
-        if age < budget + OVERDUE || !self.standstill.is_informed() {
-            return Seats::NONE;
+    /// Those of `streams` that have kept the frame after `frame` undecided for too long.
+    fn lost(&self, frame: Frame, mut streams: Vec<(Seat, Term)>) -> Vec<(Seat, Term)> {
+        let (due, budget) = (self.due(), self.budget().max(LEAST_BUDGET));
+        let held = |seat, term| self.streams.get(seat, term).map(Stream::held);
+        streams.retain(|&(seat, term)| held(seat, term) <= Some(due - (budget + OVERDUE)));
+        if streams.is_empty() || !self.standstill.is_informed() {
+            return Vec::new();
         }
-        let ripe = age >= budget + OVERDUE + self.witness.farthest(self.history.roll()).min(budget);
+        let crossing = self.witness.farthest(self.history.roll()).min(budget);
+        let ripe = due - frame >= budget + OVERDUE + crossing;
         // With fewer than a quorum in good time, the fault may well be on this peer's own line.
         let sure =
             (self.in_touch() - self.older_than(budget + PUNCTUAL)).len() >= self.log.quorum();
-        let overdue = self.older_than(budget + OVERDUE);
-        let lost = self.history.waiting().streams & overdue;
-        if ripe && (sure || self.standstill.is_hopeless()) { lost } else { Seats::NONE }
+        if ripe && (sure || self.standstill.is_hopeless()) { streams } else { Vec::new() }
     }
 
     fn seal(&mut self) {
@@ -114,7 +126,9 @@ impl<G: Game> Session<G> {
             let signed = self.streams.get(seat, term).map(|stream| stream.signed());
             // What a seat signs far ahead must not be more than the others can fetch in time.
             let used = self.due().max(self.history.frame() + Deadlines::LONGEST);
-            let holds = signed.unwrap_or(Frame::START).min(used);
+            // A new process may hold nothing of the frames that its snapshot stands for.
+            let loaded = self.recovery.loaded().unwrap_or(Stream::NOTHING);
+            let holds = signed.unwrap_or(Stream::NOTHING).min(used).max(loaded);
             self.standstill.handle_seal(self.now.session);
             let seal = Seal { seat, term, holds };
             self.publish(Message::Seal(self.notary.sign(&self.key, self.me, seal)));
@@ -159,6 +173,7 @@ impl<G: Game> Session<G> {
 
     fn begin(&mut self) {
         self.history = self.history_at_start();
+        self.uplink.handle_start();
         self.log.lineup().starters().iter().for_each(|seat| self.open_term(seat));
         self.caught_up = self.is_admitted();
         if !self.is_admitted() {

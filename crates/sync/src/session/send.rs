@@ -9,6 +9,7 @@ use crate::link::margin::Care;
 use crate::link::packet::{Held, Need, Packet, Part, Relays, Report};
 use crate::link::routes::Wants;
 use crate::link::{Link, Passed};
+use crate::roll::Roll;
 use crate::{Game, PerSeat, Seat, Seats};
 
 /// A peer that is silent and not racing gets a datagram in one beat of this many.
@@ -116,7 +117,8 @@ impl<G: Game> Session<G> {
         let turn = self.beats.wrapping_add(to.index() as u32);
         // A peer that is being sent a snapshot has no screen to feed, and is better off with pieces.
         let link = self.links.get(to);
-        if link.is_some_and(|link| !link.owed.pieces.is_empty()) && !self.racing().contains(to) {
+        let loading = link.is_some_and(|link| !link.owed.pieces.is_empty());
+        if loading && !self.racing().contains(to) || self.uplink.is_drowning() {
             return !turn.is_multiple_of(IDLE_BEATS);
         }
         let near = link.and_then(Link::round_trip).is_some_and(|time| time < NEAR);
@@ -213,7 +215,10 @@ impl<G: Game> Session<G> {
         let reports = self.links.iter().filter_map(|link| self.fresh_report(link.seat));
         let heard_by_others: Seats = reports.flat_map(|its| its.heard).collect();
         let returning = heard_by_others - self.links.seats(|link| link.in_touch(now));
-        let racing = self.racing().filter(|seat| held[seat] <= self.due() + Deadlines::LONGEST);
+        let jurors = self.history.at(self.history.confirmed()).map_or(Seats::NONE, Roll::jurors);
+        let racing =
+            self.racing() | if self.recovery.is_rejoining() { Seats::NONE } else { jurors };
+        let racing = racing.filter(|seat| held[seat] <= self.due() + Deadlines::LONGEST);
         let awaited = (racing | returning & lineup.members()).filter(unfinished);
         let wants = Wants {
             awaited: if self.ending().is_some() { Seats::NONE } else { awaited },

@@ -54,15 +54,16 @@ fn a_seat_is_unheard_only_if_neither_its_datagrams_nor_its_inputs_come() {
 }
 
 #[test]
-fn three_liars_cannot_stop_the_race_for_good_by_vouching_for_a_term_that_does_not_exist() {
-    let mut rig = Rig::without("34", 100);
-    rig.say("567", 160, Mark { ready: vec![(seat(4), 200)].into(), ..firm() }).hold("012", 160);
-    rig.clock_at(150).report("1234", |_| {});
-    let frame = rig.session.history.frame();
-    (0..999).for_each(|_| rig.session.standstill.handle_beat(frame, true));
-    let complaint = Complaint { term: 200, ..complaint(4, 0) };
-    let complains = !rig.deliberate().session.seals.is_news(seat(0), &complaint);
-    assert!(complains || frame > Frame(150), "it is stuck at {frame}, and says nothing");
+fn a_mark_that_vouches_for_a_term_that_the_log_lacks_is_not_taken_in() {
+    let held_after_vouching_for = |term| {
+        let mut rig = Rig::without("34", 100);
+        let mark = Mark { ready: vec![(seat(4), term)].into(), ..firm() };
+        let next = rig.stream(5).held().0 + 8;
+        let claim = rig.field.claim(5, next, &[(1, 8)]);
+        let claim = rig.field.reworded(&claim, |run| run.marks[0].value = mark);
+        rig.send(5, Part::Inputs(claim)).stream(5).held().0 == next
+    };
+    assert_eq!([0, 1, 200].map(held_after_vouching_for), [true, false, false]);
 }
 
 #[test]
