@@ -51,6 +51,8 @@ pub struct View<'a> {
     pub unheard: Seats,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,
+    /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
+    pub busy: bool,
 }
 
 #[derive(Debug)]
@@ -251,6 +253,10 @@ impl Witness {
     fn judge(&mut self, seat: Seat, frame: Frame, view: &View, mark: &mut Mark) {
         let watch = &mut self.watches[seat];
         let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
+        if view.busy && !watch.late {
+            watch.unrest = watch.unrest.max(TOO_RESTLESS / 2);
+            watch.put_off = watch.put_off.max(PUT_OFF);
+        }
         mark.deadlines.set(seat, mark.deadlines.of(seat) + watch.put_off);
         let early = mark.deadlines.of(seat);
         // No verdict on a suspended seat counts, so none is worth a new mark.

@@ -67,9 +67,14 @@ fn unsplit<'a>(race: &'a Evidence) -> impl Iterator<Item = &'a [Settled<'a>]> {
 }
 
 /// The frame before which every ruling must have been reported. That happens once a quorum has
-/// recorded it, which a race that breaks off may never get to.
+/// recorded it. A race that breaks off is known to have had a quorum only up to its last certificate.
 fn recorded(race: &Evidence) -> Frame {
-    race.last_frame().map_or(race.history.reach() - TWO_SECONDS, |_| Frame::NEVER)
+    let certified = race.all_lives().flat_map(Life::entries).filter_map(|entry| match entry {
+        Entry::Checkpoint(certified) => Some(certified.frame),
+        _ => None,
+    });
+    let certified = certified.max().unwrap_or(Frame::START);
+    race.last_frame().map_or(certified.min(race.history.reach() - TWO_SECONDS), |_| Frame::NEVER)
 }
 
 fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
@@ -148,17 +153,17 @@ fn settled_as_signed(race: &Evidence, signer: Seat, found: &mut Found) {
     let first_read = Frame(race.config.input_delay.into());
     for lines in race.history.frames() {
         let frame = lines[0].frame;
-        let own = signed.iter().rev().find_map(|inputs| inputs.get(&frame).copied());
-        let own = own.or((frame < first_read).then_some(false));
-        if own.is_none() && unwritten.iter().any(|frames| frames.contains(&frame)) {
+        let mut own: Vec<_> = signed.iter().filter_map(|it| it.get(&frame).copied()).collect();
+        own.extend((own.is_empty() && frame < first_read).then_some(false));
+        if own.is_empty() && unwritten.iter().any(|frames| frames.contains(&frame)) {
             continue;
         }
-        for line in lines.iter().filter(|l| l.inputs[signer].is_some() && l.inputs[signer] != own) {
+        for line in lines.iter().filter(|l| l.inputs[signer].is_some_and(|it| !own.contains(&it))) {
             let what = format_args!("settled an input that seat {signer} did not sign");
             found.add(line.seat, frame, what);
         }
     }
-    if !unwritten.is_empty() {
+    if !unwritten.is_empty() || lives.len() > 1 {
         same_everywhere(race, signer, found);
     }
 }

@@ -72,8 +72,13 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
     for seat in race.unsound | race.liars {
         let overdue = |&first_bad: &Frame| {
             let third = first_bad + 2 * interval;
-            // A suspended seat is not asked to vote, and a removed one is out by the third.
+            // A suspended seat is not asked, a removed one is out by the third, and only a quorum
+            // can tell who is wrong.
+            let racing = |&it: &Seat| !race.rulings.out_during(it, first_bad, third);
+            let sound = (race.seats - race.unsound - race.liars).iter().filter(racing);
+            let member = |it| race.rulings.removed_at(it).is_none_or(|at| at > first_bad);
             third <= reach
+                && sound.count() >= quorum(race.seats.filter(member))
                 && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
         };

@@ -153,7 +153,12 @@ impl Uplink {
 
     /// Whether the inputs alone are more than the line takes.
     pub fn is_swamped(&self) -> bool {
-        self.pace() < THIN && self.line < -self.depth()
+        self.pace() < THIN && self.is_a_beat_behind()
+    }
+
+    /// Whether the next beat's inputs will have to wait on the line.
+    pub fn is_a_beat_behind(&self) -> bool {
+        self.line < -self.depth()
     }
 
     /// Whether they are even in every other beat.

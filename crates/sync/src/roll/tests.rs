@@ -210,12 +210,12 @@ fn nobody_is_divergent_unless_a_quorum_agrees() {
 }
 
 #[test]
-fn a_seat_is_held_only_to_checkpoints_that_it_has_raced_since() {
+fn a_seat_that_comes_back_after_a_checkpoint_is_held_to_it_all_the_same() {
     let removed_at = |back| {
         let mut race = Race::of("0123456");
         race.say("7", state(9)).run_to(back - 2).say("0123", ready(7, 0)).run_to(999).decided()[1]
     };
-    assert_eq!([120, 121].map(removed_at), [360, 480].map(|at| (7, at, Why::Divergent)));
+    assert_eq!([120, 121, 240].map(removed_at), [360, 360, 480].map(|at| (7, at, Why::Divergent)));
 }
 
 #[test]

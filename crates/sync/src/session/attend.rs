@@ -133,7 +133,9 @@ impl<G: Game> Session<G> {
             return;
         };
         let held = self.streams.get(juror, term).map(|stream| stream.held());
-        if self.log.lineup().term(juror, term).is_some_and(|tenure| link.is_life(tenure.life))
+        // Marks beyond this peer's seal are here, but may not be read.
+        if !self.seals.is_condemned(juror, term)
+            && self.log.lineup().term(juror, term).is_some_and(|tenure| link.is_life(tenure.life))
             && report.holds(juror, term).is_some_and(|signed| Some(signed) <= held)
         {
             own.acknowledged[juror] = own.acknowledged[juror].max(report.holds(self.me, own.term));
@@ -164,6 +166,7 @@ impl<G: Game> Session<G> {
             returning: PerSeat::from_fn(returning),
             unheard: lineup.members().without(self.me) - heard,
             acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
+            busy: self.hearing.is_sitting() || self.uplink.is_a_beat_behind(),
         }
     }
 

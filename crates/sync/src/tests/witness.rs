@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::Config;
+use crate::roll::Rules;
 use crate::witness::{self, Witness};
 
 /// How old a stream is when all is well.
@@ -53,7 +54,16 @@ impl Stand {
         let (roll, unheard, acknowledged) = (&self.roll, Seats::NONE, due - self.own_age);
         act(
             &mut self.witness,
-            &witness::View { roll, due, signed, firm, returning, unheard, acknowledged },
+            &witness::View {
+                roll,
+                due,
+                signed,
+                firm,
+                returning,
+                unheard,
+                acknowledged,
+                busy: false,
+            },
         )
     }
 
@@ -205,6 +215,11 @@ fn nobody_is_lacked_or_blamed_when_everyone_is_late_at_once() {
 #[test]
 fn each_stall_is_blamed_once_and_never_on_this_peer() {
     let (mut stand, mut blamed) = (Stand::usual(), vec![Seats::NONE]);
+    // A stall that has outlasted every deadline is nobody's fault, so the roll must be up to date.
+    let (cells, rules) = (PerSeat([Some(Cell::default()); _]), Rules::new(120, 10_000));
+    while stand.roll.frame() < stand.due - USUAL {
+        stand.roll.step(&cells, rules, &mut Vec::new());
+    }
     for beat in 0..300 {
         if beat < crate::roll::BLAME {
             stand.show(|it, view| (0..3).for_each(|_| it.handle_stall(seats("07"), view)));

@@ -85,14 +85,14 @@ impl Rig {
 }
 
 #[test]
-fn an_offer_counts_only_with_a_quorum_from_a_peer_whose_log_is_no_longer() {
+fn an_offer_counts_only_with_a_quorum_and_only_for_a_peer_in_need() {
     let fetches = |mut rig: Rig, signers, height| {
         let offer = Part::Offer(Some(rig.field.certificate(signers, checkpoint(120, 1)).into()));
         rig.report("1", |its| its.height = height).send(1, offer);
         rig.session.checkpoints.newest().is_some()
     };
-    assert!(fetches(Rig::restarted(), "12345", 2));
-    assert!(!fetches(Rig::restarted(), "1234", 2) && !fetches(Rig::restarted(), "12345", 3));
+    assert!(fetches(Rig::restarted(), "12345", 2) && fetches(Rig::restarted(), "12345", 3));
+    assert!(!fetches(Rig::restarted(), "1234", 2) && !fetches(Rig::restarted(), "1234", 3));
     assert!(!fetches(Rig::racing(10), "12345", 1));
 
     let (mut rig, snapshot) = (Rig::restarted(), snapshot(120, 121));
@@ -268,13 +268,14 @@ fn reloaded() -> Rig {
 
 #[test]
 fn a_new_process_catches_up_before_it_votes() {
-    let votes = |rig: &mut Rig, signed| {
-        rig.report("1234", holding(signed)).session.beat();
+    let votes = |rig: &mut Rig, others, signed| {
+        rig.hold("1234567", 130).report(others, holding(signed)).session.beat();
         let agreement = rig.knock("7").deliberate().session.hearing.agreement();
         !agreement.is_news(seat(0), 0, &Ballot::Prevote(idle()))
     };
-    assert!(!votes(Rig::restarted().admit(0, REBORN), 0));
-    assert_eq!([400, 130].map(|signed| votes(&mut reloaded(), signed)), [false, true]);
+    assert!(!votes(Rig::restarted().admit(0, REBORN), "12345", 0));
+    assert!(!votes(&mut reloaded(), "1234", 130), "four are no quorum");
+    assert_eq!([131, 130].map(|signed| votes(&mut reloaded(), "12345", signed)), [false, true]);
 }
 
 #[test]
