@@ -21,6 +21,7 @@ const SHORTEST: i32 = 5;
 /// A stream that hovers at its deadline would cost a signature in every frame. Each crossing adds
 /// to its unrest, of which each frame takes one away. At too much, the deadline is put off.
 const CROSSING: i32 = 10;
+const LINGERING: i32 = 4;
 const TOO_RESTLESS: i32 = 40;
 const PUT_OFF: i32 = 4;
 /// The most frames that a firm seat is waited for beyond the usual deadline.
@@ -257,7 +258,8 @@ impl Witness {
             watch.unrest = watch.unrest.max(TOO_RESTLESS / 2);
             watch.put_off = watch.put_off.max(PUT_OFF);
         }
-        mark.deadlines.set(seat, mark.deadlines.of(seat) + watch.put_off);
+        let usual = mark.deadlines.of(seat);
+        mark.deadlines.set(seat, usual + watch.put_off);
         let early = mark.deadlines.of(seat);
         // No verdict on a suspended seat counts, so none is worth a new mark.
         let held = if view.roll.term(seat).is_some() { held } else { frame - early };
@@ -268,7 +270,7 @@ impl Witness {
         };
         // Going back and forth would cost a signature each time, on lines that may be full.
         let late = frame - held > early;
-        watch.note_lateness(late);
+        watch.note_lateness(late, frame - held > usual && watch.beats_in_time > 0);
         watch.excused = lenient && (late || watch.excused);
         mark.deadlines.set(seat, if late || watch.excused { last } else { early });
         if held > watch.judged {
@@ -319,9 +321,13 @@ impl Witness {
 }
 
 impl Watch {
-    fn note_lateness(&mut self, late: bool) {
-        let crossed = std::mem::replace(&mut self.late, late) != late;
-        self.unrest += if crossed { CROSSING } else { -1 };
+    /// A stream `lingers` past its usual deadline, but still in time, when its route has become longer.
+    fn note_lateness(&mut self, late: bool, lingers: bool) {
+        self.unrest += match (std::mem::replace(&mut self.late, late) != late, lingers) {
+            (true, _) => CROSSING,
+            (false, true) => LINGERING * i32::from(late),
+            (false, false) => -1,
+        };
         if self.unrest >= TOO_RESTLESS {
             (self.unrest, self.put_off) =
                 (TOO_RESTLESS / 2, (self.put_off + PUT_OFF).min(Deadlines::LONGEST));

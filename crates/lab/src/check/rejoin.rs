@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
+use skidline_sync::{Certified, FRAMES_PER_SECOND, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, begun_by, frames_in, has_good_line, loading_time, within_reach};
 use super::{Found, certificates};
@@ -111,11 +111,19 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         }
     } else if all_ended
         && !came_back
+        && !has_spent_its_budget(race, seat)
         && 2 * within_reach(scenario, seat).len() > race.seats.len()
         && race.history.reach().min(race.history.split) - ready > frames_in(RETURN)
     {
         found.add(seat, last.from, format_args!("was never readmitted after {away:.1} s away"));
     }
+}
+
+/// Whether a quorum has signed that the seat stalled them for more than a second in all. It may
+/// then have to sit out.
+fn has_spent_its_budget(race: &Evidence, seat: Seat) -> bool {
+    let mut results = race.results.0.iter().flatten().flatten();
+    results.any(|result| result.statement.charged[seat] > FRAMES_PER_SECOND as u32)
 }
 
 /// Whether an outage of the seat's own put it `out`, and ran on into its first fault, which

@@ -1,9 +1,9 @@
 //! Agreement on one value, with rounds and locks as in Tendermint.
 //!
-//! Round 0 has no leader: each peer prevotes what it sees for itself, which is nearly always the
-//! same thing. In later rounds the leader's prevote is the proposal. A quorum of prevotes is a
-//! *polka*; a peer that sees one for its round precommits, which locks it; a quorum of precommits
-//! decides.
+//! The first two rounds have no leader: each peer prevotes what it sees for itself, which is nearly
+//! always the same thing, or will be a moment later. In later rounds the leader's prevote is the
+//! proposal. A quorum of prevotes is a *polka*; a peer that sees one for its round precommits, which
+//! locks it; a quorum of precommits decides.
 //!
 //! There are no clocks or signatures here. `S` stands for a signature that the caller has checked.
 
@@ -15,6 +15,9 @@ use crate::signing::Certificate;
 use crate::{PerSeat, Seat, Seats};
 
 pub type Round = u32;
+
+/// The rounds without a leader. A leader may be dead, and that costs a whole round to find out.
+pub const LEADERLESS: Round = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -80,7 +83,7 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
     }
 
     pub fn leader(&self) -> Option<Seat> {
-        let turn = self.round.checked_sub(1)?.wrapping_add(self.rotation) as usize;
+        let turn = self.round.checked_sub(LEADERLESS)?.wrapping_add(self.rotation) as usize;
         self.voters.iter().nth(turn.checked_rem(self.voters.len())?)
     }
 

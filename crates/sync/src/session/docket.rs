@@ -31,14 +31,16 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         if !session.log.started() {
             return session.start();
         }
-        // What holds up the race goes first, and then what holds up one seat.
-        if session.seals.condemned().next().is_some() {
-            return session.finish().or(session.seals.cuts(&session.seal_view()).map(Ruling::Cut));
-        }
+        // What holds up the race goes first, and then what holds up one seat. But once too many
+        // voters have restarted, nothing can be ruled ever again.
+        let short = session.in_touch().len() <= session.log.quorum() + 1;
+        let cutting = session.seals.condemned().next().is_some();
         (session.finish())
+            .or_else(|| session.admission().filter(|_| short))
+            .or_else(|| session.seals.cuts(&session.seal_view()).map(Ruling::Cut))
             .or_else(|| session.resumption())
             .or_else(|| session.admission())
-            .or_else(|| session.record())
+            .or_else(|| session.record().filter(|_| !cutting))
     }
 
     fn accepts(&self, ruling: &Ruling) -> bool {
@@ -73,7 +75,7 @@ impl<G: Game> Session<G> {
             let held = self.streams.get(seat, term).map(|stream| stream.held());
             held.map_or(self.history.frame(), |held| held.max(self.history.frame()))
         };
-        View { awaited: if waited { Seats::NONE } else { self.racing() }, held }
+        View { awaited: if waited { Seats::NONE } else { self.racing() & self.in_touch() }, held }
     }
 
     fn may_admit(&self, seat: Seat) -> bool {

@@ -13,6 +13,8 @@ use crate::{Game, Outcome, PerSeat, RaceResult, Roster, Seat, Signature, Stateme
 const CATCH_UP: Duration = Duration::from_secs(3);
 /// How long a peer that is leaving stays to vote on its own removal.
 const LEAVING: Duration = Duration::from_secs(2);
+/// Ample time to rule on a window that has closed.
+const WINDOW_SLACK: Duration = Duration::from_secs(10);
 /// How long a peer stays to get its last datagrams through.
 const GOODBYE: Duration = Duration::from_millis(400);
 
@@ -208,7 +210,10 @@ impl<G: Game> Session<G> {
             Some(Why::Left) => Some(Ending::Left),
             Some(why) => Some(Ending::Removed(why)),
             None => self.result().or(left.then_some(Ending::Left)).or_else(|| {
-                let hopeless = finale.out_of_touch.max(finale.fruitless) >= self.config.quorum_wait;
+                // At the finish, nothing is certified or ruled while a window runs.
+                let least = self.config.rejoin_window + WINDOW_SLACK;
+                let hopeless = finale.out_of_touch >= self.config.quorum_wait
+                    || finale.fruitless >= self.config.quorum_wait.max(least);
                 hopeless.then_some(Ending::NoQuorum)
             }),
         }
