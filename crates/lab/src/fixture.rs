@@ -68,7 +68,8 @@ impl Fixture {
         let signers = Seats::ALL - removed.iter().copied().collect();
         let ranking = signers.iter().chain(removed.iter().rev().copied()).collect();
         let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
-        let statement = Statement { race: "race".into(), removed, outcome };
+        let (charged, standings) = (vec![0; 8], None);
+        let statement = Statement { race: "race".into(), removed, outcome, charged, standings };
         let result = Verified { text: "agreed".into(), statement, signers };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results }

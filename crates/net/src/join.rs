@@ -14,7 +14,7 @@ use crate::{DataFolder, Peer, RosterFile, Udp, fresh_life, now};
 pub enum JoinError {
     /// The data folder has this race's verified result, saved by an earlier process.
     #[error("the race is over, and its result is in the data folder")]
-    AlreadyOver(Statement),
+    AlreadyOver(Box<Statement>),
     /// The key or the settings are wrong.
     #[error(transparent)]
     Setup(#[from] SetupError),
@@ -55,7 +55,7 @@ impl<G: Game> Peer<Session<G>, Udp> {
         data: DataFolder,
     ) -> Result<Self, JoinError> {
         if let Some(statement) = data.saved_result(&roster.roster) {
-            return Err(JoinError::AlreadyOver(statement));
+            return Err(JoinError::AlreadyOver(Box::new(statement)));
         }
         let udp = Udp::new(socket, roster.routes(&BTreeMap::new()))?;
         let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
