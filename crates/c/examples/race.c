@@ -44,6 +44,7 @@ static void settled(void *user, const void *state, int32_t frame, const Skidline
 static void notice(void *user, const SkidlineEvent *event) {
     (void)user;
     if (event->kind == SKIDLINE_EVENT_KIND_LINK_UP) printf("seat %d is here\n", event->seat);
+    if (event->kind == SKIDLINE_EVENT_KIND_DROPPED) printf("seat %d was late for frame %d\n", event->seat, event->frame);
     if (event->kind == SKIDLINE_EVENT_KIND_LOADED) printf("rejoined from frame %d\n", event->frame);
     if (event->kind == SKIDLINE_EVENT_KIND_DIVERGED) printf("diverged by frame %d\n", event->frame);
 }

@@ -23,6 +23,9 @@ pub enum EventKind {
     Loaded,
     /// This peer's state at the frame was wrong. The data folder gets the evidence.
     Diverged,
+    /// The seat's input for the frame came too late, and plays as its last that counted. The seat
+    /// races on. It comes just before that frame is settled.
+    Dropped,
 }
 
 /// News from the session.
@@ -36,7 +39,16 @@ pub struct Event {
 }
 
 impl Event {
-    pub fn of(event: &sync::Event<u64>) -> Option<Event> {
+    /// What C is told of `event`: one for each seat that it names.
+    pub fn all_of(event: &sync::Event<u64>) -> Vec<Event> {
+        let sync::Event::Dropped { frame, seats } = *event else {
+            return Vec::from_iter(Event::of(event));
+        };
+        let of = |seat: Seat| Event { kind: EventKind::Dropped, seat: seat.into(), frame: frame.0 };
+        seats.iter().map(of).collect()
+    }
+
+    fn of(event: &sync::Event<u64>) -> Option<Event> {
         let (kind, seat, frame): (_, Option<Seat>, _) = match *event {
             sync::Event::LinkUp(seat) => (EventKind::LinkUp, Some(seat), Frame(NO_FRAME)),
             sync::Event::LinkDown(seat) => (EventKind::LinkDown, Some(seat), Frame(NO_FRAME)),
@@ -54,5 +66,18 @@ impl Event {
             _ => return None,
         };
         Some(Event { kind, seat: seat.map_or(0, u8::from), frame: frame.0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_dropped_input_is_an_event_of_its_own() {
+        let seats = [2, 5].into_iter().filter_map(Seat::new).collect();
+        let events = Event::all_of(&sync::Event::Dropped { frame: Frame(77), seats });
+        assert!(events.iter().all(|it| matches!(it.kind, EventKind::Dropped) && it.frame == 77));
+        assert_eq!(Vec::from_iter(events.iter().map(|it| it.seat)), [2, 5]);
     }
 }

@@ -20,7 +20,7 @@ const LARGEST_STATE: usize = 1 << 28;
 pub struct Input {
     /// What the seat gave skidline_peer_tick, or a guess at it. A cheater can send any bits.
     pub bits: u64,
-    /// False, with bits of 0, while the seat has dropped out.
+    /// False, with bits of 0, while the seat is away. A dropped input repeats the last that counted.
     pub counts: bool,
 }
 
@@ -67,6 +67,10 @@ pub struct Game {
     >,
     /// Optional: news to show.
     pub notice: Option<unsafe extern "C" fn(user: *mut c_void, event: *const Event)>,
+    /// Optional: writes every seat once, leader first, as the race stands. A void result records the
+    /// last that were certified, so every peer must give the same, or none at all.
+    pub standings:
+        Option<unsafe extern "C" fn(user: *mut c_void, state: *const c_void, seats: *mut u8)>,
 }
 
 // SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from.
@@ -89,6 +93,13 @@ impl Game {
             return Ok(game);
         };
         Err(Code::BadArgument.of(problem))
+    }
+
+    fn ranked(&self, seats: [u8; MAX_SEATS]) -> Vec<Seat> {
+        let ranked = seats[..self.seats].iter().filter_map(|&seat| Seat::new(seat.into()));
+        let whole = ranked.clone().collect::<Seats>() == Seats::first(self.seats);
+        assert!(whole, "the game's ranking does not have every seat once");
+        ranked.collect()
     }
 
     fn zeroed(&self) -> Vec<Block> {
@@ -133,12 +144,15 @@ impl sync::Game for Game {
 
     fn ranking(&self, state: &Vec<Block>) -> Option<Vec<Seat>> {
         let (ranking, mut seats) = (self.ranking.expect("checked"), [u8::MAX; MAX_SEATS]);
-        unsafe { ranking(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) }.then(|| {
-            let ranked = seats[..self.seats].iter().filter_map(|&seat| Seat::new(seat.into()));
-            let whole = ranked.clone().collect::<Seats>() == Seats::first(self.seats);
-            assert!(whole, "the game's ranking does not have every seat once");
-            ranked.collect()
-        })
+        unsafe { ranking(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) }
+            .then(|| self.ranked(seats))
+    }
+
+    fn standings(&self, state: &Vec<Block>) -> Vec<Seat> {
+        let Some(standings) = self.standings else { return Vec::new() };
+        let mut seats = [u8::MAX; MAX_SEATS];
+        unsafe { standings(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) };
+        self.ranked(seats)
     }
 
     fn finished_at(&self, state: &Vec<Block>, seat: Seat) -> Option<Frame> {
@@ -153,8 +167,8 @@ impl sync::Game for Game {
     }
 
     fn notice(&mut self, event: sync::Event<u64>) {
-        if let Some((notice, event)) = self.notice.zip(Event::of(&event)) {
-            unsafe { notice(self.user, &event) };
+        if let Some(notice) = self.notice {
+            Event::all_of(&event).iter().for_each(|event| unsafe { notice(self.user, event) });
         }
     }
 }

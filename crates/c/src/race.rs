@@ -4,7 +4,7 @@ use std::ffi::c_char;
 use std::time::Duration;
 
 use skidline_net::{RosterFile, create_key};
-use skidline_sync::{self as sync, Outcome, RaceResult};
+use skidline_sync::{self as sync, Outcome, RaceResult, Standings};
 
 use crate::boundary::{Code, Failure, fill, path};
 use crate::game::{MAX_SEATS, NO_FRAME};
@@ -31,13 +31,13 @@ pub unsafe extern "C" fn skidline_create_key(key_path: *const c_char, out: *mut 
 #[repr(C)]
 #[derive(Clone, Copy)]
 pub struct Config {
-    /// Frames from reading the controls to the frame they count in. At most 30.
+    /// Frames from reading the controls to the frame they count in. At most 12.
     pub input_delay: u8,
-    /// The deepest rollback. At most 16.
+    /// The deepest rollback. At most 8, and at least 4 together with the input delay.
     pub max_rollback: u8,
-    /// Frames between checkpoints. From 60 to 600.
+    /// Frames between checkpoints. From 120 to 600.
     pub checkpoint_interval: u16,
-    /// How long a peer may be away and still come back.
+    /// How long a peer may be away and still come back. From 2 to 20 s.
     pub rejoin_window_ms: u32,
     /// How long to wait for every seat before starting without some.
     pub lobby_wait_ms: u32,
@@ -88,29 +88,39 @@ pub struct Statement {
     pub finished: bool,
     /// If void, the seat that is proved to have cheated.
     pub cheater: u8,
-    /// How many seats `ranking` has: none if void.
+    /// How many seats `ranking` has: none if void with no certified standings.
     pub seats: u8,
-    /// Winner first.
+    /// Winner first. If void, the last certified standings, which are no result.
     pub ranking: [u8; MAX_SEATS],
     /// By seat, whether it was removed.
     pub removed: [bool; MAX_SEATS],
-    /// The last frame, or SKIDLINE_NO_FRAME if void.
+    /// The last frame. If void, that of the standings, or SKIDLINE_NO_FRAME.
     pub frame: i32,
     /// The BLAKE3 hash of the state at that frame.
     pub hash: [u8; 32],
+    /// By seat, the refreshes that a quorum of the others missed for want of its inputs.
+    pub charged: [u32; MAX_SEATS],
 }
 
 impl From<sync::Statement> for Statement {
     fn from(proved: sync::Statement) -> Statement {
         let mut out = Statement { frame: NO_FRAME, ..Statement::default() };
         proved.removed.iter().for_each(|seat| out.removed[seat.index()] = true);
-        match proved.outcome {
-            Outcome::Void { cheater } => out.cheater = cheater.into(),
-            Outcome::Finished { frame, hash, ranking } => {
-                (out.finished, out.frame, out.hash) = (true, frame.0, hash.0);
-                out.seats = ranking.len() as u8;
-                out.ranking.iter_mut().zip(ranking).for_each(|(place, seat)| *place = seat.into());
+        out.charged.iter_mut().zip(proved.charged).for_each(|(slot, charge)| *slot = charge);
+        let standings = match proved.outcome {
+            Outcome::Void { cheater } => {
+                out.cheater = cheater.into();
+                proved.standings
             }
+            Outcome::Finished { frame, hash, ranking } => {
+                out.finished = true;
+                Some(Standings { frame, hash, ranking })
+            }
+        };
+        if let Some(Standings { frame, hash, ranking }) = standings {
+            (out.frame, out.hash, out.seats) =
+                (frame.0, hash.0, ranking.len().min(MAX_SEATS) as u8);
+            out.ranking.iter_mut().zip(ranking).for_each(|(place, seat)| *place = seat.into());
         }
         out
     }
@@ -136,4 +146,26 @@ pub unsafe extern "C" fn skidline_verify(
         Ok(result.verify(&roster.roster).map_err(|it| Code::Invalid.of(it))?.into())
     };
     unsafe { fill(out, verify) }
+}
+
+#[cfg(test)]
+mod tests {
+    use sync::{Frame, Hash, Seat};
+
+    use super::*;
+
+    #[test]
+    fn a_void_statement_has_its_charges_and_its_standings() {
+        let [first, second] = [0, 1].map(|index| Seat::new(index).unwrap());
+        let ranking = vec![second, first];
+        let told = Statement::from(sync::Statement {
+            race: "race".into(),
+            removed: Vec::new(),
+            outcome: Outcome::Void { cheater: second },
+            charged: vec![0, 15],
+            standings: Some(Standings { frame: Frame(240), hash: Hash::default(), ranking }),
+        });
+        assert_eq!((told.finished, told.cheater, told.frame, told.seats), (false, 1, 240, 2));
+        assert_eq!((&told.ranking[..2], &told.charged[..3]), (&[1, 0][..], &[0, 15, 0][..]));
+    }
 }

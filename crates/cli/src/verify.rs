@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use skidline_net::{FileError, RosterFile};
-use skidline_sync::{Outcome, RaceResult, Seat, Statement};
+use skidline_sync::{Outcome, RaceResult, Seat, Standings, Statement};
 use skidline_terminal::{say, warn};
 
 #[derive(clap::Args)]
@@ -23,6 +23,10 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     match result.verify(&roster) {
         Ok(statement) => {
             say!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
+            say!("charged: {}", charges(&statement));
+            if let Outcome::Void { .. } = statement.outcome {
+                say!("standings: {}", standings(&statement));
+            }
             Ok(ExitCode::SUCCESS)
         }
         Err(problem) => {
@@ -49,6 +53,25 @@ pub fn describe(statement: &Statement) -> String {
         text += &format!("; removed {}", list(statement.removed.iter().copied()));
     }
     text
+}
+
+/// How long each seat made a quorum of the others wait.
+fn charges(statement: &Statement) -> String {
+    let charged = statement.charged.iter().enumerate().filter(|(_, refreshes)| **refreshes > 0);
+    let each = Vec::from_iter(charged.map(|(seat, missed)| format!("{missed} to seat {seat}")));
+    match each.is_empty() {
+        true => "nobody".into(),
+        false => format!("refreshes that the others missed, {}", each.join(", ")),
+    }
+}
+
+fn standings(statement: &Statement) -> String {
+    match &statement.standings {
+        Some(Standings { frame, ranking, .. }) if !ranking.is_empty() => {
+            format!("{}, as certified at frame {frame}", list(ranking.iter().copied()))
+        }
+        _ => "none were certified".into(),
+    }
 }
 
 fn list(seats: impl IntoIterator<Item = Seat>) -> String {

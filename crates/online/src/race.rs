@@ -92,8 +92,8 @@ impl Driver for Headless<'_> {
     fn see(&mut self, scene: &Scene) {
         scene.news[self.news_told..].iter().for_each(|(_, news)| say!("{news}"));
         self.news_told = scene.news.len();
-        let status = match scene.stage {
-            Stage::Waiting(reason) => reason.into(),
+        let status = match &scene.stage {
+            Stage::Waiting(reason) => reason.clone(),
             Stage::Racing => {
                 let paths: Vec<_> =
                     Seats::ALL.iter().filter_map(|seat| self.links.path(seat)).collect();

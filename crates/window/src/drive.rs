@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use skidline_net::{Peer, Transport, now};
-use skidline_sync::{Event, PerSeat, Session, Status, Tick, Time};
+use skidline_sync::{Event, PerSeat, Seats, Session, Status, Tick, Time};
 
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
@@ -38,11 +38,18 @@ pub fn drive(
         pulse.take(&tick, now());
         let news = scene.news.len();
         update(scene, peer.session_mut(), &tick, &pulse);
+        let stalled = tick.status == Status::Stalled;
+        let at_fault =
+            if stalled { scene.at_fault(peer.session().waiting_for().1) } else { Seats::NONE };
+        scene.lag(at_fault);
         let roster = peer.session().roster();
         let stage = match (&scene.stage, peer.ending()) {
             (Stage::Over(_), _) => None,
             (_, Some(end)) => Some(Stage::Over(Verdict::of_ending(end, roster, &scene.names))),
-            (_, None) => Some(pulse.stage(tick.status, now())).filter(|new| *new != scene.stage),
+            (_, None) => {
+                let stage = pulse.stage(tick.status, now(), || scene.waiting_for(at_fault));
+                Some(stage).filter(|new| *new != scene.stage)
+            }
         };
         let changed = tick.show.is_some() || stage.is_some() || scene.news.len() > news;
         if let Some(stage) = stage {
@@ -65,8 +72,10 @@ fn update(scene: &mut Scene, session: &mut Session<Watched>, tick: &Tick, pulse:
         scene.readout = Some(Readout { round_trips, rollbacks: stats.rollbacks, stall });
     }
     for event in session.game_mut().events.drain(..) {
-        if let Event::Ruled { seat, change, why, .. } = event {
-            scene.rule(seat, change, why);
+        match event {
+            Event::Ruled { seat, change, why, .. } => scene.rule(seat, change, why),
+            Event::Dropped { seats, .. } => scene.lag(seats),
+            _ => {}
         }
     }
 }
@@ -90,19 +99,17 @@ impl Pulse {
         }
     }
 
-    fn stage(&self, status: Status, now: Time) -> Stage {
+    fn stage(&self, status: Status, now: Time, why_stalled: impl FnOnce() -> String) -> Stage {
         let since = |time: Option<Time>| time.map_or(Duration::ZERO, |time| now - time);
         match status {
-            Status::Lobby => Stage::Waiting("Meeting the other players"),
+            Status::Lobby => Stage::Waiting("Meeting the other players".into()),
             Status::Countdown => {
                 Stage::Countdown(COUNTDOWN.saturating_sub(since(self.countdown_began)))
             }
-            Status::Stalled if since(self.last_show) > LONG_STALL => {
-                Stage::Waiting("Waiting for the other players")
-            }
+            Status::Stalled if since(self.last_show) > LONG_STALL => Stage::Waiting(why_stalled()),
             Status::Racing | Status::Stalled => Stage::Racing,
-            Status::Rejoining => Stage::Waiting("Rejoining the race"),
-            Status::Finishing | Status::Ended => Stage::Waiting("Signing the result"),
+            Status::Rejoining => Stage::Waiting("Rejoining the race".into()),
+            Status::Finishing | Status::Ended => Stage::Waiting("Signing the result".into()),
         }
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use skidline_kart::{Race, Skidline};
 use skidline_sync::{
-    Change, Ending, Frame, Game, MAX_SEATS, Outcome, PerSeat, RaceResult, Roster, Seat, Why,
+    Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Outcome, PerSeat, RaceResult,
+    Roster, Seat, Seats, Why,
 };
 
 /// What to call the bot in each seat.
@@ -24,6 +25,8 @@ pub struct Scene {
     pub names: PerSeat<String>,
     /// Whose inputs count.
     pub presence: PerSeat<Presence>,
+    /// The frame on the screen when each seat's connection last cost an input, or a wait.
+    pub lagged: PerSeat<Option<Frame>>,
     /// Who dropped or came back, oldest first, each with the frame on the screen at the time.
     pub news: Vec<(Frame, String)>,
     /// How the network is doing, in a live race.
@@ -67,7 +70,7 @@ pub enum Stage {
     /// The karts are moving.
     Racing,
     /// The player has to wait, for this reason.
-    Waiting(&'static str),
+    Waiting(String),
     /// It is over for this player.
     Over(Verdict),
 }
@@ -92,10 +95,42 @@ impl Scene {
             seat,
             names: PerSeat::from_fn(|seat| format!("Seat {seat}")),
             presence: PerSeat::default(),
+            lagged: PerSeat::default(),
             news: Vec::new(),
             readout: None,
             stage: Stage::Racing,
             prompt: "ESC  quit".into(),
+        }
+    }
+
+    /// Takes note that the inputs of `seats` came late.
+    pub fn lag(&mut self, seats: Seats) {
+        seats.iter().for_each(|seat| self.lagged[seat] = Some(self.race.frame()));
+    }
+
+    /// Whether the connection of `seat` was at fault within the last second.
+    pub fn is_lagging(&self, seat: Seat) -> bool {
+        self.lagged[seat].is_some_and(|frame| self.race.frame() - frame < FRAMES_PER_SECOND)
+    }
+
+    /// Whose connection it is, when the screen waits for the inputs of `awaited`.
+    ///
+    /// When most of the others seem late at once, it is more likely this player's own.
+    pub fn at_fault(&self, awaited: Seats) -> Seats {
+        let racing = Seats::first(self.race.karts().len());
+        let others = racing.without(self.seat).filter(|it| self.presence[it] == Presence::Racing);
+        let most = 2 * (awaited & others).len() > others.len().max(2);
+        if most { self.seat.into() } else { awaited }
+    }
+
+    /// What to tell a player whose screen waits for the connections of `seats`.
+    pub fn waiting_for(&self, seats: Seats) -> String {
+        let others = seats.without(self.seat);
+        match Vec::from_iter(others.iter().map(|seat| &self.names[seat]))[..] {
+            [] if seats.contains(self.seat) => "Waiting for your own connection".into(),
+            [one] => format!("Waiting for {one}'s connection"),
+            [one, other] => format!("Waiting for {one} and {other}"),
+            _ => "Waiting for the other players".into(),
         }
     }
 
@@ -157,5 +192,43 @@ impl Verdict {
         let places = self.ranking.iter().zip(1..);
         let places = places.map(|(&seat, place)| format!("\n  {place}. {}", names[seat]));
         self.summary.clone() + &places.collect::<String>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skidline_kart::Rules;
+
+    use super::*;
+
+    fn scene() -> Scene {
+        let game = Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, seed: 5 });
+        Scene::new(game, Seat::new(0).unwrap())
+    }
+
+    fn seats(indices: &[usize]) -> Seats {
+        indices.iter().copied().filter_map(Seat::new).collect()
+    }
+
+    #[test]
+    fn a_wait_names_the_connection_at_fault() {
+        let scene = scene();
+        let told = |awaited| scene.waiting_for(scene.at_fault(seats(awaited)));
+        assert_eq!(told(&[3]), "Waiting for Seat 3's connection");
+        assert_eq!(told(&[3, 5]), "Waiting for Seat 3 and Seat 5");
+        assert_eq!(told(&[0]), "Waiting for your own connection");
+        assert_eq!(told(&[1, 2, 4, 6]), "Waiting for your own connection");
+        assert_eq!(told(&[]), "Waiting for the other players");
+    }
+
+    #[test]
+    fn a_late_input_marks_its_seat_for_a_second() {
+        let mut scene = scene();
+        scene.lag(seats(&[3]));
+        for frame in 0..FRAMES_PER_SECOND {
+            assert_eq!(Seats::ALL.filter(|seat| scene.is_lagging(seat)), seats(&[3]));
+            scene.game.step(&mut scene.race, Frame(frame), &[Some(false); 8]);
+        }
+        assert!(Seats::ALL.iter().all(|seat| !scene.is_lagging(seat)));
     }
 }

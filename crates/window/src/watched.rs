@@ -44,11 +44,30 @@ impl Game for Watched {
         self.game.ranking(race)
     }
 
+    fn standings(&self, race: &Race) -> Vec<Seat> {
+        self.game.standings(race)
+    }
+
     fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
         self.game.finished_at(race, seat)
     }
 
     fn notice(&mut self, event: Event<bool>) {
         self.events.push(event);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skidline_kart::Rules;
+
+    use super::*;
+
+    /// Checkpoints cover the standings, so a player with other ones than the bots would diverge.
+    #[test]
+    fn the_standings_are_the_games_own() {
+        let mut game = Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, seed: 5 });
+        let race = game.start();
+        assert_eq!(Watched::new(game.clone()).standings(&race), game.standings(&race));
     }
 }

@@ -9,6 +9,7 @@ mod fleet;
 mod orphans;
 mod race;
 mod replay;
+mod verify;
 
 use std::fs;
 use std::path::PathBuf;

@@ -12,7 +12,7 @@ use crate::Bench;
 const FIRST: &str = "out/race-0000/seat-0.replay";
 const ALONE: &str = "replay out/race-0000/seat-0.replay";
 
-fn simulated(seconds: u32, faults: &str) -> Bench {
+pub fn simulated(seconds: u32, faults: &str) -> Bench {
     let bench = Bench::new();
     let network = "network = { delay_ms = [[20]], jitter_ms = 10, loss = 0.02 }";
     bench.write("race.toml", &format!("seconds = {seconds}\n{network}\nfault = [{faults}]"));
@@ -84,7 +84,9 @@ fn dropped_claims_are_missed_unless_another_file_has_them() {
         let own = |line: &Value| claim(line).filter(|claim| claim.seat().index() == 3);
         let before = lines[..at].iter().rev().find_map(own).unwrap();
         let hole = before.last() + 1;
-        lines.retain(|line| own(line).is_none_or(|claim| claim.value(hole).is_none()));
+        lines.retain(|line| {
+            own(line).is_none_or(|claim| !(claim.first()..=claim.last()).contains(&hole))
+        });
         hole
     });
     bench.fails(ALONE, 1, &format!("frame {frame}, seat 3: its inputs are missing"));
@@ -120,7 +122,7 @@ fn a_seat_cannot_rewrite_its_own_inputs_with_its_own_key() {
     let plan = Plan::draw(&[Scenario::parse(&bench.read("race.toml")).unwrap()], Seed(1), 0);
     let start = bench.lines("out/race-0000/seat-0.result.json")[0]["log"][0].clone();
     let mut notary = Notary::new(plan.roster.clone(), None);
-    Log::new(plan.roster.seats()).push(serde_json::from_value(start).unwrap(), &mut notary);
+    Log::new(&plan.roster).push(serde_json::from_value(start).unwrap(), &mut notary);
     let seat = Seat::new(3).unwrap();
     tamper(&bench, |lines, _| {
         for line in lines.iter_mut().filter(|line| line["claim"]["run"]["seat"] == 3) {

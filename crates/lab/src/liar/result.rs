@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 use skidline_sync::wire::{Ballot, Decision, Message, Part, Ruling, Tally, Vote};
-use skidline_sync::{Change, Frame, Outcome, Seat, Seats, Why};
+use skidline_sync::{Change, Frame, Outcome, PerSeat, Seat, Seats, Why};
 
 use super::{Cheat, Timer, Turn, Versions, gossip, show};
 
@@ -26,18 +26,22 @@ fn outcome(turn: &Turn) -> Outcome {
     Outcome::Finished { frame, hash, ranking: turn.gang.iter().chain(turn.outsiders()).collect() }
 }
 
+fn charged(turn: &Turn) -> PerSeat<u32> {
+    turn.forger.checkpoint.map(|checkpoint| checkpoint.charged).unwrap_or_default()
+}
+
 fn end(turn: &Turn) -> Ruling {
-    let charged = turn.forger.checkpoint.map(|checkpoint| checkpoint.charged).unwrap_or_default();
-    Ruling::End(outcome(turn), Tally { charged, standings: None })
+    Ruling::End(outcome(turn), Tally { charged: charged(turn), standings: None })
 }
 
 fn endorsement(turn: &Turn) -> Option<Message> {
     let Outcome::Finished { frame, hash, ranking } = outcome(turn) else { return None };
     let removed: Vec<Seat> =
         (turn.forger.seats() - turn.forger.log.lineup().members()).iter().collect();
+    let charged = Vec::from_iter(turn.forger.seats().iter().map(|seat| charged(turn)[seat]));
     let statement = json!({
-        "frame": frame, "hash": hash, "outcome": "finished", "race": turn.forger.race(),
-        "ranking": ranking, "removed": removed,
+        "charged": charged, "frame": frame, "hash": hash, "outcome": "finished",
+        "race": turn.forger.race(), "ranking": ranking, "removed": removed,
     });
     Some(Message::Endorsement(turn.forger.me, turn.forger.sign_text(&statement.to_string())))
 }

@@ -97,6 +97,10 @@ impl Freeze<'_> {
         let mut sentences = vec![match (down, awaited.is_empty()) {
             (true, _) => "its own process was not running".into(),
             (false, true) => self.without_anyone_late(),
+            (false, false) if awaited == self.seat.into() => {
+                "waited to hear that its own input had arrived, which points to its own connection"
+                    .into()
+            }
             (false, false) => format!("waited for the input of {}", words::seats(awaited)),
         }];
         if faults.is_empty() && !awaited.is_empty() {
@@ -104,6 +108,7 @@ impl Freeze<'_> {
             sentences.extend(self.odd_one_out(story));
         }
         sentences.extend(faults);
+        sentences.extend(self.drops(story, awaited.with(self.seat)));
         sentences.extend(self.rulings(story, awaited));
         sentences.extend(self.aftermath());
         sentences.iter().map(|it| words::capital(it) + ".").collect::<Vec<_>>().join(" ")
@@ -129,6 +134,12 @@ impl Freeze<'_> {
         });
         let most = spent.0.into_iter().fold(0.0, f64::max);
         Seats::ALL.filter(|seat| spent[seat] > 0.0 && spent[seat] >= most / 2.0)
+    }
+
+    /// Whose connection it was. A seat that waits for most of the others has only its own to blame.
+    pub fn at_fault(&self, story: &Story) -> Seats {
+        let awaited = self.awaited();
+        if 2 * awaited.len() > story.seats.len() { self.seat.into() } else { awaited }
     }
 
     fn without_anyone_late(&self) -> String {
@@ -199,6 +210,15 @@ impl Freeze<'_> {
         };
         let on = |spell: &&Spell| spell.from < self.until && self.from - NEAR < spell.until;
         story.faults.iter().filter(on).filter(bears).take(MOST_NAMED).map(Spell::words).collect()
+    }
+
+    /// The inputs of `seats` that were dropped in the frames that it waited for.
+    fn drops(&self, story: &Story, seats: Seats) -> Vec<String> {
+        let waits = self.waits();
+        let awaited = story.drops.iter().filter(|(seat, frames)| {
+            seats.contains(*seat) && waits.iter().any(|wait| frames.contains(&wait.0))
+        });
+        awaited.take(MOST_NAMED).map(|(seat, frames)| words::dropped(*seat, frames)).collect()
     }
 
     fn rulings(&self, story: &Story, awaited: Seats) -> Vec<String> {

@@ -1,7 +1,7 @@
 //! One race's part of the page: its verdict, its timeline, and its freezes in words.
 
 use maud::{Markup, html};
-use skidline_sync::{Outcome, Seats, Statement};
+use skidline_sync::{Outcome, Seat, Seats, Standings, Statement};
 
 use super::badge;
 use super::freeze::{Incident, incidents};
@@ -43,20 +43,29 @@ pub fn section(
 }
 
 fn result(statement: Option<&Statement>) -> String {
-    let Some(Statement { outcome, removed, .. }) = statement else {
+    let Some(Statement { outcome, removed, charged, standings, .. }) = statement else {
         return "No honest seat has a valid result.".into();
     };
     let mut text = match outcome {
         Outcome::Finished { frame, ranking, .. } => {
-            let ranking: Vec<_> = ranking.iter().map(ToString::to_string).collect();
-            format!("Finished at frame {frame}. Ranking: {}.", ranking.join(", "))
+            format!("Finished at frame {frame}. Ranking: {}.", in_order(ranking))
         }
         Outcome::Void { cheater } => format!("Void: seat {cheater} is proved to have equivocated."),
     };
     if !removed.is_empty() {
         text += &format!(" Removed: {}.", words::seats(removed.iter().copied().collect()));
     }
+    if let Some(Standings { frame, ranking, .. }) = standings {
+        text += &format!(" Standings at frame {frame}: {}.", in_order(ranking));
+    }
+    for (seat, missed) in charged.iter().enumerate().filter(|(_, missed)| **missed > 0) {
+        text += &format!(" Seat {seat} is charged with {missed} missed refreshes.");
+    }
     text
+}
+
+fn in_order(seats: &[Seat]) -> String {
+    Vec::from_iter(seats.iter().map(Seat::to_string)).join(", ")
 }
 
 fn verdict(Report { verdict, .. }: &Report) -> Markup {

@@ -4,6 +4,7 @@
 //! that they showed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
@@ -27,6 +28,8 @@ pub struct Story<'a> {
     pub rulings: Vec<(f64, Ruling)>,
     /// The frames in which each seat's input did not count.
     pub absences: Vec<(Seat, Frame, Frame)>,
+    /// The stretches in which a racing seat's inputs came late, and were dropped.
+    pub drops: Vec<(Seat, Range<Frame>)>,
     pub end: f64,
 }
 
@@ -64,6 +67,7 @@ impl<'a> Story<'a> {
             faults: spells(&race, &origins),
             rulings: race.rulings.log.iter().map(heard).collect(),
             absences: absences.collect(),
+            drops: race.seats.iter().flat_map(|seat| drops(&race, seat)).collect(),
             end: lanes.0.iter().flatten().map(|&(at, _)| at).fold(1.0, f64::max),
             lanes,
         }
@@ -76,6 +80,13 @@ impl<'a> Story<'a> {
         let firsts = self.lanes.0.iter().filter_map(|lane| lane.iter().find(shown));
         firsts.map(|&(at, _)| at).fold(self.end, f64::min)
     }
+}
+
+fn drops(race: &Evidence, seat: Seat) -> Vec<(Seat, Range<Frame>)> {
+    let late = race.history.frames().filter(|lines| lines[0].dropped.contains(seat));
+    let frames = Vec::from_iter(late.map(|lines| lines[0].frame));
+    let stretches = frames.chunk_by(|&frame, &next| next == frame + 1);
+    stretches.map(|it| (seat, it[0]..it[it.len() - 1] + 1)).collect()
 }
 
 /// For each clock, its reading at frame 0. One that showed nothing counts from its first line.

@@ -56,6 +56,19 @@ fn bad_wifi_is_put_down_to_the_network_and_not_to_a_fault_elsewhere() {
 }
 
 #[test]
+fn the_timeline_puts_dropped_inputs_and_waits_in_the_lane_of_the_bad_connection() {
+    let (_, record) = race("seat = [{ seat = 2, spike_every_s = 3, spike_ms = 150 }]");
+    let page = race::section(None, None, &record).unwrap().into_string();
+    for (seat, lane) in page.split(r#"<g class="lane""#).skip(1).enumerate() {
+        let lane = &lane[..lane.find("</g>").unwrap()];
+        for class in ["dropped", "awaited"] {
+            assert_eq!(lane.contains(&format!(r#"class="{class}""#)), seat == 2, "{class}, {seat}");
+        }
+    }
+    assert!(page.contains("the connection of seat 2 was late, so"));
+}
+
+#[test]
 fn a_void_race_names_the_cheat() {
     let keys = "fault = [{ at_s = 3, kind = 'lie', lie = 'equivocate', seats = [6] }]";
     answers(keys, &[(0, &["Seat 6 cheated (two inputs for one frame)", "the race was void"])]);

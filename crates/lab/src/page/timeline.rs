@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use maud::{Markup, html};
-use skidline_sync::{Change, Seat};
+use skidline_sync::{Change, Seat, Seats};
 
-use super::freeze::{Incident, freezes};
+use super::freeze::{Freeze, Incident, freezes};
 use super::story::{Moment, Story, T};
 use super::words;
 use crate::trace::Entry;
@@ -22,12 +22,16 @@ const MOST_MARKS: usize = 24;
 struct Picture<'a> {
     story: &'a Story<'a>,
     incidents: &'a [Incident<'a>],
+    /// Every gap on any screen, with the seats whose connections caused it.
+    waits: Vec<(Freeze<'a>, Seats)>,
     /// What the ids of the incidents' rows begin with.
     anchor: &'a str,
 }
 
 pub fn timeline(story: &Story, incidents: &[Incident], anchor: &str) -> Markup {
-    let picture = Picture { story, incidents, anchor };
+    let gaps = story.seats.iter().flat_map(|seat| freezes(story, seat));
+    let waits = gaps.map(|gap| (gap, gap.at_fault(story))).collect();
+    let picture = Picture { story, incidents, waits, anchor };
     let bottom = TOP + LANE * story.seats.len() as f64;
     html! {
         div.scroll {
@@ -97,6 +101,7 @@ impl Picture<'_> {
                 (self.bar("fault", (spell.from, spell.until), (2, 4), &spell.words()))
             }
             (self.explained(seat))
+            (self.lateness(seat))
             (self.marks(seat))
         }
     }
@@ -138,6 +143,34 @@ impl Picture<'_> {
             *longest = length.min(most).round().max(*longest);
         }
         columns.iter().map(|(x, length)| format!("M{x} {y}v{}", length * down)).collect()
+    }
+
+    /// Where the seat's own connection was at fault: the longest waits for it, and its dropped inputs.
+    fn lateness(&self, seat: Seat) -> Markup {
+        let story = self.story;
+        let caused = self.waits.iter().filter(|(_, at_fault)| at_fault.contains(seat));
+        let mut gaps = Vec::from_iter(caused.map(|(gap, _)| gap));
+        gaps.sort_by(|a, b| a.from.total_cmp(&b.from));
+        let mut waits: Vec<(f64, f64, Seats)> = Vec::new();
+        for gap in gaps {
+            match waits.last_mut().filter(|last| gap.from <= last.1) {
+                Some(last) => *last = (last.0, last.1.max(gap.until), last.2.with(gap.seat)),
+                None => waits.push((gap.from, gap.until, gap.seat.into())),
+            }
+        }
+        waits.sort_by(|a, b| (b.1 - b.0).total_cmp(&(a.1 - a.0)));
+        let mut drops = Vec::from_iter(story.drops.iter().filter(|it| it.0 == seat));
+        drops.sort_by_key(|(_, frames)| frames.start - frames.end);
+        html! {
+            @for &(from, until, who) in waits.iter().take(MOST_MARKS) {
+                @let tip = format!("{} waited for the connection of seat {seat}", words::seats(who));
+                (self.bar("awaited", (from, until), (22, 4), &tip))
+            }
+            @for (_, frames) in drops.iter().take(MOST_MARKS) {
+                @let span = (story.time_of(frames.start), story.time_of(frames.end));
+                (self.bar("dropped", span, (6, 4), &words::dropped(seat, frames)))
+            }
+        }
     }
 
     fn explained(&self, seat: Seat) -> Markup {
@@ -212,6 +245,8 @@ fn legend() -> Markup {
     let keys = [
         (Shape("racing", BAR), "running"),
         (Shape("out", BAR), "input not counted"),
+        (Shape("dropped", "m-9 -6h18v4h-18z"), "its late input was dropped"),
+        (Shape("awaited", "m-9 2h18v4h-18z"), "its connection was waited for"),
         (Shape("freeze", BAR), "freeze"),
         (Shape("stall", "m-3 6v-7m6 7v-12"), "stall"),
         (Shape("rollback", "m-3 -3v4m6 -4v7"), "rollback"),

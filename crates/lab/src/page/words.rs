@@ -1,6 +1,8 @@
 //! Seats, times, faults and rulings, as a person would say them.
 
-use skidline_sync::{Change, LoadReason, Seats, Why};
+use std::ops::Range;
+
+use skidline_sync::{Change, Frame, LoadReason, Seat, Seats, Why};
 
 use crate::scenario::{Direction, Fault, FaultKind, Lie};
 use crate::trace::{Outcome, Ruling};
@@ -116,7 +118,15 @@ pub fn ruling(ruling: &Ruling) -> String {
     format!("a quorum {did} seat {} from frame {}{why}", ruling.seat, ruling.frame)
 }
 
-pub fn load(frame: skidline_sync::Frame, why: LoadReason) -> String {
+pub fn dropped(seat: Seat, frames: &Range<Frame>) -> String {
+    let inputs = match frames.end - frames.start {
+        1 => format!("its input for frame {} was", frames.start),
+        count => format!("{count} of its inputs, from frame {}, were", frames.start),
+    };
+    format!("the connection of seat {seat} was late, so {inputs} dropped")
+}
+
+pub fn load(frame: Frame, why: LoadReason) -> String {
     let why = match why {
         LoadReason::Rejoin => "rejoin",
         LoadReason::Repair => "repair its state",

@@ -3,7 +3,9 @@
 
 mod absence;
 mod divergence;
+mod dropped_inputs;
 mod ending;
+mod findings;
 mod late_inputs;
 mod overlaps;
 mod partitions;

@@ -35,6 +35,13 @@ pub fn race(seconds: u32, faults: &str) -> Race {
     Race::run(&plan(seconds, faults))
 }
 
+/// The races of a file in `scenarios/`, on the seeds from 1 to `seeds`.
+pub fn plans(name: &str, seeds: u64) -> impl Iterator<Item = Plan> + use<> {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let scenario = Scenario::load(path.as_ref()).unwrap();
+    (1..=seeds).map(move |seed| Plan::new(scenario.clone(), Seed(seed)))
+}
+
 /// What a datagram of `plan`'s race says.
 pub fn open(plan: &Plan, packet: Packet) -> (Header, Vec<Part>) {
     let notary = Notary::new(plan.roster.clone(), None);
@@ -59,7 +66,7 @@ impl Race {
         let Finished { record, hung } = sim.finish();
         let report = Report::of(&record).unwrap();
         // Shown if any later assertion fails.
-        println!("{}", plan.scenario.to_toml());
+        println!("# seed {}\n{}", plan.seed.0, plan.scenario.to_toml());
         assert!(report.verdict.all_held(), "{}", report.verdict);
         assert_eq!(hung & plan.scenario.honest(), Seats::NONE);
         Race { record, report }
@@ -87,6 +94,29 @@ impl Race {
     /// The kinds of those rulings.
     pub fn changes(&self, witness: usize, about: usize) -> Vec<Change> {
         self.rulings(witness, about).iter().map(|(_, ruling)| ruling.kind).collect()
+    }
+
+    /// The frames in which the `witness` dropped the input of a seat that was racing.
+    pub fn drops(&self, witness: usize, of: usize) -> Vec<Frame> {
+        let lines = self.find(witness, |entry| match *entry {
+            Entry::Drop { seat: it, frame, frames } if it == seat(of) => {
+                Some((frame, frames as i32))
+            }
+            _ => None,
+        });
+        lines
+            .into_iter()
+            .flat_map(|(_, (first, count))| (0..count).map(move |n| first + n))
+            .collect()
+    }
+
+    /// Demands that no input of these seats was left out, and that none of them had to load.
+    pub fn untouched(&self, seats: Seats) {
+        for index in seats.iter().map(Seat::index) {
+            assert_eq!(self.changes(index, index), [], "seat {index}");
+            assert_eq!(self.drops(index, index), [], "seat {index}");
+            assert_eq!(self.loads(index), [], "seat {index}");
+        }
     }
 
     pub fn loads(&self, index: usize) -> Vec<(u64, (Frame, LoadReason))> {

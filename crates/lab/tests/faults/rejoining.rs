@@ -25,7 +25,7 @@ fn binding(part: &Part) -> Option<Seat> {
     let Part::Gossip(message) = part else { return inputs_in(part).map(|(seat, _)| seat) };
     match &**message {
         Message::Vote(vote) => Some(vote.seat),
-        Message::Stance(stance) => Some(stance.seat),
+        Message::Seal(seal) => Some(seal.seat),
         Message::Checkpoint(vote) => Some(vote.seat),
         Message::Endorsement(seat, _) => Some(*seat),
         _ => None,

@@ -37,7 +37,9 @@ fn standings(canvas: &mut Canvas, scene: &Scene) {
         let home = scene.race.karts()[seat.index()].finished.map(|_| ("FIN", GREEN));
         let round_trip = scene.readout.and_then(|readout| readout.round_trips[seat]);
         let ping = round_trip.map(|time| format!("{} ms", time.as_millis()));
-        let note = home.or(absence(scene.presence[seat])).or(ping.as_deref().map(|ms| (ms, GREY)));
+        let lag = scene.is_lagging(seat).then_some(("LAG", RED));
+        let trouble = absence(scene.presence[seat]).or(lag);
+        let note = home.or(trouble).or(ping.as_deref().map(|ms| (ms, GREY)));
         if let Some((text, colour)) = note {
             canvas.text((187.0, y + 16.0), text, Type::right(12, colour));
         }

@@ -25,7 +25,8 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene) {
         Stage::Racing if finished => shout("FINISH", GOLD),
         Stage::Racing => {}
         Stage::Waiting(reason) => {
-            canvas.plate((MIDDLE - 230.0, 190.0), (460.0, 52.0), INK.faded(0.85));
+            let width = (canvas.width(reason, 28) + 80.0).max(460.0);
+            canvas.plate((MIDDLE - width / 2.0, 190.0), (width, 52.0), INK.faded(0.85));
             canvas.text((MIDDLE, 226.0), &format!("{reason}…"), Type::centred(28, WHITE));
         }
         Stage::Lobby(lines) => {

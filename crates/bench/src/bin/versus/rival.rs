@@ -15,7 +15,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use skidline_lab::network::{Lane, Network};
+use skidline_lab::network::{Lane, Network, Queue};
 use skidline_lab::plan::Plan;
 use skidline_lab::record::Record;
 use skidline_lab::report::Report;
@@ -55,20 +55,17 @@ pub fn catch_panics() {
 /// Fails for a scenario that asks for something which only our own side would suffer.
 pub fn check_supported(scenario: &Scenario) -> Result<()> {
     let supported = |fault: &Fault| match fault.kind {
-        FaultKind::Kill => matches!(fault.onset(), Onset::Racing(_)),
+        FaultKind::Kill | FaultKind::Transfer => matches!(fault.onset(), Onset::Racing(_)),
         // GGRS has no snapshots to lie about.
         _ => matches!(fault.lie, Some(Lie::BadSnapshot | Lie::StaleSnapshot)),
     };
     let name = &scenario.name;
-    ensure!(scenario.faults.iter().all(supported), "{name}: GGRS can only be given timed kills");
+    let timed = scenario.faults.iter().all(supported);
+    ensure!(timed, "{name}: GGRS can only be given timed kills and transfers");
     let usual = scenario.everyone() == Seats::ALL && scenario.config == Default::default();
     ensure!(usual, "{name}: GGRS can only be given eight players and the default config");
     let free = Seats::ALL.iter().all(|seat| scenario.step_cost(seat).is_zero());
     ensure!(free, "{name}: GGRS can't be charged for physics");
-    let open = |seat| {
-        scenario.downlink_kbit(seat).is_none() && scenario.seat(seat).downlink_trace.is_none()
-    };
-    ensure!(Seats::ALL.iter().all(open), "{name}: GGRS can't be given a downlink");
     Ok(())
 }
 
@@ -76,7 +73,11 @@ pub fn run(plan: &Plan, setup: Setup) -> Result<Raced> {
     let mut heat = Heat::new(plan, setup);
     let limit = Time(0) + Duration::from_secs_f64(10.0 * plan.scenario.seconds + 60.0);
     while let Some((now, seat)) = heat.next().filter(|&(now, _)| now < limit) {
-        heat.wake(now, seat);
+        heat.switch_transfers(now);
+        // A datagram that comes out of a downlink may wake someone sooner.
+        if !heat.queue_next(now) {
+            heat.wake(now, seat);
+        }
     }
     let (mishap, steady) = (heat.mishap(), plan.scenario.steady());
     let deepest_rollback = steady.iter().map(|seat| heat.peers[seat].deepest).max().unwrap_or(0);
@@ -85,12 +86,28 @@ pub fn run(plan: &Plan, setup: Setup) -> Result<Raced> {
     Ok(Raced { report: Report::of(&record)?, mishap, deepest_rollback })
 }
 
+fn switches(scenario: &Scenario) -> Vec<(Duration, usize, bool)> {
+    let mut switches = Vec::new();
+    for (index, fault) in scenario.faults.iter().enumerate() {
+        if let (FaultKind::Transfer, Onset::Racing(after)) = (fault.kind, fault.onset()) {
+            switches.push((after, index, true));
+            switches.extend(fault.lasts().map(|span| (after + span, index, false)));
+        }
+    }
+    switches
+}
+
 struct Heat<'a> {
     plan: &'a Plan,
     peers: PerSeat<Peer>,
     networks: PerSeat<Network>,
     /// What is on its way to each seat, by when it arrives and then by when it was sent.
     mail: PerSeat<BTreeMap<(Time, u64), Datagram>>,
+    downlinks: PerSeat<Option<Queue>>,
+    /// On their way to a downlink's queue, which must take them in the order they get there.
+    approaching: BTreeMap<(Time, u64), (Seat, Datagram)>,
+    /// The transfers' starts and ends that are yet to come: time from frame 0, index, and whether on.
+    switches: Vec<(Duration, usize, bool)>,
     posted: u64,
     alive: Seats,
     racing_since: Option<Time>,
@@ -108,6 +125,9 @@ impl<'a> Heat<'a> {
             peers: PerSeat::from_fn(start),
             networks: PerSeat::from_fn(|seat| Network::new(plan, seat, 0)),
             mail: PerSeat::default(),
+            downlinks: PerSeat::from_fn(|seat| Queue::downlink(plan, seat)),
+            approaching: BTreeMap::new(),
+            switches: switches(&plan.scenario),
             posted: 0,
             alive: Seats::ALL,
             racing_since: None,
@@ -124,6 +144,31 @@ impl<'a> Heat<'a> {
         };
         let over = self.alive.iter().all(|seat| self.peers[seat].has_finished());
         self.alive.iter().map(due).min().filter(|_| !over)
+    }
+
+    fn switch_transfers(&mut self, now: Time) {
+        let Some(since) = self.racing_since else { return };
+        for (after, index, on) in self.switches.extract_if(.., |it| since + it.0 <= now) {
+            self.networks.0.iter_mut().for_each(|it| it.set_fault(since + after, index, on));
+            self.downlinks
+                .0
+                .iter_mut()
+                .flatten()
+                .for_each(|it| it.set_fault(since + after, index, on));
+        }
+    }
+
+    /// Puts the next datagram through its downlink, if it gets there by `until`, and says if it did.
+    fn queue_next(&mut self, until: Time) -> bool {
+        let Some(next) = self.approaching.first_entry().filter(|it| it.key().0 <= until) else {
+            return false;
+        };
+        let ((at, number), (to, datagram)) = next.remove_entry();
+        if let Some(due) = self.downlinks[to].as_mut().and_then(|it| it.pass(at, datagram.1.len()))
+        {
+            self.mail[to].insert((due, number), datagram);
+        }
+        true
     }
 
     fn wake(&mut self, now: Time, seat: Seat) {
@@ -161,7 +206,12 @@ impl<'a> Heat<'a> {
             let mut bytes = bytes.clone();
             delivery.damage(&mut bytes);
             self.posted += 1;
-            self.mail[to].insert((delivery.due, self.posted), (from, bytes));
+            let (key, datagram) = ((delivery.due, self.posted), (from, bytes));
+            if self.downlinks[to].is_some() {
+                self.approaching.insert(key, (to, datagram));
+            } else {
+                self.mail[to].insert(key, datagram);
+            }
         }
     }
 

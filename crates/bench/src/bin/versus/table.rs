@@ -9,7 +9,8 @@ const INTRODUCTION: &str = "\
 The published `ggrs` 0.13.0 and this library race the same seeds through the same network model, game,
 bots and figures, both in virtual time, with an input delay of 6 and a rollback of 2. A race's figure is
 that of its worst steady seat ([formats.md](formats.md) defines them). Lag, pace and upload are medians
-over the races; with under 100 races, p99 is the worst. GGRS signs nothing and is charged no CPU time.";
+over the races; with under 100 races, p99 is the worst. The bystander figures, as median / p99, are those of
+the worst steady seat whose line has no trouble of its own. GGRS signs nothing and is charged no CPU time.";
 
 const CHOICE: &str = "\
 For each scenario GGRS gets the set-up with the least median stall in trials on other seeds, whatever its
@@ -33,8 +34,8 @@ pub fn page(contests: &[Contest], command: &str) -> String {
 }
 
 fn results(contests: &[Contest]) -> String {
-    let head = "scenario,library,median stall,p99 stall,median freeze,p99 freeze,lag in frames,\
-                frames/s,upload kbit/s";
+    let head = "scenario,library,median stall,p99 stall,median freeze,p99 freeze,\
+                bystander stall,bystander freeze,lag in frames,frames/s,upload kbit/s";
     let rows = contests.iter().flat_map(|contest| {
         let ggrs = format!("GGRS `{}`", contest.chosen.name);
         [row(&contest.scenario, "Skidline", &contest.ours), row("", &ggrs, &contest.theirs)]
@@ -50,10 +51,20 @@ fn row(scenario: &str, library: &str, side: &Side) -> Vec<String> {
         format!("{:.2}%", side.p99(Figure::StallPercent)),
         format!("{:.0} ms", side.median(Figure::FreezeMs)),
         format!("{:.0} ms", side.p99(Figure::FreezeMs)),
+        bystanders(side, Figure::BystanderStallPercent, 2, "%"),
+        bystanders(side, Figure::BystanderFreezeMs, 0, " ms"),
         format!("{:.2}", side.median(Figure::LagMedianFrames)),
         format!("{:.1}", side.median(Figure::Pace)),
         format!("{:.0}", side.median(Figure::UploadKbit)),
     ]
+}
+
+/// The median and the 99th percentile, where the scenario has a bystander.
+fn bystanders(side: &Side, figure: Figure, digits: usize, unit: &str) -> String {
+    match (side.median(figure), side.p99(figure)) {
+        (median, _) if median.is_nan() => "-".into(),
+        (median, p99) => format!("{median:.digits$} / {p99:.digits$}{unit}"),
+    }
 }
 
 /// What the table doesn't show: what went wrong, and what a stall figure cost.
