@@ -56,6 +56,9 @@ typedef enum {
   SKIDLINE_EVENT_KIND_LOADED,
   // This peer's state at the frame was wrong. The data folder gets the evidence.
   SKIDLINE_EVENT_KIND_DIVERGED,
+  // The seat's input for the frame came too late, and plays as its last that counted. The seat
+  // races on. It comes just before that frame is settled.
+  SKIDLINE_EVENT_KIND_DROPPED,
 } SkidlineEventKind;
 
 // Where the race stands for this peer.
@@ -86,7 +89,7 @@ typedef enum {
 typedef struct {
   // What the seat gave skidline_peer_tick, or a guess at it. A cheater can send any bits.
   uint64_t bits;
-  // False, with bits of 0, while the seat has dropped out.
+  // False, with bits of 0, while the seat is away. A dropped input repeats the last that counted.
   bool counts;
 } SkidlineInput;
 
@@ -123,17 +126,20 @@ typedef struct {
   void (*settled)(void *user, const void *state, int32_t frame, const SkidlineInput *inputs);
   // Optional: news to show.
   void (*notice)(void *user, const SkidlineEvent *event);
+  // Optional: writes every seat once, leader first, as the race stands. A void result records the
+  // last that were certified, so every peer must give the same, or none at all.
+  void (*standings)(void *user, const void *state, uint8_t *seats);
 } SkidlineGame;
 
 // How a race is run. Every peer must use the same first four values.
 typedef struct {
-  // Frames from reading the controls to the frame they count in. At most 30.
+  // Frames from reading the controls to the frame they count in. At most 12.
   uint8_t input_delay;
-  // The deepest rollback. At most 16.
+  // The deepest rollback. At most 8, and at least 4 together with the input delay.
   uint8_t max_rollback;
-  // Frames between checkpoints. From 60 to 600.
+  // Frames between checkpoints. From 120 to 600.
   uint16_t checkpoint_interval;
-  // How long a peer may be away and still come back.
+  // How long a peer may be away and still come back. From 2 to 20 s.
   uint32_t rejoin_window_ms;
   // How long to wait for every seat before starting without some.
   uint32_t lobby_wait_ms;
@@ -182,16 +188,18 @@ typedef struct {
   bool finished;
   // If void, the seat that is proved to have cheated.
   uint8_t cheater;
-  // How many seats `ranking` has: none if void.
+  // How many seats `ranking` has: none if void with no certified standings.
   uint8_t seats;
-  // Winner first.
+  // Winner first. If void, the last certified standings, which are no result.
   uint8_t ranking[SKIDLINE_MAX_SEATS];
   // By seat, whether it was removed.
   bool removed[SKIDLINE_MAX_SEATS];
-  // The last frame, or SKIDLINE_NO_FRAME if void.
+  // The last frame. If void, that of the standings, or SKIDLINE_NO_FRAME.
   int32_t frame;
   // The BLAKE3 hash of the state at that frame.
   uint8_t hash[32];
+  // By seat, the refreshes that a quorum of the others missed for want of its inputs.
+  uint32_t charged[SKIDLINE_MAX_SEATS];
 } SkidlineStatement;
 
 // The link to one other seat. All zero for this peer's own seat.

@@ -133,7 +133,8 @@ fn a_seat_cannot_rewrite_its_own_inputs_with_its_own_key() {
         }
     });
     bench.fails(ALONE, 1, "the inputs are all signed, but lead to another");
-    bench.fails("replay out", 1, "frame 0, seat 3: the seat signed two different inputs");
+    // A stream begins with the countdown.
+    bench.fails("replay out", 1, "frame -90, seat 3: the seat signed two different inputs");
 }
 
 #[test]

@@ -1,16 +1,19 @@
 //! Each clause is shown to fail on a spoiled trace, and to pass on what only looks like one.
 
-use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats};
+use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats, Why};
 
 use super::*;
 use crate::fixture::{self, Fixture, LAST, certified, seat, settle};
 use crate::trace::Entry::{self, Checkpoint, End, Input, Load, Settle, Show};
+use crate::trace::Line;
 use crate::trace::Outcome::{Left, NoQuorum, Removed, Void};
 
 const WRONG: Hash = skidline_sync::Bytes([7; 32]);
 const BACK_IN_TIME: &str = "kind='kill', seats=[3], at_s=5.0, for_s=9.5";
 const GONE: &str = "kind='kill', seats=[3], at_s=5.0";
 const GLITCH: &str = "kind='glitch', seats=[3], at_s=5.0";
+const DOWNLOAD: &str = "kind='transfer', direction='in', seats=[3], at_s=5.0, for_s=2.0";
+const SPIKY: &str = "seat = [{ seat = 3, spike_every_s = 30, spike_ms = 120 }]";
 
 #[track_caller]
 fn holds(race: Fixture) {
@@ -50,6 +53,10 @@ fn settled_input(
         }
         _ => {}
     }
+}
+
+fn is_removal(entry: &Entry) -> bool {
+    matches!(entry, Entry::Ruling(ruling) if ruling.kind == Change::Remove)
 }
 
 fn flip(input: Option<bool>) -> Option<bool> {
@@ -271,24 +278,21 @@ fn promise_3_a_race_that_was_not_finished_ends_where_the_last_seat_stopped() {
 }
 
 #[test]
-fn promise_3_a_process_cut_short_may_have_foreseen_a_ruling_that_never_came() {
-    let leaves_out = |race: Fixture, seats: &[usize], frames: std::ops::RangeInclusive<i32>| {
-        miscounts(race.edit(1, |entry| match entry {
-            Settle { frame, inputs, .. } if frames.contains(&frame.0) => {
-                seats.iter().for_each(|&of| inputs[seat(of)] = None)
-            }
-            _ => {}
-        }))
+fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_history() {
+    let leave_out = |race: Fixture, witnesses: usize, from: i32| {
+        (0..witnesses).fold(race, |race, index| {
+            race.edit(index, |entry| match entry {
+                Settle { frame, inputs, .. } if frame.0 >= from => inputs[seat(7)] = None,
+                _ => {}
+            })
+        })
     };
-    let (cut_short, tail) = (|| no_result(Fixture::calm()), || LAST - 119..=LAST);
-    assert!(!leaves_out(cut_short(), &[5, 6, 7], tail()));
-    assert!(leaves_out(cut_short(), &[4, 5, 6, 7], tail()), "no quorum was left");
-    assert!(leaves_out(cut_short(), &[1], tail()), "it left itself out");
-    assert!(leaves_out(cut_short(), &[7], LAST - 120..=LAST), "it raced on too long");
-    assert!(leaves_out(cut_short(), &[7], LAST - 119..=LAST - 1), "it took the seat back");
-    assert!(leaves_out(Fixture::calm(), &[7], tail()), "it finished");
-    let later = no_result(Fixture::new(GONE, &[(3, LAST, None)]));
-    assert!(leaves_out(later, &[7], tail()), "it heard of a later ruling");
+    let cut_short = || no_result(Fixture::new(GONE, &[(3, 306, None)]));
+    assert!(!miscounts(leave_out(cut_short(), 8, LAST - 120)));
+    assert!(miscounts(leave_out(cut_short(), 8, LAST - 121)), "they raced on too long");
+    assert!(miscounts(leave_out(cut_short(), 7, LAST)), "one seat counted it");
+    assert!(miscounts(leave_out(cut_short(), 1, LAST)), "one seat left it out alone");
+    assert!(miscounts(leave_out(Fixture::calm(), 8, LAST)), "they finished");
 }
 
 #[test]
@@ -306,23 +310,20 @@ fn promise_3_a_seat_held_up_at_the_finish_may_miss_a_cut_in_the_last_second() {
 }
 
 #[test]
-fn promise_3_a_restarted_process_may_miss_a_cut_only_if_it_never_signs() {
-    let restarted =
-        |heard| overran("", 900, heard).insert(1, 800, vec![Entry::Start { clock: None }]);
-    let watching = |race: Fixture| race.without(1, |entry| matches!(entry, Input { .. }));
-    assert!(!miscounts(watching(restarted(false))));
-    assert!(miscounts(restarted(false)));
-    assert!(miscounts(watching(restarted(true))), "it knew of the cut");
-    assert!(miscounts(watching(overran("", 900, false))), "it never restarted");
-    let dropped = restarted(false).edit(1, settled_input(850, 5, |_| None));
-    assert!(miscounts(watching(dropped)), "it dropped an input by itself");
+fn promise_3_a_restarted_process_may_not_miss_a_cut_even_if_it_only_watches() {
+    for heard in [false, true] {
+        let restarted =
+            || overran("", 900, heard).insert(1, 800, vec![Entry::Start { clock: None }]);
+        assert!(miscounts(restarted()));
+        assert!(miscounts(restarted().without(1, |entry| matches!(entry, Input { .. }))));
+    }
 }
 
 #[test]
 fn promise_1_a_sound_seat_is_not_divergent() {
     let divergent = |entry: &mut Entry| {
         if let Entry::Ruling(ruling) = entry {
-            ruling.why = Some(skidline_sync::Why::Divergent);
+            ruling.why = Some(Why::Divergent);
         }
     };
     breaks(Fixture::new(GONE, &[(3, 306, None)]).edit_all(divergent), "its game was sound");
@@ -346,9 +347,18 @@ fn promise_3_rulings_agree() {
 }
 
 #[test]
-fn promise_3_a_restart_signs_nothing_before_its_readmission() {
-    let early = vec![Input { frame: Frame(930), value: false }];
-    breaks(rejoined().insert(3, 915, early), "seat 3, frame 930: restarted, and signed");
+fn promise_3_a_restart_signs_only_once_caught_up_and_counts_only_once_readmitted() {
+    let signs = |frame| vec![Input { frame: Frame(frame), value: false }];
+    let mut hasty = rejoined();
+    let trace = &mut hasty.record.traces[seat(3)];
+    let load = trace.iter().position(|line| matches!(line.entry, Load { .. })).unwrap();
+    trace.insert(load, Line { t: trace[load].t, entry: signs(916).remove(0) });
+    breaks(hasty, "seat 3, frame 916: restarted, and signed an input before it had caught up");
+
+    let offering = || rejoined().insert(3, 915, signs(921));
+    holds(offering());
+    let counted = offering().edit_all(settled_input(921, 3, |_| Some(false)));
+    breaks(counted, "seat 3, frame 921: restarted, and its input counted before its readmission");
 }
 
 #[test]
@@ -373,17 +383,18 @@ fn promise_4_only_certified_snapshots_are_loaded() {
 fn promise_4_back_in_time_is_readmitted() {
     let removed = || Fixture::new(BACK_IN_TIME, &[(3, 306, None)]);
     breaks(removed(), "seat 3, frame 306: was removed, though away for only 9.5 s");
-    let removal = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Remove);
-    breaks((0..8).fold(removed(), |race, index| race.without(index, removal)), "never readmitted");
+    breaks(
+        (0..8).fold(removed(), |race, index| race.without(index, is_removal)),
+        "never readmitted",
+    );
 }
 
 #[test]
 fn promise_4_a_later_suspension_is_excused_only_after_a_real_return() {
     // The fault ends at frame 870, and the seat's last suspension lasts to the finish.
     let flagged = |outs: &[fixture::Out]| {
-        let removal = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Remove);
         let race = Fixture::new(BACK_IN_TIME, outs);
-        let race = (0..8).fold(race, |race, index| race.without(index, removal));
+        let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
         race.verdict().to_string().contains("never readmitted")
     };
     assert!(!flagged(&[(3, 306, Some(930)), (3, 1300, None)]));
@@ -396,43 +407,75 @@ fn promise_4_a_later_suspension_is_excused_only_after_a_real_return() {
 }
 
 #[test]
-fn promise_4_only_a_seat_beyond_the_reach_of_a_quorum_may_be_serving_a_penalty() {
-    // After three returns a nuisance sits out 32 s, and after two 16 s.
-    let flagged = |regions: &str, ms: u32, returns: usize| {
-        let outs = [(3, 306, Some(930)), (3, 940, Some(950)), (3, 960, Some(970))];
-        let race = Fixture::new(BACK_IN_TIME, &[&outs[..returns], &[(3, 1000, None)]].concat());
-        let removal = |entry: &Entry| matches!(entry, Entry::Ruling(r) if r.kind == Change::Remove);
-        let mut race = (0..8).fold(race, |race, index| race.without(index, removal));
-        *race.record.scenario.as_mut().unwrap() +=
-            &format!("\nnetwork = {{ region = {regions}, delay_ms = [[0, {ms}], [{ms}, 0]] }}");
+fn promise_4_only_a_seat_beyond_the_reach_of_half_the_others_may_stay_out() {
+    let flagged = |regions: &str, ms: u32| {
+        let race = Fixture::new(BACK_IN_TIME, &[(3, 306, None)]).with_keys(&format!(
+            "network = {{ region = {regions}, delay_ms = [[0, {ms}], [{ms}, 0]] }}"
+        ));
+        let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
         race.verdict().to_string().contains("never readmitted")
     };
-    let (three, four) = ("[1, 0, 1, 1, 0, 0, 0, 0]", "[1, 1, 1, 1, 0, 0, 0, 0]");
-    assert!(!flagged(three, 134, 3));
-    assert!(flagged(three, 133, 3) && flagged(four, 134, 3) && flagged(three, 134, 2));
+    let (four, five) = ("[1, 1, 1, 1, 0, 0, 0, 0]", "[1, 1, 1, 1, 1, 0, 0, 0]");
+    assert!(!flagged(four, 134));
+    assert!(flagged(four, 133) && flagged(five, 134));
 }
 
 #[test]
-fn promise_3_seats_that_foresee_a_ruling_foresee_the_same() {
-    let differ = |faults: &str, other, flipped| {
-        let race = no_result(Fixture::new(faults, &[])).edit(1, settled_input(LAST, 5, |_| None));
-        let race = race.edit(2, settled_input(LAST, flipped, flip));
-        race.edit(2, settled_input(LAST, other, |_| None)).verdict().to_string().contains("foresaw")
-    };
-    assert!(differ("", 6, 6) && differ("", 5, 7) && !differ("", 5, 5));
-    for name in ["equivocate", "link_fork"] {
-        let fork = lie(name, 5.0);
-        assert!(differ(&fork, 6, 6) && differ(&fork, 5, 6) && !differ(&fork, 5, 7));
+fn promise_3_a_steady_seat_on_a_good_line_loses_no_input_and_is_never_put_out() {
+    let dropped = |race: Fixture| (0..8).fold(race, |race, it| race.with_drop(it, 3, 500, 1));
+    let benched = |faults: &str| Fixture::new(faults, &[(3, 306, Some(420))]);
+    let three = "kind='lie', lie='accuse', seats=[5,6,7], at_s=1.0";
+    for faults in ["", three] {
+        breaks(dropped(Fixture::new(faults, &[])), "seat 3, frame 500: lost an input, though");
+        breaks(benched(faults), "seat 3, frame 306: was put out, though steady");
     }
-    assert!(!differ(&lie("double_vote", 5.0), 6, 6));
+    holds(dropped(Fixture::calm().with_keys(SPIKY)));
+    holds(benched("").with_keys(SPIKY));
+    holds(dropped(Fixture::new("kind='pause', seats=[3], at_s=8.2, for_s=0.1", &[])));
+    let no_steady_quorum = "kind='pause', seats=[4,5,6,7], at_s=8.2, for_s=0.1";
+    holds(dropped(Fixture::new(no_steady_quorum, &[])));
 }
 
 #[test]
-fn promise_3_only_a_double_voter_that_voided_the_race_can_have_misled_a_seat() {
-    let misled =
-        |lie_name| Fixture::new(&lie(lie_name, 5.0), &[]).edit(1, settled_input(LAST, 6, |_| None));
-    assert!(!miscounts(voided(misled("double_vote"), 7)));
-    assert!(miscounts(misled("double_vote")) && miscounts(voided(misled("equivocate"), 7)));
+fn promise_1_a_seat_that_is_heard_is_never_timed_out() {
+    let flagged = |faults: &str, own: &str| {
+        let race = Fixture::new(faults, &[(3, 306, None)]).edit_all(|entry| match entry {
+            Entry::Ruling(ruling) if ruling.kind == Change::Remove => {
+                ruling.why = Some(Why::TimedOut)
+            }
+            _ => {}
+        });
+        let verdict = race.with_keys(&format!("seat = [{{ seat = 3, {own} }}]")).verdict();
+        verdict.to_string().contains("seat 3, frame 306: was timed out, though it was heard")
+    };
+    assert!(flagged("", "step_us = 20000"));
+    assert!(flagged(DOWNLOAD, "downlink_kbit = 1000, queue_ms = 600"));
+    assert!(!flagged(DOWNLOAD, "downlink_kbit = 1000, queue_ms = 1100"), "its queue is too long");
+    assert!(!flagged("", "step_us = 20000, loss = 0.5"), "it may have gone unheard");
+    assert!(!flagged(GONE, "step_us = 20000"), "it was killed");
+    assert!(!flagged("kind='cut', seats=[0], at_s=5.0", "step_us = 20000"), "a cut names it");
+}
+
+#[test]
+fn promise_4_a_seat_races_again_two_seconds_after_its_queue_has_drained() {
+    // The download ends at frame 420, and the queue holds 36 frames more.
+    let back_at = |frame, kbit: u32| {
+        Fixture::new(DOWNLOAD, &[(3, 306, Some(frame))])
+            .with_keys(&format!("seat = [{{ seat = 3, downlink_kbit = {kbit}, queue_ms = 600 }}]"))
+    };
+    holds(back_at(576, 1000));
+    breaks(back_at(577, 1000), "promise 4, seat 3, frame 576: is still out, two seconds after");
+    holds(back_at(577, 900));
+}
+
+#[test]
+fn promise_3_no_lie_excuses_leaving_out_an_honest_input() {
+    for name in ["double_vote", "equivocate", "link_fork"] {
+        let misled =
+            || Fixture::new(&lie(name, 5.0), &[]).edit(1, settled_input(LAST, 6, |_| None));
+        assert!(miscounts(misled()) && miscounts(voided(misled(), 7)), "{name}");
+        assert!(miscounts(no_result(misled())), "{name}");
+    }
 }
 
 #[test]
@@ -568,8 +611,9 @@ fn every_seat_ends_as_it_should() {
 
 #[test]
 fn an_input_is_left_out_exactly_where_everyone_drops_it() {
+    let spiky = || Fixture::calm().with_keys(SPIKY);
     let dropped_by =
-        |witnesses| (0..witnesses).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 2));
+        |witnesses| (0..witnesses).fold(spiky(), |race, it| race.with_drop(it, 3, 500, 2));
     holds(dropped_by(8));
     holds(dropped_by(7).with_drop(7, 3, 500, 1).with_drop(7, 3, 501, 1));
     breaks(dropped_by(7), "seat 7, frame 500: dropped the inputs of");

@@ -125,7 +125,11 @@ fn standing<'a>(
     lines: &mut Vec<Settled<'a>>,
 ) {
     let mut strayed: Option<Frame> = None;
+    let mut told: PerSeat<Option<Ruling>> = PerSeat::default();
     for (entry, dropped) in life.entries_with_drops() {
+        if let Entry::Ruling(ruling) = *entry {
+            told[ruling.seat] = Some(ruling);
+        }
         let back = |it: &Ruling| it.seat == life.seat && it.kind == Change::Readmit;
         strayed.take_if(|&mut since| match entry {
             Entry::Ruling(ruling) => back(ruling) && ruling.frame > since,
@@ -136,7 +140,18 @@ fn standing<'a>(
             Some(&counted) => line.inputs.present() != counted,
             None => line.inputs.present() | dropped != rulings.counting(line.frame),
         };
-        if strayed.is_none() && differs && may_stray(&line, rulings, ending) {
+        // Being held up at the finish excuses missing a ruling, but not ignoring one or making one up.
+        let racing = line.inputs.present() | dropped;
+        let ignored = |seat| {
+            told[seat].is_some_and(|it| it.kind != Change::Readmit && it.frame <= line.frame)
+        };
+        let missed =
+            || (rulings.counting(line.frame) - racing).is_empty() && !racing.iter().any(ignored);
+        let excused = || {
+            rulings.dropped_out(line.seat, line.frame)
+                || may_stray(&line, rulings, ending) && missed()
+        };
+        if strayed.is_none() && differs && excused() {
             strayed = Some(line.frame);
         }
         lines.extend(strayed.is_none().then_some(line));

@@ -103,7 +103,7 @@ impl Freeze<'_> {
             }
             (false, false) => format!("waited for the input of {}", words::seats(awaited)),
         }];
-        if faults.is_empty() && !awaited.is_empty() {
+        if faults.is_empty() && !awaited.without(self.seat).is_empty() {
             sentences.extend(self.why_late(story, awaited));
             sentences.extend(self.odd_one_out(story));
         }

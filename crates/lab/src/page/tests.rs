@@ -11,9 +11,16 @@ use crate::seed::Seed;
 use crate::sim;
 
 fn race(keys: &str) -> (Scenario, Record) {
-    let text = format!("seconds = 10\nnetwork = {{ delay_ms = [[20]] }}\n{keys}");
+    let network = if keys.contains("network") { "" } else { "network = { delay_ms = [[20]] }" };
+    let text = format!("seconds = 10\n{network}\n{keys}");
     let scenario = Scenario::parse(&text).unwrap();
     (scenario.clone(), sim::run(&Plan::new(scenario, Seed(1))).record)
+}
+
+/// Nobody is near enough to judge its inputs in time, so the others have to wait for them.
+fn far_from_all(seat: usize) -> String {
+    let region = Vec::from_iter((0..8).map(|it| usize::from(it == seat)));
+    format!("network = {{ region = {region:?}, delay_ms = [[20, 95], [95, 20]] }}\n")
 }
 
 /// Checks the answer for the longest freeze of each of the `cases`' seats.
@@ -34,17 +41,17 @@ fn a_kill_is_told_from_both_sides() {
     let killed = "Seat 3 was killed at 3.0 s, for 2.0 s.";
     let others = ["Waited for the input of seat 3.", killed, "suspended seat 3 from frame"];
     let own = ["Its own process was not running.", killed, "loaded the snapshot"];
-    answers(
-        "fault = [{ at_s = 3, kind = 'kill', seats = [3], for_s = 2 }]",
-        &[(0, &others), (3, &own)],
-    );
+    let fault = "fault = [{ at_s = 3, kind = 'kill', seats = [3], for_s = 2 }]";
+    answers(&(far_from_all(3) + fault), &[(0, &others), (3, &own)]);
 }
 
 #[test]
 fn a_seat_that_is_cut_off_waits_for_everyone() {
     let own = ["input of seats 0, 1, 2, 3, 4, 6 and 7.", "Seat 5 was cut off from the rest"];
     let cases: [(_, &[_]); 2] = [(5, &own), (1, &["input of seat 5.", own[1]])];
-    answers("fault = [{ at_s = 3, kind = 'cut', seats = [5], for_s = 2 }]", &cases);
+    let fault = "fault = [{ at_s = 3, kind = 'cut', seats = [5], for_s = 2 }]";
+    answers(&(far_from_all(5) + fault), &cases);
+    answers(fault, &[(5, &["points to its own connection", own[1], "were dropped"])]);
 }
 
 #[test]
@@ -52,7 +59,8 @@ fn bad_wifi_is_put_down_to_the_network_and_not_to_a_fault_elsewhere() {
     let keys = "seat = [{ seat = 2, spike_every_s = 3, spike_ms = 150 }]\n\
         fault = [{ at_s = 0, kind = 'lie', lie = 'bad_snapshot', seats = [2] }]";
     let others = ["input of seat 2. That was signed in time, and lost or delayed"];
-    answers(keys, &[(0, &others), (2, &["points to its own connection"])]);
+    answers(&(far_from_all(2) + keys), &[(0, &others), (2, &["points to its own connection"])]);
+    answers(keys, &[(2, &["points to its own connection"])]);
 }
 
 #[test]
