@@ -59,9 +59,10 @@ fn double_votes_split_nothing() {
 
 #[test]
 fn a_forged_result_is_not_the_one_signed() {
-    let truth = Race::run(FAR, 7, 1, &[]).ranking();
     for race in harmless("bad_result") {
-        assert_ne!(Some(truth[0]), race.liars().iter().next(), "the forgery would be true");
+        let truth = race.true_ranking();
+        let forgery = Vec::from_iter(race.liars().iter().chain(Seats::ALL - race.liars()));
+        assert_ne!(truth, forgery, "the forgery would be true");
         assert_eq!(race.ranking(), truth);
     }
 }
@@ -191,14 +192,19 @@ fn a_lie_ends_with_its_fault() {
 #[test]
 fn a_lag_switch_is_suspended_for_longer_each_time() {
     for gang in GANGS {
-        let race = Race::run(NEAR, 25, 1, &[&lie("lag_switch", gang, "at_s = 1")]);
+        let race = Race::run(NEAR, 45, 1, &[&lie("lag_switch", gang, "at_s = 1")]);
         race.assert_no_honest_seat(Change::Suspend);
         race.assert_finished_by_all_honest();
         for liar in race.liars() {
             let frames = |kind| race.rulings(kind).into_iter().filter(|ruling| ruling.0 == liar);
-            let spells = frames(Change::Suspend).zip(frames(Change::Readmit));
-            let spells: Vec<_> = spells.map(|((_, out), (_, back))| back - out).collect();
-            assert!(spells.len() >= 2 && spells.is_sorted_by(|a, b| a + 60 < *b), "{spells:?}");
+            let outs = Vec::from_iter(frames(Change::Suspend).map(|(_, frame)| frame));
+            let backs = Vec::from_iter(frames(Change::Readmit).map(|(_, frame)| frame));
+            // A cut may put it out for a moment just before a penalty does. That is one spell.
+            let raced_on = |at: usize| outs.get(at + 1).is_none_or(|&next| next - backs[at] > 60);
+            let ends = (0..backs.len()).filter(|&at| raced_on(at));
+            let spells = Vec::from_iter(ends.map(|at| backs[at] - outs[at]));
+            assert!(matches!(spells[..], [120..960, 960..]), "{outs:?}, {backs:?}");
+            assert_eq!(outs.len(), backs.len() + 1, "the third spell outlasts the race");
         }
     }
 }

@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use skidline_lab::plan::Plan;
 use skidline_lab::trace::{Entry, Outcome};
-use skidline_sync::{Change, RaceResult, Seats};
+use skidline_sync::{RaceResult, Seats};
 
 use crate::race::{Race, plans, seat};
 
@@ -93,13 +94,26 @@ fn restarting_all_eight_in_turn_ends_with_a_result_across_the_world() {
 }
 
 #[test]
-fn a_laptop_that_cannot_keep_up_is_not_removed_and_jumps_to_newer_snapshots() {
+fn a_laptop_that_cannot_keep_up_is_not_removed() {
     for plan in plans("findings/slow-laptop", 2) {
-        let race = Race::run(&plan);
-        assert!(!race.changes(0, POOR).contains(&Change::Remove));
-        assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::ALL, Seats::NONE));
-        race.untouched(Seats::ALL.without(seat(POOR)));
-        let loaded = Vec::from_iter(race.loads(POOR).into_iter().map(|(_, (frame, _))| frame));
+        keeps_its_seat(&plan);
+    }
+}
+
+#[test]
+fn a_laptop_that_falls_far_behind_jumps_to_newer_snapshots() {
+    for mut plan in plans("findings/slow-laptop", 2) {
+        // At under half the pace it would end more than half a minute behind.
+        plan.scenario.seats[0].step_us = Some(40_000);
+        let loads = keeps_its_seat(&plan).loads(POOR);
+        let loaded = Vec::from_iter(loads.into_iter().map(|(_, (frame, _))| frame));
         assert!(!loaded.is_empty() && loaded.is_sorted(), "{loaded:?}");
     }
+}
+
+fn keeps_its_seat(plan: &Plan) -> Race {
+    let race = Race::run(plan);
+    assert_eq!((race.ended(Outcome::Finished), race.removed()), (Seats::ALL, Seats::NONE));
+    race.untouched(Seats::ALL.without(seat(POOR)));
+    race
 }

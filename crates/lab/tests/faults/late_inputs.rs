@@ -33,12 +33,13 @@ fn a_dying_peers_last_inputs_reach_only_one_other_and_count_everywhere() {
         for witness in (0..8).filter(|&witness| witness != 3) {
             let (_, cut) = race.rulings(witness, 3)[0];
             assert_eq!(cut.kind, Change::Suspend);
-            assert!(cut.frame > to_rest + 6 && cut.frame <= to_heir + 1, "{cut:?}");
             let counted = race.find(witness, |entry| match entry {
                 Entry::Settle { frame, inputs, .. } => inputs[seat(3)].map(|_| *frame),
                 _ => None,
             });
-            assert_eq!(counted.last().unwrap().1, cut.frame - 1);
+            let end = counted.last().unwrap().1 + 1;
+            assert!(end > to_rest + 6 && end <= to_heir + 1, "{end}, of {to_rest} to {to_heir}");
+            assert_eq!(race.drops(witness, 3), Vec::from_iter((end.0..cut.frame.0).map(Frame)));
             assert_eq!(race.loads(witness), []);
         }
     }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use skidline_lab::figures::Figure;
 use skidline_lab::sim::Passage;
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{Message, Part};
-use skidline_sync::{Change, Frame, Seat};
+use skidline_sync::wire::{Ballot, Message, Part, Ruling};
+use skidline_sync::{Frame, PerSeat, Seat};
 
 use crate::race::{Race, open, plan, seat};
 
@@ -25,6 +25,7 @@ fn binding(part: &Part) -> Option<Seat> {
     let Part::Gossip(message) = part else { return inputs_in(part).map(|(seat, _)| seat) };
     match &**message {
         Message::Vote(vote) => Some(vote.seat),
+        Message::Complaint(complaint) => Some(complaint.seat),
         Message::Seal(seal) => Some(seal.seat),
         Message::Checkpoint(vote) => Some(vote.seat),
         Message::Endorsement(seat, _) => Some(*seat),
@@ -33,7 +34,7 @@ fn binding(part: &Part) -> Option<Seat> {
 }
 
 #[test]
-fn a_restarted_process_signs_no_input_and_casts_no_vote_before_it_is_readmitted() {
+fn a_restarted_process_signs_no_input_and_casts_no_vote_before_it_has_caught_up_and_is_admitted() {
     // Another seat drops out meanwhile, so that there is a ruling to be tempted by.
     for (disk, for_s) in [("keep", 0.05), ("old", 0.5), ("empty", 3.0)] {
         let faults = format!(
@@ -43,7 +44,11 @@ fn a_restarted_process_signs_no_input_and_casts_no_vote_before_it_is_readmitted(
         );
         let plan = plan(10, &faults);
         let (mut first_life, mut said_before, mut said_after) = (None, BTreeSet::new(), Vec::new());
+        let mut admitters = PerSeat::<Option<u64>>::default();
         let race = Race::tapped(&plan, |packet| {
+            for voter in open(&plan, packet).1.iter().filter_map(|it| admitter(it, seat(3))) {
+                admitters[voter].get_or_insert(packet.sent.0);
+            }
             let (header, parts) = (packet.from == seat(3)).then(|| open(&plan, packet)).unzip();
             let restarted = header.is_some_and(|it| *first_life.get_or_insert(it.life) != it.life);
             for part in parts.iter().flatten().filter(|part| binding(part) == Some(seat(3))) {
@@ -63,10 +68,20 @@ fn a_restarted_process_signs_no_input_and_casts_no_vote_before_it_is_readmitted(
             Err(_) => !said_before.contains(word),
         };
         let (first_word, _) = said_after.iter().find(|(_, word)| is_new(word)).unwrap();
-        let mut rulings = race.rulings(3, 3).into_iter();
-        let (readmitted, _) = rulings.find(|(_, ruling)| ruling.kind == Change::Readmit).unwrap();
-        assert!(*first_word >= readmitted, "spoke at {first_word}, readmitted at {readmitted}");
+        let mut votes = Vec::from_iter(admitters.0.into_iter().flatten());
+        votes.sort_unstable();
+        let (admitted, loaded) = (votes[4], race.loads(3)[0].0);
+        assert!(*first_word > admitted, "spoke at {first_word}, admitted at {admitted}");
+        assert!(*first_word >= loaded, "spoke at {first_word}, loaded at {loaded}");
     }
+}
+
+/// The voter, if `part` is a final vote to admit a new life of `seat`.
+fn admitter(part: &Part, seat: Seat) -> Option<Seat> {
+    let Part::Gossip(message) = part else { return None };
+    let Message::Vote(vote) = &**message else { return None };
+    let Ballot::Precommit(Ruling::Admit(knock)) = &vote.body.ballot else { return None };
+    (knock.seat == seat).then_some(vote.seat)
 }
 
 /// An input's frame, or any other signed message in full.

@@ -1,5 +1,6 @@
 //! A short simulated race with liars in it, and the questions that the tests ask of one.
 
+use skidline_kart::Skidline;
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::Record;
@@ -10,7 +11,7 @@ use skidline_lab::sim::{self, Finished, Packet, Passage, Sim};
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{LinkKey, Message, Notary, Part, Ruling};
 use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
-use skidline_sync::{Seat, Seats};
+use skidline_sync::{Game, Seat, Seats};
 
 pub const NEAR: &str = "network = { delay_ms = [[15]], jitter_ms = 5, loss = 0.005 }";
 pub const FAR: &str = "network = { region = [0, 0, 0, 0, 1, 1, 1, 1], \
@@ -200,6 +201,26 @@ impl Race {
     pub fn ranking(&self) -> Vec<Seat> {
         let Outcome::Finished { ranking, .. } = self.outcome() else { panic!("void") };
         ranking.clone()
+    }
+
+    /// The game's own ranking, from running it again on the inputs that an honest seat settled.
+    pub fn true_ranking(&self) -> Vec<Seat> {
+        let mut game = Skidline::new(self.plan.rules());
+        let (mut state, mut held, mut dropped) = (game.start(), [Some(false); 8], Seats::NONE);
+        for entry in self.entries(self.plan.scenario.steady().iter().next().unwrap()) {
+            match *entry {
+                Entry::Drop { seat, frames: 1, .. } => dropped.insert(seat),
+                Entry::Settle { frame, mut inputs, .. } => {
+                    std::mem::take(&mut dropped)
+                        .iter()
+                        .for_each(|it| inputs[it] = held[it.index()]);
+                    held = std::array::from_fn(|at| inputs.0[at].or(held[at]));
+                    game.step(&mut state, frame, &inputs.0);
+                }
+                _ => {}
+            }
+        }
+        game.ranking(&state).expect("the race was run to its end")
     }
 
     pub fn assert_no_honest_seat(&self, kind: Change) {

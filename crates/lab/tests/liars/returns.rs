@@ -130,7 +130,11 @@ fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Finished, Script) {
 }
 
 fn survives_script(plan: Plan, script: Script) {
-    let race = Race::checked(run_with_script(&plan, seat(6), script), plan);
+    let mut finished = run_with_script(&plan, seat(6), script);
+    // The checker must not take the script's speaker for steady, but should still read its trace.
+    let unsteady = "\n[[fault]]\nkind = 'clock'\nseats = [6]\nat_s = 0\nms = 1\n";
+    finished.record.scenario.as_mut().unwrap().push_str(unsteady);
+    let race = Race::checked(finished, plan);
     race.assert_finished_by_all_honest();
     // Bad signatures cost the liar the checks of its own inputs too.
     let suspended = race.rulings(Change::Suspend);
