@@ -73,11 +73,14 @@ class Report(unittest.TestCase):
             self.all("section.race")[0].screenshot(sys.argv[2])
         lanes = self.all(".lane")
         self.assertEqual(len(lanes), 8)
+        killed = lanes[6].find_element(By.CLASS_NAME, "fault").rect
         for seat, cause in [(0, "Waited for the input of seat 6."), (6, "Its own process was not running.")]:
             bars = lanes[seat].find_elements(By.CSS_SELECTOR, ".freeze")
+            # Seat 4's spikes can freeze a screen for as long as the kill does.
+            bars = [bar for bar in bars if abs(bar.rect["x"] - killed["x"]) < killed["width"] / 5]
             max(bars, key=lambda bar: bar.rect["width"]).click()
             self.assertIn(cause + " Seat 6 was killed at 6.0 s, for 5.0 s.", self.text("tr:target"))
-        for mark in ["fault", "out", "suspend", "load", "readmit"]:
+        for mark in ["fault", "dropped", "awaited", "out", "suspend", "load", "readmit"]:
             self.assertTrue(lanes[6].find_element(By.CLASS_NAME, mark).is_displayed(), mark)
         self.all("summary")[0].click()
         self.assertIn("A quorum removed seat 1", self.text(".events"))

@@ -203,7 +203,7 @@ fn a_lag_switch_is_suspended_for_longer_each_time() {
             let raced_on = |at: usize| outs.get(at + 1).is_none_or(|&next| next - backs[at] > 60);
             let ends = (0..backs.len()).filter(|&at| raced_on(at));
             let spells = Vec::from_iter(ends.map(|at| backs[at] - outs[at]));
-            assert!(matches!(spells[..], [120..960, 960..]), "{outs:?}, {backs:?}");
+            assert!(matches!(spells[..], [120..960, (960..)]), "{outs:?}, {backs:?}");
             assert_eq!(outs.len(), backs.len() + 1, "the third spell outlasts the race");
         }
     }

@@ -41,7 +41,8 @@ pub fn drive(
         let stalled = tick.status == Status::Stalled;
         let at_fault =
             if stalled { scene.at_fault(peer.session().waiting_for().1) } else { Seats::NONE };
-        scene.lag(at_fault);
+        // A wait for word of this player's input may be a neighbour's fault. A drop settles that.
+        scene.lag(at_fault.without(scene.seat));
         let roster = peer.session().roster();
         let stage = match (&scene.stage, peer.ending()) {
             (Stage::Over(_), _) => None,

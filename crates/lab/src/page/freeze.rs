@@ -97,10 +97,7 @@ impl Freeze<'_> {
         let mut sentences = vec![match (down, awaited.is_empty()) {
             (true, _) => "its own process was not running".into(),
             (false, true) => self.without_anyone_late(),
-            (false, false) if awaited == self.seat.into() => {
-                "waited to hear that its own input had arrived, which points to its own connection"
-                    .into()
-            }
+            (false, false) if awaited == self.seat.into() => self.awaiting_own(story),
             (false, false) => format!("waited for the input of {}", words::seats(awaited)),
         }];
         if faults.is_empty() && !awaited.without(self.seat).is_empty() {
@@ -137,9 +134,19 @@ impl Freeze<'_> {
     }
 
     /// Whose connection it was. A seat that waits for most of the others has only its own to blame.
+    /// One that waits for word of its own input may have lost a neighbour instead.
     pub fn at_fault(&self, story: &Story) -> Seats {
-        let awaited = self.awaited();
-        if 2 * awaited.len() > story.seats.len() { self.seat.into() } else { awaited }
+        let (awaited, own) = (self.awaited(), Seats::from(self.seat));
+        match 2 * awaited.len() > story.seats.len() || !self.drops(story, own).is_empty() {
+            true => own,
+            false => awaited - own,
+        }
+    }
+
+    fn awaiting_own(&self, story: &Story) -> String {
+        let own = self.at_fault(story).contains(self.seat);
+        let hint = if own { ", which points to its own connection" } else { "" };
+        format!("waited to hear that its own input had arrived{hint}")
     }
 
     fn without_anyone_late(&self) -> String {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_lab::report::{Report, Spread, Summary, Tally};
-use skidline_lab::scenario::Scenario;
+use skidline_lab::scenario::{Onset, Scenario};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim;
 
@@ -43,7 +43,7 @@ impl Contest {
         let plans = |scenario: &Scenario, indices: Range<usize>| -> Vec<Plan> {
             indices.map(|index| Plan::new(scenario.clone(), seed.of_race(index))).collect()
         };
-        let short = Scenario { seconds: scenario.seconds.min(TRIAL_SECONDS), ..scenario.clone() };
+        let short = Scenario { seconds: trial_seconds(scenario), ..scenario.clone() };
         let race_plans = plans(scenario, 0..races);
         let trial_plans = plans(&short, races..races + trials);
         let ours = Side::ours(&race_plans)?;
@@ -53,6 +53,16 @@ impl Contest {
         let theirs = Side::theirs(&race_plans, chosen)?;
         Ok(Contest { scenario: scenario.name.clone(), ours, theirs, chosen, trials })
     }
+}
+
+/// A trial that ended before the first fault would pick a set-up that can't cope with it.
+fn trial_seconds(scenario: &Scenario) -> f64 {
+    let onsets = scenario.faults.iter().filter_map(|fault| match fault.onset() {
+        Onset::Racing(after) if !after.is_zero() => Some(after),
+        _ => None,
+    });
+    let past_a_fault = onsets.min().map_or(0.0, |first| first.as_secs_f64() + 5.0);
+    scenario.seconds.min(TRIAL_SECONDS.max(past_a_fault))
 }
 
 /// The least median stall, and of equals the one with least lag, then the fastest.

@@ -23,7 +23,7 @@ pub fn page(contests: &[Contest], command: &str) -> String {
     let setups = SETUPS.map(|setup| format!("- `{}`: {}.\n", setup.name, setup.about)).concat();
     format!(
         "# Side by side with GGRS\n\n{INTRODUCTION}\n\n\
-         This page and its plot, with {races} races of each scenario and {trials} of {TRIAL_SECONDS} s for each trial, are written by:\n\n\
+         This page and its plot, with {races} races of each scenario and {trials} of {TRIAL_SECONDS} s for each trial (or to 5 s past its first fault), are written by:\n\n\
          ```sh\n{command}\n```\n\n\
          ![Stall and freeze of both libraries](images/versus.svg)\n\n{}\n{}\n\
          ## GGRS's set-ups\n\n{CHOICE}\n\n{}\n{setups}",
