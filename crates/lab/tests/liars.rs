@@ -200,9 +200,9 @@ fn a_lag_switch_is_suspended_for_longer_each_time() {
             let outs = Vec::from_iter(frames(Change::Suspend).map(|(_, frame)| frame));
             let backs = Vec::from_iter(frames(Change::Readmit).map(|(_, frame)| frame));
             // A cut may put it out for a moment just before a penalty does. That is one spell.
-            let raced_on = |at: usize| outs.get(at + 1).is_none_or(|&next| next - backs[at] > 60);
-            let ends = (0..backs.len()).filter(|&at| raced_on(at));
-            let spells = Vec::from_iter(ends.map(|at| backs[at] - outs[at]));
+            let prelude = |at: usize| outs.get(at + 1).is_some_and(|&next| next - outs[at] < 120);
+            let penalties = (0..backs.len()).filter(|&at| !prelude(at));
+            let spells = Vec::from_iter(penalties.map(|at| backs[at] - outs[at]));
             assert!(matches!(spells[..], [120..960, (960..)]), "{outs:?}, {backs:?}");
             assert_eq!(outs.len(), backs.len() + 1, "the third spell outlasts the race");
         }
