@@ -69,8 +69,9 @@ fn no_flood_makes_a_session_keep_growing() {
     let (held, shown) = (table.sessions[0].insight().held, table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
-    // The other ceilings stand on this one, so it needs a limit of its own.
-    let mut faults = excesses("no flood", quiet, 640 * KIB);
+    // The other ceilings stand on this one, so it needs a limit of its own. Over half is the rolls
+    // of the last three seconds.
+    let mut faults = excesses("no flood", quiet, 1024 * KIB);
     faults.extend(excesses("runs far ahead", hoard, calm + 5120 * KIB));
 
     let (outsider, _) = peaks(|table, _, _| {

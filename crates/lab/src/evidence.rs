@@ -11,7 +11,7 @@ use std::time::Duration;
 use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
 
 use crate::record::{FaultLine, Record};
-use crate::scenario::{ConfigSpec, Fault, FaultKind, Onset, Scenario};
+use crate::scenario::{ConfigSpec, Fault, FaultKind, Lie, Onset, Scenario};
 
 pub use history::{History, Settled};
 pub use life::Life;
@@ -84,7 +84,8 @@ impl<'a> Evidence<'a> {
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
         let held_up = holding.flat_map(|(_, fault)| fault.seats).collect();
         let ending = history::Ending { held_up, last_frame };
-        let history = History::new(&lives, &rulings, unsound, liars, ending);
+        let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
+        let history = History::new(&lives, &rulings, unsound, forkers, ending);
         let fault_lines = &record.faults;
         Evidence {
             seats,
@@ -207,4 +208,10 @@ fn verify(text: &str, roster: &Roster) -> Result<Verified, String> {
     let result = RaceResult::from_json(text).map_err(|error| error.to_string())?;
     let statement = result.verify(roster).map_err(|error| error.to_string())?;
     Ok(Verified { signers: result.signers(), text: result.statement, statement })
+}
+
+/// Whether the lie can sign two things for one frame.
+fn may_fork(lie: Lie) -> bool {
+    use Lie::*;
+    matches!(lie, Equivocate | SplitFarewell | Adversary | LinkFork | PrivateChains | FalseTerm)
 }

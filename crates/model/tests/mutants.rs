@@ -48,7 +48,7 @@ fn cut_juror(claim: Claim) -> Findings {
 }
 
 mutants! {
-    no_lock breaks OneRuling in |_| Vote::of(4, 2).search();
+    no_lock breaks OneRuling in |_| Vote::of(4, 3).search();
     cut_lacked breaks HadCounts in cut_juror;
     cut_abstains breaks HadCounts in cut_juror;
     seal_ignored breaks SealersStand in cut_juror;

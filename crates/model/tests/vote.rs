@@ -5,7 +5,7 @@ use skidline_sync::wire::start_quorum;
 
 #[test]
 fn four_seats_agree() {
-    Vote::of(4, 2).search().assert_sound(&[Sight::Decision, Sight::ChangedLock]);
+    Vote::of(4, 3).search().assert_sound(&[Sight::Decision, Sight::ChangedLock]);
 }
 
 #[test]

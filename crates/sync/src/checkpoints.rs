@@ -109,7 +109,12 @@ impl Checkpoints {
         self.certificates.iter().find(|certificate| certificate.body.frame == frame)
     }
 
-    /// Votes before this frame no longer matter to anyone.
+    /// Votes before this frame no longer matter to anyone. Those that were held up may come in any order.
+    pub fn votes_from(&self) -> Frame {
+        (self.horizon() - self.interval).max(Frame(0))
+    }
+
+    /// Nobody will load a snapshot from before this frame.
     pub fn horizon(&self) -> Frame {
         self.newest().map_or(Frame(0), |newest| newest.body.frame - self.interval)
     }
@@ -123,7 +128,7 @@ impl Checkpoints {
         let ring = self.ring(checkpoint.frame);
         let held = self.votes[vote.seat].iter().map(|held| &held.body.checkpoint);
         let rivals: Vec<_> = held.filter(|held| self.ring(held.frame) == ring).collect();
-        let stale = checkpoint.frame < self.horizon()
+        let stale = checkpoint.frame < self.votes_from()
             || rivals.iter().any(|held| held.frame > checkpoint.frame || *held == checkpoint);
         let same_frame = rivals.iter().filter(|held| held.frame == checkpoint.frame).count();
         (!stale && same_frame < 2).then_some(2 * ring + same_frame as u32)
@@ -149,7 +154,7 @@ impl Checkpoints {
     /// Keeps a good certificate, and gives it back if it is news.
     pub fn certify(&mut self, certificate: CheckpointCertificate) -> Option<Certified> {
         let frame = certificate.body.frame;
-        if frame < self.horizon() || self.certificate(frame).is_some() {
+        if frame < self.votes_from() || self.certificate(frame).is_some() {
             return None;
         }
         let certified = certificate.certified();

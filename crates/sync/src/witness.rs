@@ -26,6 +26,8 @@ const TOO_RESTLESS: i32 = 40;
 const PUT_OFF: i32 = 4;
 /// The most frames that a firm seat is waited for beyond the usual deadline.
 const PATIENCE: i32 = 12;
+/// What the drop itself may cost. Only the rest of a seat's budget buys it patience.
+const DROP: i32 = 12;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
 const READY: i32 = 6;
 /// Frames for which nobody is judged after many were late at once, and after the clock stood still.
@@ -263,9 +265,10 @@ impl Witness {
         let early = mark.deadlines.of(seat);
         // No verdict on a suspended seat counts, so none is worth a new mark.
         let held = if view.roll.term(seat).is_some() { held } else { frame - early };
+        let patience = view.roll.budget_left(seat) - DROP;
         let last = match () {
             () if lenient => Deadlines::LONGEST,
-            () if view.firm.contains(seat) => early + view.roll.budget_left(seat).min(PATIENCE),
+            () if view.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
             () => early,
         };
         // Going back and forth would cost a signature each time, on lines that may be full.

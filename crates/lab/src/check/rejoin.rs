@@ -119,11 +119,13 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     }
 }
 
-/// Whether a quorum has signed that the seat stalled them for more than a second in all. It may
+/// Whether a quorum has signed that the seat stalled them for over half a second in all. It may
 /// then have to sit out.
 fn has_spent_its_budget(race: &Evidence, seat: Seat) -> bool {
     let mut results = race.results.0.iter().flatten().flatten();
-    results.any(|result| result.statement.charged[seat] > FRAMES_PER_SECOND as u32)
+    results.any(|result| {
+        result.statement.charged.get(seat.index()) > Some(&(FRAMES_PER_SECOND as u32 / 2))
+    })
 }
 
 /// Whether an outage of the seat's own put it `out`, and ran on into its first fault, which

@@ -44,7 +44,7 @@ impl<'a> History<'a> {
         lives: &PerSeat<Vec<Life<'a>>>,
         rulings: &Rulings,
         unsound: Seats,
-        liars: Seats,
+        forkers: Seats,
         ending: Ending,
     ) -> History<'a> {
         // What each frame counted, by the seats that were there for it and stayed.
@@ -61,7 +61,7 @@ impl<'a> History<'a> {
         }
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, split: Frame::NEVER };
-        let split = history.frames().find(|lines| !two_faced(lines, liars).is_empty());
+        let split = history.frames().find(|lines| !two_faced(lines, forkers).is_empty());
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history
     }

@@ -19,8 +19,8 @@ pub type Made = (Frame, Decision);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct History {
     rules: Rules,
-    /// As each frame left it, newest last. Never empty.
-    rolls: VecDeque<Roll>,
+    /// As each frame left it, newest last. Never empty. Boxed, since spare room would be large.
+    rolls: VecDeque<Box<Roll>>,
     /// The newest, with any seats that the log has resumed since.
     present: Roll,
     /// Every decision since the start.
@@ -34,7 +34,7 @@ impl History {
     pub fn new(rules: Rules, roll: Roll) -> History {
         History {
             rules,
-            rolls: [roll.clone()].into(),
+            rolls: [roll.clone().into()].into(),
             present: roll,
             decisions: Vec::new(),
             on_trust: VecDeque::new(),
@@ -62,7 +62,7 @@ impl History {
     }
 
     pub fn at(&self, frame: Frame) -> Option<&Roll> {
-        self.rolls.iter().rev().nth(usize::try_from(self.frame() - frame).ok()?)
+        self.rolls.iter().rev().nth(usize::try_from(self.frame() - frame).ok()?).map(Box::as_ref)
     }
 
     pub fn decisions(&self) -> &[Made] {
@@ -117,7 +117,7 @@ impl History {
                     self.present.step(&count.cells, self.rules, &mut decisions);
                     self.note(self.frame(), &mut decisions);
                     self.on_trust.extend(count.on_trust.then_some(self.frame()));
-                    self.rolls.push_back(self.present.clone());
+                    self.rolls.push_back(self.present.clone().into());
                 }
                 Err(waiting) => {
                     self.waiting = waiting;
@@ -207,7 +207,7 @@ impl History {
     /// Forgets `frame`, whose forerunner is still kept, and all after it.
     fn undo(&mut self, frame: Frame) {
         self.rolls.truncate((frame - self.rolls[0].frame()) as usize);
-        self.present = self.rolls[self.rolls.len() - 1].clone();
+        self.present = Roll::clone(&self.rolls[self.rolls.len() - 1]);
         self.decisions.retain(|&(at, _)| at < frame);
         self.on_trust.retain(|&trusted| trusted < frame);
     }

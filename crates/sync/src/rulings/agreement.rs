@@ -17,7 +17,7 @@ use crate::{PerSeat, Seat, Seats};
 pub type Round = u32;
 
 /// The rounds without a leader. A leader may be dead, and that costs a whole round to find out.
-pub const LEADERLESS: Round = 2;
+const LEADERLESS: Round = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -83,7 +83,8 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
     }
 
     pub fn leader(&self) -> Option<Seat> {
-        let turn = self.round.checked_sub(LEADERLESS)?.wrapping_add(self.rotation) as usize;
+        let round = Some(self.round).filter(|&round| round >= LEADERLESS)?;
+        let turn = (round - 1).wrapping_add(self.rotation) as usize;
         self.voters.iter().nth(turn.checked_rem(self.voters.len())?)
     }
 

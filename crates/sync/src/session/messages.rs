@@ -235,8 +235,8 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// Takes in a checked certificate. Its votes go on the board like any others: if this peer
-    /// alone held it, this peer alone would find that some seat had disagreed with it.
+    /// Takes in a checked certificate. Its votes go on the board like any others: this peer
+    /// may be the only one that holds it.
     pub(super) fn take_certificate(&mut self, certificate: CheckpointCertificate) {
         let votes: Vec<_> = certificate.votes().map(Message::Checkpoint).collect();
         if let Some(certified) = self.checkpoints.certify(certificate) {
@@ -254,7 +254,7 @@ impl<G: Game> Session<G> {
             self.game.notice(Event::Certified(certified));
         }
         self.finale.made_progress();
-        let horizon = self.checkpoints.horizon();
-        self.board.retain(|post| post.frame.is_none_or(|frame| frame >= horizon));
+        let oldest = self.checkpoints.votes_from();
+        self.board.retain(|post| post.frame.is_none_or(|frame| frame >= oldest));
     }
 }

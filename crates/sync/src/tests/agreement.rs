@@ -16,7 +16,7 @@ impl Opinion<char> for Likes {
     }
 }
 
-/// Seat `n` leads round `n`.
+/// Seat `n` leads round `n`, from round 2 on.
 fn after(ballots: &[(&str, Round, Ballot<char>)]) -> Agreement<char, ()> {
     let mut agreement = Agreement::new(seat(0), seats("0123"), 3, 1);
     for (voters, round, ballot) in ballots {
@@ -65,11 +65,20 @@ fn a_round_opens_when_a_quorum_has_given_up_the_one_before() {
 
 #[test]
 fn only_the_leaders_proposal_of_this_round_is_followed_and_only_if_acceptable() {
-    let next = |proposal, likes| after(&[("123", 0, GiveUp), proposal]).next(&Likes(likes), false);
-    assert_eq!(next(("1", 1, Prevote('b')), "ab"), Some(Prevote('b')));
-    assert_eq!(next(("1", 1, Prevote('b')), "a"), None);
+    let next = |proposal, likes| after(&[("123", 1, GiveUp), proposal]).next(&Likes(likes), false);
+    assert_eq!(next(("2", 2, Prevote('b')), "ab"), Some(Prevote('b')));
+    assert_eq!(next(("2", 2, Prevote('b')), "a"), None);
+    assert_eq!(next(("1", 2, Prevote('b')), "ab"), None);
     assert_eq!(next(("2", 1, Prevote('b')), "ab"), None);
-    assert_eq!(next(("1", 0, Prevote('b')), "ab"), None);
+}
+
+#[test]
+fn after_one_split_round_each_peer_says_again_what_it_wishes() {
+    let agreement = after(&[("0", 0, Prevote('b')), ("123", 0, GiveUp)]);
+    assert_eq!(
+        (agreement.leader(), agreement.next(&Likes("a"), false)),
+        (None, Some(Prevote('a')))
+    );
 }
 
 #[test]
@@ -112,9 +121,9 @@ fn a_round_is_split_once_no_polka_can_come_of_it() {
 #[test]
 fn a_peer_prevotes_again_in_a_later_round_for_what_a_polka_backs_even_if_it_dislikes_it() {
     let next = |proposal| {
-        let before = [("0", 0, Prevote('a')), ("123", 0, Prevote('b')), ("123", 0, GiveUp)];
+        let before = [("0", 0, Prevote('a')), ("123", 0, Prevote('b')), ("123", 1, GiveUp)];
         let mut agreement = after(&before);
-        agreement.record(seat(1), 1, Prevote(proposal), ());
+        agreement.record(seat(2), 2, Prevote(proposal), ());
         agreement.next(&Likes("a"), false)
     };
     assert_eq!([next('b'), next('c')], [Some(Prevote('b')), None]);

@@ -44,7 +44,7 @@ fn each_round_is_longer_and_one_without_its_leader_is_short() {
     };
     lasts(None, Seats::ALL, 320);
     lasts(Some(0), Seats::ALL, 440);
-    lasts(Some(0), seats("0234567"), 120);
+    lasts(Some(1), seats("0"), 180);
     lasts(Some(99), Seats::ALL, 3200);
 }
 

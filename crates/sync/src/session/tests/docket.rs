@@ -208,8 +208,10 @@ fn a_seat_that_leaves_is_removed_unless_the_race_had_finished() {
 }
 
 #[test]
-fn a_cut_waits_for_the_seals_of_all_who_race() {
+fn a_cut_waits_for_the_seals_of_all_who_race_and_are_in_touch() {
+    assert_eq!(Rig::racing(100).condemn(7).seal("012345", 7, 100).wish(), Some(cut("7", 100)));
     let mut rig = Rig::racing(100);
+    rig.report("6", |_| {});
     assert_eq!(rig.condemn(7).seal("012345", 7, 100).wish(), None);
     assert_eq!(rig.seal("6", 7, 103).wish(), None, "it can't reach that far yet");
     assert_eq!(rig.hold("7", 104).wish(), Some(cut("7", 103)));
