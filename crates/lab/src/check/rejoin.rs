@@ -123,7 +123,7 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
 /// then have to sit out.
 fn has_spent_its_budget(race: &Evidence, seat: Seat) -> bool {
     let mut results = race.results.0.iter().flatten().flatten();
-    results.any(|result| result.statement.charged[seat] > FRAMES_PER_SECOND as u32)
+    results.any(|result| result.statement.charged[seat.index()] > FRAMES_PER_SECOND as u32)
 }
 
 /// Whether an outage of the seat's own put it `out`, and ran on into its first fault, which
