@@ -1,5 +1,8 @@
 # The button through a stall: keep to the race clock, or stop with the screen?
 
+> The clock still runs on through a stall, now for 60 frames. Lateness is now judged by verdicts
+> ([verdicts.md](verdicts.md)), and no peer seals alone ([seals.md](seals.md)).
+
 In GGPO and GGRS a peer that waits for an input also stops sending its own. On a link with no margin that makes the
 other side wait in turn, so one lost packet goes round and round. We knew from GGRS's figures: 7% stall on `world`,
 where only about 3% of frames have a late input.

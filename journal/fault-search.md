@@ -1,5 +1,8 @@
 # The fault search
 
+> These finds were in the first design. Its court, pardons and shortcut gave way to the roll ([roll.md](roll.md)), verdicts
+> ([verdicts.md](verdicts.md)) and simpler seals ([seals.md](seals.md)).
+
 Scenarios written by hand test the faults that their author thought of. `skidline search` draws them instead, runs each
 in the simulator and holds it to everything in `docs/checking.md`.
 

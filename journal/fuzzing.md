@@ -1,5 +1,8 @@
 # Fuzzing, and memory under a flood
 
+> The finds about farewells and promises were in the first design. Leaving is now a mark, which the roll reads
+> ([roll.md](roll.md)).
+
 The liars of `liars.md` try attacks that we had thought of. A fuzzer is for the rest. Random datagrams never get past
 the tag, so one target holds a real key.
 

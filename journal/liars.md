@@ -1,5 +1,8 @@
 # Liars
 
+> This is about the first design. Promises, penalties and petitions gave way to the roll ([roll.md](roll.md)), and seals now
+> follow a condemnation ([seals.md](seals.md)).
+
 The library must have no switch that makes it cheat, yet each lie must be the real attack, the same in
 `sim` and between processes. So a liar (`crates/lab/src/liar`) wraps an honest session inside the racer.
 It opens the session's datagrams with the link keys, rewrites them, signs with the seat's key and seals

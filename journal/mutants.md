@@ -1,5 +1,8 @@
 # Mutation testing of the core
 
+> This run was on the first design. Its court, lateness and windows gave way to the roll ([roll.md](roll.md)) and to simpler
+> seals ([seals.md](seals.md)).
+
 Nearly all of the core's cover came from whole simulated races. They say that the promises held, but not that a given
 check is ever needed to hold them. `cargo mutants` (27.1.0) damages one expression at a time and sees if a test notices.
 

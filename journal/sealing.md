@@ -1,5 +1,8 @@
 # Dropping a seat: how long to wait, and how many crossings
 
+> This is the first design. A late input is now dropped by verdicts ([verdicts.md](verdicts.md)), and the shortcut and the
+> release are gone from seals ([seals.md](seals.md)).
+
 Everyone is frozen from the first missing input until they know where the seat is cut. That is the wait before sealing,
 plus the crossings that it takes to agree. The first version froze for 555 ms on `dropout`.
 

@@ -1,5 +1,8 @@
 # On eight separate machines
 
+> This run was on the first design. Each peer's own judgement of a nuisance gave way to the roll's budgets
+> ([roll.md](roll.md)).
+
 The simulator and `race` share one network model and one machine, so neither can show what both leave out. We ran 50 races
 at once on eight separate machines, one seat of every race on each ([docs/hosts.md](../docs/hosts.md)), in four regions with
 an MTU of 1,500. The network between them was set to the delays of `world`, 20 ms of jitter each way and 2% loss. Each was a
