@@ -86,15 +86,23 @@ impl<G: Game> Session<G> {
         }
     }
 
-    /// Follows the term that counts, or else the one that may come to.
+    pub(super) fn at_hand(&self) -> AtHand<'_> {
+        AtHand::new((self.me, &self.own), &self.streams, self.log.lineup(), &self.seals)
+    }
+
+    /// Follows the term that counts, or whose verdicts are still wanted, or else the one that may come to.
     fn follow_streams(&mut self) {
         let (roll, lineup) = (self.history.roll(), self.log.lineup());
+        let confirmed = self.history.at(self.history.confirmed()).unwrap_or(roll);
         let lost = roll.frame() + 1 < self.streams.needed_from();
         for seat in self.roster().seats() {
             let latest = lineup.latest(seat).unwrap_or(0);
-            match roll.standing(seat) {
+            match (roll.standing(seat), confirmed.standing(seat)) {
                 _ if lost => self.streams.follow(seat, latest, self.streams.needed_from()),
-                Standing::Active { term, since } => self.streams.follow(seat, term, since),
+                (Standing::Active { term, since }, _) => self.streams.follow(seat, term, since),
+                (_, Standing::Active { term, since }) if seat != self.me => {
+                    self.streams.follow(seat, term, since)
+                }
                 _ => self.streams.follow(seat, latest, roll.frame() + 1),
             }
         }
@@ -125,7 +133,9 @@ impl<G: Game> Session<G> {
             return;
         };
         let held = self.streams.get(juror, term).map(|stream| stream.held());
-        if self.log.lineup().term(juror, term).is_some_and(|tenure| link.is_life(tenure.life))
+        // Marks beyond this peer's seal are here, but may not be read.
+        if !self.seals.is_condemned(juror, term)
+            && self.log.lineup().term(juror, term).is_some_and(|tenure| link.is_life(tenure.life))
             && report.holds(juror, term).is_some_and(|signed| Some(signed) <= held)
         {
             own.acknowledged[juror] = own.acknowledged[juror].max(report.holds(self.me, own.term));
@@ -143,7 +153,9 @@ impl<G: Game> Session<G> {
         let heard = self.links.seats(|link| link.in_touch(now)) | self.routes.flowing(now);
         // A suspended seat's marks don't count, so this is how it leaves.
         let left = |link: &Link| link.has_left();
-        let heard = heard - self.links.seats(left);
+        // One with other settings can never be given a term.
+        let fits = |seat| lineup.latest(seat).is_some() || self.door.latest(seat).is_some();
+        let heard = (heard - self.links.seats(left)).filter(fits);
         let acknowledged = roll.jurors().iter().filter_map(|juror| self.own?.acknowledged[juror]);
         View {
             roll,
@@ -154,6 +166,7 @@ impl<G: Game> Session<G> {
             returning: PerSeat::from_fn(returning),
             unheard: lineup.members().without(self.me) - heard,
             acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
+            busy: self.hearing.is_sitting() || self.uplink.is_a_beat_behind(),
         }
     }
 
