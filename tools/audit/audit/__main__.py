@@ -20,7 +20,7 @@ from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
 
 RACES_IN_A_BATCH = 3
-DECKS = {"standard": draw.scenario, "attacks": attacks.attack, "crowds": attacks.crowd}
+DECKS = {"standard": draw.scenario, "attacks": attacks.attack, "crowds": attacks.crowd, "lines": attacks.line}
 
 
 def judge(checks, subject):
@@ -38,6 +38,7 @@ def tally(race):
     seen.update("load " + load["why"] for _, load in race.honest_events("load"))
     seen.update(f"rejoin within {ceil(ms / 2000) * 2:2} s:" for ms in figures.rejoins(race))
     seen["checked settles"] = sum(len(only(events, "settle")) for _, events in race.lives)
+    seen["checked drops"] = sum(map(len, race.drops.values()))
     seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
     return seen
 
@@ -86,7 +87,7 @@ def proxied(binary, deck, seed, index, _, folder):
     seen = wire.Wire(race, rig)
     found = rig.mishaps + judge(promises.CHECKS, race) + judge(wire.CHECKS, seen) + list(own_tools_accept(binary, race))
     counts = {"races proxied": 1, "checked datagrams": len(seen.datagrams), "checked signatures": len(seen.sightings)}
-    counts["checked promises"] = len(list(voting.promises(seen)))
+    counts["checked cuts"] = len(voting.cuts(seen))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
     if index == 0 and not found:
         found, counts["spoiled records"] = list(spoil.unnoticed_on_the_wire(seen)), len(spoil.WIRE)

@@ -1,4 +1,4 @@
-"""Two further decks of scenarios: the lies aimed at the protocol's own rules, and several seats rejoining at once."""
+"""Further decks of scenarios: lies aimed at the protocol's own rules, crowds that rejoin, bad lines and lost disks."""
 
 import random
 
@@ -26,6 +26,10 @@ LIES = {
     "late_votes": {"ms": [700, 2600]},
     "yo_yo": {},
     "beg": {},
+    "burst": {},
+    "peek": {},
+    "tease": {},
+    "split_farewell": {},
 }
 ON_SNAPSHOTS = ("half_snapshot", "slow_snapshot", "beg")
 ON_RESTARTS = (*ON_SNAPSHOTS, "echo")
@@ -89,3 +93,33 @@ def crowd(seed, index, proxied):
         "network": draw.network(rng) | line[index % len(line)],
         "fault": [away(rng, [seat], at_s + rng.uniform(0, 0.4), for_s) for seat in order[: rng.randint(2, 3)]],
     }
+
+
+def line(seed, index, proxied):
+    """One bad line among good ones, or restarts that lose disks."""
+    rng = random.Random(f"{seed} {index} line {proxied}")
+    deck = ["in_turn", "amnesia", "blinks", "pair"] + ([] if proxied else ["transfer", "wifi", "slow"])
+    name, order, at_s = deck[index % len(deck)], rng.sample(range(8), 8), round(rng.uniform(5, 7), 2)
+    faults, table = [], {}
+    if name == "in_turn":
+        down = {"kind": "kill", "for_s": rng.choice([0.1, 0.3, 0.5])}
+        faults = [down | {"seats": [seat], "at_s": 1 + turn, **draw.disk(rng)} for turn, seat in enumerate(order)]
+    elif name == "amnesia":
+        lost = rng.randint(4, 8)
+        faults = [{"kind": "kill", "seats": order[:lost], "at_s": at_s, "for_s": 0.5, "disk": "empty"}]
+        faults += [{"kind": "cut", "seats": order[lost:], "at_s": at_s, "for_s": 8.0}] if lost < 8 else []
+    elif name == "blinks":
+        faults = [away(rng, order[:1], 1 + 1.5 * turn, rng.uniform(0.05, 0.5)) for turn in range(8)]
+    elif name == "pair":
+        faults = [away(rng, order[:2], 1 + 3 * turn, rng.uniform(0.1, 1.5)) for turn in range(4)]
+    elif name == "transfer":
+        full = {"direction": rng.choice(["in", "out"]), "for_s": rng.choice([2.0, 12.0])}
+        faults = [{"kind": "transfer", "seats": order[:1], "at_s": 2.0, **full}]
+        table = {"downlink_kbit": rng.choice([1000, 2000]), "queue_ms": rng.choice([300, 600, 1000])}
+    elif name == "wifi":
+        table = {"loss": 0.03, "spike_every_s": 3, "spike_ms": 120, "outage_every_s": 4, "outage_ms": 80}
+    else:
+        faults = [{"kind": "delay", "seats": order[:1], "at_s": 2.0, "for_s": 14.0, "ms": rng.choice([300, 900])}]
+    drawn = {"name": name, "seconds": 22, "game": {"state_bytes": rng.choice([0, 0, 20000]), "presses_per_s": 3}}
+    drawn |= {"network": draw.network(rng), "fault": faults}
+    return drawn | ({"seat": [{"seat": order[0], **table}]} if table else {})

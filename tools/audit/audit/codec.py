@@ -1,4 +1,4 @@
-"""The encoding of protocol.md section 1. Values have the JSON form of section 12."""
+"""The encoding of protocol.md. Values have the JSON form that they have in results and replays."""
 
 from typing import Callable, NamedTuple
 
@@ -115,41 +115,67 @@ SEAT = mapped(U8, int, range(8).index)
 TEXT = mapped(vec(U8), str.encode, lambda v: bytes(v).decode())
 HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(16)
 
-RUN = struct(term=U16, news=U32, last=FRAME, spans=vec(struct(value=U64, frames=U8)), anchor=LINK)
+TERMS = vec(row(SEAT, U8))
+MARK = struct(
+    deadlines=raw(4),
+    lacked=U8,
+    blamed=U8,
+    unheard=U8,
+    ready=TERMS,
+    stance=enum(droppable=None, firm=None, leaving=None),
+    state=raw(4),
+)
+RUN = struct(
+    term=U8,
+    last=FRAME,
+    spans=vec(struct(value=U64, frames=U8)),
+    marks=vec(struct(value=MARK, frames=U8)),
+    anchor=LINK,
+)
 CLAIM = struct(run=signed(RUN), same=option(row(U8, LINK)))
+KNOCK = struct(life=LIFE, term=U8, setup=HASH)
+DECISION = struct(
+    seat=SEAT,
+    change=enum(suspend=None, readmit=None, remove=None),
+    frame=FRAME,
+    why=enum(no_show=None, late=None, returned=None, timed_out=None, divergent=None, left=None),
+)
+FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH),
-    suspend=struct(cuts=per_seat(option(FRAME))),
-    release=None,
-    readmit=struct(seat=SEAT, life=LIFE, frame=FRAME),
-    remove=struct(
-        seat=SEAT,
-        frame=FRAME,
-        why=enum(no_show=None, late=None, returned=None, timed_out=None, divergent=None, left=None),
-    ),
-    end=enum(finished=struct(frame=FRAME, hash=HASH, ranking=vec(SEAT)), void=struct(cheater=SEAT)),
+    admit=signed(KNOCK),
+    cut=vec(struct(seat=SEAT, term=U8, last=FRAME)),
+    resume=struct(frame=FRAME, terms=TERMS),
+    record=struct(frame=FRAME, decisions=vec(DECISION)),
+    end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), struct(charged=per_seat(U32), standings=option(FINISH))),
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
-SEAL = struct(lost=U8, holds=per_seat(FRAME))
-STANCE = struct(height=U32, answer=enum(seal=SEAL, refusal=None, late_seal=SEAL))
-CHECKPOINT = struct(frame=FRAME, state=HASH, inputs=raw(16), outline=option(struct(bytes=U32, top=HASH)))
+COMPLAINT = struct(seat=SEAT, term=U8, checkpoint=FRAME)
+SEAL = struct(seat=SEAT, term=U8, holds=FRAME)
+CHECKPOINT = struct(
+    frame=FRAME,
+    state=HASH,
+    inputs=raw(16),
+    outline=struct(bytes=U32, state_bytes=U32, top=HASH),
+    standings=per_seat(option(SEAT)),
+    charged=per_seat(U32),
+)
 CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32)
-KNOCK = struct(life=LIFE, attempt=U32, term=U16, setup=HASH, **{"from": option(FRAME)})
-FAREWELL = struct(frame=FRAME)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
     knock=signed(KNOCK),
-    farewell=signed(FAREWELL),
-    stance=signed(STANCE),
+    complaint=signed(COMPLAINT),
+    condemnation=struct(body=COMPLAINT, signatures=vec(row(SEAT, SIGNATURE))),
+    seal=signed(SEAL),
     vote=signed(VOTE),
     polka=ENTRY,
     checkpoint=signed(CHECKPOINT_VOTE),
-    proof=enum(inputs=row(CLAIM, CLAIM), stances=row(signed(STANCE), signed(STANCE))),
+    proof=enum(inputs=row(CLAIM, CLAIM)),
     endorsement=row(SEAT, SIGNATURE),
 )
 # The report's seven one-byte fields, from `need` to `heard`, are not looked into.
-REPORT = struct(transit=raw(2), height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32))
+REPORT = struct(transit=raw(2), height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32), terms=TERMS)
 PART = enum(
     report=REPORT,
     inputs=CLAIM,
@@ -163,7 +189,6 @@ PART = enum(
     piece=row(FRAME, PIECE_ID, vec(U8)),
     extra=None,
 )
-INPUTS = per_seat(option(U64))
 SETUP = row(U8, U8, U16, U64, TEXT, HASH)
 
 HEADER_BYTES, TAG_BYTES = 9, 8

@@ -79,7 +79,7 @@ def ordeal(rng, kind, order):
             **rng.choice([{"for_s": 0.4}, {"for_s": 3.0}, {"for_s": 12.0}, {}]),
         },
         "majority_paused": {"kind": "pause", "seats": order[:5], "for_s": rng.choice([1.0, 12.0])},
-        # Six that all lose their disks can start the race again, as the threat model says.
+        # Six that all lose their disks can start the race again, unless the roster rules that out.
         "majority_killed": {"kind": "kill", "seats": order[: rng.randint(4, 5)], "for_s": 1.0, **disk(rng)},
     }[kind]
     return [fault | at]

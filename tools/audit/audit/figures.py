@@ -51,7 +51,7 @@ def rejoins(race):
                 if suspended and r["frame"] >= suspended[0]["frame"]
             ]
             shows = [e for e in only(race.traces[seat], "show") if back and e["frame"] >= back[0] and e["t"] >= ended]
-            yield from ((show["t"] - ended) / 1000 for show in shows[:1] if race.term(seat, show["frame"]) is not None)
+            yield from ((show["t"] - ended) / 1000 for show in shows[:1] if race.stint(seat, show["frame"]) is not None)
 
 
 def least_bad_first(name, figures):

@@ -1,14 +1,12 @@
-"""The log of rulings and the result that follows from it: protocol.md sections 6 and 12."""
+"""The log of rulings and the result that follows from it."""
 
 import json
 from dataclasses import dataclass
-from math import inf
 
 from . import codec
 from .signing import Binding, digest, ed25519
 
 QUORUM = {8: 5, 7: 5, 6: 4, 5: 4, 4: 3, 3: 2, 2: 2, 1: 1}
-START_QUORUM = 6
 
 
 class Invalid(Exception):
@@ -23,10 +21,8 @@ def need(condition, otherwise):
 @dataclass
 class Term:
     life: str
-    first: int
     height: int  # of the log, once it had this term
-    until: float = inf
-    cut: bool = False
+    cut: int = None  # its last frame
 
 
 class Log:
@@ -37,11 +33,13 @@ class Log:
         self.terms = [[] for _ in range(8)]
         self.removals = []  # (frame, seat)
         self.told = []  # (kind, seat, frame), as a trace has them
-        self.outcome = None
-        self.stages = []  # (members, active seats) at each height
+        self.records = {}  # the decisions that each frame led to
+        self.resumed = {}  # the terms that go on after each frame of standstill
+        self.outcome = self.tally = None
+        self.quorums = []  # at each height
 
     def quorum(self):
-        return QUORUM[len(self.members)] if self.rulings else START_QUORUM
+        return QUORUM[len(self.members)] if self.rulings or self.binding.first_lives else 6
 
     def need_quorum(self, signers):
         need(len(set(signers)) == len(signers) and set(signers) <= self.members, f"{signers} are not distinct members")
@@ -55,61 +53,56 @@ class Log:
         self.need_quorum([seat for seat, _ in entry["signatures"]])
         for seat, signature in entry["signatures"]:
             need(self.binding.good("vote", seat, entry["body"], signature), f"seat {seat} did not sign an entry")
-        self.stages.append(self.stage())
+        self.quorums.append(self.quorum())
         self.rulings.append(ruling)
         kind, fields = codec.variant(ruling)
-        if kind != "release":
-            getattr(self, "_" + kind)(fields)
+        getattr(self, "_" + kind)(fields)
 
     def _start(self, fields):
         self.binding.start = digest(codec.RULING.write(self.rulings[0]))
         for seat, life in enumerate(fields["lives"]):
             if life:
-                self.terms[seat].append(Term(life, -90, 1))
+                self.terms[seat].append(Term(life, 1))
             else:
                 self.told.append(("suspend", seat, 0))
 
-    def _suspend(self, fields):
-        for seat, cut in enumerate(fields["cuts"]):
-            if cut is not None and (term := self.uncut(seat)):
-                term.until, term.cut = max(term.first, min(term.until, cut + 1)), True
-                self.told.append(("suspend", seat, self.absent_from(seat)))
+    def _admit(self, knock):
+        seat = knock["seat"]
+        need(self.binding.good("knock", **knock), f"seat {seat} was admitted without knocking")
+        need(seat in self.members and knock["body"]["term"] == len(self.terms[seat]), "an old knock was admitted")
+        self.terms[seat].append(Term(knock["body"]["life"], len(self.rulings)))
 
-    def _readmit(self, fields):
-        seat = fields["seat"]
-        if seat in self.members and not self.uncut(seat):
-            self.terms[seat].append(Term(fields["life"], fields["frame"], len(self.rulings)))
-            self.told.append(("readmit", seat, fields["frame"]))
+    def _cut(self, cuts):
+        for cut in cuts:
+            need(cut["term"] < len(self.terms[cut["seat"]]), "a stream that never was is cut")
+            if (term := self.terms[cut["seat"]][cut["term"]]).cut is None:
+                term.cut = cut["last"]
 
-    def _remove(self, fields):
-        seat = fields["seat"]
-        if seat in self.members:
-            self.members.remove(seat)
-            frame = fields["frame"]
-            if term := self.uncut(seat):
-                frame = term.until = max(term.first, frame)
-            self.removals.append((frame, seat))
-            self.told.append(("remove", seat, frame))
+    def _resume(self, fields):
+        self.resumed.setdefault(fields["frame"], fields["terms"])
 
-    def _end(self, outcome):
-        self.outcome = outcome
+    def _record(self, fields):
+        need(all(frame < fields["frame"] for frame in self.records), "a record is out of order")
+        self.records[fields["frame"]] = fields["decisions"]
+        for decision in fields["decisions"]:
+            seat = decision["seat"]
+            need(seat in self.members, f"seat {seat} is ruled on after its removal")
+            self.told.append((decision["change"], seat, decision["frame"]))
+            if decision["change"] == "remove":
+                self.members.remove(seat)
+                self.removals.append((decision["frame"], seat))
 
-    def uncut(self, seat):
-        return next((term for term in self.terms[seat][-1:] if not term.cut), None)
-
-    def stage(self):
-        return set(self.members), {seat for seat in self.members if self.uncut(seat)}
+    def _end(self, fields):
+        self.outcome, self.tally = fields
 
     def absent_from(self, seat):
-        return max(0, self.terms[seat][-1].until) if self.terms[seat] else 0
-
-    def life_at(self, seat, height):
-        return next((term.life for term in reversed(self.terms[seat]) if term.height <= height), None)
+        return next(frame for frame, removed in self.removals if removed == seat)
 
     def statement(self):
         outcome, fields = codec.variant(self.outcome)
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
         facts = {**fields, "outcome": outcome, "race": self.binding.name, "removed": removed}
+        facts |= {name: value for name, value in self.tally.items() if value}
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
 
 

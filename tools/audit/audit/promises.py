@@ -1,11 +1,13 @@
 """The promises that any race's folder is held to. Each check yields its violations."""
 
+from collections import Counter
 from itertools import pairwise
 from math import inf
+from statistics import median
 
 from . import codec
 from .log import QUORUM, Invalid
-from .record import EQUIVOCATIONS, GHOSTWRITERS, SEATS, SECOND, only, told
+from .record import EQUIVOCATIONS, GHOSTWRITERS, SEATS, SECOND, counted, dropped_by, only, told
 from .signing import digest
 
 CHECKS = []
@@ -75,7 +77,7 @@ def no_checkpoint_is_missing(race):
         certified = {event["frame"] for _, event in race.honest_events("checkpoint")}
         # The result may overtake the last certificates.
         for frame in set(range(INTERVAL, race.statement["frame"] - INTERVAL, INTERVAL)) - certified:
-            if all(race.term(seat, frame) == 0 for seat in race.steady):
+            if all(race.stint(seat, frame) == 0 for seat in race.steady):
                 yield f"nobody holds a certificate for frame {frame}"
 
 
@@ -84,7 +86,7 @@ def bad_checkpoints(race, seat):
     lies = [(began, ended) for fault, began, ended in race.spells(seat) if fault.get("lie") in ("bad_hash", "no_votes")]
     bad, own_state = {}, seat not in race.named(*GHOSTWRITERS)
     for settle in only(race.traces[seat], "settle"):
-        if settle["frame"] > 0 and settle["frame"] % INTERVAL == 0 and race.term(seat, settle["frame"]) is not None:
+        if settle["frame"] > 0 and settle["frame"] % INTERVAL == 0 and race.stint(seat, settle["frame"]) is not None:
             # A lie takes a moment to reach the liar.
             lying = any(began + SECOND / 4 < settle["t"] < ended - SECOND / 4 for began, ended in lies)
             bad.setdefault(settle["frame"], lying or (own_state and race.as_ruled(settle) and race.wrong(settle)))
@@ -97,8 +99,8 @@ def divergent_seats_go(race):
         bad = bad_checkpoints(race, seat)
         for first in sorted(bad):
             third = first + 2 * INTERVAL
-            term = race.term(seat, first)
-            if first + INTERVAL in bad and third in race.history and race.term(seat, third) == term:
+            stint = race.stint(seat, first)
+            if first + INTERVAL in bad and third in race.history and race.stint(seat, third) == stint:
                 yield f"seat {seat} was wrong at {first} and {first + INTERVAL}, and still counts at {third}"
 
 
@@ -116,6 +118,46 @@ def removals_have_grounds(race):
             }
             if seat in race.steady or not grounds.get(ruling["why"]):
                 yield f"honest seat {seat} was removed as {ruling['why']} from frame {ruling['frame']}"
+
+
+@check
+def the_heard_are_kept(race):
+    """However slow a seat is, only ten seconds in which it may have gone unheard can time it out."""
+
+    def mutes(fault):
+        # A peer that hears nobody gives up after 30 s.
+        cut = fault["kind"] == "cut" and (fault.get("direction") != "in" or fault.get("for_s", inf) > 28)
+        return cut or fault["kind"] in ("kill", "pause", "quit")
+
+    for seat in set(race.honest) - race.named("absent"):
+        for ruling in (ruling for ruling in race.rulings_on(seat, "remove") if ruling["why"] == "timed_out"):
+            told_at = race.first_told(ruling)
+            if all(min(ended, told_at) - began < WINDOW for began, ended in absences(race, seat, mutes, SECOND / 2)):
+                yield f"seat {seat} was timed out, though never unheard for 10 s"
+
+
+@check
+def removals_follow_from_the_marks(race):
+    frames = race.roll.frames if race.log else {}
+    for at, decisions in race.log.records.items() if race.log else []:
+        for decision in (decision for decision in decisions if decision["change"] == "remove" and at in frames):
+            seat, marks = decision["seat"], frames[at].marks
+            gone = sum(d["change"] == "remove" for then, made in race.log.records.items() if then <= at for d in made)
+            quorum, own = QUORUM[8 - gone], marks.get(seat, {})
+            window = [frames[frame].marks.values() for frame in range(at - 600, at + 1) if frame in frames]
+            states = Counter(mark["state"] for mark in marks.values() if mark["state"] != own.get("state"))
+            grounds = {
+                "left": own.get("stance") == "leaving",
+                "divergent": max(states.values(), default=0) >= quorum,
+                "timed_out": len(window) > 600
+                and all(sum(mark["unheard"] >> seat & 1 for mark in said) >= quorum for said in window),
+            }
+            if not grounds.get(decision["why"]):
+                yield f"the marks of frame {at} do not bear out {decision}"
+    for frame in range(race.statement["frame"] - 1) if race.finished else []:
+        for seat, mark in frames[frame].marks.items() if frame in frames else []:
+            if mark["stance"] == "leaving" and seat in race.racing(frame + 1):
+                yield f"seat {seat} races on after leaving in frame {frame}"
 
 
 # Promise 2.
@@ -149,16 +191,19 @@ def loads_hide_no_rollback(race):
 
 @check
 def rulings_agree(race):
-    agreed = race.log.told if race.log else list(map(told, race.rulings))
+    longest = list(map(told, race.rulings))
+    logged = race.log.told if race.log else []
+    # A race that breaks off may have been run by decisions that the log never came to record.
+    agreed = logged if race.finished else logged + longest[len(logged) :]
     for seat, events in race.lives:
         own = list(map(told, only(events, "ruling")))
         whole = any(end["outcome"] in ("finished", "void") for end in only(events, "end")) and only(events, "settle")
-        if own != (agreed if whole else agreed[: len(own)]):
+        if own != agreed[: len(own)] or (whole and len(own) < len(logged)):
             yield f"seat {seat} reported {own}, not {agreed}"
 
 
 @check
-def inputs_are_dropped_by_ruling(race):
+def all_count_the_same_inputs(race):
     for stretch, settles in race.standing:
         if len(settles) == len(stretch.settles):
             continue
@@ -166,14 +211,65 @@ def inputs_are_dropped_by_ruling(race):
         suspensions = race.rulings_on(stretch.seat, "suspend") + race.rulings_on(stretch.seat, "remove")
         # It may have dropped out before its `load`, but then it must be put out before it races on far.
         put_out = any(ruling["frame"] <= stretch.settles[-1]["frame"] + INTERVAL for ruling in suspensions)
-        # The shortcut runs ahead of its ruling, which may never come.
+        # The roll runs ahead of its record, which may never come.
         unruled = (
             not race.finished
             and len(stretch.settles) - len(settles) <= INTERVAL
             and not any(e["frame"] >= undone["frame"] for _, e in race.honest_events("checkpoint"))
         )
         if not put_out and not unruled:
-            yield f"seat {stretch.seat} went against the rulings: {undone}"
+            yield f"seat {stretch.seat} went against the rulings or the drops: {undone}"
+
+
+@check
+def drops_are_reported(race):
+    for stretch, settles in race.standing:
+        events = race.traces[stretch.seat]
+        standing, reported = {id(settle) for settle in settles}, {}
+        for event in events[next(i for i, e in enumerate(events) if e is stretch.began) + 1 :]:
+            if event["ev"] in ("start", "load"):
+                break
+            for seat, frame in dropped_by(event) if event["ev"] == "drop" else []:
+                reported.setdefault(frame, set()).add(seat)
+            if id(event) in standing and reported.pop(event["frame"], set()) != race.drops[event["frame"]]:
+                yield f"seat {stretch.seat} had not reported just the drops of {event}"
+        for frame in reported.keys() & {settle["frame"] for settle in settles}:
+            yield f"seat {stretch.seat} reported a drop in frame {frame} after settling it"
+
+
+def is_on_a_good_line(race, seat):
+    """Whether its inputs usually reach everyone within the input delay and the rollback, with little lost."""
+    network = race.scenario["network"]
+    own = {key for table in race.scenario.get("seat", []) if table["seat"] == seat for key in table}
+    here, delays = network["region"][seat], network["delay_ms"]
+    farthest = max(max(delays[here][there], delays[there][here]) for there in network["region"])
+    return (
+        own <= {"seat", "clock_ppm"}
+        and farthest + network["jitter_ms"] / 2 <= 8 * 1000 / 60
+        and network["loss"] <= 0.05
+        and network.get("uplink_kbit", 1000) >= 1000
+    )
+
+
+def was_held_up(race, seat, frame):
+    """Whether the machine kept the seat from running, so that it signed late just there."""
+    woken = max((end.get("wake_late_us", {}).get("max", 0) for end in only(race.traces[seat], "end")), default=0)
+    signed = [
+        {e["frame"]: e["t"] for e in only(race.traces[other], "input") if -2 <= e["frame"] - frame <= 8}
+        for other in (seat, *race.steady)
+    ]
+    late = (t - median(times[at] for times in signed[1:] if at in times) for at, t in signed[0].items())
+    return woken > SECOND / 60 and max(late, default=inf) > SECOND / 60
+
+
+@check
+def bystanders_lose_no_input(race):
+    for seat in race.steady if len(race.steady) >= QUORUM[8] else []:
+        frames = sorted(frame for frame in race.history if frame < race.forked_at)
+        lost = [frame for frame in frames if seat not in counted(race.history[frame])]
+        for frame in (frame for frame in lost if frame - 1 not in lost and is_on_a_good_line(race, seat)):
+            if not was_held_up(race, seat, frame):
+                yield f"steady seat {seat} lost its input in frame {frame}, and {len(lost)} in all"
 
 
 @check
@@ -182,7 +278,7 @@ def rulings_name_near_frames(race):
     for ruling in race.rulings:
         when = race.first_told(ruling)
         signed = max((event["frame"] for event in inputs if event["t"] <= when), default=0)
-        if ruling["frame"] > signed + 1 + 120 + INTERVAL:
+        if ruling["frame"] > signed + 1 + INTERVAL:
             yield f"nobody had signed beyond frame {signed}: {ruling}"
 
 
@@ -210,12 +306,14 @@ def replays_prove_the_inputs(race):
         setup = digest(codec.SETUP.write([header["conditions"][name] for name in names]))
         if (header["start"], setup.hex()) != (race.log.binding.start.hex(), race.log.rulings[0]["start"]["setup"]):
             yield "a replay is of another start"
+    if race.finished and race.statement["frame"] not in race.roll.frames:
+        yield f"the replays prove nothing from {race.roll.stopped}"
     for frame in range(race.statement["frame"] + 1) if race.finished else []:
-        for seat, value in enumerate(race.history[frame]["inputs"] if frame in race.history else []):
-            signed = race.signed.get((seat, race.term(seat, frame), frame), ())
+        if frame in race.history and frame in race.roll.frames:
             # The game's button is the lowest bit of whatever a liar signs.
-            if value is not None and value not in (signed if seat in race.honest else {bits & 1 for bits in signed}):
-                yield f"no replay proves seat {seat}'s input in frame {frame}"
+            proved = [v and (v if s in race.honest else v & 1) for s, v in enumerate(race.roll.frames[frame].inputs)]
+            if race.history[frame]["inputs"] != proved:
+                yield f"the signed inputs and verdicts give {proved}, not {race.history[frame]}"
 
 
 @check
@@ -228,11 +326,7 @@ def equivocation_fails_closed(race):
     for (seat, _, frame), signed in race.signed.items() if race.finished else []:
         if len(signed) > 1 and frame < race.statement["frame"] - INTERVAL:
             yield f"the race finished, though honest seats held two inputs of seat {seat} for frame {frame}"
-    guilty = race.named(*EQUIVOCATIONS, "double_vote")
-    # An accuser signs seals of its own, which can contradict those of its real session.
-    if all("stances" in race.results[seat].get("proof", {}) for seat in race.honest if seat in race.results):
-        guilty |= race.named("accuse")
-    if "cheater" in race.statement and race.statement["cheater"] not in guilty:
+    if "cheater" in race.statement and race.statement["cheater"] not in race.named(*EQUIVOCATIONS):
         yield f"seat {race.statement['cheater']} was framed"
 
 
@@ -247,13 +341,13 @@ def loads_are_certified(race):
             yield f"seat {seat} loaded another starting state"
 
 
-def absences(race, seat):
+def absences(race, seat, counts=bool, gap=2 * SECOND):
     """When a seat was in trouble. Faults too close together for a rejoin between them are one absence."""
     merged = []
-    for fault, began, ended in race.spells(seat):
+    for fault, began, ended in (spell for spell in race.spells(seat) if counts(spell[0])):
         if fault["kind"] == "kill":
             ended = max(ended, next((e["t"] for e in only(race.traces[seat], "start") if e["t"] > began), inf))
-        if merged and began < merged[-1][1] + 2 * SECOND:
+        if merged and began < merged[-1][1] + gap:
             merged[-1][1] = max(merged[-1][1], ended)
         else:
             merged.append([began, ended])
@@ -269,7 +363,7 @@ def the_punctual_return(race):
         if seat in race.statement["removed"]:
             yield f"seat {seat} was removed, though never away for over 10 s"
         since = [frame for frame, settled in race.first_settled.items() if settled > away[-1][1]]
-        if len(since) > 10 * 60 and all(race.term(seat, frame) is None for frame in since[60:]):
+        if len(since) > 10 * 60 and all(race.stint(seat, frame) is None for frame in since[60:]):
             yield f"seat {seat} was back for {len(since)} frames, and not readmitted"
 
 
@@ -333,6 +427,28 @@ def there_is_one_result(race):
 
 
 @check
+def the_race_is_run_once(race):
+    if len(starts := {header["start"] for header in race.headers}) > 1:
+        yield f"the race was started {len(starts)} times"
+    raced = set()
+    for seat, events in race.lives:
+        first = next((event for event in events if event["ev"] in ("load", "settle", "input")), None)
+        if first and seat in raced and first["ev"] != "load":
+            yield f"seat {seat} restarted, and raced before it had caught up: {first}"
+        raced |= {seat} if first else set()
+
+
+@check
+def standings_are_certified(race):
+    if race.statement["outcome"] == "void":
+        certified = {(event["frame"], event["hash"]) for _, event in race.honest_events("checkpoint")}
+        said = race.statement.get("standings")
+        # Peers can differ on whether the newest was certified in time.
+        if (said and (said["frame"], said["hash"])) not in [None, *sorted(certified)][-2:]:
+            yield f"the void result has the standings {said}"
+
+
+@check
 def signers_agree(race):
     if not race.finished:
         return
@@ -391,6 +507,26 @@ def races_end(race):
             yield f"steady seat {seat} ended {outcomes}"
     if quorum_stays(race) and not race.log:
         yield "a quorum stayed in touch, but there is no result"
+
+
+@check
+def restarts_in_turn_cost_nobody_the_race(race):
+    times = sorted(fault.get("at_s", -inf) for fault in race.faults)
+    brief = all(f["kind"] == "kill" and len(f["seats"]) == 1 and f.get("for_s", inf) <= 0.5 for f in race.faults)
+    if brief and times and times[0] >= 0 and all(b - a > 0.99 for a, b in pairwise(times)):
+        if not race.finished or race.statement["removed"]:
+            yield f"seats restarted in turn, and the race ended {race.statement}"
+
+
+@check
+def a_drained_queue_is_soon_forgotten(race):
+    if race.finished and [fault["kind"] for fault in race.faults] == ["transfer"]:
+        for seat in race.faults[0]["seats"]:
+            queue_ms = max(table.get("queue_ms", 50) for table in race.scenario["seat"] if table["seat"] == seat)
+            due = race.spell(0)[1] + queue_ms * 1000 + 2 * SECOND
+            frame = min((frame for frame, settled in race.first_settled.items() if settled > due), default=None)
+            if frame and seat not in race.racing(frame):
+                yield f"seat {seat} is still out in frame {frame}, 2 s after its queue drained"
 
 
 @check

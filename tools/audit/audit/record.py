@@ -8,7 +8,8 @@ from functools import cached_property
 from math import inf
 
 from .log import Invalid, verify
-from .signing import Binding, values
+from .roll import Roll
+from .signing import Binding, streams
 
 SECOND = 1_000_000
 SEATS = range(8)
@@ -159,22 +160,22 @@ class Record:
         return min(event["t"] for _, event in self.honest_events("ruling") if told(event) == told(ruling))
 
     @cached_property
-    def terms(self):
-        """For each seat, the [first, until) in which its inputs count, by the number of the term."""
-        terms = [[[0, inf]] for _ in SEATS]
+    def stints(self):
+        """For each seat, each [first, until) in which it races."""
+        stints = [[[0, inf]] for _ in SEATS]
         for ruling in self.rulings:
-            own = terms[ruling["seat"]]
+            own = stints[ruling["seat"]]
             if ruling["why"] == "no_show":
                 own.clear()
             elif ruling["kind"] == "readmit":
                 own.append([ruling["frame"], inf])
             elif own:
                 own[-1][1] = min(own[-1][1], ruling["frame"])
-        return terms
+        return stints
 
-    def term(self, seat, frame):
-        """The number of the term in which this input counts, or None."""
-        for number, (first, until) in enumerate(self.terms[seat]):
+    def stint(self, seat, frame):
+        """The number of the stint in which the seat races this frame, or None."""
+        for number, (first, until) in enumerate(self.stints[seat]):
             if first <= frame < until:
                 return number
         return None
@@ -192,22 +193,38 @@ class Record:
 
     @cached_property
     def signed(self):
-        """The values that the replays prove for each (seat, term, frame)."""
-        signed = defaultdict(set)
-        for claim in (claim for claim, holds in self.claims if holds):
-            for frame, value in values(claim).items():
-                signed[claim["run"]["seat"], claim["run"]["body"]["term"], frame].add(value)
-        return dict(signed)
+        """The cells that the replays prove for each (seat, term, frame)."""
+        return streams(claim for claim, holds in self.claims if holds)
+
+    @cached_property
+    def roll(self):
+        return Roll(self.log, self.signed)
+
+    def racing(self, frame):
+        return {seat for seat in SEATS if self.stint(seat, frame) is not None}
+
+    @cached_property
+    def drops(self):
+        """The seats that most honest seats, at their last word, left out of each frame though they were racing."""
+        last_word = {(seat, settle["frame"]): counted(settle) for seat, settle in self.honest_events("settle")}
+        votes = defaultdict(Counter)
+        for (_, frame), seats in last_word.items():
+            votes[frame][seats] += 1
+        reported = {pair for _, drop in self.honest_events("drop") for pair in dropped_by(drop)}
+        # A seat that strays mostly does so by counting an input of its own, so a tie goes to the drop.
+        agreed = {frame: max(sides, key=lambda side: (sides[side], -len(side))) for frame, sides in votes.items()}
+        return {
+            frame: {seat for seat in self.racing(frame) - seats if (seat, frame) in reported}
+            for frame, seats in agreed.items()
+        }
 
     def as_ruled(self, settle):
-        """Whether a line counts just the seats that the rulings do."""
-        return all(
-            (value is None) == (self.term(seat, settle["frame"]) is None) for seat, value in enumerate(settle["inputs"])
-        )
+        """Whether a line counts just the seats that the rulings and the agreed drops do."""
+        return counted(settle) == self.racing(settle["frame"]) - self.drops.get(settle["frame"], set())
 
     @cached_property
     def standing(self):
-        """(stretch, its lines up to the first that a ruling undid)."""
+        """(stretch, its lines up to the first that a ruling or a drop undid)."""
         return [
             (s, s.settles[: next((i for i, e in enumerate(s.settles) if not self.as_ruled(e)), None)])
             for s in self.stretches
@@ -247,6 +264,14 @@ class Record:
         for _, settle in self.honest_events("settle"):
             times[settle["frame"]] = min(settle["t"], times.get(settle["frame"], inf))
         return times
+
+
+def counted(settle):
+    return frozenset(seat for seat in SEATS if settle["inputs"][seat] is not None)
+
+
+def dropped_by(drop):
+    return [(drop["seat"], drop["frame"] + later) for later in range(drop["frames"])]
 
 
 def told(ruling):

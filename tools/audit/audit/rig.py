@@ -41,6 +41,9 @@ class Rig:
         keys = [subprocess.check_output([binary, "keygen", self.key(seat)], text=True).strip() for seat in SEATS]
         self.seeds = [bytes.fromhex(self.key(seat).read_text()) for seat in SEATS]
         roster = {"race": f'audit "{seed}" \\ é', "keys": keys}
+        if scenario["name"] == "amnesia":
+            # A roster that is made before its processes has only this against a second start.
+            roster["start_by"] = int(time.time()) + 6
         (folder / "roster.json").write_text(json.dumps(roster))
         (folder / "scenario.toml").write_text(draw.toml(scenario))
         self.proxy = Proxy(scenario["network"], self.rng, Binding(roster), self.seeds)

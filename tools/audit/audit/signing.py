@@ -1,5 +1,6 @@
-"""Signatures, link keys, claims and proofs: protocol.md sections 2 and 4, on libsodium."""
+"""Signatures, link keys, claims and proofs: those of protocol.md, on libsodium."""
 
+from collections import defaultdict
 from functools import lru_cache
 
 from blake3 import blake3
@@ -12,10 +13,10 @@ from . import codec
 KINDS = {
     "run": (1, codec.RUN),
     "vote": (2, codec.VOTE),
-    "stance": (3, codec.STANCE),
+    "seal": (3, codec.SEAL),
     "checkpoint": (4, codec.CHECKPOINT_VOTE),
     "knock": (5, codec.KNOCK),
-    "farewell": (6, codec.FAREWELL),
+    "complaint": (6, codec.COMPLAINT),
 }
 
 
@@ -37,13 +38,15 @@ class Binding:
 
     def __init__(self, roster, start=bytes(32)):
         self.name, self.keys, self.start = roster["race"], roster["keys"], start
-        self.race = digest(codec.TEXT.write(self.name) + codec.vec(codec.HASH).write(self.keys))
+        self.first_lives = roster.get("first_lives")
+        lives = codec.option(codec.vec(codec.LIFE)).write(self.first_lives) if self.first_lives else b""
+        self.race = digest(codec.TEXT.write(self.name) + codec.vec(codec.HASH).write(self.keys) + lives)
 
     def signed_bytes(self, kind, seat, body):
         number, body_type = KINDS[kind]
         unbound = kind == "knock" or (kind == "vote" and body["height"] == 0)
         start = bytes(32) if unbound else self.start
-        return b"skidline/1" + self.race + start + bytes([number, seat]) + body_type.write(body)
+        return b"skidline/2" + self.race + start + bytes([number, seat]) + body_type.write(body)
 
     def good(self, kind, seat, body, signature):
         return ed25519(self.keys[seat], self.signed_bytes(kind, seat, body), signature)
@@ -56,8 +59,8 @@ class Binding:
 
     def claim_holds(self, claim):
         seat, run = claim["run"]["seat"], claim["run"]["body"]
-        lengths = [span["frames"] for span in run["spans"]]
-        if len(lengths) > 40 or 0 in lengths or not 1 <= sum(lengths) <= 64:
+        spans, marks = ([span["frames"] for span in run[name]] for name in ("spans", "marks"))
+        if 11 * len(spans) + 30 * len(marks) > 470 or 0 in spans + marks or not 1 <= sum(spans) == sum(marks) <= 64:
             return False
         if claim["same"]:
             steps, link = claim["same"]
@@ -66,23 +69,13 @@ class Binding:
         return self.good("run", **claim["run"])
 
     def convicts(self, proof, cheater):
-        kind, (a, b) = codec.variant(proof)
-        if kind == "inputs":
-            ours, theirs = values(a), values(b)
-            return (
-                all(self.claim_holds(claim) and claim["run"]["seat"] == cheater for claim in (a, b))
-                and a["run"]["body"]["term"] == b["run"]["body"]["term"]
-                and any(theirs.get(frame, value) != value for frame, value in ours.items())
-            )
+        a, b = proof["inputs"]
+        ours, theirs = cells(a), cells(b)
         return (
-            all(self.good("stance", **stance) and stance["seat"] == cheater for stance in (a, b))
-            and a["body"]["height"] == b["body"]["height"]
-            and contradict(a["body"]["answer"], b["body"]["answer"])
+            all(self.claim_holds(claim) and claim["run"]["seat"] == cheater for claim in (a, b))
+            and a["run"]["body"]["term"] == b["run"]["body"]["term"]
+            and any(theirs.get(frame, cell) != cell for frame, cell in ours.items())
         )
-
-
-def contradict(a, b):
-    return a != b and {codec.variant(a)[0], codec.variant(b)[0]} != {"refusal", "late_seal"}
 
 
 def walk(link, seat, frame, back_to):
@@ -92,12 +85,22 @@ def walk(link, seat, frame, back_to):
     return link.hex()
 
 
-def values(claim):
-    """What a claim says of each frame."""
+def cells(claim):
+    """What a claim says of each frame: the input, and the encoded mark."""
     run = claim["run"]["body"]
-    newest_first = [span["value"] for span in run["spans"] for _ in range(span["frames"])]
-    further = claim["same"][0] if claim["same"] else 0
-    return {run["last"] + further - i: value for i, value in enumerate(newest_first[:1] * further + newest_first)}
+    values = [span["value"] for span in run["spans"] for _ in range(span["frames"])]
+    marks = [mark for span in run["marks"] for mark in [codec.MARK.write(span["value"])] * span["frames"]]
+    newest_first, further = list(zip(values, marks)), claim["same"][0] if claim["same"] else 0
+    return {run["last"] + further - i: cell for i, cell in enumerate(newest_first[:1] * further + newest_first)}
+
+
+def streams(claims):
+    """The cells that the claims give each (seat, term, frame)."""
+    signed = defaultdict(set)
+    for claim in claims:
+        for frame, cell in cells(claim).items():
+            signed[claim["run"]["seat"], claim["run"]["body"]["term"], frame].add(cell)
+    return dict(signed)
 
 
 def tag(key, body):

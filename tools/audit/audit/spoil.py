@@ -30,7 +30,11 @@ EVENTFUL = scenario(
     "eventful", 24, kill(5, 3.0, 2.0), {"kind": "diverge", "seats": [6], "at_s": 7.0}, kill(7, 1.0, 14.0)
 )
 VOID = scenario("void", 8, {"kind": "lie", "lie": "equivocate", "seats": [7], "at_s": 3.0})
-PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0))
+QUEUED = scenario("queued", 10, {"kind": "transfer", "seats": [7], "at_s": 1.0, "for_s": 2.0, "direction": "out"})
+QUEUED["seat"] = [{"seat": 7, "queue_ms": 600}]
+GOOD = (EVENTFUL, VOID, QUEUED)
+# Two seats that fall silent at once leave the verdicts undecided, and so bring about seals and a cut.
+PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [4, 5]})
 NONSENSE = "ab" * 32
 
 
@@ -94,7 +98,7 @@ def keep_waiting(race):
 
 
 def race_on_unruled(race):
-    """A shortcut that outlasts an interval, in a race that has no later ruling, certificate or result."""
+    """A decision that goes unrecorded for over an interval, in a race that has no later ruling, certificate or result."""
     race.results.clear()
     for trace in race.traces:
         trace[:] = [event for event in trace if event["ev"] not in ("ruling", "checkpoint")]
@@ -102,6 +106,30 @@ def race_on_unruled(race):
 
 def first_claim(race):
     return next(line["claim"] for line in race.replays[0] if "claim" in line)
+
+
+def drop_unjudged(race):
+    """Every screen drops one input of a bystander and says so, though no juror lacked it."""
+    for trace in race.traces:
+        for settle in [settle for settle in only(trace, "settle") if settle["frame"] == 30]:
+            settle["inputs"][1] = None
+            trace.insert(trace.index(settle), {"t": settle["t"], "ev": "drop", "seat": 1, "frame": 30, "frames": 1})
+
+
+def report_late(race):
+    race.traces[0].append(line(race, 0, "drop"))
+
+
+def remove_all_as(why):
+    def spoil(race):
+        for decision in (decision for made in race.log.records.values() for decision in made):
+            decision.update({"why": why} if decision["change"] == "remove" else {})
+
+    return spoil
+
+
+def keep_out(race):
+    everywhere("ruling", {"kind": "readmit"}, frame=999)(race)
 
 
 FOLDERS = [
@@ -118,19 +146,31 @@ FOLDERS = [
     (promises.rollbacks_are_shallow, EVENTFUL, change(0, "show", 30, frame=34)),
     (promises.loads_hide_no_rollback, EVENTFUL, load_when_healthy),
     (promises.rulings_agree, EVENTFUL, change(1, "ruling", frame=1)),
-    (promises.rulings_agree, EVENTFUL, everywhere("ruling", {"kind": "readmit"}, frame=999)),
-    (promises.inputs_are_dropped_by_ruling, EVENTFUL, change(0, "settle", 30, inputs=[None] * 8)),
-    (promises.inputs_are_dropped_by_ruling, EVENTFUL, race_on_unruled),
-    (promises.rulings_name_near_frames, EVENTFUL, everywhere("ruling", {"kind": "readmit"}, frame=999)),
+    (promises.rulings_agree, EVENTFUL, keep_out),
+    (promises.all_count_the_same_inputs, EVENTFUL, change(0, "settle", 30, inputs=[None] * 8)),
+    (promises.all_count_the_same_inputs, EVENTFUL, race_on_unruled),
+    (promises.rulings_name_near_frames, EVENTFUL, keep_out),
     (promises.settled_inputs_are_the_pressed_ones, EVENTFUL, flip_input),
     (promises.replays_prove_the_inputs, EVENTFUL, flip_input),
-    (promises.replays_prove_the_inputs, EVENTFUL, lambda race: first_claim(race)["run"]["body"].update(news=9)),
+    (promises.replays_prove_the_inputs, EVENTFUL, lambda race: first_claim(race)["run"]["body"].update(term=9)),
+    (promises.replays_prove_the_inputs, EVENTFUL, drop_unjudged),
+    (promises.bystanders_lose_no_input, EVENTFUL, drop_unjudged),
+    (promises.drops_are_reported, EVENTFUL, drop(0, "drop")),
+    (promises.drops_are_reported, EVENTFUL, report_late),
+    (promises.the_heard_are_kept, EVENTFUL, lambda race: race.faults[2].update(kind="delay")),
+    (promises.removals_follow_from_the_marks, EVENTFUL, remove_all_as("left")),
+    (promises.removals_follow_from_the_marks, EVENTFUL, remove_all_as("timed_out")),
+    (promises.the_race_is_run_once, EVENTFUL, lambda race: race.headers[-1].update(start=NONSENSE)),
+    (promises.the_race_is_run_once, EVENTFUL, drop(5, "load")),
+    (promises.standings_are_certified, VOID, lambda race: race.statement["standings"].update(hash=NONSENSE)),
+    (promises.restarts_in_turn_cost_nobody_the_race, EVENTFUL, lambda race: setattr(race, "faults", [kill(7, 1, 0.1)])),
+    (promises.a_drained_queue_is_soon_forgotten, QUEUED, keep_out),
     (promises.equivocation_fails_closed, VOID, lambda race: race.faults[0].update(seats=[2])),
     (promises.equivocation_fails_closed, VOID, lambda race: race.faults[0].update(lie="accuse")),
     (
         promises.equivocation_fails_closed,
         EVENTFUL,
-        lambda race: race.signed[6, 0, 50].update({0, 1}) or race.faults[1].update(lie="equivocate"),
+        lambda race: race.signed[6, 0, 50].add((2, b"")) or race.faults[1].update(lie="equivocate"),
     ),
     (promises.loads_are_certified, EVENTFUL, change(5, "load", hash=NONSENSE)),
     (promises.loads_are_certified, EVENTFUL, change(5, "load", signers=[0, 1, 2, 3])),
@@ -160,7 +200,7 @@ RESULTS = [
     (EVENTFUL, lambda result: keep(result["signatures"], 3)),
     (EVENTFUL, lambda result: result["signatures"].update({"0": NONSENSE * 2})),
     (EVENTFUL, lambda result: result.update(statement=result["statement"].replace("[7,6]", "[6,7]"))),
-    (EVENTFUL, lambda result: keep(result["log"][0]["signatures"], 5)),
+    (EVENTFUL, lambda result: keep(result["log"][0]["signatures"], 4)),
     (EVENTFUL, lambda result: result["log"][1]["signatures"].append(result["log"][1]["signatures"][0])),
     (EVENTFUL, lambda result: result["log"][1]["body"].update(round=7)),
     (EVENTFUL, lambda result: result["log"].pop()),
@@ -172,7 +212,7 @@ RESULTS = [
 def unnoticed(binary, folder):
     """Every way in which spoiling went unnoticed, or a good record was refused."""
     folder.mkdir()
-    for good in (EVENTFUL, VOID):
+    for good in GOOD:
         (path := folder / f"{good['name']}.toml").write_text(draw.toml(good))
         subprocess.run([binary, "sim", path, "--out", folder / good["name"]], capture_output=True, check=True)
 
@@ -182,7 +222,7 @@ def unnoticed(binary, folder):
     yield from (
         f"nothing spoils {check.__name__}" for check in set(promises.CHECKS) - {check for check, _, _ in FOLDERS}
     )
-    for race in map(read, (EVENTFUL, VOID)):
+    for race in map(read, GOOD):
         yield from (f"{check.__name__}: {text}" for check in promises.CHECKS for text in check(race))
     for number, (check, good, spoil) in enumerate(FOLDERS):
         spoil(race := read(good))
@@ -231,7 +271,7 @@ def resight(kind, which=lambda sighting: True, **fields):
 def rival_start(seen):
     for sighting in seen.signed("vote"):
         if sighting.body["height"] == 0 and "precommit" in sighting.body["ballot"]:
-            body = {**sighting.body, "ballot": {"precommit": "release"}}
+            body = {**sighting.body, "ballot": {"precommit": {"cut": []}}}
             seen.sightings.append(sighting._replace(t=sighting.t + SECOND, body=body))
 
 
@@ -241,33 +281,23 @@ def second_input(seen):
     seen.claims.append(claim)
 
 
-def promise_the_past(seen):
-    vote, _ = next(voting.promises(seen))
-    ballot = {"prevote": {"readmit": {"seat": 5, "life": "00" * 8, "frame": 10}}}
-    seen.sightings.append(vote._replace(seat=0, body={**vote.body, "ballot": ballot}))
+def forget(kind):
+    return lambda seen: setattr(seen, "sightings", [s for s in seen.sightings if s.kind != kind])
 
 
-def promise_alone(seen):
-    """As if only a seat that promised nothing had been active."""
-    vote, _ = next(voting.promises(seen))
-    seen.decisions[0].stages[vote.body["height"]] = set(range(8)), {0}
-    seen.sightings[:] = [sighting for sighting in seen.sightings if sighting.seat != 0]
+def seal_more(seen):
+    seen.sightings.extend(seal._replace(body=seal.body | {"holds": 10**6}) for seal in seen.signed("seal"))
 
 
-def nobody_waited(seen):
-    run = seen.signed("run")[-1]
-    seen.sightings.extend(run._replace(seat=seat, body=run.body | {"last": 10**6, "news": 0}) for seat in range(8))
+def vote_at_once(seen):
+    vote = [vote for vote in seen.signed("checkpoint") if vote.seat == 5][-1]
+    seen.sightings.append(vote._replace(t=line(seen.race, 5, "load")["t"] - 1))
 
 
-def early_farewell(seen):
-    seen.sightings.append(seen.signed("run")[-1]._replace(kind="farewell", body={"frame": 10}))
-
-
-def stale_knock(seen):
-    datagram, knock = seen.knocks[0]
-    for stamp in (0, 2 * voting.STAMPS_A_SECOND):
-        data = datagram.data[:5] + stamp.to_bytes(4, "little")
-        seen.knocks.append((datagram._replace(data=data), {**knock, "seat": datagram.receiver, "signature": NONSENSE}))
+def other_digest(seen):
+    vote = seen.signed("checkpoint")[-1]
+    checkpoint = vote.body["checkpoint"] | {"inputs": "00" * 16}
+    seen.sightings.append(vote._replace(body=vote.body | {"checkpoint": checkpoint}))
 
 
 def send(data):
@@ -282,21 +312,19 @@ WIRE = [
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
     (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
-    (wire.nobody_signs_twice, resight("stance", lambda s: "seal" in s.body["answer"], body={"answer": "refusal"})),
+    (wire.nobody_signs_twice, resight("seal", body={"holds": 0})),
     (wire.settled_inputs_are_the_signed_ones, second_input),
     (wire.certificates_were_voted, lambda seen: setattr(seen, "sightings", seen.signed("vote"))),
+    (wire.certificates_were_voted, other_digest),
     (wire.results_are_saved_before_the_end, lambda seen: seen.saved.update({0: seen.saved[0] + 60 * SECOND})),
     (wire.results_are_saved_before_the_end, lambda seen: seen.syncs.update({0: []})),
     (wire.uploads_are_not_understated, lambda seen: seen.datagrams.extend(seen.datagrams[1000:3000])),
     (wire.secrets_stay_secret, send(lambda seen: seen.seeds[3])),
     (wire.secrets_stay_secret, lambda seen: seen.outputs.update(trace=seen.keys[1, 2].hex().encode())),
-    (voting.promises_are_kept, promise_the_past),
-    (voting.the_suspended_promise_second, promise_alone),
     (voting.precommits_follow_polkas, resight("vote", lambda s: "precommit" in s.body["ballot"], body={"round": 99})),
-    (voting.runs_carry_the_news, resight("run", lambda s: s.body["term"] == 1, body={"news": 0})),
-    (voting.runs_carry_the_news, nobody_waited),
-    (voting.farewells_are_kept, early_farewell),
-    (voting.knocks_are_passed_on_for_a_second, stale_knock),
+    (voting.only_condemned_streams_are_sealed_or_cut, forget("complaint")),
+    (voting.no_voter_cuts_below_its_seal, seal_more),
+    (voting.restarted_voters_catch_up_first, vote_at_once),
 ]
 
 

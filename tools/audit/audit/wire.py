@@ -12,7 +12,7 @@ from . import codec
 from .log import Invalid, Log
 from .proxy import LINKS
 from .record import SEATS, SECOND, only
-from .signing import Binding, contradict, digest, ed25519, tag, values
+from .signing import Binding, ed25519, streams, tag
 
 CHECKS = []
 
@@ -41,17 +41,18 @@ def signatures_in(part):
         yield from signatures_in(fields)
     elif kind == "inputs":
         yield "run", *fields["run"].values()
-    elif kind in ("knock", "farewell", "stance", "vote", "checkpoint"):
+    elif kind in ("knock", "complaint", "seal", "vote", "checkpoint"):
         yield kind, *fields.values()
     elif kind in ("polka", "ruled"):
         yield from (("vote", seat, fields["body"], signature) for seat, signature in fields["signatures"])
+    elif kind == "condemnation":
+        yield from (("complaint", seat, fields["body"], signature) for seat, signature in fields["signatures"])
     elif kind == "offer" and fields:
         for seat, height, signature in fields["signatures"]:
             yield "checkpoint", seat, {"checkpoint": fields["body"], "height": height}, signature
     elif kind == "proof":
-        of, pair = codec.variant(fields)
-        for half in pair:
-            yield from signatures_in({"inputs" if of == "inputs" else "stance": half})
+        for half in fields["inputs"]:
+            yield from signatures_in({"inputs": half})
     elif kind == "endorsement":
         yield kind, fields[0], None, fields[1]
 
@@ -68,13 +69,12 @@ class Wire:
             seat: (rig.data(seat) / "result.json").stat().st_ctime_ns // 1000 - rig.wall_offset for seat in race.results
         }
         self.syncs = {seat: syncs(race.folder / f"syncs-{seat}", rig.wall_offset) for seat in rig.straced}
-        self.malformed, self.sightings, self.claims, self.knocks = [], [], [], []
+        self.malformed, self.sightings, self.claims = [], [], []
         self.read()
 
     def read(self):
         known = set()
-        for datagram in self.datagrams:
-            t, sender, _, data = datagram
+        for t, sender, _, data in self.datagrams:
             try:
                 parts = codec.parts(data)
             except (ValueError, IndexError):
@@ -86,8 +86,6 @@ class Wire:
                     if (identity := repr(signed)) not in known:
                         known.add(identity)
                         self.sightings.append(Sighting(t, sender, data[1:5].hex(), *signed))
-                if "gossip" in part and "knock" in part["gossip"]:
-                    self.knocks.append((datagram, part["gossip"]["knock"]))
                 if "inputs" in part and (identity := repr(part)) not in known:
                     known.add(identity)
                     self.claims.append(part["inputs"])
@@ -170,11 +168,12 @@ def one_ruling_is_decided(wire):
 @check
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
-    for t, _, life, kind, seat, body, _ in (
-        s for kind in ("run", "vote", "stance", "checkpoint", "endorsement") for s in wire.signed(kind)
-    ):
+    kinds = ("run", "vote", "complaint", "seal", "checkpoint", "endorsement")
+    for t, _, life, kind, seat, body, _ in (sighting for kind in kinds for sighting in wire.signed(kind)):
         if kind == "run":
             terms = log.terms[seat][body["term"] :][:1]
+        elif kind in ("complaint", "seal"):
+            terms = log.terms[seat]
         else:
             height = body["height"] if body else len(log.rulings)
             if height == 0 and kind == "vote":
@@ -206,6 +205,7 @@ def nobody_signs_twice(wire):
             codec.variant(s.body["ballot"])[0],
             s.body["height"] or s.life,
         ),
+        "seal": lambda s: (s.life, s.body["seat"], s.body["term"]),
         "checkpoint": lambda s: (s.life, s.body["checkpoint"]["frame"], undoings(wire.race, s)),
     }
     for kind, slot in slots.items():
@@ -213,29 +213,21 @@ def nobody_signs_twice(wire):
         for sighting in wire.signed(kind):
             if first.setdefault((sighting.seat, slot(sighting)), sighting.body) != sighting.body:
                 yield f"seat {sighting.seat} signed a second {kind}: {sighting.body}"
-    answers = defaultdict(list)
-    for stance in wire.signed("stance"):
-        earlier = answers[stance.seat, stance.body["height"]]
-        if any(contradict(answer, stance.body["answer"]) for answer in earlier):
-            yield f"seat {stance.seat} signed a second stance: {stance.body}"
-        earlier.append(stance.body["answer"])
 
 
 @check
 def settled_inputs_are_the_signed_ones(wire):
-    race, signed = wire.race, defaultdict(set)
-    for claim in wire.claims:
-        for frame, value in values(claim).items():
-            signed[claim["run"]["seat"], claim["run"]["body"]["term"], frame].add(value)
-    for (seat, _, frame), both in signed.items():
-        if len(both) > 1 and seat in race.honest:
+    race, signed = wire.race, streams(wire.claims)
+    for (seat, term, frame), cells in signed.items():
+        # The replays are held to the settled inputs. They also have what only a `Same` carried.
+        if len(cells | race.signed.get((seat, term, frame), set())) > 1 and seat in race.honest:
             yield f"seat {seat} signed two inputs for frame {frame}"
     for frame, settle in race.history.items():
         for seat in race.honest:
-            # A value that only a `Same` carried is not looked for here, but in the replays.
-            if settle["inputs"][seat] not in signed.get(
-                (seat, race.term(seat, frame), frame), [settle["inputs"][seat]]
-            ):
+            terms = range(len(wire.decisions[0].terms[seat]))
+            values = {value for term in terms for value, _ in signed.get((seat, term, frame), ())}
+            # With two terms, the one that counted may be the one that only a `Same` carried.
+            if len(terms) == len(values) == 1 and settle["inputs"][seat] not in {None, *values}:
                 yield f"seat {seat} signed another input for frame {frame}"
 
 
@@ -258,9 +250,7 @@ def certificates_were_voted(wire):
             )
             if seen > event["t"]:
                 yield f"seat {seat} had no vote of seat {signer}: {event}"
-    digests, running = {}, bytes(16)
-    while (frame := len(digests)) in race.history and frame < race.forked_at:
-        digests[frame] = running = digest(running + codec.INPUTS.write(race.history[frame]["inputs"]), 16)
+    digests = {frame: it.digest for frame, it in race.roll.frames.items() if frame in race.history} if race.log else {}
     for checkpoint in (vote.body["checkpoint"] for vote in votes):
         frame = checkpoint["frame"]
         if (

@@ -1,0 +1,123 @@
+"""Which signed inputs count, worked out again from the verdicts in the marks and from the log."""
+
+from collections import Counter
+from functools import lru_cache
+from itertools import count
+from typing import NamedTuple
+
+from . import codec
+from .log import QUORUM
+from .signing import digest
+
+FIRST_FRAME = -90
+DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30]
+MOST_DROPS, MADE_UP_BY = 30, 4
+BLANK = codec.MARK.read(bytes(17), 0)[0]
+
+
+class Frame(NamedTuple):
+    inputs: list  # None where none counts
+    digest: bytes
+    marks: dict  # of each racing seat, the last that counted
+
+
+class Unproved(Exception):
+    pass
+
+
+@lru_cache(1 << 12)
+def read(mark):
+    return codec.MARK.read(mark, 0)[0]
+
+
+def bits(seats):
+    return bytes([sum(1 << seat for seat in seats)])
+
+
+class Roll:
+    """Suspensions and removals are taken from the log. Drops, terms and digests are not taken from anyone."""
+
+    def __init__(self, log, signed):
+        self.log, self.signed = log, signed
+        self.members = set(range(8))
+        self.active = {seat: 0 for seat, life in enumerate(log.rulings[0]["start"]["lives"]) if life}
+        self.jurors, self.arrears = set(self.active), Counter()
+        self.last = [(0, codec.MARK.write(BLANK))] * 8
+        self.frames, self.digest = {}, bytes(16)
+        try:
+            for frame in count(FIRST_FRAME):
+                self.step(frame)
+        except Unproved as why:
+            self.stopped = f"frame {frame}: {why}"
+
+    def quorum(self):
+        return QUORUM[len(self.members)]
+
+    def is_cut(self, seat, frame):
+        last = self.log.terms[seat][self.active[seat]].cut
+        return last is not None and frame > last
+
+    def cell(self, seat, frame):
+        cells = self.signed.get((seat, self.active[seat], frame), ())
+        return next(iter(cells)) if len(cells) == 1 else None
+
+    def lacked(self, juror, seat, frame):
+        """Whether the juror is proved to have said so. A verdict beyond a cut reads as "had"."""
+        for at in count(frame):
+            if self.is_cut(juror, at) or not (cell := self.cell(juror, at)):
+                return False
+            mark = read(cell[1])
+            if at - DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15] >= frame:
+                return bool(mark["lacked"] >> seat & 1)
+
+    def is_dropped(self, seat, frame):
+        jury = self.jurors - {seat}
+        on_the_brink = read(self.last[seat][1])["stance"] == "firm" or (
+            self.arrears[seat] >= (MOST_DROPS - 1) * MADE_UP_BY
+        )
+        return self.is_cut(seat, frame) or (
+            len(jury) >= max(2, self.quorum() - 1)
+            and (len(self.active) > self.quorum() or not on_the_brink)
+            and all(self.lacked(juror, seat, frame) for juror in jury)
+        )
+
+    def readmit(self, seat, term):
+        if term >= len(self.log.terms[seat]):
+            raise Unproved(f"seat {seat} races in a term that the log never gave it")
+        self.active[seat], self.arrears[seat] = term, 0
+        self.last[seat] = 0, codec.MARK.write(BLANK | {"blamed": read(self.last[seat][1])["blamed"]})
+
+    def step(self, frame):
+        if len(self.active) < self.quorum():
+            for seat, term in self.log.resumed.get(frame - 1, []):
+                self.readmit(seat, term)
+        if len(self.active) < self.quorum():
+            raise Unproved("fewer than a quorum are racing")
+        counted = {seat: self.cell(seat, frame) for seat in self.active if not self.is_dropped(seat, frame)}
+        for seat in (seat for seat, cell in counted.items() if not cell):
+            raise Unproved(f"the input of seat {seat} is neither signed nor dropped")
+        news = b"".join(
+            b"\1" + codec.U64.write(cell[0]) + cell[1] if (cell := counted.get(seat, last)) != last else b"\0"
+            for seat, last in enumerate(self.last)
+        )
+        self.digest = digest(self.digest + bits(self.active) + bits(counted) + news, 16)
+        for seat in self.active:
+            self.last[seat] = counted.get(seat, self.last[seat])
+            self.arrears[seat] = max(0, self.arrears[seat] + (-1 if seat in counted else MADE_UP_BY))
+        marks = {seat: read(self.last[seat][1]) for seat in self.active}
+        inputs = [counted[seat][0] if seat in counted else None for seat in range(8)]
+        self.frames[frame] = Frame(inputs, self.digest, marks)
+        for decision in self.log.records.get(frame, []):
+            self.decide(decision["change"], decision["seat"], marks)
+        self.jurors = counted.keys() & self.active.keys()
+
+    def decide(self, change, seat, marks):
+        if change != "readmit":
+            self.active.pop(seat, None)
+            self.members -= {seat} if change == "remove" else set()
+        # One that raced in this very frame was named by the log, to end a standstill.
+        elif seat not in marks:
+            vouched = Counter(term for mark in marks.values() for ready, term in mark["ready"] if ready == seat)
+            if not (terms := [term for term, by in vouched.items() if 2 * by >= len(marks)]):
+                raise Unproved(f"seat {seat} is readmitted, though under half vouch for it")
+            self.readmit(seat, max(terms))
