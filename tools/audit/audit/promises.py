@@ -284,18 +284,29 @@ def rulings_name_near_frames(race):
 
 @check
 def settled_inputs_are_the_pressed_ones(race):
-    pressed = {(seat, event["frame"]): event["value"] for seat, event in race.honest_events("input")}
-    killed, settled = race.named("kill"), {}
+    settled = {}
     for stretch, settles in race.standing:
         for settle in settles:
             frame = settle["frame"]
             if frame < race.forked_at and settled.setdefault(frame, settle["inputs"]) != settle["inputs"]:
                 yield f"seat {stretch.seat} settled other inputs in frame {frame}"
-    for frame, inputs in settled.items():
-        for seat in race.honest:
-            # A killed process may lose its last lines.
-            if inputs[seat] not in (None, pressed.get((seat, frame), inputs[seat] if seat in killed else None)):
-                yield f"seat {seat} did not press {inputs[seat]} in frame {frame}"
+    for seat in race.honest:
+        lives = [events for of, events in race.lives if of == seat]
+        for first, until in race.stints[seat]:
+            stint = {at: it[seat] for at, it in settled.items() if first <= at < until and it[seat] is not None}
+            # A new process may sign frames again, in a term of its own. All of a stint is one process's.
+            begun = [life for life in lives if stint and life[0]["t"] < race.first_settled[min(stint)]]
+            witnesses = [life for life in begun if any(e["frame"] in stint for e in only(life, "input"))]
+            wrong = [unpressed(life, stint) for life in witnesses or begun[-1:]]
+            if stint and all(wrong):
+                yield f"seat {seat} did not press what was settled in frames {min(wrong, key=len, default=stint)}"
+
+
+def unpressed(life, stint):
+    pressed = {event["frame"]: event["value"] for event in only(life, "input")}
+    # A killed process may lose its last lines.
+    written = inf if only(life, "end") else max(pressed, default=-1)
+    return [frame for frame, value in stint.items() if frame <= written and pressed.get(frame) != value]
 
 
 @check
@@ -354,6 +365,13 @@ def absences(race, seat, counts=bool, gap=2 * SECOND):
     return merged
 
 
+def sits_out(race, seat, frame):
+    """Whether half vouch that the seat is delivering, and the result shows that it spent its budget twice."""
+    marks = race.roll.frames[frame].marks.values() if frame in race.roll.frames else []
+    vouching = sum(seat in dict(mark["ready"]) for mark in marks)
+    return vouching and 2 * vouching >= len(marks) and race.statement["charged"][seat] > 30 + 8
+
+
 @check
 def the_punctual_return(race):
     for seat in set(race.honest) - race.named("quit", "absent", "glitch") if race.finished else []:
@@ -364,7 +382,8 @@ def the_punctual_return(race):
             yield f"seat {seat} was removed, though never away for over 10 s"
         since = [frame for frame, settled in race.first_settled.items() if settled > away[-1][1]]
         if len(since) > 10 * 60 and all(race.stint(seat, frame) is None for frame in since[60:]):
-            yield f"seat {seat} was back for {len(since)} frames, and not readmitted"
+            if not any(sits_out(race, seat, frame) for frame in sorted(since)[: 10 * 60]):
+                yield f"seat {seat} was back for {len(since)} frames, and not readmitted"
 
 
 def silences(fault):
