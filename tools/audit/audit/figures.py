@@ -48,7 +48,7 @@ def rejoins(race):
             back = [
                 r["frame"]
                 for r in race.rulings_on(seat, "readmit")
-                if suspended and r["frame"] >= suspended[0]["frame"]
+                if suspended and r["frame"] >= max(1, suspended[0]["frame"])
             ]
             shows = [e for e in only(race.traces[seat], "show") if back and e["frame"] >= back[0] and e["t"] >= ended]
             yield from ((show["t"] - ended) / 1000 for show in shows[:1] if race.stint(seat, show["frame"]) is not None)

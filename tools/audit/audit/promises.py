@@ -84,7 +84,8 @@ def no_checkpoint_is_missing(race):
 def bad_checkpoints(race, seat):
     """The checkpoints that a seat settled wrongly, or while it was lying about them."""
     lies = [(began, ended) for fault, began, ended in race.spells(seat) if fault.get("lie") in ("bad_hash", "no_votes")]
-    bad, own_state = {}, seat not in race.named(*GHOSTWRITERS)
+    # A liar that writes its own marks copies the others' state into them, whatever its game has come to.
+    bad, own_state = {}, seat not in race.named(*GHOSTWRITERS, "accuse")
     for settle in only(race.traces[seat], "settle"):
         if settle["frame"] > 0 and settle["frame"] % INTERVAL == 0 and race.stint(seat, settle["frame"]) is not None:
             # A lie takes a moment to reach the liar.
@@ -105,11 +106,26 @@ def divergent_seats_go(race):
 
 
 @check
+def divergent_marks_remove(race):
+    def differing(checkpoint):
+        marks = race.roll.frames[checkpoint - 1].marks if checkpoint - 1 in race.roll.frames else {}
+        sides = Counter(mark["state"] for mark in marks.values()).most_common(1)
+        return {seat for seat in marks if sides[0][1] >= QUORUM[8] and marks[seat]["state"] != sides[0][0]}
+
+    for third in range(3 * INTERVAL, race.statement["frame"], INTERVAL) if race.finished else []:
+        for seat in differing(third - INTERVAL) & differing(third) & race.racing(third):
+            if race.stint(seat, third - INTERVAL - 30) == race.stint(seat, third):
+                yield f"the marks of seat {seat} differed twice running, and it still counts at {third}"
+
+
+@check
 def removals_have_grounds(race):
     for seat in race.honest:
         for ruling in race.rulings_on(seat, "remove"):
             kinds = [fault["kind"] for fault, _, _ in race.spells(seat)]
-            signed = [e["t"] for e in only(race.traces[seat], "input") if e["frame"] < ruling["frame"]]
+            # A process that wakes up may still sign frames that were dropped before its suspension.
+            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < race.first_told(ruling)]
+            signed = [e["t"] for e in inputs if e["frame"] < ruling["frame"]]
             since = max(signed, default=min(events[0]["t"] for _, events in race.lives))
             grounds = {
                 "left": "quit" in kinds,

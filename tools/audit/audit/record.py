@@ -96,6 +96,11 @@ class Record:
     def spells(self, seat):
         """(fault, began, ended) of each fault that befell a seat, earliest first."""
         found = [(f, *self.spell(i)) for i, f in enumerate(self.faults) if seat in f["seats"] and self.spell(i)]
+        # A pause ends with the process that was paused.
+        starts = [event["t"] for event in only(self.traces[seat], "start")]
+        for at, (fault, began, ended) in enumerate(found):
+            if fault["kind"] == "pause" and starts and starts[0] < began:
+                found[at] = fault, began, min([ended, *(t for t in starts if t > began)])
         return sorted(found, key=lambda spell: spell[1])
 
     @cached_property

@@ -140,6 +140,7 @@ FOLDERS = [
     (promises.certificates_agree, EVENTFUL, everywhere("checkpoint", {"frame": 120}, hash=NONSENSE)),
     (promises.no_checkpoint_is_missing, EVENTFUL, uncertify),
     (promises.divergent_seats_go, EVENTFUL, spare_the_divergent),
+    (promises.divergent_marks_remove, EVENTFUL, spare_the_divergent),
     (promises.removals_have_grounds, EVENTFUL, everywhere("ruling", {"seat": 6}, seat=0)),
     (promises.removals_have_grounds, EVENTFUL, everywhere("ruling", {"why": "timed_out"}, t=8 * SECOND)),
     (promises.rollbacks_are_shallow, EVENTFUL, change(0, "show", 30, rollback=3)),
