@@ -1,14 +1,16 @@
 # The audit
 
-`skidline check` was written beside the system, with knowledge of how it works. `tools/audit` is a second checker,
-written in Python from the documents alone, before its author had read any of the source. It has its own encoding,
-libsodium's Ed25519, its own scenarios, and for an eighth of the races its own launcher and network.
+`skidline check` was written beside the system, with knowledge of how it works. `tools/audit` is a second checker, in Python,
+by someone who wrote none of the library. It has its own encoding, libsodium's Ed25519, its own scenarios, and for an eighth
+of the races its own launcher and network. It was first written from the documents alone. When the roll came, the protocol's
+description was not ready, so the new encoding and `roll.py` follow the source. They show that peers keep those rules, and
+not that the rules are right. What is demanded of a race still comes from the promises.
 
 ```sh
-tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds] target/release/skidline
+tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines] target/release/skidline
 ```
 
-That took 108 s on 32 busy cores. It exits with 1 on any violation, and keeps the folders of those races.
+32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races.
 
 - **Launched races** run under `skidline race`, on scenarios from `draw.py`: every fault and lie, overlapping, at the
   start and at the finish; returns after 9.7 s and 13 s; 4–4 splits; majorities paused or killed; all eight restarted in
@@ -16,11 +18,13 @@ That took 108 s on 32 busy cores. It exits with 1 on any violation, and keeps th
 - **Proxied races** are plain `skidline peer` processes, with a proxy on all 56 links. It delays, loses, reorders,
   duplicates, replays, corrupts and cuts, and equivocates with a seat's real key. `rig.py` sends the signals and swaps
   the disks. Every datagram is kept and decoded, and one peer runs under `strace` where there is one.
-- **`--deck attacks`** deals the 25 lies of [attacks.md](attacks.md) in turn, by one to three liars, about half of them with
-  a restart. None of those races is proxied.
+- **`--deck attacks`** deals 24 further lies in turn, by one to three liars, about half of them with a restart. None of
+  those races is proxied.
 - **`--deck crowds`** has two or three seats come back together, to a state of 20 to 90 kB, with 10% or 15% loss or an
   uplink of 400 to 600 kbit/s.
-- **Every run spoils good records** in 70 ways (48 with no proxy), at least one for each check, and fails if one goes unnoticed. That
+- **`--deck lines`** restarts all eight in turn, one a second; empties four to eight disks at once; takes one seat or two
+  away again and again; fills one seat's queue; or makes one seat slow or spiky.
+- **Every run spoils good records** in 81 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
 ## Promises and evidence
@@ -30,45 +34,113 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | promise | made in | check | finding |
 |---|---|---|---|
 | All honest seats have one state in every frame; a repair ends a glitch | promise 1 | P `states_agree` | 4 |
-| A certificate has a quorum, the agreed hash, and votes that were really cast on the digest of the settled inputs | promise 1, protocol 10 | P `certificates_agree`, W `certificates_were_voted` | |
+| A certificate has a quorum, the agreed hash, and votes that were really cast on the digest of the cells that counted | promise 1 | P `certificates_agree`, W `certificates_were_voted` | |
 | While a quorum is steady, no checkpoint goes uncertified | checking | P `no_checkpoint_is_missing` | |
-| A seat that stays divergent is out by the third checkpoint | promise 1 | P `divergent_seats_go` | **2**, 6 |
-| No steady seat is removed, and no honest one without grounds | promise 1, threat model | P `removals_have_grounds` | **1** |
+| A seat that stays divergent is out by the third checkpoint | promise 1 | P `divergent_seats_go`, `divergent_marks_remove` | **2**, 6, 12 |
+| No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `removals_follow_from_the_marks` | **1** |
+| A seat that is heard is never removed for being slow | issue 11 | P `the_heard_are_kept` | |
 | No rollback or guess is deeper than 2 frames | promise 2 | P `rollbacks_are_shallow` | |
-| Only a suspended or divergent seat gives up settled frames | architecture | P `loads_hide_no_rollback` | |
-| Settled inputs are the ones pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | |
-| Equivocation voids the race with proof, and nobody is framed | promise 3, threat model | P `equivocation_fails_closed` | |
-| Only a ruling drops an input, all have the same rulings, and a shortcut lasts one interval | promise 3, protocol 8 | P `inputs_are_dropped_by_ruling`, `rulings_agree`, W `one_ruling_is_decided` | |
-| A voter waits at the frame it promised, a suspended one doesn't promise first, and runs carry the news | protocol 4, 7 | W `promises_are_kept`, `the_suspended_promise_second`, `runs_carry_the_news` | 5 |
-| No ruling names a frame over 4 s ahead | protocol 7, threat model | P `rulings_name_near_frames` | |
-| Every precommit has a polka | protocol 7 | W `precommits_follow_polkas` | |
+| Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | issue 12 | P `loads_hide_no_rollback` | |
+| Settled inputs are the ones that one process pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | 11 |
+| Equivocation voids the race with proof, and nobody is framed | promise 3 | P `equivocation_fails_closed` | 13 |
+| A void result has the last certified standings | issue 11 | P `standings_are_certified` | |
+| Every screen drops the same inputs, and reports each before it settles the frame | promise 3, issue 12 | P `all_count_the_same_inputs`, `drops_are_reported` | |
+| An input is dropped just when every juror signed that it lacked it, or its stream was cut; half vouch for each return | issue 12 | P `replays_prove_the_inputs`, by `roll.py` | |
+| No steady seat on a good line loses an input | issues 11, 12 | P `bystanders_lose_no_input` | **8** |
+| A seat races again within 2 s of its queue draining | issue 11 | P `a_drained_queue_is_soon_forgotten` | **9** |
+| All have the same rulings, and none names a frame far ahead | promise 3, formats | P `rulings_agree`, `rulings_name_near_frames`, W `one_ruling_is_decided` | |
+| Every precommit has a polka | protocol | W `precommits_follow_polkas` | |
+| A seal or cut follows a quorum's complaints, and no voter cuts below its seal | protocol | W `only_condemned_streams_are_sealed_or_cut`, `no_voter_cuts_below_its_seal` | |
 | Only a certified snapshot is loaded | promise 4 | P `loads_are_certified` | 4 |
-| Back within 10 s is readmitted; later is removed and ranked last | promise 4 | P `the_punctual_return`, `the_late_are_refused`, `the_removed_rank_last` | **1** |
+| Back within 10 s is readmitted, or sits out a penalty; later is removed and ranked last | promise 4 | P `the_punctual_return`, `the_late_are_refused`, `the_removed_rank_last` | **1**, 10 |
 | A removed seat that is in touch is told | promise 4 | P `the_refused_are_told` | |
-| A knock is passed on for a second only, and a farewell is kept | protocol 5, 11 | W `knocks_are_passed_on_for_a_second`, `farewells_are_kept` | |
-| A restarted life signs no input and casts no vote before its readmission | protocol 6 | W `only_admitted_lives_sign` | |
-| No honest seat signs two votes, stances or checkpoints for one place, unless a ruling undid that frame | protocol 7, 8, 10 | W `nobody_signs_twice` | |
-| A result, its log and its proof verify from the roster; `verify` refuses spoiled ones | promise 5, protocol 12 | P `results_verify`, `spoil.RESULTS` | |
-| There is one result, and each signer had that state | promise 5 | P `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
-| The replay, the result and its folder are synced before `end` | protocol 12, formats | W `results_are_saved_before_the_end` | |
-| Replays prove every input that counts, and `replay` confirms the result | formats | P `replays_prove_the_inputs`, `own_tools_accept` | 6 |
+| A restarted process signs nothing before its admission, and loads a snapshot before it races or votes | protocol | W `only_admitted_lives_sign`, `restarted_voters_catch_up_first`, P `the_race_is_run_once` | |
+| No honest process signs two votes, seals or checkpoints for one place, unless that frame was undone | protocol | W `nobody_signs_twice` | |
+| A result, its log and its proof verify from the roster; `verify` refuses spoiled ones | promise 5 | P `results_verify`, `spoil.RESULTS` | |
+| There is one start and one result, whatever disks are lost, and each signer had that state | promise 5, issue 11 | P `the_race_is_run_once`, `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
+| Restarting all eight in turn ends with a result, and removes nobody | issue 11 | P `restarts_in_turn_cost_nobody_the_race` | |
+| The replay, the result and its folder are synced before `end` | formats | W `results_are_saved_before_the_end` | |
+| `replay` confirms the result | formats | P `own_tools_accept` | 6 |
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
 | One liar puts the result off by about a window at most (15 s is allowed) | threat model | P `one_liar_delays_a_result_by_one_window` | |
 | Liars can't hurry the clock | threat model | P `clocks_are_not_dragged_on` | |
-| Datagrams have at most 1,200 bytes, parse, and have good tags and rising stamps | protocol 3 | W `datagrams_are_well_formed` | |
-| No bad signature is passed on | protocol 3 | W `only_good_signatures_are_sent` | |
+| Datagrams have at most 1,200 bytes, parse, and have good tags and rising stamps | protocol | W `datagrams_are_well_formed` | |
+| No bad signature is passed on | protocol | W `only_good_signatures_are_sent` | |
 | No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
 | Traces are in order, and a race lasts its `seconds` | formats | P `traces_are_in_order`, `races_last_their_time` | |
 | The summary's figures follow from the traces, and uploads aren't understated | formats | F `summary_is_true`, W `uploads_are_not_understated` | |
 
-**Not checked here:** bounds on memory and work (`fuzz/` has those); the game's own ranking and who had crossed the line
-(left to `skidline replay`); that liars can't *slow* the clock, and the smoothness targets, since a busy machine does
-that too; locks, and the policies on lateness, penalties, pardons and shares of the uplink, except by their
-outcome; that lines settled by a shortcut whose ruling never came agree between seats;
-`rejoin_ms` in races with several faults; races of fewer than eight; the NAT
-transport and the C interface. The proxy tells one lie. The others are the project's own liars.
+A bystander's lost input is excused only if its process was woken over a frame late, and signed that input late too.
 
-## Runs
+**Not checked here:** that a dropped input *plays* as the last one that counted, since a trace has `null` there and the audit
+has no physics (equal hashes show that all screens play it alike, and a unit test has the rule); bounds on memory and work
+(`fuzz/` has those); the game's own ranking and who had crossed the line (left to `skidline replay`); the bounds on stall,
+freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; locks, budgets, `charged` and
+shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
+`rejoin_ms` in races with several faults; races of fewer than eight, or with another `[config]`; the NAT transport and the C
+interface. The proxy tells one lie. The others are the project's own liars.
+
+## Runs since the roll
+
+Each ran as processes, 20 races at once on 8 cores of a busy machine, unless it says that it was simulated.
+
+| seed, deck | races (proxied) | code | violations |
+|---|---|---|---|
+| 1, standard | 32 (4) | `0c0557a` | none |
+| 5101, lines | 56 (7) | `0c0557a` | 8 races: findings 10 and 11 |
+| 5102, standard | 128 (16) | `0c0557a` | 5 races, wrongly: finding 14 |
+| 5103, attacks | 48 | `0c0557a` | none |
+| 5104, crowds | 24 (3) | `0c0557a` | none |
+| 1, lines, and 2, standard, simulated | 412 | `0c0557a` | findings 8, 10, 11, 12 and 14 |
+| 5102, standard | 128 (16) | `3dde6ba` | none |
+| 5101, lines | 56 (7) | `3dde6ba` | 2 races: findings 9 and 11 |
+| 1, lines, 3, attacks, and 4, crowds, simulated | 252 | `3dde6ba` | 3 races: findings 11 and 13 |
+| 6, standard, and 7, lines, simulated | 823 | `4ceef1b` | 1 race, wrongly: finding 12 |
+@@RUNS@@
+No run had two results, a second start, two states, or a seat removed while it was heard. A race in which four or more
+disks are emptied at once ends with no result.
+
+## Findings since the roll
+
+8. **Bystanders lost inputs with no liar**, just after two seats died together (115 of 200 seeds) and while two came back
+   (34 of 60). Since `4ceef1b` neither scenario does so in 100 seeds.
+9. **A full uplink can bench its owner for 16 s.** With a 12 s upload through a queue of 300 ms, the seat is readmitted while the
+   queue is still full, is charged each time, and earns the second penalty. It was still out 2 s after the draining in 19 of 80
+   seeds at `4ceef1b`.
+10. **An honest seat that drops out four times can sit out 16 s**, since each dropout is charged to its budget. The design asks
+    for that. `the_punctual_return` used to demand a readmission within 10 s. It now also takes half of the racing seats
+    vouching within that time, if the result shows that the budget was spent twice.
+11. **Both checkers took the newest process's press for a frame.** A new process may sign frames again, in a term that does not
+    count yet. The audit now demands that one process's presses explain all of a stint.
+12. **Divergence is judged by the marks, and a liar's marks may be true.** `accuse` copies the others' state, and a `no_votes`
+    liar that is paused signs a true mark. The audit no longer takes those for divergent, and demands a removal from the marks
+    themselves instead. `skidline check` still flags the second.
+13. **`private_chains` sometimes signs two values for a frame**, which that lie is not meant to do. The race is rightly void.
+14. **Three of the audit's checks misread the traces.** A process that wakes after its removal may sign frames that were dropped
+    before its suspension; a pause ends when its process is killed; and a seat that is out only in the countdown has no rejoin.
+
+## A second reading of the tests, from `503df00` to `4ceef1b`
+
+| change | as strict? |
+|---|---|
+| `split` also begins where seats differ on whether a liar's input counted | **No.** Any liar will do, even one that can't fork. In a race with `bad_result`, one line of a seat with a `clock` fault that left the liar out made `check` pass a steady seat's wrong hash 100 frames later |
+| Straying is judged against the seats that stayed | Yes: those are held to the rulings and to each other, and a stray must have dropped out |
+| An unfinished race need not report rulings after its last certificate, or in its last 2 s | Yes: `same_drops` still compares who counted there |
+| `restarts_wait` counts from the readmission | Yes: a returning seat now signs first, and a `load` is demanded before that |
+| An input may be the press of any of the seat's processes | Nearly: all seats must agree on it, but one stint could mix two processes. The audit has the exact rule |
+| A readmission is owed only within reach of a majority | **No.** Nothing is owed on `beyond` or to the far seat of `loner`, though all 48 such returns that we tried succeeded. The old rule owed it after a penalty |
+| A divergent seat must go only while the sound seats are a quorum | Yes: otherwise nobody can tell who is wrong |
+| `rerun` takes the first lives out of the roster | Yes: with them there is no second run to attack, and the assertions are the same |
+| Five lies and their tests are gone | Yes for `false_farewell`, `false_promise` and `false_news`, whose messages are gone. `whisper`, `withhold` and `churn` stand in for `squat` and `filibuster` under the same assertions |
+| A replayed script must get 7 parts out, not 14 | Yes: it only guards against an empty script |
+| Tests use the narrowed `Config` | Yes, at both ends of the new ranges. But the fuzzer's race now has two checkpoints, not three, so it never reaches a removal for divergence; one scripted test does |
+| Repeats, relays and standby are tested by comparison | **Looser**, and hides no broken promise. The 70 ms and 65 ms thresholds and the exact patterns are no longer pinned |
+| `links_beyond_the_end_of_a_term_are_no_sign_of_life` is gone | Yes: a suspended seat now signs on, and being heard is meant to keep its place |
+| The model's restarted seat first catches up with a quorum | **It assumes more than the code does.** `has_caught_up` also gives way after 2 s of standstill, which the model never tries |
+
+No test runs `second-result`, `restarts-*`, `download-*`, `full-uplink` or `slow-laptop` of `scenarios/findings`.
+
+## Runs of the first design
 
 | seed | races (proxied) | code | violations |
 |---|---|---|---|
@@ -93,7 +165,7 @@ transport and the C interface. The proxy tells one lie. The others are the proje
 In the 228 crowded races nobody was removed, and all 583 suspensions ended in a readmission. Of the 404 rejoins that
 were timed, 350 took under 4 s and the slowest under 10 s.
 
-## Findings
+## Findings in the first design
 
 1. **An honest seat was removed as divergent.** On a slow link, it was cut just before two checkpoints running. Each
    time it had settled its own inputs and voted before it heard of the ruling, and the two votes convicted it.
@@ -135,7 +207,7 @@ counts from that term's first. It is what protocol.md section 12 says, and still
 
 Otherwise the protocol's description was enough: the encoding, link keys, log, proofs and replays worked as first written.
 
-## A second reading of the changes to `check`
+## A second reading of the first design's changes to `check`
 
 | commit | change | as strict? |
 |---|---|---|

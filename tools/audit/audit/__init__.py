@@ -1,1 +1,1 @@
-"""A second checker, written from the documents alone, and the races that it judges. See journal/audit.md."""
+"""A second checker, which shares no code with the library, and the races that it judges. See journal/audit.md."""

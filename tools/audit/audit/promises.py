@@ -90,6 +90,11 @@ def bad_checkpoints(race, seat):
         if settle["frame"] > 0 and settle["frame"] % INTERVAL == 0 and race.stint(seat, settle["frame"]) is not None:
             # A lie takes a moment to reach the liar.
             lying = any(began + SECOND / 4 < settle["t"] < ended - SECOND / 4 for began, ended in lies)
+            # A liar that is paused lets its session sign true marks, and the next checkpoint goes by those.
+            lying &= not any(
+                fault["kind"] == "pause" and began < settle["t"] + 2 * SECOND and ended > settle["t"]
+                for fault, began, ended in race.spells(seat)
+            )
             bad.setdefault(settle["frame"], lying or (own_state and race.as_ruled(settle) and race.wrong(settle)))
     return {frame for frame in bad if bad[frame]}
 

@@ -169,7 +169,7 @@ def one_ruling_is_decided(wire):
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
     kinds = ("run", "vote", "complaint", "seal", "checkpoint", "endorsement")
-    for t, _, life, kind, seat, body, _ in (sighting for kind in kinds for sighting in wire.signed(kind)):
+    for t, _, life, kind, seat, body, _ in (sighting for of in kinds for sighting in wire.signed(of)):
         if kind == "run":
             terms = log.terms[seat][body["term"] :][:1]
         elif kind in ("complaint", "seal"):
