@@ -30,6 +30,9 @@ const PATIENCE: i32 = 12;
 const DROP: i32 = 12;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
 const READY: i32 = 6;
+/// One that has cost the others more than a dropout must keep in time for longer, up to this.
+const DROPOUT: i32 = 15;
+const WARY: i32 = 80;
 /// Frames for which nobody is judged after many were late at once, and after the clock stood still.
 const AFTER_CROWD: i32 = 8;
 const AFTER_STANDSTILL: i32 = 60;
@@ -188,8 +191,11 @@ impl Witness {
             self.refresh(frame, view.roll);
         }
         let (_, lazy) = self.refreshed;
+        let charged = view.roll.charged();
+        let proof =
+            |seat| (3 * (charged[seat].min(WARY as u32) as i32 - DROPOUT)).clamp(READY, WARY);
         let ready =
-            |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= READY);
+            |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
         let ready = Terms(PerSeat::from_fn(ready));
         let mut mark = Mark { ready, unheard: view.unheard, stance: self.stance, ..lazy };
         for seat in view.roll.members().without(self.me) {
@@ -222,9 +228,12 @@ impl Witness {
     fn deadline(&self, ample: i32, roll: &Roll) -> i32 {
         // A drop is free while its verdicts can cross within the budget. One that stalls the others
         // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
-        let free = self.budget - self.farthest(roll);
+        let farthest = self.farthest(roll);
+        let free = self.budget - farthest;
+        // On jittery links a near miss is common, and each would cost such a wait.
+        let slack = if ample > farthest + 1 { 1 } else { 2 };
         let soon = ample.max(free).max(SHORTEST);
-        if ample > free + 2 { (ample + 1).max(self.budget + CUSHION + 1) } else { soon }
+        if ample > free + slack { (ample + 1).max(self.budget + CUSHION + 1) } else { soon }
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.

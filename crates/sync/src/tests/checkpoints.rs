@@ -54,13 +54,13 @@ fn the_fifth_vote_alike_certifies_and_the_sixth_is_no_news() {
 }
 
 #[test]
-fn four_certificates_are_kept_in_order_and_none_from_before_the_horizon() {
+fn four_certificates_are_kept_in_order_and_none_from_long_before_the_newest() {
     let (field, mut checkpoints) = (Field::after(&[]), Checkpoints::new(120));
     let mut certify = |frame| checkpoints.certify(field.certificate("", checkpoint(frame, 1)));
-    let news = [120, 480, 240, 360, 720, 600].map(|frame| certify(frame).is_some());
-    assert_eq!(news, [true, true, false, true, true, true]);
+    let news = [480, 120, 240, 360, 720, 600].map(|frame| certify(frame).is_some());
+    assert_eq!(news, [true, false, true, true, true, true]);
     assert_eq!(checkpoints.horizon(), Frame(600));
-    let kept = [120, 360].map(|frame| checkpoints.certificate(Frame(frame)).is_some());
+    let kept = [240, 360].map(|frame| checkpoints.certificate(Frame(frame)).is_some());
     assert_eq!(kept, [false, true]);
 }
 
@@ -76,7 +76,7 @@ fn a_seat_has_room_for_two_votes_on_each_of_four_checkpoints() {
     assert_eq!([place(&twice[..1], 720, 1), place(&twice[..1], 720, 2)], [None, Some(3)]);
     assert_eq!([place(&twice, 720, 3), place(&twice, 240, 1)], [None, None]);
     assert_eq!([place(&twice, 1200, 1), place(&twice, 600, 1)], [Some(2), Some(0)]);
-    let certified = [("01234", checkpoint(360, 1))];
+    let certified = [("01234", checkpoint(480, 1))];
     assert_eq!([place(&certified, 120, 1), place(&certified, 240, 1)], [None, Some(2)]);
 
     let votes = [120, 240, 600].map(|frame| ("7", checkpoint(frame, 1)));

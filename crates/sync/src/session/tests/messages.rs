@@ -135,14 +135,14 @@ fn an_endorsement_is_a_members_signature_on_the_statement() {
 }
 
 #[test]
-fn votes_from_before_the_last_two_certificates_are_no_longer_passed_on() {
+fn votes_from_before_the_last_three_certificates_are_no_longer_passed_on() {
     let mut rig = Rig::racing(10);
-    rig.clock_at(360);
-    let ids = [120, 240, 360].map(|frame| {
+    rig.clock_at(480);
+    let ids = [120, 240, 360, 480].map(|frame| {
         rig.vouch("12345", checkpoint(frame, 1));
         Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))).id()
     });
-    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, true, true]);
+    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, true, true, true]);
 }
 
 #[test]

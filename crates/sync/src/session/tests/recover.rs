@@ -269,7 +269,7 @@ fn reloaded() -> Rig {
 #[test]
 fn a_new_process_catches_up_before_it_votes() {
     let votes = |rig: &mut Rig, others, signed| {
-        rig.hold("1234567", 130).report(others, holding(signed)).session.beat();
+        rig.hold("01234567", 130).report(others, holding(signed)).session.beat();
         let agreement = rig.knock("7").deliberate().session.hearing.agreement();
         !agreement.is_news(seat(0), 0, &Ballot::Prevote(idle()))
     };
