@@ -317,7 +317,10 @@ impl Witness {
 
     /// A seat turns firm once waiting for its jurors has cost it too much.
     fn take_stance(&mut self, view: &View) {
-        let waits = view.due - view.acknowledged > self.budget
+        // On jittery links, a wait that nearly stalls the screen will soon do so.
+        let ample = self.second_highest(view.roll, |watch| watch.ample);
+        let margin = if ample > self.farthest(view.roll) + 1 { 2 } else { 0 };
+        let waits = view.due - view.acknowledged > self.budget - margin
             && view.roll.jurors().contains(self.me)
             && view.due - view.signed[self.me] <= 1
             && !self.is_crowded(view);
