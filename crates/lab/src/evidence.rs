@@ -12,6 +12,7 @@ use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, St
 
 use crate::record::{FaultLine, Record};
 use crate::scenario::{ConfigSpec, Fault, FaultKind, Lie, Onset, Scenario};
+use crate::trace::Entry;
 
 pub use history::{History, Settled};
 pub use life::Life;
@@ -43,6 +44,8 @@ pub struct Evidence<'a> {
     pub lives: PerSeat<Vec<Life<'a>>>,
     pub rulings: Rulings,
     pub history: History<'a>,
+    /// The seats whose inputs were dropped in the last frame, too late for a suspension to follow.
+    pub dropped_last: Seats,
     pub results: Results,
     /// Seats whose state may rightly differ from the rest for a while.
     pub unsound: Seats,
@@ -82,7 +85,11 @@ impl<'a> Evidence<'a> {
         let began = |index| record.faults.iter().any(|line| line.fault == index && line.on);
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
-        let held_up = holding.flat_map(|(_, fault)| fault.seats).collect();
+        let lines = lives.0.iter().flatten().flat_map(Life::entries_with_drops);
+        let at_finish =
+            |entry: &Entry| matches!(*entry, Entry::Settle { frame, .. } if frame == last_frame);
+        let dropped_last: Seats = lines.filter(|it| at_finish(it.0)).flat_map(|it| it.1).collect();
+        let held_up = dropped_last | holding.flat_map(|(_, fault)| fault.seats).collect();
         let ending = history::Ending { held_up, last_frame };
         let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
         let history = History::new(&lives, &rulings, unsound, forkers, ending);
@@ -90,6 +97,7 @@ impl<'a> Evidence<'a> {
         Evidence {
             seats,
             scenario,
+            dropped_last,
             config: scenario.map(|it| it.config).unwrap_or_default(),
             liars,
             lives,

@@ -21,7 +21,7 @@ pub struct Settled<'a> {
 /// What tells a seat that dropped out too late to be suspended.
 #[derive(Clone, Copy)]
 pub struct Ending {
-    /// The seats that a fault may have kept from the others near the last frame.
+    /// The seats that a fault or their lines may have kept from the others near the last frame.
     pub held_up: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,

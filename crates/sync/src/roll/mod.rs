@@ -326,7 +326,7 @@ impl Roll {
         let mark = Mark { blamed: self.places[seat].last.mark.blamed, ..Mark::default() };
         let last = Cell { value: 0, mark };
         self.places[seat] =
-            Place { standing, last, counted, arrears: 0, unheard: 0, differed: false };
+            Place { standing, last, counted, arrears: 0, unheard: 0, ..self.places[seat] };
         out.push(Decision::new(seat, Change::Readmit, self.frame + 1, Why::Returned));
     }
 

@@ -121,6 +121,12 @@ impl<S: Clone> Seals<S> {
         self.condemned.get(&(seat, term))?[by]
     }
 
+    /// Those of `seats` that are not condemned themselves, and have yet to seal some stream.
+    pub fn missing(&self, seats: Seats) -> Seats {
+        let staying = seats - self.condemned().map(|(seat, _)| seat).collect();
+        staying.filter(|by| self.condemned.values().any(|holds| holds[by].is_none()))
+    }
+
     /// The cuts that this peer would propose, once it has the seals for every condemned stream.
     pub fn cuts(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Option<Vec<Cut>> {
         let cut = |(seat, term)| Some(Cut { seat, term, last: self.lowest_cut(seat, term, view)? });

@@ -44,8 +44,10 @@ impl Standstill {
         self.stuck >= HOPELESS
     }
 
-    /// Whether the others' seals have had their time.
-    pub fn has_waited_out(&self, now: Time, round_trip: Duration) -> bool {
-        self.is_informed() && now - self.sealed >= 2 * round_trip + WAIT_OUT
+    /// Whether the seals of `missing` seats have had their time. One may be a liar's, but more are
+    /// likely to be slow, and a cut without them may undo what they have settled.
+    pub fn has_waited_out(&self, now: Time, round_trip: Duration, missing: usize) -> bool {
+        let wait = if missing > 1 { 5 * WAIT_OUT } else { WAIT_OUT };
+        self.is_informed() && now - self.sealed >= 2 * round_trip + wait
     }
 }
