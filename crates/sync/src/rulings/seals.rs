@@ -121,10 +121,10 @@ impl<S: Clone> Seals<S> {
         self.condemned.get(&(seat, term))?[by]
     }
 
-    /// Those of `seats` that are not condemned themselves, and have yet to seal some stream.
-    pub fn missing(&self, seats: Seats) -> Seats {
-        let staying = seats - self.condemned().map(|(seat, _)| seat).collect();
-        staying.filter(|by| self.condemned.values().any(|holds| holds[by].is_none()))
+    /// The awaited seats whose seals hold up some cut.
+    pub fn missing(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Seats {
+        let unbacked = |(seat, term)| self.staying(view) - self.backed(seat, term, view);
+        self.condemned().flat_map(unbacked).collect()
     }
 
     /// The cuts that this peer would propose, once it has the seals for every condemned stream.
@@ -139,18 +139,26 @@ impl<S: Clone> Seals<S> {
         lowest.is_some_and(|lowest| (lowest..=(view.held)(cut.seat, cut.term)).contains(&cut.last))
     }
 
-    /// A seal counts only once this peer holds all that it claims, so a liar can't name a cut that
-    /// nobody can reach. Those of the condemned are not waited for.
     fn lowest_cut(
         &self,
         seat: Seat,
         term: Term,
         view: &View<impl Fn(Seat, Term) -> Frame>,
     ) -> Option<Frame> {
-        let (holds, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
-        let staying = Seats::ALL - self.condemned().map(|(seat, _)| seat).collect();
-        let backed = Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= held));
+        let (holds, backed) = (self.condemned.get(&(seat, term))?, self.backed(seat, term, view));
         let highest = backed.iter().filter_map(|by| holds[by]).fold(holds[self.me]?, Frame::max);
-        ((view.awaited & staying) - backed).is_empty().then_some(highest)
+        (self.staying(view) - backed).is_empty().then_some(highest)
+    }
+
+    /// The seals of the condemned are not waited for.
+    fn staying(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Seats {
+        view.awaited - self.condemned().map(|(seat, _)| seat).collect()
+    }
+
+    /// A seal counts only once this peer holds all that it claims, so a liar can't name a cut that
+    /// nobody can reach.
+    fn backed(&self, seat: Seat, term: Term, view: &View<impl Fn(Seat, Term) -> Frame>) -> Seats {
+        let held = (view.held)(seat, term);
+        Seats::ALL.filter(|by| self.seal(by, seat, term).is_some_and(|holds| holds <= held))
     }
 }

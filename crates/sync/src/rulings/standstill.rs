@@ -10,8 +10,10 @@ use crate::{FRAMES_PER_SECOND, Frame, Time};
 const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
 /// Beats after which waiting for more of the same is no use.
 const HOPELESS: i32 = 2 * FRAMES_PER_SECOND;
-/// What a seal is given beyond two round trips before a cut leaves it out.
-const WAIT_OUT: Duration = Duration::from_millis(400);
+/// What a seal is given beyond a round trip before its seat is complained of, and beyond two before
+/// a cut leaves it out.
+const SEAL_DUE: Duration = Duration::from_millis(400);
+const WAIT_OUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub struct Standstill {
@@ -44,10 +46,13 @@ impl Standstill {
         self.stuck >= HOPELESS
     }
 
-    /// Whether the seals of `missing` seats have had their time. One may be a liar's, but more are
-    /// likely to be slow, and a cut without them may undo what they have settled.
-    pub fn has_waited_out(&self, now: Time, round_trip: Duration, missing: usize) -> bool {
-        let wait = if missing > 1 { 5 * WAIT_OUT } else { WAIT_OUT };
-        self.is_informed() && now - self.sealed >= 2 * round_trip + wait
+    /// Whether the others' seals are overdue.
+    pub fn expects_seals(&self, now: Time, round_trip: Duration) -> bool {
+        self.is_informed() && now - self.sealed >= round_trip + SEAL_DUE
+    }
+
+    /// Whether complaining of missing seals has come to nothing, too.
+    pub fn has_waited_out(&self, now: Time, round_trip: Duration) -> bool {
+        self.is_informed() && now - self.sealed >= 2 * round_trip + WAIT_OUT
     }
 }

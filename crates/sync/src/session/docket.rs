@@ -68,12 +68,10 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 }
 
 impl<G: Game> Session<G> {
-    fn seal_view(&self) -> View<impl Fn(Seat, Term) -> Frame> {
+    pub(super) fn seal_view(&self) -> View<impl Fn(Seat, Term) -> Frame> {
         let now = self.now.session;
+        let waited = self.standstill.has_waited_out(now, self.links.longest_round_trip(now));
         let awaited = self.racing() & self.in_touch();
-        let missing = self.seals.missing(awaited).len();
-        let waited =
-            self.standstill.has_waited_out(now, self.links.longest_round_trip(now), missing);
         let held = |seat, term| {
             let held = self.streams.get(seat, term).map(|stream| stream.held());
             held.map_or(self.history.frame(), |held| held.max(self.history.frame()))

@@ -15,7 +15,7 @@ use crate::rulings::hearing::Hearing;
 use crate::rulings::log::{Entry, Vote};
 use crate::rulings::seals::{Complaint, Seal};
 use crate::rulings::{Cut, Decision, Ruling};
-use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat};
+use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats};
 
 /// The age beyond the budget at which a stream is overdue, and up to which it is in good time.
 /// Verdicts decide an input within a crossing of the first, if they are going to.
@@ -32,6 +32,7 @@ impl<G: Game> Session<G> {
             if self.may_vote() && !self.has_failed_closed() {
                 self.complain();
                 self.seal();
+                self.chase_seals();
             }
             if let Some(entry) = self.hearing.decision() {
                 self.enact(entry);
@@ -84,18 +85,35 @@ impl<G: Game> Session<G> {
     fn complain(&mut self) {
         // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
         let waiting = self.history.waiting().streams & self.racing();
-        let waiting = waiting.iter().map(|seat| (seat, self.streams.followed_term(seat)));
         let stuck = [
             (self.history.confirmed(), self.history.doubts(&self.at_hand())),
-            (self.history.frame(), waiting.collect()),
+            (self.history.frame(), self.followed(waiting)),
         ];
         let lost = stuck.into_iter().map(|(frame, streams)| (frame, self.lost(frame, streams)));
-        let Some((frame, lost)) = { lost }.find(|(_, lost)| !lost.is_empty()) else { return };
+        if let Some((frame, lost)) = { lost }.find(|(_, lost)| !lost.is_empty()) {
+            // Seats that have fallen silent too would be next, and one ruling can cut them all.
+            let overdue = self.older_than(self.budget().max(LEAST_BUDGET) + OVERDUE);
+            self.complain_of(lost, frame);
+            self.complain_of(self.followed(overdue - self.in_touch()), frame);
+        }
+    }
+
+    /// A cut may undo what a seat without a seal has settled. So that seat is cut too.
+    fn chase_seals(&mut self) {
+        let now = self.now.session;
+        if self.standstill.expects_seals(now, self.links.longest_round_trip(now)) {
+            let missing = self.seals.missing(&self.seal_view()).without(self.me);
+            self.complain_of(self.followed(missing), self.history.frame());
+        }
+    }
+
+    fn followed(&self, seats: Seats) -> Vec<(Seat, Term)> {
+        seats.iter().map(|seat| (seat, self.streams.followed_term(seat))).collect()
+    }
+
+    fn complain_of(&mut self, streams: Vec<(Seat, Term)>, frame: Frame) {
         let checkpoint = frame - frame.0.rem_euclid(self.history.rules().interval);
-        // Seats that have fallen silent too would be next, and one ruling can cut them all.
-        let silent = self.older_than(self.budget().max(LEAST_BUDGET) + OVERDUE) - self.in_touch();
-        let silent: Vec<_> = silent.iter().map(|it| (it, self.streams.followed_term(it))).collect();
-        for (seat, term) in lost.into_iter().chain(silent) {
+        for (seat, term) in streams {
             let complaint = Complaint { seat, term, checkpoint };
             if self.is_open(seat, term) && self.seals.is_news(self.me, &complaint) {
                 self.publish(Message::Complaint(self.notary.sign(&self.key, self.me, complaint)));

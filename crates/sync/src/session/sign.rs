@@ -33,7 +33,8 @@ impl<G: Game> Session<G> {
         let playable = self.history.frame().min(self.clock.frame());
         let keeps_up = self.timeline.is_over() || playable - self.timeline.settled() <= MIN_RUN;
         let ready = self.is_active() || keeps_up && !self.recovery.is_needed() && self.is_level();
-        let stopped = self.recovery.is_rejoining() || self.has_failed_closed();
+        let stopped =
+            self.recovery.is_rejoining() || self.has_failed_closed() || self.ending().is_some();
         let counts = self.streams.followed_term(self.me) == term && self.is_open(self.me, term);
         (ready && counts && !stopped).then_some(term)
     }
@@ -65,7 +66,7 @@ impl<G: Game> Session<G> {
 
     fn read_controls(&mut self, frame: Frame) -> u64 {
         let bits = self.controls.take();
-        if frame.0 >= 0 && self.ending().is_none() {
+        if frame.0 >= 0 {
             self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
         }
         bits
