@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Session;
+use super::beat::LEAD;
 use crate::inputs::mark::{Term, Terms};
 use crate::result::final_ranking;
 use crate::roll::Standing;
@@ -37,6 +38,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         let cutting = session.seals.condemned().next().is_some();
         (session.finish())
             .or_else(|| session.admission().filter(|_| short))
+            .or_else(|| session.record().filter(|_| session.are_records_overdue()))
             .or_else(|| session.seals.cuts(&session.seal_view()).map(Ruling::Cut))
             .or_else(|| session.resumption())
             .or_else(|| session.admission())
@@ -132,6 +134,11 @@ impl<G: Game> Session<G> {
             (at <= reached || timed_out) && (!over || decision.frame <= settled)
         };
         decisions[decisions.partition_point(|&(at, _)| Some(at) <= recorded)..].iter().filter(bears)
+    }
+
+    /// Players are told of a decision once it is recorded, and must not race on for long without.
+    fn are_records_overdue(&self) -> bool {
+        self.unrecorded().next().is_some_and(|&(at, _)| self.history.frame() - at > 2 * LEAD)
     }
 
     fn record(&self) -> Option<Ruling> {
