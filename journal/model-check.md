@@ -27,7 +27,7 @@ or 35 after a walk.
 
 ## Holes found
 
-The tests that show them fail until they are mended.
+Both are mended (`seals.md`).
 
 1. **A peer that goes on trust never complains of the juror that the others are stuck on.** Seat 0 is firm and late,
    seat 1 lacks its input, and seat 2 dies before its verdict. Seat 1 is stuck on seat 2. Seat 0 goes on, and suspends
