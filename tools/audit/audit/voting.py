@@ -44,9 +44,9 @@ def only_condemned_streams_are_sealed_or_cut(wire):
 def no_voter_cuts_below_its_seal(wire):
     sealed = {(s.seat, s.life, s.body["seat"], s.body["term"]): s.body["holds"] for s in wire.signed("seal")}
     for height, cut in cuts(wire):
-        # Later votes may only follow a polka, but the first polka is of voters that weighed the cut.
+        # Later votes may only follow a polka, but the first quorum is of voters that weighed the cut.
         polkas = [
-            votes
+            votes[: quorum_at(wire, height)]
             for votes in wire.ballots
             if votes[0].body["height"] == height
             and len(votes) >= quorum_at(wire, height)
