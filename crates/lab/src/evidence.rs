@@ -11,7 +11,8 @@ use std::time::Duration;
 use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
 
 use crate::record::{FaultLine, Record};
-use crate::scenario::{ConfigSpec, Fault, FaultKind, Onset, Scenario};
+use crate::scenario::{ConfigSpec, Fault, FaultKind, Lie, Onset, Scenario};
+use crate::trace::Entry;
 
 pub use history::{History, Settled};
 pub use life::Life;
@@ -43,6 +44,8 @@ pub struct Evidence<'a> {
     pub lives: PerSeat<Vec<Life<'a>>>,
     pub rulings: Rulings,
     pub history: History<'a>,
+    /// The seats whose inputs were dropped in the last frame, too late for a suspension to follow.
+    pub dropped_last: Seats,
     pub results: Results,
     /// Seats whose state may rightly differ from the rest for a while.
     pub unsound: Seats,
@@ -82,13 +85,19 @@ impl<'a> Evidence<'a> {
         let began = |index| record.faults.iter().any(|line| line.fault == index && line.on);
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
-        let held_up = holding.flat_map(|(_, fault)| fault.seats).collect();
+        let lines = lives.0.iter().flatten().flat_map(Life::entries_with_drops);
+        let at_finish =
+            |entry: &Entry| matches!(*entry, Entry::Settle { frame, .. } if frame == last_frame);
+        let dropped_last: Seats = lines.filter(|it| at_finish(it.0)).flat_map(|it| it.1).collect();
+        let held_up = dropped_last | holding.flat_map(|(_, fault)| fault.seats).collect();
         let ending = history::Ending { held_up, last_frame };
-        let history = History::new(&lives, &rulings, unsound, liars, ending);
+        let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
+        let history = History::new(&lives, &rulings, unsound, forkers, ending);
         let fault_lines = &record.faults;
         Evidence {
             seats,
             scenario,
+            dropped_last,
             config: scenario.map(|it| it.config).unwrap_or_default(),
             liars,
             lives,
@@ -207,4 +216,10 @@ fn verify(text: &str, roster: &Roster) -> Result<Verified, String> {
     let result = RaceResult::from_json(text).map_err(|error| error.to_string())?;
     let statement = result.verify(roster).map_err(|error| error.to_string())?;
     Ok(Verified { signers: result.signers(), text: result.statement, statement })
+}
+
+/// Whether the lie can sign two things for one frame.
+fn may_fork(lie: Lie) -> bool {
+    use Lie::*;
+    matches!(lie, Equivocate | SplitFarewell | Adversary | LinkFork | PrivateChains | FalseTerm)
 }

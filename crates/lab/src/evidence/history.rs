@@ -21,7 +21,7 @@ pub struct Settled<'a> {
 /// What tells a seat that dropped out too late to be suspended.
 #[derive(Clone, Copy)]
 pub struct Ending {
-    /// The seats that a fault may have kept from the others near the last frame.
+    /// The seats that a fault or their lines may have kept from the others near the last frame.
     pub held_up: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
@@ -44,7 +44,7 @@ impl<'a> History<'a> {
         lives: &PerSeat<Vec<Life<'a>>>,
         rulings: &Rulings,
         unsound: Seats,
-        liars: Seats,
+        forkers: Seats,
         ending: Ending,
     ) -> History<'a> {
         // What each frame counted, by the seats that were there for it and stayed.
@@ -61,7 +61,7 @@ impl<'a> History<'a> {
         }
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, split: Frame::NEVER };
-        let split = history.frames().find(|lines| !two_faced(lines, liars).is_empty());
+        let split = history.frames().find(|lines| !two_faced(lines, forkers).is_empty());
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history
     }
