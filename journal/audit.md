@@ -73,7 +73,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 A bystander's lost input is excused only if its process was woken over a frame late, and signed that input late too.
 
 **Not checked here:** that a dropped input *plays* as the last one that counted, since a trace has `null` there and the audit
-has no physics (equal hashes show that all screens play it alike, and a unit test has the rule); bounds on memory and work
+has no physics (equal hashes show that all screens play it alike, and `tests/faults/dropped_inputs.rs` runs the game again to check it); bounds on memory and work
 (`fuzz/` has those); the game's own ranking and who had crossed the line (left to `skidline replay`); the bounds on stall,
 freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; locks, budgets, `charged` and
 shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
@@ -96,7 +96,11 @@ Each ran as processes, 20 races at once on 8 cores of a busy machine, unless it 
 | 5101, lines | 56 (7) | `3dde6ba` | 2 races: findings 9 and 11 |
 | 1, lines, 3, attacks, and 4, crowds, simulated | 252 | `3dde6ba` | 3 races: findings 11 and 13 |
 | 6, standard, and 7, lines, simulated | 823 | `4ceef1b` | 1 race, wrongly: finding 12 |
-@@RUNS@@
+| 5105, standard | 160 (20) | `4ceef1b` | 1 race: finding 15 |
+| 5106, lines, 5107, attacks, and 5108, crowds | 128 (10) | `4ceef1b` | none |
+| 1 and 5105, standard, and 5109, lines | 220 (27) | `f105e03` | none |
+| 1 and 5111, standard, and 5110, lines | 152 (19) | `3f73980` | none |
+
 No run had two results, a second start, two states, or a seat removed while it was heard. A race in which four or more
 disks are emptied at once ends with no result.
 
@@ -106,7 +110,7 @@ disks are emptied at once ends with no result.
    (34 of 60). Since `4ceef1b` neither scenario does so in 100 seeds.
 9. **A full uplink can bench its owner for 16 s.** With a 12 s upload through a queue of 300 ms, the seat is readmitted while the
    queue is still full, is charged each time, and earns the second penalty. It was still out 2 s after the draining in 19 of 80
-   seeds at `4ceef1b`.
+   seeds at `4ceef1b`, and is in 1 of 80 at `3f73980`.
 10. **An honest seat that drops out four times can sit out 16 s**, since each dropout is charged to its budget. The design asks
     for that. `the_punctual_return` used to demand a readmission within 10 s. It now also takes half of the racing seats
     vouching within that time, if the result shows that the budget was spent twice.
@@ -118,17 +122,21 @@ disks are emptied at once ends with no result.
 13. **`private_chains` sometimes signs two values for a frame**, which that lie is not meant to do. The race is rightly void.
 14. **Three of the audit's checks misread the traces.** A process that wakes after its removal may sign frames that were dropped
     before its suspension; a pause ends when its process is killed; and a seat that is out only in the countdown has no rejoin.
+15. **A seat that woke 13 s after a cut prevoted for it, though it had sealed more.** A voter may follow a polka without weighing
+    it, and that is the likely cause, but the datagrams were not kept. The check now holds only a polka's first quorum to its seals.
 
-## A second reading of the tests, from `503df00` to `4ceef1b`
+## A second reading of the tests, from `503df00` to `3f73980`
 
 | change | as strict? |
 |---|---|
-| `split` also begins where seats differ on whether a liar's input counted | **No.** Any liar will do, even one that can't fork. In a race with `bad_result`, one line of a seat with a `clock` fault that left the liar out made `check` pass a steady seat's wrong hash 100 frames later |
+| `split` also begins where seats differ on whether a liar's input counted | **No.** Any liar will do, even one that can't fork. In a race with `bad_result`, one line of a seat with a `clock` fault that left the liar out made `check` pass a steady seat's wrong hash 100 frames later. Mended by `3f73980`, where only lies that can fork count, and that record fails |
 | Straying is judged against the seats that stayed | Yes: those are held to the rulings and to each other, and a stray must have dropped out |
 | An unfinished race need not report rulings after its last certificate, or in its last 2 s | Yes: `same_drops` still compares who counted there |
 | `restarts_wait` counts from the readmission | Yes: a returning seat now signs first, and a `load` is demanded before that |
 | An input may be the press of any of the seat's processes | Nearly: all seats must agree on it, but one stint could mix two processes. The audit has the exact rule |
 | A readmission is owed only within reach of a majority | **No.** Nothing is owed on `beyond` or to the far seat of `loner`, though all 48 such returns that we tried succeeded. The old rule owed it after a penalty |
+| No readmission is owed to a seat that was charged over 30 refreshes | **No.** That earns a penalty of 2 s, and the check excuses a wait of any length |
+| A seat whose input was dropped in the last frame may stray or load there | Yes: it is narrow, and a steady seat on a good line still may lose no input |
 | A divergent seat must go only while the sound seats are a quorum | Yes: otherwise nobody can tell who is wrong |
 | `rerun` takes the first lives out of the roster | Yes: with them there is no second run to attack, and the assertions are the same |
 | Five lies and their tests are gone | Yes for `false_farewell`, `false_promise` and `false_news`, whose messages are gone. `whisper`, `withhold` and `churn` stand in for `squat` and `filibuster` under the same assertions |
@@ -137,8 +145,6 @@ disks are emptied at once ends with no result.
 | Repeats, relays and standby are tested by comparison | **Looser**, and hides no broken promise. The 70 ms and 65 ms thresholds and the exact patterns are no longer pinned |
 | `links_beyond_the_end_of_a_term_are_no_sign_of_life` is gone | Yes: a suspended seat now signs on, and being heard is meant to keep its place |
 | The model's restarted seat first catches up with a quorum | **It assumes more than the code does.** `has_caught_up` also gives way after 2 s of standstill, which the model never tries |
-
-No test runs `second-result`, `restarts-*`, `download-*`, `full-uplink` or `slow-laptop` of `scenarios/findings`.
 
 ## Runs of the first design
 
