@@ -126,7 +126,8 @@ impl Witness {
             beats: 0,
             lenient_until: FIRST_JUDGED,
             marked: never,
-            blamed: never,
+            // Before frame 0 is due on the screen, lateness costs nobody anything.
+            blamed: Frame(budget),
             refreshed: (never, Mark::default()),
             unacknowledged: 0,
             stance: Stance::Droppable,

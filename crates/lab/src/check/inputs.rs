@@ -218,7 +218,9 @@ fn restarts_wait(race: &Evidence, lives: &[Life], found: &mut Found) {
         let back =
             race.rulings.log.iter().skip(old).find(readmits).map_or(Frame::NEVER, |r| r.frame);
         let counts = |frame| race.history.at(frame).iter().any(|it| it.inputs[life.seat].is_some());
-        let signed = life.inputs().map(|(_, frame, _)| frame);
+        // A forerunner's inputs may still be counting.
+        let theirs = lives[..at].iter().flat_map(Life::inputs).map(|(_, frame, _)| frame).max();
+        let signed = life.inputs().map(|(_, frame, _)| frame).filter(|&it| Some(it) > theirs);
         if let Some(frame) =
             signed.take_while(|&it| it < back.min(recorded(race))).find(|&it| counts(it))
         {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Certified, FRAMES_PER_SECOND, Frame, Outcome, Seat, Seats};
+use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, begun_by, frames_in, has_good_line, loading_time, within_reach};
 use super::{Found, certificates};
@@ -119,13 +119,11 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
     }
 }
 
-/// Whether a quorum has signed that the seat stalled them for over half a second in all. It may
-/// then have to sit out.
+/// Whether a quorum has signed that the seat stalled them enough to sit out twice. The second time is long.
 fn has_spent_its_budget(race: &Evidence, seat: Seat) -> bool {
+    const REFRESHES: u32 = 38;
     let mut results = race.results.0.iter().flatten().flatten();
-    results.any(|result| {
-        result.statement.charged.get(seat.index()) > Some(&(FRAMES_PER_SECOND as u32 / 2))
-    })
+    results.any(|result| result.statement.charged.get(seat.index()) > Some(&REFRESHES))
 }
 
 /// Whether an outage of the seat's own put it `out`, and ran on into its first fault, which

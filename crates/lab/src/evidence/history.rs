@@ -143,7 +143,9 @@ fn standing<'a>(
         // Being held up at the finish excuses missing a ruling, but not ignoring one or making one up.
         let racing = line.inputs.present() | dropped;
         let ignored = |seat| {
+            // A readmission is reported only after the first frames that it counts in.
             told[seat].is_some_and(|it| it.kind != Change::Readmit && it.frame <= line.frame)
+                && !rulings.counting(line.frame).contains(seat)
         };
         let missed =
             || (rulings.counting(line.frame) - racing).is_empty() && !racing.iter().any(ignored);
