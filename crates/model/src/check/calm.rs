@@ -124,5 +124,5 @@ impl World {
 }
 
 fn view(peer: &Peer, awaited: Seats) -> View<impl Fn(Seat, Term) -> Frame> {
-    View { awaited, held: |seat, term| peer.held((seat, term)) }
+    View { awaited, held: |seat, term| peer.held((seat, term)), passed: peer.history.frame() }
 }

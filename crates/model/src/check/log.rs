@@ -20,8 +20,11 @@ pub struct Entry {
 impl World {
     /// The peers that would accept `cut`, once they had fetched the stream and the seals of `awaited`.
     pub fn cutters(&self, cut: &Cut, awaited: Seats) -> Seats {
-        let view = View { awaited, held: |seat, term| self.signed((seat, term)) };
-        self.voters(|peer| self.seals_at(peer, awaited).accepts(cut, &view))
+        let held = |seat, term| self.signed((seat, term));
+        self.voters(|peer| {
+            let view = View { awaited, held, passed: peer.history.frame() };
+            self.seals_at(peer, awaited).accepts(cut, &view)
+        })
     }
 
     /// The peers that would let `terms` go on after `frame`.

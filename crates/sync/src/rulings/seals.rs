@@ -45,8 +45,10 @@ impl Signable for Seal {
 pub struct View<F: Fn(Seat, Term) -> Frame> {
     /// The seats whose seals are waited for. It is empty once they have had their time.
     pub awaited: Seats,
-    /// How much of a stream this peer holds, or has no more need of.
+    /// How much of a stream this peer holds, and could pass on.
     pub held: F,
+    /// The last frame that it has decided. It needs no cell up to there.
+    pub passed: Frame,
 }
 
 /// `S` stands for a signature that the caller has checked.
@@ -121,10 +123,10 @@ impl<S: Clone> Seals<S> {
         self.condemned.get(&(seat, term))?[by]
     }
 
-    /// The awaited seats whose seals hold up some cut.
-    pub fn missing(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Seats {
-        let unbacked = |(seat, term)| self.staying(view) - self.backed(seat, term, view);
-        self.condemned().flat_map(unbacked).collect()
+    /// Those of `seats` that are not condemned, and have yet to seal some stream that is.
+    pub fn unsealed(&self, seats: Seats) -> Seats {
+        let unsealed = |by| self.condemned.values().any(|holds| holds[by].is_none());
+        self.staying(seats).filter(unsealed)
     }
 
     /// The cuts that this peer would propose, once it has the seals for every condemned stream.
@@ -136,29 +138,27 @@ impl<S: Clone> Seals<S> {
     /// Whether `cut` undoes nothing that a known sealer may have settled, and can be reached.
     pub fn accepts(&self, cut: &Cut, view: &View<impl Fn(Seat, Term) -> Frame>) -> bool {
         let lowest = self.lowest_cut(cut.seat, cut.term, view);
-        lowest.is_some_and(|lowest| (lowest..=(view.held)(cut.seat, cut.term)).contains(&cut.last))
+        let reached = (view.held)(cut.seat, cut.term).max(view.passed);
+        lowest.is_some_and(|lowest| (lowest..=reached).contains(&cut.last))
     }
 
+    /// A seal raises the cut only once this peer holds all that it claims, so a liar can't name one
+    /// that some can't reach. A cut short of any other is harmless if those frames are decided.
     fn lowest_cut(
         &self,
         seat: Seat,
         term: Term,
         view: &View<impl Fn(Seat, Term) -> Frame>,
     ) -> Option<Frame> {
-        let (holds, backed) = (self.condemned.get(&(seat, term))?, self.backed(seat, term, view));
-        let highest = backed.iter().filter_map(|by| holds[by]).fold(holds[self.me]?, Frame::max);
-        (self.staying(view) - backed).is_empty().then_some(highest)
+        let (holds, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
+        let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
+        let backed = within(held).iter().filter_map(|by| holds[by]);
+        let highest = backed.fold(holds[self.me]?, Frame::max);
+        (self.staying(view.awaited) - within(held.max(view.passed))).is_empty().then_some(highest)
     }
 
     /// The seals of the condemned are not waited for.
-    fn staying(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Seats {
-        view.awaited - self.condemned().map(|(seat, _)| seat).collect()
-    }
-
-    /// A seal counts only once this peer holds all that it claims, so a liar can't name a cut that
-    /// nobody can reach.
-    fn backed(&self, seat: Seat, term: Term, view: &View<impl Fn(Seat, Term) -> Frame>) -> Seats {
-        let held = (view.held)(seat, term);
-        Seats::ALL.filter(|by| self.seal(by, seat, term).is_some_and(|holds| holds <= held))
+    fn staying(&self, seats: Seats) -> Seats {
+        seats - self.condemned().map(|(seat, _)| seat).collect()
     }
 }

@@ -10,8 +10,8 @@ use crate::{FRAMES_PER_SECOND, Frame, Time};
 const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
 /// Beats after which waiting for more of the same is no use.
 const HOPELESS: i32 = 2 * FRAMES_PER_SECOND;
-/// What a seal is given beyond a round trip before its seat is complained of, and beyond two before
-/// a cut leaves it out.
+/// What a seal is given beyond two round trips: before its seat is complained of, or what it claims
+/// is no longer waited for; and before a cut goes on without it.
 const SEAL_DUE: Duration = Duration::from_millis(400);
 const WAIT_OUT: Duration = Duration::from_secs(2);
 
@@ -48,7 +48,7 @@ impl Standstill {
 
     /// Whether the others' seals are overdue.
     pub fn expects_seals(&self, now: Time, round_trip: Duration) -> bool {
-        self.is_informed() && now - self.sealed >= round_trip + SEAL_DUE
+        self.is_informed() && now - self.sealed >= 2 * round_trip + SEAL_DUE
     }
 
     /// Whether complaining of missing seals has come to nothing, too.

@@ -97,13 +97,15 @@ impl<G: Game> Session<G> {
         let lost = roll.frame() + 1 < self.streams.needed_from();
         for seat in self.roster().seats() {
             let latest = lineup.latest(seat).unwrap_or(0);
+            let condemned = self.seals.condemned().find(|it| it.0 == seat).map(|it| it.1);
             match (roll.standing(seat), confirmed.standing(seat)) {
                 _ if lost => self.streams.follow(seat, latest, self.streams.needed_from()),
                 (Standing::Active { term, since }, _) => self.streams.follow(seat, term, since),
                 (_, Standing::Active { term, since }) if seat != self.me => {
                     self.streams.follow(seat, term, since)
                 }
-                _ => self.streams.follow(seat, latest, roll.frame() + 1),
+                // A cut is accepted only as far as this peer holds the stream.
+                _ => self.streams.follow(seat, condemned.unwrap_or(latest), roll.frame() + 1),
             }
         }
     }

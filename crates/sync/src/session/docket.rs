@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Session;
 use super::beat::LEAD;
 use crate::inputs::mark::{Term, Terms};
+use crate::inputs::stream::Stream;
 use crate::result::final_ranking;
 use crate::roll::Standing;
 use crate::roll::history::Made;
@@ -19,6 +20,11 @@ use crate::{Change, Frame, Game, Outcome, PerSeat, Seat, Seats};
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
 const LAST_WORD: Duration = Duration::from_millis(1500);
+
+/// Liars can knock without end, and must not keep a cut waiting with it.
+fn is_first_return(admission: &Ruling) -> bool {
+    matches!(admission, Ruling::Admit(knock) if knock.body.term <= 1)
+}
 
 pub(super) struct Docket<'a, G: Game>(pub &'a Session<G>);
 
@@ -37,7 +43,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
         let short = session.in_touch().len() <= session.log.quorum() + 1;
         let cutting = session.seals.condemned().next().is_some();
         (session.finish())
-            .or_else(|| session.admission().filter(|_| short))
+            .or_else(|| session.admission().filter(|it| short && is_first_return(it)))
             .or_else(|| session.record().filter(|_| session.are_records_overdue()))
             .or_else(|| session.seals.cuts(&session.seal_view()).map(Ruling::Cut))
             .or_else(|| session.resumption())
@@ -70,15 +76,17 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 }
 
 impl<G: Game> Session<G> {
-    pub(super) fn seal_view(&self) -> View<impl Fn(Seat, Term) -> Frame> {
-        let now = self.now.session;
-        let waited = self.standstill.has_waited_out(now, self.links.longest_round_trip(now));
-        let awaited = self.racing() & self.in_touch();
-        let held = |seat, term| {
-            let held = self.streams.get(seat, term).map(|stream| stream.held());
-            held.map_or(self.history.frame(), |held| held.max(self.history.frame()))
+    fn seal_view(&self) -> View<impl Fn(Seat, Term) -> Frame> {
+        let (now, racing) = (self.now.session, self.racing() & self.in_touch());
+        let round_trip = self.links.longest_round_trip(now);
+        let awaited = match () {
+            () if self.standstill.has_waited_out(now, round_trip) => Seats::NONE,
+            () if self.standstill.expects_seals(now, round_trip) => self.seals.unsealed(racing),
+            () => racing,
         };
-        View { awaited: if waited { Seats::NONE } else { awaited }, held }
+        let held =
+            |seat, term| self.streams.get(seat, term).map_or(Stream::NOTHING, Stream::signed);
+        View { awaited, held, passed: self.history.frame() }
     }
 
     fn may_admit(&self, seat: Seat) -> bool {

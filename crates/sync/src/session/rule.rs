@@ -102,7 +102,7 @@ impl<G: Game> Session<G> {
     fn chase_seals(&mut self) {
         let now = self.now.session;
         if self.standstill.expects_seals(now, self.links.longest_round_trip(now)) {
-            let missing = self.seals.missing(&self.seal_view()).without(self.me);
+            let missing = self.seals.unsealed(self.racing() & self.in_touch()).without(self.me);
             self.complain_of(self.followed(missing), self.history.frame());
         }
     }

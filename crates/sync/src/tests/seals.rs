@@ -27,7 +27,7 @@ fn sealed(holdings: &[(&str, i32)]) -> Seals<()> {
 }
 
 fn view(awaited: &str, held: i32) -> View<impl Fn(Seat, Term) -> Frame + use<>> {
-    View { awaited: seats(awaited), held: move |_, _| Frame(held) }
+    View { awaited: seats(awaited), held: move |_, _| Frame(held), passed: FIRST_FRAME }
 }
 
 fn wish(seals: &Seals<()>, awaited: &str, held: i32) -> Option<i32> {
@@ -125,6 +125,15 @@ fn seals_get_two_round_trips_and_more_from_this_peers_own() {
     standstill.handle_seal(at(1000));
     assert!(!standstill.has_waited_out(at(9000), ms(100)), "it has only just come into touch");
     (0..60).for_each(|_| standstill.handle_beat(Frame(5), true));
-    assert_eq!([1499, 1500].map(|now| standstill.expects_seals(at(now), ms(100))), [false, true]);
+    assert_eq!([1599, 1600].map(|now| standstill.expects_seals(at(now), ms(100))), [false, true]);
     assert_eq!([3199, 3200].map(|now| standstill.has_waited_out(at(now), ms(100))), [false, true]);
+}
+
+#[test]
+fn a_seal_that_this_peer_cannot_back_does_not_raise_the_cut_though_it_is_past_those_frames() {
+    let seals = sealed(&[("0123456", 20), ("7", 26)]);
+    let view = View { passed: Frame(60), ..view("01234567", 20) };
+    let cut = |last| Cut { seat: seat(7), term: 0, last: Frame(last) };
+    assert_eq!(seals.cuts(&view), Some(vec![cut(20)]));
+    assert_eq!([19, 26, 61].map(|last| seals.accepts(&cut(last), &view)), [false, true, false]);
 }
