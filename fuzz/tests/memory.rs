@@ -90,7 +90,10 @@ fn no_flood_makes_a_session_keep_growing() {
             let part = Draw { bytes: &mut Unstructured::new(&bytes[1..]), table, liar }.part(kind);
             liar.send(table, to, &part);
         });
-        faults.extend(excesses(&format!("{kinds:?}"), peaks, calm + 128 * KIB));
+        // Knocks now earn terms, a dozen in this time, and every session keeps their rulings.
+        let admits = kinds.iter().any(|kind| matches!(kind, Kind::Knock));
+        let most = calm + if admits { 256 } else { 128 } * KIB;
+        faults.extend(excesses(&format!("{kinds:?}"), peaks, most));
     }
     assert!(faults.is_empty(), "{faults:?}");
 }

@@ -38,9 +38,11 @@ const TARGETS: &[(&str, &[Limit])] = &[
     ("jitter", &[(StallPercent, MEDIAN, 0.1), (StallPercent, P99, 0.2)]),
     ("world", &[(StallPercent, MEDIAN, 0.4), (StallPercent, P99, 0.8)]),
     ("edge", &[(StallPercent, MEDIAN, 0.6), (StallPercent, P99, 1.0)]),
-    ("wifi", &[(StallPercent, MEDIAN, 1.0)]),
+    ("wifi", &[(StallPercent, MEDIAN, 0.65), (BystanderStallPercent, MEDIAN, 0.2)]),
+    ("home", &[(BystanderStallPercent, MEDIAN, 0.8), (BystanderFreezeMs, MEDIAN, 100.0)]),
+    ("crash", &[(FreezeMs, P99, 100.0), (RejoinMs, P99, 800.0)]),
     ("beyond", &[(StallPercent, MEDIAN, 20.0), (LagMedianFrames, WORST, 8.0)]),
-    ("dropout", &[(FreezeMs, P99, 450.0), (RejoinMs, P99, 1500.0)]),
+    ("dropout", &[(FreezeMs, P99, 250.0), (RejoinMs, P99, 1500.0)]),
     ("more/lag-switch", &[(StallPercent, P99, 3.0)]),
     ("more/thin-uplink", &[(StallPercent, MEDIAN, 1.5)]),
 ];
@@ -99,7 +101,7 @@ fn misses(name: &str, limits: &[Limit], tally: &Tally) -> Vec<String> {
         (value > limit).then(|| format!("{figure:?} is {value}, over {limit}"))
     };
     let dropped = tally.mean_dropped_percent.get();
-    let may_suspend = matches!(name, "wifi" | "dropout" | "more/lag-switch");
+    let may_suspend = matches!(name, "wifi" | "home" | "crash" | "dropout" | "more/lag-switch");
     // Beyond the budget, lag has a limit of its own.
     let caveats =
         tally.stall_caveats.iter().filter(|(why, _)| !(name == "beyond" && why.contains("lag")));
