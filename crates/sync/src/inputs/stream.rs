@@ -126,6 +126,15 @@ impl Stream {
         }
     }
 
+    /// Waits for `frame` after all, if it was skipped. What came after the gap has to come again.
+    pub fn go_back_to(&mut self, frame: Frame) {
+        if (self.first..=self.held).contains(&frame) && self.cell(frame).is_none() {
+            self.held = frame - 1;
+            self.changes.retain(|&(from, _)| from < frame);
+            self.claims.retain(|claim| claim.last() < frame);
+        }
+    }
+
     /// Forgets every frame before `frame`, and no longer waits for those it lacked.
     pub fn forget_before(&mut self, frame: Frame) {
         self.skip_to(frame);

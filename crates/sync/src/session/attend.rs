@@ -107,6 +107,12 @@ impl<G: Game> Session<G> {
                 // A cut is accepted only as far as this peer holds the stream.
                 _ => self.streams.follow(seat, condemned.unwrap_or(latest), roll.frame() + 1),
             }
+            // A history that has been undone needs frames again that it had gone past.
+            let term = self.streams.followed_term(seat);
+            let signs = seat == self.me && self.own.is_some_and(|own| own.term == term);
+            if let Some(stream) = self.streams.get_mut(seat, term).filter(|_| !signs && !lost) {
+                stream.go_back_to(roll.frame() + 1);
+            }
         }
     }
 
