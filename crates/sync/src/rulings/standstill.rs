@@ -33,6 +33,10 @@ impl Standstill {
         self.frame = frame;
     }
 
+    pub fn handle_load(&mut self) {
+        self.stuck = 0;
+    }
+
     pub fn handle_seal(&mut self, now: Time) {
         self.sealed = now;
     }

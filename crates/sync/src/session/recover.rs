@@ -136,6 +136,11 @@ impl<G: Game> Session<G> {
 
     /// Whether the newest snapshot is a quicker way to the present than its inputs and its physics.
     fn is_left_behind(&self) -> bool {
+        // The votes of the newest certificate may be long gone, and so may the inputs that it needs.
+        let gap = self.reported_frame().map_or(0, |reported| reported - self.history.frame());
+        if gap > LONG_REPLAY && self.standstill.is_hopeless() {
+            return true;
+        }
         let Some(newest) = self.checkpoints.newest().map(|it| &it.body) else { return false };
         let interval = self.history.rules().interval;
         let far = if is_slow(newest) { LONG_REPLAY } else { LONG_REPLAY.min(2 * interval) };
@@ -308,6 +313,7 @@ impl<G: Game> Session<G> {
         }
         self.shelf.restart_from(snapshot);
         (self.recovery.need, self.recovery.loaded) = (None, frame);
+        self.standstill.handle_load();
         self.game.notice(Event::Loaded { snapshot: certified, why });
         self.attend();
     }
