@@ -3,7 +3,7 @@
 `skidline check` was written beside the system, with knowledge of how it works. `tools/audit` is a second checker, in Python,
 by someone who wrote none of the library. It has its own encoding, libsodium's Ed25519, its own scenarios, and for an eighth
 of the races its own launcher and network. It was first written from the documents alone. When the roll came, the protocol's
-description was not ready, so the new encoding and `roll.py` follow the source. They show that peers keep those rules, and
+description was not ready, so the new encoding, `roll.py` and `budgets.py` follow the source. They show that peers keep those rules, and
 not that the rules are right. What is demanded of a race still comes from the promises.
 
 ```sh
@@ -24,7 +24,7 @@ tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines] 
   uplink of 400 to 600 kbit/s.
 - **`--deck lines`** restarts all eight in turn, one a second; empties four to eight disks at once; takes one seat or two
   away again and again; fills one seat's queue; or makes one seat slow or spiky.
-- **Every run spoils good records** in 81 ways, at least one for each check, and fails if one goes unnoticed. That
+- **Every run spoils good records** in 82 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
 ## Promises and evidence
@@ -53,6 +53,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | A seal or cut follows a quorum's complaints, and no voter cuts below its seal | protocol | W `only_condemned_streams_are_sealed_or_cut`, `no_voter_cuts_below_its_seal` | |
 | Only a certified snapshot is loaded | promise 4 | P `loads_are_certified` | 4 |
 | Back within 10 s is readmitted, or sits out a penalty; later is removed and ranked last | promise 4 | P `the_punctual_return`, `the_late_are_refused`, `the_removed_rank_last` | **1**, 10 |
+| The result's charges follow from the blame in the marks | protocol | P `charges_follow_from_the_marks`, by `budgets.py` | |
 | A removed seat that is in touch is told | promise 4 | P `the_refused_are_told` | |
 | A restarted process signs nothing before its admission, and loads a snapshot before it races or votes | protocol | W `only_admitted_lives_sign`, `restarted_voters_catch_up_first`, P `the_race_is_run_once` | |
 | No honest process signs two votes, seals or checkpoints for one place, unless that frame was undone | protocol | W `nobody_signs_twice` | |
@@ -75,7 +76,7 @@ A bystander's lost input is excused only if its process was woken over a frame l
 **Not checked here:** that a dropped input *plays* as the last one that counted, since a trace has `null` there and the audit
 has no physics (equal hashes show that all screens play it alike, and `tests/faults/dropped_inputs.rs` runs the game again to check it); bounds on memory and work
 (`fuzz/` has those); the game's own ranking and who had crossed the line (left to `skidline replay`); the bounds on stall,
-freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; locks, budgets, `charged` and
+freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; locks and
 shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
 `rejoin_ms` in races with several faults; races of fewer than eight, or with another `[config]`; the NAT transport and the C
 interface. The proxy tells one lie. The others are the project's own liars.
@@ -113,7 +114,7 @@ disks are emptied at once ends with no result.
    seeds at `4ceef1b`, and is in 1 of 80 at `3f73980`.
 10. **An honest seat that drops out four times can sit out 16 s**, since each dropout is charged to its budget. The design asks
     for that. `the_punctual_return` used to demand a readmission within 10 s. It now also takes half of the racing seats
-    vouching within that time, if the result shows that the budget was spent twice.
+    vouching within that time, if the marks have earned it a penalty that is still running.
 11. **Both checkers took the newest process's press for a frame.** A new process may sign frames again, in a term that does not
     count yet. The audit now demands that one process's presses explain all of a stint.
 12. **Divergence is judged by the marks, and a liar's marks may be true.** `accuse` copies the others' state, and a `no_votes`
@@ -145,6 +146,55 @@ disks are emptied at once ends with no result.
 | Repeats, relays and standby are tested by comparison | **Looser**, and hides no broken promise. The 70 ms and 65 ms thresholds and the exact patterns are no longer pinned |
 | `links_beyond_the_end_of_a_term_are_no_sign_of_life` is gone | Yes: a suspended seat now signs on, and being heard is meant to keep its place |
 | The model's restarted seat first catches up with a quorum | **It assumes more than the code does.** `has_caught_up` also gives way after 2 s of standstill, which the model never tries |
+
+## A third reading, after the last fixes
+
+Again by someone who wrote none of the library, and none of the audit until then. The audit now works out budgets and penalties from
+the marks, and remembers across a readmission that a seat differed. All races ran as processes.
+
+| seed, deck | races (proxied) | code | violations |
+|---|---|---|---|
+| 1 and 6201, standard, 6202, lines, and 6204, crowds | 112 (14) | `c76921c` | none |
+| 6203, attacks | 24 | `c76921c` | 1 race: finding 16 |
+| 1 and 6207, standard, 6203, attacks, and 6206, crowds | 92 (8) | `ba73f0b` | none |
+| 6205, lines | 24 (3) | `ba73f0b` | 2 races: findings 20 and 21 |
+
+No race had two results or two states, or removed a seat without grounds. Findings 17, 18, 20 and 21 are open at `ba73f0b`.
+
+16. **The liar behind finding 13 really did equivocate**, and `false_term` shares its fault: it used one chain for several runs, so a
+    later run's links extended an earlier one. That scenario was rightly void in 15 of 40 simulated races, and with a chain for each
+    run in none of 100.
+17. **One liar got two steady seats suspended**, at `ba73f0b`: `nothing_from_another_race_of_the_same_players_counts` fails. A seat is
+    killed, and the liar, whose signatures are bad, is condemned with it. The seals of its stream range from 146 to 176, and the cut
+    takes over 2 s. The two seats that held 146 are then complained of and cut. Nobody is removed and there is one result.
+18. **`a_lag_switch_is_suspended_for_longer_each_time` fails** at `ba73f0b`. The liar is out from frame 621 for good, so the second
+    and third spells that the test wants never come.
+19. **The mutant `unbacked_seal` no longer applied** after `c76921c`, and its test failed. It applies again, and is caught.
+20. **A full uplink with a queue of 1 s keeps its owner out for just over 2 s after the draining**: until frame 1,027, where 1,020
+    is owed. It has been charged 15, and serves no penalty. The scenario, `launched-18` of that run, fails in 60 of 60 simulated races.
+21. **A steady seat was suspended with no liar**, and lost 94 inputs, while another was killed every 1.5 s, with 5% loss across the
+    world (`proxied-2`). No process was woken over 11 ms late. 60 simulated races of that scenario don't show it.
+
+| change | as strict? |
+|---|---|
+| `dropped_last` | **No.** A seat's own `drop` line excused it. A steady seat with 49 wrong hashes and wrong inputs of another seat passed `check`, if it dropped its own last input. Now most of the others must have dropped it, and a test holds that |
+| `restarts_wait` skips the frames that a forerunner signed | Right, since those may be the forerunner's. But `check` can't tell whose press counted there. The audit can |
+| `has_spent_its_budget`, from 30 to 38 | Stricter, but **still loose**: the total leaves out what is forgiven or excused, so it proves no penalty, and it excuses a wait of any length |
+| The audit's `the_punctual_return` | **No**, for the same reason. Now the penalty must follow from the marks, and still be running a second before the finish |
+| The audit holds only a polka's first quorum to its seals | Yes: later votes may follow the polka, and the first quorum can't have. Finding 15's cause is still only inferred |
+| A straggler may count a seat whose readmission it has not yet reported | Yes: only where the rulings do count that seat |
+| Memory with no flood, from 640 to 1,024 KiB | **A raised limit.** Four sessions use 943 KiB, where they used 554. It hides no growth: the second half takes 1 KiB more |
+| Memory under knocks, from 128 to 256 KiB over that | **A limit raised after it failed**, at 213 KiB. The second half takes 25 KiB more, and the test of growth is unchanged. Terms come ever more slowly and end at 256, so it is bounded, but that bound was never measured |
+| `ambush-world` may stall 15%, not 3% | **No: a promise is missed**, and [budgets](budgets.md) says so. 20 seeds stall 12.3%, at worst 13.3%. The other bounds are as they were |
+| Seals are waited out after 2 s; the model's `passed` | Yes: they follow the new rule, and both times are pinned. No unit test covers complaining of a missing seal, overdue records, or `differed` across a readmission |
+| A dying seat's last counted input is bounded, not its suspension | Yes: the same bounds, and the frames between must be the dropped ones |
+| A restarted process may speak after its admission and its load | Yes: that is the new rule, and the admission is timed on the wire |
+| Five seats start if the roster names their lives | Yes: the old assertion stays for other rosters, and four never start |
+| The slow laptop must jump to snapshots only at 40 ms a step | **A changed workload.** The original race keeps every other assertion, and jumping is a means, not a promise |
+| A lag switch's spells are 2 to 16 s, then more | Stricter on the lengths, though it overlooks a short spell before a penalty. See finding 18 |
+| A script's speaker is not steady | Yes: it is the liar, and the test already let it be suspended |
+| Double votes never void a race; a forged result is held to a re-run of the game; no bystander's input is dropped | Stricter |
+| `false_term` and `junk_links` get their second term by a kill of one seat | Nearly: in a gang of three, only one now has a second term |
 
 ## Runs of the first design
 

@@ -15,7 +15,7 @@ const MUTANTS: [[&str; 4]; 11] = [
     ["one_lacked", "_ if $ => Fate::Dropped", "undecided.is_empty()", "undecided != jury"],
     ["own_word", "&& $\n", "had(roll, me, seat, evidence) != Some(false)", "true"],
     ["lowest_cut", "fold(holds[self.me]?, $)", "Frame::max", "Frame::min"],
-    ["unbacked_seal", "is_some_and(|holds| $)", "holds <= held", "true"],
+    ["unbacked_seal", "is_some_and(|holds| $)", "holds <= last", "true"],
     ["cut_unnoticed", "$.iter().any(|seat| match", "before.active()", "Seats::NONE"],
     ["blind_trust", "self.on_trust.extend($.then_some", "count.on_trust", "false"],
     ["no_resumption", "let named = if $ {", "self.is_halted()", "false"],

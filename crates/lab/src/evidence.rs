@@ -54,6 +54,19 @@ pub struct Evidence<'a> {
     fault_lines: &'a [FaultLine],
 }
 
+/// The seats whose inputs most of the others dropped in `frame`. No seat's own word excuses it.
+fn dropped_by_most(lives: &PerSeat<Vec<Life>>, frame: Frame) -> Seats {
+    let there = |entry: &Entry| matches!(*entry, Entry::Settle { frame: it, .. } if it == frame);
+    let drops = PerSeat::from_fn(|by| {
+        let lines = lives[by].iter().flat_map(Life::entries_with_drops);
+        lines.filter(|it| there(it.0)).last().map(|it| it.1)
+    });
+    Seats::ALL.filter(|seat| {
+        let others = drops.present().without(seat);
+        2 * others.filter(|by| drops[by].is_some_and(|it| it.contains(seat))).len() > others.len()
+    })
+}
+
 impl<'a> Evidence<'a> {
     pub fn new(record: &'a Record, scenario: Option<&'a Scenario>) -> Evidence<'a> {
         let liars = scenario.map_or(Seats::NONE, |it| it.named_by(|f| f.kind == FaultKind::Lie));
@@ -85,10 +98,7 @@ impl<'a> Evidence<'a> {
         let began = |index| record.faults.iter().any(|line| line.fault == index && line.on);
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
-        let lines = lives.0.iter().flatten().flat_map(Life::entries_with_drops);
-        let at_finish =
-            |entry: &Entry| matches!(*entry, Entry::Settle { frame, .. } if frame == last_frame);
-        let dropped_last: Seats = lines.filter(|it| at_finish(it.0)).flat_map(|it| it.1).collect();
+        let dropped_last = dropped_by_most(&lives, last_frame);
         let held_up = dropped_last | holding.flat_map(|(_, fault)| fault.seats).collect();
         let ending = history::Ending { held_up, last_frame };
         let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));

@@ -112,15 +112,9 @@ def divergent_seats_go(race):
 
 @check
 def divergent_marks_remove(race):
-    def differing(checkpoint):
-        marks = race.roll.frames[checkpoint - 1].marks if checkpoint - 1 in race.roll.frames else {}
-        sides = Counter(mark["state"] for mark in marks.values()).most_common(1)
-        return {seat for seat in marks if sides[0][1] >= QUORUM[8] and marks[seat]["state"] != sides[0][0]}
-
     for third in range(3 * INTERVAL, race.statement["frame"], INTERVAL) if race.finished else []:
-        for seat in differing(third - INTERVAL) & differing(third) & race.racing(third):
-            if race.stint(seat, third - INTERVAL - 30) == race.stint(seat, third):
-                yield f"the marks of seat {seat} differed twice running, and it still counts at {third}"
+        for seat in race.roll.frames[third - 1].divergent & race.racing(third) if third - 1 in race.roll.frames else []:
+            yield f"the marks of seat {seat} differed twice running, and it still counts at {third}"
 
 
 @check
@@ -386,11 +380,18 @@ def absences(race, seat, counts=bool, gap=2 * SECOND):
     return merged
 
 
+@check
+def charges_follow_from_the_marks(race):
+    last = race.roll.frames.get(race.statement["frame"]) if race.finished else None
+    if last and last.charged != race.statement["charged"]:
+        yield f"the marks charge {last.charged}, and the result {race.statement['charged']}"
+
+
 def sits_out(race, seat, frame):
-    """Whether half vouch that the seat is delivering, and the result shows that it spent its budget twice."""
+    """Whether half vouch that the seat is delivering, and the marks have earned it a penalty that is still running."""
     marks = race.roll.frames[frame].marks.values() if frame in race.roll.frames else []
     vouching = sum(seat in dict(mark["ready"]) for mark in marks)
-    return vouching and 2 * vouching >= len(marks) and race.statement["charged"][seat] > 30 + 8
+    return vouching and 2 * vouching >= len(marks) and seat in race.roll.frames[frame].sitting_out
 
 
 @check
@@ -403,7 +404,9 @@ def the_punctual_return(race):
             yield f"seat {seat} was removed, though never away for over 10 s"
         since = [frame for frame, settled in race.first_settled.items() if settled > away[-1][1]]
         if len(since) > 10 * 60 and all(race.stint(seat, frame) is None for frame in since[60:]):
-            if not any(sits_out(race, seat, frame) for frame in sorted(since)[: 10 * 60]):
+            ready = any(sits_out(race, seat, frame) for frame in sorted(since)[: 10 * 60])
+            last = race.roll.frames.get(race.statement["frame"] - 60)
+            if not (ready and last and seat in last.sitting_out):
                 yield f"seat {seat} was back for {len(since)} frames, and not readmitted"
 
 

@@ -6,10 +6,11 @@ from itertools import count
 from typing import NamedTuple
 
 from . import codec
+from .budgets import Budgets
 from .log import QUORUM
 from .signing import digest
 
-FIRST_FRAME = -90
+FIRST_FRAME, INTERVAL = -90, 120
 DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30]
 MOST_DROPS, MADE_UP_BY = 30, 4
 BLANK = codec.MARK.read(bytes(17), 0)[0]
@@ -19,6 +20,9 @@ class Frame(NamedTuple):
     inputs: list  # None where none counts
     digest: bytes
     marks: dict  # of each racing seat, the last that counted
+    charged: list
+    sitting_out: set
+    divergent: set  # the seats whose marks have just differed for the second time running
 
 
 class Unproved(Exception):
@@ -44,6 +48,7 @@ class Roll:
         self.jurors, self.arrears = set(self.active), Counter()
         self.last = [(0, codec.MARK.write(BLANK))] * 8
         self.frames, self.digest = {}, bytes(16)
+        self.budgets, self.differed, self.yet_to_count = Budgets(), set(), set()
         try:
             for frame in count(FIRST_FRAME):
                 self.step(frame)
@@ -85,6 +90,7 @@ class Roll:
         if term >= len(self.log.terms[seat]):
             raise Unproved(f"seat {seat} races in a term that the log never gave it")
         self.active[seat], self.arrears[seat] = term, 0
+        self.yet_to_count.add(seat)
         self.last[seat] = 0, codec.MARK.write(BLANK | {"blamed": read(self.last[seat][1])["blamed"]})
 
     def step(self, frame):
@@ -101,15 +107,33 @@ class Roll:
             for seat, last in enumerate(self.last)
         )
         self.digest = digest(self.digest + bits(self.active) + bits(counted) + news, 16)
+        blame = {seat: read(cell[1])["blamed"] ^ read(self.last[seat][1])["blamed"] for seat, cell in counted.items()}
+        self.yet_to_count -= counted.keys()
         for seat in self.active:
             self.last[seat] = counted.get(seat, self.last[seat])
             self.arrears[seat] = max(0, self.arrears[seat] + (-1 if seat in counted else MADE_UP_BY))
         marks = {seat: read(self.last[seat][1]) for seat in self.active}
         inputs = [counted[seat][0] if seat in counted else None for seat in range(8)]
-        self.frames[frame] = Frame(inputs, self.digest, marks)
+        staying = self.members - {seat for seat, mark in marks.items() if mark["stance"] == "leaving"}
+        self.budgets.step(frame, blame, staying, QUORUM[len(staying)])
+        divergent = self.compare_states(frame, marks) if frame > INTERVAL and (frame + 1) % INTERVAL == 0 else set()
+        charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
+        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, divergent)
         for decision in self.log.records.get(frame, []):
             self.decide(decision["change"], decision["seat"], marks)
         self.jurors = counted.keys() & self.active.keys()
+
+    def compare_states(self, frame, marks):
+        """A suspension between two checkpoints does not clear a seat that differed at the first."""
+        out = [it for it in self.log.records.get(frame, []) if it["change"] != "readmit" and it["why"] != "divergent"]
+        judged = marks.keys() - self.yet_to_count - {it["seat"] for it in out}
+        quorum = QUORUM[len(self.members - {it["seat"] for it in out if it["change"] == "remove"})]
+        for state, holders in Counter(marks[seat]["state"] for seat in judged).items():
+            if holders >= quorum:
+                differing = {seat for seat in judged if marks[seat]["state"] != state}
+                twice, self.differed = differing & self.differed, self.differed - judged | differing
+                return twice
+        return set()
 
     def decide(self, change, seat, marks):
         if change != "readmit":

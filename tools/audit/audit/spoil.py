@@ -175,6 +175,7 @@ FOLDERS = [
     ),
     (promises.loads_are_certified, EVENTFUL, change(5, "load", hash=NONSENSE)),
     (promises.loads_are_certified, EVENTFUL, change(5, "load", signers=[0, 1, 2, 3])),
+    (promises.charges_follow_from_the_marks, EVENTFUL, lambda race: race.statement.update(charged=[31] * 8)),
     (promises.the_punctual_return, EVENTFUL, retime(2, 9)),
     (promises.the_late_are_refused, EVENTFUL, retime(0, 13)),
     (promises.the_refused_are_told, EVENTFUL, change(7, "end", outcome="no_quorum")),

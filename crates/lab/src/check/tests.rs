@@ -627,6 +627,16 @@ fn an_input_is_left_out_exactly_where_everyone_drops_it() {
 }
 
 #[test]
+fn only_the_others_can_say_that_a_seat_dropped_out_in_the_last_frame() {
+    let dropped_by = |witnesses: &[usize]| {
+        let spiky = Fixture::calm().with_keys(SPIKY);
+        witnesses.iter().fold(spiky, |race, &it| race.with_drop(it, 3, LAST - 9, 10))
+    };
+    holds(dropped_by(&[0, 1, 2, 4, 5, 6, 7]));
+    breaks(dropped_by(&[3]), "dropped the inputs of");
+}
+
+#[test]
 fn the_limits_follow_the_config() {
     let rolled_back = |keys| {
         Fixture::calm().with_keys(keys).edit(1, |entry| {

@@ -74,7 +74,9 @@ impl Version<'_> {
         let changes = |at: &Frame| self.cell(*at) != self.cell(*at - 1);
         let last = (begins.0..=frame.0).rev().map(Frame).find(changes).unwrap_or(begins);
         let owner = (self.hand == Hand::PrivateChains).then_some(self.to);
-        let chain = Chain::new(forger.me, begins, ChainLink::of(&encode(&(begins, owner))));
+        // If two runs share a chain, the links of the later extend the earlier too, which is a fork.
+        let run = (self.hand != Hand::LinkFork).then_some(last);
+        let chain = Chain::new(forger.me, begins, ChainLink::of(&encode(&(begins, owner, run))));
         let link = |at| chain.link(at).expect("a stretch is shorter than a chain");
         let length = if self.hand == Hand::Fat { MAX_RUN } else { MIN_RUN };
         let cells = (0..length).map_while(|back| self.cell(last - back));
