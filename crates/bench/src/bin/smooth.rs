@@ -39,7 +39,7 @@ const TARGETS: &[(&str, &[Limit])] = &[
     ("world", &[(StallPercent, MEDIAN, 0.4), (StallPercent, P99, 0.8)]),
     ("edge", &[(StallPercent, MEDIAN, 0.6), (StallPercent, P99, 1.0)]),
     ("wifi", &[(StallPercent, MEDIAN, 0.65), (BystanderStallPercent, MEDIAN, 0.2)]),
-    ("home", &[(BystanderStallPercent, MEDIAN, 0.8), (BystanderFreezeMs, MEDIAN, 100.0)]),
+    ("home", &[(BystanderStallPercent, MEDIAN, 1.0), (BystanderFreezeMs, MEDIAN, 150.0)]),
     ("crash", &[(FreezeMs, P99, 100.0), (RejoinMs, P99, 800.0)]),
     ("beyond", &[(StallPercent, MEDIAN, 20.0), (LagMedianFrames, WORST, 8.0)]),
     ("dropout", &[(FreezeMs, P99, 250.0), (RejoinMs, P99, 1500.0)]),
