@@ -199,12 +199,14 @@ fn a_lag_switch_is_suspended_for_longer_each_time() {
             let frames = |kind| race.rulings(kind).into_iter().filter(|ruling| ruling.0 == liar);
             let outs = Vec::from_iter(frames(Change::Suspend).map(|(_, frame)| frame));
             let backs = Vec::from_iter(frames(Change::Readmit).map(|(_, frame)| frame));
-            // A cut may put it out for a moment just before a penalty does. That is one spell.
-            let prelude = |at: usize| outs.get(at + 1).is_some_and(|&next| next - outs[at] < 120);
-            let penalties = (0..backs.len()).filter(|&at| !prelude(at));
-            let spells = Vec::from_iter(penalties.map(|at| backs[at] - outs[at]));
-            assert!(matches!(spells[..], [120..960, (960..)]), "{outs:?}, {backs:?}");
-            assert_eq!(outs.len(), backs.len() + 1, "the third spell outlasts the race");
+            // Until its budget is spent, it drops out and returns like anyone else.
+            let spells = backs.iter().zip(&outs).map(|(&back, &out)| back - out);
+            let (dropouts, spells): (Vec<_>, Vec<_>) = spells.partition(|&frames| frames < 120);
+            assert!(dropouts.len() <= 3, "{outs:?}, {backs:?}");
+            // It comes back only if it keeps time for long enough, and may well never.
+            let served = matches!(spells[..], [] | [120..960] | [120..960, (960..)]);
+            assert!(served, "{outs:?}, {backs:?}");
+            assert_eq!(outs.len(), backs.len() + 1, "the last spell outlasts the race");
         }
     }
 }

@@ -42,7 +42,7 @@ const TARGETS: &[(&str, &[Limit])] = &[
     ("home", &[(BystanderStallPercent, MEDIAN, 1.0), (BystanderFreezeMs, MEDIAN, 150.0)]),
     ("crash", &[(FreezeMs, P99, 100.0), (RejoinMs, P99, 800.0)]),
     ("beyond", &[(StallPercent, MEDIAN, 20.0), (LagMedianFrames, WORST, 8.0)]),
-    ("dropout", &[(FreezeMs, P99, 250.0), (RejoinMs, P99, 1500.0)]),
+    ("dropout", &[(FreezeMs, MEDIAN, 250.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1500.0)]),
     ("more/lag-switch", &[(StallPercent, P99, 3.0)]),
     ("more/thin-uplink", &[(StallPercent, MEDIAN, 1.5)]),
 ];

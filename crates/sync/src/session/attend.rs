@@ -1,8 +1,8 @@
 //! Working out the roll from the streams and the log, and showing the witness how they arrive.
 
 use super::Session;
-use crate::inputs::Streams;
 use crate::inputs::mark::{Stance, Term, Terms};
+use crate::inputs::{FIRST_FRAME, Streams};
 use crate::link::Link;
 use crate::roll::verdict::{Evidence, Known};
 use crate::roll::{Roll, Standing};
@@ -98,20 +98,25 @@ impl<G: Game> Session<G> {
         for seat in self.roster().seats() {
             let latest = lineup.latest(seat).unwrap_or(0);
             let condemned = self.seals.condemned().find(|it| it.0 == seat).map(|it| it.1);
-            match (roll.standing(seat), confirmed.standing(seat)) {
+            let mut needed = roll.frame() + 1;
+            match (roll.standing(seat), confirmed.standing(seat), condemned) {
                 _ if lost => self.streams.follow(seat, latest, self.streams.needed_from()),
-                (Standing::Active { term, since }, _) => self.streams.follow(seat, term, since),
-                (_, Standing::Active { term, since }) if seat != self.me => {
+                (Standing::Active { term, since }, ..) => self.streams.follow(seat, term, since),
+                (_, Standing::Active { term, since }, _) if seat != self.me => {
                     self.streams.follow(seat, term, since)
                 }
-                // A cut is accepted only as far as this peer holds the stream.
-                _ => self.streams.follow(seat, condemned.unwrap_or(latest), roll.frame() + 1),
+                // To wish for the same cut as the others, it must hold what their seals name.
+                (.., Some(term)) => {
+                    needed = self.seals.seal(self.me, seat, term).map_or(needed, |holds| holds + 1);
+                    self.streams.follow(seat, term, FIRST_FRAME)
+                }
+                _ => self.streams.follow(seat, latest, needed),
             }
-            // A history that has been undone needs frames again that it had gone past.
+            // It may have skipped that frame, before an undo or the condemnation.
             let term = self.streams.followed_term(seat);
             let signs = seat == self.me && self.own.is_some_and(|own| own.term == term);
             if let Some(stream) = self.streams.get_mut(seat, term).filter(|_| !signs && !lost) {
-                stream.go_back_to(roll.frame() + 1);
+                stream.go_back_to(needed);
             }
         }
     }

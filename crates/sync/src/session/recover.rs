@@ -146,7 +146,7 @@ impl<G: Game> Session<G> {
         let far = if is_slow(newest) { LONG_REPLAY } else { LONG_REPLAY.min(2 * interval) };
         // Fetching again is no use while this peer is gaining on the race.
         let losing = far.max(self.recovery.stale_by + interval);
-        newest.frame - self.history.frame() > far || newest.frame - self.timeline.settled() > losing
+        newest.frame - self.timeline.settled() > losing
     }
 
     fn diagnose(&mut self) {

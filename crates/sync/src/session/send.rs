@@ -219,7 +219,8 @@ impl<G: Game> Session<G> {
         let racing =
             self.racing() | if self.recovery.is_rejoining() { Seats::NONE } else { jurors };
         let racing = racing.filter(|seat| held[seat] <= self.due() + Deadlines::LONGEST);
-        let awaited = (racing | returning & lineup.members()).filter(unfinished);
+        let condemned: Seats = self.seals.condemned().map(|(seat, _)| seat).collect();
+        let awaited = (racing | condemned | returning & lineup.members()).filter(unfinished);
         let wants = Wants {
             awaited: if self.ending().is_some() { Seats::NONE } else { awaited },
             urgent: self.overdue(1),

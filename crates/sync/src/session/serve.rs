@@ -88,8 +88,11 @@ impl<G: Game> Session<G> {
             }
         }
         let room = if returning { self.uplink.for_returning() } else { self.uplink.for_bulk() };
-        if !lineup.members().contains(to) || room < LEAST_BULK {
+        if !lineup.members().contains(to) {
             return;
+        }
+        if room < LEAST_BULK {
+            return self.write_audit_on_credit(to, packet);
         }
         let rulings_end = packet.len();
         // An offer is as long as a piece, and must not take the turns of pieces on a full line.
@@ -144,6 +147,17 @@ impl<G: Game> Session<G> {
         }
         if returning {
             self.uplink.served_returning(packet.len() - rulings_end);
+        }
+    }
+
+    /// A fork must come to light on a full line too, or its victims would be removed as divergent.
+    fn write_audit_on_credit(&mut self, to: Seat, packet: &mut Packet) {
+        let (now, before) = (self.now.session, packet.len());
+        if self.links.get(to).is_some_and(|link| link.backlog_paid <= now) {
+            self.write_audit(to, packet);
+        }
+        if let Some(link) = self.links.get_mut(to).filter(|_| packet.len() > before) {
+            link.backlog_paid = now + BACKLOG_BYTE * (packet.len() - before) as u32;
         }
     }
 
