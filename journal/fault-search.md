@@ -161,3 +161,27 @@ Six seats that all lose their disks once the other two have gone can run the rac
 can see tells that from a first start. The search drew it once, in several hundred thousand races, and the checker does not excuse it.
 
 Three races with no result, from runs before `4401af9`, were never traced. Their scenarios no longer fail, on 30 seeds each.
+
+## The roll
+
+All above is about the first design. The search now also draws downlinks, deep queues, transfers, 2 to 8 seats and every `Config`,
+and the checker demands that a steady seat on a good line never loses an input. **It is not clean.** On `c76921c`, on eleven
+separate machines, `skidline search --races 100` with 605 fresh seeds broke a promise in 46 of 60,500 races. Four causes were mended
+after that, and 36 of the shrunk scenarios still fail. They are in `data/open-races`, each with its seed on the first line.
+
+| of the 46 | what the checker says | what we saw in those that we traced |
+|---|---|---|
+| 22 | seats differ in a state, a drop, who counted, or a ruling | a seat that was cut off had strayed, as it may, but its suspension came over 2 s later or was never recorded. Or a divergent seat ran past the finish. We traced 10, and in none did seats that stayed differ |
+| 7 | no result | two deadlocks and a seat that never asked for a snapshot, all mended. A quorum that was lost just before a removal was recorded |
+| 6 | away for too long, yet not removed | the window runs in frames, so it stops while the race stands still |
+| 6 | a steady seat was put out | not traced. Two from earlier runs were blamed at the start, before their clocks were in step |
+| 2 | never ended | a flood that fills most downlinks, in the one that we read |
+| 2 | a divergent seat still races | not traced |
+| 1 | steady seats were removed | **a fork that never came to light**: on 500 kbit/s lines its audit never had room, in 29 of 64 seeds. It now goes on credit: 0 of 64 |
+
+The adversary, with one liar, found a denied result in 9,000 races on `528d676`. Peers that had dropped a stream by verdicts took the
+liar's seal for backed, and wished for a cut that the rest could not reach. With that mended it found nothing in 20,700 on
+`c76921c`, though the same script, on other seeds, still costs a steady seat an input in about 1 race of 150.
+
+With three liars it got a steady seat suspended in 70 of 3,000 races, and denied one result. The denial is mended, and 8 of the 21
+shrunk finds still work. The liars hold back what an honest seat needs, until two honest peers wait for it too.

@@ -74,4 +74,5 @@ part alone and for all together. The second half's peak may not exceed the first
 Floods that equivocate void the race at once, and then measure a session that has ended. That showed one slow growth,
 274 to 379 KiB: it went on storing inputs, up to the same limit of a minute. It now takes none. The first ceiling tried
 was a guess of 512 KiB, below what a calm race uses; it is now the calm race plus 128 KiB, and the calm race
-itself may neither grow nor pass 640 KiB.
+itself may neither grow nor pass 1,024 KiB. That was 640 until sessions kept their rolls (`roll.md`). A flood of knocks
+now earns a dozen terms, takes 213 KiB more, and is allowed 256.

@@ -30,6 +30,8 @@ The last is kept. After 2 s a cut still goes on without a seal that a quorum can
 - A new life sealed below what its last life had settled. It now first holds what a quorum of the others held when it came,
   and never seals below its snapshot. If frames have stood still for 2 s it votes all the same, or the race would end.
 - An owner trusted a juror's report while that juror's "lacked" lay hidden beyond the owner's own seal.
+- A peer that had dropped a stream by verdicts took any seal for backed, and so wished for a cut that the others could not reach.
+  One liar denied a result that way. It now fetches a condemned stream like the rest, and goes only by what it holds.
 - Three seats that died together were cut one by one, in 7 s. A complaint now names every seat that has fallen silent.
 
 ## Left as it is
