@@ -166,7 +166,7 @@ Three races with no result, from runs before `4401af9`, were never traced. Their
 
 All above is about the first design. The search now also draws downlinks, deep queues, transfers, 2 to 8 seats and every `Config`,
 and the checker demands that a steady seat on a good line never loses an input. **It is not clean.** On `c76921c`, on eleven
-separate machines, `skidline search --races 100` with 605 fresh seeds broke a promise in 46 of 60,500 races. Four causes were mended
+separate machines, `skidline search --races 100` with 605 fresh seeds broke a promise in 46 of 60,500 races. Five causes were mended
 after that, and 36 of the shrunk scenarios still fail. They are in `data/open-races`, each with its seed on the first line.
 
 | of the 46 | what the checker says | what we saw in those that we traced |
