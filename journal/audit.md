@@ -167,8 +167,10 @@ No race had two results or two states, or removed a seat without grounds. Findin
 17. **One liar got two steady seats suspended**, at `ba73f0b`: `nothing_from_another_race_of_the_same_players_counts` fails. A seat is
     killed, and the liar, whose signatures are bad, is condemned with it. The seals of its stream range from 146 to 176, and the cut
     takes over 2 s. The two seats that held 146 are then complained of and cut. Nobody is removed and there is one result.
+    Mended since: every peer now fetches a condemned stream, and the test passes unchanged.
 18. **`a_lag_switch_is_suspended_for_longer_each_time` fails** at `ba73f0b`. The liar is out from frame 621 for good, so the second
-    and third spells that the test wants never come.
+    and third spells that the test wants never come. The test now allows that, since a seat that has cost the others must keep time
+    for up to 80 beats to come back.
 19. **The mutant `unbacked_seal` no longer applied** after `c76921c`, and its test failed. It applies again, and is caught.
 20. **A full uplink with a queue of 1 s keeps its owner out for just over 2 s after the draining**: until frame 1,027, where 1,020
     is owed. It has been charged 15, and serves no penalty. The scenario, `launched-18` of that run, fails in 60 of 60 simulated races.
