@@ -32,4 +32,5 @@ all the stall that is left falls in its first four seconds.
 
 A queue that stays for 4 s however little is sent is taken for a longer route. The peer then moves its clock, and may be readmitted
 while the queue is still full. In 1 of 80 races with a 12 s upload through a 300 ms queue, it is still out 2 s after that drains.
-With a queue of 1 s, one audited scenario misses the 2 s by 7 frames, on every seed.
+With a queue of 1 s, one audited scenario misses the 2 s by 7 frames, on every seed. Another, with a 300 ms queue, earns the
+16 s penalty in 11 of 20 (`audit.md`, 20 and 22). So the return within 2 s is not yet kept for a long upload.

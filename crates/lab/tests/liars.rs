@@ -190,7 +190,7 @@ fn a_lie_ends_with_its_fault() {
 }
 
 #[test]
-fn a_lag_switch_is_suspended_for_longer_each_time() {
+fn a_lag_switch_is_soon_out_for_as_long_as_it_goes_on() {
     for gang in GANGS {
         let race = Race::run(NEAR, 45, 1, &[&lie("lag_switch", gang, "at_s = 1")]);
         race.assert_no_honest_seat(Change::Suspend);
@@ -209,6 +209,13 @@ fn a_lag_switch_is_suspended_for_longer_each_time() {
             assert_eq!(outs.len(), backs.len() + 1, "the last spell outlasts the race");
         }
     }
+}
+
+#[test]
+fn a_seat_that_puts_its_lag_switch_away_comes_back() {
+    let race = Race::run(NEAR, 45, 1, &[&lie("lag_switch", ALONE, "at_s = 1, for_s = 20")]);
+    let [outs, backs] = [Change::Suspend, Change::Readmit].map(|kind| race.rulings(kind).len());
+    assert!(outs > 0 && backs == outs, "out {outs} times, and back {backs}");
 }
 
 #[test]
