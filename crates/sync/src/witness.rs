@@ -217,19 +217,18 @@ impl Witness {
     /// no seat earns more time than is tolerated by being usually late.
     fn deadlines(&self, roll: &Roll) -> Deadlines {
         let shared = self.second_highest(roll, |watch| watch.ample);
-        let longest = self.tolerance(roll) + 1;
+        let (longest, farthest) = (self.tolerance(roll) + 1, self.farthest(roll));
         let mut deadlines = Deadlines::default();
         for seat in roll.members().without(self.me) {
             let own = self.watches[seat].ample;
-            deadlines.set(seat, self.deadline(own.max(shared).min(longest), roll));
+            deadlines.set(seat, self.deadline(own.max(shared).min(longest), farthest));
         }
         deadlines
     }
 
-    fn deadline(&self, ample: i32, roll: &Roll) -> i32 {
+    fn deadline(&self, ample: i32, farthest: i32) -> i32 {
         // A drop is free while its verdicts can cross within the budget. One that stalls the others
         // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
-        let farthest = self.farthest(roll);
         let free = self.budget - farthest;
         // On jittery links a near miss is common, and each would cost such a wait.
         let slack = if ample > farthest + 1 { 1 } else { 2 };

@@ -159,10 +159,6 @@ impl<G: Game> Session<G> {
     pub(super) fn view<'a>(&self, roll: &'a Roll) -> View<'a> {
         let (now, lineup) = (self.now.session, self.log.lineup());
         let newest = |seat| self.streams.followed(seat)?.newest_cell();
-        let returning = |seat| {
-            let term = self.streams.followed_term(seat);
-            (roll.suspended().contains(seat) && self.is_open(seat, term)).then_some(term)
-        };
         let heard = self.links.seats(|link| link.in_touch(now)) | self.routes.flowing(now);
         // A suspended seat's marks don't count, so this is how it leaves.
         let left = |link: &Link| link.has_left();
@@ -176,11 +172,18 @@ impl<G: Game> Session<G> {
             signed: self.streams.signed(),
             firm: Seats::ALL
                 .filter(|it| newest(it).is_some_and(|it| it.mark.stance == Stance::Firm)),
-            returning: PerSeat::from_fn(returning),
+            returning: PerSeat::from_fn(|seat| self.returning_term(seat)),
             unheard: lineup.members().without(self.me) - heard,
             acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
             busy: self.hearing.is_sitting() || self.uplink.is_a_beat_behind(),
         }
+    }
+
+    /// The term in which a suspended seat may come back.
+    pub(super) fn returning_term(&self, seat: Seat) -> Option<Term> {
+        let term = self.streams.followed_term(seat);
+        let suspended = self.history.roll().suspended().contains(seat);
+        (suspended && self.is_open(seat, term)).then_some(term)
     }
 
     /// Whether the stream exists, and is neither cut nor about to be.

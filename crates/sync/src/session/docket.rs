@@ -1,7 +1,7 @@
 //! The docket: which rulings this peer would vote for. It only reads.
 //!
 //! Every ruling but the start follows from things that all honest peers come to hold alike: signed
-//! messages and the roll. So the same wish turns up everywhere, and no private timer can split a vote.
+//! messages and the roll. So the same wish turns up everywhere: a private timer can only put one off.
 
 use std::time::Duration;
 
@@ -76,13 +76,18 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
 }
 
 impl<G: Game> Session<G> {
+    /// The seats whose seals a cut waits for.
+    pub(super) fn sealers(&self) -> Seats {
+        self.racing() & self.in_touch()
+    }
+
     fn seal_view(&self) -> View<impl Fn(Seat, Term) -> Frame> {
-        let (now, racing) = (self.now.session, self.racing() & self.in_touch());
+        let (now, sealers) = (self.now.session, self.sealers());
         let round_trip = self.links.longest_round_trip(now);
         let awaited = match () {
             () if self.standstill.has_waited_out(now, round_trip) => Seats::NONE,
-            () if self.standstill.expects_seals(now, round_trip) => self.seals.unsealed(racing),
-            () => racing,
+            () if self.standstill.expects_seals(now, round_trip) => self.seals.unsealed(sealers),
+            () => sealers,
         };
         let held =
             |seat, term| self.streams.get(seat, term).map_or(Stream::NOTHING, Stream::signed);
@@ -105,9 +110,8 @@ impl<G: Game> Session<G> {
     fn ready_to_resume(&self) -> Option<Terms> {
         let roll = Some(self.history.roll()).filter(|roll| roll.is_halted())?;
         let ready = |seat| {
-            let term = self.streams.followed_term(seat);
-            self.streams.cell(seat, term, roll.frame() + 1)?;
-            (roll.suspended().contains(seat) && self.is_open(seat, term)).then_some(term)
+            let has_next = |&term: &Term| self.streams.cell(seat, term, roll.frame() + 1).is_some();
+            self.returning_term(seat).filter(has_next)
         };
         Some(Terms(PerSeat::from_fn(ready)))
     }

@@ -84,13 +84,13 @@ impl<G: Game> Session<G> {
 
     fn complain(&mut self) {
         // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
-        let waiting = self.history.waiting().streams & self.racing();
-        let stuck = [
-            (self.history.confirmed(), self.history.doubts(&self.at_hand())),
-            (self.history.frame(), self.followed(waiting)),
-        ];
-        let lost = stuck.into_iter().map(|(frame, streams)| (frame, self.lost(frame, streams)));
-        if let Some((frame, lost)) = { lost }.find(|(_, lost)| !lost.is_empty()) {
+        let mut frame = self.history.confirmed();
+        let mut lost = self.lost(frame, self.history.doubts(&self.at_hand()));
+        if lost.is_empty() {
+            frame = self.history.frame();
+            lost = self.lost(frame, self.followed(self.history.waiting().streams & self.racing()));
+        }
+        if !lost.is_empty() {
             // Seats that have fallen silent too would be next, and one ruling can cut them all.
             let overdue = self.older_than(self.budget().max(LEAST_BUDGET) + OVERDUE);
             self.complain_of(lost, frame);
@@ -102,7 +102,7 @@ impl<G: Game> Session<G> {
     fn chase_seals(&mut self) {
         let now = self.now.session;
         if self.standstill.expects_seals(now, self.links.longest_round_trip(now)) {
-            let missing = self.seals.unsealed(self.racing() & self.in_touch()).without(self.me);
+            let missing = self.seals.unsealed(self.sealers()).without(self.me);
             self.complain_of(self.followed(missing), self.history.frame());
         }
     }
