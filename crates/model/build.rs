@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::{env, fs, io};
 
-const SOURCE: &str = "../sync/src";
+const SOURCE: &str = "../sync/src/protocol";
 
 /// Each mutant's name, some code with `$` for an expression in it, that expression, and its stand-in.
 const MUTANTS: [[&str; 4]; 11] = [
@@ -27,29 +27,28 @@ const ABSTAIN: &str = "
     if !is_cut(juror) || jury.iter().all(is_cut) { return counts }";
 
 /// A file as an inline module, without its tests and with `children` in place of their declarations.
-fn module(name: &str, file: &str, children: &[&str]) -> io::Result<String> {
+fn module(file: &str, children: &[&str]) -> io::Result<String> {
+    let name = file.rsplit('/').next().unwrap_or(file);
     let text = fs::read_to_string(format!("{SOURCE}/{file}.rs"))?;
     let mut text = text.replace("#[cfg(test)]", "#[cfg(any())]");
     for child in children {
-        let inline = module(child, &format!("{name}/{child}"), &[])?;
+        let inline = module(&format!("{file}/{child}"), &[])?;
         text = text.replace(&format!("mod {child};"), &inline);
     }
     Ok(format!("mod {name} {{\n{text}}}\n"))
 }
 
 fn main() -> io::Result<()> {
-    println!("cargo::rerun-if-changed={SOURCE}/roll");
-    println!("cargo::rerun-if-changed={SOURCE}/rulings");
-    let mut source =
-        format!("pub {}", module("roll", "roll/mod", &["budget", "history", "verdict"])?);
+    println!("cargo::rerun-if-changed={SOURCE}");
+    let mut source = format!("pub {}", module("roll", &["budget", "history", "verdict"])?);
     for name in ["agreement", "lineup", "seals"] {
-        source += &module(name, &format!("rulings/{name}"), &[])?;
+        source += &module(name, &[])?;
     }
-    for path in ["inputs::mark::", "inputs::", "rulings::", "signing::"] {
-        source = source.replace(&format!("crate::{path}"), "skidline_sync::wire::");
+    source = source.replace("crate::protocol::roll::", "$ROLL");
+    for path in ["mark::", "ruling::", "signing::", ""] {
+        source = source.replace(&format!("crate::protocol::{path}"), "skidline_sync::wire::");
     }
-    source = source.replace("crate::", "skidline_sync::");
-    source = source.replace("skidline_sync::roll::", "crate::code::roll::");
+    source = source.replace("crate::", "skidline_sync::").replace("$ROLL", "crate::code::roll::");
     for [name, code, sound, damaged] in MUTANTS {
         let either = format!("(if crate::is({name:?}) {{ {damaged} }} else {{ {sound} }})");
         let original = code.replace('$', sound);

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::divergence::first_difference;
+use crate::base::divergence::first_difference;
 use crate::{Frame, Game, Input, Seat, Seats};
 
 /// How many frames are played on wrong inputs, and taken back, before each real one.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::pacing::FRAME;
+use crate::pacer::FRAME;
 use crate::{Frame, Time};
 
 /// How long a refresh waits for a missing input. Under half a frame, so it is still that refresh.

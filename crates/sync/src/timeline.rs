@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use crate::inputs::FrameInputs;
+use crate::protocol::FrameInputs;
 use crate::{Event, Frame, Game, Input, Seats};
 
 /// How far one call may go.

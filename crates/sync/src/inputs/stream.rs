@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use super::FIRST_FRAME;
-use super::chain::ChainLink;
-use super::mark::Cell;
-use super::run::{Claim, MIN_RUN};
 use crate::Frame;
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::chain::ChainLink;
+use crate::protocol::mark::Cell;
+use crate::protocol::run::{Claim, MIN_RUN};
 
 /// What a claim means for a stream, if its signature turns out to be good.
 #[derive(Debug)]

@@ -2,10 +2,10 @@
 
 use super::footage::Footage;
 use super::{Conditions, Header, Replay};
-use crate::inputs::FrameInputs;
-use crate::result::final_ranking;
-use crate::rulings::lineup::Lineup;
-use crate::rulings::log::Log;
+use crate::protocol::FrameInputs;
+use crate::protocol::lineup::Lineup;
+use crate::protocol::log::Log;
+use crate::protocol::result::final_ranking;
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
 use crate::{Seat, Statement, Why};
 

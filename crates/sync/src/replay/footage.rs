@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, HashSet};
 
 use super::{InvalidReplay, Replay};
-use crate::inputs::FrameInputs;
-use crate::inputs::mark::{Cell, Term, Terms};
-use crate::inputs::run::Claim;
-use crate::roll::verdict::{Evidence, Fate, Known, fate};
-use crate::roll::{Roll, Rules};
-use crate::rulings::lineup::Lineup;
-use crate::signing::{Notary, encode};
+use crate::protocol::FrameInputs;
+use crate::protocol::lineup::Lineup;
+use crate::protocol::mark::{Cell, Term, Terms};
+use crate::protocol::roll::verdict::{Evidence, Fate, Known, fate};
+use crate::protocol::roll::{Roll, Rules};
+use crate::protocol::run::Claim;
+use crate::protocol::signing::{Notary, encode};
 use crate::{Frame, PerSeat, Seat, Seats};
 
 #[derive(Debug)]

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use super::{Conditions, Header, Line};
 use crate::inputs::Streams;
-use crate::inputs::mark::Term;
 use crate::inputs::stream::Stream;
-use crate::rulings::log::Log;
+use crate::protocol::log::Log;
+use crate::protocol::mark::Term;
 use crate::{FRAMES_PER_SECOND, Frame, Seat};
 
 /// Frames between two writes. Streams keep their claims many times as long.

@@ -1,14 +1,15 @@
 //! Working out the roll from the streams and the log, and showing the witness how they arrive.
 
 use super::Session;
-use crate::inputs::mark::{Stance, Term, Terms};
-use crate::inputs::{FIRST_FRAME, Streams};
-use crate::link::Link;
-use crate::roll::verdict::{Evidence, Known};
-use crate::roll::{Roll, Standing};
-use crate::rulings::lineup::Lineup;
-use crate::rulings::seals::Seals;
-use crate::witness::View;
+use crate::attendance::witness::View;
+use crate::inputs::Streams;
+use crate::network::link::Link;
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::lineup::Lineup;
+use crate::protocol::mark::{Stance, Term, Terms};
+use crate::protocol::roll::verdict::{Evidence, Known};
+use crate::protocol::roll::{Roll, Standing};
+use crate::protocol::seals::Seals;
 use crate::{Frame, Game, PerSeat, Seat, Seats, Signature};
 
 /// The history runs at most this far ahead of the physics, since it keeps every frame between.

@@ -1,10 +1,10 @@
 //! The beat: moving the race clock, and what is done sixty times a second.
 
 use super::Session;
-use crate::inputs::FIRST_FRAME;
-use crate::link::Link;
-use crate::link::packet::Report;
-use crate::pacing::FRAME;
+use crate::network::link::Link;
+use crate::pacer::FRAME;
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::packet::Report;
 use crate::{Frame, Game};
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Session;
-use crate::rejoin::snapshot::Snapshot;
+use crate::protocol::snapshot::Snapshot;
 use crate::{Divergence, Event, Frame, Game};
 
 #[derive(Debug, Default)]

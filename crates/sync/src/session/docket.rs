@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use super::Session;
 use super::beat::LEAD;
-use crate::inputs::mark::{Term, Terms};
 use crate::inputs::stream::Stream;
-use crate::result::final_ranking;
-use crate::roll::Standing;
-use crate::roll::history::Made;
-use crate::rulings::agreement::Opinion;
-use crate::rulings::seals::View;
-use crate::rulings::{Ruling, Tally};
+use crate::protocol::agreement::Opinion;
+use crate::protocol::mark::{Term, Terms};
+use crate::protocol::result::final_ranking;
+use crate::protocol::roll::Standing;
+use crate::protocol::roll::history::Made;
+use crate::protocol::ruling::{Ruling, Tally};
+use crate::protocol::seals::View;
 use crate::{Change, Frame, Game, Outcome, PerSeat, Seat, Seats};
 
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a

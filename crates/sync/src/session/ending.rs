@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::Session;
-use crate::link::Link;
-use crate::link::gossip::Message;
-use crate::link::packet::Need;
-use crate::rulings::log::Log;
+use crate::network::link::Link;
+use crate::protocol::log::Log;
+use crate::protocol::message::Message;
+use crate::protocol::packet::Need;
 use crate::{Game, Outcome, PerSeat, RaceResult, Roster, Seat, Signature, Statement, Time, Why};
 
 /// How long a peer with the result in hand goes on trying to reach the last frame itself.

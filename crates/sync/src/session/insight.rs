@@ -1,12 +1,12 @@
 //! A read-only look inside a session, for tools that watch or attack the protocol.
 
 use super::Session;
-use crate::checkpoints::CheckpointCertificate;
 use crate::inputs::Streams;
-use crate::roll::Roll;
-use crate::roll::history::History;
-use crate::rulings::log::Log;
-use crate::signing::Notary;
+use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::log::Log;
+use crate::protocol::roll::Roll;
+use crate::protocol::roll::history::History;
+use crate::protocol::signing::Notary;
 use crate::{Frame, Game, PerSeat, Time};
 
 /// What a session knows just now.

@@ -1,15 +1,16 @@
 //! Gossip coming in and going out: is it news, is it signed, and whom does it concern?
 
 use super::Session;
-use crate::checkpoints::CheckpointCertificate;
-use crate::inputs::mark::Term;
-use crate::link::gossip::{Message, Topic};
-use crate::rejoin::knock::Knock;
-use crate::rulings::agreement::Ballot;
-use crate::rulings::log::Vote;
-use crate::rulings::seals::{Complaint, Seal};
-use crate::rulings::{Height, Ruling};
-use crate::signing::{Certificate, Notary, Signed};
+use crate::network::gossip::Topic;
+use crate::protocol::agreement::Ballot;
+use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::knock::Knock;
+use crate::protocol::log::Vote;
+use crate::protocol::mark::Term;
+use crate::protocol::message::Message;
+use crate::protocol::ruling::{Height, Ruling};
+use crate::protocol::seals::{Complaint, Seal};
+use crate::protocol::signing::{Certificate, Notary, Signed};
 use crate::{Event, Frame, Game, Seat};
 
 /// Why a message is not taken in.

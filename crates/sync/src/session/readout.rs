@@ -1,8 +1,8 @@
 //! Telling the game how its links are doing.
 
 use super::Session;
-use crate::link::margin::Care;
-use crate::stats::Loss;
+use crate::base::stats::Loss;
+use crate::protocol::packet::Care;
 use crate::{Event, Game, LinkStats, PerSeat, Seats, Stats};
 
 /// What is counted only to be shown.

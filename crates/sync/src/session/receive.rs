@@ -1,17 +1,17 @@
 //! Taking in datagrams.
 
 use super::Session;
-use crate::inputs::chain::ChainLink;
-use crate::inputs::mark::Term;
-use crate::inputs::proof::Proof;
-use crate::inputs::run::{Claim, MAX_RUN};
 use crate::inputs::stream::Fit;
-use crate::link::Arrival;
-use crate::link::gossip::Message;
-use crate::link::packet::{Part, Report, claimed_sender};
-use crate::rulings::log::Entry;
+use crate::network::link::Arrival;
+use crate::protocol::chain::ChainLink;
+use crate::protocol::log::Entry;
+use crate::protocol::mark::Term;
+use crate::protocol::message::Message;
+use crate::protocol::packet::{Part, Report, claimed_sender};
+use crate::protocol::proof::Proof;
+use crate::protocol::run::{Claim, MAX_RUN};
+use crate::protocol::signing::Notary;
 use crate::screen::TOLERANCE;
-use crate::signing::Notary;
 use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Time};
 
 /// Inputs further ahead of the settled frame are not stored.

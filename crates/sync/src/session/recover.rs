@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
-use crate::checkpoints::{Checkpoint, CheckpointCertificate};
-use crate::inputs::FIRST_FRAME;
-use crate::rejoin::fetch::Fetch;
-use crate::rejoin::snapshot::{PIECE, PieceId, Snapshot};
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate};
+use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
+use crate::recovery::fetch::Fetch;
 use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, Seats, Time};
 
 /// If fewer peers than it would like have offered a snapshot, a peer waits this long for more.
@@ -287,7 +287,7 @@ impl<G: Game> Session<G> {
                 self.checkpoints.certificate(frame).filter(|it| it.body == snapshot.checkpoint);
             return certificate.map(CheckpointCertificate::certified);
         }
-        let same = matches!(self.log.ruling(0), Some(crate::rulings::Ruling::Start { setup, .. }) if *setup == self.setup);
+        let same = matches!(self.log.ruling(0), Some(crate::protocol::ruling::Ruling::Start { setup, .. }) if *setup == self.setup);
         let signers = self.log.entries().first()?.signers();
         same.then_some(Certified { frame, hash: state, signers })
     }

@@ -3,18 +3,19 @@
 use super::Session;
 use super::attend::{AtHand, Own};
 use super::docket::Docket;
-use crate::inputs::mark::{Deadlines, Term};
-use crate::inputs::proof::Proof;
+use crate::consensus::hearing::Hearing;
 use crate::inputs::stream::Stream;
-use crate::link::gossip::{Message, Topic};
-use crate::rejoin::knock::Knock;
-use crate::roll::Roll;
-use crate::roll::history::History;
-use crate::rulings::agreement::Opinion;
-use crate::rulings::hearing::Hearing;
-use crate::rulings::log::{Entry, Vote};
-use crate::rulings::seals::{Complaint, Seal};
-use crate::rulings::{Cut, Decision, Ruling};
+use crate::network::gossip::Topic;
+use crate::protocol::agreement::Opinion;
+use crate::protocol::knock::Knock;
+use crate::protocol::log::{Entry, Vote};
+use crate::protocol::mark::{Deadlines, Term};
+use crate::protocol::message::Message;
+use crate::protocol::proof::Proof;
+use crate::protocol::roll::Roll;
+use crate::protocol::roll::history::History;
+use crate::protocol::ruling::{Cut, Decision, Ruling};
+use crate::protocol::seals::{Complaint, Seal};
 use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats};
 
 /// The age beyond the budget at which a stream is overdue, and up to which it is in good time.

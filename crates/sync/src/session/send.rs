@@ -4,12 +4,11 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::Session;
-use crate::inputs::mark::{Deadlines, Terms};
-use crate::link::margin::Care;
-use crate::link::packet::{Held, Need, Packet, Part, Relays, Report};
-use crate::link::routes::Wants;
-use crate::link::{Link, Passed};
-use crate::roll::Roll;
+use crate::network::link::{Link, Passed};
+use crate::network::routes::Wants;
+use crate::protocol::mark::{Deadlines, Terms};
+use crate::protocol::packet::{Care, Held, Need, Packet, Part, Relays, Report};
+use crate::protocol::roll::Roll;
 use crate::{Game, PerSeat, Seat, Seats};
 
 /// A peer that is silent and not racing gets a datagram in one beat of this many.

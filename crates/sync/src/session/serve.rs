@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Session;
-use crate::inputs::mark::Deadlines;
-use crate::inputs::run::MIN_RUN;
 use crate::inputs::stream::Stream;
-use crate::link::Link;
-use crate::link::packet::{MAX_DATAGRAM, Need, Packet, Part};
-use crate::rejoin::fetch::WINDOW;
-use crate::rejoin::snapshot::{PIECE, PieceId};
+use crate::network::link::Link;
+use crate::protocol::mark::Deadlines;
+use crate::protocol::packet::{MAX_DATAGRAM, Need, Packet, Part};
+use crate::protocol::run::MIN_RUN;
+use crate::protocol::snapshot::{PIECE, PieceId};
+use crate::recovery::fetch::WINDOW;
 use crate::{Frame, Game, Seat, Time};
 
 /// A snapshot that nobody has asked for in this long is no longer being served.

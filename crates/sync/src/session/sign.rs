@@ -1,9 +1,9 @@
 //! Signing the controls, and a mark, for each frame that is due.
 
 use super::Session;
-use crate::inputs::mark::{Cell, Term};
-use crate::inputs::run::{MAX_RUN, MIN_RUN};
 use crate::inputs::signer::Place;
+use crate::protocol::mark::{Cell, Term};
+use crate::protocol::run::{MAX_RUN, MIN_RUN};
 use crate::{Event, Frame, Game, Input};
 
 impl<G: Game> Session<G> {

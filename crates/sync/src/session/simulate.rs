@@ -2,11 +2,11 @@
 
 use super::Session;
 use super::attend::AtHand;
-use crate::checkpoints::{Checkpoint, CheckpointVote};
-use crate::link::gossip::Message;
-use crate::rejoin::snapshot::Snapshot;
-use crate::roll::Roll;
-use crate::signing::encode;
+use crate::protocol::checkpoint::{Checkpoint, CheckpointVote};
+use crate::protocol::message::Message;
+use crate::protocol::roll::Roll;
+use crate::protocol::signing::encode;
+use crate::protocol::snapshot::Snapshot;
 use crate::timeline::{Limits, Progress};
 use crate::{Bytes, FRAMES_PER_SECOND, Frame, Game, Seats};
 

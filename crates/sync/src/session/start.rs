@@ -1,7 +1,7 @@
 //! The start: which lives this peer would begin the race with.
 
 use super::Session;
-use crate::rulings::Ruling;
+use crate::protocol::ruling::Ruling;
 use crate::{Game, Life, PerSeat, Seat};
 
 impl<G: Game> Session<G> {

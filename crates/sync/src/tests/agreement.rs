@@ -1,7 +1,7 @@
 //! Rounds, polkas and locks, as seat 0 of four sees them.
 
 use super::*;
-use crate::rulings::agreement::Agreement;
+use crate::protocol::agreement::Agreement;
 use Ballot::{GiveUp, Precommit, Prevote};
 
 /// Wishes for its first letter, and accepts any of them.

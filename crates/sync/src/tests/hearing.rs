@@ -1,7 +1,7 @@
 //! The timers of a hearing, and the certificates that come of it.
 
 use super::*;
-use crate::rulings::hearing::Hearing;
+use crate::consensus::hearing::Hearing;
 
 /// Wishes for nothing, and accepts nothing.
 struct Aloof;

@@ -1,9 +1,9 @@
 //! When gossip goes again, and what the uplink keeps for a returning seat.
 
 use super::*;
-use crate::link::Link;
-use crate::link::gossip::{Board, Topic};
-use crate::link::uplink::Uplink;
+use crate::network::gossip::{Board, Topic};
+use crate::network::link::Link;
+use crate::network::uplink::Uplink;
 
 /// At which of these times a message that was posted at zero is sent, if no receipt ever comes.
 fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {

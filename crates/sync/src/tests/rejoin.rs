@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::rejoin::fetch::{Fetch, WINDOW};
-use crate::rejoin::knock::Door;
-use crate::rejoin::snapshot::{PIECE, Shelf};
+use crate::checkpoints::shelf::Shelf;
+use crate::consensus::door::Door;
+use crate::protocol::snapshot::PIECE;
+use crate::recovery::fetch::{Fetch, WINDOW};
 
 /// With this round trip, a server has 400 ms to answer.
 const ROUND_TRIP: Duration = Duration::from_millis(200);

@@ -1,7 +1,7 @@
 //! Results that a quorum really signed, and that still must not pass. The lab has the forged ones.
 
 use super::*;
-use crate::result::final_ranking;
+use crate::protocol::result::final_ranking;
 use crate::{InvalidResult, RaceResult, Standings, Statement};
 
 fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {

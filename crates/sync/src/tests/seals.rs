@@ -1,7 +1,7 @@
 //! Complaints, seals and cuts, as seat 0 of eight sees them, and how long it waits.
 
 use super::*;
-use crate::rulings::standstill::Standstill;
+use crate::consensus::standstill::Standstill;
 
 fn complaint(term: Term, checkpoint: i32) -> Complaint {
     Complaint { seat: seat(7), term, checkpoint: Frame(checkpoint) }

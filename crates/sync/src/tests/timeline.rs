@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Game;
-use crate::inputs::FrameInputs;
+use crate::protocol::FrameInputs;
 use crate::timeline::{Limits, Progress, Timeline};
 
 /// A game whose state is the list of seat 0's inputs so far.

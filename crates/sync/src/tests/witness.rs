@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::Config;
-use crate::roll::Rules;
-use crate::witness::{self, Witness};
+use crate::attendance::witness::{self, Witness};
+use crate::protocol::roll::Rules;
 
 /// How old a stream is when all is well.
 const USUAL: i32 = 2;
@@ -221,7 +221,7 @@ fn each_stall_is_blamed_once_and_never_on_this_peer() {
         stand.roll.step(&cells, rules, &mut Vec::new());
     }
     for beat in 0..300 {
-        if beat < crate::roll::BLAME {
+        if beat < crate::protocol::roll::BLAME {
             stand.show(|it, view| (0..3).for_each(|_| it.handle_stall(seats("07"), view)));
         }
         blamed.push(stand.pass(1, "")[0].blamed);

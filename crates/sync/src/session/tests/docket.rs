@@ -86,7 +86,7 @@ fn the_finish_says_what_each_seat_was_charged() {
     assert_eq!(
         tally,
         Tally {
-            charged: PerSeat([0, 0, 0, 0, 0, 0, 0, 2 * crate::roll::BLAME as u32]),
+            charged: PerSeat([0, 0, 0, 0, 0, 0, 0, 2 * crate::protocol::roll::BLAME as u32]),
             standings: None
         }
     );

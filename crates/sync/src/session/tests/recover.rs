@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::LoadReason::{self, Rejoin, Repair};
-use crate::rejoin::snapshot::PIECE;
+use crate::protocol::snapshot::PIECE;
 
 /// The most that a repair fetches.
 const QUICK: usize = 32 * 1024;

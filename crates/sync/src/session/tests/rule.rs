@@ -1,7 +1,7 @@
 //! Taking part in rulings, and acting on them.
 
 use super::*;
-use crate::link::gossip::Topic;
+use crate::network::gossip::Topic;
 
 fn ruled(rig: &Rig) -> Vec<(usize, Change, i32)> {
     rig.events(|event| match *event {

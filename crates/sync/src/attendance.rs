@@ -1,0 +1,3 @@
+//! Whose inputs count, as this peer sees it.
+
+pub mod witness;

@@ -1,0 +1,364 @@
+//! The witness: what this peer says of the others in its marks, from how their streams arrive.
+//!
+//! All of it is policy, but for one rule: it never says that it lacked an input which it holds or has
+//! settled. A stream's *age* is the number of frames since its next cell was due to be signed.
+
+use std::collections::VecDeque;
+
+use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
+use crate::protocol::roll::{BLAME, Roll};
+use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
+
+/// The beats that a stream's usual age is judged on, and the beats between two judgements.
+const SAMPLES: usize = 240;
+const JUDGE_EVERY: u32 = 30;
+/// A new mark costs a signature, so what isn't pressing waits this many frames for one that is due anyway.
+const LAZY: i32 = 60;
+/// Frames beyond the budget that a screen can make up for, at under two frames of lag.
+const CUSHION: i32 = 2;
+/// No deadline is shorter: votes and snapshots can hold up an honest seat's inputs on its own line.
+const SHORTEST: i32 = 5;
+/// A stream that hovers at its deadline would cost a signature in every frame. Each crossing adds
+/// to its unrest, of which each frame takes one away. At too much, the deadline is put off.
+const CROSSING: i32 = 10;
+const LINGERING: i32 = 4;
+const TOO_RESTLESS: i32 = 40;
+const PUT_OFF: i32 = 4;
+/// The most frames that a firm seat is waited for beyond the usual deadline.
+const PATIENCE: i32 = 12;
+/// What the drop itself may cost. Only the rest of a seat's budget buys it patience.
+const DROP: i32 = 12;
+/// A suspended seat is vouched for once its stream has been in time for this many beats.
+const READY: i32 = 6;
+/// One that has cost the others more than a dropout must keep in time for longer, up to this.
+const DROPOUT: i32 = 15;
+const WARY: i32 = 80;
+/// Frames for which nobody is judged after many were late at once, and after the clock stood still.
+const AFTER_CROWD: i32 = 8;
+const AFTER_STANDSTILL: i32 = 60;
+/// Clocks and links are not known well enough before this frame of the countdown.
+const FIRST_JUDGED: Frame = Frame(-20);
+/// Beats of waiting for its own input to be acknowledged, at which a seat turns firm, and back.
+const FIRM: (i32, i32) = (12, 4);
+/// One such beat is forgotten in this many.
+const FORGOTTEN: u32 = 120;
+
+/// What the witness is shown.
+pub struct View<'a> {
+    pub roll: &'a Roll,
+    /// The frame that is due to be signed now.
+    pub due: Frame,
+    /// The newest frame held of each followed stream.
+    pub signed: PerSeat<Frame>,
+    /// The seats whose newest marks are firm.
+    pub firm: Seats,
+    /// The terms in which suspended seats may come back.
+    pub returning: PerSeat<Option<Term>>,
+    pub unheard: Seats,
+    /// The newest of this peer's own inputs that a juror has acknowledged.
+    pub acknowledged: Frame,
+    /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
+    pub busy: bool,
+}
+
+#[derive(Debug)]
+struct Watch {
+    /// Its age in recent beats, newest first.
+    ages: VecDeque<u8>,
+    /// Four beats in five it is no older than `usual`, and nearly always no older than `ample`.
+    usual: i32,
+    ample: i32,
+    /// The refreshes that it has cost, and that no mark has blamed it for yet.
+    unblamed: i32,
+    /// For how many beats running it has been in time, or if negative, late.
+    beats_in_time: i32,
+    /// It has been late since this peer turned lenient.
+    excused: bool,
+    /// It was past its deadline at the last mark. Its unrest, and the frames added to its deadline for that.
+    late: bool,
+    unrest: i32,
+    put_off: i32,
+    /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
+    judged: Frame,
+    counted: Frame,
+}
+
+#[derive(Debug)]
+pub struct Witness {
+    me: Seat,
+    /// The age at which a stream stalls the screen.
+    budget: i32,
+    watches: PerSeat<Watch>,
+    beats: u32,
+    /// Up to this frame of its own it drops and blames nobody.
+    lenient_until: Frame,
+    /// The last frame that was given a mark, and the last that was blamed on anyone.
+    marked: Frame,
+    blamed: Frame,
+    /// The frame at which what isn't pressing was last brought up to date, and what it came to.
+    refreshed: (Frame, Mark),
+    unacknowledged: i32,
+    stance: Stance,
+    state: Bytes<4>,
+}
+
+impl Witness {
+    pub fn new(me: Seat, config: &Config) -> Witness {
+        let budget = i32::from(config.input_delay) + i32::from(config.max_rollback);
+        let never = Frame(i32::MIN);
+        let watch = |_| Watch {
+            ages: VecDeque::new(),
+            usual: budget,
+            ample: budget,
+            unblamed: 0,
+            beats_in_time: 0,
+            excused: false,
+            late: false,
+            unrest: 0,
+            put_off: 0,
+            judged: never,
+            counted: never,
+        };
+        Witness {
+            me,
+            budget,
+            watches: PerSeat::from_fn(watch),
+            beats: 0,
+            lenient_until: FIRST_JUDGED,
+            marked: never,
+            // Before frame 0 is due on the screen, lateness costs nobody anything.
+            blamed: Frame(budget),
+            refreshed: (never, Mark::default()),
+            unacknowledged: 0,
+            stance: Stance::Droppable,
+            state: Bytes::default(),
+        }
+    }
+
+    /// Takes a beat of the race clock, which may have `moved` or stood still.
+    pub fn handle_beat(&mut self, view: &View, moved: bool) {
+        self.beats = self.beats.wrapping_add(1);
+        if !moved {
+            // Clocks will start again at different times, and look late until they are back in step.
+            self.lenient_until = view.due + AFTER_STANDSTILL;
+        }
+        let tolerance = self.tolerance(view.roll);
+        for seat in view.roll.members().without(self.me) {
+            let (watch, age) = (&mut self.watches[seat], view.due - view.signed[seat]);
+            let run = watch.beats_in_time;
+            watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
+            if moved && age <= Deadlines::LONGEST {
+                watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
+            }
+        }
+        if self.is_crowded(view) {
+            self.lenient_until = self.lenient_until.max(view.due + AFTER_CROWD);
+        }
+        let late = view.roll.jurors().filter(|seat| view.due - view.signed[seat] > tolerance);
+        self.blame(late, view);
+        self.take_stance(view);
+    }
+
+    /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
+    pub fn handle_stall(&mut self, seats: Seats, view: &View) {
+        self.blame(seats, view);
+    }
+
+    /// Takes the roll's progress. An input that was settled as counting must be said to have come.
+    pub fn handle_roll(&mut self, roll: &Roll) {
+        for seat in Seats::ALL {
+            let watch = &mut self.watches[seat];
+            watch.counted = watch.counted.max(roll.last_counted(seat).0);
+        }
+    }
+
+    /// Takes what stands for the newest checkpoint that this peer has come to.
+    pub fn handle_state(&mut self, state: Bytes<4>) {
+        self.state = state;
+    }
+
+    pub fn handle_leaving(&mut self) {
+        self.stance = Stance::Leaving;
+    }
+
+    /// The mark for `frame`, the next of this peer's stream. It takes in all that is waiting if it is `fresh`.
+    pub fn poll_mark(&mut self, frame: Frame, fresh: bool, view: &View) -> Mark {
+        // A new term may begin before the end of the last, and gives its verdicts afresh.
+        if frame <= std::mem::replace(&mut self.marked, frame) {
+            self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
+        }
+        let suffering = self.watches.0.iter().any(|watch| watch.unblamed >= 2 * BLAME);
+        if fresh || suffering || frame - self.refreshed.0 >= LAZY {
+            self.refresh(frame, view.roll);
+        }
+        let (_, lazy) = self.refreshed;
+        let charged = view.roll.charged();
+        let proof =
+            |seat| (3 * (charged[seat].min(WARY as u32) as i32 - DROPOUT)).clamp(READY, WARY);
+        let ready =
+            |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
+        let ready = Terms(PerSeat::from_fn(ready));
+        let mut mark = Mark { ready, unheard: view.unheard, stance: self.stance, ..lazy };
+        for seat in view.roll.members().without(self.me) {
+            self.judge(seat, frame, view, &mut mark);
+        }
+        mark
+    }
+
+    fn refresh(&mut self, frame: Frame, roll: &Roll) {
+        let blamed = Seats::ALL.filter(|seat| self.watches[seat].unblamed >= BLAME);
+        blamed.iter().for_each(|seat| self.watches[seat].unblamed -= BLAME);
+        let blamed = self.refreshed.1.blamed ^ blamed;
+        let (deadlines, state) = (self.deadlines(roll), self.state);
+        self.refreshed = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
+    }
+
+    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. And
+    /// no seat earns more time than is tolerated by being usually late.
+    fn deadlines(&self, roll: &Roll) -> Deadlines {
+        let shared = self.second_highest(roll, |watch| watch.ample);
+        let (longest, farthest) = (self.tolerance(roll) + 1, self.farthest(roll));
+        let mut deadlines = Deadlines::default();
+        for seat in roll.members().without(self.me) {
+            let own = self.watches[seat].ample;
+            deadlines.set(seat, self.deadline(own.max(shared).min(longest), farthest));
+        }
+        deadlines
+    }
+
+    fn deadline(&self, ample: i32, farthest: i32) -> i32 {
+        // A drop is free while its verdicts can cross within the budget. One that stalls the others
+        // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
+        let free = self.budget - farthest;
+        // On jittery links a near miss is common, and each would cost such a wait.
+        let slack = if ample > farthest + 1 { 1 } else { 2 };
+        let soon = ample.max(free).max(SHORTEST);
+        if ample > free + slack { (ample + 1).max(self.budget + CUSHION + 1) } else { soon }
+    }
+
+    /// Whether half of the others are later than usual. The fault is then more likely on this side.
+    pub fn is_crowded(&self, view: &View) -> bool {
+        let others = view.roll.jurors().without(self.me);
+        let late = others.filter(|it| view.due - view.signed[it] > self.watches[it].ample + 1);
+        late.len() >= 2 && 2 * late.len() >= others.len()
+    }
+
+    /// The seats that have been late without a break for some time.
+    pub fn laggards(&self) -> Seats {
+        Seats::ALL.filter(|seat| -self.watches[seat].beats_in_time > Deadlines::LONGEST)
+    }
+
+    /// The usual age of the farthest streams, which is about how long a mark takes to cross.
+    pub fn farthest(&self, roll: &Roll) -> i32 {
+        self.second_highest(roll, |watch| watch.usual)
+    }
+
+    /// No one seat's link sets anything for the rest.
+    fn second_highest(&self, roll: &Roll, of: impl Fn(&Watch) -> i32) -> i32 {
+        let others = roll.active().without(self.me);
+        let mut values: Vec<_> = others.iter().map(|seat| of(&self.watches[seat])).collect();
+        values.sort_unstable();
+        values.get(values.len().saturating_sub(2)).copied().unwrap_or(0)
+    }
+
+    /// Gives the verdict on `seat` at the usual deadline, or puts off a "lacked" where more is owed.
+    fn judge(&mut self, seat: Seat, frame: Frame, view: &View, mark: &mut Mark) {
+        let watch = &mut self.watches[seat];
+        let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
+        if view.busy && !watch.late {
+            watch.unrest = watch.unrest.max(TOO_RESTLESS / 2);
+            watch.put_off = watch.put_off.max(PUT_OFF);
+        }
+        let usual = mark.deadlines.of(seat);
+        mark.deadlines.set(seat, usual + watch.put_off);
+        let early = mark.deadlines.of(seat);
+        // No verdict on a suspended seat counts, so none is worth a new mark.
+        let held = if view.roll.term(seat).is_some() { held } else { frame - early };
+        let patience = view.roll.budget_left(seat) - DROP;
+        let last = match () {
+            () if lenient => Deadlines::LONGEST,
+            () if view.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
+            () => early,
+        };
+        // Going back and forth would cost a signature each time, on lines that may be full.
+        let late = frame - held > early;
+        watch.note_lateness(late, frame - held > usual && watch.beats_in_time > 0);
+        watch.excused = lenient && (late || watch.excused);
+        mark.deadlines.set(seat, if late || watch.excused { last } else { early });
+        if held > watch.judged {
+            // One verdict must not cover frames that came together with one that didn't.
+            mark.deadlines.set(seat, mark.deadlines.of(seat).max(frame - held));
+        }
+        let judges = mark.judges(frame, seat);
+        if !lenient && late && held < judges.max(watch.judged + 1) {
+            mark.lacked.insert(seat);
+        }
+        watch.judged = watch.judged.max(judges);
+    }
+
+    /// The age up to which a stream is in time: within the budget, or no later than most.
+    fn tolerance(&self, roll: &Roll) -> i32 {
+        let others = roll.active().without(self.me);
+        let mut usual: Vec<_> = others.iter().map(|seat| self.watches[seat].usual).collect();
+        usual.sort_unstable();
+        usual.get(usual.len() / 2).map_or(self.budget, |&usual| usual.max(self.budget)) + CUSHION
+    }
+
+    /// Each beat is blamed on one seat at most, in turn, and no stall for longer than a deadline.
+    fn blame(&mut self, seats: Seats, view: &View) {
+        let recent = view.due - view.roll.frame() <= self.budget + Deadlines::LONGEST;
+        let seats = if recent { seats.without(self.me) } else { Seats::NONE };
+        let turn = (self.beats as usize).checked_rem(seats.len());
+        if let Some(turn) = turn.filter(|_| view.due > self.lenient_until.max(self.blamed)) {
+            self.blamed = view.due;
+            seats.iter().skip(turn).take(1).for_each(|seat| self.watches[seat].unblamed += 1);
+        }
+    }
+
+    /// A seat turns firm once waiting for its jurors has cost it too much.
+    fn take_stance(&mut self, view: &View) {
+        // On jittery links, a wait that nearly stalls the screen will soon do so.
+        let ample = self.second_highest(view.roll, |watch| watch.ample);
+        let margin = if ample > self.farthest(view.roll) + 1 { 2 } else { 0 };
+        let waits = view.due - view.acknowledged > self.budget - margin
+            && view.roll.jurors().contains(self.me)
+            && view.due - view.signed[self.me] <= 1
+            && !self.is_crowded(view);
+        let forgotten = self.beats.is_multiple_of(FORGOTTEN);
+        let change = i32::from(waits) - i32::from(forgotten);
+        self.unacknowledged = (self.unacknowledged + change).clamp(0, FIRM.0 + FIRM.1);
+        self.stance = match self.stance {
+            Stance::Droppable if self.unacknowledged >= FIRM.0 => Stance::Firm,
+            Stance::Firm if self.unacknowledged <= FIRM.1 => Stance::Droppable,
+            unchanged => unchanged,
+        };
+    }
+}
+
+impl Watch {
+    /// A stream `lingers` past its usual deadline, but still in time, when its route has become longer.
+    fn note_lateness(&mut self, late: bool, lingers: bool) {
+        self.unrest += match (std::mem::replace(&mut self.late, late) != late, lingers) {
+            (true, _) => CROSSING,
+            (false, true) => LINGERING * i32::from(late),
+            (false, false) => -1,
+        };
+        if self.unrest >= TOO_RESTLESS {
+            (self.unrest, self.put_off) =
+                (TOO_RESTLESS / 2, (self.put_off + PUT_OFF).min(Deadlines::LONGEST));
+        } else if self.unrest < 0 {
+            (self.unrest, self.put_off) = (0, 0);
+        }
+    }
+
+    fn sample(&mut self, age: i32, judge: bool) {
+        self.ages.truncate(SAMPLES - 1);
+        self.ages.push_front(age.max(0) as u8);
+        if judge {
+            let mut ages = Vec::from(self.ages.clone());
+            ages.sort_unstable();
+            let [quick, usual] = [1, 4].map(|fifths| i32::from(ages[ages.len() * fifths / 5]));
+            (self.usual, self.ample) = (usual, usual + (usual - quick).max(1));
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Plain values, and what the game sees. Everything else is built on these.
+
+pub mod bytes;
+pub mod config;
+pub mod divergence;
+pub mod game;
+pub mod roster;
+pub mod seat;
+pub mod stats;
+pub mod time;

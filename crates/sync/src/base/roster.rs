@@ -1,0 +1,243 @@
+//! Who is in a race: the roster, the keys, and the life of one process.
+
+use std::fmt;
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{SigningKey, VerificationKey};
+use serde::{Deserialize, Serialize, Serializer};
+use sha2::{Digest, Sha512};
+
+use crate::{Bytes, MAX_SEATS, Seat, Seats};
+
+/// An Ed25519 public key.
+pub type PublicKey = Bytes<32>;
+
+/// An Ed25519 signature.
+pub type Signature = Bytes<64>;
+
+/// A random number that a process draws when it starts, and never uses again.
+///
+/// It is what tells an honest restart, which has forgotten what it signed, from a cheat.
+pub type Life = Bytes<8>;
+
+/// A player's Ed25519 secret key. It is never printed.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// The key with this seed, which must come from a secure source of randomness.
+    pub fn from_seed(seed: [u8; 32]) -> SecretKey {
+        SecretKey(SigningKey::from(seed))
+    }
+
+    /// The seed, for storing the key.
+    pub fn expose_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The key that goes in the roster.
+    pub fn public(&self) -> PublicKey {
+        Bytes(self.0.verification_key().into())
+    }
+
+    /// Signs `message` with plain Ed25519.
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Bytes(self.0.sign(message).to_bytes())
+    }
+
+    /// The X25519 secret shared with `other`, both keys converted as libsodium converts them.
+    pub(crate) fn shared_with(&self, other: &PublicKey) -> [u8; 32] {
+        let expanded = Sha512::digest(self.0.as_bytes());
+        let point = CompressedEdwardsY(other.0).decompress().expect("the roster checked its keys");
+        point.to_montgomery().mul_clamped(std::array::from_fn(|at| expanded[at])).0
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(of {:?})", self.public())
+    }
+}
+
+/// The name of a race and its players' keys: all that a verifier has to trust.
+///
+/// In JSON it is `{"race": ID, "keys": [HEX, ...]}`, with `"first_lives"` and `"start_by"` if it
+/// has them, and other fields are ignored. Pass it round in a text format such as that: its binary
+/// form is only what the race's hash is taken of.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "RosterFile")]
+pub struct Roster {
+    race: String,
+    keys: Vec<VerificationKey>,
+    first_lives: Option<Vec<Life>>,
+    start_by: Option<u64>,
+}
+
+/// Why some keys don't make a roster.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RosterError {
+    /// There are this many, which is too few or too many.
+    #[error("a roster needs 2 to {MAX_SEATS} keys, not {0}")]
+    Size(usize),
+    /// The key at this index is malformed, or one that anyone could sign for.
+    #[error("the key of seat {0} is not a usable Ed25519 public key")]
+    BadKey(usize),
+    /// The key at this index is there twice.
+    #[error("the key of seat {0} is also an earlier seat's")]
+    RepeatedKey(usize),
+    /// There are this many first lives, which is not one for each key.
+    #[error("a roster needs one first life for each key, not {0}")]
+    FirstLives(usize),
+}
+
+impl Roster {
+    /// A roster with `keys` in seat order. Never use the same `race` with the same keys twice.
+    pub fn new(race: impl Into<String>, keys: &[PublicKey]) -> Result<Roster, RosterError> {
+        if !(2..=MAX_SEATS).contains(&keys.len()) {
+            return Err(RosterError::Size(keys.len()));
+        }
+        let check = |(seat, key): (usize, &PublicKey)| {
+            if keys[..seat].contains(key) {
+                return Err(RosterError::RepeatedKey(seat));
+            }
+            // Anyone can sign for a key of small order, which would let its owner deny a proof.
+            let point = CompressedEdwardsY(key.0).decompress();
+            point
+                .filter(|point| !point.is_small_order())
+                .and_then(|_| VerificationKey::try_from(key.0).ok())
+                .ok_or(RosterError::BadKey(seat))
+        };
+        let keys = keys.iter().enumerate().map(check).collect::<Result<_, _>>()?;
+        Ok(Roster { race: race.into(), keys, first_lives: None, start_by: None })
+    }
+
+    /// Names the life of each seat's first process, in seat order. Only those can start the race, so
+    /// it starts once, whatever happens to disks. They are part of what the race is.
+    pub fn with_first_lives(self, lives: &[Life]) -> Result<Roster, RosterError> {
+        if lives.len() != self.keys.len() {
+            return Err(RosterError::FirstLives(lives.len()));
+        }
+        Ok(Roster { first_lives: Some(lives.into()), ..self })
+    }
+
+    /// Sets the second of Unix time after which no process helps to start the race.
+    ///
+    /// It is for a roster that is made before its processes, and is not part of what the race is.
+    pub fn with_start_by(self, unix_seconds: u64) -> Roster {
+        Roster { start_by: Some(unix_seconds), ..self }
+    }
+
+    /// The life of the first process of `seat`, if the roster names them.
+    pub fn first_life(&self, seat: Seat) -> Option<Life> {
+        self.first_lives.as_ref()?.get(seat.index()).copied()
+    }
+
+    /// The deadline for the start, in seconds of Unix time. A session has no such clock, so whoever
+    /// drives it must call [`recall_start`](crate::Session::recall_start) once this has passed.
+    pub fn start_by(&self) -> Option<u64> {
+        self.start_by
+    }
+
+    /// The name of the race.
+    pub fn race(&self) -> &str {
+        &self.race
+    }
+
+    /// Every seat.
+    pub fn seats(&self) -> Seats {
+        Seats::first(self.keys.len())
+    }
+
+    /// The key of `seat`, if the race has that seat.
+    pub fn key(&self, seat: Seat) -> Option<PublicKey> {
+        self.keys.get(seat.index()).map(|&key| Bytes(key.into()))
+    }
+
+    /// The seat that `key` has.
+    pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
+        self.seats().iter().find(|&seat| self.key(seat) == Some(*key))
+    }
+
+    /// Whether `seat` signed `message`, by the rules of ZIP-215, on which all verifiers agree.
+    pub fn signed(&self, seat: Seat, message: &[u8], signature: &Signature) -> bool {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        self.keys.get(seat.index()).is_some_and(|key| key.verify(&signature, message).is_ok())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RosterFile {
+    race: String,
+    keys: Vec<PublicKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first_lives: Option<Vec<Life>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    start_by: Option<u64>,
+}
+
+impl TryFrom<RosterFile> for Roster {
+    type Error = RosterError;
+    fn try_from(file: RosterFile) -> Result<Roster, RosterError> {
+        let roster = Roster { start_by: file.start_by, ..Roster::new(file.race, &file.keys)? };
+        match file.first_lives {
+            Some(lives) => roster.with_first_lives(&lives),
+            None => Ok(roster),
+        }
+    }
+}
+
+impl Serialize for Roster {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let file = RosterFile {
+            race: self.race.clone(),
+            keys: self.seats().iter().filter_map(|seat| self.key(seat)).collect(),
+            first_lives: self.first_lives.clone(),
+            // The binary form is hashed, and a result must verify with or without the deadline.
+            start_by: self.start_by.filter(|_| serializer.is_human_readable()),
+        };
+        file.serialize(serializer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::signing::Notary;
+
+    fn plain() -> Roster {
+        Roster::new("race", &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public())).unwrap()
+    }
+
+    fn with_lives(second: u8) -> Roster {
+        plain().with_first_lives(&[Bytes([1; 8]), Bytes([second; 8])]).unwrap()
+    }
+
+    #[test]
+    fn first_lives_are_part_of_the_race_and_the_deadline_is_not() {
+        let hash = |roster| Notary::new(roster, None).race().to_owned();
+        let keys = Vec::from_iter(plain().seats().iter().filter_map(|seat| plain().key(seat)));
+        assert_eq!(
+            hash(plain()),
+            crate::Hash::of(&postcard::to_extend(&("race", keys), Vec::new()).unwrap())
+        );
+        assert_eq!(hash(plain()), hash(plain().with_start_by(5)));
+        assert_ne!(hash(plain()), hash(with_lives(2)));
+        assert_ne!(hash(with_lives(2)), hash(with_lives(3)));
+    }
+
+    #[test]
+    fn both_come_back_from_json_and_every_seat_needs_a_life() {
+        let json = serde_json::to_string(&with_lives(2).with_start_by(5)).unwrap();
+        assert!(
+            json.ends_with(
+                r#""first_lives":["0101010101010101","0202020202020202"],"start_by":5}"#
+            )
+        );
+        let read: Roster = serde_json::from_str(&json).unwrap();
+        assert_eq!(read.first_life(Seat::new(1).unwrap()), Some(Bytes([2; 8])));
+        assert_eq!(read.start_by(), Some(5));
+        assert!(
+            serde_json::from_str::<Roster>(&json.replace(r#""0101010101010101","#, "")).is_err()
+        );
+    }
+}

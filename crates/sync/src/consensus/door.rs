@@ -1,0 +1,61 @@
+//! The knocks that this peer has seen, and how soon it grants them.
+
+use std::time::Duration;
+
+use crate::protocol::knock::Knock;
+use crate::protocol::mark::Term;
+use crate::protocol::signing::Signed;
+use crate::{Life, PerSeat, Seat, Time};
+
+/// Each seat's knocks for its next term.
+#[derive(Debug, Default)]
+pub struct Door {
+    /// Of its first few lives to knock, oldest first.
+    knocks: PerSeat<Vec<Signed<Knock>>>,
+    /// When it may next be admitted. Every admission is an entry that all must keep and check.
+    opens: PerSeat<Time>,
+}
+
+impl Door {
+    /// With this many lives, voters can't be expected to have seen the same ones.
+    const FICKLE: usize = 3;
+    /// A seat gets this many terms at once. Then it waits, twice as long each time, up to the longest.
+    const FREE_TERMS: u8 = 5;
+    const FIRST_WAIT: Duration = Duration::from_millis(500);
+    const LONGEST_WAIT: Duration = Duration::from_secs(16);
+
+    pub fn is_news(&self, seat: Seat, knock: &Knock) -> bool {
+        !self.has_knocked(seat, knock.life) && !self.is_fickle(seat)
+    }
+
+    /// Takes in a checked knock for the seat's next term.
+    pub fn handle_knock(&mut self, knock: Signed<Knock>) {
+        self.knocks[knock.seat].push(knock);
+    }
+
+    /// The seat has been given `term`.
+    pub fn handle_admission(&mut self, seat: Seat, term: Term, now: Time) {
+        self.knocks[seat].clear();
+        if let Some(over) = term.checked_sub(Self::FREE_TERMS) {
+            self.opens[seat] =
+                now + (Self::FIRST_WAIT * (1 << over.min(8))).min(Self::LONGEST_WAIT);
+        }
+    }
+
+    pub fn latest(&self, seat: Seat) -> Option<&Signed<Knock>> {
+        self.knocks[seat].last()
+    }
+
+    pub fn is_open(&self, seat: Seat, now: Time) -> bool {
+        now >= self.opens[seat]
+    }
+
+    /// Whether any life will do for the seat at the start. A wrong one costs it one dropout.
+    pub fn is_fickle(&self, seat: Seat) -> bool {
+        self.knocks[seat].len() >= Self::FICKLE
+    }
+
+    pub fn has_knocked(&self, seat: Seat, life: Life) -> bool {
+        self.knocks[seat].iter().any(|knock| knock.body.life == life)
+    }
+}

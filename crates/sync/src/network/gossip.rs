@@ -1,0 +1,250 @@
+//! Gossip: getting every signed message to every peer, even where its author has no link.
+//!
+//! Authors send their own messages at once. Whoever gets one tells everyone so, and passes it on
+//! to those who haven't said the same in good time. Each message has a slot, and the slots are
+//! few, so nothing that a peer signs can make the board grow.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::link::Link;
+use crate::pacer::FRAME;
+use crate::protocol::mark::Term;
+use crate::protocol::message::{Message, MessageId};
+use crate::protocol::packet::{Packet, Part};
+use crate::protocol::ruling::Height;
+use crate::protocol::signing::encode;
+use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
+
+/// What a message is about. A newer message of the same seat and topic replaces the older.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Topic {
+    Knock,
+    Complaint(Seat),
+    Condemnation(Seat, Term),
+    Seal(Seat, Term),
+    Prevote(Height),
+    Precommit(Height),
+    GiveUp(Height),
+    Polka(Height),
+    /// Nobody is waiting for a `regular` one, unlike that of the last frame.
+    Checkpoint {
+        place: u32,
+        regular: bool,
+    },
+    Proof,
+    Endorsement,
+}
+
+impl Topic {
+    /// The ruling that it is part of making.
+    pub fn height(self) -> Option<Height> {
+        use Topic::*;
+        match self {
+            Prevote(height) | Precommit(height) | GiveUp(height) | Polka(height) => Some(height),
+            _ => None,
+        }
+    }
+
+    /// Whether someone is frozen, or soon will be, until it arrives.
+    fn is_pressing(self) -> bool {
+        !matches!(self, Topic::Checkpoint { .. } | Topic::Condemnation(..) | Topic::Proof)
+    }
+}
+
+/// One seat can replace a message no more often than this, so it can't keep everyone relaying.
+const REPLACE: Duration = Duration::from_millis(80);
+/// A message that has only just gone to a seat's last life goes to its next as an ordinary resend.
+const RESTART: Duration = Duration::from_millis(100);
+/// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
+const RECEIPTS_KEPT: usize = 96;
+
+#[derive(Debug)]
+pub struct Post {
+    pub topic: Topic,
+    pub seat: Seat,
+    /// For a checkpoint vote, its frame.
+    pub frame: Option<Frame>,
+    id: MessageId,
+    encoded: Vec<u8>,
+    /// It is this peer's to deliver, not merely to pass on.
+    own: bool,
+    posted: Time,
+    /// The peers that haven't said they have it.
+    lacking: Seats,
+    deliveries: PerSeat<Delivery>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Delivery {
+    receipt: Bytes<4>,
+    sends: u32,
+    /// When it was last sent, or when the wait before passing it on began.
+    since: Time,
+}
+
+#[derive(Debug, Default)]
+struct Receipts {
+    early: VecDeque<Bytes<4>>,
+    /// With how many more times each is to be sent.
+    owed: Vec<(Bytes<4>, u8)>,
+}
+
+impl Receipts {
+    fn owe(&mut self, receipt: Bytes<4>, times: u8) {
+        if self.owed.len() < RECEIPTS_KEPT && self.owed.iter().all(|owed| owed.0 != receipt) {
+            self.owed.push((receipt, times));
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Board {
+    posts: Vec<Post>,
+    receipts: PerSeat<Receipts>,
+}
+
+impl Board {
+    /// Puts up a checked message for delivery over `links`, and owes each of them a receipt.
+    pub fn post<'a>(
+        &mut self,
+        (topic, seat): (Topic, Seat),
+        message: Message,
+        own: bool,
+        links: impl Iterator<Item = &'a Link>,
+        now: Time,
+    ) {
+        let id = message.id();
+        let frame = match &message {
+            Message::Checkpoint(vote) => Some(vote.body.checkpoint.frame),
+            _ => None,
+        };
+        let (mut lacking, mut deliveries) = (Seats::NONE, PerSeat::<Delivery>::default());
+        for link in links {
+            let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
+            deliveries[link.seat] = Delivery { receipt, sends: 0, since: now };
+            if !receipts.early.contains(&receipt) {
+                lacking.insert(link.seat);
+            }
+            if !own {
+                receipts.owe(receipt, 2);
+            }
+        }
+        let encoded = encode(&Part::Gossip(Box::new(message)));
+        self.posts.retain(|post| (post.topic, post.seat) != (topic, seat));
+        let posted = now;
+        self.posts.push(Post { topic, seat, frame, id, encoded, own, posted, lacking, deliveries });
+    }
+
+    pub fn has(&self, id: &MessageId) -> bool {
+        self.posts.iter().any(|post| post.id == *id)
+    }
+
+    pub fn may_replace(&self, topic: Topic, seat: Seat, now: Time) -> bool {
+        let post = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
+        post.is_none_or(|post| now - post.posted >= REPLACE)
+    }
+
+    pub fn retain(&mut self, keep: impl FnMut(&Post) -> bool) {
+        self.posts.retain(keep);
+    }
+
+    /// `link`'s peer sent a message that it need not send again.
+    pub fn acknowledge(&mut self, link: &Link, id: &MessageId) {
+        let receipt = link.receipt(id);
+        self.receipts[link.seat].owe(receipt, 1);
+        self.take_receipt(link.seat, receipt);
+    }
+
+    pub fn take_receipt(&mut self, from: Seat, receipt: Bytes<4>) {
+        match self.posts.iter_mut().find(|post| post.deliveries[from].receipt == receipt) {
+            Some(post) => post.lacking.remove(from),
+            None => {
+                let early = &mut self.receipts[from].early;
+                if !early.contains(&receipt) {
+                    early.truncate(RECEIPTS_KEPT - 1);
+                    early.push_front(receipt);
+                }
+            }
+        }
+    }
+
+    /// `seat` has a new life, which knows nothing.
+    pub fn forget(&mut self, seat: Seat, now: Time) {
+        self.receipts[seat] = Receipts::default();
+        for post in &mut self.posts {
+            post.lacking.insert(seat);
+            // A first sending ignores the uplink, so a stream of new lives must not earn one each.
+            let delivery = &mut post.deliveries[seat];
+            delivery.sends = delivery.sends.min(1);
+            if now - delivery.since >= RESTART {
+                (delivery.sends, delivery.since) = (0, now);
+            }
+        }
+    }
+
+    pub fn write_receipts(&mut self, to: Seat, packet: &mut Packet) {
+        let owed = &mut self.receipts[to].owed;
+        if !owed.is_empty() && packet.push(&Part::Have(owed.iter().map(|owed| owed.0).collect())) {
+            owed.retain_mut(|(_, times)| std::mem::replace(times, *times - 1) > 1);
+        }
+    }
+
+    /// Whether anything is still to be delivered to one of `seats`.
+    pub fn is_pending(&self, seats: Seats) -> bool {
+        self.posts.iter().any(|post| !(post.lacking & seats).is_empty())
+    }
+
+    /// Adds what is due on `link`, this peer's own messages first, until the packet has `limit` bytes.
+    ///
+    /// Seals and votes go again in each of the next `repeats` beats.
+    pub fn write(
+        &mut self,
+        link: &Link,
+        packet: &mut Packet,
+        limit: usize,
+        repeats: u32,
+        now: Time,
+    ) {
+        for own in [true, false] {
+            for post in self.posts.iter_mut().filter(|post| post.own == own) {
+                // A quorum may need this peer's word, so a full line can't stop that.
+                let affordable =
+                    packet.len() < limit || own && post.deliveries[link.seat].sends == 0;
+                if affordable
+                    && post.is_due(link, repeats, now)
+                    && packet.push_encoded(&post.encoded)
+                {
+                    let delivery = &mut post.deliveries[link.seat];
+                    (delivery.sends, delivery.since) = (delivery.sends.saturating_add(1), now);
+                }
+            }
+        }
+    }
+}
+
+impl Post {
+    fn is_due(&self, link: &Link, repeats: u32, now: Time) -> bool {
+        if !self.lacking.contains(link.seat) {
+            return false;
+        }
+        let Delivery { sends, since, .. } = self.deliveries[link.seat];
+        let answer_due = link.answer_due();
+        let first_hand =
+            self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
+        // All at once, a checkpoint's votes would hold up the next inputs on the line.
+        let regular = matches!(self.topic, Topic::Checkpoint { regular: true, .. });
+        let stagger = if regular { FRAME } else { Duration::ZERO };
+        let turn = (link.seat.index() + MAX_SEATS - self.seat.index() - 1) % MAX_SEATS;
+        let wait = match sends {
+            0 if first_hand => stagger * turn as u32,
+            0 => answer_due + 3 * FRAME + stagger * MAX_SEATS as u32,
+            // One loss shouldn't cost a round trip.
+            sends if sends <= repeats && first_hand && self.topic.is_pressing() => FRAME * 3 / 4,
+            // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.
+            ..12 if self.own && matches!(self.topic, Topic::Seal(..)) => answer_due / 2,
+            sends => answer_due * (1 + sends.min(12) / 4),
+        };
+        now - since >= wait
+    }
+}

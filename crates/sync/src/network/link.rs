@@ -1,0 +1,373 @@
+//! Links: what this peer knows of the path to one other, and of the process at its far end.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::margin::Margin;
+use crate::pacer::{FRAME, Least};
+use crate::protocol::mark::Term;
+use crate::protocol::message::MessageId;
+use crate::protocol::packet::{Header, LinkKey, Need, Packet, Parts, Report, STAMP_US};
+use crate::protocol::ruling::Height;
+use crate::protocol::snapshot::{PieceId, Snapshot};
+use crate::{Bytes, Frame, Life, MAX_SEATS, PerSeat, Seat, Seats, Time};
+
+/// A peer not heard for this long is out of touch.
+const IN_TOUCH: Duration = Duration::from_millis(500);
+/// A datagram this many stamps behind the newest is dropped unread: half a second.
+const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
+/// More than jitter alone adds to most links at once.
+const UNMISTAKABLE: Duration = Duration::from_millis(12);
+/// A peer can claim any round trip, and is waited for by no more than this one.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// What each report adds to the unloaded round trip.
+const CREEP: Duration = Duration::from_micros(8);
+const STAMPS_KEPT: usize = 128;
+const LIVES_KEPT: usize = 8;
+/// Each bad signature, which no honest peer passes on, makes a link suspect for this much longer.
+const DISTRUST: Duration = Duration::from_millis(250);
+/// A link gets no checks while it has this many to live down. One alone must not hold up its inputs.
+const BAD_SIGNATURES: u32 = 3;
+
+/// How a datagram stands to those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// The first from another process than the last.
+    NewLife,
+    Newest,
+    Overtaken,
+}
+
+/// The moment of a call, by both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub session: Time,
+    /// Stamps use this one, so that a pause doesn't look like a change in the round trip.
+    pub caller: Time,
+}
+
+pub struct Link {
+    pub seat: Seat,
+    outgoing: LinkKey,
+    incoming: LinkKey,
+    /// Who this peer is, and the last stamp it used.
+    header: Header,
+    sent_any: bool,
+    /// The newest stamp from each earlier life, so that a replay can't bring one back.
+    past_lives: VecDeque<(Bytes<4>, u32)>,
+    distrusted_until: Time,
+    far: Option<FarEnd>,
+    pub owed: Owed,
+    /// When the old inputs sent so far will have been paid for. A new life doesn't clear the debt.
+    pub backlog_paid: Time,
+    pub margin: Margin,
+    pub passed: PerSeat<Passed>,
+    /// For each stream with a gap at the far end, the frame to send next.
+    pub refill: PerSeat<Frame>,
+}
+
+/// How much of one stream has been sent over a link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Passed {
+    /// The last frame of the newest run, and the datagrams since it was first sent.
+    pub run: Frame,
+    pub repeats: u32,
+}
+
+/// What is known of the present process at the far end.
+struct FarEnd {
+    life: Bytes<4>,
+    newest: u32,
+    stamps: VecDeque<u32>,
+    heard: Time,
+    report: Option<(u32, Report)>,
+    first_report: Option<Report>,
+    left: bool,
+    /// The first (arrival − stamp), which later ones are measured from.
+    first_transit: u32,
+    transit: Least,
+    round_trip: Option<Duration>,
+    /// The round trip with no queue: the least so far, creeping up in case the route has changed.
+    unloaded: Duration,
+    /// How far above the least its datagrams' transit usually is, in stamps.
+    jitter: f32,
+}
+
+/// The bulky things that the far end is being sent, a little at a time.
+#[derive(Default)]
+pub struct Owed {
+    /// The next ruling to send, and when the last one went.
+    pub ruling: (Height, Time),
+    /// The offers made since it began to need a snapshot, and when the last one went.
+    pub offered: (u32, Time),
+    pub backlog_sent: Time,
+    /// Kept while it is being served, with when a piece was last asked for or sent.
+    pub snapshot: Option<(Arc<Snapshot>, Time)>,
+    pub pieces: VecDeque<PieceId>,
+    /// Its digest of the inputs, until this peer has settled that far.
+    pub digest: Option<(Frame, Bytes<8>)>,
+    /// The last frame at which the digests matched.
+    pub agreed: Option<Frame>,
+    /// They differ: the stream and frame whose signed original goes next.
+    pub audit: Option<(Seat, Term, Frame)>,
+}
+
+fn stamp_of(time: Time) -> u32 {
+    (time.0 / STAMP_US) as u32
+}
+
+/// How far `stamp` is ahead of `other`. Stamps wrap.
+fn lead(stamp: u32, other: u32) -> i32 {
+    stamp.wrapping_sub(other) as i32
+}
+
+impl Link {
+    pub fn new(me: Seat, life: Life, seat: Seat, [outgoing, incoming]: [LinkKey; 2]) -> Link {
+        Link {
+            seat,
+            outgoing,
+            incoming,
+            header: Header { from: me, life: life.prefix(), stamp: 0 },
+            sent_any: false,
+            past_lives: VecDeque::new(),
+            distrusted_until: Time::default(),
+            far: None,
+            owed: Owed::default(),
+            backlog_paid: Time::default(),
+            margin: Margin::default(),
+            passed: PerSeat::default(),
+            refill: PerSeat::default(),
+        }
+    }
+
+    /// Opens a datagram, unless it is forged, repeated or very old.
+    pub fn open<'a>(
+        &mut self,
+        datagram: &'a [u8],
+        arrived: Time,
+        now: Time,
+    ) -> Option<(Arrival, u32, Parts<'a>)> {
+        let (Header { life, stamp, .. }, parts) = self.incoming.open(datagram)?;
+        let transit = stamp_of(arrived).wrapping_sub(stamp);
+        let new_life = self.far.as_ref().is_none_or(|far| far.life != life);
+        if new_life {
+            self.change_life(life, stamp, transit)?;
+        }
+        let far = self.far.as_mut()?;
+        let lead = lead(stamp, far.newest);
+        if lead <= 0 && (lead < -TOO_OLD || far.stamps.contains(&stamp)) {
+            return None;
+        }
+        far.stamps.truncate(STAMPS_KEPT - 1);
+        far.stamps.push_front(stamp);
+        far.note_transit(self::lead(transit, far.first_transit).into(), now);
+        if lead >= 0 {
+            (far.newest, far.heard) = (stamp, now);
+        }
+        let arrival = match lead {
+            _ if new_life => Arrival::NewLife,
+            1.. => Arrival::Newest,
+            _ => Arrival::Overtaken,
+        };
+        Some((arrival, stamp, parts))
+    }
+
+    fn change_life(&mut self, life: Bytes<4>, stamp: u32, transit: u32) -> Option<()> {
+        if self.past_lives.iter().any(|past| past.0 == life && lead(stamp, past.1) <= 0) {
+            return None;
+        }
+        let fresh = FarEnd {
+            life,
+            newest: stamp,
+            stamps: VecDeque::new(),
+            heard: Time::default(),
+            report: None,
+            first_report: None,
+            left: false,
+            first_transit: transit,
+            transit: Least::default(),
+            round_trip: None,
+            unloaded: Duration::MAX,
+            jitter: 0.0,
+        };
+        if let Some(old) = self.far.replace(fresh) {
+            self.past_lives.truncate(LIVES_KEPT - 1);
+            self.past_lives.push_front((old.life, old.newest));
+        }
+        self.owed = Owed::default();
+        Some(())
+    }
+
+    pub fn seal<'a>(&mut self, packet: &'a mut Packet, now: Now) -> &'a [u8] {
+        let stamp = stamp_of(now.caller);
+        let ahead =
+            !std::mem::replace(&mut self.sent_any, true) || lead(stamp, self.header.stamp) > 0;
+        self.header.stamp = if ahead { stamp } else { self.header.stamp.wrapping_add(1) };
+        packet.seal(&self.header, &self.outgoing)
+    }
+
+    /// Both ends use the key of the direction that leaves the lower seat.
+    pub fn receipt(&self, id: &MessageId) -> Bytes<4> {
+        if self.header.from < self.seat { &self.outgoing } else { &self.incoming }.receipt(id)
+    }
+
+    /// What to put in [`Report::transit`].
+    pub fn transit(&self, now: Time) -> [u8; 2] {
+        self.far
+            .as_ref()
+            .and_then(|far| far.least_transit(now))
+            .map_or(0, |t| t.max(1))
+            .to_le_bytes()
+    }
+
+    pub fn take_report(&mut self, stamp: u32, report: Report, now: Time) {
+        let Some(far) = &mut self.far else { return };
+        if far.report.is_some_and(|(newest, _)| lead(stamp, newest) < 0) {
+            return;
+        }
+        far.report = Some((stamp, report));
+        far.first_report.get_or_insert(report);
+        far.left |= report.need == Need::Leave;
+        let theirs = Some(u16::from_le_bytes(report.transit)).filter(|&transit| transit != 0);
+        let sum = theirs.zip(far.least_transit(now)).map(|(a, b)| a.wrapping_add(b) as i16);
+        // A little below zero is rounding. Far below, a clock has jumped.
+        if let Some(sum) = sum.filter(|&sum| sum > -16) {
+            let sample = Duration::from_micros(sum.max(0) as u64 * STAMP_US);
+            far.round_trip = Some(far.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
+            far.unloaded = far.unloaded.saturating_add(CREEP).min(far.round_trip.unwrap_or(sample));
+        }
+    }
+
+    pub fn report(&self) -> Option<&Report> {
+        self.far.as_ref()?.report.as_ref().map(|(_, report)| report)
+    }
+
+    /// What the process at the far end reported when this one first heard it.
+    pub fn first_report(&self) -> Option<&Report> {
+        self.far.as_ref()?.first_report.as_ref()
+    }
+
+    /// Whether the process at the far end has said that its player left.
+    pub fn has_left(&self) -> bool {
+        self.far.as_ref().is_some_and(|far| far.left)
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.far.as_ref()?.round_trip
+    }
+
+    pub fn round_trip_or_guess(&self) -> Duration {
+        self.round_trip().unwrap_or(Duration::from_millis(150))
+    }
+
+    /// How long after sending something its answer should be here.
+    pub fn answer_due(&self) -> Duration {
+        self.round_trip_or_guess() + 3 * FRAME
+    }
+
+    pub fn silence(&self, now: Time) -> Duration {
+        self.far.as_ref().map_or(Duration::MAX, |far| now - far.heard)
+    }
+
+    pub fn in_touch(&self, now: Time) -> bool {
+        self.silence(now) < IN_TOUCH
+    }
+
+    pub fn is_life(&self, life: Life) -> bool {
+        self.far.as_ref().is_some_and(|far| far.life == life.prefix())
+    }
+
+    pub fn trusted(&self, now: Time) -> bool {
+        self.distrusted_until - now < DISTRUST * BAD_SIGNATURES
+    }
+
+    /// Whether it may soon get no checks, so that its inputs had better come another way too.
+    pub fn is_suspect(&self, now: Time) -> bool {
+        self.distrusted_until - now > DISTRUST
+    }
+
+    pub fn distrust(&mut self, now: Time) {
+        self.distrusted_until = self.distrusted_until.max(now) + DISTRUST;
+    }
+}
+
+impl FarEnd {
+    fn note_transit(&mut self, transit: i64, now: Time) {
+        self.transit.sample(now, transit);
+        let above = transit - self.transit.get(now).unwrap_or(transit);
+        self.jitter += (above.min(TOO_OLD.into()) as f32 - self.jitter) / 64.0;
+    }
+
+    /// How far the round trip is above its unloaded one, less what jitter alone could explain.
+    fn queueing(&self) -> Option<Duration> {
+        let noise = Duration::from_micros(self.jitter as u64 * STAMP_US / 5);
+        Some(self.round_trip?.saturating_sub(self.unloaded).saturating_sub(noise))
+    }
+
+    fn least_transit(&self, now: Time) -> Option<u16> {
+        Some(self.first_transit.wrapping_add(self.transit.get(now)? as u32) as u16)
+    }
+}
+
+/// The links to every other seat.
+pub struct Links(PerSeat<Option<Link>>);
+
+impl Links {
+    pub fn new(links: impl FnMut(Seat) -> Option<Link>) -> Links {
+        Links(PerSeat::from_fn(links))
+    }
+
+    pub fn get(&self, seat: Seat) -> Option<&Link> {
+        self.0[seat].as_ref()
+    }
+
+    pub fn get_mut(&mut self, seat: Seat) -> Option<&mut Link> {
+        self.0[seat].as_mut()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Link> {
+        self.0.0.iter().flatten()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.0.0.iter_mut().flatten()
+    }
+
+    pub fn seats(&self, mut keep: impl FnMut(&Link) -> bool) -> Seats {
+        self.iter().filter(|link| keep(link)).map(|link| link.seat).collect()
+    }
+
+    /// How far every link's round trip is above its unloaded one. A long queue needs only two thirds
+    /// of them: a liar can fake its own, and a link first measured on a full line has no unloaded one.
+    pub fn queueing(&self, now: Time) -> Duration {
+        let heard =
+            self.iter().filter(|link| link.in_touch(now)).filter_map(|link| link.far.as_ref());
+        let mut excess = [Duration::MAX; MAX_SEATS];
+        let known = excess
+            .iter_mut()
+            .zip(heard.filter_map(FarEnd::queueing))
+            .map(|(slot, it)| *slot = it)
+            .count();
+        excess.sort_unstable();
+        if known == 0 {
+            Duration::ZERO
+        } else {
+            excess[0].max(excess[(known - 1) / 3].saturating_sub(UNMISTAKABLE))
+        }
+    }
+
+    /// Takes the present round trips for the unloaded ones.
+    pub fn rebase(&mut self) {
+        for far in self.iter_mut().filter_map(|link| link.far.as_mut()) {
+            far.unloaded = far.round_trip.unwrap_or(Duration::MAX);
+        }
+    }
+
+    /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.
+    pub fn longest_round_trip(&self, now: Time) -> Duration {
+        let longest =
+            self.iter().filter(|link| link.in_touch(now)).map(Link::round_trip_or_guess).max();
+        longest.unwrap_or_default().min(LONGEST_ROUND_TRIP)
+    }
+}

@@ -1,0 +1,50 @@
+//! A link's margin: how likely an input is to come too late over it, and so how much care it needs.
+
+use std::time::Duration;
+
+use crate::pacer::FRAME;
+use crate::protocol::packet::Care;
+
+/// The share of the past that is forgotten in each beat: about four seconds are remembered.
+const FORGET: f32 = 1.0 / 256.0;
+/// Even a datagram that has never been lost might be.
+const LEAST_LOSS: f32 = 0.01;
+/// The risk for each frame above which a link gets more care, and below which it gets less again.
+const NEEDS_PLAIN: (f32, f32) = (3e-7, 1e-7);
+const NEEDS_DOUBLE: (f32, f32) = (2e-5, 1e-5);
+
+/// Every beat's datagram repeats the inputs before it. So an input is late only if its own datagram
+/// misses the deadline, and the next misses it with a frame less to spare, and so on.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Margin {
+    beats: f32,
+    /// How many of those beats' datagrams came with at least 0, 1, 2… frames to spare.
+    in_time: [f32; 8],
+    care: Care,
+}
+
+impl Margin {
+    /// Notes a beat's first datagram, which came this long before its inputs were needed.
+    pub fn arrived(&mut self, to_spare: Duration) {
+        let frames = (to_spare.as_micros() / FRAME.as_micros()) as usize;
+        self.in_time.iter_mut().take(frames + 1).for_each(|count| *count += 1.0);
+    }
+
+    /// Notes a beat in which a datagram was due.
+    pub fn beat(&mut self) {
+        self.beats += 1.0;
+        let missed = |count: &f32| (1.0 - count / self.beats).max(0.0) + LEAST_LOSS;
+        let risk: f32 = self.in_time.iter().map(missed).product();
+        let exceeds = |(up, down), care| risk > if self.care >= care { down } else { up };
+        self.care = match () {
+            () if exceeds(NEEDS_DOUBLE, Care::Double) => Care::Double,
+            () if exceeds(NEEDS_PLAIN, Care::Plain) => Care::Plain,
+            () => Care::Light,
+        };
+        self.in_time.iter_mut().chain([&mut self.beats]).for_each(|count| *count *= 1.0 - FORGET);
+    }
+
+    pub fn care(&self) -> Care {
+        self.care
+    }
+}

@@ -1,0 +1,168 @@
+//! Routes: how each seat's inputs are getting here, and whom to ask to pass them on.
+
+use std::time::Duration;
+
+use crate::network::link::{Link, Links};
+use crate::protocol::mark::Term;
+use crate::protocol::packet::Relays;
+use crate::screen::TOLERANCE;
+use crate::{Frame, PerSeat, Seat, Seats, Time};
+
+/// A seat whose inputs haven't come straight from it for this long needs relaying.
+const QUIET: Duration = Duration::from_millis(70);
+/// A stream that has grown this recently is flowing.
+const FLOWING: Duration = Duration::from_millis(500);
+/// A link that has been quiet for this long may start again from any frame.
+const FORGOTTEN: Duration = Duration::from_secs(2);
+/// A stream that ran late here while others had it is relayed for this long, however its link does.
+const STANDING: Duration = Duration::from_secs(10);
+const RELAYS: usize = 2;
+/// Inputs that usually come this early, in microseconds, outlast nearly any outage of their link.
+const ROOMY: i64 = 65_000;
+/// A relay that is usually later than this would not shorten a stall by much.
+const TOO_SLOW: i64 = 45_000;
+const IN_TIME: i64 = TOLERANCE.as_micros() as i64;
+/// How much faster another relay must be to take over.
+const LOYALTY: i64 = 4_000;
+
+fn smooth(average: &mut Option<i64>, sample: i64) {
+    // One stall says little about the usual.
+    let sample = sample.clamp(-4 * ROOMY, 4 * ROOMY);
+    *average = Some(average.map_or(sample, |old| old + (sample - old) / 32));
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Route {
+    progressed: Option<Time>,
+    /// The newest frame that came straight from the seat, and when.
+    direct: Option<(Frame, Time)>,
+    standing_until: Time,
+    /// How late its inputs usually come straight from it, in microseconds after they are needed.
+    direct_wait: Option<i64>,
+    /// The same through each other peer, if that peer passed them on.
+    relayed_wait: PerSeat<Option<i64>>,
+    /// The peer chosen to pass them on all the time.
+    standby: Option<Seat>,
+}
+
+/// What this peer lacks.
+pub struct Wants {
+    /// The streams of which it needs more.
+    pub awaited: Seats,
+    /// Those that are overdue.
+    pub urgent: Seats,
+    /// The term that it follows of each seat, and how much of that it holds.
+    pub held: PerSeat<(Term, Frame)>,
+    /// The copies of streams that its downlink has room for, beyond one of each.
+    pub extras: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Routes {
+    seats: PerSeat<Route>,
+    /// For each peer, the streams of which it sent a link that fits no run held here. Only that
+    /// peer is told, or a liar's false links would have everyone sending whole runs all the time.
+    pub unanchored: PerSeat<Seats>,
+}
+
+impl Routes {
+    pub fn progressed(&mut self, seat: Seat, now: Time) {
+        self.seats[seat].progressed = Some(now);
+        self.unanchored.0.iter_mut().for_each(|streams| streams.remove(seat));
+    }
+
+    /// Notes that `seat` itself sent its input for `frame`. Says whether that is its newest yet.
+    pub fn came_direct(&mut self, seat: Seat, frame: Frame, now: Time) -> bool {
+        let newest = self.seats[seat]
+            .direct
+            .is_none_or(|(newest, at)| frame > newest || now - at > FORGOTTEN);
+        if newest {
+            self.seats[seat].direct = Some((frame, now));
+        }
+        newest
+    }
+
+    /// Notes that `seat`'s newest input reached `via`, and could have got here `wait` too late.
+    pub fn timed(&mut self, seat: Seat, via: Seat, wait: i64) {
+        let route = &mut self.seats[seat];
+        smooth(
+            if via == seat { &mut route.direct_wait } else { &mut route.relayed_wait[via] },
+            wait,
+        );
+    }
+
+    pub fn flowing(&self, now: Time) -> Seats {
+        Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < FLOWING))
+    }
+
+    /// For each peer, the streams to ask it to pass on.
+    ///
+    /// A stream that isn't coming gets one relay in any case. All other copies are extras, and go to
+    /// what is missing before what is only at risk.
+    pub fn requests(&mut self, wants: &Wants, links: &Links, now: Time) -> PerSeat<Relays> {
+        let sound = |link: &Link| !link.is_suspect(now);
+        let heard = links.seats(|link| link.silence(now) < 2 * QUIET && sound(link));
+        let mut requests = PerSeat::<Relays>::default();
+        // Each with its rank, and whether it is needed.
+        let mut extras: Vec<(usize, Seat, Seat, bool)> = Vec::new();
+        for seat in wants.awaited {
+            let (route, (term, held)) = (&mut self.seats[seat], wants.held[seat]);
+            // What a peer reports holding is what this one would hold, had that peer passed it on.
+            let holds = |relay| {
+                let its = links.get(relay)?.report().filter(|its| its.term(seat) >= term)?;
+                Some((its.holds(seat, term).unwrap_or(Frame::NEVER), relay))
+            };
+            let mut relays: Vec<_> = heard.without(seat).iter().filter_map(holds).collect();
+            relays.sort_unstable_by(|a, b| b.cmp(a));
+            let ahead = relays.partition_point(|&(holds, _)| holds > held);
+            // A seat can keep its link looking busy and send nothing new.
+            let starved = wants.urgent.contains(seat) && ahead > 0;
+            if starved {
+                route.standing_until = now + STANDING;
+            }
+            let standing = now < route.standing_until;
+            route.choose_standby(heard.without(seat), standing);
+            let needed = route.is_detoured();
+            extras.extend(route.standby.map(|relay| (RELAYS, seat, relay, needed)));
+            let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
+            let count = match () {
+                () if starved => ahead.max(RELAYS),
+                () if direct && links.get(seat).is_some_and(sound) => 0,
+                () => RELAYS,
+            };
+            for (rank, &(_, relay)) in relays.iter().take(count).enumerate() {
+                match rank {
+                    0 => requests[relay].needed.insert(seat),
+                    _ => extras.push((rank, seat, relay, true)),
+                }
+            }
+        }
+        extras.sort_by_key(|&(rank, ..)| rank);
+        for &(_, seat, relay, needed) in extras.iter().take(wants.extras) {
+            let requests = &mut requests[relay];
+            if needed { &mut requests.needed } else { &mut requests.standby }.insert(seat);
+        }
+        requests
+    }
+}
+
+impl Route {
+    /// Whether the direct link is usually too late, and the standby usually in time.
+    fn is_detoured(&self) -> bool {
+        let relayed = self.standby.and_then(|relay| self.relayed_wait[relay]);
+        self.direct_wait > Some(IN_TIME) && relayed.is_some_and(|wait| wait < IN_TIME)
+    }
+
+    /// A second datagram is lost in the same outage as the first. A link with little margin needs
+    /// a second path, and needs it before the outage begins.
+    fn choose_standby(&mut self, heard: Seats, standing: bool) {
+        let loyalty = |kept: bool| if kept { LOYALTY } else { 0 };
+        let tight = standing
+            || self.direct_wait.is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
+        let wait = |relay: Seat| {
+            Some((self.relayed_wait[relay]? - loyalty(self.standby == Some(relay)), relay))
+        };
+        let best = heard.iter().filter(|_| tight).filter_map(wait).min();
+        self.standby = best.filter(|&(wait, _)| wait < TOO_SLOW).map(|(_, relay)| relay);
+    }
+}

@@ -1,0 +1,30 @@
+//! The protocol: all that is signed or sent, and the rules that every peer must apply alike.
+//!
+//! Nothing here reads a clock or knows which peer it runs in.
+
+pub mod agreement;
+pub mod chain;
+pub mod checkpoint;
+pub mod knock;
+pub mod lineup;
+pub mod log;
+pub mod mark;
+pub mod message;
+pub mod packet;
+pub mod proof;
+pub mod result;
+pub mod roll;
+pub mod ruling;
+pub mod run;
+pub mod seals;
+pub mod signing;
+pub mod snapshot;
+
+use crate::{Frame, PerSeat};
+
+/// The race begins with a countdown. Its inputs are signed and sent like any other, so that clocks
+/// are in step and links are measured by frame 0.
+pub const FIRST_FRAME: Frame = Frame(-90);
+
+/// Every seat's input in one frame, as the game is given it: `None` where the seat is away.
+pub type FrameInputs = PerSeat<Option<u64>>;

@@ -1,0 +1,24 @@
+//! Knocks: how a process asks for a term of its own.
+
+use serde::{Deserialize, Serialize};
+
+use super::mark::Term;
+use super::signing::Signable;
+use crate::{Hash, Life};
+
+/// "This life is here, and would like this term."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Knock {
+    pub life: Life,
+    /// The number of terms that the seat has had, so that an old knock is of no use later.
+    pub term: Term,
+    /// The hash of its settings and starting state.
+    pub setup: Hash,
+}
+
+impl Signable for Knock {
+    const KIND: u8 = 5;
+    fn follows_start(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,153 @@
+//! The lineup: what the log adds up to. It says who votes, and which life signs each stream.
+
+use crate::protocol::mark::{Cell, Term, Terms};
+use crate::protocol::roll::verdict::Known;
+use crate::protocol::ruling::{Cut, Ruling, quorum};
+use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
+
+/// One term of a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Tenure {
+    pub life: Life,
+    /// The last frame of its stream, if that has been cut.
+    pub cut: Option<Frame>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Lineup {
+    terms: PerSeat<Vec<Tenure>>,
+    members: Seats,
+    /// The seats that began the race, and those that are racing as far as the log has recorded.
+    starters: Seats,
+    racing: Seats,
+    /// The frame whose decisions were recorded last.
+    recorded: Option<Frame>,
+    /// In the order of the log, each with the frame it is gone from.
+    removals: Vec<(Frame, Seat)>,
+    resumptions: Vec<(Frame, Terms)>,
+}
+
+impl Lineup {
+    pub fn new(members: Seats) -> Lineup {
+        let (terms, starters, racing, recorded, removals, resumptions) = Default::default();
+        Lineup { terms, members, starters, racing, recorded, removals, resumptions }
+    }
+
+    /// Every seat whose removal has not been recorded.
+    pub fn members(&self) -> Seats {
+        self.members
+    }
+
+    pub fn quorum(&self) -> usize {
+        quorum(self.members.len())
+    }
+
+    pub fn starters(&self) -> Seats {
+        self.starters
+    }
+
+    /// Who was active at the last record. The roll may be further on.
+    pub fn racing(&self) -> Seats {
+        self.racing
+    }
+
+    pub fn recorded(&self) -> Option<Frame> {
+        self.recorded
+    }
+
+    pub fn terms(&self, seat: Seat) -> &[Tenure] {
+        &self.terms[seat]
+    }
+
+    pub fn term(&self, seat: Seat, term: Term) -> Option<&Tenure> {
+        self.terms[seat].get(usize::from(term))
+    }
+
+    pub fn latest(&self, seat: Seat) -> Option<Term> {
+        Term::try_from(self.terms[seat].len().checked_sub(1)?).ok()
+    }
+
+    /// The term that the seat would be given next, unless it has had them all.
+    pub fn next_term(&self, seat: Seat) -> Option<Term> {
+        Term::try_from(self.terms[seat].len()).ok()
+    }
+
+    /// Whether `life` is the one process that may vote for `seat`.
+    pub fn admits(&self, seat: Seat, life: Life) -> bool {
+        self.terms[seat].last().is_some_and(|tenure| tenure.life == life)
+    }
+
+    /// Whether the term exists and has not been cut.
+    pub fn is_open(&self, seat: Seat, term: Term) -> bool {
+        self.term(seat, term).is_some_and(|tenure| tenure.cut.is_none())
+    }
+
+    /// What a peer may make of one frame of a stream, given its own seal and the cell if it has it.
+    pub fn known<'a>(
+        &self,
+        (seat, term): (Seat, Term),
+        frame: Frame,
+        sealed: Option<Frame>,
+        cell: Option<&'a Cell>,
+    ) -> Known<'a> {
+        match self.term(seat, term).and_then(|tenure| tenure.cut) {
+            Some(last) if frame > last => Known::Cut,
+            None if sealed.is_some_and(|holds| frame > holds) => Known::Missing,
+            _ => cell.map_or(Known::Missing, Known::Held),
+        }
+    }
+
+    /// Who goes on after `frame`, if frames stood still there.
+    pub fn resumed(&self, frame: Frame) -> Option<&Terms> {
+        self.resumptions.iter().find(|(at, _)| *at == frame).map(|(_, terms)| terms)
+    }
+
+    /// Each removed seat and the frame it is gone from, earliest first.
+    pub fn removals(&self) -> Vec<(Frame, Seat)> {
+        let mut removals = self.removals.clone();
+        removals.sort_by_key(|&(frame, _)| frame);
+        removals
+    }
+
+    pub fn apply(&mut self, ruling: &Ruling) {
+        let open = |life| Tenure { life, cut: None };
+        match ruling {
+            Ruling::Start { lives, .. } => {
+                self.starters = lives.present() & self.members;
+                self.racing = self.starters;
+                self.starters
+                    .iter()
+                    .for_each(|seat| self.terms[seat].extend(lives[seat].map(open)));
+            }
+            Ruling::Admit(knock) if self.next_term(knock.seat).is_some() => {
+                self.terms[knock.seat].push(open(knock.body.life));
+            }
+            Ruling::Cut(cuts) => {
+                for &Cut { seat, term, last } in cuts {
+                    if let Some(tenure) = self.terms[seat].get_mut(usize::from(term)) {
+                        tenure.cut.get_or_insert(last);
+                    }
+                }
+            }
+            Ruling::Resume { frame, terms } => self.resumptions.push((*frame, *terms)),
+            Ruling::Record { frame, decisions } => {
+                self.recorded = Some(*frame);
+                for decision in decisions {
+                    self.record(decision.seat, decision.change, decision.frame);
+                }
+            }
+            Ruling::Admit(_) | Ruling::End(..) => {}
+        }
+    }
+
+    fn record(&mut self, seat: Seat, change: Change, frame: Frame) {
+        match change {
+            Change::Readmit => self.racing.insert(seat),
+            Change::Suspend | Change::Remove => self.racing.remove(seat),
+        }
+        if change == Change::Remove && self.members.contains(seat) {
+            self.members.remove(seat);
+            self.removals.push((frame, seat));
+        }
+    }
+}

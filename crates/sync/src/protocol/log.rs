@@ -1,0 +1,128 @@
+//! The log of rulings. Each entry carries its signatures, so anyone can follow it from the roster.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::agreement::{Ballot, Round};
+use crate::protocol::lineup::Lineup;
+use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
+use crate::protocol::signing::{Certificate, Notary, Signable, encode};
+use crate::{Change, Frame, Hash, Outcome, Roster, Seats, Why};
+
+/// A ballot in the agreement on one ruling.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub height: Height,
+    pub round: Round,
+    pub ballot: Ballot<Ruling>,
+}
+
+impl Signable for Vote {
+    const KIND: u8 = 2;
+    fn follows_start(&self) -> bool {
+        self.height > 0
+    }
+}
+
+/// A quorum's precommits for a ruling.
+pub type Entry = Certificate<Vote>;
+
+#[derive(Clone, Debug)]
+pub struct Log {
+    entries: Vec<Entry>,
+    /// The members at each height, up to and including the present one.
+    members: Vec<Seats>,
+    lineup: Lineup,
+    start_quorum: usize,
+}
+
+impl Log {
+    pub fn new(roster: &Roster) -> Log {
+        let (seats, entries) = (roster.seats(), Vec::new());
+        let named = seats.iter().all(|seat| roster.first_life(seat).is_some());
+        let start_quorum = if named { quorum(seats.len()) } else { start_quorum(seats.len()) };
+        Log { entries, members: vec![seats], lineup: Lineup::new(seats), start_quorum }
+    }
+
+    pub fn height(&self) -> Height {
+        self.entries.len() as Height
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn lineup(&self) -> &Lineup {
+        &self.lineup
+    }
+
+    pub fn started(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    pub fn ruling(&self, height: Height) -> Option<&Ruling> {
+        self.entries.get(height as usize)?.body.ballot.value()
+    }
+
+    pub fn outcome(&self) -> Option<&Outcome> {
+        self.end().map(|(outcome, _)| outcome)
+    }
+
+    pub fn end(&self) -> Option<(&Outcome, &Tally)> {
+        match self.ruling(self.height().checked_sub(1)?)? {
+            Ruling::End(outcome, tally) => Some((outcome, tally)),
+            _ => None,
+        }
+    }
+
+    /// The changes to who is racing that the entry at `height` makes final.
+    pub fn decisions(&self, height: Height) -> Vec<Decision> {
+        let no_show = |seat| Decision::new(seat, Change::Suspend, Frame(0), Why::NoShow);
+        match self.ruling(height) {
+            Some(Ruling::Start { lives, .. }) => {
+                (self.members[0] - lives.present()).iter().map(no_show).collect()
+            }
+            Some(Ruling::Record { decisions, .. }) => decisions.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The members at `height`, or the present ones if this log doesn't reach that far.
+    pub fn members_at(&self, height: Height) -> Seats {
+        self.members.get(height as usize).copied().unwrap_or(self.lineup.members())
+    }
+
+    /// The votes that the next ruling needs.
+    pub fn quorum(&self) -> usize {
+        if self.started() { self.lineup.quorum() } else { self.start_quorum }
+    }
+
+    /// Whether a quorum of the present members signed `votes`, at the present height.
+    pub fn is_quorum(&self, votes: &Certificate<Vote>, notary: &Notary) -> bool {
+        votes.body.height == self.height()
+            && notary.check_quorum(votes, self.lineup.members(), self.quorum())
+    }
+
+    /// Whether `signers` have been a quorum of the members at any height.
+    pub fn was_quorum(&self, signers: Seats) -> bool {
+        self.members.iter().any(|&members| (signers & members).len() >= quorum(members.len()))
+    }
+
+    /// Whether `entry` is proved to be the next one.
+    pub fn is_next(&self, entry: &Entry, notary: &Notary) -> bool {
+        let Ballot::Precommit(ruling) = &entry.body.ballot else { return false };
+        matches!(ruling, Ruling::Start { .. }) != self.started()
+            && self.outcome().is_none()
+            && self.is_quorum(entry, notary)
+    }
+
+    /// Appends an entry that is known to be the next.
+    pub fn push(&mut self, entry: Entry, notary: &mut Notary) {
+        let Some(ruling) = entry.body.ballot.value() else { return };
+        if !self.started() {
+            notary.bind_to_start(Hash::of(&encode(ruling)));
+        }
+        self.lineup.apply(ruling);
+        self.members.push(self.lineup.members());
+        self.entries.push(entry);
+    }
+}

@@ -1,0 +1,108 @@
+//! Marks: what a seat says about the others, beside its input, in every frame of its stream.
+//!
+//! A mark holds until it is changed, so it nearly always costs nothing. The [roll](crate::protocol::roll) is
+//! a function of the marks alone.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Bytes, Frame, PerSeat, Seat, Seats};
+
+/// Numbers a seat's streams from 0. The log names the one life that may sign each.
+pub type Term = u8;
+
+/// One frame of a stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cell {
+    pub value: u64,
+    pub mark: Mark,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    /// How many frames back each seat's input is that this mark gives a verdict on.
+    pub deadlines: Deadlines,
+    /// The verdicts: it had the inputs of all other seats.
+    pub lacked: Seats,
+    /// A seat goes in or out of this set each time it has cost this one a few more refreshes.
+    pub blamed: Seats,
+    /// The seats that it has not heard lately.
+    pub unheard: Seats,
+    /// The streams of suspended seats that are reaching it in time.
+    pub ready: Terms,
+    pub stance: Stance,
+    /// Stands for the last checkpoint that it came to.
+    pub state: Bytes<4>,
+}
+
+/// What a seat says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stance {
+    /// It settles its own input only once a juror has had it, so a drop undoes nothing.
+    #[default]
+    Droppable,
+    /// No juror is near enough for that. It is waited for longer, and a drop suspends it.
+    Firm,
+    /// This is its last input.
+    Leaving,
+}
+
+impl Mark {
+    /// The newest frame of `seat` that this mark, at `frame`, gives a verdict on.
+    pub fn judges(&self, frame: Frame, seat: Seat) -> Frame {
+        frame - self.deadlines.of(seat)
+    }
+}
+
+/// A number of frames for each seat, in four bits each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Deadlines(pub Bytes<4>);
+
+impl Deadlines {
+    const STEPS: [u8; 16] = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30];
+    /// No verdict sits further from the input that it is about.
+    pub const LONGEST: i32 = Self::STEPS[15] as i32;
+
+    pub fn of(self, seat: Seat) -> i32 {
+        let (byte, shift) = Self::place(seat);
+        Self::STEPS[usize::from(self.0.0[byte] >> shift & 15)].into()
+    }
+
+    /// Gives `seat` the shortest deadline of at least `frames`, or else the longest.
+    pub fn set(&mut self, seat: Seat, frames: i32) {
+        let step = Self::STEPS.partition_point(|&step| i32::from(step) < frames).min(15) as u8;
+        let (byte, shift) = Self::place(seat);
+        self.0.0[byte] = self.0.0[byte] & !(15 << shift) | step << shift;
+    }
+
+    fn place(seat: Seat) -> (usize, usize) {
+        (seat.index() / 2, seat.index() % 2 * 4)
+    }
+}
+
+/// A term for some of the seats. It is written as a list, which is nearly always empty.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(from = "Vec<(Seat, Term)>", into = "Vec<(Seat, Term)>")]
+pub struct Terms(pub PerSeat<Option<Term>>);
+
+impl Terms {
+    pub fn iter(&self) -> impl Iterator<Item = (Seat, Term)> {
+        self.0.iter().filter_map(|(seat, term)| Some((seat, (*term)?)))
+    }
+}
+
+impl From<Vec<(Seat, Term)>> for Terms {
+    fn from(list: Vec<(Seat, Term)>) -> Terms {
+        let mut terms = Terms::default();
+        list.into_iter().for_each(|(seat, term)| terms.0[seat] = Some(term));
+        terms
+    }
+}
+
+impl From<Terms> for Vec<(Seat, Term)> {
+    fn from(terms: Terms) -> Self {
+        terms.iter().collect()
+    }
+}

@@ -1,0 +1,245 @@
+//! Datagrams: a short header, any number of parts, and a tag that only the two ends can make.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::chain::ChainLink;
+use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::log::Entry;
+use crate::protocol::mark::{Term, Terms};
+use crate::protocol::message::Message;
+use crate::protocol::ruling::Height;
+use crate::protocol::run::Claim;
+use crate::protocol::signing::{Notary, encode};
+use crate::protocol::snapshot::PieceId;
+use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, SecretKey};
+
+/// No datagram is longer.
+pub const MAX_DATAGRAM: usize = 1200;
+const TAG: usize = 8;
+
+/// Sixty-four microseconds, the unit of [`Header::stamp`].
+pub const STAMP_US: u64 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub from: Seat,
+    /// The beginning of the sender's life.
+    pub life: Bytes<4>,
+    /// The sender's own clock, from any origin. It rises with every datagram on a link.
+    #[serde(with = "postcard::fixint::le")]
+    pub stamp: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    Report(Report),
+    Inputs(Claim),
+    /// A link of the chain of the seat's newest run, in the term that the receiver follows: its
+    /// cell is still the same at that frame.
+    Same(Seat, Frame, ChainLink),
+    /// The sender's digest of all inputs up to a frame.
+    Digest(Frame, Bytes<8>),
+    Gossip(Box<Message>),
+    /// Receipts for gossip.
+    Have(Vec<Bytes<4>>),
+    /// The next ruling, for a peer whose log is shorter.
+    Ruled(Box<Entry>),
+    /// The sender's newest certificate, for a peer that needs a snapshot. `None` is the start.
+    Offer(Option<Box<CheckpointCertificate>>),
+    Ask(Frame, Vec<PieceId>),
+    Piece(Frame, PieceId, Vec<u8>),
+    /// Begins a datagram that is not its beat's first, and so says nothing of the link's margin.
+    Extra,
+}
+
+impl Part {
+    /// The newest frame of `seat`'s stream that it carries.
+    pub(crate) fn input_of(&self, seat: Seat) -> Option<Frame> {
+        match self {
+            Part::Inputs(claim) if claim.seat() == seat => Some(claim.last()),
+            Part::Same(of, frame, _) if *of == seat => Some(*frame),
+            _ => None,
+        }
+    }
+}
+
+/// Where the sender stands. Only the newest counts, and it affects little but what it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The least recent (arrival − stamp) of the receiver's datagrams, in stamp units, modulo 2^16.
+    /// The two directions add up to the round trip. All zero if there have been none.
+    pub transit: [u8; 2],
+    pub height: Height,
+    pub need: Need,
+    /// What it asks the receiver to spend on this link.
+    pub care: Care,
+    /// The seats whose streams it is stalled for.
+    pub late: Seats,
+    pub relays: Relays,
+    /// The seats whose links from the receiver fit no run that it holds.
+    pub unanchored: Seats,
+    /// The members whose admitted process the sender hears directly.
+    pub heard: Seats,
+    pub held: Held,
+    /// The term of each seat that `held` is about, where that is not the first.
+    pub terms: Terms,
+}
+
+impl Report {
+    /// The term of `seat` that the sender follows.
+    pub fn term(&self, seat: Seat) -> Term {
+        self.terms.0[seat].unwrap_or(0)
+    }
+
+    /// How much of this stream the sender holds, if it follows it.
+    pub fn holds(&self, seat: Seat, term: Term) -> Option<Frame> {
+        (self.term(seat) == term).then(|| self.held.of(seat))
+    }
+}
+
+/// What the receiver asks the sender to spend on a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Care {
+    /// The receiver's queue is full: send in every other beat only.
+    Sparse,
+    /// There is time to spare: signatures and reports needn't be in every datagram.
+    Light,
+    #[default]
+    Plain,
+    /// Send each beat's inputs twice.
+    Double,
+}
+
+/// The seats whose inputs the receiver is asked to pass on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relays {
+    /// They aren't coming any other way.
+    pub needed: Seats,
+    /// They come over a link with little margin: pass them on if there is room.
+    pub standby: Seats,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    Inputs,
+    Snapshot,
+    /// It has ended.
+    Nothing,
+    /// Its player has left, and it stays only to vote.
+    Leave,
+}
+
+/// The last frame held of each stream, as the highest and how far each is behind that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held(Frame, [u32; MAX_SEATS]);
+
+impl Held {
+    pub fn new(held: &PerSeat<Frame>) -> Held {
+        let highest = held.0.into_iter().max().unwrap_or_default();
+        Held(highest, held.0.map(|frame| (highest - frame) as u32))
+    }
+
+    pub fn of(&self, seat: Seat) -> Frame {
+        Frame(self.0.0.saturating_sub_unsigned(self.1[seat.index()]))
+    }
+}
+
+/// The secret of one direction of one link.
+#[derive(Clone)]
+pub struct LinkKey([u8; 32]);
+
+impl LinkKey {
+    /// The keys for what `me` sends to `peer`, and for what it receives from it.
+    pub fn pair(notary: &Notary, key: &SecretKey, me: Seat, peer: Seat) -> Option<[LinkKey; 2]> {
+        let shared = key.shared_with(&notary.roster().key(peer)?);
+        let derive = |from: Seat, to: Seat| {
+            LinkKey(blake3::derive_key(
+                "skidline/1 link",
+                &encode(&(shared, notary.race(), from, to)),
+            ))
+        };
+        Some([derive(me, peer), derive(peer, me)])
+    }
+
+    fn tag(&self, body: &[u8]) -> u64 {
+        u64::from_le_bytes(Bytes::<TAG>::from(blake3::keyed_hash(&self.0, body)).0)
+    }
+
+    /// The receipt for the gossip with this id. It differs by link, so that nobody can make two
+    /// messages whose receipts match everywhere.
+    pub fn receipt(&self, id: &Bytes<16>) -> Bytes<4> {
+        blake3::keyed_hash(&self.0, &[&[0xff][..], &id.0].concat()).into()
+    }
+
+    /// The header and parts of `datagram`, if this key made its tag.
+    pub fn open<'a>(&self, datagram: &'a [u8]) -> Option<(Header, Parts<'a>)> {
+        let (body, tag) = datagram.split_last_chunk::<TAG>()?;
+        if datagram.len() > MAX_DATAGRAM || u64::from_le_bytes(*tag) != self.tag(body) {
+            return None;
+        }
+        postcard::take_from_bytes(body).ok().map(|(header, rest)| (header, Parts(rest)))
+    }
+}
+
+/// The seat that a datagram says it is from, and so the key to open it with.
+pub fn claimed_sender(datagram: &[u8]) -> Option<Seat> {
+    Seat::new((*datagram.first()?).into())
+}
+
+/// The parts of a datagram, up to the first that doesn't parse.
+pub struct Parts<'a>(&'a [u8]);
+
+impl Iterator for Parts<'_> {
+    type Item = Part;
+    fn next(&mut self) -> Option<Part> {
+        let (part, rest) = postcard::take_from_bytes(self.0).ok()?;
+        self.0 = rest;
+        Some(part)
+    }
+}
+
+/// A datagram being written.
+pub struct Packet {
+    bytes: [u8; MAX_DATAGRAM],
+    len: usize,
+}
+
+impl Default for Packet {
+    fn default() -> Packet {
+        Packet { bytes: [0; MAX_DATAGRAM], len: Packet::HEADER }
+    }
+}
+
+impl Packet {
+    const HEADER: usize = 9;
+
+    pub fn is_empty(&self) -> bool {
+        self.len == Self::HEADER
+    }
+
+    /// Its length so far, tag included.
+    pub fn len(&self) -> usize {
+        self.len + TAG
+    }
+
+    /// Adds `part` if it fits.
+    pub fn push(&mut self, part: &Part) -> bool {
+        let room = &mut self.bytes[self.len..MAX_DATAGRAM - TAG];
+        postcard::to_slice(part, room).map(|used| self.len += used.len()).is_ok()
+    }
+
+    /// Adds an encoded part if it fits.
+    pub fn push_encoded(&mut self, part: &[u8]) -> bool {
+        let room = self.bytes[self.len..MAX_DATAGRAM - TAG].get_mut(..part.len());
+        room.map(|room| room.copy_from_slice(part)).map(|()| self.len += part.len()).is_some()
+    }
+
+    /// The finished datagram. The packet is empty again afterwards.
+    pub fn seal(&mut self, header: &Header, key: &LinkKey) -> &[u8] {
+        postcard::to_slice(header, &mut self.bytes[..Self::HEADER]).expect("headers have one size");
+        let len = std::mem::replace(&mut self.len, Self::HEADER);
+        let tag = key.tag(&self.bytes[..len]);
+        self.bytes[len..len + TAG].copy_from_slice(&tag.to_le_bytes());
+        &self.bytes[..len + TAG]
+    }
+}

@@ -1,0 +1,262 @@
+//! The result: a statement that a quorum signed, and all that is needed to check it from the roster.
+
+use std::collections::BTreeMap;
+
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::protocol::lineup::Lineup;
+use crate::protocol::log::{Entry, Log};
+use crate::protocol::proof::Proof;
+use crate::protocol::signing::Notary;
+use crate::{Frame, Hash, Roster, Seat, Seats, Signature};
+
+/// How a race ended.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It was run to the end.
+    Finished {
+        /// The last frame.
+        frame: Frame,
+        /// The hash of the state at that frame.
+        hash: Hash,
+        /// Every seat, winner first.
+        ranking: Vec<Seat>,
+    },
+    /// It failed closed.
+    Void {
+        /// The seat that is proved to have equivocated.
+        cheater: Seat,
+    },
+}
+
+/// How a race stood at a checkpoint that a quorum signed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Standings {
+    /// The checkpoint.
+    pub frame: Frame,
+    /// The hash of the state there.
+    pub hash: Hash,
+    /// What [`Game::standings`](crate::Game::standings) made of it.
+    pub ranking: Vec<Seat>,
+}
+
+/// What a result says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    /// The name of the race, as in the roster.
+    pub race: String,
+    /// The seats that were removed, earliest first.
+    pub removed: Vec<Seat>,
+    /// How it ended.
+    pub outcome: Outcome,
+    /// For each seat, the refreshes that a quorum of the others missed for want of its inputs.
+    pub charged: Vec<u32>,
+    /// For a void race, how it stood at its last certified checkpoint, if it had one.
+    pub standings: Option<Standings>,
+}
+
+impl Statement {
+    pub(crate) fn of(log: &Log, roster: &Roster) -> Option<Statement> {
+        let removed = log.lineup().removals().into_iter().map(|(_, seat)| seat).collect();
+        let (outcome, tally) = log.end()?;
+        let charged = roster.seats().iter().map(|seat| tally.charged[seat]).collect();
+        let (outcome, standings) = (outcome.clone(), tally.standings.clone());
+        Some(Statement { race: roster.race().into(), removed, outcome, charged, standings })
+    }
+
+    /// The one text that every signer signs: compact JSON with its keys in order.
+    pub(crate) fn text(&self) -> String {
+        use serde_json::json;
+        let mut fields =
+            BTreeMap::from([("race", json!(self.race)), ("removed", json!(self.removed))]);
+        fields.insert("charged", json!(self.charged));
+        fields.extend(self.standings.as_ref().map(|standings| ("standings", json!(standings))));
+        match &self.outcome {
+            Outcome::Finished { frame, hash, ranking } => fields.extend([
+                ("outcome", json!("finished")),
+                ("frame", json!(frame)),
+                ("hash", json!(hash)),
+                ("ranking", json!(ranking)),
+            ]),
+            Outcome::Void { cheater } => {
+                fields.extend([("outcome", json!("void")), ("cheater", json!(cheater))]);
+            }
+        }
+        serde_json::to_string(&fields).expect("JSON values always encode")
+    }
+}
+
+/// The game's ranking with removed seats last, the earliest lowest, unless they had already finished.
+pub(crate) fn final_ranking(
+    by_game: Vec<Seat>,
+    lineup: &Lineup,
+    finished_at: impl Fn(Seat) -> Option<Frame>,
+) -> Vec<Seat> {
+    let unfinished = |&(gone, seat): &(Frame, Seat)| finished_at(seat).is_none_or(|at| at >= gone);
+    let last: Vec<_> =
+        lineup.removals().into_iter().filter(unfinished).map(|(_, seat)| seat).collect();
+    by_game
+        .into_iter()
+        .filter(|seat| !last.contains(seat))
+        .chain(last.iter().rev().copied())
+        .collect()
+}
+
+/// A result file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaceResult {
+    /// The signed text. Believe nothing in it before [`verify`](RaceResult::verify).
+    pub statement: String,
+    #[serde(serialize_with = "write_signatures", deserialize_with = "read_signatures")]
+    pub(crate) signatures: Vec<(Seat, Signature)>,
+    /// Without it, two cheaters could claim that the rest were removed and sign as the majority.
+    #[serde(default)]
+    pub(crate) log: Vec<Entry>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) proof: Option<Proof>,
+}
+
+/// A file that is not a result at all.
+#[derive(Debug, thiserror::Error)]
+#[error("not a result file: {0}")]
+pub struct MalformedResult(serde_json::Error);
+
+/// Why a well-formed result proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum InvalidResult {
+    /// The ruling at this index is forged, or from another race.
+    #[error("ruling {0} of the log is not signed by a quorum of this roster")]
+    UnprovedRuling(usize),
+    /// The log is cut short.
+    #[error("the log does not end with an outcome")]
+    NoOutcome,
+    /// The statement has been changed.
+    #[error("the statement is not the one that the log leads to")]
+    OtherStatement,
+    /// A seat is missing from the ranking, or in it twice.
+    #[error("the ranking does not have every seat once")]
+    BadRanking,
+    /// It is void, but lacks a good proof against this seat.
+    #[error("nothing proves that seat {0} cheated")]
+    UnprovedCheat(Seat),
+    /// This seat is among the signers twice.
+    #[error("seat {0} signs twice")]
+    RepeatedSigner(Seat),
+    /// This signer was removed, or never had a seat.
+    #[error("seat {0} signs, but is not in the race")]
+    Outsider(Seat),
+    /// This seat did not sign the statement.
+    #[error("the signature of seat {0} is not good")]
+    BadSignature(Seat),
+    /// The signers are not a quorum.
+    #[error("{signed} seats signed, and it takes {needed}")]
+    TooFewSigners {
+        /// How many signed.
+        signed: usize,
+        /// How many make a quorum.
+        needed: usize,
+    },
+}
+
+impl RaceResult {
+    /// Reads a result file.
+    pub fn from_json(text: &str) -> Result<RaceResult, MalformedResult> {
+        serde_json::from_str(text).map_err(MalformedResult)
+    }
+
+    /// The result file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a result always encodes") + "\n"
+    }
+
+    /// The seats whose signatures it carries.
+    pub fn signers(&self) -> Seats {
+        self.signatures.iter().map(|&(seat, _)| seat).collect()
+    }
+
+    /// Checks everything, trusting only `roster`, and gives what is proved.
+    pub fn verify(&self, roster: &Roster) -> Result<Statement, InvalidResult> {
+        let (log, notary) = self.follow_log(roster)?;
+        let statement = Statement::of(&log, roster).ok_or(InvalidResult::NoOutcome)?;
+        if statement.text() != self.statement {
+            return Err(InvalidResult::OtherStatement);
+        }
+        match statement.outcome {
+            Outcome::Finished { ref ranking, .. } => {
+                let ranked: Seats = ranking.iter().copied().collect();
+                if ranked != roster.seats() || ranked.len() != ranking.len() {
+                    return Err(InvalidResult::BadRanking);
+                }
+            }
+            Outcome::Void { cheater } => {
+                let proof = self.proof.as_ref().filter(|proof| proof.cheater() == cheater);
+                if !proof.is_some_and(|proof| proof.holds(&notary)) {
+                    return Err(InvalidResult::UnprovedCheat(cheater));
+                }
+            }
+        }
+        self.check_signatures(log.lineup(), roster)?;
+        Ok(statement)
+    }
+
+    /// Checks each ruling against the members that the ones before it leave.
+    pub(crate) fn follow_log(&self, roster: &Roster) -> Result<(Log, Notary), InvalidResult> {
+        let mut notary = Notary::new(roster.clone(), None);
+        let mut log = Log::new(roster);
+        for (height, entry) in self.log.iter().enumerate() {
+            if !log.is_next(entry, &notary) {
+                return Err(InvalidResult::UnprovedRuling(height));
+            }
+            log.push(entry.clone(), &mut notary);
+        }
+        Ok((log, notary))
+    }
+
+    fn check_signatures(&self, lineup: &Lineup, roster: &Roster) -> Result<(), InvalidResult> {
+        let mut signers = Seats::NONE;
+        for &(seat, ref signature) in &self.signatures {
+            if signers.contains(seat) {
+                return Err(InvalidResult::RepeatedSigner(seat));
+            } else if !lineup.members().contains(seat) {
+                return Err(InvalidResult::Outsider(seat));
+            } else if !roster.signed(seat, self.statement.as_bytes(), signature) {
+                return Err(InvalidResult::BadSignature(seat));
+            }
+            signers.insert(seat);
+        }
+        let (signed, needed) = (signers.len(), lineup.quorum());
+        if signed < needed { Err(InvalidResult::TooFewSigners { signed, needed }) } else { Ok(()) }
+    }
+}
+
+fn write_signatures<S: Serializer>(list: &[(Seat, Signature)], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_map(list.iter().map(|(seat, signature)| (seat.to_string(), signature)))
+}
+
+/// Keeps repeated keys, which a map would hide from [`RaceResult::verify`].
+fn read_signatures<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(Seat, Signature)>, D::Error> {
+    struct Entries;
+    impl<'de> Visitor<'de> for Entries {
+        type Value = Vec<(Seat, Signature)>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("a map from seats to signatures")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+            let mut entries = Vec::new();
+            while let Some((seat, signature)) = map.next_entry::<String, Signature>()? {
+                let seat = seat.parse().ok().and_then(Seat::new);
+                entries.push((
+                    seat.ok_or(serde::de::Error::custom("a signer is no seat"))?,
+                    signature,
+                ));
+            }
+            Ok(entries)
+        }
+    }
+    from.deserialize_map(Entries)
+}

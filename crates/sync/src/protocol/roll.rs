@@ -1,0 +1,340 @@
+//! The roll: whose inputs count. It is a pure function of the settled history.
+//!
+//! [`verdict`] says which inputs of the next frame count, and [`Roll::step`] reads the marks beside
+//! them. Neither reads a clock or the game's state. Whoever settles a frame has settled the one
+//! before, so nobody can pass a change unaware, and nobody needs to promise anything.
+
+mod budget;
+pub mod history;
+#[cfg(test)]
+mod tests;
+pub mod verdict;
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::mark::{Cell, Mark, Stance, Term, Terms};
+use crate::protocol::ruling::{Decision, quorum};
+use crate::protocol::signing::encode;
+use crate::protocol::{FIRST_FRAME, FrameInputs};
+use crate::{Bytes, Change, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Why};
+pub use budget::BLAME;
+use budget::Budgets;
+
+/// A running hash of every cell that has counted.
+pub type Digest = Bytes<16>;
+
+/// A seat is suspended by this many dropped inputs in a row.
+pub const MOST_DROPS: i32 = 30;
+/// One dropped input is made up for by this many that count.
+const MADE_UP_BY: i32 = 4;
+/// Added to the window, so that the first word from a seat that is just in time can be passed on.
+const TRANSIT: i32 = 12;
+
+/// The settings that the roll goes by, in frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Rules {
+    pub interval: i32,
+    pub window: i32,
+}
+
+impl Rules {
+    pub fn new(checkpoint_interval: u16, rejoin_window_ms: u64) -> Rules {
+        let window = rejoin_window_ms.saturating_mul(FRAMES_PER_SECOND as u64) / 1000;
+        Rules { interval: checkpoint_interval.into(), window: window.min(1 << 30) as i32 }
+    }
+
+    /// Whether the mark of `frame` is the last chance to stand for the checkpoint before it.
+    pub fn is_state_due(self, frame: Frame) -> bool {
+        (frame - self.next_state_due(Frame(0))) % self.interval == 0
+    }
+
+    /// The first frame whose mark must stand for the checkpoint after `checkpoint`. States are
+    /// compared just before the one after that, by marks that may be [`MOST_DROPS`] old.
+    pub fn next_state_due(self, checkpoint: Frame) -> Frame {
+        checkpoint + (2 * self.interval - 1 - MOST_DROPS)
+    }
+}
+
+/// Where a seat stands from the next frame on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    Active { term: Term, since: Frame },
+    Suspended { since: Frame },
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Place {
+    standing: Standing,
+    /// Its last cell that counted. A dropped frame plays as this one.
+    last: Cell,
+    counted: Frame,
+    /// Counted inputs that it still needs to make up for dropped ones.
+    arrears: i32,
+    /// For how many frames a quorum has not heard it.
+    unheard: i32,
+    /// It differed from a quorum at the last checkpoint.
+    differed: bool,
+}
+
+/// The roll as a frame leaves it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roll {
+    frame: Frame,
+    digest: Digest,
+    /// The seats that were active in that frame.
+    played: Seats,
+    places: PerSeat<Place>,
+    budgets: Budgets,
+}
+
+impl Roll {
+    /// The roll before the first frame of the countdown, with `present` in their first terms.
+    pub fn new(seats: Seats, present: Seats) -> Roll {
+        let place = |seat| Place {
+            standing: match (seats.contains(seat), present.contains(seat)) {
+                (false, _) => Standing::Removed,
+                (true, true) => Standing::Active { term: 0, since: FIRST_FRAME },
+                (true, false) => Standing::Suspended { since: FIRST_FRAME },
+            },
+            last: Cell::default(),
+            counted: FIRST_FRAME - if present.contains(seat) { 1 } else { 2 },
+            arrears: 0,
+            unheard: 0,
+            differed: false,
+        };
+        Roll {
+            frame: FIRST_FRAME - 1,
+            digest: Digest::default(),
+            played: seats & present,
+            places: PerSeat::from_fn(place),
+            budgets: Budgets::default(),
+        }
+    }
+
+    pub fn frame(&self) -> Frame {
+        self.frame
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn standing(&self, seat: Seat) -> Standing {
+        self.places[seat].standing
+    }
+
+    /// The term whose cells count for `seat`, if it is active.
+    pub fn term(&self, seat: Seat) -> Option<Term> {
+        if let Standing::Active { term, .. } = self.standing(seat) { Some(term) } else { None }
+    }
+
+    pub fn active(&self) -> Seats {
+        Seats::ALL.filter(|seat| self.term(seat).is_some())
+    }
+
+    pub fn members(&self) -> Seats {
+        Seats::ALL.filter(|seat| self.standing(seat) != Standing::Removed)
+    }
+
+    pub fn suspended(&self) -> Seats {
+        self.members() - self.active()
+    }
+
+    pub fn quorum(&self) -> usize {
+        quorum(self.members().len())
+    }
+
+    /// Frames stand still while fewer than a quorum are active, until the log names who goes on.
+    pub fn is_halted(&self) -> bool {
+        self.active().len() < self.quorum()
+    }
+
+    /// What the game was given in this frame.
+    pub fn inputs(&self) -> FrameInputs {
+        PerSeat::from_fn(|seat| self.played.contains(seat).then_some(self.places[seat].last.value))
+    }
+
+    /// The seats that were racing in this frame.
+    pub fn played(&self) -> Seats {
+        self.played
+    }
+
+    /// Those of them whose inputs came late, and played as their last.
+    pub fn dropped(&self) -> Seats {
+        self.played.filter(|seat| self.places[seat].counted < self.frame)
+    }
+
+    /// The last frame in which the seat's input counted, and its cell.
+    pub fn last_counted(&self, seat: Seat) -> (Frame, &Cell) {
+        (self.places[seat].counted, &self.places[seat].last)
+    }
+
+    /// Whether the seat's rejoin window is running.
+    pub fn is_unheard(&self, seat: Seat) -> bool {
+        self.places[seat].unheard > 0
+    }
+
+    /// The refreshes that each seat has cost a quorum of the others, in all.
+    pub fn charged(&self) -> PerSeat<u32> {
+        self.budgets.charged()
+    }
+
+    /// How many more refreshes the seat may cost the others before it sits out.
+    pub fn budget_left(&self, seat: Seat) -> i32 {
+        self.budgets.left(seat, self.quorum())
+    }
+
+    /// The seats that judge the inputs of the next frame: those whose input counted in this one.
+    pub fn jurors(&self) -> Seats {
+        self.active().filter(|seat| self.places[seat].counted == self.frame)
+    }
+
+    pub fn is_firm(&self, seat: Seat) -> bool {
+        self.places[seat].last.mark.stance == Stance::Firm
+    }
+
+    /// Whether the seat's next input is dropped if every juror lacked it.
+    ///
+    /// One juror never decides alone, and no drop suspends a seat that a quorum needs.
+    pub fn is_droppable(&self, seat: Seat) -> bool {
+        let jury = self.jurors().without(seat).len();
+        jury >= 2 && jury + 1 >= self.quorum() && (self.has_spare() || !self.is_on_the_brink(seat))
+    }
+
+    /// Makes the named terms active, if frames were standing still.
+    pub fn resume(&mut self, terms: &Terms, decisions: &mut Vec<Decision>) {
+        let named = if self.is_halted() { self.suspended() } else { Seats::NONE };
+        for (seat, term) in terms.iter().filter(|&(seat, _)| named.contains(seat)) {
+            self.readmit(seat, term, decisions);
+        }
+    }
+
+    /// Moves on by one frame, in which `cells` count. The other active seats' inputs are dropped.
+    pub fn step(&mut self, cells: &PerSeat<Option<Cell>>, rules: Rules, out: &mut Vec<Decision>) {
+        debug_assert!(!self.is_halted() && (cells.present() - self.active()).is_empty());
+        let lost = (self.active() - cells.present()).filter(|seat| self.is_on_the_brink(seat));
+        let blame = PerSeat::from_fn(|by| {
+            let before = self.places[by].last.mark.blamed;
+            cells[by].map_or(Seats::NONE, |cell| cell.mark.blamed ^ before)
+        });
+        self.count(cells);
+        for seat in self.played {
+            if self.places[seat].last.mark.stance == Stance::Leaving {
+                self.remove(seat, Why::Left, out);
+            } else if lost.contains(seat) {
+                self.suspend(seat, out);
+            }
+        }
+        self.budgets.step(self.frame, &blame, self.members());
+        for seat in self.active() {
+            if self.budgets.sits_out(seat, self.frame) && self.has_spare() {
+                self.suspend(seat, out);
+            }
+        }
+        self.time_windows(rules, out);
+        self.compare_states(rules, out);
+        for seat in self.suspended() - self.played {
+            if let Some(term) = self.vouched_term(seat) {
+                self.readmit(seat, term, out);
+            }
+        }
+    }
+
+    fn count(&mut self, cells: &PerSeat<Option<Cell>>) {
+        (self.frame, self.played) = (self.frame + 1, self.active());
+        // Marks seldom change, so only the changes are hashed.
+        let news = PerSeat::from_fn(|seat| cells[seat].filter(|it| *it != self.places[seat].last));
+        self.digest = Digest::of(&encode(&(self.digest, self.played, cells.present(), news)));
+        for seat in self.played {
+            let place = &mut self.places[seat];
+            match cells[seat] {
+                Some(cell) => {
+                    (place.last, place.counted) = (cell, self.frame);
+                    place.arrears = (place.arrears - 1).max(0);
+                }
+                None => place.arrears += MADE_UP_BY,
+            }
+        }
+    }
+
+    fn has_spare(&self) -> bool {
+        self.active().len() > self.quorum()
+    }
+
+    /// Whether one more dropped input suspends the seat.
+    fn is_on_the_brink(&self, seat: Seat) -> bool {
+        self.is_firm(seat) || self.places[seat].arrears >= (MOST_DROPS - 1) * MADE_UP_BY
+    }
+
+    /// How many of this frame's seats say so.
+    fn saying(&self, says: impl Fn(&Mark) -> bool) -> usize {
+        self.played.filter(|by| says(&self.places[by].last.mark)).len()
+    }
+
+    fn time_windows(&mut self, rules: Rules, out: &mut Vec<Decision>) {
+        let quorum = self.quorum();
+        for seat in self.members() {
+            let unheard = self.saying(|mark| mark.unheard.contains(seat)) >= quorum;
+            let place = &mut self.places[seat];
+            place.unheard = if unheard { place.unheard + 1 } else { 0 };
+            if place.unheard > rules.window + TRANSIT && self.term(seat).is_none() {
+                self.remove(seat, Why::TimedOut, out);
+            }
+        }
+    }
+
+    /// Just before each checkpoint, holds the racing seats to the last one.
+    fn compare_states(&mut self, rules: Rules, out: &mut Vec<Decision>) {
+        let checkpoint = self.frame + 1 - rules.interval;
+        if checkpoint.0 <= 0 || checkpoint.0 % rules.interval != 0 {
+            return;
+        }
+        let counted = |seat| self.places[seat].counted;
+        let raced = |seat| matches!(self.standing(seat), Standing::Active { since, .. } if since <= counted(seat));
+        let judged = Seats::ALL.filter(raced);
+        let state = |seat: Seat| self.places[seat].last.mark.state;
+        let mut sides =
+            judged.iter().map(|seat| judged.filter(|other| state(other) == state(seat)));
+        let Some(agreeing) = sides.find(|side| side.len() >= self.quorum()) else { return };
+        for seat in judged {
+            let differs = !agreeing.contains(seat);
+            if std::mem::replace(&mut self.places[seat].differed, differs) && differs {
+                self.remove(seat, Why::Divergent, out);
+            }
+        }
+    }
+
+    /// The term of a suspended seat that half of the racing seats are getting in time.
+    fn vouched_term(&self, seat: Seat) -> Option<Term> {
+        let vouched = |&term: &Term| {
+            2 * self.saying(|mark| mark.ready.0[seat] == Some(term)) >= self.played.len()
+        };
+        let named = self.played.iter().filter_map(|by| self.places[by].last.mark.ready.0[seat]);
+        named.filter(vouched).max().filter(|_| !self.budgets.sits_out(seat, self.frame))
+    }
+
+    fn suspend(&mut self, seat: Seat, out: &mut Vec<Decision>) {
+        self.places[seat].standing = Standing::Suspended { since: self.frame + 1 };
+        out.push(Decision::new(seat, Change::Suspend, self.frame + 1, Why::Late));
+    }
+
+    fn readmit(&mut self, seat: Seat, term: Term, out: &mut Vec<Decision>) {
+        let standing = Standing::Active { term, since: self.frame + 1 };
+        // It is no juror until its first input has counted.
+        let counted = self.places[seat].counted.min(self.frame - 1);
+        let mark = Mark { blamed: self.places[seat].last.mark.blamed, ..Mark::default() };
+        let last = Cell { value: 0, mark };
+        self.places[seat] =
+            Place { standing, last, counted, arrears: 0, unheard: 0, ..self.places[seat] };
+        out.push(Decision::new(seat, Change::Readmit, self.frame + 1, Why::Returned));
+    }
+
+    fn remove(&mut self, seat: Seat, why: Why, out: &mut Vec<Decision>) {
+        let gone = match std::mem::replace(&mut self.places[seat].standing, Standing::Removed) {
+            Standing::Suspended { since } => since,
+            _ => self.frame + 1,
+        };
+        out.push(Decision::new(seat, Change::Remove, gone, why));
+    }
+}

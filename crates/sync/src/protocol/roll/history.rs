@@ -1,0 +1,214 @@
+//! The history: the roll of each recent frame, as far as this peer can work it out.
+//!
+//! It needs no game, so it runs ahead of the physics, and on past the last frame of the race.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+
+use super::verdict::{Evidence, Fate, Waiting, count, fate};
+use super::{Roll, Rules};
+use crate::protocol::FrameInputs;
+use crate::protocol::mark::{Deadlines, Term};
+use crate::protocol::ruling::Decision;
+use crate::protocol::signing::encode;
+use crate::{Frame, PerSeat, Seat, Seats};
+
+/// A decision, and the frame whose step made it.
+pub type Made = (Frame, Decision);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct History {
+    rules: Rules,
+    /// As each frame left it, newest last. Never empty. Boxed, since spare room would be large.
+    rolls: VecDeque<Box<Roll>>,
+    /// The newest, with any seats that the log has resumed since.
+    present: Roll,
+    /// Every decision since the start.
+    decisions: Vec<Made>,
+    /// The frames in which this peer's own input counted on trust, and no juror has yet signed for it.
+    on_trust: VecDeque<Frame>,
+    waiting: Waiting,
+}
+
+impl History {
+    pub fn new(rules: Rules, roll: Roll) -> History {
+        History {
+            rules,
+            rolls: [roll.clone().into()].into(),
+            present: roll,
+            decisions: Vec::new(),
+            on_trust: VecDeque::new(),
+            waiting: Waiting::default(),
+        }
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.rules
+    }
+
+    /// The roll that the next frame goes by.
+    pub fn roll(&self) -> &Roll {
+        &self.present
+    }
+
+    /// The last frame whose inputs are decided.
+    pub fn frame(&self) -> Frame {
+        self.present.frame()
+    }
+
+    /// The last frame that rests on signed verdicts alone.
+    pub fn confirmed(&self) -> Frame {
+        self.on_trust.front().map_or(self.frame(), |&frame| frame - 1)
+    }
+
+    pub fn at(&self, frame: Frame) -> Option<&Roll> {
+        self.rolls.iter().rev().nth(usize::try_from(self.frame() - frame).ok()?).map(Box::as_ref)
+    }
+
+    pub fn decisions(&self) -> &[Made] {
+        &self.decisions
+    }
+
+    /// What the next frame was waiting for at the last [`advance`](Self::advance).
+    pub fn waiting(&self) -> Waiting {
+        self.waiting
+    }
+
+    /// The streams whose verdicts could settle the oldest input that this peer has taken on trust.
+    ///
+    /// Others may be stuck there for want of them, while in this history their seats are long gone.
+    pub fn doubts(&self, evidence: &impl Evidence) -> Vec<(Seat, Term)> {
+        let before = self.on_trust.front().and_then(|&frame| self.before(frame, evidence));
+        let Some((roll, (me, _))) = before.zip(evidence.own()) else { return Vec::new() };
+        let Fate::Unconfirmed(_, jurors) = fate(&roll, me, evidence) else { return Vec::new() };
+        jurors.iter().filter_map(|juror| Some((juror, roll.term(juror)?))).collect()
+    }
+
+    /// The inputs of `frame`. Beyond the decided ones, a missing input is guessed to be as it last was.
+    pub fn inputs(&self, frame: Frame, evidence: &impl Evidence) -> FrameInputs {
+        if let Some(roll) = self.at(frame) {
+            return roll.inputs();
+        }
+        PerSeat::from_fn(|seat| {
+            let term = self.present.term(seat)?;
+            let newest_first = (self.frame().0 + 1..=frame.0).rev().map(Frame);
+            let held = newest_first.filter_map(|at| evidence.cell(seat, term, at).held()).next();
+            Some(held.unwrap_or(self.present.last_counted(seat).1).value)
+        })
+    }
+
+    /// Decides every frame that it can, up to `limit`.
+    ///
+    /// If the jurors have dropped an input that this peer took on trust, gives the frame it went back to redo.
+    pub fn advance(&mut self, evidence: &impl Evidence, limit: Frame) -> Option<Frame> {
+        let undone = self.confirm(evidence);
+        self.waiting = Waiting::default();
+        while self.frame() < limit {
+            let mut decisions = Vec::new();
+            if let Some(terms) = evidence.resumed(self.frame()) {
+                self.present.resume(terms, &mut decisions);
+            }
+            self.note(self.frame() + 1, &mut decisions);
+            if self.present.is_halted() {
+                break;
+            }
+            match count(&self.present, evidence) {
+                Ok(count) => {
+                    self.present.step(&count.cells, self.rules, &mut decisions);
+                    self.note(self.frame(), &mut decisions);
+                    self.on_trust.extend(count.on_trust.then_some(self.frame()));
+                    self.rolls.push_back(self.present.clone().into());
+                }
+                Err(waiting) => {
+                    self.waiting = waiting;
+                    break;
+                }
+            }
+        }
+        undone
+    }
+
+    /// Takes the news that a stream was cut after `last`. If this peer had used more of it, and the
+    /// cut leaves a frame otherwise, gives that frame, and goes back to redo it.
+    pub fn handle_cut(&mut self, last: Frame, evidence: &impl Evidence) -> Option<Frame> {
+        let differs = |&frame: &Frame| {
+            let (Some(before), Some(after)) = (self.before(frame, evidence), self.at(frame)) else {
+                return false;
+            };
+            before.active().iter().any(|seat| match fate(&before, seat, evidence) {
+                Fate::Dropped => !after.dropped().contains(seat),
+                _ => after.dropped().contains(seat),
+            })
+        };
+        let first = (last - Deadlines::LONGEST).max(self.rolls[0].frame() + 1);
+        let undone = (first.0..=self.frame().0).map(Frame).find(differs)?;
+        self.undo(undone);
+        Some(undone)
+    }
+
+    /// What a snapshot of `frame` carries of the history.
+    pub fn save(&self, frame: Frame) -> Option<Vec<u8>> {
+        let made = self.decisions.partition_point(|&(at, _)| at <= frame);
+        Some(encode(&(self.at(frame)?, &self.decisions[..made])))
+    }
+
+    /// Goes on from what a certified snapshot carries, unless this history has come the same way.
+    pub fn load(&mut self, saved: &[u8]) -> Option<()> {
+        let (roll, decisions): (Roll, Vec<Made>) = postcard::from_bytes(saved).ok()?;
+        if self.at(roll.frame()) != Some(&roll) {
+            *self = History { decisions, ..History::new(self.rules, roll) };
+        }
+        Some(())
+    }
+
+    pub fn forget_before(&mut self, frame: Frame) {
+        let forgotten = (frame.min(self.frame()) - self.rolls[0].frame()).max(0);
+        self.rolls.drain(..forgotten as usize);
+    }
+
+    /// The first frame from `last` on by which each of `seats` has been heard or removed.
+    pub fn windows_closed(&self, last: Frame, mut seats: Seats) -> Option<Frame> {
+        let mut rolls = (last.0..=self.frame().0).map_while(|frame| self.at(Frame(frame)));
+        let closed = rolls.find(|roll| {
+            seats = (seats & roll.members()).filter(|seat| roll.is_unheard(seat));
+            seats.is_empty()
+        });
+        closed.map(Roll::frame)
+    }
+
+    fn note(&mut self, at: Frame, decisions: &mut Vec<Decision>) {
+        self.decisions.extend(decisions.drain(..).map(|decision| (at, decision)));
+    }
+
+    /// The roll that `frame` went by.
+    fn before(&self, frame: Frame, evidence: &impl Evidence) -> Option<Cow<'_, Roll>> {
+        let mut roll = Cow::Borrowed(self.at(frame - 1)?);
+        if let Some(terms) = evidence.resumed(frame - 1) {
+            roll.to_mut().resume(terms, &mut Vec::new());
+        }
+        Some(roll)
+    }
+
+    fn confirm(&mut self, evidence: &impl Evidence) -> Option<Frame> {
+        while let Some(&frame) = self.on_trust.front() {
+            let before = self.before(frame, evidence).zip(evidence.own());
+            match before.map(|(roll, (me, _))| fate(&roll, me, evidence)) {
+                Some(Fate::Unconfirmed(..)) => return None,
+                Some(Fate::Dropped) => {
+                    self.undo(frame);
+                    return Some(frame);
+                }
+                _ => self.on_trust.pop_front(),
+            };
+        }
+        None
+    }
+
+    /// Forgets `frame`, whose forerunner is still kept, and all after it.
+    fn undo(&mut self, frame: Frame) {
+        self.rolls.truncate((frame - self.rolls[0].frame()) as usize);
+        self.present = Roll::clone(&self.rolls[self.rolls.len() - 1]);
+        self.decisions.retain(|&(at, _)| at < frame);
+        self.on_trust.retain(|&trusted| trusted < frame);
+    }
+}

@@ -1,0 +1,253 @@
+//! Verdicts, and the history that a peer makes of the streams that it holds.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::protocol::mark::Deadlines;
+use crate::protocol::roll::history::History;
+use crate::protocol::roll::verdict::{Evidence, Known, Waiting};
+use crate::tests::Dice;
+
+/// Every seat's first term. Unless a mark is changed, it judges two frames back and had everything.
+#[derive(Clone)]
+struct Streams {
+    held: PerSeat<i32>,
+    cuts: PerSeat<Option<i32>>,
+    changed: BTreeMap<(Seat, i32), Cell>,
+    usual: Cell,
+    resumed: Option<(i32, Terms)>,
+    me: Option<Seat>,
+    acknowledged: i32,
+}
+
+impl Evidence for Streams {
+    fn cell(&self, seat: Seat, term: Term, Frame(at): Frame) -> Known<'_> {
+        match () {
+            () if term == 0 && self.cuts[seat].is_some_and(|last| at > last) => Known::Cut,
+            () if term == 0 && at > self.held[seat] => Known::Missing,
+            () => Known::Held(self.changed.get(&(seat, at)).unwrap_or(&self.usual)),
+        }
+    }
+    fn resumed(&self, frame: Frame) -> Option<&Terms> {
+        self.resumed.as_ref().filter(|(at, _)| *at == frame.0).map(|(_, terms)| terms)
+    }
+    fn own(&self) -> Option<(Seat, Term)> {
+        self.me.map(|me| (me, 0))
+    }
+    fn is_acknowledged(&self, _: Seat, frame: Frame) -> bool {
+        frame.0 <= self.acknowledged
+    }
+}
+
+impl Streams {
+    fn up_to(frame: i32) -> Streams {
+        let (cuts, changed, usual, resumed, me) = Default::default();
+        Streams {
+            held: PerSeat([frame; _]),
+            cuts,
+            changed,
+            usual,
+            resumed,
+            me,
+            acknowledged: i32::MIN,
+        }
+    }
+
+    fn hold(mut self, of: &str, frame: i32) -> Streams {
+        seats(of).iter().for_each(|seat| self.held[seat] = frame);
+        self
+    }
+
+    fn cut(mut self, of: &str, last: i32) -> Streams {
+        seats(of).iter().for_each(|seat| self.cuts[seat] = Some(last));
+        self
+    }
+
+    fn seen_by(self, me: usize) -> Streams {
+        Streams { me: Some(seat(me)), ..self }
+    }
+
+    fn mark(mut self, by: &str, at: i32, change: impl Fn(&mut Mark)) -> Streams {
+        seats(by).iter().for_each(|by| change(&mut self.changed.entry((by, at)).or_default().mark));
+        self
+    }
+
+    /// These jurors lacked the input of seat 7 for frame 10.
+    fn lacked_by(self, jurors: &str) -> Streams {
+        self.mark(jurors, 12, |mark| mark.lacked = seats("7"))
+    }
+
+    fn history(&self, limit: i32) -> History {
+        let mut history = History::new(RULES, Roll::new(Seats::ALL, Seats::ALL));
+        assert_eq!(history.advance(self, Frame(limit)), None);
+        history
+    }
+
+    /// Whose inputs are dropped in frame 10, once that is decided.
+    fn dropped(&self) -> Option<Seats> {
+        self.history(10).at(Frame(10)).map(Roll::dropped)
+    }
+}
+
+const COUNTS: Option<Seats> = Some(Seats::NONE);
+
+#[test]
+fn an_input_is_dropped_only_if_every_juror_lacked_it_and_then_even_where_it_is_held() {
+    for held in [9, 99] {
+        assert_eq!(
+            Streams::up_to(12).hold("7", held).lacked_by("0123456").dropped(),
+            Some(seats("7"))
+        );
+    }
+    assert_eq!(Streams::up_to(12).lacked_by("012345").dropped(), COUNTS);
+}
+
+#[test]
+fn a_frame_waits_for_an_input_that_a_juror_had_and_for_a_juror_that_has_yet_to_say() {
+    let waiting = |streams: Streams| streams.lacked_by("012345").history(10).waiting();
+    let for_7 = |streams| Waiting { inputs: seats("7"), streams: seats(streams) };
+    assert_eq!(waiting(Streams::up_to(12).hold("7", 9)), for_7("7"));
+    assert_eq!(waiting(Streams::up_to(12).hold("6", 11)), for_7("6"));
+    assert_eq!(waiting(Streams::up_to(12).hold("6", 11).hold("7", 9)), for_7("67"));
+}
+
+#[test]
+fn a_juror_settles_what_it_holds_at_once_unless_it_has_said_that_it_lacked_it() {
+    let streams = Streams::up_to(10).hold("1", 12).lacked_by("1");
+    assert_eq!((streams.dropped(), streams.clone().seen_by(0).dropped()), (None, COUNTS));
+    assert_eq!(streams.hold("0", 12).lacked_by("0").seen_by(0).dropped(), None);
+}
+
+#[test]
+fn the_verdict_is_that_of_the_first_mark_which_judges_so_far() {
+    let dropped = |lacked_at| {
+        let longer = |mark: &mut Mark| mark.deadlines.set(seat(7), Deadlines::LONGEST);
+        let streams = (12..20).fold(Streams::up_to(30), |it, at| it.mark("6", at, longer));
+        streams.lacked_by("012345").mark("6", lacked_at, |mark| mark.lacked = seats("7")).dropped()
+    };
+    assert_eq!([12, 20, 21].map(dropped), [COUNTS, Some(seats("7")), COUNTS]);
+}
+
+#[test]
+fn a_seat_whose_last_input_was_dropped_is_no_juror() {
+    let streams =
+        Streams::up_to(12).hold("6", 8).mark("0123457", 11, |mark| mark.lacked = seats("6"));
+    let streams = streams.mark("0123457", 12, |mark| mark.lacked = seats("67"));
+    assert_eq!(streams.dropped(), Some(seats("67")));
+}
+
+#[test]
+fn beyond_a_cut_an_input_is_dropped_and_a_verdict_reads_as_had() {
+    assert_eq!(
+        [9, 10].map(|last| Streams::up_to(12).cut("7", last).dropped()),
+        [Some(seats("7")), COUNTS]
+    );
+    let dropped = |last| Streams::up_to(12).lacked_by("0123456").cut("6", last).dropped();
+    assert_eq!([11, 12].map(dropped), [COUNTS, Some(seats("7"))]);
+}
+
+#[test]
+fn an_owner_waits_for_a_juror_unless_it_is_firm_or_acknowledged_and_then_may_be_undone() {
+    let streams = Streams::up_to(11).seen_by(7);
+    assert_eq!(streams.dropped(), None);
+    for trusting in [
+        Streams { acknowledged: 10, ..streams.clone() },
+        streams.mark("7", 9, stance(Stance::Firm)),
+    ] {
+        let mut history = trusting.history(10);
+        assert_eq!((history.frame(), history.confirmed()), (Frame(10), Frame(9)));
+        let (had, mut confirmed) = (trusting.hold("0123456", 12), history.clone());
+        assert_eq!((confirmed.advance(&had, Frame(10)), confirmed.confirmed()), (None, Frame(10)));
+        let lacked = had.lacked_by("0123456");
+        assert_eq!(history.advance(&lacked, Frame(10)), Some(Frame(10)));
+        assert_eq!(history, lacked.history(10));
+    }
+}
+
+#[test]
+fn a_cut_undoes_the_first_frame_that_it_changes_with_all_that_was_decided_since() {
+    let undone = |streams: Streams, of, last| {
+        let mut history = streams.history(60);
+        let streams = streams.cut(of, last);
+        let undone = history.handle_cut(Frame(last), &streams);
+        history.advance(&streams, Frame(60));
+        assert_eq!(history, streams.history(60));
+        undone.map(|frame| frame.0)
+    };
+    let leaving = Streams::up_to(99).mark("7", 50, stance(Stance::Leaving));
+    assert_eq!(
+        [5, 49, 50].map(|last| undone(leaving.clone(), "7", last)),
+        [Some(6), Some(50), None]
+    );
+    assert_eq!(undone(Streams::up_to(99).lacked_by("0123456"), "6", 11), Some(10));
+}
+
+#[test]
+fn a_missing_input_is_guessed_to_be_the_newest_that_is_held() {
+    let mut streams = Streams::up_to(12).hold("7", 13);
+    streams.changed.entry((seat(7), 13)).or_default().value = 5;
+    let guess = |frame| streams.history(99).inputs(Frame(frame), &streams)[seat(7)];
+    assert_eq!([10, 12, 13, 15].map(guess), [0, 0, 5, 5].map(Some));
+}
+
+#[test]
+fn a_saved_history_goes_on_as_the_original_does_even_from_a_standstill() {
+    let halted = Streams::up_to(99).cut("4567", 10);
+    assert_eq!(halted.history(90).frame(), Frame(40));
+    let streams = Streams { resumed: Some((40, vec![(seat(7), 1)].into())), ..halted };
+    let original = streams.history(90);
+    assert_eq!((original.frame(), original.decisions().len()), (Frame(90), 5));
+    for frame in [20, 40, 41].map(Frame) {
+        let mut loaded = streams.history(0);
+        loaded.load(&original.save(frame).unwrap()).unwrap();
+        assert_eq!((loaded.frame(), loaded.at(frame - 1)), (frame, None));
+        loaded.advance(&streams, Frame(90));
+        assert_eq!(loaded.save(Frame(90)), original.save(Frame(90)));
+    }
+}
+
+#[test]
+fn loading_keeps_a_history_that_came_the_same_way_and_replaces_one_that_did_not() {
+    let mut history = Streams::up_to(99).history(50);
+    assert_eq!(history.load(&[0xff; 99]), None);
+    history.load(&history.save(Frame(20)).unwrap());
+    assert_eq!(history.frame(), Frame(50));
+    history.load(&Streams::up_to(99).lacked_by("0123456").history(50).save(Frame(20)).unwrap());
+    assert_eq!(history.frame(), Frame(20));
+}
+
+#[test]
+fn old_rolls_are_forgotten_but_never_the_newest() {
+    let mut history = Streams::up_to(99).history(50);
+    let kept = [30, 10, 99].map(|frame| {
+        history.forget_before(Frame(frame));
+        (0..99).find(|&frame| history.at(Frame(frame)).is_some())
+    });
+    assert_eq!(kept, [30, 30, 50].map(Some));
+}
+
+#[test]
+fn onlookers_who_hold_different_parts_of_any_streams_never_decide_a_frame_differently() {
+    let mut drops = 0;
+    for mut dice in (0..200).map(Dice) {
+        let mut streams = Streams::up_to(120);
+        for (by, at) in Seats::ALL.iter().flat_map(|by| (0..120).map(move |at| (by, at))) {
+            let mark = &mut streams.changed.entry((by, at)).or_default().mark;
+            mark.lacked = Seats::ALL.filter(|of| dice.below(20) < 2 * of.index() as i32 + 5);
+            Seats::ALL.iter().for_each(|of| mark.deadlines.set(of, dice.below(33)));
+        }
+        streams.cuts[seat(dice.below(8) as usize)] = Some(dice.below(99));
+        let (whole, mut history) = (streams.history(80), streams.history(-9));
+        streams.held = PerSeat([-5; _]);
+        while history.frame() < whole.frame() {
+            streams.held[seat(dice.below(8) as usize)] += dice.below(9);
+            history.advance(&streams, Frame(80));
+            assert_eq!(history.at(history.frame()), whole.at(history.frame()));
+        }
+        drops += (0..80)
+            .filter_map(|at| whole.at(Frame(at)))
+            .map(|it| it.dropped().len())
+            .sum::<usize>();
+    }
+    assert!(drops > 1000);
+}

@@ -1,0 +1,103 @@
+//! Rulings: the short, agreed log of who votes, whose streams are cut, and how the race ended.
+//!
+//! No ruling names a future frame, so no vote holds up the race.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::knock::Knock;
+use crate::protocol::mark::{Term, Terms};
+use crate::protocol::signing::Signed;
+use crate::{Change, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Standings, Why};
+
+/// The number of rulings before the one in question. The start has height 0.
+pub type Height = u32;
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ruling {
+    /// Admits one life for each seat that showed up. `setup` covers the settings and starting state.
+    Start { lives: PerSeat<Option<Life>>, setup: Hash },
+    /// Gives the life that knocked the seat's next term. It votes from here on, and may be vouched for.
+    Admit(Signed<Knock>),
+    /// Ends condemned streams.
+    Cut(Vec<Cut>),
+    /// Names who goes on after `frame`, at which fewer than a quorum were left active.
+    Resume { frame: Frame, terms: Terms },
+    /// Copies what the roll decided in `frame`. That makes it final, and lets a result prove it.
+    Record { frame: Frame, decisions: Vec<Decision> },
+    /// The last ruling.
+    End(Outcome, Tally),
+}
+
+impl Ruling {
+    /// Whether it is longer than any that an honest peer would vote for.
+    pub fn is_padded(&self) -> bool {
+        match self {
+            Ruling::Cut(cuts) => cuts.len() > 2 * MAX_SEATS,
+            Ruling::Record { decisions, .. } => decisions.len() > 3 * MAX_SEATS,
+            Ruling::End(outcome, Tally { standings, .. }) => {
+                matches!(outcome, Outcome::Finished { ranking, .. } if ranking.len() > MAX_SEATS)
+                    || standings.as_ref().is_some_and(|it| it.ranking.len() > MAX_SEATS)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// The end of a stream. Its inputs after `last` are dropped, and its verdicts there read as "had".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cut {
+    pub seat: Seat,
+    pub term: Term,
+    pub last: Frame,
+}
+
+/// A change to who is racing, from `frame` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Decision {
+    pub seat: Seat,
+    pub change: Change,
+    pub frame: Frame,
+    pub why: Why,
+}
+
+impl Decision {
+    /// One that takes effect in the countdown does so from frame 0, as far as the game can tell.
+    pub fn new(seat: Seat, change: Change, frame: Frame, why: Why) -> Decision {
+        Decision { seat, change, frame: frame.max(Frame(0)), why }
+    }
+}
+
+/// What a result records beside its outcome.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tally {
+    /// The refreshes that each seat cost a quorum of the others.
+    pub charged: PerSeat<u32>,
+    /// For a void race, how it stood at its last certified checkpoint.
+    pub standings: Option<Standings>,
+}
+
+/// The votes needed among `members` seats.
+///
+/// Down to four seats, two quorums share two peers, so that one liar can't make both.
+pub fn quorum(members: usize) -> usize {
+    if members < 4 { members / 2 + 1 } else { (members + 3) / 2 }
+}
+
+/// The votes needed for the start, unless the roster names first lives. A process that restarts
+/// before it may vote twice without knowing, so two of these share one more peer.
+pub fn start_quorum(seats: usize) -> usize {
+    (seats / 2 + 2).min(seats)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quorums_are_those_of_the_protocol() {
+        assert_eq!([8, 7, 6, 5, 4, 3, 2, 1].map(quorum), [5, 5, 4, 4, 3, 2, 2, 1]);
+        assert_eq!([8, 7, 6, 5, 4, 3, 2].map(start_quorum), [6, 5, 5, 4, 4, 3, 2]);
+    }
+}

@@ -1,0 +1,131 @@
+//! A run: a seat's cells for some frames in a row, under one signature.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::chain::{CHAIN, ChainLink, walk_back};
+use crate::protocol::mark::{Cell, Mark, Term};
+use crate::protocol::signing::{Notary, Signable, Signed};
+use crate::{Frame, Seat};
+
+/// The most frames that one run may cover.
+pub const MAX_RUN: i32 = 64;
+/// The fewest frames that a claim must cover. Streams of shorter ones would be too bulky to pass
+/// on, and a cheater could starve whoever depends on that.
+pub const MIN_RUN: i32 = 8;
+
+/// One value or mark, held for some frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span<T = u64> {
+    pub value: T,
+    pub frames: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Which of the seat's terms it belongs to. The log names that term's life.
+    pub term: Term,
+    pub last: Frame,
+    /// The inputs, newest first.
+    pub spans: Vec<Span>,
+    /// The marks of the same frames, newest first.
+    pub marks: Vec<Span<Mark>>,
+    /// The end of the chain whose links say that the last cell goes on.
+    pub anchor: ChainLink,
+}
+
+impl Run {
+    /// Whether a run may have this many spans and marks, however long each turns out. Any two claims
+    /// must fit one datagram, or a cheater could stop a peer with a proof too long to pass on.
+    pub fn has_room_for(spans: usize, marks: usize) -> bool {
+        11 * spans + 30 * marks <= 470
+    }
+}
+
+fn frames_in<T>(spans: &[Span<T>]) -> i32 {
+    spans.iter().fold(0, |sum, span| sum.saturating_add(span.frames.into()))
+}
+
+/// What `spans` give each frame, newest first.
+fn unrolled<T: Copy>(spans: &[Span<T>]) -> impl Iterator<Item = T> {
+    spans.iter().flat_map(|span| std::iter::repeat_n(span.value, span.frames.into()))
+}
+
+impl Signable for Run {
+    const KIND: u8 = 1;
+}
+
+/// What a seat can be shown to have said about its inputs: a run, and how long its last cell held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub run: Signed<Run>,
+    /// The number of frames after the run's last, and the link of the latest.
+    pub same: Option<(u8, ChainLink)>,
+}
+
+impl Claim {
+    pub fn seat(&self) -> Seat {
+        self.run.seat
+    }
+
+    pub fn term(&self) -> Term {
+        self.run.body.term
+    }
+
+    pub fn first(&self) -> Frame {
+        self.run.body.last - (frames_in(&self.run.body.spans) - 1)
+    }
+
+    pub fn last(&self) -> Frame {
+        self.run.body.last + i32::from(self.newest_link().0)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        let Run { last, spans, marks, .. } = &self.run.body;
+        (1..=MAX_RUN).contains(&frames_in(spans))
+            && frames_in(spans) == frames_in(marks)
+            && Run::has_room_for(spans.len(), marks.len())
+            && spans.iter().all(|span| span.frames > 0)
+            && marks.iter().all(|span| span.frames > 0)
+            && self.same.is_none_or(|(frames, _)| (1..=CHAIN).contains(&frames))
+            // Frames saturate, and a claim at either end would cover some of them twice.
+            && last.0.unsigned_abs() < 1 << 30
+    }
+
+    /// The cell that it gives `frame`, if it covers it.
+    pub fn cell(&self, frame: Frame) -> Option<Cell> {
+        let Run { last, spans, marks, .. } = &self.run.body;
+        let back = (frame <= self.last()).then(|| (*last - frame).max(0) as usize)?;
+        Some(Cell { value: unrolled(spans).nth(back)?, mark: unrolled(marks).nth(back)? })
+    }
+
+    /// Every frame that it covers with its cell, newest first.
+    pub fn cells(&self) -> impl Iterator<Item = (Frame, Cell)> {
+        let Run { spans, marks, .. } = &self.run.body;
+        let signed = unrolled(spans).zip(unrolled(marks)).map(|(value, mark)| Cell { value, mark });
+        let linked = std::iter::repeat_n(self.cell(self.last()), self.newest_link().0.into());
+        (0..).map(|back| self.last() - back).zip(linked.flatten().chain(signed))
+    }
+
+    /// Whether its signature and its link are both good.
+    pub fn holds(&self, notary: &Notary) -> bool {
+        let (frames, link) = self.newest_link();
+        self.is_well_formed()
+            && walk_back(self.seat(), self.last(), link, frames) == self.run.body.anchor
+            && notary.check(&self.run)
+    }
+
+    /// Makes it reach `frame`, if `link` is that frame's link of its chain.
+    pub fn prolong(&mut self, frame: Frame, link: ChainLink) -> bool {
+        let (known, known_link) = self.newest_link();
+        let frames = u8::try_from(frame - self.run.body.last).ok();
+        let good = frames.filter(|&frames| {
+            (known + 1..=CHAIN).contains(&frames)
+                && walk_back(self.seat(), frame, link, frames - known) == known_link
+        });
+        good.map(|frames| self.same = Some((frames, link))).is_some()
+    }
+
+    fn newest_link(&self) -> (u8, ChainLink) {
+        self.same.unwrap_or((0, self.run.body.anchor))
+    }
+}

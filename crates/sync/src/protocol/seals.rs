@@ -1,0 +1,164 @@
+//! Seals: the way out when verdicts can't decide, as when two seats fall silent at once.
+//!
+//! A peer that is stuck for want of a stream *complains*, which binds it to nothing. A quorum of
+//! complaints *condemns* the stream, and is proof for anyone that it will be cut. Only then does a
+//! peer *seal*: it says how much of the stream it holds, and uses no more until the cut. That comes
+//! at the most that any sealer holds, so it undoes nothing that one of them has settled.
+//!
+//! There are no clocks or signatures here, so that the model check can run it as it is.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::mark::Term;
+use crate::protocol::ruling::Cut;
+use crate::protocol::signing::{Certificate, Signable};
+use crate::{Frame, PerSeat, Seat, Seats};
+
+/// "I am stuck for want of this stream."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Complaint {
+    pub seat: Seat,
+    pub term: Term,
+    /// The checkpoint before the frame, so that complaints about different stalls don't add up.
+    pub checkpoint: Frame,
+}
+
+impl Signable for Complaint {
+    const KIND: u8 = 6;
+}
+
+/// "I hold this condemned stream this far, and will use no more of it until it is cut."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seal {
+    pub seat: Seat,
+    pub term: Term,
+    pub holds: Frame,
+}
+
+impl Signable for Seal {
+    const KIND: u8 = 3;
+}
+
+/// What a voter knows, besides the seals, when it weighs a cut.
+pub struct View<F: Fn(Seat, Term) -> Frame> {
+    /// The seats whose seals are waited for. It is empty once they have had their time.
+    pub awaited: Seats,
+    /// How much of a stream this peer holds, and could pass on.
+    pub held: F,
+    /// The last frame that it has decided. It needs no cell up to there.
+    pub passed: Frame,
+}
+
+/// `S` stands for a signature that the caller has checked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Seals<S> {
+    me: Seat,
+    /// For each accused seat, everyone's latest complaint.
+    complaints: PerSeat<PerSeat<Option<(Complaint, S)>>>,
+    /// The condemned streams that are not yet cut, with how much each sealer holds.
+    condemned: BTreeMap<(Seat, Term), PerSeat<Option<Frame>>>,
+}
+
+impl<S: Clone> Seals<S> {
+    pub fn new(me: Seat) -> Self {
+        let complaints = PerSeat::from_fn(|_| PerSeat::from_fn(|_| None));
+        Seals { me, complaints, condemned: BTreeMap::new() }
+    }
+
+    pub fn is_news(&self, by: Seat, complaint: &Complaint) -> bool {
+        let latest = self.complaints[complaint.seat][by].as_ref();
+        !self.is_condemned(complaint.seat, complaint.term)
+            && latest.is_none_or(|(latest, _)| latest < complaint)
+    }
+
+    /// Takes in a complaint that [is news](Self::is_news). Gives any condemnation that it completes.
+    pub fn handle_complaint(
+        &mut self,
+        (by, complaint, signature): (Seat, Complaint, S),
+        members: Seats,
+        quorum: usize,
+    ) -> Option<Certificate<Complaint, S>> {
+        let complaints = &mut self.complaints[complaint.seat];
+        complaints[by] = Some((complaint, signature));
+        let alike = members.iter().filter_map(|by| {
+            let (_, signature) = complaints[by].as_ref().filter(|(its, _)| *its == complaint)?;
+            Some((by, signature.clone()))
+        });
+        let signatures: Vec<_> = alike.collect();
+        (signatures.len() >= quorum).then_some(Certificate { body: complaint, signatures })
+    }
+
+    pub fn handle_condemnation(&mut self, seat: Seat, term: Term) {
+        self.condemned.entry((seat, term)).or_default();
+    }
+
+    /// Takes in the first seal of `by` on a condemned stream, this peer's own included.
+    pub fn handle_seal(&mut self, by: Seat, seal: Seal) {
+        if let Some(holds) = self.condemned.get_mut(&(seal.seat, seal.term)) {
+            holds[by].get_or_insert(seal.holds);
+        }
+    }
+
+    pub fn handle_cut(&mut self, cut: &Cut) {
+        self.condemned.remove(&(cut.seat, cut.term));
+    }
+
+    /// `by` has a new life, which is not bound by the seals of its last and has to make its own.
+    pub fn handle_new_life(&mut self, by: Seat) {
+        self.condemned.values_mut().for_each(|holds| holds[by] = None);
+    }
+
+    pub fn is_condemned(&self, seat: Seat, term: Term) -> bool {
+        self.condemned.contains_key(&(seat, term))
+    }
+
+    pub fn condemned(&self) -> impl Iterator<Item = (Seat, Term)> {
+        self.condemned.keys().copied()
+    }
+
+    /// How much of a condemned stream `by` has sealed.
+    pub fn seal(&self, by: Seat, seat: Seat, term: Term) -> Option<Frame> {
+        self.condemned.get(&(seat, term))?[by]
+    }
+
+    /// Those of `seats` that are not condemned, and have yet to seal some stream that is.
+    pub fn unsealed(&self, seats: Seats) -> Seats {
+        let unsealed = |by| self.condemned.values().any(|holds| holds[by].is_none());
+        self.staying(seats).filter(unsealed)
+    }
+
+    /// The cuts that this peer would propose, once it has the seals for every condemned stream.
+    pub fn cuts(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Option<Vec<Cut>> {
+        let cut = |(seat, term)| Some(Cut { seat, term, last: self.lowest_cut(seat, term, view)? });
+        self.condemned().map(cut).collect::<Option<Vec<_>>>().filter(|cuts| !cuts.is_empty())
+    }
+
+    /// Whether `cut` undoes nothing that a known sealer may have settled, and can be reached.
+    pub fn accepts(&self, cut: &Cut, view: &View<impl Fn(Seat, Term) -> Frame>) -> bool {
+        let lowest = self.lowest_cut(cut.seat, cut.term, view);
+        let reached = (view.held)(cut.seat, cut.term).max(view.passed);
+        lowest.is_some_and(|lowest| (lowest..=reached).contains(&cut.last))
+    }
+
+    /// A seal raises the cut only once this peer holds all that it claims, so a liar can't name one
+    /// that some can't reach. A cut short of any other is harmless if those frames are decided.
+    fn lowest_cut(
+        &self,
+        seat: Seat,
+        term: Term,
+        view: &View<impl Fn(Seat, Term) -> Frame>,
+    ) -> Option<Frame> {
+        let (holds, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
+        let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
+        let backed = within(held).iter().filter_map(|by| holds[by]);
+        let highest = backed.fold(holds[self.me]?, Frame::max);
+        (self.staying(view.awaited) - within(held.max(view.passed))).is_empty().then_some(highest)
+    }
+
+    /// The seals of the condemned are not waited for.
+    fn staying(&self, seats: Seats) -> Seats {
+        seats - self.condemned().map(|(seat, _)| seat).collect()
+    }
+}

@@ -1,0 +1,3 @@
+//! Getting a state that can be trusted.
+
+pub mod fetch;

@@ -1,0 +1,161 @@
+//! Fetching a certified snapshot from several peers at once, believing none of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::network::link::LONGEST_ROUND_TRIP;
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
+use crate::{Hash, PerSeat, Seat, Seats, Time};
+
+/// The most pieces asked of one peer and not yet received.
+pub const WINDOW: usize = 24;
+const HASH: usize = 32;
+/// By this long into a fetch, an honest peer that has the snapshot has served some of it.
+const WIDELY_SERVED: Duration = Duration::from_secs(6);
+
+/// A piece that one peer has been asked for.
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    of: Seat,
+    at: Time,
+    /// Fixed at the asking, or a peer could be near in order to be asked, and then far to be waited for.
+    patience: Duration,
+}
+
+#[derive(Debug)]
+pub struct Fetch {
+    pub checkpoint: Checkpoint,
+    levels: Vec<Vec<u8>>,
+    /// Pieces whose hashes are known, and are still to come.
+    missing: BTreeMap<PieceId, Option<Request>>,
+    /// The missing pieces that nobody is being asked for.
+    unasked: VecDeque<PieceId>,
+    /// How many pieces each peer may be asked for. It grows as it delivers; zero is for liars.
+    windows: PerSeat<usize>,
+    delivered_at: PerSeat<Option<Time>>,
+    /// How often each peer has sat on pieces since it last delivered one.
+    failures: PerSeat<u32>,
+    began: Time,
+}
+
+impl Fetch {
+    pub fn new(checkpoint: Checkpoint, now: Time) -> Fetch {
+        let mut levels = vec![vec![0; checkpoint.outline.bytes as usize]];
+        while let Some(level) = levels.last().filter(|level| level.len() > PIECE) {
+            levels.push(vec![0; level.len().div_ceil(PIECE) * HASH]);
+        }
+        let top = PieceId { level: (levels.len() - 1) as u8, index: 0 };
+        Fetch {
+            checkpoint,
+            levels,
+            missing: [(top, None)].into(),
+            unasked: [top].into(),
+            windows: PerSeat([2; _]),
+            delivered_at: PerSeat::default(),
+            failures: PerSeat::default(),
+            began: now,
+        }
+    }
+
+    /// Whether too much has come, and is still coming, to start again on a newer snapshot.
+    ///
+    /// It must come from most of the peers `in_touch`. Liars alone could serve one that nobody else
+    /// still has, a piece at a time, for ever.
+    pub fn is_worth_finishing(&self, now: Time, in_touch: Seats) -> bool {
+        let progressed = self.delivered_at.0.into_iter().flatten().max();
+        let idle = in_touch - self.delivered_at.present();
+        progressed.is_some_and(|at| now - at < Duration::from_millis(1500))
+            && (now - self.began < WIDELY_SERVED || 2 * idle.len() <= in_touch.len())
+    }
+
+    /// Which pieces to ask of whom now, among `servers`. Those that deliver best get the
+    /// first pick. None has more than `most` on their way.
+    pub fn asks(
+        &mut self,
+        servers: Seats,
+        most: usize,
+        round_trip: impl Fn(Seat) -> Duration,
+        now: Time,
+    ) -> Vec<(Seat, Vec<PieceId>)> {
+        let servers = servers.filter(|seat| self.windows[seat] > 0);
+        let waiting = self.take_back(servers, now);
+        let mut order: Vec<_> = servers.iter().collect();
+        order.sort_by_key(|&seat| (self.failures[seat], round_trip(seat)));
+        self.unasked.retain(|id| self.missing.contains_key(id));
+        let mut asks = Vec::new();
+        for seat in order {
+            let room = self.windows[seat].min(most).saturating_sub(waiting[seat]);
+            let room = room.min(self.unasked.len());
+            let pieces: Vec<_> = self.unasked.drain(..room).collect();
+            let patience =
+                round_trip(seat).min(LONGEST_ROUND_TRIP) * 3 / 2 + Duration::from_millis(100);
+            let request = Request { of: seat, at: now, patience };
+            self.missing.extend(pieces.iter().map(|&id| (id, Some(request))));
+            asks.extend((room > 0).then_some((seat, pieces)));
+        }
+        asks
+    }
+
+    /// Takes back the pieces that a peer has sat on, or can't serve any more. Counts the rest.
+    ///
+    /// This comes before anyone is asked, so that they go to the best server and not to the next.
+    fn take_back(&mut self, servers: Seats, now: Time) -> PerSeat<usize> {
+        let (mut waiting, mut failed) = (PerSeat::<usize>::default(), Seats::NONE);
+        // A busy server is slow, not silent: its queue is given time while it delivers. Less, if
+        // the others have nothing else to do.
+        let queued = if self.unasked.is_empty() { 2 } else { 8 };
+        for (&id, asked) in &mut self.missing {
+            let Some(Request { of, at, patience }) = *asked else { continue };
+            let active = self.delivered_at[of].map_or(at, |delivered| delivered.max(at));
+            if now - active > patience || now - at > queued * patience || !servers.contains(of) {
+                *asked = None;
+                self.unasked.push_front(id);
+                failed.insert(of);
+            } else {
+                waiting[of] += 1;
+            }
+        }
+        for seat in failed {
+            self.windows[seat] = self.windows[seat].min(1);
+            self.failures[seat] += 1;
+        }
+        waiting
+    }
+
+    pub fn receive(&mut self, from: Seat, id: PieceId, bytes: &[u8], now: Time) {
+        if !self.missing.contains_key(&id) {
+            return;
+        }
+        let (level, index) = (usize::from(id.level), id.index as usize);
+        let above = self.levels.get(level + 1);
+        let top = &self.checkpoint.outline.top.0[..];
+        let expected = above.map_or(top, |hashes| &hashes[index * HASH..][..HASH]);
+        let genuine = Hash::of(bytes).0 == expected;
+        match self.levels[level].chunks_mut(PIECE).nth(index) {
+            Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
+            _ => return self.windows[from] = 0,
+        }
+        self.missing.remove(&id);
+        if let Some(level) = id.level.checked_sub(1) {
+            let first = index * PIECE / HASH;
+            for index in first..first + bytes.len() / HASH {
+                let id = PieceId { level, index: index as u32 };
+                self.missing.insert(id, None);
+                self.unasked.push_back(id);
+            }
+        }
+        if self.windows[from] > 0 {
+            self.windows[from] = (self.windows[from] + 1).min(WINDOW);
+        }
+        (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing.is_empty()
+    }
+
+    pub fn into_snapshot(self) -> Snapshot {
+        Snapshot::from_levels(self.checkpoint, self.levels)
+    }
+}
