@@ -23,6 +23,7 @@ use skidline_terminal::{Flag, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 
 use crate::launcher::{Heat, Spawner};
+use crate::run::make_room;
 use line::Line;
 
 /// The length of a race when no scenario is given.
@@ -59,6 +60,7 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
     let mut window = Window::open(Flag::on_interrupt()?.shared())?;
     let scratch = tempfile::tempdir().context("can't make a folder for the race")?;
     let out = args.out.as_deref().unwrap_or(scratch.path());
+    make_room(out)?;
 
     for race in 0.. {
         let plan = Plan::new(scenario.clone(), seed.of_race(race));
@@ -90,7 +92,7 @@ fn grid(plan: &Plan, seat: Seat) -> Scene {
 /// One race, to the key that ends its result screen.
 fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Result<Key> {
     let mut heat = Heat::launch(0, plan.clone(), folder.into())?;
-    let (orders, socket) = heat.vacate(scene.seat).context("the seat has no socket")?;
+    let (orders, socket) = heat.vacate(scene.seat)?;
     let (roster, key) = (plan.roster.clone(), plan.keys[scene.seat].clone());
     let setup =
         Setup { config: plan.config.clone(), ..Setup::new(roster, key, plan.life(scene.seat, 0)) };

@@ -33,10 +33,11 @@ pub struct ReplayArgs {
 pub fn replay(args: ReplayArgs) -> Result<ExitCode> {
     let paths = args.paths.iter().map(|path| replay_paths(path));
     let paths = paths.collect::<Result<Vec<_>>>()?.concat();
+    // First, because the roster is sought beside them.
+    let files = paths.iter().map(|path| read_replay(path)).collect::<Result<Vec<_>>>()?;
     let folder = paths[0].parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
     let roster = RosterFile::read(&args.roster.unwrap_or(folder.join(ROSTER_FILE)))?.roster;
     let result = args.result.map_or_else(|| find_result(folder, &roster), |it| read_result(&it))?;
-    let files = paths.iter().map(|path| read_replay(path)).collect::<Result<Vec<_>>>()?;
 
     let game = |rules: &str| Some(Skidline::new(Rules::from_text(rules)?));
     let race = match Replayed::check(&roster, &result, &files, game) {

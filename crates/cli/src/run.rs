@@ -1,12 +1,12 @@
 //! What `race` and `sim` are told alike: the scenarios, how many races, the seed and the folder.
 
-use std::fs;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use anyhow::Result;
 use skidline_lab::plan::Plan;
-use skidline_lab::record::{BadFile, race_folders, race_index};
+use skidline_lab::record::{BadFile, race_index};
 use skidline_lab::scenario::{Scenario, Setting};
 use skidline_lab::seed::Seed;
 use skidline_terminal::warn;
@@ -25,7 +25,8 @@ pub struct RunArgs {
     /// Overrides a key in every scenario, such as network.loss=0.05 or fault[0].for_s=2.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
-    /// The folder to leave traces, results and summary.json in.
+    /// The folder to leave traces, results and summary.json in. An earlier run there moves to
+    /// DIR/earlier-1/, the next to DIR/earlier-2/, and so on.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 }
@@ -42,18 +43,34 @@ impl Run {
     /// Reads the scenarios and makes the folder.
     pub fn prepare(args: RunArgs) -> Result<Run> {
         let scenarios = Scenario::load_all_with(&args.scenarios, &args.settings)?;
-        let races = args.races.get();
-        if let Some(out) = &args.out {
-            fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
-            let earlier = race_folders(out).unwrap_or_default();
-            if earlier.iter().any(|folder| race_index(folder) >= Some(races)) {
-                warn!("note: {} keeps the further races of an earlier run", out.display());
-            }
-        }
-        Ok(Run { scenarios, seed: Seed(args.seed), races, out: args.out })
+        args.out.as_deref().map(make_room).transpose()?;
+        Ok(Run { scenarios, seed: Seed(args.seed), races: args.races.get(), out: args.out })
     }
 
     pub fn plan(&self, race: usize) -> Plan {
         Plan::draw(&self.scenarios, self.seed, race)
     }
+}
+
+/// Makes the folder of a run. Any earlier run in it is moved aside, neither lost nor mixed in.
+pub fn make_room(out: &Path) -> Result<(), BadFile> {
+    move_aside(out).map_err(|error| BadFile::new(out, error))
+}
+
+fn move_aside(out: &Path) -> io::Result<()> {
+    fs::create_dir_all(out)?;
+    let names = fs::read_dir(out)?.map(|entry| Ok(PathBuf::from(entry?.file_name())));
+    let mut names = names.collect::<io::Result<Vec<_>>>()?;
+    names.retain(|name| {
+        race_index(name).is_some() || name == "summary.json" || name == "report.html"
+    });
+    if names.is_empty() {
+        return Ok(());
+    }
+    let mut places = (1..).map(|number| out.join(format!("earlier-{number}")));
+    let aside = places.find(|place| !place.exists()).expect("the numbers have no end");
+    fs::create_dir(&aside)?;
+    names.iter().try_for_each(|name| fs::rename(out.join(name), aside.join(name)))?;
+    warn!("note: the earlier run in {} is now in {}", out.display(), aside.display());
+    Ok(())
 }

@@ -12,6 +12,8 @@ use crate::trace::{self, Line};
 pub const ROSTER_FILE: &str = "roster.json";
 pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const FAULTS_FILE: &str = "faults.jsonl";
+/// An empty file: see [`Record::played`].
+pub const PLAYED_FILE: &str = "played";
 
 /// The name of a seat's trace in a race's folder.
 pub fn trace_file(seat: Seat) -> String {
@@ -44,6 +46,8 @@ pub struct Record {
     pub roster: Roster,
     /// The text of the scenario file. A race run by hand has none, and all its seats count as honest.
     pub scenario: Option<String>,
+    /// A person had a seat. That seat has no trace, and the person may have ended the race at any time.
+    pub played: bool,
     pub faults: Vec<FaultLine>,
     /// Empty for a seat that never started.
     pub traces: PerSeat<Vec<Line>>,
@@ -83,7 +87,7 @@ impl Record {
     /// A race in which nothing has happened yet.
     pub fn new(roster: Roster, scenario: Option<String>) -> Record {
         let (faults, traces, results) = Default::default();
-        Record { roster, scenario, faults, traces, results, replays: None }
+        Record { roster, scenario, played: false, faults, traces, results, replays: None }
     }
 
     /// Reads one race's folder. Only the roster must be there.
@@ -93,6 +97,7 @@ impl Record {
             .ok_or_else(|| BadFile::new(&roster_path, "no such file"))?;
         let scenario = read_file(&folder.join(SCENARIO_FILE), String::from_utf8)?;
         let mut record = Record::new(roster, scenario);
+        record.played = folder.join(PLAYED_FILE).exists();
         record.faults = read_file(&folder.join(FAULTS_FILE), parse_faults)?.unwrap_or_default();
         for seat in record.roster.seats() {
             let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
@@ -109,6 +114,7 @@ impl Record {
         let put = |name: &str, bytes: Option<&[u8]>| write_file(&folder.join(name), bytes);
         put(ROSTER_FILE, Some(json_line(&self.roster).as_bytes()))?;
         put(SCENARIO_FILE, self.scenario.as_deref().map(str::as_bytes))?;
+        put(PLAYED_FILE, self.played.then_some(&[]))?;
         put(FAULTS_FILE, Some(self.faults.iter().map(json_line).collect::<String>().as_bytes()))?;
         for (seat, lines) in self.traces.iter() {
             let mut trace = Vec::new();

@@ -33,19 +33,26 @@ impl Report {
     /// Checks and measures a race. Fails only if its scenario does not parse.
     pub fn of(record: &Record) -> Result<Report, ScenarioError> {
         let scenario = record.scenario.as_deref().map(Scenario::parse).transpose()?;
-        let race = Evidence::new(record, scenario.as_ref());
+        let mut race = Evidence::new(record, scenario.as_ref());
+        // It still knows the liars and the faulty, but no longer all that was done to the race.
+        race.scenario.take_if(|_| record.played);
         let name = scenario.as_ref().map(|s| s.name.as_str()).filter(|name| !name.is_empty());
+        let note = if record.played { " (played: the bots' safety only)" } else { "" };
         Ok(Report {
-            scenario: name.unwrap_or("unnamed").to_owned(),
+            scenario: format!("{}{note}", name.unwrap_or("unnamed")),
             statement: race.statement().cloned(),
             verdict: Verdict::of(&race),
             figures: Figures::of(&race),
         })
     }
 
-    /// Checks and measures the race in one folder.
+    /// Checks and measures the race in one folder. With no traces nothing can be said to have held.
     pub fn read(folder: &Path) -> Result<Report, BadFile> {
-        Report::of(&Record::read(folder)?).map_err(|e| BadFile::new(&folder.join(SCENARIO_FILE), e))
+        let record = Record::read(folder)?;
+        if record.traces.0.iter().all(Vec::is_empty) {
+            return Err(BadFile::new(folder, "no seat left a trace, so there is nothing to check"));
+        }
+        Report::of(&record).map_err(|e| BadFile::new(&folder.join(SCENARIO_FILE), e))
     }
 
     /// `finished`, `void`, or `no_quorum` for a race with no result.

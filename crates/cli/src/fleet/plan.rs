@@ -4,6 +4,7 @@ use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_name};
@@ -28,6 +29,9 @@ pub struct PlanArgs {
     /// The folder to make. It gets seat-0/ for the first host, and so on.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// No host helps to start a race later than this from now, by its own clock.
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    start_within: u32,
     #[command(flatten)]
     settings: Settings,
 }
@@ -45,9 +49,10 @@ pub fn plan(args: PlanArgs) -> Result<ExitCode> {
         keys.push(create_key(&folder.join(KEY_FILE))?.public());
         fs::write(folder.join(SETTINGS_FILE), serde_json::to_string(&args.settings)? + "\n")?;
     }
+    let start_by = UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.start_within);
     for race in 0..args.races {
         let address = |host: &SocketAddr| Some(SocketAddr::new(host.ip(), host.port() + race));
-        let roster = Roster::new(format!("race-{}", fresh_life()), &keys)?;
+        let roster = Roster::new(format!("race-{}", fresh_life()), &keys)?.with_start_by(start_by);
         let file = RosterFile { roster, addresses: hosts.iter().map(address).collect() };
         for folder in folders.iter().map(|folder| folder.join(race_name(race.into()))) {
             fs::create_dir_all(&folder)?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use skidline_lab::plan::Plan;
-use skidline_lab::record::{FAULTS_FILE, FaultLine, Record};
+use skidline_lab::record::{FAULTS_FILE, FaultLine, PLAYED_FILE, Record};
 use skidline_lab::scenario::FaultKind;
 use skidline_lab::timetable::{Step, Timetable};
 use skidline_net::now;
@@ -46,8 +46,6 @@ impl Heat {
         let killed = plan.scenario.named_by(|fault| fault.kind == FaultKind::Kill);
         let stations = plan.roster.seats().iter().zip(sockets).map(|(seat, socket)| {
             let data = folder.join(format!("seat-{seat}.data"));
-            // An interrupted run with this seed may have left a result there that would verify.
-            let _ = fs::remove_dir_all(&data);
             let orders = Orders {
                 launcher_pid: std::process::id(),
                 who: Who { race, seat, restarts: 0 },
@@ -67,10 +65,11 @@ impl Heat {
         Ok(Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news })
     }
 
-    /// Leaves `seat` to the caller, with what its process would have been given.
-    pub fn vacate(&mut self, seat: Seat) -> Option<(Orders, UdpSocket)> {
+    /// Leaves `seat` to a person, and gives the caller what its process would have been given.
+    pub fn vacate(&mut self, seat: Seat) -> Result<(Orders, UdpSocket)> {
+        fs::write(self.folder.join(PLAYED_FILE), "")?;
         self.awaited.remove(seat);
-        self.stations[seat.index()].vacate()
+        self.stations[seat.index()].vacate().context("the seat has no socket")
     }
 
     /// When [`step`](Heat::step) next has something to do.
@@ -169,5 +168,23 @@ impl Heat {
             File::options().append(true).open(self.folder.join(FAULTS_FILE)).map_err(explain)?;
         let line = serde_json::to_string(&FaultLine { t: now().0, fault, on, clock: None })? + "\n";
         Ok(file.write_all(line.as_bytes())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skidline_lab::scenario::Scenario;
+    use skidline_lab::seed::Seed;
+
+    use super::*;
+
+    #[test]
+    fn the_record_says_that_a_person_had_a_seat() {
+        let folder = tempfile::tempdir().unwrap();
+        let plan = Plan::new(Scenario::built_in(), Seed(1));
+        let mut heat = Heat::launch(0, plan, folder.path().into()).unwrap();
+        assert!(!Record::read(folder.path()).unwrap().played);
+        heat.vacate(Seat::new(2).unwrap()).unwrap();
+        assert!(Record::read(folder.path()).unwrap().played);
     }
 }

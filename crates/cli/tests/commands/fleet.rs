@@ -56,3 +56,16 @@ fn plans_are_not_mixed_up() {
     bench.fails("fleet plan 127.0.0.1:1 127.0.0.1:2 --out plan", 2, "key file");
     bench.fails("fleet plan 127.0.0.1:1 127.0.0.1:65535 --races 2 --out new", 2, "too few ports");
 }
+
+#[test]
+fn a_plan_must_be_started_within_an_hour_unless_told_otherwise() {
+    let bench = Bench::new();
+    let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    for (flag, seconds) in [("", 3600), ("--start-within 90", 90)] {
+        let before = now();
+        plan(&bench, 7200, 2, &format!("{flag} --out {seconds}"));
+        let path = bench.path(&format!("{seconds}/seat-1/race-0000/roster.json"));
+        let start_by = skidline_net::RosterFile::read(&path).unwrap().roster.start_by().unwrap();
+        assert!((before..=now()).contains(&(start_by - seconds)));
+    }
+}

@@ -8,6 +8,7 @@ mod closed_pipe;
 mod fleet;
 mod orphans;
 mod race;
+mod records;
 mod replay;
 mod verify;
 

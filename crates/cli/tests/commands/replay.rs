@@ -147,7 +147,16 @@ fn only_the_last_line_of_a_process_may_be_torn() {
     bench.fails(ALONE, 2, "cut short");
     bench.write(FIRST, "nonsense\n");
     bench.fails(ALONE, 2, "not a replay: line 1");
-    bench.fails("replay nowhere.replay --roster out/race-0000/roster.json", 2, "holds no result");
+}
+
+#[test]
+fn a_wrong_file_is_blamed_and_not_the_roster_that_is_missing_beside_it() {
+    let bench = simulated(3, "");
+    bench.fails("replay race.toml", 2, "race.toml: not a replay");
+    bench.fails("replay nowhere.replay", 2, "nowhere.replay");
+    bench.write("copy.replay", &bench.read(FIRST));
+    bench.fails("replay copy.replay", 2, "roster.json");
+    bench.fails("replay copy.replay --roster out/race-0000/roster.json", 2, "holds no result");
 }
 
 #[test]
