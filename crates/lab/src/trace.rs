@@ -54,7 +54,7 @@ impl Entry {
     /// The line for a session's event, if it has one.
     pub fn of_event(event: Event<bool>) -> Option<Entry> {
         match event {
-            Event::Signed { frame, input } => Some(Entry::Input { frame, value: input }),
+            Event::Signed { frame, input, .. } => Some(Entry::Input { frame, value: input }),
             Event::Certified(certified) => Some(Entry::Checkpoint(certified)),
             Event::Ruled { seat, change, frame, why } => {
                 Some(Entry::Ruling(Ruling { kind: change, seat, frame, why: Some(why) }))

@@ -6,19 +6,22 @@ mod base;
 mod checkpoints;
 mod consensus;
 mod determinism;
+mod feed;
+mod follower;
 #[allow(missing_docs)]
 mod inputs;
 mod network;
+mod node;
 mod pacer;
 #[allow(missing_docs)]
 mod protocol;
 mod recovery;
 mod replay;
-mod screen;
 mod session;
+mod setup;
+mod simulation;
 #[cfg(test)]
 mod tests;
-mod timeline;
 #[doc(hidden)]
 pub mod wire;
 
@@ -31,10 +34,14 @@ pub use base::seat::{MAX_SEATS, PerSeat, Seat, Seats, SeatsIter};
 pub use base::stats::{LinkStats, Stats};
 pub use base::time::{FRAMES_PER_SECOND, Frame, Time};
 pub use determinism::{Detour, Nondeterminism, check_determinism};
+pub use feed::{Feed, Feedback};
+pub use node::{Ending, Node};
 pub use protocol::packet::MAX_DATAGRAM;
 pub use protocol::result::{
     InvalidResult, MalformedResult, Outcome, RaceResult, Standings, Statement,
 };
 pub use protocol::signing::CheckedSignatures;
 pub use replay::{InvalidReplay, MalformedReplay, Replay, Replayed};
-pub use session::{Ending, Session, Setup, SetupError, Status, Tick, Wake};
+pub use session::Session;
+pub use setup::{Setup, SetupError, Status, Tick, Wake};
+pub use simulation::Simulation;

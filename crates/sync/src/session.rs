@@ -1,420 +1,122 @@
-//! The session: one peer's whole part in a race. Time and datagrams go in; datagrams, calls to the
-//! game and events come out.
-//!
-//! The rules live in the other modules. This one owns them and passes things between them.
+//! A session: both halves of one peer, on one thread.
 
-mod attend;
-mod beat;
-mod divergence;
-mod docket;
-mod ending;
-pub mod insight;
-mod messages;
-mod readout;
-mod receive;
-mod recover;
-mod rule;
-mod send;
-mod serve;
-mod sign;
-mod simulate;
-mod start;
-#[cfg(test)]
-mod tests;
+use crate::node::insight::Insight;
+use crate::{Divergence, Ending, Frame, Game, Node, Roster, Seat, Seats, Setup, SetupError};
+use crate::{Simulation, Stats, Tick, Time};
 
-use std::time::Duration;
-
-use crate::attendance::witness::Witness;
-use crate::checkpoints::Checkpoints;
-use crate::checkpoints::shelf::Shelf;
-use crate::consensus::door::Door;
-use crate::consensus::hearing::Hearing;
-use crate::consensus::standstill::Standstill;
-use crate::inputs::Streams;
-use crate::inputs::signer::{Controls, Signer};
-use crate::network::downlink::Downlink;
-use crate::network::gossip::Board;
-use crate::network::link::{Link, Links, Now};
-use crate::network::routes::Routes;
-use crate::network::uplink::Uplink;
-use crate::pacer::{Clock, Stopwatch};
-use crate::protocol::FIRST_FRAME;
-use crate::protocol::log::Log;
-use crate::protocol::packet::LinkKey;
-use crate::protocol::proof::Proof;
-use crate::protocol::roll::Roll;
-use crate::protocol::roll::history::History;
-use crate::protocol::seals::Seals;
-use crate::protocol::signing::Notary;
-use crate::protocol::snapshot::Snapshot;
-use crate::replay::Conditions;
-use crate::replay::tape::Tape;
-use crate::screen::Screen;
-use crate::timeline::Timeline;
-use crate::{CheckedSignatures, Config, Frame, Game, Hash, Input, Life, PerSeat, Roster};
-use crate::{Seat, Seats, SecretKey, Signature, Time};
-pub use ending::Ending;
-
-/// What a session needs besides its game.
-#[derive(Clone, Debug)]
-pub struct Setup {
-    /// Who is racing.
-    pub roster: Roster,
-    /// This player's key, which must be in the roster.
-    pub key: SecretKey,
-    /// Fresh random bytes. A process that reuses an earlier life will look like a cheater.
-    pub life: Life,
-    /// The settings.
-    pub config: Config,
-    /// `None` for a game. A simulator gives clones of one to its sessions, which then share checks.
-    pub checked: Option<CheckedSignatures>,
-}
-
-impl Setup {
-    /// A setup with the default settings.
-    pub fn new(roster: Roster, key: SecretKey, life: Life) -> Setup {
-        Setup { roster, key, life, config: Config::default(), checked: None }
-    }
-}
-
-/// Why a session could not be made.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SetupError {
-    /// [`Setup::key`] has no seat.
-    #[error("the key is not in the roster")]
-    NotInRoster,
-    /// A value of [`Setup::config`] is out of its range.
-    #[error("bad settings: {0}")]
-    Config(&'static str),
-}
-
-/// What one [`Session::tick`] came to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use = "the session says when to call it next"]
-pub struct Tick {
-    /// A newer frame than the last is ready in [`Session::screen`].
-    pub show: Option<Frame>,
-    /// Where the race stands.
-    pub status: Status,
-    /// When to call again. `None` once there is nothing left to do for anyone.
-    pub wake: Option<Wake>,
-}
-
-/// When to call [`Session::tick`] again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Wake {
-    /// The latest time, by the caller's clock.
-    pub at: Time,
-    /// Whether to call as soon as a datagram comes. If not, datagrams can wait until `at`.
-    pub on_datagram: bool,
-}
-
-/// Where the race stands for this peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Status {
-    /// Waiting for the others to show up.
-    Lobby,
-    /// The start is agreed, and frame 0 is about to come.
-    Countdown,
-    /// All is well.
-    Racing,
-    /// The screen is waiting for an input. The controls still count.
-    Stalled,
-    /// This peer dropped out. Its controls don't count until it has caught up and is readmitted.
-    Rejoining,
-    /// The racing is over, and the result is being agreed.
-    Finishing,
-    /// See [`Session::ending`].
-    Ended,
-}
-
-/// One peer's part in one race.
+/// One peer's part in one race: a [`Node`] that talks and a [`Simulation`] that runs the game.
 ///
 /// Hand it every datagram with [`receive`](Session::receive), and call [`tick`](Session::tick)
-/// when the last tick said to.
+/// when the last tick said to. Or [`split`](Session::split) it, and run the halves on two threads.
 pub struct Session<G: Game> {
-    game: G,
-    me: Seat,
-    life: Life,
-    /// An earlier process of this seat saw the race begin.
-    begun: bool,
-    key: SecretKey,
-    config: Config,
-    /// The hash of what every peer must have the same: its [`Conditions`].
-    setup: Hash,
-    notary: Notary,
-    stopwatch: Stopwatch,
-    now: Now,
-
-    links: Links,
-    routes: Routes,
-    uplink: Uplink,
-    downlink: Downlink,
-    board: Board,
-
-    controls: Controls,
-    signer: Signer,
-    own: Option<attend::Own>,
-    streams: Streams,
-    witness: Witness,
-    history: History,
-    clock: Clock,
-    beats: u32,
-    timeline: Timeline<G>,
-    /// The last call left physics undone.
-    behind: bool,
-    screen: Screen,
-
-    log: Log,
-    hearing: Hearing,
-    seals: Seals<Signature>,
-    standstill: Standstill,
-    proofs: PerSeat<Option<Proof>>,
-
-    checkpoints: Checkpoints,
-    /// The last frame whose checkpoint this life has voted on.
-    voted: Frame,
-    shelf: Shelf,
-    recovery: recover::Recovery,
-    autopsy: divergence::Autopsy,
-    door: Door,
-    /// It began the race, or has since learned enough of it to vote.
-    caught_up: bool,
-
-    finale: ending::Finale,
-    tape: Tape,
-    readout: readout::Readout,
+    node: Node,
+    simulation: Simulation<G>,
 }
 
 impl<G: Game> Session<G> {
     /// Starts waiting for the other players.
     pub fn new(mut game: G, setup: Setup, now: Time) -> Result<Self, SetupError> {
-        let Setup { roster, key, life, config, checked } = setup;
-        let me = roster.seat_of(&key.public()).ok_or(SetupError::NotInRoster)?;
-        if let Some(problem) = config.problem() {
-            return Err(SetupError::Config(problem));
-        }
-        let seats = roster.seats();
-        let notary = Notary::new(roster, checked);
-        let mut stopwatch = Stopwatch::new(now);
-        let now = Now { session: stopwatch.now(now), caller: now };
-        let state = game.start();
-        let mut saved = Vec::new();
+        let (state, mut saved) = (game.start(), Vec::new());
         game.save(&state, &mut saved);
-        let start = Snapshot::start(saved);
-        let Config { input_delay, max_rollback, checkpoint_interval, .. } = config;
-        let conditions = Conditions::new(&config, game.rules(), start.checkpoint.state);
-        let log = Log::new(notary.roster());
-        Ok(Session {
-            game,
-            me,
-            life,
-            begun: false,
-            setup: conditions.hash(),
-            stopwatch,
-            now,
-            links: Links::new(|seat| {
-                let keys = LinkKey::pair(&notary, &key, me, seat).filter(|_| seat != me)?;
-                Some(Link::new(me, life, seat, keys))
-            }),
-            routes: Routes::default(),
-            uplink: Uplink::new(config.uplink_kbit, now.session),
-            downlink: Downlink::new(now.session),
-            board: Board::default(),
-            controls: Controls::default(),
-            signer: Signer::new(me, &key, life, &notary),
-            own: None,
-            witness: Witness::new(me, &config),
-            history: History::new(conditions.roll_rules(), Roll::new(seats, Seats::NONE)),
-            streams: Streams::default(),
-            clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),
-            beats: 0,
-            timeline: Timeline::new(state, seats.len(), max_rollback),
-            behind: false,
-            screen: Screen::default(),
-            hearing: Hearing::new(me, &log),
-            log,
-            seals: Seals::new(me),
-            standstill: Standstill::default(),
-            proofs: PerSeat::default(),
-            checkpoints: Checkpoints::new(checkpoint_interval),
-            voted: Frame::START,
-            shelf: Shelf::new(start),
-            recovery: recover::Recovery::default(),
-            autopsy: divergence::Autopsy::default(),
-            door: Door::default(),
-            caught_up: false,
-            finale: ending::Finale::new(now.session),
-            readout: readout::Readout::default(),
-            tape: Tape::new(conditions),
-            notary,
-            key,
-            config,
-        })
+        let config = setup.config.clone();
+        let node = Node::new(setup, game.rules(), saved, now)?;
+        let simulation = Simulation::new(game, state, node.roster().seats(), config);
+        Ok(Session { node, simulation })
     }
 
-    /// Says, before the first tick, that an earlier process of this seat got past [`Status::Lobby`].
-    ///
-    /// This one will then rejoin the race, but never help to start it. Unless the roster names
-    /// [first lives](Roster::with_first_lives), seats that restart together could otherwise run it a
-    /// second time. So note on disk when the lobby ends, and have the note synced by [`Status::Finishing`].
+    /// The two halves. They share nothing, so pass each one's messages to the other.
+    pub fn split(self) -> (Node, Simulation<G>) {
+        (self.node, self.simulation)
+    }
+
+    /// As [`Node::recall_start`].
     pub fn recall_start(&mut self) {
-        self.begun = true;
+        self.node.recall_start();
+    }
+
+    /// As [`Node::receive`].
+    pub fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
+        self.node.receive(now, arrived, datagram)
     }
 
     /// Does whatever is due. `input` is the state of the controls right now.
     ///
-    /// Datagrams go to `send` in the order they should be sent, before any physics is run. One call
-    /// simulates at most one frame more than the deepest rollback.
-    pub fn tick(&mut self, now: Time, input: G::Input, mut send: impl FnMut(Seat, &[u8])) -> Tick {
-        self.set_time(now);
-        self.controls.read(input.to_bits());
-        self.attend();
-        let beat = self.beat();
-        if self.ending().is_none() {
-            self.recover();
-            self.deliberate();
-        }
-        let signed = self.sign_inputs();
-        if signed {
-            self.attend();
-        }
-        self.conclude();
-        self.transmit(beat || signed, &mut send);
-        // A transport that batches flushes on this, so that no datagram waits for the physics.
-        drop(send);
-        self.watch_links();
-        self.compare_states();
-        let show = self.simulate();
-        Tick { show, status: self.status(), wake: self.wake() }
+    /// Datagrams go to `send` in the order they should be sent, and it is dropped before any physics
+    /// is run. One call simulates at most one frame more than the deepest rollback.
+    pub fn tick(&mut self, now: Time, input: G::Input, send: impl FnMut(Seat, &[u8])) -> Tick {
+        let Session { node, simulation } = self;
+        simulation.handle_input(now, input);
+        node.handle_feedback(simulation.poll_feedback());
+        node.tick(now, send);
+        simulation.handle_feed(node.poll_feed());
+        let show = simulation.tick(now);
+        node.handle_feedback(simulation.poll_feedback());
+        let wake = node.wake().map(|wake| simulation.wake(now).map_or(wake, |own| wake.or(own)));
+        Tick { show, status: simulation.status(), wake }
     }
 
-    /// The frame to draw, and its state, once the race has begun.
+    /// As [`Simulation::screen`].
     pub fn screen(&self) -> Option<(Frame, &G::State)> {
-        let head = self.timeline.head();
-        (head > Frame::START).then(|| (head, self.timeline.head_state()))
+        self.simulation.screen()
     }
 
-    /// The next lines of this peer's [replay](crate::Replay) file: some every two seconds, and the
-    /// rest once it has its [ending](Session::ending). Call it after each tick, or never.
+    /// As [`Node::leave`].
+    pub fn leave(&mut self) {
+        self.node.leave();
+    }
+
+    /// As [`Node::ending`].
+    pub fn ending(&self) -> Option<&Ending> {
+        self.node.ending()
+    }
+
+    /// As [`Node::last_divergence`].
+    pub fn last_divergence(&self) -> Option<&Divergence> {
+        self.node.last_divergence()
+    }
+
+    /// As [`Node::take_replay`].
     pub fn take_replay(&mut self) -> Vec<u8> {
-        let settled = if self.ending().is_some() { Frame::NEVER } else { self.timeline.settled() };
-        self.tape.wind(settled, &self.streams, &self.log)
+        self.node.take_replay()
     }
 
-    /// The next frame to settle, and the seats whose inputs are undecided: whom a stall is waiting for.
-    ///
-    /// If the screen is [stalled](Status::Stalled) and there are none, it is waiting for a ruling.
+    /// As [`Node::waiting_for`].
     pub fn waiting_for(&self) -> (Frame, Seats) {
-        let waits = self.history.frame() <= self.timeline.settled();
-        (
-            self.timeline.settled() + 1,
-            if waits { self.history.waiting().inputs } else { Seats::NONE },
-        )
+        self.node.waiting_for()
+    }
+
+    /// The state of each link, and totals since the session began. Cheap enough for every frame.
+    pub fn stats(&self) -> Stats {
+        self.simulation.stats(self.node.stats())
     }
 
     /// This player's seat.
     pub fn seat(&self) -> Seat {
-        self.me
+        self.node.seat()
     }
 
     /// Who is racing.
     pub fn roster(&self) -> &Roster {
-        self.notary.roster()
+        self.node.roster()
     }
 
     /// The game that was given to [`new`](Session::new).
     pub fn game(&self) -> &G {
-        &self.game
+        self.simulation.game()
     }
 
     /// The same, to change. Nothing that affects its physics may change.
     pub fn game_mut(&mut self) -> &mut G {
-        &mut self.game
+        self.simulation.game_mut()
     }
 
-    /// How many signatures it has made or checked.
     #[doc(hidden)]
     pub fn public_key_operations(&self) -> u64 {
-        self.notary.operations()
+        self.node.public_key_operations()
     }
 
-    fn set_time(&mut self, caller: Time) {
-        self.now = Now { session: self.stopwatch.now(caller), caller };
-    }
-
-    /// Whether this process may sign for its seat. A restarted one has forgotten what it signed,
-    /// so it may not until a ruling names its new life.
-    fn is_admitted(&self) -> bool {
-        match self.log.started() {
-            true => self.log.lineup().admits(self.me, self.life),
-            false => !self.begun && self.may_start(self.me, self.life),
-        }
-    }
-
-    /// Whether the inputs of this process count, by its own roll.
-    fn is_active(&self) -> bool {
-        self.own.is_some_and(|own| self.history.roll().term(self.me) == Some(own.term))
-    }
-
-    /// The seats whose admitted process this peer hears directly.
-    fn heard(&self) -> Seats {
-        let (now, lineup) = (self.now.session, self.log.lineup());
-        let admitted = |link: &Link| match lineup.terms(link.seat).last() {
-            Some(term) => link.is_life(term.life),
-            None => !self.log.started(),
-        };
-        self.links.seats(|link| link.in_touch(now) && admitted(link))
-    }
-
-    /// The members whose admitted process this peer hears from, directly or through another.
-    ///
-    /// Relayed inputs aren't enough to go by: they stop when the race stalls.
-    fn in_touch(&self) -> Seats {
-        let (heard, lineup) = (self.heard(), self.log.lineup());
-        let reports = heard.iter().filter_map(|seat| self.links.get(seat)?.report());
-        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
-        let others = (heard | second_hand | self.routes.flowing(self.now.session)).without(self.me);
-        lineup.members() & if self.is_admitted() { others.with(self.me) } else { others }
-    }
-
-    fn status(&self) -> Status {
-        if self.ending().is_some() {
-            Status::Ended
-        } else if !self.log.started() {
-            Status::Lobby
-        } else if self.timeline.is_over() || self.has_failed_closed() {
-            Status::Finishing
-        } else if !self.is_active() || self.recovery.is_rejoining() {
-            Status::Rejoining
-        } else if self.clock.frame() < Frame(0) {
-            Status::Countdown
-        } else if self.screen.is_stalled() {
-            Status::Stalled
-        } else {
-            Status::Racing
-        }
-    }
-
-    fn wake(&mut self) -> Option<Wake> {
-        /// Leaves the game a moment between two slices of catching up.
-        const BREATH: Duration = Duration::from_micros(400);
-        if self.is_done() {
-            return None;
-        }
-        let busy = self.behind.then_some(self.now.session + BREATH);
-        let refresh = self.screen.next(self.timeline.head(), self.timeline.is_over());
-        let at = busy
-            .into_iter()
-            .chain(refresh.map(|(at, _)| at))
-            .fold(self.clock.next_beat(), Time::min);
-        let sealing = self.seals.condemned().next().is_some();
-        let agreeing = self.hearing.is_sitting() || sealing || self.timeline.is_over();
-        let waiting =
-            refresh.is_some_and(|(_, waits)| waits) || agreeing || self.recovery.is_needed();
-        Some(Wake {
-            at: self.stopwatch.expect(at),
-            on_datagram: waiting && self.ending().is_none(),
-        })
+    #[doc(hidden)]
+    pub fn insight(&self) -> Insight<'_> {
+        self.node.insight()
     }
 }

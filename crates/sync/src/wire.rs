@@ -1,5 +1,6 @@
 //! The protocol's own types, for tools that watch, attack or model it. Not a stable interface.
 
+pub use crate::node::insight::Insight;
 pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
 pub use crate::protocol::chain::{CHAIN, Chain, ChainLink};
 pub use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate, CheckpointVote};
@@ -21,4 +22,3 @@ pub use crate::protocol::seals::{Complaint, Seal, Seals, View};
 pub use crate::protocol::signing::{Certificate, Notary, Signable, Signed, encode};
 pub use crate::protocol::snapshot::{Outline, PieceId, Snapshot};
 pub use crate::protocol::{FIRST_FRAME, FrameInputs};
-pub use crate::session::insight::Insight;

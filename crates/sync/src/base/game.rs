@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Divergence, Frame, Hash, Seat, Seats};
+use crate::{Divergence, Frame, Hash, Seat, Seats, Time};
 
 /// What one player does in one frame: anything that fits 64 bits.
 ///
@@ -93,12 +93,14 @@ pub trait Game {
 #[derive(Clone, Debug, PartialEq)]
 #[non_exhaustive]
 pub enum Event<I> {
-    /// The local controls were read just now, and signed for `frame`.
+    /// The local controls were signed for `frame`.
     Signed {
         /// The frame they will count in.
         frame: Frame,
         /// What was read.
         input: I,
+        /// When it was read.
+        read_at: Time,
     },
     /// The inputs of these racing seats came too late, and each plays as its last that counted.
     /// It comes just before `frame` is [settled](Game::settled).
@@ -134,6 +136,23 @@ pub enum Event<I> {
     },
     /// This peer's physics went wrong. It repairs itself; this is the evidence, to find the bug with.
     Diverged(Divergence),
+}
+
+impl<I> Event<I> {
+    pub(crate) fn map_input<J>(self, convert: impl FnOnce(I) -> J) -> Event<J> {
+        match self {
+            Event::Signed { frame, input, read_at } => {
+                Event::Signed { frame, input: convert(input), read_at }
+            }
+            Event::Dropped { frame, seats } => Event::Dropped { frame, seats },
+            Event::LinkUp(seat) => Event::LinkUp(seat),
+            Event::LinkDown(seat) => Event::LinkDown(seat),
+            Event::Certified(certified) => Event::Certified(certified),
+            Event::Ruled { seat, change, frame, why } => Event::Ruled { seat, change, frame, why },
+            Event::Loaded { snapshot, why } => Event::Loaded { snapshot, why },
+            Event::Diverged(divergence) => Event::Diverged(divergence),
+        }
+    }
 }
 
 /// A state that a quorum has signed.

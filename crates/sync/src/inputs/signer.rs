@@ -1,5 +1,6 @@
 //! This peer's own controls, on their way into its stream.
 
+use crate::feed::Reading;
 use crate::inputs::stream::Stream;
 use crate::protocol::chain::{Chain, ChainLink};
 use crate::protocol::mark::{Cell, Term};
@@ -15,24 +16,25 @@ const CHEAP_SPANS: usize = 6;
 /// can during a stall, still gets one frame.
 #[derive(Debug, Default)]
 pub struct Controls {
-    now: u64,
+    now: Reading,
     signed: u64,
     tap: Option<u64>,
 }
 
 impl Controls {
-    pub fn read(&mut self, value: u64) {
-        self.now = value;
+    pub fn read(&mut self, reading: Reading) {
+        self.now = reading;
+        let value = reading.bits;
         if value != self.signed {
             self.tap.get_or_insert(value);
         }
     }
 
     /// The value for the next frame.
-    pub fn take(&mut self) -> u64 {
-        let tap = self.tap.take();
-        self.signed = if self.now == self.signed { tap.unwrap_or(self.now) } else { self.now };
-        self.signed
+    pub fn take(&mut self) -> Reading {
+        let (tap, now) = (self.tap.take(), self.now.bits);
+        self.signed = if now == self.signed { tap.unwrap_or(now) } else { now };
+        Reading { bits: self.signed, ..self.now }
     }
 }
 
@@ -119,18 +121,18 @@ mod tests {
     #[test]
     fn a_tap_between_two_frames_gets_one() {
         let mut controls = Controls::default();
-        controls.read(1);
-        controls.read(0);
-        assert_eq!([controls.take(), controls.take()], [1, 0]);
+        controls.read(Reading { bits: 1, ..Reading::default() });
+        controls.read(Reading { bits: 0, ..Reading::default() });
+        assert_eq!([controls.take().bits, controls.take().bits], [1, 0]);
     }
 
     #[test]
     fn a_release_is_not_held_over() {
         let mut controls = Controls::default();
-        controls.read(1);
-        assert_eq!(controls.take(), 1);
-        controls.read(1);
-        controls.read(0);
-        assert_eq!(controls.take(), 0);
+        controls.read(Reading { bits: 1, ..Reading::default() });
+        assert_eq!(controls.take().bits, 1);
+        controls.read(Reading { bits: 1, ..Reading::default() });
+        controls.read(Reading { bits: 0, ..Reading::default() });
+        assert_eq!(controls.take().bits, 0);
     }
 }

@@ -3,7 +3,7 @@
 use super::*;
 use crate::Game;
 use crate::protocol::FrameInputs;
-use crate::timeline::{Limits, Progress, Timeline};
+use crate::simulation::timeline::{Limits, Progress, Timeline};
 
 /// A game whose state is the list of seat 0's inputs so far.
 pub struct Diary {

@@ -23,7 +23,7 @@ pub struct Tally {
 impl Tally {
     pub fn signed(&self) -> BTreeMap<Frame, u64> {
         let signed = |event: &Event<u64>| match *event {
-            Event::Signed { frame, input } => Some((frame, input)),
+            Event::Signed { frame, input, .. } => Some((frame, input)),
             _ => None,
         };
         self.events.iter().filter_map(signed).collect()

@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::Session;
+use super::Node;
 use crate::network::link::{Link, Passed};
 use crate::network::routes::Wants;
 use crate::protocol::mark::{Deadlines, Terms};
 use crate::protocol::packet::{Care, Held, Need, Packet, Part, Relays, Report};
 use crate::protocol::roll::Roll;
-use crate::{Game, PerSeat, Seat, Seats};
+use crate::{PerSeat, Seat, Seats};
 
 /// A peer that is silent and not racing gets a datagram in one beat of this many.
 const IDLE_BEATS: u32 = 4;
@@ -37,7 +37,7 @@ fn repeats_run(sent: u32, care: Care, line_is_full: bool) -> bool {
     }
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     pub(super) fn transmit(&mut self, inputs_due: bool, send: &mut impl FnMut(Seat, &[u8])) {
         let now = self.now.session;
         self.uplink.refill(now, self.links.queueing(now).saturating_sub(self.downlink.queue()));

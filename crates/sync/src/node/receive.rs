@@ -1,6 +1,7 @@
 //! Taking in datagrams.
 
-use super::Session;
+use super::Node;
+use crate::feed::Cue;
 use crate::inputs::stream::Fit;
 use crate::network::link::Arrival;
 use crate::protocol::chain::ChainLink;
@@ -11,8 +12,8 @@ use crate::protocol::packet::{Part, Report, claimed_sender};
 use crate::protocol::proof::Proof;
 use crate::protocol::run::{Claim, MAX_RUN};
 use crate::protocol::signing::Notary;
-use crate::screen::TOLERANCE;
-use crate::{FRAMES_PER_SECOND, Frame, Game, Seat, Time};
+use crate::simulation::screen::TOLERANCE;
+use crate::{FRAMES_PER_SECOND, Frame, Seat, Time};
 
 /// Inputs further ahead of the settled frame are not stored.
 const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
@@ -20,7 +21,7 @@ const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
 /// More than an honest datagram holds. It bounds the hashing that one can ask for.
 const MOST_PARTS: usize = 24;
 
-impl<G: Game> Session<G> {
+impl Node {
     /// Takes in one datagram, of any content, which reached this machine at `arrived`.
     ///
     /// If it is the newest from some seat, gives that seat: where it came from is where to reply.
@@ -171,7 +172,7 @@ impl<G: Game> Session<G> {
         self.routes.progressed(seat, self.now.session);
         let (held, jurors) = (self.streams.held(), self.history.roll().jurors().without(self.me));
         if let Some(complete) = jurors.iter().map(|seat| held[seat]).min() {
-            self.screen.inputs_complete(complete, self.wait_for(complete, arrived));
+            self.follower.cue(Cue::Complete(complete, self.wait_for(complete, arrived)));
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::Session;
+use super::Node;
 use crate::protocol::snapshot::Snapshot;
-use crate::{Divergence, Event, Frame, Game};
+use crate::{Divergence, Event, Frame};
 
 #[derive(Debug, Default)]
 pub(super) struct Autopsy {
@@ -12,7 +12,7 @@ pub(super) struct Autopsy {
     last: Option<Divergence>,
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     /// What the latest [`Event::Diverged`] carried.
     pub fn last_divergence(&self) -> Option<&Divergence> {
         self.autopsy.last.as_ref()
@@ -49,6 +49,6 @@ impl<G: Game> Session<G> {
             certified: right.map(|right| right.saved().into()),
         };
         self.autopsy.last = Some(divergence.clone());
-        self.game.notice(Event::Diverged(divergence));
+        self.follower.notice(Event::Diverged(divergence));
     }
 }

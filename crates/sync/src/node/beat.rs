@@ -1,16 +1,17 @@
 //! The beat: moving the race clock, and what is done sixty times a second.
 
-use super::Session;
+use super::Node;
+use crate::Frame;
+use crate::feed::Cue;
 use crate::network::link::Link;
 use crate::pacer::FRAME;
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::packet::Report;
-use crate::{Frame, Game};
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
 pub(super) const LEAD: i32 = 60;
 
-impl<G: Game> Session<G> {
+impl Node {
     pub(super) fn input_delay(&self) -> i32 {
         self.config.input_delay.into()
     }
@@ -29,7 +30,8 @@ impl<G: Game> Session<G> {
         let (floor, ceiling) = self.clock_bounds();
         self.clock.beat(now, floor, ceiling);
         self.beats = self.beats.wrapping_add(1);
-        self.screen.beat(self.clock.time_of(self.clock.frame()), self.clock.frame());
+        let at = self.now.caller - (now - self.clock.time_of(self.clock.frame()));
+        self.follower.cue(Cue::Beat(self.clock.frame(), at));
         if self.log.started() {
             let view = self.view(self.history.roll());
             self.witness.handle_beat(&view, self.clock.frame() > before);

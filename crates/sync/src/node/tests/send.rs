@@ -135,7 +135,7 @@ fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
 fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
     let reports = |care, direct| {
         let mut rig = Rig::racing(10);
-        let Session { routes, now, .. } = &mut rig.session;
+        let Node { routes, now, .. } = &mut rig.session;
         seats(direct).iter().for_each(|seat| _ = routes.came_direct(seat, Frame(10), now.session));
         rig.asked_for(care, 10);
         pattern(2, || rig.reports(ROOMY).is_some())

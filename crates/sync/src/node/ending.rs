@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use super::Session;
+use super::Node;
 use crate::network::link::Link;
 use crate::protocol::log::Log;
 use crate::protocol::message::Message;
 use crate::protocol::packet::Need;
-use crate::{Game, Outcome, PerSeat, RaceResult, Roster, Seat, Signature, Statement, Time, Why};
+use crate::{Outcome, PerSeat, RaceResult, Roster, Seat, Signature, Statement, Time, Why};
 
 /// How long a peer with the result in hand goes on trying to reach the last frame itself.
 const CATCH_UP: Duration = Duration::from_secs(3);
@@ -130,10 +130,10 @@ impl Finale {
     }
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     /// How the race ended for this peer, once it has.
     ///
-    /// Save any result, synced, before showing it. Keep calling [`tick`](Session::tick) for as long
+    /// Save any result, synced, before showing it. Keep calling [`tick`](Node::tick) for as long
     /// as it asks: the session lingers to hand the result to stragglers.
     pub fn ending(&self) -> Option<&Ending> {
         self.finale.ended.as_ref().map(|(ending, _)| ending)
@@ -162,7 +162,7 @@ impl<G: Game> Session<G> {
             return;
         }
         self.finale.over_since =
-            self.timeline.is_over().then(|| self.finale.over_since.unwrap_or(now));
+            self.follower.is_over().then(|| self.finale.over_since.unwrap_or(now));
         self.endorse();
         let ending = self.find_ending();
         if ending == Some(Ending::NoQuorum) && !self.others_can_rule() {
@@ -182,7 +182,7 @@ impl<G: Game> Session<G> {
     fn agrees_with_outcome(&self) -> bool {
         match self.log.outcome() {
             Some(&Outcome::Finished { frame, hash, .. }) => {
-                self.timeline.settled() == frame
+                self.follower.settled() == frame
                     && !self.recovery.is_rejoining()
                     && self.shelf.at(frame).is_some_and(|own| own.checkpoint.state == hash)
             }
@@ -238,7 +238,7 @@ impl<G: Game> Session<G> {
                 Some(Ending::Void(result(Some(self.proofs[cheater].clone()?))))
             }
             Outcome::Finished { frame, .. } => {
-                let seen = self.agrees_with_outcome() && self.screen.shown() >= frame;
+                let seen = self.agrees_with_outcome() && self.follower.shown() >= frame;
                 (seen || self.now.session - *ruled >= CATCH_UP)
                     .then(|| Ending::Finished(result(None)))
             }

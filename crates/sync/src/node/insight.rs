@@ -1,13 +1,13 @@
 //! A read-only look inside a session, for tools that watch or attack the protocol.
 
-use super::Session;
+use super::Node;
 use crate::inputs::Streams;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::roll::Roll;
 use crate::protocol::roll::history::History;
 use crate::protocol::signing::Notary;
-use crate::{Frame, Game, PerSeat, Time};
+use crate::{Frame, PerSeat, Time};
 
 /// What a session knows just now.
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +32,7 @@ pub struct Insight<'a> {
     pub certificate: Option<&'a CheckpointCertificate>,
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     #[doc(hidden)]
     pub fn insight(&self) -> Insight<'_> {
         let (held, certificate) = (self.streams.held(), self.checkpoints.newest());

@@ -1,6 +1,6 @@
 //! Gossip coming in and going out: is it news, is it signed, and whom does it concern?
 
-use super::Session;
+use super::Node;
 use crate::network::gossip::Topic;
 use crate::protocol::agreement::Ballot;
 use crate::protocol::checkpoint::CheckpointCertificate;
@@ -11,7 +11,7 @@ use crate::protocol::message::Message;
 use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::seals::{Complaint, Seal};
 use crate::protocol::signing::{Certificate, Notary, Signed};
-use crate::{Event, Frame, Game, Seat};
+use crate::{Event, Frame, Seat};
 
 /// Why a message is not taken in.
 enum Declined {
@@ -28,7 +28,7 @@ fn news(is_news: bool, topic: Topic, seat: Seat) -> Slot {
     if is_news { Ok((topic, seat)) } else { Err(Declined::Stale) }
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     pub(super) fn take_gossip(&mut self, from: Seat, message: Message) {
         let id = message.id();
         if !self.board.has(&id) {
@@ -252,7 +252,7 @@ impl<G: Game> Session<G> {
 
     fn certified(&mut self, certified: crate::Certified) {
         if self.ending().is_none() {
-            self.game.notice(Event::Certified(certified));
+            self.follower.notice(Event::Certified(certified));
         }
         self.finale.made_progress();
         let oldest = self.checkpoints.votes_from();

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Session;
+use super::Node;
+use crate::feed::Load;
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate};
 use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
 use crate::recovery::fetch::Fetch;
-use crate::{Certified, Event, FRAMES_PER_SECOND, Frame, Game, LoadReason, Seat, Seats, Time};
+use crate::{Certified, FRAMES_PER_SECOND, Frame, LoadReason, Seat, Seats, Time};
 
 /// If fewer peers than it would like have offered a snapshot, a peer waits this long for more.
 const OFFER_WAIT: Duration = Duration::from_millis(1500);
@@ -90,7 +91,7 @@ impl Recovery {
     }
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     pub(super) fn take_offer(&mut self, from: Seat, offer: Option<CheckpointCertificate>) {
         // Whether a certificate has a quorum depends on the log, of which more may be to come.
         let early = offer.as_ref().is_some_and(|it| !it.has_quorum(&self.log));
@@ -113,7 +114,7 @@ impl<G: Game> Session<G> {
     /// Finds out whether this peer needs a snapshot, and loads one when it has it.
     pub(super) fn recover(&mut self) {
         // The need stays: a proof that comes at the finish may yet lose to the result.
-        if self.has_failed_closed() {
+        if self.has_failed_closed() || self.follower.is_loading() {
             return;
         }
         self.diagnose();
@@ -123,7 +124,7 @@ impl<G: Game> Session<G> {
             return;
         }
         if let Some((snapshot, certified)) = self.obtain(why) {
-            self.load(snapshot, certified, why);
+            self.follower.load(Load { snapshot, certified, why });
         }
     }
 
@@ -146,7 +147,7 @@ impl<G: Game> Session<G> {
         let far = if is_slow(newest) { LONG_REPLAY } else { LONG_REPLAY.min(2 * interval) };
         // Fetching again is no use while this peer is gaining on the race.
         let losing = far.max(self.recovery.stale_by + interval);
-        newest.frame - self.timeline.settled() > losing
+        newest.frame - self.follower.settled() > losing
     }
 
     fn diagnose(&mut self) {
@@ -186,10 +187,10 @@ impl<G: Game> Session<G> {
             return Some(own.frame);
         }
         let certified = &self.checkpoints.newest()?.body;
-        let reached = self.timeline.settled() >= certified.frame || self.timeline.is_over();
+        let reached = self.follower.settled() >= certified.frame || self.follower.is_over();
         // After a long freeze, a peer can be several checkpoints on before the first is certified.
         let forgotten = self.checkpoints.is_due(certified.frame)
-            && self.timeline.settled() >= certified.frame
+            && self.follower.settled() >= certified.frame
             && self.shelf.at(certified.frame).is_none();
         if !reached
             || forgotten
@@ -292,15 +293,15 @@ impl<G: Game> Session<G> {
         same.then_some(Certified { frame, hash: state, signers })
     }
 
-    fn load(&mut self, snapshot: Arc<Snapshot>, certified: Certified, why: LoadReason) {
-        let Some(state) = self.game.load(snapshot.saved()) else { return };
+    /// Goes on from the snapshot, once the simulation has it too.
+    pub(super) fn finish_loading(&mut self, success: bool) {
+        let Some(Load { snapshot, why, .. }) = self.follower.handle_loaded(success) else { return };
         let frame = snapshot.checkpoint.frame;
         if frame == Frame::START {
             self.history = self.history_at_start();
         } else if self.history.load(snapshot.history()).is_none() {
             return;
         }
-        self.timeline.load(&self.game, frame, state);
         if frame > Frame::START && self.history.frame() == frame {
             self.streams.skip_to(frame + 1);
         }
@@ -314,7 +315,6 @@ impl<G: Game> Session<G> {
         self.shelf.restart_from(snapshot);
         (self.recovery.need, self.recovery.loaded) = (None, frame);
         self.standstill.handle_load();
-        self.game.notice(Event::Loaded { snapshot: certified, why });
         self.attend();
     }
 }

@@ -58,8 +58,9 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
         assert!(matches!(rig.ending_in(1), Some(Ending::Finished(_))));
     }
     let mut rig = Rig::racing(FINISH);
-    rig.session.screen.beat(rig.session.now.session, Frame(FINISH));
-    assert_eq!(rig.session.simulate(), Some(Frame(FINISH)));
+    rig.session.follower.cue(Cue::Beat(Frame(FINISH), Time(0)));
+    assert_eq!(rig.exchange().simulation.tick(Time(0)), Some(Frame(FINISH)));
+    rig.exchange();
     assert!(rig.rule(finished).endorsed_by("1234").ending_in(0).is_some());
 }
 

@@ -66,9 +66,8 @@ fn nothing_is_settled_after_a_proof_or_while_rejoining() {
 #[test]
 fn one_call_simulates_one_frame_more_than_the_deepest_rollback() {
     let mut rig = Rig::racing(100);
-    rig.hold("01234567", 140).clock_at(130).session.behind = true;
-    rig.session.simulate();
-    assert_eq!(rig.session.timeline.head(), Frame(103));
+    rig.hold("01234567", 140).clock_at(130).exchange().simulation.advance(Frame(130));
+    assert_eq!(rig.simulation.screen().unwrap().0, Frame(103));
 }
 
 #[test]
@@ -103,7 +102,7 @@ fn no_mark_is_signed_that_would_have_to_stand_for_a_checkpoint_not_yet_come_to()
 
 #[test]
 fn the_clock_stops_a_lead_past_the_inputs() {
-    assert_eq!(clock_stops_at(&mut Rig::racing(100)), 100 + crate::session::beat::LEAD);
+    assert_eq!(clock_stops_at(&mut Rig::racing(100)), 100 + crate::node::beat::LEAD);
     assert_eq!(Frame(clock_stops_at(&mut Rig::lobby(REBORN))), FIRST_FRAME - 7);
 }
 
@@ -142,13 +141,13 @@ fn only_an_admitted_peer_with_a_state_of_its_own_votes_on_checkpoints() {
 #[test]
 fn a_seats_input_plays_as_its_last_in_the_frame_that_drops_it_and_is_nothing_after() {
     let mut rig = Rig::without("0", 1);
-    assert_eq!(rig.race_to(3).session.timeline.settled_state(), &[1, 1, 0, 0]);
+    assert_eq!(rig.race_to(3).simulation.screen().unwrap().1, &[1, 1, 0, 0]);
 }
 
 #[test]
 fn the_clock_of_a_peer_that_steers_stops_before_it_must_vouch_for_a_state_that_it_lacks() {
     let stops_at = |mut rig: Rig| {
-        let settled = rig.session.timeline.settled().0;
+        let settled = rig.session.follower.settled().0;
         clock_stops_at(rig.hold("01234567", settled + 80).clock_at(settled + 80)) - settled
     };
     assert_eq!(stops_at(Rig::racing(119)), 209 - 6 - 119);
@@ -161,7 +160,10 @@ fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
         let mut rig = Rig::racing(100);
         for clock in 101..=150 {
             let held = Held::new(&held_but(acknowledged, "", 0));
-            rig.report("1", |its| its.held = held).session.controls.read(clock as u64);
+            rig.report("1", |its| its.held = held)
+                .session
+                .controls
+                .read(Reading { bits: clock as u64, at: Time(0) });
             rig.clock_at(clock).session.sign_inputs();
         }
         rig.stream(0).newest().unwrap().first().0
@@ -209,7 +211,7 @@ fn the_clock_falls_back_to_most_members_or_to_laggards_who_are_half_of_the_race(
         for _ in 0..31 {
             let view = rig.session.view(rig.session.history.roll());
             rig.session.witness.handle_beat(&view, true);
-            let Session { clock, now, .. } = &mut rig.session;
+            let Node { clock, now, .. } = &mut rig.session;
             let late = now.session + ms(100);
             seats(behind).iter().for_each(|seat| clock.heard(seat, Frame(111), late, now.session));
         }
@@ -228,7 +230,7 @@ fn only_a_wrong_guess_counts_as_a_rollback() {
         let mut rig = Rig::racing(100);
         rig.clock_at(102).catch_up();
         rig.send(7, Part::Inputs(rig.field.claim(7, 110, &[(input, 10), (1, 10)]))).catch_up();
-        let stats = rig.session.stats();
+        let stats = rig.simulation.stats(rig.session.stats());
         (stats.rollbacks, stats.rolled_back_frames)
     };
     assert_eq!([1, 2].map(counted), [(0, 0), (1, 2)]);

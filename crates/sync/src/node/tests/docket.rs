@@ -56,7 +56,7 @@ fn the_finish_waits_for_an_open_window_unless_the_seat_is_heard_or_had_crossed_t
     let unheard = Mark { unheard: seats("7"), ..firm() };
     let at_the_finish = |crossed: Option<i32>| {
         let mut rig = Rig::without("7", FINISH - 100);
-        rig.session.game.crossed = crossed.map(Frame);
+        rig.simulation.game_mut().crossed = crossed.map(Frame);
         rig.say("123456", FINISH, unheard).race_to(FINISH).session.conclude();
         rig.vouch("123456", rig.own(FINISH));
         rig

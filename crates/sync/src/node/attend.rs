@@ -1,6 +1,6 @@
 //! Working out the roll from the streams and the log, and showing the witness how they arrive.
 
-use super::Session;
+use super::Node;
 use crate::attendance::witness::View;
 use crate::inputs::Streams;
 use crate::network::link::Link;
@@ -10,7 +10,7 @@ use crate::protocol::mark::{Stance, Term, Terms};
 use crate::protocol::roll::verdict::{Evidence, Known};
 use crate::protocol::roll::{Roll, Standing};
 use crate::protocol::seals::Seals;
-use crate::{Frame, Game, PerSeat, Seat, Seats, Signature};
+use crate::{Frame, PerSeat, Seat, Seats, Signature};
 
 /// The history runs at most this far ahead of the physics, since it keeps every frame between.
 const MOST_UNPLAYED: i32 = 1024;
@@ -61,14 +61,14 @@ impl Evidence for AtHand<'_> {
     }
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     /// Decides every frame that the streams and the log allow.
     pub(super) fn attend(&mut self) {
         if !self.log.started() || self.has_failed_closed() {
             return;
         }
-        let limit = self.timeline.settled() + MOST_UNPLAYED;
-        let limit = if self.timeline.is_over() { Frame::NEVER } else { limit };
+        let limit = self.follower.settled() + MOST_UNPLAYED;
+        let limit = if self.follower.is_over() { Frame::NEVER } else { limit };
         let at_hand =
             AtHand::new((self.me, &self.own), &self.streams, self.log.lineup(), &self.seals);
         let undone = self.history.advance(&at_hand, limit);
@@ -80,7 +80,7 @@ impl<G: Game> Session<G> {
     /// Gives up what was settled from `frame` on, if anything was.
     pub(super) fn undo(&mut self, frame: Option<Frame>) {
         let frame = frame.map(|frame| frame.max(Frame(0)));
-        if let Some(frame) = frame.filter(|&frame| frame <= self.timeline.settled()) {
+        if let Some(frame) = frame.filter(|&frame| frame <= self.follower.released()) {
             self.recovery.rejoin();
             // No quorum can have voted on what is undone, and one may need this peer's vote on what replaces it.
             self.voted = self.voted.min(frame - 1);

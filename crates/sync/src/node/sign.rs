@@ -1,12 +1,13 @@
 //! Signing the controls, and a mark, for each frame that is due.
 
-use super::Session;
+use super::Node;
+use crate::feed::Reading;
 use crate::inputs::signer::Place;
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::run::{MAX_RUN, MIN_RUN};
-use crate::{Event, Frame, Game, Input};
+use crate::{Event, Frame};
 
-impl<G: Game> Session<G> {
+impl Node {
     /// Signs every frame that is due. Says whether there was one.
     pub(super) fn sign_inputs(&mut self) -> bool {
         let Some(term) = self.signing_term() else { return false };
@@ -31,7 +32,7 @@ impl<G: Game> Session<G> {
     fn signing_term(&self) -> Option<Term> {
         let term = self.own?.term;
         let playable = self.history.frame().min(self.clock.frame());
-        let keeps_up = self.timeline.is_over() || playable - self.timeline.settled() <= MIN_RUN;
+        let keeps_up = self.follower.is_over() || playable - self.follower.settled() <= MIN_RUN;
         let ready = self.is_active() || keeps_up && !self.recovery.is_needed() && self.is_level();
         let stopped =
             self.recovery.is_rejoining() || self.has_failed_closed() || self.ending().is_some();
@@ -43,7 +44,7 @@ impl<G: Game> Session<G> {
     pub(super) fn signing_limit(&self) -> Frame {
         let (rules, voted) = (self.history.rules(), self.voted.max(Frame(0)));
         let limit = rules.next_state_due(voted - voted.0 % rules.interval);
-        if self.timeline.is_over() { Frame::NEVER } else { limit }
+        if self.follower.is_over() { Frame::NEVER } else { limit }
     }
 
     fn cell_for(&mut self, frame: Frame, term: Term) -> Cell {
@@ -65,9 +66,9 @@ impl<G: Game> Session<G> {
     }
 
     fn read_controls(&mut self, frame: Frame) -> u64 {
-        let bits = self.controls.take();
+        let Reading { bits, at } = self.controls.take();
         if frame.0 >= 0 {
-            self.game.notice(Event::Signed { frame, input: G::Input::from_bits(bits) });
+            self.follower.notice(Event::Signed { frame, input: bits, read_at: at });
         }
         bits
     }

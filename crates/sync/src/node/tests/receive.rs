@@ -104,7 +104,7 @@ fn a_clock_is_learned_only_from_a_seats_own_live_and_signed_inputs() {
             rig.report(&from.to_string(), |its| its.held = held);
             rig.send(from, Part::Same(seat(2), Frame(frame), link)).pass(FRAME);
         }
-        let Session { clock, now, .. } = &mut rig.session;
+        let Node { clock, now, .. } = &mut rig.session;
         let before = clock.next_beat();
         clock.steer(now.session, seats("2"), 0, |_| Some(Duration::ZERO));
         assert_eq!(clock.next_beat(), before, "they were signed the input delay ahead");
@@ -152,7 +152,6 @@ fn inputs_that_keep_coming_late_put_the_screen_back() {
     for last in 11..=25 {
         rig.send(1, Part::Inputs(rig.field.claim(1, last, &[(1, 20)])));
     }
-    let Session { screen, now, .. } = &mut rig.session;
-    screen.beat(now.session, Frame(0));
-    assert!(screen.next(Frame(0), false).unwrap().0 > now.session);
+    rig.session.follower.cue(Cue::Beat(Frame(0), rig.now));
+    assert!(rig.exchange().simulation.wake(Time(0)).unwrap().at > rig.now);
 }

@@ -1,10 +1,10 @@
 //! The start: which lives this peer would begin the race with.
 
-use super::Session;
+use super::Node;
 use crate::protocol::ruling::Ruling;
-use crate::{Game, Life, PerSeat, Seat};
+use crate::{Life, PerSeat, Seat};
 
-impl<G: Game> Session<G> {
+impl Node {
     /// Whether the roster lets `life` help to start the race.
     pub(super) fn may_start(&self, seat: Seat, life: Life) -> bool {
         self.roster().first_life(seat).is_none_or(|first| first == life)

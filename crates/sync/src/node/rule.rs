@@ -1,6 +1,6 @@
 //! Taking part in rulings, and acting on them.
 
-use super::Session;
+use super::Node;
 use super::attend::{AtHand, Own};
 use super::docket::Docket;
 use crate::consensus::hearing::Hearing;
@@ -16,7 +16,7 @@ use crate::protocol::roll::Roll;
 use crate::protocol::roll::history::History;
 use crate::protocol::ruling::{Cut, Decision, Ruling};
 use crate::protocol::seals::{Complaint, Seal};
-use crate::{Change, Event, Frame, Game, Outcome, PerSeat, Seat, Seats};
+use crate::{Change, Event, Frame, Outcome, PerSeat, Seat, Seats};
 
 /// The age beyond the budget at which a stream is overdue, and up to which it is in good time.
 /// Verdicts decide an input within a crossing of the first, if they are going to.
@@ -25,7 +25,7 @@ const PUNCTUAL: i32 = 6;
 /// A small budget doesn't make links any shorter.
 const LEAST_BUDGET: i32 = 8;
 
-impl<G: Game> Session<G> {
+impl Node {
     /// Says all that there is to say on the next ruling, and enacts it if it is decided.
     pub(super) fn deliberate(&mut self) {
         while self.log.outcome().is_none() {
@@ -255,7 +255,7 @@ impl<G: Game> Session<G> {
 
     fn announce(&mut self, Decision { seat, change, frame, why }: Decision) {
         if self.ending().is_none() {
-            self.game.notice(Event::Ruled { seat, change, frame, why });
+            self.follower.notice(Event::Ruled { seat, change, frame, why });
         }
         if (seat, change) == (self.me, Change::Remove) {
             self.finale.removed(why);

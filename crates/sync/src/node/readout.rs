@@ -1,9 +1,9 @@
 //! Telling the game how its links are doing.
 
-use super::Session;
+use super::Node;
 use crate::base::stats::Loss;
 use crate::protocol::packet::Care;
-use crate::{Event, Game, LinkStats, PerSeat, Seats, Stats};
+use crate::{Event, LinkStats, PerSeat, Seats, Stats};
 
 /// What is counted only to be shown.
 #[derive(Debug, Default)]
@@ -16,8 +16,8 @@ pub(super) struct Readout {
     up: Seats,
 }
 
-impl<G: Game> Session<G> {
-    /// The state of each link, and totals since the session began. Cheap enough for every frame.
+impl Node {
+    /// The state of each link, and the bytes so far. [`Simulation::stats`](crate::Simulation::stats) adds the rest.
     pub fn stats(&self) -> Stats {
         let links = PerSeat::from_fn(|seat| {
             self.links.get(seat).map(|link| LinkStats {
@@ -28,8 +28,7 @@ impl<G: Game> Session<G> {
                 relayed: self.readout.relayed.contains(seat),
             })
         });
-        let (stalls, stalled_frames) = self.screen.stalls();
-        Stats { links, stalls, stalled_frames, ..self.readout.totals }
+        Stats { links, ..self.readout.totals }
     }
 
     /// Tells the game of links that have come or gone. After the end, peers going away is no news.
@@ -39,7 +38,7 @@ impl<G: Game> Session<G> {
         }
         let up = self.links.seats(|link| link.in_touch(self.now.session));
         let before = std::mem::replace(&mut self.readout.up, up);
-        (before - up).iter().for_each(|seat| self.game.notice(Event::LinkDown(seat)));
-        (up - before).iter().for_each(|seat| self.game.notice(Event::LinkUp(seat)));
+        (before - up).iter().for_each(|seat| self.follower.notice(Event::LinkDown(seat)));
+        (up - before).iter().for_each(|seat| self.follower.notice(Event::LinkUp(seat)));
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::Session;
+use super::Node;
 use super::beat::LEAD;
 use crate::inputs::stream::Stream;
 use crate::protocol::agreement::Opinion;
@@ -15,7 +15,7 @@ use crate::protocol::roll::Standing;
 use crate::protocol::roll::history::Made;
 use crate::protocol::ruling::{Ruling, Tally};
 use crate::protocol::seals::View;
-use crate::{Change, Frame, Game, Outcome, PerSeat, Seat, Seats};
+use crate::{Change, Frame, Outcome, PerSeat, Seat, Seats};
 
 /// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
 /// repair, or for an equivocation to come to light.
@@ -26,9 +26,9 @@ fn is_first_return(admission: &Ruling) -> bool {
     matches!(admission, Ruling::Admit(knock) if knock.body.term <= 1)
 }
 
-pub(super) struct Docket<'a, G: Game>(pub &'a Session<G>);
+pub(super) struct Docket<'a>(pub &'a Node);
 
-impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
+impl Opinion<Ruling> for Docket<'_> {
     fn wish(&self) -> Option<Ruling> {
         let session = self.0;
         if let Some(cheater) = session.proofs.present().iter().next() {
@@ -75,7 +75,7 @@ impl<G: Game> Opinion<Ruling> for Docket<'_, G> {
     }
 }
 
-impl<G: Game> Session<G> {
+impl Node {
     /// The seats whose seals a cut waits for.
     pub(super) fn sealers(&self) -> Seats {
         self.racing() & self.in_touch()
@@ -135,7 +135,7 @@ impl<G: Game> Session<G> {
     /// After the last frame those are only the removals of seats whose windows were open at it.
     pub(super) fn unrecorded(&self) -> impl Iterator<Item = &Made> {
         let (decisions, recorded) = (self.history.decisions(), self.log.lineup().recorded());
-        let (settled, over) = (self.timeline.settled(), self.timeline.is_over());
+        let (settled, over) = (self.follower.settled(), self.follower.is_over());
         let reached = settled.min(self.history.frame());
         let awaited = self.awaited_at_finish().unwrap_or_default();
         let closed = over.then(|| self.history.windows_closed(settled, awaited)).flatten();
@@ -161,12 +161,10 @@ impl<G: Game> Session<G> {
 
     /// The seats that were away at the last frame, and had not crossed the line.
     fn awaited_at_finish(&self) -> Option<Seats> {
-        let last = self.history.at(self.timeline.settled()).filter(|_| self.timeline.is_over())?;
+        let (finish, last) =
+            self.follower.finish().zip(self.history.at(self.follower.settled()))?;
         let unfinished = |seat| match last.standing(seat) {
-            Standing::Suspended { since } => {
-                let finished = self.game.finished_at(self.timeline.settled_state(), seat);
-                finished.is_none_or(|at| at >= since)
-            }
+            Standing::Suspended { since } => finish.finished_at[seat].is_none_or(|at| at >= since),
             _ => false,
         };
         Some((Seats::ALL - last.played()).filter(unfinished))
@@ -174,7 +172,7 @@ impl<G: Game> Session<G> {
 
     fn finish(&self) -> Option<Ruling> {
         let over_for = self.now.session - self.finale.over_since()?;
-        let last = &self.shelf.at(self.timeline.settled())?.checkpoint;
+        let last = &self.shelf.at(self.follower.settled())?.checkpoint;
         let finishers = self.history.at(last.frame)?.active();
         let unanimous = (finishers - self.checkpoints.voters_for(last)).is_empty();
         self.history.windows_closed(last.frame, self.awaited_at_finish()?)?;
@@ -182,9 +180,9 @@ impl<G: Game> Session<G> {
         if !ready || self.unrecorded().next().is_some() {
             return None;
         }
-        let state = self.timeline.settled_state();
-        let finished_at = |seat| self.game.finished_at(state, seat);
-        let ranking = final_ranking(self.game.ranking(state)?, self.log.lineup(), finished_at);
+        let finish = self.follower.finish()?;
+        let finished_at = |seat| finish.finished_at[seat];
+        let ranking = final_ranking(finish.ranking.clone(), self.log.lineup(), finished_at);
         let outcome = Outcome::Finished { frame: last.frame, hash: last.state, ranking };
         Some(Ruling::End(outcome, Tally { charged: last.charged, standings: None }))
     }

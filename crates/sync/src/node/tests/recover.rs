@@ -34,6 +34,7 @@ impl Rig {
     /// Every snapshot loaded so far, after one more look at whether to.
     fn loads(&mut self) -> Vec<(i32, LoadReason)> {
         self.session.recover();
+        self.exchange();
         self.events(|event| match *event {
             Event::Loaded { snapshot, why } => Some((snapshot.frame.0, why)),
             _ => None,
@@ -55,6 +56,7 @@ impl Rig {
     /// The frame of the snapshot being fetched.
     fn fetching(&mut self) -> Option<i32> {
         self.session.recover();
+        self.exchange();
         self.session.recovery.fetch().map(|fetch| fetch.checkpoint.frame.0)
     }
 

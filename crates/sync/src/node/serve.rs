@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Session;
+use super::Node;
 use crate::inputs::stream::Stream;
 use crate::network::link::Link;
 use crate::protocol::mark::Deadlines;
@@ -11,7 +11,7 @@ use crate::protocol::packet::{MAX_DATAGRAM, Need, Packet, Part};
 use crate::protocol::run::MIN_RUN;
 use crate::protocol::snapshot::{PIECE, PieceId};
 use crate::recovery::fetch::WINDOW;
-use crate::{Frame, Game, Seat, Time};
+use crate::{Frame, Seat, Time};
 
 /// A snapshot that nobody has asked for in this long is no longer being served.
 const SERVING: Duration = Duration::from_secs(3);
@@ -22,7 +22,7 @@ const BACKLOG_CREDIT: Duration = Duration::from_secs(4);
 /// With less room than this, a piece would keep the next beat's inputs waiting on the line.
 const LEAST_BULK: usize = PIECE / 4;
 
-impl<G: Game> Session<G> {
+impl Node {
     pub(super) fn take_ask(&mut self, from: Seat, frame: Frame, pieces: Vec<PieceId>) {
         let now = self.now.session;
         let Some(link) = self.links.get_mut(from) else { return };

@@ -14,8 +14,9 @@ mod status;
 
 use std::time::Duration;
 
+use super::Node;
 use super::docket::Docket;
-use super::{Session, Setup};
+use crate::feed::{Cue, Reading};
 use crate::inputs::stream::Stream;
 use crate::network::uplink::Uplink;
 use crate::pacer::{Clock, FRAME};
@@ -23,6 +24,7 @@ use crate::tests::timeline::Diary;
 use crate::tests::*;
 use crate::wire::*;
 use crate::{Bytes, Change, Event, Frame, Life, Outcome, PerSeat, Roster, Seat, Seats, Time, Why};
+use crate::{Session, Setup, Simulation};
 
 /// The last frame of the race.
 const FINISH: i32 = 2030;
@@ -32,7 +34,8 @@ const REBORN: Life = Bytes([0xee; _]);
 const ROOMY: i32 = 950;
 
 struct Rig {
-    session: Session<Diary>,
+    session: Node,
+    simulation: Simulation<Diary>,
     field: Field,
     now: Time,
     stamp: u32,
@@ -46,7 +49,8 @@ impl Rig {
     fn of(roster: Roster, life: Life) -> Rig {
         let setup = Setup::new(roster.clone(), key(seat(0)), life);
         let session = Session::new(Diary::of(FINISH as usize + 1), setup, Time(0)).unwrap();
-        Rig { session, field: Field::of(roster), now: Time(0), stamp: 0 }
+        let (session, simulation) = session.split();
+        Rig { session, simulation, field: Field::of(roster), now: Time(0), stamp: 0 }
     }
 
     fn started(life: Life) -> Rig {
@@ -140,12 +144,23 @@ impl Rig {
 
     /// Simulates as far as the clock and the inputs allow, and gives the settled frame.
     fn catch_up(&mut self) -> i32 {
-        self.session.behind = true;
-        while self.session.behind {
+        loop {
             self.session.attend();
-            self.session.simulate();
+            self.exchange();
+            let before = self.session.follower.settled();
+            self.simulation.advance(self.session.clock.frame());
+            self.exchange();
+            if self.session.follower.settled() == before {
+                return before.0;
+            }
         }
-        self.session.timeline.settled().0
+    }
+
+    /// Passes the messages of each half to the other.
+    fn exchange(&mut self) -> &mut Rig {
+        self.simulation.handle_feed(self.session.poll_feed());
+        self.session.handle_feedback(self.simulation.poll_feedback());
+        self
     }
 
     fn race_to(&mut self, frame: i32) -> &mut Rig {
@@ -210,7 +225,7 @@ impl Rig {
 
     /// Gives it a thin line of 1,000 bytes a beat, with this many `left`. Bulk has just had its turn.
     fn line(&mut self, left: i32) -> &mut Rig {
-        let Session { uplink, now, .. } = &mut self.session;
+        let Node { uplink, now, .. } = &mut self.session;
         *uplink = Uplink::new(480, Time(0));
         uplink.refill(now.session, Duration::ZERO);
         uplink.spend((1000 - 28 - left) as usize, true);
@@ -314,7 +329,10 @@ impl Rig {
     }
 
     fn events<T>(&self, pick: impl Fn(&Event<u8>) -> Option<T>) -> Vec<T> {
-        self.session.game.events.iter().filter_map(pick).collect()
+        let unsent =
+            self.session.follower.notices().map(|it| it.clone().map_input(|bits| bits as u8));
+        let events = self.simulation.game().events.iter().cloned().chain(unsent);
+        events.filter_map(|event| pick(&event)).collect()
     }
 }
 

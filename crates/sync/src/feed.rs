@@ -1,0 +1,92 @@
+//! All that passes between the two halves of a session. They share nothing else.
+
+use std::sync::Arc;
+
+use crate::protocol::FrameInputs;
+use crate::protocol::snapshot::Snapshot;
+use crate::{Certified, Event, Frame, LoadReason, PerSeat, Seat, Seats, Status, Time};
+
+/// What a [`Node`](crate::Node) has for its [`Simulation`](crate::Simulation). Pass on every one, in order.
+#[derive(Debug)]
+pub struct Feed {
+    pub(crate) cues: Vec<Cue>,
+    pub(crate) outlook: Outlook,
+}
+
+#[derive(Debug)]
+pub(crate) enum Cue {
+    /// The next frame may be settled.
+    Decided(Decided),
+    /// Give up everything for this state. The node waits for [`News::Loaded`].
+    Load(Load),
+    Notice(Event<u64>),
+    /// The race clock came to this frame, at this time.
+    Beat(Frame, Time),
+    /// The inputs up to this frame were all here so many microseconds after they were needed.
+    Complete(Frame, i64),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Decided {
+    pub inputs: FrameInputs,
+    pub dropped: Seats,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Load {
+    pub snapshot: Arc<Snapshot>,
+    pub certified: Certified,
+    pub why: LoadReason,
+}
+
+/// How things stand at the node. Each replaces the last.
+#[derive(Debug)]
+pub(crate) struct Outlook {
+    /// The likeliest inputs of the frames after the last decided one.
+    pub guesses: Vec<FrameInputs>,
+    /// The frame of the race clock.
+    pub clock: Frame,
+    /// The game's state is of no use, or the race has ended: simulate nothing.
+    pub halted: bool,
+    /// Never [`Status::Stalled`], which only the screen knows.
+    pub status: Status,
+}
+
+/// What a [`Simulation`](crate::Simulation) has for its [`Node`](crate::Node). Pass on every one, in order.
+#[derive(Debug)]
+pub struct Feedback {
+    pub(crate) news: Vec<News>,
+    pub(crate) settled: Frame,
+    pub(crate) shown: Frame,
+}
+
+#[derive(Debug)]
+pub(crate) enum News {
+    Controls(Reading),
+    /// The settled state at a checkpoint, or at the last frame.
+    Saved {
+        frame: Frame,
+        state: Vec<u8>,
+        standings: Vec<Seat>,
+    },
+    /// The settled state ends the race.
+    Finished(Finish),
+    /// The answer to [`Cue::Load`]: whether the game could read the state.
+    Loaded(bool),
+    /// The screen has stopped for want of a new frame.
+    Stalled,
+}
+
+/// The controls, and when the game read them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reading {
+    pub bits: u64,
+    pub at: Time,
+}
+
+/// What the game makes of the last frame.
+#[derive(Clone, Debug)]
+pub(crate) struct Finish {
+    pub ranking: Vec<Seat>,
+    pub finished_at: PerSeat<Option<Frame>>,
+}

@@ -1,0 +1,193 @@
+//! The half of a session that simulates: the only code that touches the game.
+
+pub(crate) mod screen;
+pub(crate) mod timeline;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::feed::{Cue, Decided, Feed, Feedback, Finish, Load, News, Outlook, Reading};
+use crate::{Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake};
+use screen::Screen;
+use timeline::{Limits, Progress, Timeline};
+
+/// The half of a [`Session`](crate::Session) that runs the game's physics and says what to draw.
+pub struct Simulation<G: Game> {
+    game: G,
+    seats: Seats,
+    config: Config,
+    timeline: Timeline<G>,
+    /// The frames after the settled one whose inputs are decided.
+    decided: VecDeque<Decided>,
+    outlook: Outlook,
+    /// The last call left physics undone.
+    behind: bool,
+    screen: Screen,
+    news: Vec<News>,
+    rollbacks: u64,
+    rolled_back_frames: u64,
+}
+
+impl<G: Game> Simulation<G> {
+    pub(crate) fn new(game: G, state: G::State, seats: Seats, config: Config) -> Self {
+        let (clock, status) = (Frame::START, Status::Lobby);
+        Simulation {
+            game,
+            seats,
+            timeline: Timeline::new(state, seats.len(), config.max_rollback),
+            config,
+            decided: VecDeque::new(),
+            outlook: Outlook { guesses: Vec::new(), clock, halted: false, status },
+            behind: false,
+            screen: Screen::default(),
+            news: Vec::new(),
+            rollbacks: 0,
+            rolled_back_frames: 0,
+        }
+    }
+
+    /// Takes the state of the controls.
+    pub fn handle_input(&mut self, now: Time, input: G::Input) {
+        self.news.push(News::Controls(Reading { bits: input.to_bits(), at: now }));
+    }
+
+    /// Takes the node's news, and tells the game of any events. It runs no physics.
+    pub fn handle_feed(&mut self, feed: Feed) {
+        for cue in feed.cues {
+            match cue {
+                Cue::Decided(decided) => self.decided.push_back(decided),
+                Cue::Load(load) => self.load(load),
+                Cue::Notice(event) => self.game.notice(event.map_input(G::Input::from_bits)),
+                Cue::Beat(frame, at) => self.screen.beat(at, frame),
+                Cue::Complete(frame, wait) => self.screen.inputs_complete(frame, wait),
+            }
+        }
+        self.outlook = feed.outlook;
+    }
+
+    /// Runs as much physics as is due and the budget allows. Gives any new frame for the screen.
+    pub fn tick(&mut self, now: Time) -> Option<Frame> {
+        if self.outlook.halted {
+            self.screen.blank();
+            self.behind = false;
+            return None;
+        }
+        let catching_up = self.behind.then_some(self.outlook.clock);
+        let target = self.screen.target(now).or(catching_up)?;
+        self.behind = self.advance(target);
+        let stalls = self.screen.stalls();
+        let show = self.screen.refresh(now, self.timeline.head(), self.timeline.is_over());
+        self.news.extend((self.screen.stalls() != stalls).then_some(News::Stalled));
+        show
+    }
+
+    /// When to [`tick`](Self::tick) again, if sooner than the next feed.
+    pub fn wake(&self, now: Time) -> Option<Wake> {
+        /// Leaves the game a moment between two slices of catching up.
+        const BREATH: Duration = Duration::from_micros(400);
+        let busy = self.behind.then_some(Wake { at: now + BREATH, on_datagram: false });
+        let refresh = self.screen.next(self.timeline.head(), self.timeline.is_over());
+        let refresh = refresh.map(|(at, waits)| Wake { at, on_datagram: waits });
+        busy.into_iter().chain(refresh).reduce(Wake::or)
+    }
+
+    /// What the node must be told.
+    pub fn poll_feedback(&mut self) -> Feedback {
+        let (settled, shown) = (self.timeline.settled(), self.screen.shown());
+        Feedback { news: std::mem::take(&mut self.news), settled, shown }
+    }
+
+    /// The frame to draw, and its state, once the race has begun.
+    pub fn screen(&self) -> Option<(Frame, &G::State)> {
+        let head = self.timeline.head();
+        (head > Frame::START).then(|| (head, self.timeline.head_state()))
+    }
+
+    /// Where the race stands.
+    pub fn status(&self) -> Status {
+        match self.outlook.status {
+            Status::Racing | Status::Rejoining if self.timeline.is_over() => Status::Finishing,
+            Status::Racing if self.screen.is_stalled() => Status::Stalled,
+            status => status,
+        }
+    }
+
+    /// Adds the rollbacks and stalls to what the [node counts](crate::Node::stats).
+    pub fn stats(&self, of_node: Stats) -> Stats {
+        let (stalls, stalled_frames) = self.screen.stalls();
+        let (rollbacks, rolled_back_frames) = (self.rollbacks, self.rolled_back_frames);
+        Stats { stalls, stalled_frames, rollbacks, rolled_back_frames, ..of_node }
+    }
+
+    /// The game.
+    pub fn game(&self) -> &G {
+        &self.game
+    }
+
+    /// The same, to change. Nothing that affects its physics may change.
+    pub fn game_mut(&mut self) -> &mut G {
+        &mut self.game
+    }
+
+    /// Says whether there is work left over.
+    pub(crate) fn advance(&mut self, target: Frame) -> bool {
+        if self.outlook.halted {
+            return false;
+        }
+        let mut budget = u32::from(self.config.max_rollback) + 1;
+        let mut checked = false;
+        loop {
+            let settled = self.timeline.settled();
+            let known = || {
+                self.decided.iter().map(|it| it.inputs).chain(self.outlook.guesses.iter().copied())
+            };
+            let inputs = |frame| known().nth((frame - settled - 1) as usize).unwrap_or_default();
+            if !std::mem::replace(&mut checked, true) {
+                let undone = self.timeline.roll_back(inputs);
+                self.rollbacks += u64::from(undone > 0);
+                self.rolled_back_frames += undone as u64;
+            }
+            let dropped = self.decided.front().map_or(Seats::NONE, |it| it.dropped);
+            let limits = Limits { target, frontier: settled + self.decided.len() as i32, dropped };
+            match self.timeline.advance(&mut self.game, limits, inputs, &mut budget) {
+                Progress::Settled => self.settled(),
+                Progress::Guessed => {}
+                Progress::Idle => return false,
+                Progress::Spent => return true,
+            }
+        }
+    }
+
+    fn settled(&mut self) {
+        self.decided.pop_front();
+        let (frame, state) = (self.timeline.settled(), self.timeline.settled_state());
+        let is_checkpoint =
+            frame.0 > 0 && frame.0 % i32::from(self.config.checkpoint_interval) == 0;
+        if is_checkpoint || self.timeline.is_over() {
+            let (mut saved, standings) = (Vec::new(), self.game.standings(state));
+            self.game.save(state, &mut saved);
+            self.news.push(News::Saved { frame, state: saved, standings });
+            self.report_finish();
+        }
+    }
+
+    fn load(&mut self, Load { snapshot, certified, why }: Load) {
+        let state = self.game.load(snapshot.saved());
+        self.news.push(News::Loaded(state.is_some()));
+        let Some(state) = state else { return };
+        self.timeline.load(&self.game, certified.frame, state);
+        self.decided.clear();
+        self.behind = true;
+        self.report_finish();
+        self.game.notice(Event::Loaded { snapshot: certified, why });
+    }
+
+    fn report_finish(&mut self) {
+        let state = self.timeline.settled_state();
+        let Some(ranking) = self.game.ranking(state) else { return };
+        let finished_at = |seat| self.game.finished_at(state, seat);
+        let finished_at =
+            PerSeat::from_fn(|it| self.seats.contains(it).then(|| finished_at(it))?);
+        self.news.push(News::Finished(Finish { ranking, finished_at }));
+    }
+}
