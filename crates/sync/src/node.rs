@@ -144,7 +144,7 @@ impl Node {
             controls: Controls::default(),
             signer: Signer::new(me, &key, life, &notary),
             own: None,
-            witness: Witness::new(me, &config),
+            witness: Witness::new(me, &config, conditions.roll_rules()),
             history: History::new(conditions.roll_rules(), Roll::new(seats, Seats::NONE)),
             streams: Streams::default(),
             clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),

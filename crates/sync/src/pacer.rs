@@ -24,6 +24,8 @@ const JUMP: i64 = 25_000;
 const COUNTDOWN_JUMP: i64 = 2_000;
 /// A clock that is set back has no beats meanwhile, and its peer says nothing. In microseconds.
 const LONGEST_SETBACK: i64 = 300_000;
+/// For this long after standing still, a clock may make up this many of the microseconds that it lost.
+const CATCHING_UP: (Duration, i64) = (Duration::from_millis(1500), 500_000);
 /// After a jump, inputs still in flight tell of the time before it.
 const SETTLE: Duration = Duration::from_millis(250);
 
@@ -68,6 +70,8 @@ pub struct Clock {
     /// For each seat: when its clock's frame 0 was, plus the time its inputs take to get here.
     phases: PerSeat<Phase>,
     deaf_until: Time,
+    /// When it last stood still, and the microseconds that it has lost by that and not made up.
+    lost: (Time, i64),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,7 +88,8 @@ impl Clock {
     /// A clock whose first beat, `frame`, is due at `now`.
     pub fn new(now: Time, frame: Frame) -> Clock {
         let origin = now.0 as i64 - micros(frame);
-        Clock { origin, frame: frame - 1, phases: PerSeat::default(), deaf_until: now }
+        let phases = PerSeat::default();
+        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: (now, 0) }
     }
 
     pub fn frame(&self) -> Frame {
@@ -106,7 +111,14 @@ impl Clock {
         if self.frame < due {
             // Everyone else is marking time too, so what was known of their clocks is void.
             self.phases = PerSeat::default();
+            let lost = self.owed(now) + micros(due) - micros(self.frame);
+            self.lost = (now, lost.min(CATCHING_UP.1));
         }
+    }
+
+    /// The microseconds that it may still make up.
+    fn owed(&self, now: Time) -> i64 {
+        if now - self.lost.0 < CATCHING_UP.0 { self.lost.1 } else { 0 }
     }
 
     /// Notes that the input which `seat` signed at its own frame `beat` came straight from it.
@@ -128,6 +140,10 @@ impl Clock {
         round_trip: impl Fn(Seat) -> Option<Duration>,
     ) {
         let mut gaps = self.gaps(now, racing, round_trip);
+        gaps.sort_unstable();
+        // Clocks stand still for as long as liars choose, each its own time, and three liars can
+        // then keep two late ones from ever seeing a majority ahead. Two others are enough to bench a seat.
+        let regained = gaps.get(1).map_or(0, |&second| second.max(-self.owed(now)));
         let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
         let proven = proven_gap(&gaps, racing.len() + abstaining).min(LONGEST_SETBACK);
         // With few links to go by, only the gentle steering is safe.
@@ -139,7 +155,11 @@ impl Clock {
             return;
         }
         let gap = median(&gaps);
-        if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
+        if regained < -JUMP && regained < proven {
+            self.lost.1 += regained;
+            self.jump(now, regained);
+        } else if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
+            self.lost.1 = (self.lost.1 + proven.min(0)).max(0);
             self.jump(now, proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
@@ -285,6 +305,19 @@ mod tests {
     fn three_liars_that_are_measured_first_cannot_make_the_clock_jump() {
         assert!(moved_by(&[-900, -900, -900, 0]).abs() <= MAX_SLEW);
         assert_eq!(moved_by(&[-900, -900, -900, -100]), -100_000);
+    }
+
+    #[test]
+    fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_two_others_are_ahead() {
+        let moved = |lost_ms: i64, gaps_ms: &[i64]| {
+            let mut clock = Clock { lost: (NOW, lost_ms * 1000), ..measured(gaps_ms) };
+            let before = clock.origin;
+            clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
+            (clock.origin - before) / 1000
+        };
+        let two_ahead = [-900, -150, 0, 0, 0, 0, 0];
+        assert_eq!([0, 100, 400].map(|lost| moved(lost, &two_ahead)), [0, -100, -150]);
+        assert_eq!(moved(400, &[-900, 0, 0, 0, 0, 0, 0]), 0);
     }
 
     #[test]

@@ -198,6 +198,7 @@ impl Draw<'_, '_> {
             lacked: self.seats(),
             blamed: self.seats(),
             unheard: self.seats(),
+            expired: self.seats(),
             ready: self.terms(),
             stance: match self.byte() {
                 0..128 => Stance::Droppable,

@@ -121,6 +121,7 @@ MARK = struct(
     lacked=U8,
     blamed=U8,
     unheard=U8,
+    expired=U8,
     ready=TERMS,
     stance=enum(droppable=None, firm=None, leaving=None),
     state=raw(4),

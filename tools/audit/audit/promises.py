@@ -164,7 +164,8 @@ def removals_follow_from_the_marks(race):
             grounds = {
                 "left": own.get("stance") == "leaving",
                 "divergent": max(states.values(), default=0) >= quorum,
-                "timed_out": len(window) > 600
+                "timed_out": sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
+                or len(window) > 600
                 and all(sum(mark["unheard"] >> seat & 1 for mark in said) >= quorum for said in window),
             }
             if not grounds.get(decision["why"]):

@@ -13,7 +13,7 @@ from .signing import digest
 FIRST_FRAME, INTERVAL = -90, 120
 DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30]
 MOST_DROPS, MADE_UP_BY = 30, 4
-BLANK = codec.MARK.read(bytes(17), 0)[0]
+BLANK = codec.MARK.read(bytes(18), 0)[0]
 
 
 class Frame(NamedTuple):

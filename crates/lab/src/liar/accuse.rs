@@ -58,6 +58,7 @@ impl Cheat for Accuse {
         // Each time a seat goes in or out of `blamed`, it is blamed once more.
         (mark.lacked, mark.blamed) = (mark.lacked | accused, mark.blamed ^ accused);
         mark.unheard = mark.unheard | accused;
+        mark.expired = mark.expired | accused;
         accused.iter().for_each(|seat| mark.ready.0[seat] = None);
     }
 

@@ -93,6 +93,7 @@ fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &F
         lacked: judged.filter(|seat| signed[seat] < frame - deadlines.of(seat)),
         blamed: before.blamed,
         unheard: others.filter(|seat| now - forger.heard[seat] > UNHEARD),
+        expired: Seats::NONE,
         ready: Terms(PerSeat::from_fn(ready)),
         stance: forger.honest_mark.stance,
         state: state.unwrap_or(before.state),

@@ -122,12 +122,13 @@ impl Dice {
         let long = self.rng.i32(SOON..=Deadlines::LONGEST);
         let mut some = || Seats::ALL.filter(|_| self.rng.bool());
         let (lacked, blamed, unheard, vouched) = (some(), some(), some(), some());
+        let expired = some();
         let term = |seat| self.rng.u8(..=world.lineup.next_term(seat).unwrap_or(0));
         let terms = PerSeat::from_fn(term);
         let ready = Terms(PerSeat::from_fn(|seat| vouched.contains(seat).then_some(terms[seat])));
         let seat = self.seat(case.seats);
         let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { self.stance(seat) };
         let (deadlines, state) = (self.deadlines(long), Bytes([self.rng.u8(..); 4]));
-        Mark { deadlines, lacked, blamed, unheard, ready, stance, state }
+        Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
-use crate::protocol::roll::{BLAME, Roll};
+use crate::protocol::roll::{BLAME, Roll, Rules};
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
 
 /// The beats that a stream's usual age is judged on, and the beats between two judgements.
@@ -55,6 +55,8 @@ pub struct View<'a> {
     /// The terms in which suspended seats may come back.
     pub returning: PerSeat<Option<Term>>,
     pub unheard: Seats,
+    /// This peer is in touch with a quorum. Otherwise it may be the one that is away.
+    pub has_quorum: bool,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
@@ -72,6 +74,8 @@ struct Watch {
     unblamed: i32,
     /// For how many beats running it has been in time, or if negative, late.
     beats_in_time: i32,
+    /// For how many beats it has been unheard, while a quorum was heard.
+    beats_unheard: i32,
     /// It has been late since this peer turned lenient.
     excused: bool,
     /// It was past its deadline at the last mark. Its unrest, and the frames added to its deadline for that.
@@ -88,6 +92,7 @@ pub struct Witness {
     me: Seat,
     /// The age at which a stream stalls the screen.
     budget: i32,
+    rules: Rules,
     watches: PerSeat<Watch>,
     beats: u32,
     /// Up to this frame of its own it drops and blames nobody.
@@ -103,7 +108,7 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(me: Seat, config: &Config) -> Witness {
+    pub fn new(me: Seat, config: &Config, rules: Rules) -> Witness {
         let budget = i32::from(config.input_delay) + i32::from(config.max_rollback);
         let never = Frame(i32::MIN);
         let watch = |_| Watch {
@@ -112,6 +117,7 @@ impl Witness {
             ample: budget,
             unblamed: 0,
             beats_in_time: 0,
+            beats_unheard: 0,
             excused: false,
             late: false,
             unrest: 0,
@@ -122,6 +128,7 @@ impl Witness {
         Witness {
             me,
             budget,
+            rules,
             watches: PerSeat::from_fn(watch),
             beats: 0,
             lenient_until: FIRST_JUDGED,
@@ -147,6 +154,8 @@ impl Witness {
             let (watch, age) = (&mut self.watches[seat], view.due - view.signed[seat]);
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
+            let missed = watch.beats_unheard.saturating_add(view.has_quorum.into());
+            watch.beats_unheard = if view.unheard.contains(seat) { missed } else { 0 };
             if moved && age <= Deadlines::LONGEST {
                 watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
             }
@@ -198,7 +207,10 @@ impl Witness {
         let ready =
             |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
         let ready = Terms(PerSeat::from_fn(ready));
-        let mut mark = Mark { ready, unheard: view.unheard, stance: self.stance, ..lazy };
+        let unheard = view.unheard;
+        let expired =
+            unheard.filter(|it| self.rules.outlasts_window(self.watches[it].beats_unheard));
+        let mut mark = Mark { ready, unheard, expired, stance: self.stance, ..lazy };
         for seat in view.roll.members().without(self.me) {
             self.judge(seat, frame, view, &mut mark);
         }

@@ -17,6 +17,8 @@ const FORGOTTEN: Duration = Duration::from_secs(2);
 /// A stream that ran late here while others had it is relayed for this long, however its link does.
 const STANDING: Duration = Duration::from_secs(10);
 const RELAYS: usize = 2;
+/// A relay that says it holds this many frames more is not passing them on, and each gets this long to.
+const WITHHELD: (i32, Duration) = (24, Duration::from_millis(100));
 /// Inputs that usually come this early, in microseconds, outlast nearly any outage of their link.
 const ROOMY: i64 = 65_000;
 /// A relay that is usually later than this would not shorten a stall by much.
@@ -115,6 +117,10 @@ impl Routes {
             let mut relays: Vec<_> = heard.without(seat).iter().filter_map(holds).collect();
             relays.sort_unstable_by(|a, b| b.cmp(a));
             let ahead = relays.partition_point(|&(holds, _)| holds > held);
+            // Liars can claim the most, so as to be asked.
+            let rich = relays.partition_point(|&(holds, _)| holds - held > WITHHELD.0);
+            let turn = (now.0 / WITHHELD.1.as_micros() as u64) as usize;
+            relays[..rich].rotate_left(turn % rich.max(1));
             // A seat can keep its link looking busy and send nothing new.
             let starved = wants.urgent.contains(seat) && ahead > 0;
             if starved {

@@ -175,6 +175,7 @@ impl Node {
                 .filter(|it| newest(it).is_some_and(|it| it.mark.stance == Stance::Firm)),
             returning: PerSeat::from_fn(|seat| self.returning_term(seat)),
             unheard: lineup.members().without(self.me) - heard,
+            has_quorum: !self.finale.is_out_of_touch(),
             acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
             busy: self.hearing.is_sitting() || self.uplink.is_a_beat_behind(),
         }

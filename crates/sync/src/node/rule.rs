@@ -244,9 +244,11 @@ impl Node {
         let forks = self.proofs.0.iter().flatten().filter_map(Proof::frame);
         let sure = forks.fold(self.history.confirmed(), |sure, fork| sure.min(fork - 1));
         let confirmed = self.unrecorded().filter(|&&(at, _)| at <= sure);
-        // A removal that the log lacks is not in the result, so there the seat is merely out.
+        // A removal that the log lacks is not in a void result, so there the seat is merely out.
         let out = |it: Decision| match it.change {
-            Change::Remove => Decision { change: Change::Suspend, ..it },
+            Change::Remove if self.has_failed_closed() => {
+                Decision { change: Change::Suspend, ..it }
+            }
             _ => it,
         };
         let decisions: Vec<_> = confirmed.map(|&(_, decision)| out(decision)).collect();

@@ -27,6 +27,8 @@ pub struct Mark {
     pub blamed: Seats,
     /// The seats that it has not heard lately.
     pub unheard: Seats,
+    /// Those of them that it has missed for a whole window, by its own clock.
+    pub expired: Seats,
     /// The streams of suspended seats that are reaching it in time.
     pub ready: Terms,
     pub stance: Stance,

@@ -43,6 +43,11 @@ impl Rules {
         Rules { interval: checkpoint_interval.into(), window: window.min(1 << 30) as i32 }
     }
 
+    /// Whether a seat that has been unheard for this many frames is too late to return.
+    pub fn outlasts_window(self, frames: i32) -> bool {
+        frames > self.window + TRANSIT
+    }
+
     /// Whether the mark of `frame` is the last chance to stand for the checkpoint before it.
     pub fn is_state_due(self, frame: Frame) -> bool {
         (frame - self.next_state_due(Frame(0))) % self.interval == 0
@@ -272,13 +277,16 @@ impl Roll {
         self.played.filter(|by| says(&self.places[by].last.mark)).len()
     }
 
+    /// Frames fall behind the clock in a long stall, and a restarted seat's clock starts afresh. So
+    /// a window closes by whichever of the two is further on.
     fn time_windows(&mut self, rules: Rules, out: &mut Vec<Decision>) {
         let quorum = self.quorum();
         for seat in self.members() {
             let unheard = self.saying(|mark| mark.unheard.contains(seat)) >= quorum;
+            let expired = self.saying(|mark| mark.expired.contains(seat)) >= quorum;
             let place = &mut self.places[seat];
             place.unheard = if unheard { place.unheard + 1 } else { 0 };
-            if place.unheard > rules.window + TRANSIT && self.term(seat).is_none() {
+            if (expired || rules.outlasts_window(place.unheard)) && self.term(seat).is_none() {
                 self.remove(seat, Why::TimedOut, out);
             }
         }

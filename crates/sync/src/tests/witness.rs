@@ -17,6 +17,8 @@ struct Stand {
     signed: PerSeat<Frame>,
     firm: Seats,
     returning: PerSeat<Option<Term>>,
+    unheard: Seats,
+    has_quorum: bool,
     /// How old this peer's own stream is by the time a juror acknowledges it.
     own_age: i32,
     /// The last frame of its stream, and the newest of each seat that a mark in it has judged.
@@ -30,12 +32,14 @@ impl Stand {
     /// Ten quiet seconds into the race.
     fn new(config: &Config) -> Stand {
         let mut stand = Stand {
-            witness: Witness::new(seat(0), config),
+            witness: Witness::new(seat(0), config, Rules::new(120, 10_000)),
             roll: Roll::new(Seats::ALL, Seats::ALL),
             due: FIRST_FRAME,
             signed: PerSeat([FIRST_FRAME; _]),
             firm: Seats::NONE,
             returning: PerSeat::default(),
+            unheard: Seats::NONE,
+            has_quorum: true,
             own_age: 2 * USUAL,
             marked: FIRST_FRAME,
             judged: PerSeat([FIRST_FRAME; _]),
@@ -50,8 +54,8 @@ impl Stand {
     }
 
     fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &witness::View) -> T) -> T {
-        let Stand { due, signed, firm, returning, .. } = *self;
-        let (roll, unheard, acknowledged) = (&self.roll, Seats::NONE, due - self.own_age);
+        let Stand { due, signed, firm, returning, unheard, has_quorum, .. } = *self;
+        let (roll, acknowledged) = (&self.roll, due - self.own_age);
         act(
             &mut self.witness,
             &witness::View {
@@ -61,6 +65,7 @@ impl Stand {
                 firm,
                 returning,
                 unheard,
+                has_quorum,
                 acknowledged,
                 busy: false,
             },
@@ -256,4 +261,18 @@ fn a_seat_is_firm_while_no_juror_is_near_and_leaves_for_good() {
     assert_eq!(stance(&mut stand, 4, 7200), Stance::Droppable);
     stand.witness.handle_leaving();
     assert_eq!([stance(&mut stand, 20, 120), stance(&mut stand, 4, 7200)], [Stance::Leaving; 2]);
+}
+
+#[test]
+fn a_window_runs_on_while_frames_stand_still_but_not_without_a_quorum() {
+    let mut stand = Stand::usual();
+    let mut expired_after = |beats, unheard, has_quorum| {
+        (stand.unheard, stand.has_quorum) = (seats(unheard), has_quorum);
+        (0..beats).for_each(|_| stand.beat(false));
+        stand.show(|witness, view| witness.poll_mark(view.due, false, view)).expired
+    };
+    assert_eq!(expired_after(612, "67", true), seats(""));
+    assert_eq!(expired_after(999, "67", false), seats(""));
+    assert_eq!(expired_after(1, "7", true), seats("7"));
+    assert_eq!(expired_after(612, "67", true), seats("7"), "a word from it starts a new window");
 }

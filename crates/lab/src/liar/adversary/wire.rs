@@ -42,7 +42,7 @@ pub enum PartKind {
 use PartKind as Kind;
 
 const MARK: &[&str] =
-    &["due", "lacked", "blamed", "unheard", "vouched", "stance", "state", "cell.value"];
+    &["due", "lacked", "blamed", "unheard", "expired", "vouched", "stance", "state", "cell.value"];
 const RUN: &[&str] = &[
     "term",
     "last",
@@ -55,6 +55,7 @@ const RUN: &[&str] = &[
     "lacked",
     "blamed",
     "unheard",
+    "expired",
     "ready",
     "stance",
     "state",
@@ -120,8 +121,17 @@ impl PartKind {
         (Kind::Endorsement, &["Endorsement.1"]),
     ];
     /// The fields that are sets of seats.
-    pub(crate) const SETS: &[&str] =
-        &["late", "needed", "standby", "unanchored", "heard", "lacked", "blamed", "unheard"];
+    pub(crate) const SETS: &[&str] = &[
+        "late",
+        "needed",
+        "standby",
+        "unanchored",
+        "heard",
+        "lacked",
+        "blamed",
+        "unheard",
+        "expired",
+    ];
     /// The kinds that a session sends all the time, and that can be altered without leaving a proof.
     pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
     /// The kinds that can be made up.

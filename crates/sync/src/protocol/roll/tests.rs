@@ -176,6 +176,14 @@ fn a_suspended_seat_is_removed_once_a_quorum_has_not_heard_it_for_the_window() {
 }
 
 #[test]
+fn a_suspended_seat_is_removed_at_once_when_a_quorum_says_that_its_window_has_passed() {
+    let expired = |mark: &mut Mark| mark.expired = seats("67");
+    let mut race = Race::of("0123456");
+    assert_eq!(race.say("0123", expired).run(99).decided(), []);
+    assert_eq!(race.say("4", expired).run(1).decided(), [(7, 0, Why::TimedOut)]);
+}
+
+#[test]
 fn a_seat_that_is_heard_or_racing_is_never_timed_out() {
     assert_eq!(Race::of("0123456").say("0123", unheard("7")).run(9999).decided(), []);
     assert_eq!(Race::full().say("0123456", unheard("7")).run(9999).decided(), []);
