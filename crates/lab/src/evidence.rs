@@ -21,6 +21,10 @@ pub use rulings::{Absence, Rulings, quorum};
 /// In frames: how near two things must be for one to explain the other, whatever the config.
 pub const TWO_SECONDS: i32 = 120;
 
+/// In frames: the longest from a seat's straying to its suspension. The others sign on for a second
+/// through their stall, the stray for a second beyond that, and then 30 of its inputs are dropped.
+pub const UNAWARE: i32 = 180;
+
 /// A result file that verified.
 #[derive(Clone, Debug)]
 pub struct Verified {
@@ -56,15 +60,11 @@ pub struct Evidence<'a> {
 
 /// The seats whose inputs most of the others dropped in `frame`. No seat's own word excuses it.
 fn dropped_by_most(lives: &PerSeat<Vec<Life>>, frame: Frame) -> Seats {
-    let there = |entry: &Entry| matches!(*entry, Entry::Settle { frame: it, .. } if it == frame);
-    let drops = PerSeat::from_fn(|by| {
-        let lines = lives[by].iter().flat_map(Life::entries_with_drops);
-        lines.filter(|it| there(it.0)).last().map(|it| it.1)
-    });
-    Seats::ALL.filter(|seat| {
-        let others = drops.present().without(seat);
-        2 * others.filter(|by| drops[by].is_some_and(|it| it.contains(seat))).len() > others.len()
-    })
+    let there =
+        move |entry: &Entry| matches!(*entry, Entry::Settle { frame: it, .. } if it == frame);
+    history::by_most(lives.0.iter().flatten().flat_map(|life| {
+        life.entries_with_drops().filter(move |it| there(it.0)).map(|it| (life.seat, it.1))
+    }))
 }
 
 impl<'a> Evidence<'a> {
@@ -91,16 +91,14 @@ impl<'a> Evidence<'a> {
         let unsound = if outvoted { seats } else { unsound };
         let first = results.0.iter().flatten().flatten().next();
         let furthest = || lives.0.iter().flatten().filter_map(Life::last_settled).max();
-        let last_frame = first
-            .and_then(|it| last_frame(&it.statement))
-            .or_else(furthest)
-            .unwrap_or(Frame::NEVER);
+        let finish = first.and_then(|it| last_frame(&it.statement));
+        let last_frame = finish.or_else(furthest).unwrap_or(Frame::NEVER);
         let began = |index| record.faults.iter().any(|line| line.fault == index && line.on);
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
         let dropped_last = dropped_by_most(&lives, last_frame);
         let held_up = dropped_last | holding.flat_map(|(_, fault)| fault.seats).collect();
-        let ending = history::Ending { held_up, last_frame };
+        let ending = history::Ending { held_up, last_frame, finished: finish.is_some() };
         let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
         let history = History::new(&lives, &rulings, unsound, forkers, ending);
         let fault_lines = &record.faults;
@@ -178,6 +176,12 @@ pub struct Befell<'a> {
 }
 
 impl Befell<'_> {
+    /// Whether it was on when `other` began, and has ended since.
+    pub fn covers(&self, other: &Befell) -> bool {
+        let times = self.began.zip(self.ended).zip(other.began);
+        times.is_some_and(|((began, ended), other)| (began.t..ended.t).contains(&other.t))
+    }
+
     /// How long it really lasted, if it ended. Otherwise, as long as the scenario says.
     pub fn lasted(&self) -> Option<Duration> {
         match self.began.zip(self.ended).filter(|(began, ended)| began.clock == ended.clock) {

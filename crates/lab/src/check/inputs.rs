@@ -74,7 +74,8 @@ fn recorded(race: &Evidence) -> Frame {
         _ => None,
     });
     let certified = certified.max().unwrap_or(Frame::START);
-    race.last_frame().map_or(certified.min(race.history.reach() - TWO_SECONDS), |_| Frame::NEVER)
+    // A divergent game may run on past the last frame, where nothing is recorded.
+    race.last_frame().map_or(certified.min(race.history.reach() - TWO_SECONDS), |last| last + 1)
 }
 
 fn dropped_as_ruled(race: &Evidence, found: &mut Found) {

@@ -253,6 +253,11 @@ fn refused(
     found: &mut Found,
 ) {
     let Some((last, gone)) = race.last_frame().zip(begun_by(befell.fault)) else { return };
+    // A paused process is told to quit only when it wakes, and may be heard first.
+    let pauses = race.faults_naming(seat).filter(|it| it.fault.kind == FaultKind::Pause);
+    let asleep =
+        pauses.filter(|pause| befell.fault.kind == FaultKind::Quit && pause.covers(befell));
+    let gone = gone + frames_in(asleep.filter_map(|pause| pause.lasted()).sum());
     if !race.rulings.removed().contains(seat) {
         let span = race.config.window() + GRACE;
         // The result need not wait for a kart that has crossed the line.

@@ -2,10 +2,10 @@
 //!
 //! This covers what a scenario alone leaves in doubt, such as seats that restarted and were readmitted.
 
-use skidline_sync::{Seat, Seats};
+use skidline_sync::{Change, Seat, Seats};
 
 use super::owed::Owed;
-use crate::evidence::{Befell, Evidence, quorum};
+use crate::evidence::{Befell, Evidence, Life, quorum};
 use crate::scenario::FaultKind;
 use crate::trace::Outcome;
 
@@ -14,7 +14,6 @@ const PEACE: u64 = 20_000_000;
 
 /// A quorum of honest, admitted processes that ended `no_quorum` with nothing keeping them apart.
 pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
-    let members = race.seats - race.rulings.removed();
     // From a process's first input, which shows that it was admitted, to its end, unless it was killed.
     let span = |seat: Seat| {
         let life = race.lives[seat].last()?;
@@ -27,7 +26,7 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         });
         (!in_doubt).then_some(admitted..ended)
     };
-    let sound = (members & owed.fit) - race.unsound;
+    let sound = owed.fit - race.rulings.removed() - race.unsound;
     // Two seats that have both moved don't know where to find each other.
     let moved: Seats = race
         .faults()
@@ -55,6 +54,10 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         };
         let reaches = |a, b| present.iter().any(|relay| linked(a, relay) && linked(relay, b));
         let in_touch = present.filter(|a| present.iter().all(|b| reaches(a, b)));
-        (in_touch.len() >= quorum(members)).then_some(in_touch)
+        // Those who could have told them of a removal may all have left.
+        let told =
+            in_touch.iter().filter_map(|seat| race.lives[seat].last()).flat_map(Life::rulings);
+        let removed = told.filter(|it| it.kind == Change::Remove).map(|it| it.seat).collect();
+        (in_touch.len() >= quorum(race.seats - removed)).then_some(in_touch)
     })
 }

@@ -255,6 +255,34 @@ fn promise_3_only_a_seat_that_dropped_out_may_leave_lines_that_do_not_stand() {
     breaks(rejoined().edit(3, wrong_state(900..=900)), "seat 3, frame 900: settled state");
 }
 
+/// Seat 3 counts its own input from frame 600 on, which the others drop. It is suspended `later`, and
+/// goes back after `strayed` frames.
+fn ran_on(later: i32, strayed: i32) -> Fixture {
+    let race = Fixture::new(BACK_IN_TIME, &[(3, 600 + later, Some(930))]);
+    let others = [0, 1, 2, 4, 5, 6, 7].into_iter();
+    let race = others.fold(race, |race, it| race.with_drop(it, 3, 600, later as u32));
+    let beyond = (600 + later..=600 + strayed).map(|frame| settle(frame, &[]));
+    race.insert(3, 599 + later, beyond.collect())
+}
+
+#[test]
+fn promise_3_a_seat_strays_for_three_seconds_at_most_and_is_suspended_by_then() {
+    let differs = |race: Fixture| race.verdict().to_string().contains("dropped the inputs of");
+    assert!(!differs(ran_on(180, 180)));
+    assert!(differs(ran_on(181, 180)) && differs(ran_on(30, 181)));
+}
+
+#[test]
+fn promise_3_in_a_race_that_breaks_off_the_others_drops_stand_for_a_suspension() {
+    let dropped_by = |witnesses: &[usize], first| {
+        let spiky = no_result(Fixture::new(GONE, &[(3, 306, None)]).with_keys(SPIKY));
+        let race = witnesses.iter().fold(spiky, |race, &it| race.with_drop(it, 4, first, 1));
+        race.verdict().to_string().contains("dropped the inputs of")
+    };
+    assert!(!dropped_by(&[0, 1, 2, 5, 6, 7], LAST - 180));
+    assert!(dropped_by(&[0, 1, 2, 5, 6, 7], LAST - 181) && dropped_by(&[0, 1, 2], LAST - 9));
+}
+
 /// Seat 3 is cut at `cut`, and seat 1 counts it there all the same, having `heard` of that or not.
 fn overran(fault: &str, cut: i32, heard: bool) -> Fixture {
     Fixture::new(&format!("{GONE}\n{fault}"), &[(3, cut, None)])
@@ -568,6 +596,19 @@ fn a_restart_undoes_a_quit_only_if_the_seat_had_not_left() {
     let back = || Fixture::new(faults, &[(3, 306, Some(930))]);
     holds(back());
     breaks(back().insert(3, 306, vec![fixture::end(Left)]), "yet not removed");
+}
+
+#[test]
+fn a_quit_counts_from_when_a_paused_process_wakes() {
+    let kept = |pause_s| {
+        let faults = format!(
+            "kind='pause', seats=[3], at_s=19.0, for_s={pause_s}\nkind='quit', seats=[3], at_s=20.0"
+        );
+        let race = Fixture::new(&faults, &[(3, 1146, None)]);
+        let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
+        race.verdict().to_string().contains("yet not removed")
+    };
+    assert!(kept("0.5") && kept("2.0") && !kept("9.0"));
 }
 
 #[test]

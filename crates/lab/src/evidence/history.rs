@@ -1,10 +1,10 @@
 //! The standing history: which `settle` lines stand, and what they say that each frame was.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 
 use skidline_sync::{Change, Frame, Hash, PerSeat, Seat, Seats};
 
-use super::{Life, Rulings};
+use super::{Life, Rulings, UNAWARE};
 use crate::trace::{Entry, Inputs, Ruling};
 
 /// One `settle` line.
@@ -18,6 +18,12 @@ pub struct Settled<'a> {
     pub hash: &'a Hash,
 }
 
+impl Settled<'_> {
+    fn racing(&self) -> Seats {
+        self.inputs.present() | self.dropped
+    }
+}
+
 /// What tells a seat that dropped out too late to be suspended.
 #[derive(Clone, Copy)]
 pub struct Ending {
@@ -25,6 +31,7 @@ pub struct Ending {
     pub held_up: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
+    pub finished: bool,
 }
 
 /// A peer signs this far past its settled frame, so one that drops out this near the end isn't missed.
@@ -47,17 +54,11 @@ impl<'a> History<'a> {
         forkers: Seats,
         ending: Ending,
     ) -> History<'a> {
-        // What each frame counted, by the seats that were there for it and stayed.
-        let mut counted = HashMap::new();
-        for life in lives.0.iter().flatten() {
-            let lines = life.entries_with_drops().filter_map(|it| settled(life.seat, it));
-            for line in lines.filter(|it| !may_stray(it, rulings, ending)) {
-                counted.entry(line.frame).or_insert(line.inputs.present());
-            }
-        }
+        let mut stretches: Vec<_> = lives.0.iter().flatten().flat_map(Stretch::all_of).collect();
+        find_strays(&mut stretches, rulings, ending);
         let mut lines = Vec::new();
-        for life in lives.0.iter().flatten() {
-            standing(life, rulings, ending, &counted, &mut lines);
+        for Stretch { lines: all, strayed } in stretches {
+            lines.extend(all.into_iter().map(|(line, _)| line).filter(|it| it.frame < strayed));
         }
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, split: Frame::NEVER };
@@ -102,60 +103,93 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
     seats.filter(|seat| lines.iter().any(|line| line.inputs[seat] != lines[0].inputs[seat]))
 }
 
-fn settled<'a>(seat: Seat, (entry, dropped): (&'a Entry, Seats)) -> Option<Settled<'a>> {
-    let Entry::Settle { frame, inputs, hash } = entry else { return None };
-    Some(Settled { seat, frame: *frame, inputs, dropped, hash })
+/// What one process settled between two loads, in order.
+struct Stretch<'a> {
+    /// Each with the seats that the process had been told were out by that frame.
+    lines: Vec<(Settled<'a>, Seats)>,
+    /// The frame from which they don't stand.
+    strayed: Frame,
 }
 
-/// Whether the line's seat dropped out around it. Its suspension shows that, unless the race ended first.
-fn may_stray(line: &Settled, rulings: &Rulings, ending: Ending) -> bool {
-    rulings.dropped_out(line.seat, line.frame)
-        || ending.held_up.contains(line.seat) && line.frame + SIGNED_AHEAD >= ending.last_frame
-}
-
-/// Adds the lines of `life` that stand.
-///
-/// A seat that drops out may count other inputs than those that stayed. Its lines from there to its
-/// next `load` don't stand, except any after it has been told that it is back: those must be right.
-fn standing<'a>(
-    life: &Life<'a>,
-    rulings: &Rulings,
-    ending: Ending,
-    counted: &HashMap<Frame, Seats>,
-    lines: &mut Vec<Settled<'a>>,
-) {
-    let mut strayed: Option<Frame> = None;
-    let mut told: PerSeat<Option<Ruling>> = PerSeat::default();
-    for (entry, dropped) in life.entries_with_drops() {
-        if let Entry::Ruling(ruling) = *entry {
-            told[ruling.seat] = Some(ruling);
+impl<'a> Stretch<'a> {
+    fn all_of(life: &Life<'a>) -> Vec<Stretch<'a>> {
+        let mut stretches = vec![Vec::new()];
+        let mut told: PerSeat<Option<Ruling>> = PerSeat::default();
+        for (entry, dropped) in life.entries_with_drops() {
+            match (entry, stretches.last_mut()) {
+                (Entry::Ruling(ruling), _) => told[ruling.seat] = Some(*ruling),
+                (Entry::Load { .. }, _) => stretches.push(Vec::new()),
+                (&Entry::Settle { frame, ref inputs, ref hash }, Some(lines)) => {
+                    let is_out = |it: Ruling| it.kind != Change::Readmit && it.frame <= frame;
+                    let out = Seats::ALL.filter(|seat| told[seat].is_some_and(is_out));
+                    lines.push((Settled { seat: life.seat, frame, inputs, dropped, hash }, out));
+                }
+                _ => {}
+            }
         }
-        let back = |it: &Ruling| it.seat == life.seat && it.kind == Change::Readmit;
-        strayed.take_if(|&mut since| match entry {
-            Entry::Ruling(ruling) => back(ruling) && ruling.frame > since,
-            _ => matches!(entry, Entry::Load { .. }),
-        });
-        let Some(line) = settled(life.seat, (entry, dropped)) else { continue };
-        let differs = match counted.get(&line.frame) {
-            Some(&counted) => line.inputs.present() != counted,
-            None => line.inputs.present() | dropped != rulings.counting(line.frame),
-        };
-        // Being held up at the finish excuses missing a ruling, but not ignoring one or making one up.
-        let racing = line.inputs.present() | dropped;
-        let ignored = |seat| {
-            // A readmission is reported only after the first frames that it counts in.
-            told[seat].is_some_and(|it| it.kind != Change::Readmit && it.frame <= line.frame)
-                && !rulings.counting(line.frame).contains(seat)
-        };
-        let missed =
-            || (rulings.counting(line.frame) - racing).is_empty() && !racing.iter().any(ignored);
-        let excused = || {
-            rulings.dropped_out(line.seat, line.frame)
-                || may_stray(&line, rulings, ending) && missed()
-        };
-        if strayed.is_none() && differs && excused() {
-            strayed = Some(line.frame);
-        }
-        lines.extend(strayed.is_none().then_some(line));
+        stretches.into_iter().map(|lines| Stretch { lines, strayed: Frame::NEVER }).collect()
     }
+
+    /// Whether a load, or the end of the process, comes soon enough after `frame` to withdraw it.
+    fn ends_soon_after(&self, frame: Frame) -> bool {
+        self.lines.last().is_some_and(|(last, _)| last.frame <= frame + UNAWARE)
+    }
+}
+
+/// Finds where each stretch strays: where it first counts other inputs than the seats that stayed,
+/// its own seat having dropped out.
+fn find_strays(stretches: &mut [Stretch], rulings: &Rulings, ending: Ending) {
+    let all = stretches.iter().enumerate();
+    let mut all: Vec<_> = all.flat_map(|(at, it)| it.lines.iter().map(move |l| (at, *l))).collect();
+    all.sort_by_key(|(_, (line, _))| line.frame);
+    let frames = || all.chunk_by(|(_, (a, _)), (_, (b, _))| a.frame == b.frame);
+    // A race that breaks off may never record a suspension. The drops that led to it show.
+    let mut dropped: PerSeat<BTreeSet<Frame>> = PerSeat::default();
+    for lines in frames().filter(|_| !ending.finished) {
+        let lines = || lines.iter().map(|(_, (line, _))| line);
+        for seat in by_most(lines().map(|it| (it.seat, it.dropped))) {
+            dropped[seat].extend(lines().next().map(|line| line.frame));
+        }
+    }
+    let dropped_out = |&Settled { seat, frame, .. }: &Settled| {
+        rulings.dropped_out(seat, frame)
+            || dropped[seat].range(frame..=frame + UNAWARE).next().is_some()
+    };
+    let held_up = |line: &Settled| {
+        ending.held_up.contains(line.seat) && line.frame + SIGNED_AHEAD >= ending.last_frame
+    };
+    for lines in frames() {
+        let frame = lines[0].1.0.frame;
+        let lines: Vec<_> = lines.iter().filter(|(at, _)| stretches[*at].strayed > frame).collect();
+        let may_stray = |at: usize, line: &Settled| {
+            stretches[at].ends_soon_after(frame) && (dropped_out(line) || held_up(line))
+        };
+        // If all may have strayed, the rulings decide, and then the drops: those are final.
+        let counting = rulings.counting(frame);
+        let doubt = |(at, (line, _)): &&&(usize, (Settled, Seats))| {
+            may_stray(*at, line).then(|| (line.racing() != counting, line.inputs.present().len()))
+        };
+        let Some((at, (surest, _))) = lines.iter().min_by_key(doubt) else { continue };
+        let racing = if may_stray(*at, surest) { counting } else { surest.racing() };
+        let strays = |(at, (line, told_out)): &&&(usize, (Settled, Seats))| {
+            // Being held up at the finish excuses missing a ruling, but not ignoring one or making one up.
+            let missed = (racing - line.racing()).is_empty()
+                && (line.racing() & (*told_out - counting)).is_empty();
+            (line.inputs.present() != surest.inputs.present() || line.racing() != racing)
+                && may_stray(*at, line)
+                && (dropped_out(line) || missed)
+        };
+        let strays: Vec<_> = lines.iter().filter(strays).map(|(at, _)| *at).collect();
+        strays.into_iter().for_each(|at| stretches[at].strayed = frame);
+    }
+}
+
+/// The seats that most of the others name. No seat's own word counts.
+pub fn by_most(words: impl Iterator<Item = (Seat, Seats)>) -> Seats {
+    let mut named: PerSeat<Option<Seats>> = PerSeat::default();
+    words.for_each(|(by, seats)| named[by] = Some(seats));
+    Seats::ALL.filter(|seat| {
+        let others = named.present().without(seat);
+        2 * others.filter(|by| named[by].is_some_and(|it| it.contains(seat))).len() > others.len()
+    })
 }

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Change, Frame, Seat, Seats};
 
-use super::{Life, TWO_SECONDS};
+use super::{Life, UNAWARE};
 use crate::trace::Ruling;
 
 /// How many of `members` make a quorum. Spelled out here so that the library can't lower it.
@@ -69,8 +69,8 @@ impl Rulings {
     /// Its own cut can be a little later than the frame, when several seats are cut at once.
     pub fn dropped_out(&self, seat: Seat, frame: Frame) -> bool {
         // A seat that a quorum needs may be readmitted from the very frame of its suspension.
-        let soon = frame..=frame + TWO_SECONDS;
-        self.out_during(seat, frame, frame + TWO_SECONDS)
+        let soon = frame..=frame + UNAWARE;
+        self.out_during(seat, frame, frame + UNAWARE)
             || self.about(seat).any(|it| it.kind == Change::Suspend && soon.contains(&it.frame))
     }
 

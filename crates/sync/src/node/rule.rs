@@ -244,14 +244,15 @@ impl Node {
         let forks = self.proofs.0.iter().flatten().filter_map(Proof::frame);
         let sure = forks.fold(self.history.confirmed(), |sure, fork| sure.min(fork - 1));
         let confirmed = self.unrecorded().filter(|&&(at, _)| at <= sure);
-        // A removal that the log lacks is not in a void result, so there the seat is merely out.
+        // Only the log removes a seat. In a void race it is merely out, and in one that broke off
+        // others may yet record it.
         let out = |it: Decision| match it.change {
-            Change::Remove if self.has_failed_closed() => {
-                Decision { change: Change::Suspend, ..it }
+            Change::Remove => {
+                self.has_failed_closed().then_some(Decision { change: Change::Suspend, ..it })
             }
-            _ => it,
+            _ => Some(it),
         };
-        let decisions: Vec<_> = confirmed.map(|&(_, decision)| out(decision)).collect();
+        let decisions: Vec<_> = confirmed.map_while(|&(_, decision)| out(decision)).collect();
         decisions.into_iter().for_each(|decision| self.announce(decision));
     }
 
