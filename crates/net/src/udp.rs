@@ -1,7 +1,5 @@
 //! Plain UDP: one socket, and an address for each other seat.
 
-#[cfg_attr(target_os = "linux", path = "udp/linux.rs")]
-#[cfg_attr(not(target_os = "linux"), path = "udp/portable.rs")]
 mod socket;
 
 use std::io;
@@ -13,8 +11,6 @@ use skidline_sync::{PerSeat, Seat, Time, Wake};
 use crate::{Arrival, Transport, now};
 use socket::Socket;
 
-/// The most datagrams in one system call.
-const BATCH: usize = 32;
 /// Longer datagrams are dropped. It is above the session's limit to leave room for a wrapper's header.
 const LONGEST: usize = 1280;
 /// This many datagrams between two sleeps is a flood.
@@ -53,7 +49,7 @@ impl Udp {
     pub fn new(socket: UdpSocket, routes: PerSeat<Route>) -> io::Result<Udp> {
         socket.set_nonblocking(true)?;
         Ok(Udp {
-            socket: Socket::new(socket)?,
+            socket: Socket::new(socket),
             routes,
             outgoing: Vec::new(),
             queued: Vec::new(),
@@ -90,9 +86,9 @@ impl Transport for Udp {
             }
         });
         match read {
-            Ok(count) => {
+            Ok((count, more)) => {
                 self.received_since_sleep += count;
-                Ok(count == BATCH)
+                Ok(more)
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(false),
             Err(error) if is_passing(&error) => Ok(true),
