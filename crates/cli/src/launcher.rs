@@ -84,7 +84,7 @@ impl Field {
     }
 
     fn sweep(&mut self) -> Result<()> {
-        while let Some((who, trouble)) = self.spawner.reap() {
+        for (who, trouble) in self.spawner.reap() {
             self.heats.entry(who.race).and_modify(|heat| heat.exited(who.seat));
             let name = race_name(who.race);
             self.troubles.extend(trouble.map(|how| format!("{name}: seat {} {how}", who.seat)));

@@ -1,10 +1,12 @@
 //! `host` and `join`, which are a program of their own: `crates/online` says why.
 
+use std::env::consts::EXE_SUFFIX;
 use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, Result};
+
+use crate::system::become_program;
 
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
@@ -13,10 +15,9 @@ pub struct OnlineArgs {
     arguments: Vec<OsString>,
 }
 
-/// Becomes the other program, and so returns only if that fails.
 pub fn hand_over(command: &str, args: OnlineArgs) -> Result<ExitCode> {
-    let program = std::env::current_exe()?.with_file_name("skidline-online");
-    Err(Command::new(&program).arg(command).args(args.arguments).exec()).with_context(|| {
+    let program = std::env::current_exe()?.with_file_name(format!("skidline-online{EXE_SUFFIX}"));
+    become_program(Command::new(&program).arg(command).args(args.arguments)).with_context(|| {
         format!("`{command}` needs {}, which `cargo build --release` makes", program.display())
     })
 }

@@ -1,8 +1,8 @@
 //! What the launcher of `race` and its peers' processes tell each other.
 //!
-//! A process starts with its [`Orders`] in the environment and its bound socket as standard input.
+//! A process starts with its [`Orders`] in the environment and is handed its socket.
 //! It sends [`Bulletin`]s down standard output, one pipe that all processes share. To switch a fault
-//! the launcher adds the line to `faults.jsonl` and sends [`READ_FAULTS`]. None of this costs a
+//! the launcher adds the line to `faults.jsonl` and gives a [`Cue`](crate::system::Cue). None of this costs a
 //! system call in an ordinary frame, or a thread or a file for each process in the launcher.
 
 use std::fs;
@@ -10,7 +10,6 @@ use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use nix::sys::signal::Signal;
 use serde::{Deserialize, Serialize};
 use skidline_lab::record::{FAULTS_FILE, FaultLine};
 use skidline_net::Route;
@@ -19,11 +18,8 @@ use skidline_sync::{Frame, PerSeat, Seat};
 /// The environment variable that holds the orders, as JSON.
 pub const ORDERS: &str = "SKIDLINE_ORDERS";
 
-/// Ignored by default, so it can't kill a process that is not listening yet.
-pub const READ_FAULTS: Signal = Signal::SIGURG;
-
 /// Which process of which race.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Who {
     pub race: usize,
     pub seat: Seat,
@@ -43,6 +39,7 @@ pub struct Orders {
     /// The folder of the scenario's recorded links, which are not copied.
     pub recordings_in: PathBuf,
     pub data: PathBuf,
+    pub listen: SocketAddr,
     /// As at the launch. A seat that has moved since must be found by its datagrams.
     pub addresses: PerSeat<Option<SocketAddr>>,
 }
@@ -63,7 +60,7 @@ pub struct Bulletin {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum News {
-    /// It handles signals now, and will die with the launcher.
+    /// It takes cues now, and will die with the launcher.
     Ready,
     /// It showed this frame: its first, and then one now and then.
     Showed(Frame),

@@ -7,12 +7,12 @@ mod settings;
 mod traced;
 
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
 use skidline_lab::trace::Outcome;
 use skidline_net::{Peer, Transport, now};
 use skidline_sync::Tick;
 use skidline_terminal::Flag;
 
+use crate::system::watch_pauses;
 pub use by_hand::{PeerArgs, by_hand};
 pub use launched::launched;
 use machine::Lateness;
@@ -37,7 +37,7 @@ fn drive<T: Transport>(
     quit: &Flag,
     hooks: &mut impl Hooks<T>,
 ) -> Result<()> {
-    let resumed = Flag::on(&[Signal::SIGCONT])?;
+    let mut was_paused = watch_pauses()?;
     let mut lateness = Lateness::new();
     let mut ended = false;
     loop {
@@ -56,7 +56,7 @@ fn drive<T: Transport>(
         let due = wake.at.max(now());
         peer.wait(wake)?;
         // Being stopped is a fault of the scenario, not of the machine's scheduler.
-        if !resumed.take() {
+        if !was_paused() {
             lateness.record(due, now());
         }
     }

@@ -121,7 +121,7 @@ fn launch_bots(mut heat: Heat, stop: &AtomicBool) -> Result<()> {
         while heat.next_step().is_some_and(|at| at <= now()) {
             heat.step(&mut spawner)?;
         }
-        while let Some((who, trouble)) = spawner.reap() {
+        for (who, trouble) in spawner.reap() {
             heat.exited(who.seat);
             trouble.inspect(|how| warn!("skidline: the bot in seat {} {how}", who.seat));
         }

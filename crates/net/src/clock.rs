@@ -9,9 +9,27 @@ pub fn now() -> Time {
     Time(0) + std::time::Duration::from(reading)
 }
 
-/// The time now, counted from the first call.
+/// The time now. Each process counts on from the wall clock at its first call, so their traces line
+/// up unless that clock is set in between.
+///
+/// On Windows the first call also makes the process's timers tick every millisecond. By default any
+/// wait there may last 16 ms longer than asked, which is a frame.
 #[cfg(not(unix))]
 pub fn now() -> Time {
-    static ORIGIN: std::sync::OnceLock<std::time::Instant> = std::sync::OnceLock::new();
-    Time(0) + ORIGIN.get_or_init(std::time::Instant::now).elapsed()
+    use std::time::{Instant, UNIX_EPOCH};
+    static ORIGIN: std::sync::OnceLock<(Instant, Time)> = std::sync::OnceLock::new();
+    let (instant, time) = ORIGIN.get_or_init(|| {
+        #[cfg(windows)]
+        timeBeginPeriod(1);
+        (Instant::now(), Time(0) + UNIX_EPOCH.elapsed().unwrap_or_default())
+    });
+    *time + instant.elapsed()
+}
+
+// SAFETY: it takes and returns a plain integer, and refuses a period that it can't give.
+#[cfg(windows)]
+#[allow(unsafe_code)]
+#[link(name = "winmm")]
+unsafe extern "system" {
+    safe fn timeBeginPeriod(milliseconds: u32) -> u32;
 }

@@ -6,7 +6,6 @@
 mod guest;
 mod host;
 
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -92,7 +91,12 @@ pub fn wait<L: Lobby>(
 fn start_bot(ticket: &Ticket, data: &Path) -> Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["join", &ticket.to_string(), "--bot", "--headless", "--data"]).arg(data);
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    #[cfg(unix)]
+    std::os::unix::process::CommandExt::process_group(&mut command, 0);
+    // DETACHED_PROCESS, which neither Ctrl-C nor closing the console reaches.
+    #[cfg(windows)]
+    std::os::windows::process::CommandExt::creation_flags(&mut command, 0x8);
     command.spawn().map(drop).context("can't start a bot")
 }
 

@@ -72,7 +72,11 @@ impl Locker {
             file.write_all(&postcard::to_stdvec(card)?)?;
             file.as_file().sync_all()?;
             file.persist(self.folder.join(CARD))?;
-            anyhow::Ok(File::open(&self.folder)?.sync_all()?)
+            // Windows can't sync a folder.
+            if cfg!(unix) {
+                File::open(&self.folder)?.sync_all()?;
+            }
+            anyhow::Ok(())
         };
         write().with_context(|| format!("can't keep the card in {}", self.folder.display()))
     }

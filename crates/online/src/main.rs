@@ -95,7 +95,8 @@ impl PlayerArgs {
     }
 
     fn at(&self, node: &Node, bot: bool, life: Life) -> Player {
-        let name = self.name.clone().or(std::env::var("USER").ok()).unwrap_or_default();
+        let login = std::env::var(if cfg!(windows) { "USERNAME" } else { "USER" });
+        let name = self.name.clone().or(login.ok()).unwrap_or_default();
         Player { name, bot, address: node.address(), life }
     }
 }

@@ -34,8 +34,10 @@ impl Screen {
     /// Makes Enter in the terminal count as it does in the window.
     pub fn listen_for_enter(&self) {
         // A background job that reads its terminal would be stopped.
-        let foreground = nix::unistd::tcgetpgrp(std::io::stdin());
-        if foreground.is_ok_and(|group| group != nix::unistd::getpgrp()) {
+        #[cfg(unix)]
+        if nix::unistd::tcgetpgrp(std::io::stdin())
+            .is_ok_and(|group| group != nix::unistd::getpgrp())
+        {
             return;
         }
         let enter = self.enter.clone();

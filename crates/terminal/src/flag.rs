@@ -4,22 +4,23 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use nix::sys::signal::Signal;
+use signal_hook::consts::{SIGINT, SIGTERM};
 
-/// Whether a signal has come. The signal also cuts a peer's sleep short.
+/// Whether a signal has come. On Linux the signal also cuts a peer's sleep short.
+#[derive(Default)]
 pub struct Flag(Arc<AtomicBool>);
 
 impl Flag {
     /// Raised by Ctrl-C, and by a plain `kill`.
     pub fn on_interrupt() -> io::Result<Flag> {
-        Flag::on(&[Signal::SIGINT, Signal::SIGTERM])
+        Flag::on(&[SIGINT, SIGTERM])
     }
 
     /// Raised by any of `signals`, which then do nothing else.
-    pub fn on(signals: &[Signal]) -> io::Result<Flag> {
+    pub fn on(signals: &[i32]) -> io::Result<Flag> {
         let raised = Arc::default();
         for &signal in signals {
-            signal_hook::flag::register(signal as i32, Arc::clone(&raised))?;
+            signal_hook::flag::register(signal, Arc::clone(&raised))?;
         }
         Ok(Flag(raised))
     }

@@ -14,6 +14,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 pub use flag::Flag;
+pub use signal_hook::consts::SIGINT;
 
 /// Why standard output takes no more.
 static OUTPUT_ERROR: OnceLock<io::Error> = OnceLock::new();

@@ -54,6 +54,7 @@ impl Heat {
                 folder: folder.clone(),
                 recordings_in: plan.scenario.recordings_in.clone(),
                 data,
+                listen: addresses[seat.index()],
                 addresses: PerSeat::from_fn(|seat| addresses.get(seat.index()).copied()),
             };
             Station::new(orders, socket, killed.contains(seat))

@@ -1,51 +1,38 @@
 //! The live line on standard error: redrawn on a terminal, and repeated now and then in a log.
 
-use std::io::{self, IsTerminal};
 use std::time::Duration;
 
-use skidline_net::now;
-use skidline_sync::Time;
-use skidline_terminal::{to_stderr, warn};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use skidline_terminal::warn;
+
+/// The bar's steps in one race.
+const STEPS: f64 = 100.0;
+const LOG_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Progress {
+    bar: ProgressBar,
     races: usize,
-    began: Time,
-    next: Time,
-    terminal: bool,
+    next_log: Duration,
 }
 
 impl Progress {
-    const WIDTH: usize = 30;
-    const LOG_EVERY: Duration = Duration::from_secs(5);
-
     pub fn new(races: usize) -> Progress {
-        let next = now() + Duration::from_secs(1);
-        Progress { races, began: now(), next, terminal: io::stderr().is_terminal() }
+        let style = ProgressStyle::with_template("{bar:30} {wide_msg}").expect("it is valid");
+        let bar = ProgressBar::new((races as f64 * STEPS) as u64).with_style(style);
+        let bar = bar.with_finish(ProgressFinish::AndClear);
+        Progress { bar, races, next_log: Duration::from_secs(1) }
     }
 
     /// So many races are `over`, and the shares that are done of the rest add up to `under_way`.
     pub fn show(&mut self, over: usize, under_way: f64, peers: usize) {
-        let done = under_way + over as f64;
-        let bar = "#".repeat((done / self.races as f64 * Self::WIDTH as f64) as usize);
-        let seconds = (now() - self.began).as_secs();
-        let line = format!(
-            "[{bar:<0$}] {seconds} s, {peers} peers running, {over} of {1} races over",
-            Self::WIDTH,
-            self.races
-        );
-        if self.terminal {
-            to_stderr(format_args!("\r{line}\x1b[K"));
-        } else if now() >= self.next {
+        let (elapsed, races) = (self.bar.elapsed(), self.races);
+        let seconds = elapsed.as_secs();
+        let line = format!("{seconds} s, {peers} peers running, {over} of {races} races over");
+        if self.bar.is_hidden() && elapsed >= self.next_log {
             warn!("{line}");
-            self.next = now() + Self::LOG_EVERY;
+            self.next_log = elapsed + LOG_EVERY;
         }
-    }
-}
-
-impl Drop for Progress {
-    fn drop(&mut self) {
-        if self.terminal {
-            to_stderr(format_args!("\r\x1b[K"));
-        }
+        self.bar.set_position(((over as f64 + under_way) * STEPS) as u64);
+        self.bar.set_message(line);
     }
 }

@@ -3,22 +3,18 @@
 use std::collections::HashMap;
 use std::io::{self, BufRead, BufReader, PipeWriter};
 use std::net::UdpSocket;
-use std::os::fd::OwnedFd;
+use std::process::Child;
 use std::sync::mpsc::{self, Receiver};
 
 use anyhow::Result;
-use nix::errno::Errno;
-use nix::sys::signal::{Signal, kill};
-use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
-use nix::unistd::Pid;
 
 use crate::orders::{Bulletin, ORDERS, Orders, Who};
-use crate::system::{explain, raise_limits, this_program};
+use crate::system::{Cue, explain, give_cue, hand_over, raise_limits, this_program};
 
 /// Kills whatever still runs when dropped. If it never gets to, the processes see to it themselves.
 pub struct Spawner {
     bulletins: PipeWriter,
-    running: HashMap<Pid, Who>,
+    running: HashMap<Who, Child>,
 }
 
 impl Spawner {
@@ -40,43 +36,36 @@ impl Spawner {
     }
 
     /// Starts a peer. A process dies with the thread that started it.
-    pub fn spawn(&mut self, orders: &Orders, socket: &UdpSocket) -> Result<Pid> {
+    pub fn spawn(&mut self, orders: &Orders, socket: &mut Option<UdpSocket>) -> Result<()> {
         let mut command = this_program("race-peer")?;
         command.env(ORDERS, serde_json::to_string(orders)?);
-        command.stdin(OwnedFd::from(socket.try_clone().map_err(explain)?));
+        hand_over(socket, &mut command).map_err(explain)?;
         command.stdout(self.bulletins.try_clone().map_err(explain)?);
-        let child = command.spawn().map_err(explain)?;
-        let pid = Pid::from_raw(child.id() as i32);
-        self.running.insert(pid, orders.who);
-        Ok(pid)
+        self.running.insert(orders.who, command.spawn().map_err(explain)?);
+        Ok(())
     }
 
-    /// Does nothing once the process is reaped, when its id may be another's.
-    pub fn signal(&self, pid: Pid, signal: Signal) {
-        if self.running.contains_key(&pid) {
-            let _ = kill(pid, signal);
-        }
+    /// Does nothing once the process is reaped.
+    pub fn cue(&self, who: Who, cue: Cue) {
+        self.running.get(&who).inspect(|child| give_cue(child, cue));
     }
 
     /// Returns once the process is gone.
-    pub fn kill(&mut self, pid: Pid) {
-        self.signal(pid, Signal::SIGKILL);
-        if self.running.remove(&pid).is_some() {
-            while waitpid(pid, None) == Err(Errno::EINTR) {}
+    pub fn kill(&mut self, who: Who) {
+        if let Some(mut child) = self.running.remove(&who) {
+            let _ = child.kill().and_then(|()| child.wait());
         }
     }
 
-    /// A process that has ended on its own, and what was wrong with its end if anything.
-    pub fn reap(&mut self) -> Option<(Who, Option<String>)> {
-        let status = waitpid(None, Some(WaitPidFlag::WNOHANG)).ok()?;
-        let Some(who) = self.running.remove(&status.pid()?) else { return self.reap() };
-        let trouble = match status {
-            WaitStatus::Exited(_, 0) => None,
-            WaitStatus::Exited(_, code) => Some(format!("exited with status {code}")),
-            WaitStatus::Signaled(_, signal, _) => Some(format!("died of {signal}")),
-            _ => return None,
-        };
-        Some((who, trouble))
+    /// The processes that have ended on their own, each with what was wrong with its end if anything.
+    pub fn reap(&mut self) -> Vec<(Who, Option<String>)> {
+        let mut ended = Vec::new();
+        self.running.retain(|&who, child| {
+            let Ok(Some(status)) = child.try_wait() else { return true };
+            ended.push((who, (!status.success()).then(|| format!("ended with {status}"))));
+            false
+        });
+        ended
     }
 
     pub fn count(&self) -> usize {
@@ -86,8 +75,7 @@ impl Spawner {
 
 impl Drop for Spawner {
     fn drop(&mut self) {
-        let pids: Vec<_> = self.running.keys().copied().collect();
-        pids.iter().for_each(|&pid| self.signal(pid, Signal::SIGKILL));
-        pids.iter().for_each(|&pid| self.kill(pid));
+        self.running.values_mut().for_each(|child| drop(child.kill()));
+        self.running.values_mut().for_each(|child| drop(child.wait()));
     }
 }

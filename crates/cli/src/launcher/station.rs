@@ -5,24 +5,24 @@ use std::io;
 use std::net::UdpSocket;
 
 use anyhow::Result;
-use nix::sys::signal::Signal;
-use nix::unistd::Pid;
 use skidline_lab::record::{replay_file, result_file};
 use skidline_lab::scenario::Fault;
 use skidline_net::{DataFolder, Transport, Udp};
 
 use super::spawner::Spawner;
-use crate::orders::{Orders, READ_FAULTS};
-use crate::system::bind;
+use crate::orders::{Orders, Who};
+use crate::system::{Cue, bind};
 
 pub struct Station {
     /// For its next process.
     orders: Orders,
-    /// Held while a process may yet need it, so that the address stays this seat's.
+    /// Held while a process may yet need it, if the system allows, so that the address stays this seat's.
     socket: Option<UdpSocket>,
     /// Sockets that it has moved away from, held so that no other race gets their stray datagrams.
     former_sockets: Vec<UdpSocket>,
     may_restart: bool,
+    /// A person has the seat.
+    vacated: bool,
     process: Option<Process>,
     /// How many `kill` faults are on.
     kills: usize,
@@ -31,8 +31,8 @@ pub struct Station {
 }
 
 struct Process {
-    pid: Pid,
-    /// Until it is, a signal could stop it or end it before it has its handlers, so signals wait.
+    who: Who,
+    /// Until it is, a cue could stop it or end it before it has its handlers, so cues wait.
     ready: bool,
     quitting: bool,
 }
@@ -40,7 +40,16 @@ struct Process {
 impl Station {
     pub fn new(orders: Orders, socket: UdpSocket, may_restart: bool) -> Station {
         let (socket, former_sockets) = (Some(socket), Vec::new());
-        Station { orders, socket, former_sockets, may_restart, process: None, kills: 0, pauses: 0 }
+        Station {
+            orders,
+            socket,
+            former_sockets,
+            may_restart,
+            vacated: false,
+            process: None,
+            kills: 0,
+            pauses: 0,
+        }
     }
 
     /// Whether it has a process that is not paused.
@@ -49,13 +58,16 @@ impl Station {
     }
 
     pub fn start(&mut self, spawner: &mut Spawner) -> Result<()> {
-        let Some(socket) = &self.socket else { return Ok(()) };
-        // What was sent to a seat with no process is lost.
-        let mut unread = Udp::new(socket.try_clone()?, Default::default())?;
-        while unread.receive(|_| ())? {}
-
-        let pid = spawner.spawn(&self.orders, socket)?;
-        self.process = Some(Process { pid, ready: false, quitting: false });
+        if self.vacated {
+            return Ok(());
+        }
+        if let Some(socket) = &self.socket {
+            // What was sent to a seat with no process is lost.
+            let mut unread = Udp::new(socket.try_clone()?, Default::default())?;
+            while unread.receive(|_| ())? {}
+        }
+        spawner.spawn(&self.orders, &mut self.socket)?;
+        self.process = Some(Process { who: self.orders.who, ready: false, quitting: false });
         self.orders.who.restarts += 1;
         self.socket.take_if(|_| !self.may_restart);
         Ok(())
@@ -63,19 +75,20 @@ impl Station {
 
     /// Gives up its orders and its socket, and so never starts a process.
     pub fn vacate(&mut self) -> Option<(Orders, UdpSocket)> {
+        self.vacated = true;
         Some((self.orders.clone(), self.socket.take()?))
     }
 
-    /// The process that followed `restarts` others is ready: it gets the signals that waited.
+    /// The process that followed `restarts` others is ready: it gets the cues that waited.
     pub fn ready(&mut self, restarts: usize, spawner: &Spawner) {
         let current = restarts + 1 == self.orders.who.restarts;
         let Some(process) = self.process.as_mut().filter(|_| current) else { return };
         process.ready = true;
         if process.quitting {
-            self.signal(Signal::SIGINT, spawner);
+            self.cue(Cue::Quit, spawner);
         }
         if self.pauses > 0 {
-            self.signal(Signal::SIGSTOP, spawner);
+            self.cue(Cue::Pause, spawner);
         }
     }
 
@@ -85,17 +98,17 @@ impl Station {
 
     pub fn pause(&mut self, on: bool, spawner: &Spawner) {
         self.pauses = if on { self.pauses + 1 } else { self.pauses - 1 };
-        self.signal(if self.pauses > 0 { Signal::SIGSTOP } else { Signal::SIGCONT }, spawner);
+        self.cue(if self.pauses > 0 { Cue::Pause } else { Cue::Resume }, spawner);
     }
 
     pub fn quit(&mut self, spawner: &Spawner) {
         self.process.iter_mut().for_each(|process| process.quitting = true);
-        self.signal(Signal::SIGINT, spawner);
+        self.cue(Cue::Quit, spawner);
     }
 
     /// Tells the process, ready or not, that a fault has switched.
     pub fn notify(&self, spawner: &Spawner) {
-        self.process.iter().for_each(|process| spawner.signal(process.pid, READ_FAULTS));
+        self.process.iter().for_each(|process| spawner.cue(process.who, Cue::ReadFaults));
     }
 
     /// Begins a `kill` fault.
@@ -110,7 +123,9 @@ impl Station {
             }
         }
         if fault.new_address {
-            self.former_sockets.extend(self.socket.replace(bind()?));
+            let socket = bind()?;
+            self.orders.listen = socket.local_addr()?;
+            self.former_sockets.extend(self.socket.replace(socket));
         }
         Ok(())
     }
@@ -137,7 +152,7 @@ impl Station {
     /// Kills the process, and puts its replay and any result in the race's record.
     fn stop(&mut self, spawner: &mut Spawner) -> Result<()> {
         if let Some(process) = self.process.take() {
-            spawner.kill(process.pid);
+            spawner.kill(process.who);
         }
         let (data, Orders { folder, who, .. }) =
             (DataFolder::open(&self.orders.data)?, &self.orders);
@@ -154,9 +169,9 @@ impl Station {
         Ok(())
     }
 
-    fn signal(&self, signal: Signal, spawner: &Spawner) {
+    fn cue(&self, cue: Cue, spawner: &Spawner) {
         if let Some(process) = self.process.as_ref().filter(|process| process.ready) {
-            spawner.signal(process.pid, signal);
+            spawner.cue(process.who, cue);
         }
     }
 }

@@ -6,13 +6,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use nix::sys::signal::Signal;
 use skidline_lab::plan::Plan;
 use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, fresh_life, read_key};
 use skidline_sync::{Roster, Seat, SecretKey};
-use skidline_terminal::{Flag, say};
+use skidline_terminal::{Flag, SIGINT, say};
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, Settings, drive};
@@ -34,7 +33,7 @@ pub struct PeerArgs {
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The trace file to append to.
-    #[arg(long, default_value = "/dev/null")]
+    #[arg(long, default_value = if cfg!(windows) { "NUL" } else { "/dev/null" })]
     trace: PathBuf,
     /// Always send to this seat here, as through a proxy. Other seats are sought at the roster's
     /// address, and followed if they move.
@@ -54,7 +53,7 @@ fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
 
 pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     args.launcher.map(die_with).transpose()?;
-    let quit = Flag::on(&[Signal::SIGINT])?;
+    let quit = Flag::on(&[SIGINT])?;
     let (key, file) = (read_key(&args.key)?, RosterFile::read(&args.roster)?);
     let roster = &file.roster;
     let seat = roster.seat_of(&key.public());

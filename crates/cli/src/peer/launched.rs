@@ -1,11 +1,9 @@
 //! One process of `skidline race`: a peer behind the scenario's network, switched by the launcher.
 
-use std::os::fd::AsFd;
+use std::fs;
 use std::process::ExitCode;
-use std::{fs, io};
 
 use anyhow::{Context, Result};
-use nix::sys::signal::Signal;
 use skidline_lab::network::{Network, Queue};
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{SCENARIO_FILE, trace_file};
@@ -18,8 +16,8 @@ use skidline_terminal::Flag;
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, drive};
 use crate::impaired::{Holder, Stamper};
-use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, READ_FAULTS, Who};
-use crate::system::die_with;
+use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, Who};
+use crate::system::{Cues, die_with, listen_for_cues, take_over};
 
 /// Frames between two reports of progress.
 const REPORT_EVERY: i32 = 60;
@@ -30,8 +28,8 @@ pub fn launched() -> Result<ExitCode> {
     die_with(orders.launcher_pid)?;
 
     let Who { seat, restarts, .. } = orders.who;
-    let quit = Flag::on(&[Signal::SIGINT])?;
-    let mut launcher = LauncherLink::new(&orders)?;
+    let Cues { quit, read_faults } = listen_for_cues()?;
+    let mut launcher = LauncherLink::new(&orders, read_faults);
     let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None)?;
     let plan = Plan::new(scenario(&orders)?, Seed(orders.seed));
     let data = DataFolder::open(&orders.data)?;
@@ -40,8 +38,7 @@ pub fn launched() -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
 
-    let socket = io::stdin().as_fd().try_clone_to_owned()?.into();
-    let udp = Udp::new(socket, orders.routes())?;
+    let udp = Udp::new(take_over(orders.listen)?, orders.routes())?;
     let life = plan.named_life(seat, restarts).unwrap_or_else(fresh_life);
     let mut racer = Traced::new(&plan, seat, restarts, life, trace)?;
     let network = Network::new(&plan, seat, restarts);
@@ -72,14 +69,9 @@ struct LauncherLink {
 }
 
 impl LauncherLink {
-    fn new(orders: &Orders) -> Result<LauncherLink> {
-        Ok(LauncherLink {
-            who: orders.who,
-            faults: FaultLog::of(orders),
-            faults_changed: Flag::on(&[READ_FAULTS])?,
-            next_report: Frame(0),
-            finished: false,
-        })
+    fn new(orders: &Orders, faults_changed: Flag) -> LauncherLink {
+        let (who, faults) = (orders.who, FaultLog::of(orders));
+        LauncherLink { who, faults, faults_changed, next_report: Frame(0), finished: false }
     }
 
     fn report(&self, news: News) -> Result<()> {

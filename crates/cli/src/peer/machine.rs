@@ -17,8 +17,10 @@ impl Machine for RealMachine {
     }
 
     fn burn(&mut self, cpu: Duration) {
-        let until = cpu_time() + cpu;
-        while cpu_time() < until {}
+        // Windows counts CPU time too coarsely for a part of a frame.
+        let spent = || if cfg!(windows) { self.now() - Time(0) } else { cpu_time() };
+        let until = spent() + cpu;
+        while spent() < until {}
     }
 }
 
