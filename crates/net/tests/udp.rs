@@ -93,3 +93,17 @@ fn a_sleeper_is_not_woken_and_still_learns_when_datagrams_came() {
     });
     assert!(timed);
 }
+
+/// A network card may join the datagrams of one sender. On loopback the sender has to.
+#[test]
+#[cfg(target_os = "linux")]
+fn datagrams_that_were_joined_on_the_way_arrive_apart() {
+    use nix::sys::socket::{setsockopt, sockopt};
+    let (mut listener, address) = udp(&[]);
+    let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+    // A kernel that can't do this joins none either.
+    if setsockopt(&sender, sockopt::UdpGsoSegment, &1000).is_ok() {
+        sender.send_to(&[7; 3000], address).unwrap();
+        assert!(receive(&mut listener, 3).iter().all(|(bytes, ..)| *bytes == [7; 1000]));
+    }
+}

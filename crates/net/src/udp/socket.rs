@@ -45,25 +45,6 @@ impl Socket {
         Socket { socket, batches, buffers, stamped, emptied: now() }
     }
 
-    #[cfg(target_os = "linux")]
-    pub(super) fn send<'a>(&self, datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])>) {
-        use rustix::net::{MMsgHdr, SendFlags, sendmmsg};
-        let parts =
-            datagrams.map(|(to, bytes)| (to.into(), [io::IoSlice::new(bytes)], Default::default()));
-        let mut parts: Vec<_> = parts.collect();
-        let headers =
-            parts.iter_mut().map(|(to, bytes, extras)| MMsgHdr::new_with_addr(to, bytes, extras));
-        let mut headers: Vec<_> = headers.collect();
-        let mut done = 0;
-        while done < headers.len() {
-            // An error is about the first datagram alone: one bad address must not silence the rest.
-            done += sendmmsg(&self.socket, &mut headers[done..], SendFlags::empty())
-                .unwrap_or(0)
-                .max(1);
-        }
-    }
-
-    #[cfg(not(target_os = "linux"))]
     pub(super) fn send<'a>(&self, datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])>) {
         for (to, bytes) in datagrams {
             let _lost_if_refused = self.socket.send_to(bytes, to);
