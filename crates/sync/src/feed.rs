@@ -1,6 +1,7 @@
 //! All that passes between the two halves of a session. They share nothing else.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::protocol::FrameInputs;
 use crate::protocol::snapshot::Snapshot;
@@ -11,6 +12,13 @@ use crate::{Certified, Event, Frame, LoadReason, PerSeat, Seat, Seats, Status, T
 pub struct Feed {
     pub(crate) cues: Vec<Cue>,
     pub(crate) outlook: Outlook,
+}
+
+impl Feed {
+    /// The events that it will tell the game of, with inputs as their bits.
+    pub fn events(&self) -> impl Iterator<Item = &Event<u64>> {
+        self.cues.iter().filter_map(|cue| if let Cue::Notice(it) = cue { Some(it) } else { None })
+    }
 }
 
 #[derive(Debug)]
@@ -58,6 +66,8 @@ pub struct Feedback {
     pub(crate) news: Vec<News>,
     pub(crate) settled: Frame,
     pub(crate) shown: Frame,
+    /// How early the node should take a beat, since it won't run again for twice as long.
+    pub(crate) slack: Duration,
 }
 
 #[derive(Debug)]

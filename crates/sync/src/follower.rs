@@ -1,11 +1,20 @@
 //! What a node knows of its simulation, which follows a little behind, and what it has yet to send it.
 
-use crate::feed::{Cue, Decided, Feed, Finish, Load, Outlook};
-use crate::{Event, Frame};
+mod controls;
+
+use std::time::Duration;
+
+use crate::feed::{Cue, Decided, Feed, Finish, Load, Outlook, Reading};
+use crate::{Event, Frame, Status, Time};
+use controls::Controls;
 
 #[derive(Debug)]
 pub struct Follower {
     cues: Vec<Cue>,
+    controls: Controls,
+    /// When it was last heard from.
+    heard: Time,
+    slack: Duration,
     released: Frame,
     settled: Frame,
     shown: Frame,
@@ -14,14 +23,45 @@ pub struct Follower {
     loading: Option<Load>,
 }
 
-impl Default for Follower {
-    fn default() -> Follower {
-        let (released, settled, shown) = (Frame::START, Frame::START, Frame::START);
-        Follower { cues: Vec::new(), released, settled, shown, finish: None, loading: None }
-    }
-}
-
 impl Follower {
+    /// `buttons` are those of [`Game::buttons`](crate::Game::buttons).
+    pub fn new(buttons: u64, now: Time) -> Follower {
+        Follower {
+            cues: Vec::new(),
+            controls: Controls::new(buttons),
+            heard: now,
+            slack: Duration::ZERO,
+            released: Frame::START,
+            settled: Frame::START,
+            shown: Frame::START,
+            finish: None,
+            loading: None,
+        }
+    }
+
+    /// How long the game has not run, while there is a race for it to run.
+    pub fn silence(&self, now: Time) -> Duration {
+        if self.is_over() { Duration::ZERO } else { now - self.heard }
+    }
+
+    /// How early to take a beat.
+    pub fn slack(&self) -> Duration {
+        self.slack
+    }
+
+    /// The controls to sign for `frame`. The game is told.
+    pub fn poll_controls(&mut self, frame: Frame) -> u64 {
+        let Reading { bits, at } = self.controls.take();
+        if frame.0 >= 0 {
+            self.notice(Event::Signed { frame, input: bits, read_at: at });
+        }
+        bits
+    }
+
+    pub fn handle_controls(&mut self, reading: Reading) {
+        self.controls.read(reading);
+    }
+
     /// The last frame that it has said it has settled.
     pub fn settled(&self) -> Frame {
         self.settled
@@ -69,6 +109,9 @@ impl Follower {
     }
 
     pub fn poll_feed(&mut self, outlook: Outlook) -> Feed {
+        if matches!(outlook.status, Status::Lobby | Status::Rejoining) {
+            self.controls.forget_presses();
+        }
         Feed { cues: std::mem::take(&mut self.cues), outlook }
     }
 
@@ -84,8 +127,8 @@ impl Follower {
         self.finish = Some(finish);
     }
 
-    pub fn handle_progress(&mut self, settled: Frame, shown: Frame) {
-        (self.settled, self.shown) = (settled, shown);
+    pub fn handle_progress(&mut self, now: Time, settled: Frame, shown: Frame, slack: Duration) {
+        (self.heard, self.settled, self.shown, self.slack) = (now, settled, shown, slack);
     }
 
     /// The notices that have yet to be sent.

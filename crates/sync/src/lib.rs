@@ -44,4 +44,4 @@ pub use protocol::signing::CheckedSignatures;
 pub use replay::{InvalidReplay, MalformedReplay, Replay, Replayed};
 pub use session::Session;
 pub use setup::{Setup, SetupError, Status, Tick, Wake};
-pub use simulation::Simulation;
+pub use simulation::{Schedule, Simulation, View};

@@ -30,7 +30,7 @@ use crate::consensus::hearing::Hearing;
 use crate::consensus::standstill::Standstill;
 use crate::follower::Follower;
 use crate::inputs::Streams;
-use crate::inputs::signer::{Controls, Signer};
+use crate::inputs::signer::Signer;
 use crate::network::downlink::Downlink;
 use crate::network::gossip::Board;
 use crate::network::link::{Link, Links, Now};
@@ -74,7 +74,6 @@ pub struct Node {
     downlink: Downlink,
     board: Board,
 
-    controls: Controls,
     signer: Signer,
     own: Option<attend::Own>,
     streams: Streams,
@@ -106,10 +105,11 @@ pub struct Node {
 }
 
 impl Node {
-    /// `rules` and `start` are the game's, the latter as it saves it.
+    /// `rules`, `buttons` and `start` are the game's, the last as it saves it.
     pub(crate) fn new(
         setup: Setup,
         rules: String,
+        buttons: u64,
         start: Vec<u8>,
         now: Time,
     ) -> Result<Self, SetupError> {
@@ -141,7 +141,6 @@ impl Node {
             uplink: Uplink::new(config.uplink_kbit, now.session),
             downlink: Downlink::new(now.session),
             board: Board::default(),
-            controls: Controls::default(),
             signer: Signer::new(me, &key, life, &notary),
             own: None,
             witness: Witness::new(me, &config, conditions.roll_rules()),
@@ -149,7 +148,7 @@ impl Node {
             streams: Streams::default(),
             clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),
             beats: 0,
-            follower: Follower::default(),
+            follower: Follower::new(buttons, now.session),
             hearing: Hearing::new(me, &log),
             log,
             seals: Seals::new(me),
@@ -296,7 +295,8 @@ impl Node {
         }
         let sealing = self.seals.condemned().next().is_some();
         let agreeing = self.hearing.is_sitting() || sealing || self.follower.is_over();
-        let waiting = agreeing || self.recovery.is_needed();
+        let starved = self.clock.frame() - self.history.frame() > self.config.max_rollback.into();
+        let waiting = starved || agreeing || self.recovery.is_needed();
         Some(Wake {
             at: self.stopwatch.expect(self.clock.next_beat()),
             on_datagram: waiting && self.ending().is_none(),

@@ -261,7 +261,11 @@ impl Stopwatch {
     /// Notes that the next call is due at `at`, and gives that in the caller's time.
     pub fn expect(&mut self, at: Time) -> Time {
         self.expected = at.max(self.latest);
-        Time((self.expected.0 as i64 - self.shift).max(0) as u64)
+        self.to_caller(self.expected)
+    }
+
+    pub fn to_caller(&self, at: Time) -> Time {
+        Time((at.0 as i64 - self.shift).max(0) as u64)
     }
 }
 

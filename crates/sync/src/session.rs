@@ -2,7 +2,7 @@
 
 use crate::node::insight::Insight;
 use crate::{Divergence, Ending, Frame, Game, Node, Roster, Seat, Seats, Setup, SetupError};
-use crate::{Simulation, Stats, Tick, Time};
+use crate::{Schedule, Simulation, Stats, Tick, Time};
 
 /// One peer's part in one race: a [`Node`] that talks and a [`Simulation`] that runs the game.
 ///
@@ -19,14 +19,14 @@ impl<G: Game> Session<G> {
         let (state, mut saved) = (game.start(), Vec::new());
         game.save(&state, &mut saved);
         let config = setup.config.clone();
-        let node = Node::new(setup, game.rules(), saved, now)?;
+        let node = Node::new(setup, game.rules(), game.buttons(), saved, now)?;
         let simulation = Simulation::new(game, state, node.roster().seats(), config);
         Ok(Session { node, simulation })
     }
 
-    /// The two halves. They share nothing, so pass each one's messages to the other.
-    pub fn split(self) -> (Node, Simulation<G>) {
-        (self.node, self.simulation)
+    /// The two halves, before the first tick. They share nothing: pass each one's messages to the other.
+    pub fn split(self, schedule: Schedule) -> (Node, Simulation<G>) {
+        (self.node, self.simulation.on(schedule))
     }
 
     /// As [`Node::recall_start`].
@@ -49,15 +49,16 @@ impl<G: Game> Session<G> {
         node.handle_feedback(simulation.poll_feedback());
         node.tick(now, send);
         simulation.handle_feed(node.poll_feed());
-        let show = simulation.tick(now);
+        let show = simulation.tick(now, |_| false);
         node.handle_feedback(simulation.poll_feedback());
         let wake = node.wake().map(|wake| simulation.wake(now).map_or(wake, |own| wake.or(own)));
         Tick { show, status: simulation.status(), wake }
     }
 
-    /// As [`Simulation::screen`].
+    /// The frame to draw, and its state, once the race has begun.
     pub fn screen(&self) -> Option<(Frame, &G::State)> {
-        self.simulation.screen()
+        let view = self.simulation.view();
+        (view.frame > Frame::START).then_some((view.frame, view.state))
     }
 
     /// As [`Node::leave`].

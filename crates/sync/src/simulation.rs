@@ -1,6 +1,9 @@
 //! The half of a session that simulates: the only code that touches the game.
 
+mod cushion;
+mod display;
 pub(crate) mod screen;
+mod stalls;
 pub(crate) mod timeline;
 
 use std::collections::VecDeque;
@@ -8,8 +11,38 @@ use std::time::Duration;
 
 use crate::feed::{Cue, Decided, Feed, Feedback, Finish, Load, News, Outlook, Reading};
 use crate::{Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake};
-use screen::Screen;
+use display::Display;
+use screen::{Screen, Showing};
 use timeline::{Limits, Progress, Timeline};
+
+/// When a [`Simulation`] and its [`Node`](crate::Node) get to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Schedule {
+    /// The simulation at each refresh of a display, and the node when it asks, on a thread of its own.
+    TwoThreads,
+    /// Both at each refresh of a display, and nothing in between.
+    OneThread,
+    /// Both whenever they ask.
+    OnDemand,
+}
+
+/// What to draw.
+#[derive(Debug)]
+#[non_exhaustive]
+pub struct View<'a, State> {
+    /// Where the race stands.
+    pub status: Status,
+    /// The newest frame. Until the race begins it is [`Frame::START`].
+    pub frame: Frame,
+    /// Whether this is the first view of that frame.
+    pub is_new: bool,
+    /// The state after that frame.
+    pub state: &'a State,
+    /// The state before it. At the start, and just after a load, it is the same.
+    pub previous: &'a State,
+    /// How far to blend from `previous`, at 0, to `state`, at 1, for motion that is smooth on any display.
+    pub fraction: f32,
+}
 
 /// The half of a [`Session`](crate::Session) that runs the game's physics and says what to draw.
 pub struct Simulation<G: Game> {
@@ -23,6 +56,7 @@ pub struct Simulation<G: Game> {
     /// The last call left physics undone.
     behind: bool,
     screen: Screen,
+    showing: Showing,
     news: Vec<News>,
     rollbacks: u64,
     rolled_back_frames: u64,
@@ -39,14 +73,23 @@ impl<G: Game> Simulation<G> {
             decided: VecDeque::new(),
             outlook: Outlook { guesses: Vec::new(), clock, halted: false, status },
             behind: false,
-            screen: Screen::default(),
+            screen: Screen::new(None),
+            showing: Showing::Same,
             news: Vec::new(),
             rollbacks: 0,
             rolled_back_frames: 0,
         }
     }
 
-    /// Takes the state of the controls.
+    pub(crate) fn on(self, schedule: Schedule) -> Self {
+        let display = Display::new(schedule == Schedule::OneThread);
+        Simulation {
+            screen: Screen::new((schedule != Schedule::OnDemand).then_some(display)),
+            ..self
+        }
+    }
+
+    /// Takes the state of the controls. Every press that it is shown is signed, however short.
     pub fn handle_input(&mut self, now: Time, input: G::Input) {
         self.news.push(News::Controls(Reading { bits: input.to_bits(), at: now }));
     }
@@ -58,63 +101,81 @@ impl<G: Game> Simulation<G> {
                 Cue::Decided(decided) => self.decided.push_back(decided),
                 Cue::Load(load) => self.load(load),
                 Cue::Notice(event) => self.game.notice(event.map_input(G::Input::from_bits)),
-                Cue::Beat(frame, at) => self.screen.beat(at, frame),
-                Cue::Complete(frame, wait) => self.screen.inputs_complete(frame, wait),
+                Cue::Beat(frame, at) => self.screen.handle_beat(frame, at),
+                Cue::Complete(frame, wait) => self.screen.handle_inputs(frame, wait),
             }
         }
         self.outlook = feed.outlook;
     }
 
-    /// Runs as much physics as is due and the budget allows. Gives any new frame for the screen.
-    pub fn tick(&mut self, now: Time) -> Option<Frame> {
+    /// Runs the physics that is due, and gives any new frame for the screen.
+    ///
+    /// It simulates one frame more than the deepest rollback. If it is behind after that, it does so
+    /// again for as long as `has_time` says.
+    pub fn tick(&mut self, now: Time, mut has_time: impl FnMut(&G) -> bool) -> Option<Frame> {
+        let catching_up = std::mem::take(&mut self.behind).then_some(self.outlook.clock);
+        self.showing = Showing::Same;
         if self.outlook.halted {
             self.screen.blank();
-            self.behind = false;
-            return None;
+        } else if let Some(target) = self.screen.poll_target(now).or(catching_up) {
+            self.behind = self.advance(target);
+            while self.behind && has_time(&self.game) {
+                self.behind = self.advance(target);
+            }
+            let (head, last) = (self.timeline.head(), self.timeline.is_over());
+            self.showing = self.screen.show(now, target, head, last);
         }
-        let catching_up = self.behind.then_some(self.outlook.clock);
-        let target = self.screen.target(now).or(catching_up)?;
-        self.behind = self.advance(target);
-        let stalls = self.screen.stalls();
-        let show = self.screen.refresh(now, self.timeline.head(), self.timeline.is_over());
-        self.news.extend((self.screen.stalls() != stalls).then_some(News::Stalled));
-        show
+        self.news.extend((self.showing == Showing::Starved).then_some(News::Stalled));
+        if matches!(self.status(), Status::Racing | Status::Stalled | Status::Rejoining) {
+            self.screen.count(now, self.showing);
+        }
+        if let Showing::New(frame) = self.showing { Some(frame) } else { None }
     }
 
-    /// When to [`tick`](Self::tick) again, if sooner than the next feed.
+    /// On [demand](Schedule::OnDemand), when to [`tick`](Self::tick) again if no feed comes first.
     pub fn wake(&self, now: Time) -> Option<Wake> {
         /// Leaves the game a moment between two slices of catching up.
         const BREATH: Duration = Duration::from_micros(400);
         let busy = self.behind.then_some(Wake { at: now + BREATH, on_datagram: false });
-        let refresh = self.screen.next(self.timeline.head(), self.timeline.is_over());
-        let refresh = refresh.map(|(at, waits)| Wake { at, on_datagram: waits });
+        let refresh = self.screen.wake(self.timeline.head(), self.timeline.is_over());
         busy.into_iter().chain(refresh).reduce(Wake::or)
     }
 
     /// What the node must be told.
     pub fn poll_feedback(&mut self) -> Feedback {
         let (settled, shown) = (self.timeline.settled(), self.screen.shown());
-        Feedback { news: std::mem::take(&mut self.news), settled, shown }
+        Feedback {
+            news: std::mem::take(&mut self.news),
+            settled,
+            shown,
+            slack: self.screen.slack(),
+        }
     }
 
-    /// The frame to draw, and its state, once the race has begun.
-    pub fn screen(&self) -> Option<(Frame, &G::State)> {
-        let head = self.timeline.head();
-        (head > Frame::START).then(|| (head, self.timeline.head_state()))
+    /// What to draw, as of the last [`tick`](Self::tick).
+    pub fn view(&self) -> View<'_, G::State> {
+        View {
+            status: self.status(),
+            frame: self.timeline.head(),
+            is_new: matches!(self.showing, Showing::New(_)),
+            state: self.timeline.head_state(),
+            previous: self.timeline.previous_state(),
+            fraction: self.screen.fraction(),
+        }
     }
 
     /// Where the race stands.
     pub fn status(&self) -> Status {
         match self.outlook.status {
             Status::Racing | Status::Rejoining if self.timeline.is_over() => Status::Finishing,
-            Status::Racing if self.screen.is_stalled() => Status::Stalled,
+            Status::Racing if self.screen.stalls().is_stalled() => Status::Stalled,
             status => status,
         }
     }
 
     /// Adds the rollbacks and stalls to what the [node counts](crate::Node::stats).
     pub fn stats(&self, of_node: Stats) -> Stats {
-        let (stalls, stalled_frames) = self.screen.stalls();
+        let (stalls, stalled_frames) = self.screen.stalls().totals();
         let (rollbacks, rolled_back_frames) = (self.rollbacks, self.rolled_back_frames);
         Stats { stalls, stalled_frames, rollbacks, rolled_back_frames, ..of_node }
     }

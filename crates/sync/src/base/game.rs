@@ -7,7 +7,12 @@ use crate::{Divergence, Frame, Hash, Seat, Seats, Time};
 /// What one player does in one frame: anything that fits 64 bits.
 ///
 /// Small numbers take fewer bytes on the wire, and bits of 0 should mean "hands off".
+/// A `bool` is one button, and an unsigned integer is a set of buttons.
 pub trait Input: Copy {
+    /// Which of its bits are buttons. Every press of one is signed for at least a frame, however
+    /// short it was. The other bits, such as a stick's, are signed as they were last read.
+    const BUTTONS: u64;
+
     /// Packs the input.
     fn to_bits(self) -> u64;
     /// Unpacks it. A cheater can sign any bits at all, so all of them must give some input.
@@ -15,6 +20,7 @@ pub trait Input: Copy {
 }
 
 impl Input for bool {
+    const BUTTONS: u64 = 1;
     fn to_bits(self) -> u64 {
         self.into()
     }
@@ -26,6 +32,7 @@ impl Input for bool {
 macro_rules! integer_input {
     ($($integer:ty),*) => {$(
         impl Input for $integer {
+            const BUTTONS: u64 = u64::MAX;
             fn to_bits(self) -> u64 {
                 self.into()
             }
@@ -49,6 +56,11 @@ pub trait Game {
     /// Peers start together only if theirs are the same, and a [replay](crate::Replayed) hands it back.
     fn rules(&self) -> String {
         String::new()
+    }
+
+    /// [`Input::BUTTONS`], for a game that only learns its controls as it runs.
+    fn buttons(&self) -> u64 {
+        Self::Input::BUTTONS
     }
 
     /// The state before frame 0. It must be the same on every peer.

@@ -1,6 +1,5 @@
 //! This peer's own controls, on their way into its stream.
 
-use crate::feed::Reading;
 use crate::inputs::stream::Stream;
 use crate::protocol::chain::{Chain, ChainLink};
 use crate::protocol::mark::{Cell, Term};
@@ -11,32 +10,6 @@ use crate::{Frame, Life, Seat, SecretKey};
 /// A run goes back beyond what is unacknowledged while it has one mark and no more spans than
 /// this, so that a backlog takes few signature checks.
 const CHEAP_SPANS: usize = 6;
-
-/// The controls between two frames. A tap that begins and ends before the next is signed, as it
-/// can during a stall, still gets one frame.
-#[derive(Debug, Default)]
-pub struct Controls {
-    now: Reading,
-    signed: u64,
-    tap: Option<u64>,
-}
-
-impl Controls {
-    pub fn read(&mut self, reading: Reading) {
-        self.now = reading;
-        let value = reading.bits;
-        if value != self.signed {
-            self.tap.get_or_insert(value);
-        }
-    }
-
-    /// The value for the next frame.
-    pub fn take(&mut self) -> Reading {
-        let (tap, now) = (self.tap.take(), self.now.bits);
-        self.signed = if now == self.signed { tap.unwrap_or(now) } else { now };
-        Reading { bits: self.signed, ..self.now }
-    }
-}
 
 /// Where new cells stand in their stream.
 #[derive(Clone, Copy, Debug)]
@@ -111,28 +84,5 @@ fn append<T: PartialEq>(spans: &mut Vec<Span<T>>, value: T) {
     match spans.last_mut() {
         Some(span) if span.value == value => span.frames += 1,
         _ => spans.push(Span { value, frames: 1 }),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_tap_between_two_frames_gets_one() {
-        let mut controls = Controls::default();
-        controls.read(Reading { bits: 1, ..Reading::default() });
-        controls.read(Reading { bits: 0, ..Reading::default() });
-        assert_eq!([controls.take().bits, controls.take().bits], [1, 0]);
-    }
-
-    #[test]
-    fn a_release_is_not_held_over() {
-        let mut controls = Controls::default();
-        controls.read(Reading { bits: 1, ..Reading::default() });
-        assert_eq!(controls.take().bits, 1);
-        controls.read(Reading { bits: 1, ..Reading::default() });
-        controls.read(Reading { bits: 0, ..Reading::default() });
-        assert_eq!(controls.take().bits, 0);
     }
 }

@@ -24,13 +24,14 @@ impl Node {
     /// Moves the race clock, and does what is done once a beat. Says whether a beat has come.
     pub(super) fn beat(&mut self) -> bool {
         let (now, before) = (self.now.session, self.clock.frame());
-        if now < self.clock.next_beat() {
+        let soon = now + self.follower.slack();
+        if soon < self.clock.next_beat() {
             return false;
         }
         let (floor, ceiling) = self.clock_bounds();
-        self.clock.beat(now, floor, ceiling);
+        self.clock.beat(soon, floor, ceiling);
         self.beats = self.beats.wrapping_add(1);
-        let at = self.now.caller - (now - self.clock.time_of(self.clock.frame()));
+        let at = self.stopwatch.to_caller(self.clock.time_of(self.clock.frame()));
         self.follower.cue(Cue::Beat(self.clock.frame(), at));
         if self.log.started() {
             let view = self.view(self.history.roll());
@@ -48,6 +49,10 @@ impl Node {
             .for_each(|link| link.margin.beat());
         self.steer();
         self.finale.keep_time(now, has_quorum);
+        // A game that has hung can't race, and must not keep its seat.
+        if self.log.started() && self.follower.silence(now) > self.config.rejoin_window {
+            self.leave();
+        }
         self.caught_up = self.caught_up || self.has_caught_up();
         true
     }

@@ -35,18 +35,18 @@ impl Node {
     }
 
     /// Takes the simulation's news.
-    pub fn handle_feedback(&mut self, Feedback { news, settled, shown }: Feedback) {
+    pub fn handle_feedback(&mut self, Feedback { news, settled, shown, slack }: Feedback) {
         let mut stalled = false;
         for news in news {
             match news {
-                News::Controls(reading) => self.controls.read(reading),
+                News::Controls(reading) => self.follower.handle_controls(reading),
                 News::Saved { frame, state, standings } => self.shelve(frame, state, &standings),
                 News::Finished(finish) => self.follower.handle_finish(finish),
                 News::Loaded(success) => self.finish_loading(success),
                 News::Stalled => stalled = true,
             }
         }
-        self.follower.handle_progress(settled, shown);
+        self.follower.handle_progress(self.now.session, settled, shown, slack);
         self.history.forget_before(settled - ROLLS_KEPT);
         if stalled {
             let (view, (_, seats)) = (self.view(self.history.roll()), self.waiting_for());

@@ -1,11 +1,10 @@
 //! Signing the controls, and a mark, for each frame that is due.
 
 use super::Node;
-use crate::feed::Reading;
+use crate::Frame;
 use crate::inputs::signer::Place;
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::run::{MAX_RUN, MIN_RUN};
-use crate::{Event, Frame};
 
 impl Node {
     /// Signs every frame that is due. Says whether there was one.
@@ -55,7 +54,7 @@ impl Node {
         let value = match earlier {
             Some(cell) => cell.value,
             None if frame <= self.history.frame() => 0,
-            None => self.read_controls(frame),
+            None => self.follower.poll_controls(frame),
         };
         let pressed =
             self.streams.cell(self.me, term, frame - 1).is_none_or(|it| it.value != value);
@@ -63,14 +62,6 @@ impl Node {
         let view = self.view(self.history.roll());
         let mark = self.witness.poll_mark(frame, fresh, &view);
         Cell { value, mark }
-    }
-
-    fn read_controls(&mut self, frame: Frame) -> u64 {
-        let Reading { bits, at } = self.controls.take();
-        if frame.0 >= 0 {
-            self.follower.notice(Event::Signed { frame, input: bits, read_at: at });
-        }
-        bits
     }
 
     /// The oldest frame of this peer's stream that another lacks.

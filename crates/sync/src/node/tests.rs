@@ -49,7 +49,7 @@ impl Rig {
     fn of(roster: Roster, life: Life) -> Rig {
         let setup = Setup::new(roster.clone(), key(seat(0)), life);
         let session = Session::new(Diary::of(FINISH as usize + 1), setup, Time(0)).unwrap();
-        let (session, simulation) = session.split();
+        let (session, simulation) = session.split(crate::Schedule::OnDemand);
         Rig { session, simulation, field: Field::of(roster), now: Time(0), stamp: 0 }
     }
 

@@ -1,184 +1,137 @@
-//! The screen: when each frame is shown, and how long a refresh waits for a late input.
+//! The screen: when each frame is shown, to a game that comes when it is asked or at its display's refreshes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::pacer::FRAME;
-use crate::{Frame, Time};
+use super::cushion::Cushion;
+use super::display::{Display, frames};
+use super::stalls::Stalls;
+use crate::{Frame, Time, Wake};
 
-/// How long a refresh waits for a missing input. Under half a frame, so it is still that refresh.
+/// How long a game that comes when it is asked waits for a missing input. Under half a frame, so
+/// it is still that frame's turn.
 const GRACE: Duration = Duration::from_micros(7_900);
-
-/// The cushion on a network with little margin, in microseconds: under half a frame of extra lag.
+/// Its cushion on a network with little margin, in microseconds: under half a frame of extra lag.
 const SMALL: i64 = 7_200;
-/// The cushion when most inputs come too late for any screen that keeps the input delay.
-const LARGEST: i64 = 31_500;
-/// The cushion when most inputs would miss even that. The lag is theirs in any case, and with too
-/// small a cushion every frame whose inputs come at the edge of a refresh is a stall as well.
-const FARTHEST: i64 = 100_000;
-/// Inputs that are nearly always this early need no cushion.
-const AMPLE: i64 = 42_000;
-/// The most that the cushion changes in a beat, too little to see.
-const EASE: i64 = 250;
-/// The frames that the cushion is judged on, and the frames between two judgements.
-const SAMPLES: usize = 120;
-const JUDGE_EVERY: u32 = 15;
-
-/// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
+/// The most that inputs can lag a beat and still be shown in time, on a network with little margin.
 pub const TOLERANCE: Duration = Duration::from_micros(SMALL as u64 + GRACE.as_micros() as u64);
+/// The most frames that the race clock is taken to have run on since its last known beat.
+const EXTRAPOLATED: f64 = 2.0;
 
-/// How long after its beat a frame is shown. It is zero unless inputs only just make it.
-#[derive(Debug, Default)]
-struct Cushion {
-    micros: i64,
-    wanted: i64,
-    /// For recent frames, how long after their beat the last input that they needed came.
-    waits: VecDeque<i64>,
-    sampled: u32,
-}
-
-impl Cushion {
-    fn sample(&mut self, wait: i64) {
-        self.waits.truncate(SAMPLES - 1);
-        self.waits.push_front(wait);
-        self.sampled = self.sampled.wrapping_add(1);
-        if self.sampled.is_multiple_of(JUDGE_EVERY) {
-            let mut waits = Vec::from(self.waits.clone());
-            waits.sort_unstable();
-            let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
-            // Harder to reach than to stay at, or it would come and go.
-            let far =
-                LARGEST + if self.wanted > LARGEST { 0 } else { GRACE.as_micros() as i64 / 2 };
-            self.wanted = match () {
-                () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
-                () if usual > SMALL => long.min(LARGEST),
-                () if long > -AMPLE => SMALL,
-                () => 0,
-            };
-        }
-    }
-
-    fn ease(&mut self) -> Duration {
-        self.micros += (self.wanted - self.micros).clamp(-EASE, EASE);
-        Duration::from_micros(self.micros as u64)
-    }
+/// What a call brought to the screen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Showing {
+    New(Frame),
+    /// A new frame is due, and there is none.
+    Starved,
+    Same,
 }
 
 #[derive(Debug)]
 pub struct Screen {
     shown: Frame,
-    stalled: bool,
-    /// The coming refreshes: when each is due, and the frame it should have.
-    refreshes: VecDeque<(Time, Frame)>,
+    /// How far the picture is from the frame before the newest to the newest.
+    fraction: f32,
+    /// The last beat of the race clock, and when its frame is due to be shown.
+    beat: Option<(Frame, Time)>,
     cushion: Cushion,
-    /// The last frame whose inputs have all come.
-    complete: Option<Frame>,
-    stalls: u64,
-    stalled_refreshes: u64,
-}
-
-impl Default for Screen {
-    fn default() -> Screen {
-        let (refreshes, cushion, stalls, stalled_refreshes) = Default::default();
-        Screen {
-            shown: Frame::START,
-            stalled: false,
-            refreshes,
-            cushion,
-            complete: None,
-            stalls,
-            stalled_refreshes,
-        }
-    }
+    /// For a game that comes when it is asked: when each coming frame is due.
+    planned: VecDeque<(Frame, Time)>,
+    /// For a game that doesn't.
+    display: Option<Display>,
+    stalls: Stalls,
 }
 
 impl Screen {
+    pub fn new(display: Option<Display>) -> Screen {
+        let (cushion, planned, stalls) = Default::default();
+        Screen { shown: Frame::START, fraction: 1.0, beat: None, cushion, planned, display, stalls }
+    }
+
     pub fn shown(&self) -> Frame {
         self.shown
     }
 
-    pub fn is_stalled(&self) -> bool {
-        self.stalled
+    pub fn fraction(&self) -> f32 {
+        self.fraction
     }
 
-    /// How many stalls there have been, and how many refreshes they took in all.
-    pub fn stalls(&self) -> (u64, u64) {
-        (self.stalls, self.stalled_refreshes)
+    pub fn stalls(&self) -> &Stalls {
+        &self.stalls
+    }
+
+    /// See [`Display::slack`].
+    pub fn slack(&self) -> Duration {
+        self.display.as_ref().map_or(Duration::ZERO, Display::slack)
     }
 
     /// Notes that the inputs up to `frame` were all here `wait` microseconds after they were needed.
-    pub fn inputs_complete(&mut self, frame: Frame, wait: i64) {
-        let frames = self.complete.replace(frame).map_or(1, |last| (frame - last).min(8));
-        (0..i64::from(frames))
-            .for_each(|earlier| self.cushion.sample(wait + earlier * FRAME.as_micros() as i64));
+    pub fn handle_inputs(&mut self, frame: Frame, wait: i64) {
+        let small = self.display.as_ref().map_or(SMALL, Display::small_cushion);
+        self.cushion.handle_inputs(frame, wait, small);
     }
 
-    /// Plans the refresh for a beat of the race clock.
-    pub fn beat(&mut self, at: Time, frame: Frame) {
-        self.refreshes.push_back((at + self.cushion.ease(), frame));
+    pub fn handle_beat(&mut self, frame: Frame, at: Time) {
+        let due = at + Duration::from_micros(self.cushion.ease(self.shown == Frame::START) as u64);
+        self.beat = Some((frame, due));
+        self.planned.extend(self.beat.filter(|_| self.display.is_none()));
     }
 
-    /// Drops the planned refreshes, while there is nothing to show.
+    /// Drops the planned frames, while there is nothing to show.
     pub fn blank(&mut self) {
-        self.refreshes.clear();
+        self.planned.clear();
     }
 
-    /// The frame to get ready for the next refresh, if one is planned.
-    pub fn target(&mut self, now: Time) -> Option<Frame> {
-        while self.refreshes.get(1).is_some_and(|&(due, _)| due <= now) {
-            self.refreshes.pop_front();
+    /// The frame to get ready, if there is one.
+    pub fn poll_target(&mut self, now: Time) -> Option<Frame> {
+        if let Some((position, display)) = self.position(now).zip(self.display.as_mut()) {
+            return Some(display.choose(now, position));
         }
-        self.refreshes.front().map(|&(_, frame)| frame)
-    }
-
-    /// Makes the next refresh if its time has come, with `head` as the newest frame there is.
-    pub fn refresh(&mut self, now: Time, head: Frame, last: bool) -> Option<Frame> {
-        self.next(head, last).filter(|&(at, _)| at <= now)?;
-        self.refreshes.pop_front();
-        if head <= self.shown && self.shown > Frame::START && !last {
-            self.stalls += u64::from(!self.stalled);
-            self.stalled_refreshes += 1;
+        while self.planned.get(1).is_some_and(|&(_, due)| due <= now) {
+            self.planned.pop_front();
         }
-        self.stalled = head <= self.shown;
-        self.shown = self.shown.max(head);
-        (!self.stalled).then_some(head)
+        self.planned.front().map(|&(frame, _)| frame)
     }
 
-    /// When the next refresh will be made at the latest, and whether it still waits for an input.
-    pub fn next(&self, head: Frame, last: bool) -> Option<(Time, bool)> {
-        let &(due, frame) = self.refreshes.front()?;
-        Some(if head >= frame || last { (due, false) } else { (due + GRACE, true) })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The cushion wanted, in milliseconds, after each of these spells. In a spell, most inputs come
-    /// that many milliseconds late, and one in ten a frame later still.
-    fn wanted<const N: usize>(spells: [i64; N]) -> [i64; N] {
-        let mut cushion = Cushion::default();
-        spells.map(|late| {
-            (0..2 * SAMPLES)
-                .for_each(|at| cushion.sample((late + 17 * i64::from(at % 10 == 0)) * 1000));
-            cushion.wanted / 1000
-        })
-    }
-
-    #[test]
-    fn the_cushion_follows_the_inputs_and_past_the_largest_only_when_most_would_miss_it() {
-        assert_eq!(wanted([-50, -40, 7, 20, 35]), [0, 7, 7, 20, 31]);
-        assert_eq!(wanted([36, 32, 31, 200]), [53, 49, 31, 100]);
+    /// Shows `head`, the newest frame there is, if its time has come. It may be the `last` of the race.
+    pub fn show(&mut self, now: Time, target: Frame, head: Frame, last: bool) -> Showing {
+        if self.display.is_none() {
+            if self.wake(head, last).is_none_or(|wake| wake.at > now) {
+                return Showing::Same;
+            }
+            self.planned.pop_front();
+        } else if let Some(position) = self.position(now) {
+            let least = if head == self.shown { self.fraction } else { 0.0 };
+            self.fraction = ((position - f64::from(head.0)) as f32).clamp(least, 1.0);
+        }
+        if head > self.shown {
+            self.shown = head;
+            Showing::New(head)
+        } else if head < target && self.shown > Frame::START && !last {
+            Showing::Starved
+        } else {
+            Showing::Same
+        }
     }
 
-    #[test]
-    fn the_largest_cushion_is_left_only_for_inputs_half_a_grace_beyond_it() {
-        let wanted = |wait| {
-            let mut cushion = Cushion::default();
-            (0..JUDGE_EVERY).for_each(|_| cushion.sample(wait));
-            cushion.wanted
-        };
-        assert_eq!([35_450, 35_451].map(wanted), [LARGEST, 35_451]);
+    /// Counts what a call came to, in a race that should be moving.
+    pub fn count(&mut self, now: Time, showing: Showing) {
+        match showing {
+            Showing::New(_) => self.stalls.handle_show(now),
+            _ => self.stalls.handle_nothing(now, showing == Showing::Starved),
+        }
+    }
+
+    /// When the next planned frame will be shown at the latest, and whether it still waits for an input.
+    pub fn wake(&self, head: Frame, last: bool) -> Option<Wake> {
+        let &(frame, due) = self.planned.front()?;
+        let waits = head < frame && !last;
+        Some(Wake { at: if waits { due + GRACE } else { due }, on_datagram: waits })
+    }
+
+    /// Where the race is on the screen, in frames.
+    fn position(&self, now: Time) -> Option<f64> {
+        let (frame, due) = self.beat?;
+        Some(f64::from(frame.0) + frames(now - due).min(EXTRAPOLATED) - frames(due - now))
     }
 }

@@ -1,6 +1,6 @@
 //! The timeline: the settled state, and the few guessed frames shown beyond it.
 //!
-//! No older state is kept, so a deeper rollback can't be written.
+//! Nothing is ever simulated from an older state, so a deeper rollback can't be written.
 
 use std::collections::VecDeque;
 
@@ -34,6 +34,8 @@ pub struct Timeline<G: Game> {
     max_guesses: usize,
     settled: Frame,
     state: G::State,
+    /// The state before the settled one, only to be drawn.
+    previous: G::State,
     /// The settled state ends the race.
     over: bool,
     guesses: VecDeque<(FrameInputs, G::State)>,
@@ -47,6 +49,7 @@ impl<G: Game> Timeline<G> {
             seats,
             max_guesses: max_rollback.into(),
             settled: Frame::START,
+            previous: state.clone(),
             state,
             over: false,
             guesses: VecDeque::new(),
@@ -75,9 +78,16 @@ impl<G: Game> Timeline<G> {
         self.guesses.back().map_or(&self.state, |(_, state)| state)
     }
 
+    /// The state before the head.
+    pub fn previous_state(&self) -> &G::State {
+        let guessed = self.guesses.iter().map(|(_, state)| state);
+        guessed.rev().chain([&self.state]).nth(1).unwrap_or(&self.previous)
+    }
+
     /// Gives up everything for a certified state.
     pub fn load(&mut self, game: &G, frame: Frame, state: G::State) {
         self.over = game.ranking(&state).is_some();
+        self.previous.clone_from(&state);
         (self.settled, self.state) = (frame, state);
         self.guesses.clear();
     }
@@ -122,8 +132,14 @@ impl<G: Game> Timeline<G> {
         self.settled = self.settled + 1;
         let typed = &typed::<G>(&inputs)[..self.seats];
         match self.guesses.pop_front() {
-            Some((_, state)) => self.spare.push(std::mem::replace(&mut self.state, state)),
-            None => game.step(&mut self.state, self.settled, typed),
+            Some((_, state)) => {
+                let before = std::mem::replace(&mut self.state, state);
+                self.spare.push(std::mem::replace(&mut self.previous, before));
+            }
+            None => {
+                self.previous.clone_from(&self.state);
+                game.step(&mut self.state, self.settled, typed);
+            }
         }
         if !dropped.is_empty() {
             game.notice(Event::Dropped { frame: self.settled, seats: dropped });

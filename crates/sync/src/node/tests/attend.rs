@@ -36,7 +36,7 @@ fn a_peer_whose_input_is_dropped_tells_the_game_and_races_on_with_no_snapshot() 
     });
     assert_eq!(dropped, [(99, seats("0")), (100, seats("0"))]);
     assert!(rig.session.is_active() && !rig.session.recovery.is_needed());
-    assert_eq!(rig.simulation.screen().unwrap().1, &[1; 111]);
+    assert_eq!(rig.simulation.view().state, &[1; 111]);
 }
 
 #[test]

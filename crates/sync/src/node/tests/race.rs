@@ -67,7 +67,7 @@ fn nothing_is_settled_after_a_proof_or_while_rejoining() {
 fn one_call_simulates_one_frame_more_than_the_deepest_rollback() {
     let mut rig = Rig::racing(100);
     rig.hold("01234567", 140).clock_at(130).exchange().simulation.advance(Frame(130));
-    assert_eq!(rig.simulation.screen().unwrap().0, Frame(103));
+    assert_eq!(rig.simulation.view().frame, Frame(103));
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn only_an_admitted_peer_with_a_state_of_its_own_votes_on_checkpoints() {
 #[test]
 fn a_seats_input_plays_as_its_last_in_the_frame_that_drops_it_and_is_nothing_after() {
     let mut rig = Rig::without("0", 1);
-    assert_eq!(rig.race_to(3).simulation.screen().unwrap().1, &[1, 1, 0, 0]);
+    assert_eq!(rig.race_to(3).simulation.view().state, &[1, 1, 0, 0]);
 }
 
 #[test]
@@ -162,8 +162,8 @@ fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
             let held = Held::new(&held_but(acknowledged, "", 0));
             rig.report("1", |its| its.held = held)
                 .session
-                .controls
-                .read(Reading { bits: clock as u64, at: Time(0) });
+                .follower
+                .handle_controls(Reading { bits: clock as u64, at: Time(0) });
             rig.clock_at(clock).session.sign_inputs();
         }
         rig.stream(0).newest().unwrap().first().0

@@ -18,11 +18,8 @@ fn a_stall_is_put_down_to_the_seats_whose_next_input_counts_and_is_missing() {
     let mut rig = Rig::without("7", 10);
     rig.hold("123", 11).hold("4", 20);
     assert_eq!(rig.session.waiting_for(), (Frame(11), seats("56")));
-    assert_eq!(
-        rig.simulation.screen().map(|(frame, state)| (frame.0, state.len())),
-        Some((10, 11))
-    );
-    assert_eq!(Rig::racing(-1).simulation.screen(), None);
+    let view = rig.simulation.view();
+    assert_eq!((view.frame.0, view.state.len(), view.previous.len()), (10, 11, 10));
 }
 
 #[test]

@@ -1,0 +1,106 @@
+//! The cushion: how long after its beat a frame is shown. It is nothing unless inputs only just make it.
+
+use std::collections::VecDeque;
+
+use crate::Frame;
+use crate::pacer::FRAME;
+
+/// The cushion when most inputs come too late for any screen that keeps the input delay.
+const LARGEST: i64 = 31_500;
+/// The cushion when most inputs would miss even that. The lag is theirs in any case, and with too
+/// small a cushion every frame whose inputs come at the edge of a refresh is a stall as well.
+const FARTHEST: i64 = 100_000;
+/// Inputs that are nearly always this early need no cushion.
+const AMPLE: i64 = 42_000;
+/// Each size is harder to reach than to stay at by this much, or it would come and go.
+const STICKY: i64 = 3_950;
+/// The most that the cushion changes in a beat, too little to see.
+const EASE: i64 = 250;
+/// The frames that the cushion is judged on, and the frames between two judgements.
+const SAMPLES: usize = 120;
+const JUDGE_EVERY: u32 = 15;
+
+/// All its times are in microseconds.
+#[derive(Debug, Default)]
+pub struct Cushion {
+    micros: i64,
+    wanted: i64,
+    /// For recent frames, how long after their beat the last input that they needed came.
+    waits: VecDeque<i64>,
+    sampled: u32,
+    /// The last frame whose inputs have all come.
+    complete: Option<Frame>,
+}
+
+impl Cushion {
+    /// Notes that the inputs up to `frame` were all here `wait` after they were needed.
+    ///
+    /// `small` is the cushion for a network with little margin: what the screen can afford in lag.
+    pub fn handle_inputs(&mut self, frame: Frame, wait: i64, small: i64) {
+        let frames = self.complete.replace(frame).map_or(1, |last| (frame - last).min(8));
+        for earlier in 0..i64::from(frames) {
+            self.sample(wait + earlier * FRAME.as_micros() as i64, small);
+        }
+    }
+
+    /// Takes one beat's step toward the cushion that is wanted, or goes there `at_once`.
+    pub fn ease(&mut self, at_once: bool) -> i64 {
+        let step = self.wanted - self.micros;
+        self.micros += if at_once { step } else { step.clamp(-EASE, EASE) };
+        self.micros
+    }
+
+    fn sample(&mut self, wait: i64, small: i64) {
+        self.waits.truncate(SAMPLES - 1);
+        self.waits.push_front(wait);
+        self.sampled = self.sampled.wrapping_add(1);
+        if self.sampled.is_multiple_of(JUDGE_EVERY) {
+            let mut waits = Vec::from(self.waits.clone());
+            waits.sort_unstable();
+            let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
+            let far = LARGEST + if self.wanted > LARGEST { 0 } else { STICKY };
+            let ample = AMPLE + if self.wanted > 0 { 3 * STICKY } else { 0 };
+            self.wanted = match () {
+                () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
+                () if usual > small => long.min(LARGEST),
+                () if long > -ample => small,
+                () => 0,
+            };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMALL: i64 = 7_200;
+
+    /// The cushion wanted, in milliseconds, after each of these spells. In a spell, most inputs come
+    /// that many milliseconds late, and one in ten a frame later still.
+    fn wanted<const N: usize>(spells: [i64; N]) -> [i64; N] {
+        let mut cushion = Cushion::default();
+        spells.map(|late| {
+            for at in 0..2 * SAMPLES {
+                cushion.sample((late + 17 * i64::from(at % 10 == 0)) * 1000, SMALL);
+            }
+            cushion.wanted / 1000
+        })
+    }
+
+    #[test]
+    fn the_cushion_follows_the_inputs_and_past_the_largest_only_when_most_would_miss_it() {
+        assert_eq!(wanted([-50, -40, -50, -60, 7, 20, 35]), [0, 7, 7, 0, 7, 20, 31]);
+        assert_eq!(wanted([36, 32, 31, 200]), [53, 49, 31, 100]);
+    }
+
+    #[test]
+    fn the_largest_cushion_is_left_only_for_inputs_well_beyond_it() {
+        let wanted = |wait| {
+            let mut cushion = Cushion::default();
+            (0..JUDGE_EVERY).for_each(|_| cushion.sample(wait, SMALL));
+            cushion.wanted
+        };
+        assert_eq!([35_450, 35_451].map(wanted), [LARGEST, 35_451]);
+    }
+}
