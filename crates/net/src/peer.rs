@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, UNIX_EPOCH};
 
 use skidline_sync::{
-    Divergence, Ending, Frame, Game, PerSeat, Roster, Seat, Session, Status, Tick, Time, Wake,
+    Divergence, Ending, Frame, Game, Node, PerSeat, Roster, Seat, Session, Status, Tick, Time, Wake,
 };
 
 use crate::replay_file::ReplayFile;
@@ -14,7 +14,7 @@ use crate::{DataFolder, Transport, now};
 /// How long one tick may spend reading datagrams before the game gets its turn.
 const DRAIN_BUDGET: Duration = Duration::from_millis(2);
 
-/// What a [`Peer`] drives: a [`Session`], or a wrapper that records or disturbs one.
+/// What a [`Peer`] drives: a [`Session`], its [`Node`] alone, or a wrapper that records or disturbs one.
 pub trait Endpoint {
     /// The local controls.
     type Input;
@@ -68,7 +68,41 @@ impl<G: Game> Endpoint for Session<G> {
     }
 }
 
-/// One player's end of a race, on a real network. Start with [`Peer::join`].
+/// Its caller passes the messages to and from the simulation.
+impl Endpoint for Node {
+    type Input = ();
+
+    fn roster(&self) -> &Roster {
+        Node::roster(self)
+    }
+
+    fn recall_start(&mut self) {
+        Node::recall_start(self)
+    }
+
+    fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
+        Node::receive(self, now, arrived, datagram)
+    }
+
+    fn tick(&mut self, now: Time, (): (), send: impl FnMut(Seat, &[u8])) -> Tick {
+        Node::tick(self, now, send);
+        Tick { show: None, status: self.status(), wake: self.wake() }
+    }
+
+    fn ending(&self) -> Option<&Ending> {
+        Node::ending(self)
+    }
+
+    fn last_divergence(&self) -> Option<&Divergence> {
+        Node::last_divergence(self)
+    }
+
+    fn take_replay(&mut self) -> Vec<u8> {
+        Node::take_replay(self)
+    }
+}
+
+/// An [`Endpoint`] on a real network, for a caller that ticks when it is told to. A game wants a [`Player`](crate::Player).
 pub struct Peer<E, T> {
     session: E,
     transport: T,

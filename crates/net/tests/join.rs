@@ -1,9 +1,13 @@
 //! Joining a race, and the ways that is refused.
 
+use std::collections::BTreeMap;
 use std::net::UdpSocket;
+use std::time::Duration;
 
-use skidline_net::{DataFolder, JoinError, Peer, RosterFile, Udp, fresh_key, fresh_life};
-use skidline_sync::{Config, Frame, Game, Roster, Seat, Seats, SecretKey, Session, SetupError};
+use skidline_net::{
+    DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_key, fresh_life,
+};
+use skidline_sync::{Config, Frame, Game, Roster, Seat, Seats, SecretKey, Setup, SetupError};
 
 /// Over after one frame.
 struct Blink;
@@ -33,6 +37,14 @@ fn socket() -> UdpSocket {
     UdpSocket::bind("127.0.0.1:0").unwrap()
 }
 
+fn race(mut player: Player<Blink>) {
+    while !player.is_done() {
+        player.refresh(false).unwrap();
+        std::thread::sleep(Duration::from_millis(8));
+    }
+    assert!(player.ending().unwrap().result().is_some() && *player.view().state);
+}
+
 #[test]
 fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
     let folder = tempfile::tempdir().unwrap();
@@ -41,21 +53,17 @@ fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
         roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public)).unwrap(),
         addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
     };
-    let join = |key: &SecretKey, socket| -> Result<Peer<Session<Blink>, Udp>, JoinError> {
+    let join = |key: &SecretKey, socket| -> Result<Player<Blink>, JoinError> {
         let data = DataFolder::open(&folder.path().join(key.public().to_string())).unwrap();
-        Peer::join(Blink, Config::default(), key.clone(), &roster, socket, data)
+        Player::join(Blink, Config::default(), key.clone(), &roster, socket, data)
     };
     let stranger = join(&fresh_key(), socket());
     assert!(matches!(stranger, Err(JoinError::Setup(SetupError::NotInRoster))));
 
     std::thread::scope(|scope| {
         for (key, socket) in keys.iter().zip(sockets) {
-            let mut peer = join(key, socket).unwrap();
-            scope.spawn(move || {
-                while let Some(wake) = peer.tick(false).unwrap().wake {
-                    peer.wait(wake).unwrap();
-                }
-            });
+            let player = join(key, socket).unwrap();
+            scope.spawn(|| race(player));
         }
     });
     let again = join(&keys[0], socket());
@@ -63,7 +71,7 @@ fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
 }
 
 #[test]
-fn peers_race_with_the_lives_that_they_announced() {
+fn players_race_with_the_lives_that_they_announced_on_one_thread_or_two() {
     let folder = tempfile::tempdir().unwrap();
     let players = [(); 2].map(|()| (fresh_key(), fresh_life(), socket()));
     let roster = Roster::new("blink", &players.each_ref().map(|it| it.0.public())).unwrap();
@@ -72,17 +80,13 @@ fn peers_race_with_the_lives_that_they_announced() {
         addresses: players.iter().map(|it| it.2.local_addr().ok()).collect(),
     };
     std::thread::scope(|scope| {
-        for (key, life, socket) in players {
+        for ((key, life, socket), threads) in players.into_iter().zip([Threads::One, Threads::Two])
+        {
             let data = DataFolder::open(&folder.path().join(life.to_string())).unwrap();
-            let mut peer =
-                Peer::join_with_life(Blink, Config::default(), key, life, &roster, socket, data)
-                    .unwrap();
-            scope.spawn(move || {
-                while let Some(wake) = peer.tick(false).unwrap().wake {
-                    peer.wait(wake).unwrap();
-                }
-                assert!(peer.ending().unwrap().result().is_some());
-            });
+            let udp = Udp::new(socket, roster.routes(&BTreeMap::new())).unwrap();
+            let setup = Setup::new(roster.roster.clone(), key, life);
+            let player = Player::start(Blink, setup, udp, data, threads).unwrap();
+            scope.spawn(|| race(player));
         }
     });
 }

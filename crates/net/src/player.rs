@@ -1,0 +1,237 @@
+//! A race inside a game's own loop: one call at each refresh of the display.
+
+use std::io;
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use skidline_sync::{
+    Ending, Feed, Feedback, Frame, Game, Node, Roster, Schedule, Seat, Seats, Session, Setup,
+    Simulation, Stats, View, Wake,
+};
+
+use crate::{DataFolder, JoinError, Peer, Transport, now};
+
+/// How long one refresh may go on catching up, beyond the physics that any refresh may need.
+const CATCH_UP: Duration = Duration::from_millis(4);
+
+/// Where the half of a [`Player`] that talks to the others runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Threads {
+    /// On a thread of its own, so that a hitch of the game holds up nobody else.
+    #[default]
+    Two,
+    /// Inside [`refresh`](Player::refresh), for a game or a transport that can have no other thread.
+    One,
+}
+
+/// One player's end of a race. Start with [`Player::join`], and call [`refresh`](Player::refresh).
+///
+/// The game is only ever called from there, so neither it nor its state need be `Send`.
+/// Dropping it stops its thread. Before it [is done](Player::is_done), the others take that for a crash.
+pub struct Player<G: Game> {
+    simulation: Simulation<G>,
+    seat: Seat,
+    roster: Roster,
+    standing: Standing,
+    line: Line,
+}
+
+/// What the node last said of itself.
+#[derive(Default)]
+struct Standing {
+    stats: Stats,
+    waiting_for: (Frame, Seats),
+    ending: Option<Ending>,
+    done: bool,
+}
+
+enum Order {
+    Feedback(Feedback),
+    Leave,
+    Stop,
+}
+
+/// The game's end of the line to its node.
+struct Line {
+    orders: Sender<Order>,
+    bulletins: Receiver<(Feed, Standing)>,
+    node: Option<Place>,
+}
+
+enum Place {
+    Thread(JoinHandle<io::Result<()>>),
+    Here(Box<dyn FnMut() -> io::Result<Option<Wake>> + Send>),
+}
+
+/// The node's end.
+struct Talker<T> {
+    peer: Peer<Node, T>,
+    orders: Receiver<Order>,
+    bulletins: Sender<(Feed, Standing)>,
+    told_ending: bool,
+}
+
+impl<G: Game> Player<G> {
+    /// As [`join`](Player::join), over any transport and with any [`Setup`].
+    pub fn start(
+        game: G,
+        setup: Setup,
+        transport: impl Transport + Send + 'static,
+        data: DataFolder,
+        threads: Threads,
+    ) -> Result<Player<G>, JoinError> {
+        JoinError::unless_open(&data, &setup.roster)?;
+        let schedule = match threads {
+            Threads::Two => Schedule::TwoThreads,
+            Threads::One => Schedule::OneThread,
+        };
+        let (node, simulation) = Session::new(game, setup, now())?.split(schedule);
+        let (seat, roster) = (node.seat(), node.roster().clone());
+        let ((orders, its_orders), (its_bulletins, bulletins)) = (channel(), channel());
+        let peer = Peer::new(node, transport, data);
+        let mut talker =
+            Talker { peer, orders: its_orders, bulletins: its_bulletins, told_ending: false };
+        let node = Some(match threads {
+            Threads::Two => Place::Thread(
+                thread::Builder::new().name("skidline".into()).spawn(|| talker.run())?,
+            ),
+            Threads::One => Place::Here(Box::new(move || talker.turn())),
+        });
+        let (line, standing) = (Line { orders, bulletins, node }, Standing::default());
+        Ok(Player { simulation, seat, roster, standing, line })
+    }
+
+    /// Takes the controls as they are now, runs the physics that is due, and says what to draw.
+    ///
+    /// Call it once at each refresh, at any rate, until it [is done](Player::is_done). It waits for no
+    /// peer. If the calls stop for over a second or so the player drops out, and after
+    /// [`rejoin_window`](skidline_sync::Config::rejoin_window) leaves. It fails as [`Peer::tick`] does.
+    pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
+        let began = now();
+        self.read_controls(input);
+        if let Some(Place::Here(turn)) = &mut self.line.node
+            && turn()?.is_none()
+        {
+            self.line.node = None;
+        }
+        while let Some((feed, standing)) = self.line.receive()? {
+            self.simulation.handle_feed(feed);
+            self.standing =
+                Standing { ending: standing.ending.or(self.standing.ending.take()), ..standing };
+        }
+        let deadline = now() + CATCH_UP;
+        self.simulation.tick(began, |_| now() < deadline);
+        self.line.send(Order::Feedback(self.simulation.poll_feedback()));
+        Ok(self.view())
+    }
+
+    /// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
+    pub fn read_controls(&mut self, input: G::Input) {
+        self.simulation.handle_input(now(), input);
+        self.line.send(Order::Feedback(self.simulation.poll_feedback()));
+    }
+
+    /// What the last [`refresh`](Player::refresh) gave.
+    pub fn view(&self) -> View<'_, G::State> {
+        self.simulation.view()
+    }
+
+    /// Leaves the race so that nobody has to wait. Go on refreshing: the ending comes within seconds.
+    pub fn leave(&mut self) {
+        self.line.send(Order::Leave);
+    }
+
+    /// How the race ended, once any result is safely on disk.
+    pub fn ending(&self) -> Option<&Ending> {
+        self.standing.ending.as_ref()
+    }
+
+    /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers.
+    pub fn is_done(&self) -> bool {
+        self.standing.done
+    }
+
+    /// As [`Session::stats`].
+    pub fn stats(&self) -> Stats {
+        self.simulation.stats(self.standing.stats)
+    }
+
+    /// As [`Node::waiting_for`].
+    pub fn waiting_for(&self) -> (Frame, Seats) {
+        self.standing.waiting_for
+    }
+
+    /// This player's seat.
+    pub fn seat(&self) -> Seat {
+        self.seat
+    }
+
+    /// Who is racing.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The game.
+    pub fn game(&self) -> &G {
+        self.simulation.game()
+    }
+
+    /// The same, to change. Nothing that affects its physics may change.
+    pub fn game_mut(&mut self) -> &mut G {
+        self.simulation.game_mut()
+    }
+}
+
+impl Line {
+    /// A node that has stopped needs no orders, and [`receive`](Line::receive) says why it has.
+    fn send(&self, order: Order) {
+        let _ = self.orders.send(order);
+    }
+
+    fn receive(&mut self) -> io::Result<Option<(Feed, Standing)>> {
+        let bulletin = self.bulletins.try_recv();
+        if matches!(bulletin, Err(TryRecvError::Disconnected))
+            && let Some(Place::Thread(thread)) = self.node.take()
+        {
+            thread.join().map_err(|_| io::Error::other("the thread that talks has panicked"))??;
+        }
+        Ok(bulletin.ok())
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.send(Order::Stop);
+        if let Some(Place::Thread(thread)) = self.node.take() {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl<T: Transport> Talker<T> {
+    fn run(mut self) -> io::Result<()> {
+        while let Some(wake) = self.turn()? {
+            self.peer.wait(wake)?;
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self) -> io::Result<Option<Wake>> {
+        for order in self.orders.try_iter() {
+            match order {
+                Order::Feedback(feedback) => self.peer.session_mut().handle_feedback(feedback),
+                Order::Leave => self.peer.session_mut().leave(),
+                Order::Stop => return Ok(None),
+            }
+        }
+        let wake = self.peer.tick(())?.wake;
+        let ending = self.peer.ending().filter(|_| !self.told_ending).cloned();
+        self.told_ending |= ending.is_some();
+        let node = self.peer.session_mut();
+        let (stats, waiting_for) = (node.stats(), node.waiting_for());
+        let standing = Standing { stats, waiting_for, ending, done: wake.is_none() };
+        let heard = self.bulletins.send((node.poll_feed(), standing)).is_ok();
+        Ok(wake.filter(|_| heard))
+    }
+}
