@@ -1,3 +1,109 @@
-//! Whose inputs count, as this peer sees it.
+//! Attendance: whose inputs have counted in each frame, and what this peer says of the others.
 
 pub mod witness;
+
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::log::Enacted;
+use crate::protocol::mark::Mark;
+use crate::protocol::roll::history::History;
+use crate::protocol::roll::verdict::Evidence;
+use crate::protocol::roll::{Roll, Rules};
+use crate::protocol::ruling::Ruling;
+use crate::protocol::signing::encode;
+use crate::protocol::snapshot::Snapshot;
+use crate::tuning::ROLLS_KEPT;
+use crate::{Bytes, Config, Frame, Seat, Seats};
+use witness::{View, Witness};
+
+pub struct Attendance {
+    seats: Seats,
+    starters: Seats,
+    history: History,
+    witness: Witness,
+}
+
+impl Attendance {
+    pub fn new(me: Seat, seats: Seats, config: &Config, rules: Rules) -> Attendance {
+        let history = History::new(rules, Roll::new(seats, Seats::NONE));
+        Attendance {
+            seats,
+            starters: Seats::NONE,
+            history,
+            witness: Witness::new(me, config, rules),
+        }
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    pub fn witness(&self) -> &Witness {
+        &self.witness
+    }
+
+    /// Decides every frame up to `limit` that it can. Gives the first that it had to decide anew.
+    pub fn handle_evidence(&mut self, evidence: &impl Evidence, limit: Frame) -> Option<Frame> {
+        let undone = self.history.advance(evidence, limit);
+        self.witness.handle_roll(self.history.roll());
+        undone
+    }
+
+    /// Gives the first decided frame that the ruling undoes.
+    pub fn handle_ruling(&mut self, enacted: &Enacted, evidence: &impl Evidence) -> Option<Frame> {
+        match &enacted.ruling {
+            Ruling::Start { .. } => {
+                self.starters = enacted.admitted.iter().map(|it| it.seat).collect();
+                self.go_back_to_start();
+                None
+            }
+            Ruling::Cut(cuts) => {
+                self.history.handle_cut(cuts.iter().map(|cut| cut.last).min()?, evidence)
+            }
+            _ => None,
+        }
+    }
+
+    /// Goes on from a certified snapshot. Says whether it could be read.
+    pub fn handle_load(&mut self, snapshot: &Snapshot) -> bool {
+        if snapshot.checkpoint.frame == Frame::START {
+            self.go_back_to_start();
+            return true;
+        }
+        self.history.load(snapshot.history()).is_some()
+    }
+
+    pub fn handle_settled(&mut self, frame: Frame) {
+        self.history.forget_before(frame - ROLLS_KEPT);
+    }
+
+    /// Takes a beat of the race clock, which may have `moved` or stood still.
+    pub fn handle_beat(&mut self, view: &View, moved: bool) {
+        self.witness.handle_beat(self.history.roll(), view, moved);
+    }
+
+    /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
+    pub fn handle_stall(&mut self, seats: Seats, view: &View) {
+        self.witness.handle_stall(seats, self.history.roll(), view);
+    }
+
+    /// Makes this peer's marks stand for `checkpoint`, unless it is only the race's last frame.
+    pub fn handle_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        if self.history.rules().is_checkpoint(checkpoint.frame) {
+            self.witness.handle_state(Bytes::of(&encode(checkpoint)));
+        }
+    }
+
+    pub fn handle_leaving(&mut self) {
+        self.witness.handle_leaving();
+    }
+
+    /// The mark for `frame`, the next of this peer's stream. A `new_input` is signed in any case.
+    pub fn poll_mark(&mut self, frame: Frame, new_input: bool, view: &View) -> Mark {
+        let fresh = new_input || self.history.rules().is_state_due(frame);
+        self.witness.poll_mark(frame, fresh, self.history.roll(), view)
+    }
+
+    fn go_back_to_start(&mut self) {
+        self.history = History::new(self.history.rules(), Roll::new(self.seats, self.starters));
+    }
+}

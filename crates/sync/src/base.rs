@@ -4,6 +4,7 @@ pub mod bytes;
 pub mod config;
 pub mod divergence;
 pub mod game;
+pub mod least;
 pub mod roster;
 pub mod seat;
 pub mod stats;

@@ -1,13 +1,18 @@
-//! The checkpoint votes and certificates that this peer holds.
+//! Checkpoints: everyone's votes on the state, the certificates that they add up to, and this
+//! peer's own snapshots.
 
-pub mod shelf;
+pub mod snapshots;
+
+use std::sync::Arc;
 
 use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate, CheckpointVote};
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::Log;
 use crate::protocol::ruling::Tally;
 use crate::protocol::signing::{Certificate, Signed};
+use crate::protocol::snapshot::Snapshot;
 use crate::{Certified, Frame, PerSeat, Seat, Seats};
+use snapshots::Snapshots;
 
 /// Votes are kept for this many checkpoints.
 const KEPT: i32 = 4;
@@ -18,19 +23,58 @@ pub struct Checkpoints {
     votes: PerSeat<Vec<Signed<CheckpointVote>>>,
     /// Oldest first.
     certificates: Vec<CheckpointCertificate>,
+    snapshots: Snapshots,
+    voted: Frame,
 }
 
 impl Checkpoints {
-    pub fn new(interval: u16) -> Checkpoints {
+    pub fn new(interval: u16, start: Snapshot) -> Checkpoints {
         Checkpoints {
             interval: interval.into(),
             votes: PerSeat::default(),
             certificates: Vec::new(),
+            snapshots: Snapshots::new(start),
+            voted: Frame::START,
         }
     }
 
-    pub fn is_due(&self, frame: Frame) -> bool {
-        frame.0 > 0 && frame.0 % self.interval == 0
+    pub fn snapshots(&self) -> &Snapshots {
+        &self.snapshots
+    }
+
+    /// The last frame whose checkpoint this life has voted on, or has loaded.
+    pub fn voted(&self) -> Frame {
+        self.voted
+    }
+
+    /// Takes this peer's own state at a checkpoint.
+    pub fn handle_snapshot(&mut self, snapshot: Snapshot) {
+        self.snapshots.add(snapshot);
+    }
+
+    /// The next of those to vote on.
+    pub fn poll_unvoted(&mut self) -> Option<Checkpoint> {
+        let checkpoint = *self.snapshots.first_after(self.voted)?;
+        self.voted = checkpoint.frame;
+        Some(checkpoint)
+    }
+
+    /// Takes a snapshot that has replaced this peer's state.
+    pub fn handle_load(&mut self, snapshot: Arc<Snapshot>) {
+        self.voted = self.voted.max(snapshot.checkpoint.frame);
+        self.snapshots.restart_from(snapshot);
+    }
+
+    /// No quorum can have voted on what is undone, and one may need this peer's vote on what replaces it.
+    pub fn handle_undo(&mut self, from: Frame) {
+        self.voted = self.voted.min(from - 1);
+    }
+
+    /// Keeps this peer's snapshot of the newest certificate to go back to, if it has one.
+    pub fn trust_newest(&mut self) {
+        if let Some(own) = self.newest().and_then(|newest| self.snapshots.matching(&newest.body)) {
+            self.snapshots.trust(own.clone());
+        }
     }
 
     pub fn newest(&self) -> Option<&CheckpointCertificate> {
@@ -67,7 +111,7 @@ impl Checkpoints {
     }
 
     /// Takes in a checked vote that has a [`place`](Self::place). Gives any certificate it completes.
-    pub fn record(&mut self, vote: Signed<CheckpointVote>, log: &Log) -> Option<Certified> {
+    pub fn handle_vote(&mut self, vote: Signed<CheckpointVote>, log: &Log) -> Option<Certified> {
         let (seat, body) = (vote.seat, vote.body.checkpoint);
         let mut votes = std::mem::take(&mut self.votes[seat]);
         let frame_of = |vote: &Signed<CheckpointVote>| vote.body.checkpoint.frame;
@@ -80,11 +124,11 @@ impl Checkpoints {
         let signatures =
             alike.map(|vote| (vote.seat, (vote.body.height, vote.signature))).collect();
         let certificate = Certificate { body, signatures };
-        certificate.has_quorum(log).then(|| self.certify(certificate)).flatten()
+        certificate.has_quorum(log).then(|| self.handle_certificate(certificate)).flatten()
     }
 
     /// Keeps a good certificate, and gives it back if it is news.
-    pub fn certify(&mut self, certificate: CheckpointCertificate) -> Option<Certified> {
+    pub fn handle_certificate(&mut self, certificate: CheckpointCertificate) -> Option<Certified> {
         let frame = certificate.body.frame;
         if frame < self.votes_from() || self.certificate(frame).is_some() {
             return None;
@@ -126,6 +170,11 @@ impl Checkpoints {
         let mut recent = self.certificates.iter().rev().take(2);
         self.certificates.len() < 2 && *tally == Tally::default()
             || recent.any(|certificate| certificate.body.tally() == *tally)
+    }
+
+    #[cfg(test)]
+    pub fn snapshots_mut(&mut self) -> &mut Snapshots {
+        &mut self.snapshots
     }
 
     fn votes_at(&self, seat: Seat, frame: Frame) -> impl Iterator<Item = &Checkpoint> {

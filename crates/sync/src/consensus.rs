@@ -1,5 +1,136 @@
-//! Agreeing on the log.
+//! Consensus: the log of rulings, and all that has been said toward its next entry.
 
-pub mod door;
-pub mod hearing;
+pub mod instance;
+pub mod join_requests;
 pub mod standstill;
+
+use crate::protocol::log::{Enacted, Entry, Log, Vote};
+use crate::protocol::message::Message;
+use crate::protocol::ruling::Ruling;
+use crate::protocol::seals::{Complaint, Seals};
+use crate::protocol::signing::{Certificate, Signed};
+use crate::{Frame, Life, Roster, Seat, Signature, Time};
+use instance::Instance;
+use join_requests::JoinRequests;
+use standstill::Standstill;
+
+pub struct Consensus {
+    me: Seat,
+    life: Life,
+    log: Log,
+    instance: Instance,
+    seals: Seals<Signature>,
+    standstill: Standstill,
+    join_requests: JoinRequests,
+    /// This process began the race, or has since learned enough of it to vote.
+    caught_up: bool,
+}
+
+impl Consensus {
+    pub fn new(me: Seat, life: Life, roster: &Roster) -> Consensus {
+        let log = Log::new(roster);
+        Consensus {
+            me,
+            life,
+            instance: Instance::new(me, &log),
+            log,
+            seals: Seals::new(me),
+            standstill: Standstill::default(),
+            join_requests: JoinRequests::default(),
+            caught_up: false,
+        }
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn instance(&self) -> &Instance {
+        &self.instance
+    }
+
+    pub fn seals(&self) -> &Seals<Signature> {
+        &self.seals
+    }
+
+    pub fn standstill(&self) -> &Standstill {
+        &self.standstill
+    }
+
+    pub fn join_requests(&self) -> &JoinRequests {
+        &self.join_requests
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+
+    /// Takes in a checked message that is news. Gives any condemnation that it completes.
+    pub fn handle_message(
+        &mut self,
+        message: Message,
+        now: Time,
+    ) -> Option<Certificate<Complaint>> {
+        match message {
+            Message::Knock(request) => self.join_requests.handle_request(request),
+            Message::Complaint(Signed { seat, body, signature }) => {
+                let (members, quorum) = (self.log.lineup().members(), self.log.quorum());
+                return self.seals.handle_complaint((seat, body, signature), members, quorum);
+            }
+            Message::Condemnation(Certificate { body, .. }) => {
+                self.seals.handle_condemnation(body.seat, body.term);
+            }
+            Message::Seal(Signed { seat, body, .. }) => {
+                if seat == self.me {
+                    self.standstill.handle_seal(now);
+                }
+                self.seals.handle_seal(seat, body);
+            }
+            Message::Vote(vote) => self.instance.handle_vote(vote),
+            Message::Polka(polka) => self.instance.handle_polka(polka),
+            Message::Checkpoint(_) | Message::Proof(_) | Message::Endorsement(..) => {}
+        }
+        None
+    }
+
+    /// Appends an entry that is known to be the next, and says what it has changed.
+    pub fn handle_entry(&mut self, entry: Entry, now: Time) -> Option<Enacted> {
+        let enacted = self.log.append(entry)?;
+        self.instance = Instance::new(self.me, &self.log);
+        match &enacted.ruling {
+            Ruling::Start { .. } => self.caught_up = self.log.lineup().admits(self.me, self.life),
+            Ruling::Cut(cuts) => cuts.iter().for_each(|cut| self.seals.handle_cut(cut)),
+            _ => {}
+        }
+        for admission in &enacted.admitted {
+            self.join_requests.handle_admission(admission.seat, admission.term, now);
+            if admission.is_new_life {
+                self.seals.handle_new_life(admission.seat);
+            }
+        }
+        Some(enacted)
+    }
+
+    /// Runs the round's timer, while this peer has a proposal or knows a polka.
+    pub fn handle_time(&mut self, now: Time, has_proposal: bool) {
+        self.instance.handle_time(now, has_proposal);
+    }
+
+    /// Takes a beat at which the frames up to `decided` are decided.
+    pub fn handle_beat(&mut self, decided: Frame, has_quorum: bool) {
+        self.standstill.handle_beat(decided, has_quorum);
+    }
+
+    pub fn handle_load(&mut self) {
+        self.standstill.handle_load();
+    }
+
+    pub fn handle_caught_up(&mut self) {
+        self.caught_up = true;
+    }
+
+    /// The newest polka, if it has not been passed on.
+    pub fn poll_polka(&mut self) -> Option<Certificate<Vote>> {
+        self.instance.poll_polka()
+    }
+}

@@ -1,105 +1,184 @@
-//! Inputs: each seat's signed streams, of one value and one mark for every frame.
+//! Inputs: every seat's signed streams, this peer's own among them, and proofs of equivocation.
 
 pub mod signer;
-pub mod stream;
 
-use crate::protocol::FIRST_FRAME;
-use crate::protocol::mark::{Cell, Term};
-use crate::protocol::run::{Claim, MIN_RUN};
-use crate::{Frame, PerSeat, Seat};
-use stream::Stream;
+use crate::identity::Identity;
+use crate::protocol::chain::ChainLink;
+use crate::protocol::lineup::Lineup;
+use crate::protocol::log::{Enacted, Log};
+use crate::protocol::mark::{Cell, Term, Terms};
+use crate::protocol::proof::Proof;
+use crate::protocol::roll::verdict::{Evidence, Known};
+use crate::protocol::run::Claim;
+use crate::protocol::seals::Seals;
+use crate::protocol::streams::Streams;
+use crate::replay::Conditions;
+use crate::replay::writer::ReplayWriter;
+use crate::tuning::INPUTS_KEPT;
+use crate::{Frame, Life, PerSeat, Seat, Signature};
+use signer::{Place, Signer};
 
-/// The stream of every term that the log has, this peer's own included.
-#[derive(Debug)]
-pub struct Streams {
-    terms: PerSeat<Vec<Stream>>,
-    /// The term of each seat that this peer asks for.
-    followed: PerSeat<Term>,
-    /// No frame before this one is needed.
-    needed_from: Frame,
+/// Which term of a seat to ask for.
+pub struct Follow {
+    pub term: Term,
+    /// Nothing before this frame is waited for.
+    pub from: Frame,
+    /// This frame is waited for even if it was skipped.
+    pub needs: Option<Frame>,
 }
 
-impl Default for Streams {
-    fn default() -> Streams {
-        let (terms, followed) = Default::default();
-        Streams { terms, followed, needed_from: FIRST_FRAME }
+/// The stream that this process signs, and how far each juror has acknowledged it.
+#[derive(Clone, Copy, Debug)]
+pub struct Own {
+    pub term: Term,
+    pub acknowledged: PerSeat<Option<Frame>>,
+}
+
+pub struct Inputs {
+    me: Seat,
+    life: Life,
+    signer: Signer,
+    own: Option<Own>,
+    streams: Streams,
+    proofs: PerSeat<Option<Proof>>,
+    replay: ReplayWriter,
+}
+
+impl Inputs {
+    pub fn new(identity: &Identity, conditions: Conditions) -> Inputs {
+        let (me, life) = (identity.seat(), identity.life());
+        Inputs {
+            me,
+            life,
+            signer: Signer::new(me, identity.key(), life, identity.notary()),
+            own: None,
+            streams: Streams::default(),
+            proofs: PerSeat::default(),
+            replay: ReplayWriter::new(conditions),
+        }
+    }
+
+    pub fn streams(&self) -> &Streams {
+        &self.streams
+    }
+
+    pub fn own(&self) -> Option<&Own> {
+        self.own.as_ref()
+    }
+
+    /// For each seat, the proof that it equivocated.
+    pub fn proofs(&self) -> &PerSeat<Option<Proof>> {
+        &self.proofs
+    }
+
+    /// All that this peer has to decide a frame by.
+    pub fn evidence<'a>(&'a self, lineup: &'a Lineup, seals: &'a Seals<Signature>) -> AtHand<'a> {
+        AtHand { inputs: self, lineup, seals }
+    }
+
+    /// Signs `cells` on to the end of this peer's own stream.
+    pub fn handle_own_cells(&mut self, cells: &[Cell], unacknowledged: Frame, identity: &Identity) {
+        let term =
+            self.own.expect("a process signs only in a term that the log gave its life").term;
+        let stream = self.streams.get_mut(self.me, term).expect("every term has a stream");
+        let place = Place { term, unacknowledged };
+        self.signer.add(stream, cells, place, identity.notary(), identity.key());
+    }
+
+    /// Takes in a checked claim that extends its stream.
+    pub fn handle_claim(&mut self, claim: Claim) {
+        self.streams.extend(claim);
+    }
+
+    /// Takes in a link of a hash chain. Says whether it prolongs the stream's newest run.
+    pub fn handle_link(
+        &mut self,
+        (seat, term): (Seat, Term),
+        frame: Frame,
+        link: ChainLink,
+    ) -> bool {
+        self.streams.get_mut(seat, term).is_some_and(|stream| stream.prolong(frame, link))
+    }
+
+    pub fn handle_proof(&mut self, proof: Proof) {
+        let cheater = proof.cheater();
+        self.proofs[cheater] = Some(proof);
+    }
+
+    /// Takes a juror's word that it had this peer's inputs up to `frame`.
+    pub fn handle_acknowledgement(&mut self, juror: Seat, frame: Frame) {
+        if let Some(own) = &mut self.own {
+            own.acknowledged[juror] = own.acknowledged[juror].max(Some(frame));
+        }
+    }
+
+    pub fn handle_follow(&mut self, seat: Seat, Follow { term, from, needs }: Follow) {
+        self.streams.follow(seat, term, from);
+        if let Some((stream, frame)) = self.streams.get_mut(seat, term).zip(needs) {
+            stream.go_back_to(frame);
+        }
+    }
+
+    pub fn handle_ruling(&mut self, enacted: &Enacted) {
+        for admission in &enacted.admitted {
+            self.streams.open(admission.seat);
+            if (admission.seat, admission.life) == (self.me, self.life) {
+                self.own = Some(Own { term: admission.term, acknowledged: PerSeat::default() });
+            }
+        }
+    }
+
+    /// Takes a settled checkpoint. Others may still need what came after `horizon`.
+    pub fn handle_checkpoint(&mut self, frame: Frame, horizon: Frame) {
+        let keep_from = (frame - INPUTS_KEPT).min(horizon);
+        if keep_from.0 > 0 {
+            self.streams.forget_before(keep_from);
+        }
+    }
+
+    /// This peer will rejoin from a snapshot of `frame`. The inputs since can come while that does.
+    pub fn handle_fetch(&mut self, frame: Frame) {
+        self.streams.forget_before(frame + 1);
+    }
+
+    /// The history goes on from a snapshot of `frame`.
+    pub fn handle_load(&mut self, frame: Frame) {
+        self.streams.skip_to(frame + 1);
+    }
+
+    /// The lines that take the replay file up to `settled`, if it is time.
+    pub fn poll_replay(&mut self, settled: Frame, log: &Log) -> Vec<u8> {
+        self.replay.write(settled, &self.streams, log)
+    }
+
+    #[cfg(test)]
+    pub fn streams_mut(&mut self) -> &mut Streams {
+        &mut self.streams
     }
 }
 
-impl Streams {
-    /// Makes room for the next term of `seat`.
-    pub fn open(&mut self, seat: Seat) {
-        self.terms[seat].push(Stream::from(self.needed_from - MIN_RUN));
+/// This peer's streams, as far as the log's cuts and its own seals let it use them.
+pub struct AtHand<'a> {
+    inputs: &'a Inputs,
+    lineup: &'a Lineup,
+    seals: &'a Seals<Signature>,
+}
+
+impl Evidence for AtHand<'_> {
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_> {
+        let sealed = self.seals.seal(self.inputs.me, seat, term);
+        self.lineup.known((seat, term), frame, sealed, self.inputs.streams.cell(seat, term, frame))
     }
 
-    pub fn get(&self, seat: Seat, term: Term) -> Option<&Stream> {
-        self.terms[seat].get(usize::from(term))
+    fn resumed(&self, frame: Frame) -> Option<&Terms> {
+        self.lineup.resumed(frame)
     }
 
-    pub fn get_mut(&mut self, seat: Seat, term: Term) -> Option<&mut Stream> {
-        self.terms[seat].get_mut(usize::from(term))
+    fn own(&self) -> Option<(Seat, Term)> {
+        self.inputs.own.map(|own| (self.inputs.me, own.term))
     }
 
-    /// Takes in a claim that [fits](Stream::fit) its stream and holds.
-    pub fn extend(&mut self, claim: Claim) {
-        if let Some(stream) = self.get_mut(claim.seat(), claim.term()) {
-            stream.extend(claim);
-        }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (Seat, Term, &Stream)> {
-        self.terms.iter().flat_map(|(seat, streams)| {
-            streams.iter().zip(0..=Term::MAX).map(move |(stream, term)| (seat, term, stream))
-        })
-    }
-
-    pub fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
-        self.get(seat, term)?.cell(frame)
-    }
-
-    /// Asks for `term` of `seat`, which is needed from `frame` on. A stream that begins there has a
-    /// few frames before it, so that its first run is long enough.
-    pub fn follow(&mut self, seat: Seat, term: Term, frame: Frame) {
-        self.followed[seat] = term;
-        if let Some(stream) = self.get_mut(seat, term) {
-            stream.skip_to(frame - MIN_RUN);
-        }
-    }
-
-    pub fn followed_term(&self, seat: Seat) -> Term {
-        self.followed[seat]
-    }
-
-    pub fn followed(&self, seat: Seat) -> Option<&Stream> {
-        self.get(seat, self.followed[seat])
-    }
-
-    /// The frame of each followed stream after which the next claim must begin.
-    pub fn held(&self) -> PerSeat<Frame> {
-        let nothing = self.needed_from - (MIN_RUN + 1);
-        PerSeat::from_fn(|seat| self.followed(seat).map_or(nothing, Stream::held))
-    }
-
-    /// The newest frame that each seat is known to have signed, in its followed stream.
-    pub fn signed(&self) -> PerSeat<Frame> {
-        PerSeat::from_fn(|seat| self.followed(seat).map_or(Stream::NOTHING, Stream::signed))
-    }
-
-    /// No longer waits for what only frames before `frame` need.
-    pub fn skip_to(&mut self, frame: Frame) {
-        if self.held().0.iter().any(|&held| held < frame - (MIN_RUN + 1)) {
-            self.forget_before(frame);
-        }
-    }
-
-    /// Forgets what only frames before `frame` need, and no longer waits for it.
-    pub fn forget_before(&mut self, frame: Frame) {
-        self.needed_from = self.needed_from.max(frame);
-        self.terms.0.iter_mut().flatten().for_each(|stream| stream.forget_before(frame - MIN_RUN));
-    }
-
-    /// The first frame that can still be settled from these streams.
-    pub fn needed_from(&self) -> Frame {
-        self.needed_from
+    fn is_acknowledged(&self, juror: Seat, frame: Frame) -> bool {
+        self.inputs.own.is_some_and(|own| own.acknowledged[juror] >= Some(frame))
     }
 }

@@ -7,12 +7,15 @@ mod checkpoints;
 mod consensus;
 mod determinism;
 mod feed;
+mod finish;
 mod follower;
-#[allow(missing_docs)]
+mod identity;
 mod inputs;
+mod insight;
 mod network;
 mod node;
 mod pacer;
+mod policy;
 #[allow(missing_docs)]
 mod protocol;
 mod recovery;
@@ -22,6 +25,7 @@ mod setup;
 mod simulation;
 #[cfg(test)]
 mod tests;
+mod tuning;
 #[doc(hidden)]
 pub mod wire;
 
@@ -35,7 +39,8 @@ pub use base::stats::{LinkStats, Stats};
 pub use base::time::{FRAMES_PER_SECOND, Frame, Time};
 pub use determinism::{Detour, Nondeterminism, check_determinism};
 pub use feed::{Feed, Feedback};
-pub use node::{Ending, Node};
+pub use finish::Ending;
+pub use node::Node;
 pub use protocol::packet::MAX_DATAGRAM;
 pub use protocol::result::{
     InvalidResult, MalformedResult, Outcome, RaceResult, Standings, Statement,

@@ -1,8 +1,288 @@
-//! Getting datagrams to and from the other peers.
+//! The network: the links to the other peers, and all that decides what goes over them and when.
+//!
+//! It knows nothing of what a message means. What there is to send is lent to it as a [`Supply`].
 
 pub mod downlink;
 pub mod gossip;
 pub mod link;
 pub mod margin;
 pub mod routes;
+mod send;
+mod serve;
+#[cfg(test)]
+mod tests;
 pub mod uplink;
+
+use std::time::Duration;
+
+use crate::base::stats::Loss;
+use crate::base::time::{FRAME, Now};
+use crate::identity::Identity;
+use crate::protocol::log::{Enacted, Log};
+use crate::protocol::message::{Message, MessageId};
+use crate::protocol::packet::{Care, Need, Parts, Report, claimed_sender};
+use crate::protocol::run::MAX_RUN;
+use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
+use crate::{Bytes, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
+use downlink::Downlink;
+use gossip::{Gossip, Slot};
+use link::{Arrival, Link, Links};
+use routes::Routes;
+pub use send::{Demand, Situation, Supply};
+use uplink::Uplink;
+
+/// An authentic datagram that has not come before.
+pub struct Datagram<'a> {
+    pub from: Seat,
+    pub stamp: u32,
+    /// None that was sent after it has come.
+    pub is_newest: bool,
+    pub parts: Parts<'a>,
+}
+
+pub struct Network {
+    me: Seat,
+    now: Now,
+    links: Links,
+    routes: Routes,
+    uplink: Uplink,
+    downlink: Downlink,
+    gossip: Gossip,
+    /// The links that the game was last told are up.
+    up: Seats,
+    meter: Meter,
+}
+
+/// What is counted only to be shown.
+#[derive(Debug, Default)]
+struct Meter {
+    sent_bytes: u64,
+    received_bytes: u64,
+    loss: PerSeat<Loss>,
+    /// The seats whose inputs others were last asked to pass on.
+    relayed: Seats,
+}
+
+impl Network {
+    pub fn new(identity: &Identity, now: Now) -> Network {
+        let (me, life) = (identity.seat(), identity.life());
+        Network {
+            me,
+            now,
+            links: Links::new(|seat| Some(Link::new(me, life, seat, identity.link_keys(seat)?))),
+            routes: Routes::default(),
+            uplink: Uplink::new(identity.config().uplink_kbit, now.session),
+            downlink: Downlink::new(now.session),
+            gossip: Gossip::default(),
+            up: Seats::NONE,
+            meter: Meter::default(),
+        }
+    }
+
+    pub fn handle_time(&mut self, now: Now) {
+        self.now = now;
+    }
+
+    pub fn handle_beat(&mut self, racing: Seats) {
+        let now = self.now.session;
+        self.downlink.handle_time(now);
+        // A link is judged only while there is something to send over it.
+        let judged = racing & self.flowing() & self.links.seats(|it| it.silence(now) < 4 * FRAME);
+        for link in self.links.iter_mut().filter(|link| judged.contains(link.seat())) {
+            link.margin.beat();
+        }
+    }
+
+    /// Opens a datagram that reached this machine at `arrived`, unless it is forged or repeated.
+    pub fn handle_datagram<'a>(&mut self, bytes: &'a [u8], arrived: Now) -> Option<Datagram<'a>> {
+        let (from, now) = (claimed_sender(bytes)?, self.now.session);
+        let (arrival, stamp, parts) = self.links.get_mut(from)?.open(bytes, arrived.caller, now)?;
+        self.meter.received_bytes += bytes.len() as u64;
+        if arrival == Arrival::NewLife {
+            self.gossip.forget(from, now);
+            self.downlink.handle_new_life(from);
+        }
+        self.downlink.handle_datagram(from, stamp, arrived.session, now);
+        Some(Datagram { from, stamp, is_newest: arrival != Arrival::Overtaken, parts })
+    }
+
+    /// Takes how many microseconds late a seat's own input was, in its first datagram of a beat.
+    pub fn handle_lateness(&mut self, from: Seat, frame: Frame, lateness: i64) {
+        self.routes.timed(from, from, lateness);
+        self.meter.loss[from].arrived(frame);
+        let to_spare = u64::try_from(TOLERANCE.as_micros() as i64 - lateness).ok();
+        if let Some((link, to_spare)) = self.links.get_mut(from).zip(to_spare) {
+            link.margin.arrived(Duration::from_micros(to_spare));
+        }
+    }
+
+    /// Takes a report. `lateness` says how late the inputs of a frame would be, had they come with it.
+    pub fn handle_report(
+        &mut self,
+        (from, stamp): (Seat, u32),
+        report: Report,
+        racing: Seats,
+        lateness: impl Fn(Frame) -> i64,
+    ) {
+        if let Some(link) = self.links.get_mut(from) {
+            link.take_report(stamp, report, self.now.session);
+        }
+        // What a peer reports holding is what this one would now hold, had it been passed on.
+        for seat in racing.without(from).without(self.me) {
+            self.routes.timed(seat, from, lateness(report.held.of(seat)));
+        }
+    }
+
+    /// The stream of `seat` has grown, by whatever route.
+    pub fn handle_growth(&mut self, seat: Seat) {
+        self.routes.progressed(seat, self.now.session);
+    }
+
+    /// `from` sent a link of the hash chain of `seat` that fits no run held here.
+    pub fn handle_unanchored(&mut self, from: Seat, seat: Seat) {
+        self.routes.unanchored[from].insert(seat);
+    }
+
+    /// Takes a signed input that came straight from its seat. Says whether it was only just signed.
+    pub fn handle_direct_input(&mut self, seat: Seat, frame: Frame) -> bool {
+        let report = self.links.get(seat).and_then(Link::report);
+        let is_backlog = report.is_some_and(|its| its.held.of(seat) - frame >= MAX_RUN);
+        self.routes.came_direct(seat, frame, self.now.session) && !is_backlog
+    }
+
+    /// Runs a signature check on something that `from` sent, unless it has just failed some.
+    pub fn vet(&mut self, from: Seat, check: impl FnOnce() -> bool) -> bool {
+        let now = self.now.session;
+        let Some(link) = self.links.get_mut(from).filter(|it| it.trusted(now)) else {
+            return false;
+        };
+        let good = check();
+        if !good {
+            link.distrust(now);
+        }
+        good
+    }
+
+    /// Delivers a checked message: at once if it is this peer's `own` to deliver, or else in a
+    /// while to whoever still lacks it.
+    pub fn handle_message(&mut self, slot: Slot, message: Message, own: bool) {
+        if let Message::Condemnation(complaints) = &message {
+            self.gossip.handle_condemnation(complaints.body.seat, self.me);
+        }
+        self.gossip.post(slot, message, own, self.links.iter(), self.now.session);
+    }
+
+    /// `from` has sent a message that it need not send again.
+    pub fn handle_delivery(&mut self, from: Seat, id: &MessageId) {
+        if let Some(link) = self.links.get(from) {
+            self.gossip.acknowledge(link, id);
+        }
+    }
+
+    pub fn handle_receipts(&mut self, from: Seat, receipts: Vec<Bytes<4>>) {
+        receipts.into_iter().for_each(|receipt| self.gossip.take_receipt(from, receipt));
+    }
+
+    /// Checkpoint votes before `frame` no longer matter to anyone.
+    pub fn handle_certificate(&mut self, votes_from: Frame) {
+        self.gossip.forget_votes_before(votes_from);
+    }
+
+    pub fn handle_ruling(&mut self, enacted: &Enacted) {
+        let height = enacted.height;
+        if height == 0 {
+            self.uplink.handle_start();
+        }
+        self.gossip.handle_ruling(enacted, self.me);
+        // A peer that was level will most likely reach this ruling by itself.
+        let was_level = |link: &&mut Link| link.report().is_some_and(|its| its.height >= height);
+        for link in self.links.iter_mut().filter(was_level) {
+            link.owed.ruling = (height + 1, self.now.session);
+        }
+    }
+
+    /// The links that have gone down since the last call, and those that have come up.
+    pub fn poll_link_changes(&mut self) -> (Seats, Seats) {
+        let up = self.connected();
+        let before = std::mem::replace(&mut self.up, up);
+        (before - up, up - before)
+    }
+
+    pub fn links(&self) -> &Links {
+        &self.links
+    }
+
+    pub fn gossip(&self) -> &Gossip {
+        &self.gossip
+    }
+
+    /// The seats from which datagrams are coming, whichever process sends them.
+    pub fn connected(&self) -> Seats {
+        self.links.seats(|link| link.in_touch(self.now.session))
+    }
+
+    /// Those of them whose process is the one that the log has admitted.
+    pub fn heard(&self, log: &Log) -> Seats {
+        let admitted = |link: &Link| match log.lineup().terms(link.seat()).last() {
+            Some(term) => link.is_life(term.life),
+            None => !log.started(),
+        };
+        self.connected() & self.links.seats(admitted)
+    }
+
+    /// The seats whose streams are growing, by whatever route.
+    pub fn flowing(&self) -> Seats {
+        self.routes.flowing(self.now.session)
+    }
+
+    /// What `seat` last reported, unless that is too long ago to go by.
+    pub fn fresh_report(&self, seat: Seat) -> Option<&Report> {
+        self.links.get(seat).filter(|link| link.in_touch(self.now.session))?.report()
+    }
+
+    /// The seats that have a fresh report, of which this is true.
+    pub fn reporting(&self, test: impl Fn(Seat, &Report) -> bool) -> Seats {
+        Seats::ALL.filter(|seat| self.fresh_report(seat).is_some_and(|its| test(seat, its)))
+    }
+
+    /// The longest round trip that timeouts should allow for.
+    pub fn longest_round_trip(&self) -> Duration {
+        self.links.longest_round_trip(self.now.session)
+    }
+
+    /// The round trips of the peers that could serve a snapshot.
+    pub fn snapshot_servers(&self) -> PerSeat<Option<Duration>> {
+        let servers = self.reporting(|_, its| its.need != Need::Snapshot);
+        let link = |seat| self.links.get(seat).filter(|_| servers.contains(seat));
+        PerSeat::from_fn(|seat| link(seat).map(Link::round_trip_or_guess))
+    }
+
+    /// How many pieces of a snapshot each of those may be asked for at once.
+    pub fn room_for_pieces(&self) -> usize {
+        if self.downlink.is_full() { 1 } else { PIECES_IN_FLIGHT }
+    }
+
+    /// Whether datagrams are queueing on their way in, which makes every other peer look late.
+    pub fn is_downlink_full(&self) -> bool {
+        self.downlink.is_full()
+    }
+
+    /// Whether the next beat's inputs will have to wait on the line.
+    pub fn is_uplink_behind(&self) -> bool {
+        self.uplink.is_a_beat_behind()
+    }
+
+    pub fn stats(&self) -> Stats {
+        let Meter { sent_bytes, received_bytes, loss, relayed } = self.meter;
+        let links = PerSeat::from_fn(|seat| {
+            self.links.get(seat).map(|link| LinkStats {
+                round_trip: link.round_trip(),
+                loss: loss[seat].share(),
+                in_touch: link.in_touch(self.now.session),
+                doubled: link.margin.care() == Care::Double,
+                relayed: relayed.contains(seat),
+            })
+        });
+        Stats { links, sent_bytes, received_bytes, ..Stats::default() }
+    }
+}

@@ -1,107 +1,45 @@
 //! The half of a session that talks. Time, datagrams and the simulation's feedback go in; datagrams
 //! and the simulation's feed come out.
 //!
-//! The rules live in the other modules. This one owns them and passes things between them.
+//! A node is ten components, each of which owns its state and calls no other. This module asks
+//! [`policy`](crate::policy) what to do and tells them. No other code can change two of them.
 
-mod attend;
-mod beat;
-mod divergence;
-mod docket;
-mod ending;
-pub mod insight;
-mod messages;
-mod readout;
+mod apply;
+mod exchange;
 mod receive;
-mod recover;
-mod rule;
-mod send;
-mod serve;
-mod settle;
-mod sign;
-mod start;
 #[cfg(test)]
-mod tests;
+pub mod tests;
+mod tick;
 
-use crate::attendance::witness::Witness;
+use crate::attendance::Attendance;
 use crate::checkpoints::Checkpoints;
-use crate::checkpoints::shelf::Shelf;
-use crate::consensus::door::Door;
-use crate::consensus::hearing::Hearing;
-use crate::consensus::standstill::Standstill;
+use crate::consensus::Consensus;
+use crate::finish::{Ending, Finish};
 use crate::follower::Follower;
-use crate::inputs::Streams;
-use crate::inputs::signer::Signer;
-use crate::network::downlink::Downlink;
-use crate::network::gossip::Board;
-use crate::network::link::{Link, Links, Now};
-use crate::network::routes::Routes;
-use crate::network::uplink::Uplink;
-use crate::pacer::{Clock, Stopwatch};
-use crate::protocol::FIRST_FRAME;
-use crate::protocol::log::Log;
-use crate::protocol::packet::LinkKey;
-use crate::protocol::proof::Proof;
-use crate::protocol::roll::Roll;
-use crate::protocol::roll::history::History;
-use crate::protocol::seals::Seals;
-use crate::protocol::signing::Notary;
+use crate::identity::Identity;
+use crate::inputs::Inputs;
+use crate::network::Network;
+use crate::pacer::Pacer;
+use crate::policy::{Facts, ending, pacing, permits};
 use crate::protocol::snapshot::Snapshot;
+use crate::recovery::Recovery;
 use crate::replay::Conditions;
-use crate::replay::tape::Tape;
-use crate::{Config, Frame, Hash, Life, PerSeat, Roster};
-use crate::{Seat, Seats, SecretKey, Setup, SetupError, Signature, Status, Time, Wake};
-pub use ending::Ending;
+use crate::{Divergence, Frame, Roster, Seat, Seats, Setup, SetupError, Stats, Status, Time, Wake};
 
 /// The half of a [`Session`](crate::Session) that signs, sends, relays and votes.
 ///
 /// It knows nothing of the game, and can run on a thread of its own.
 pub struct Node {
-    me: Seat,
-    life: Life,
-    /// An earlier process of this seat saw the race begin.
-    begun: bool,
-    key: SecretKey,
-    config: Config,
-    /// The hash of what every peer must have the same: its [`Conditions`].
-    setup: Hash,
-    notary: Notary,
-    stopwatch: Stopwatch,
-    now: Now,
-
-    links: Links,
-    routes: Routes,
-    uplink: Uplink,
-    downlink: Downlink,
-    board: Board,
-
-    signer: Signer,
-    own: Option<attend::Own>,
-    streams: Streams,
-    witness: Witness,
-    history: History,
-    clock: Clock,
-    beats: u32,
-    follower: Follower,
-
-    log: Log,
-    hearing: Hearing,
-    seals: Seals<Signature>,
-    standstill: Standstill,
-    proofs: PerSeat<Option<Proof>>,
-
+    identity: Identity,
+    pacer: Pacer,
+    network: Network,
+    inputs: Inputs,
+    attendance: Attendance,
+    consensus: Consensus,
     checkpoints: Checkpoints,
-    /// The last frame whose checkpoint this life has voted on.
-    voted: Frame,
-    shelf: Shelf,
-    recovery: recover::Recovery,
-    autopsy: divergence::Autopsy,
-    door: Door,
-    /// It began the race, or has since learned enough of it to vote.
-    caught_up: bool,
-
-    finale: ending::Finale,
-    tape: Tape,
-    readout: readout::Readout,
+    recovery: Recovery,
+    finish: Finish,
+    follower: Follower,
 }
 
 impl Node {
@@ -113,60 +51,23 @@ impl Node {
         start: Vec<u8>,
         now: Time,
     ) -> Result<Self, SetupError> {
-        let Setup { roster, key, life, config, checked } = setup;
-        let me = roster.seat_of(&key.public()).ok_or(SetupError::NotInRoster)?;
-        if let Some(problem) = config.problem() {
-            return Err(SetupError::Config(problem));
-        }
-        let seats = roster.seats();
-        let notary = Notary::new(roster, checked);
-        let mut stopwatch = Stopwatch::new(now);
-        let now = Now { session: stopwatch.now(now), caller: now };
         let start = Snapshot::start(start);
-        let Config { input_delay, checkpoint_interval, .. } = config;
-        let conditions = Conditions::new(&config, rules, start.checkpoint.state);
-        let log = Log::new(notary.roster());
+        let conditions = Conditions::new(&setup.config, rules, start.checkpoint.state);
+        let identity = Identity::new(setup, conditions.hash())?;
+        let (me, roster, config) = (identity.seat(), identity.roster(), identity.config());
+        let mut pacer = Pacer::new(config, now);
+        let now = pacer.handle_time(now);
         Ok(Node {
-            me,
-            life,
-            begun: false,
-            setup: conditions.hash(),
-            stopwatch,
-            now,
-            links: Links::new(|seat| {
-                let keys = LinkKey::pair(&notary, &key, me, seat).filter(|_| seat != me)?;
-                Some(Link::new(me, life, seat, keys))
-            }),
-            routes: Routes::default(),
-            uplink: Uplink::new(config.uplink_kbit, now.session),
-            downlink: Downlink::new(now.session),
-            board: Board::default(),
-            signer: Signer::new(me, &key, life, &notary),
-            own: None,
-            witness: Witness::new(me, &config, conditions.roll_rules()),
-            history: History::new(conditions.roll_rules(), Roll::new(seats, Seats::NONE)),
-            streams: Streams::default(),
-            clock: Clock::new(now.session, FIRST_FRAME - (i32::from(input_delay) + 1)),
-            beats: 0,
+            pacer,
+            network: Network::new(&identity, now),
+            attendance: Attendance::new(me, roster.seats(), config, conditions.roll_rules()),
+            inputs: Inputs::new(&identity, conditions),
+            consensus: Consensus::new(me, identity.life(), roster),
+            checkpoints: Checkpoints::new(config.checkpoint_interval, start),
+            recovery: Recovery::default(),
+            finish: Finish::new(now.session),
             follower: Follower::new(buttons, now.session),
-            hearing: Hearing::new(me, &log),
-            log,
-            seals: Seals::new(me),
-            standstill: Standstill::default(),
-            proofs: PerSeat::default(),
-            checkpoints: Checkpoints::new(checkpoint_interval),
-            voted: Frame::START,
-            shelf: Shelf::new(start),
-            recovery: recover::Recovery::default(),
-            autopsy: divergence::Autopsy::default(),
-            door: Door::default(),
-            caught_up: false,
-            finale: ending::Finale::new(now.session),
-            readout: readout::Readout::default(),
-            tape: Tape::new(conditions),
-            notary,
-            key,
-            config,
+            identity,
         })
     }
 
@@ -176,130 +77,86 @@ impl Node {
     /// [first lives](Roster::with_first_lives), seats that restart together could otherwise run it a
     /// second time. So note on disk when the lobby ends, and have the note synced by [`Status::Finishing`].
     pub fn recall_start(&mut self) {
-        self.begun = true;
+        self.identity.handle_recalled_start();
     }
 
-    /// Does whatever is due. Datagrams go to `send` in the order they should be sent.
-    pub fn tick(&mut self, now: Time, mut send: impl FnMut(Seat, &[u8])) {
-        self.set_time(now);
-        self.attend();
-        let beat = self.beat();
-        if self.ending().is_none() {
-            self.recover();
-            self.deliberate();
-        }
-        let signed = self.sign_inputs();
-        if signed {
-            self.attend();
-        }
-        self.conclude();
-        self.transmit(beat || signed, &mut send);
-        self.watch_links();
-        self.compare_states();
+    /// Leaves the race so that nobody has to wait. Keep ticking: the ending comes within seconds.
+    pub fn leave(&mut self) {
+        self.finish.handle_leaving(self.pacer.now());
+        self.attendance.handle_leaving();
+    }
+
+    /// When to [`tick`](Node::tick) again. `None` once there is nothing left to do for anyone.
+    pub fn wake(&mut self) -> Option<Wake> {
+        let on_datagram = pacing::is_urgent(&self.facts());
+        (!ending::is_done(&self.facts())).then(|| Wake { at: self.pacer.poll_wake(), on_datagram })
     }
 
     /// The next lines of this peer's [replay](crate::Replay) file: some every two seconds, and the
     /// rest once it has its [ending](Node::ending). Call it after each tick, or never.
     pub fn take_replay(&mut self) -> Vec<u8> {
         let settled = if self.ending().is_some() { Frame::NEVER } else { self.follower.settled() };
-        self.tape.wind(settled, &self.streams, &self.log)
+        self.inputs.poll_replay(settled, self.consensus.log())
+    }
+
+    /// Where the race stands. Only the simulation knows of a [stall](Status::Stalled).
+    pub fn status(&self) -> Status {
+        permits::status(&self.facts())
+    }
+
+    /// How the race ended for this peer, once it has.
+    ///
+    /// Save any result, synced, before showing it. Keep calling [`tick`](Node::tick) for as long
+    /// as it asks: the session lingers to hand the result to stragglers.
+    pub fn ending(&self) -> Option<&Ending> {
+        self.finish.ending()
     }
 
     /// The next frame to settle, and the seats whose inputs are undecided: whom a stall is waiting for.
     ///
     /// If the screen is [stalled](Status::Stalled) and there are none, it is waiting for a ruling.
     pub fn waiting_for(&self) -> (Frame, Seats) {
-        let waits = self.history.frame() <= self.follower.settled();
-        (
-            self.follower.settled() + 1,
-            if waits { self.history.waiting().inputs } else { Seats::NONE },
-        )
+        pacing::waiting_for(&self.facts())
+    }
+
+    /// What the latest [`Event::Diverged`](crate::Event::Diverged) carried.
+    pub fn last_divergence(&self) -> Option<&Divergence> {
+        self.recovery.report().last()
+    }
+
+    /// The state of each link, and the bytes so far. [`Simulation::stats`](crate::Simulation::stats) adds the rest.
+    pub fn stats(&self) -> Stats {
+        self.network.stats()
     }
 
     /// This player's seat.
     pub fn seat(&self) -> Seat {
-        self.me
+        self.identity.seat()
     }
 
     /// Who is racing.
     pub fn roster(&self) -> &Roster {
-        self.notary.roster()
+        self.identity.roster()
     }
 
-    /// How many signatures it has made or checked.
-    #[doc(hidden)]
-    pub fn public_key_operations(&self) -> u64 {
-        self.notary.operations()
+    pub(crate) fn facts(&self) -> Facts<'_> {
+        Facts {
+            me: self.identity.seat(),
+            now: self.pacer.now(),
+            identity: &self.identity,
+            pacer: &self.pacer,
+            network: &self.network,
+            inputs: &self.inputs,
+            attendance: &self.attendance,
+            consensus: &self.consensus,
+            checkpoints: &self.checkpoints,
+            recovery: &self.recovery,
+            finish: &self.finish,
+            follower: &self.follower,
+        }
     }
 
     fn set_time(&mut self, caller: Time) {
-        self.now = Now { session: self.stopwatch.now(caller), caller };
-    }
-
-    /// Whether this process may sign for its seat. A restarted one has forgotten what it signed,
-    /// so it may not until a ruling names its new life.
-    fn is_admitted(&self) -> bool {
-        match self.log.started() {
-            true => self.log.lineup().admits(self.me, self.life),
-            false => !self.begun && self.may_start(self.me, self.life),
-        }
-    }
-
-    /// Whether the inputs of this process count, by its own roll.
-    fn is_active(&self) -> bool {
-        self.own.is_some_and(|own| self.history.roll().term(self.me) == Some(own.term))
-    }
-
-    /// The seats whose admitted process this peer hears directly.
-    fn heard(&self) -> Seats {
-        let (now, lineup) = (self.now.session, self.log.lineup());
-        let admitted = |link: &Link| match lineup.terms(link.seat).last() {
-            Some(term) => link.is_life(term.life),
-            None => !self.log.started(),
-        };
-        self.links.seats(|link| link.in_touch(now) && admitted(link))
-    }
-
-    /// The members whose admitted process this peer hears from, directly or through another.
-    ///
-    /// Relayed inputs aren't enough to go by: they stop when the race stalls.
-    fn in_touch(&self) -> Seats {
-        let (heard, lineup) = (self.heard(), self.log.lineup());
-        let reports = heard.iter().filter_map(|seat| self.links.get(seat)?.report());
-        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
-        let others = (heard | second_hand | self.routes.flowing(self.now.session)).without(self.me);
-        lineup.members() & if self.is_admitted() { others.with(self.me) } else { others }
-    }
-
-    /// Where the race stands. Only the simulation knows of a [stall](Status::Stalled).
-    pub fn status(&self) -> Status {
-        if self.ending().is_some() {
-            Status::Ended
-        } else if !self.log.started() {
-            Status::Lobby
-        } else if self.follower.is_over() || self.has_failed_closed() {
-            Status::Finishing
-        } else if !self.is_active() || self.recovery.is_rejoining() {
-            Status::Rejoining
-        } else if self.clock.frame() < Frame(0) {
-            Status::Countdown
-        } else {
-            Status::Racing
-        }
-    }
-
-    /// When to [`tick`](Node::tick) again. `None` once there is nothing left to do for anyone.
-    pub fn wake(&mut self) -> Option<Wake> {
-        if self.is_done() {
-            return None;
-        }
-        let sealing = self.seals.condemned().next().is_some();
-        let agreeing = self.hearing.is_sitting() || sealing || self.follower.is_over();
-        let starved = self.clock.frame() - self.history.frame() > self.config.max_rollback.into();
-        let waiting = starved || agreeing || self.recovery.is_needed();
-        Some(Wake {
-            at: self.stopwatch.expect(self.clock.next_beat()),
-            on_datagram: waiting && self.ending().is_none(),
-        })
+        self.network.handle_time(self.pacer.handle_time(caller));
     }
 }

@@ -19,6 +19,8 @@ pub mod run;
 pub mod seals;
 pub mod signing;
 pub mod snapshot;
+pub mod stream;
+pub mod streams;
 
 use crate::{Frame, PerSeat};
 

@@ -1,3 +1,164 @@
-//! Getting a state that can be trusted.
+//! Recovery: giving up this peer's own state for a certified one, to rejoin or to repair.
 
+pub mod divergence_report;
 pub mod fetch;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::packet::Part;
+use crate::protocol::snapshot::{PieceId, Snapshot};
+use crate::{Certified, Divergence, Frame, LoadReason, PerSeat, Seat, Seats, Time};
+use divergence_report::DivergenceReport;
+use fetch::Fetch;
+
+#[derive(Debug)]
+enum State {
+    Sound,
+    /// The state differs from a certified one. The peer races on with it meanwhile.
+    Repairing(Search),
+    /// The state is of no use at all.
+    Rejoining(Search),
+}
+
+/// How far the search for a snapshot has come.
+#[derive(Debug, Default)]
+pub struct Search {
+    pub offered_by: Seats,
+    pub first_offer: Option<Time>,
+    pub fetch: Option<(Fetch, Certified)>,
+}
+
+#[derive(Debug)]
+pub struct Recovery {
+    state: State,
+    loaded: Frame,
+    repaired: Frame,
+    stale_by: i32,
+    report: DivergenceReport,
+}
+
+impl Default for Recovery {
+    fn default() -> Recovery {
+        let (loaded, repaired, report) = (Frame::START, Frame::START, DivergenceReport::default());
+        Recovery { state: State::Sound, loaded, repaired, stale_by: 0, report }
+    }
+}
+
+impl Recovery {
+    /// Why a snapshot is needed, and how far the search for one has come.
+    pub fn need(&self) -> Option<(LoadReason, &Search)> {
+        match &self.state {
+            State::Sound => None,
+            State::Repairing(search) => Some((LoadReason::Repair, search)),
+            State::Rejoining(search) => Some((LoadReason::Rejoin, search)),
+        }
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.need().is_some()
+    }
+
+    pub fn is_rejoining(&self) -> bool {
+        matches!(self.state, State::Rejoining(_))
+    }
+
+    /// The frame last loaded. Checkpoints up to there say nothing of the present state.
+    pub fn loaded(&self) -> Frame {
+        self.loaded
+    }
+
+    /// The newest checkpoint that a repair was made for.
+    pub fn repaired(&self) -> Frame {
+        self.repaired
+    }
+
+    /// How far the newest checkpoint was ahead of the last snapshot, by the time that had come.
+    pub fn stale_by(&self) -> i32 {
+        self.stale_by
+    }
+
+    pub fn report(&self) -> &DivergenceReport {
+        &self.report
+    }
+
+    /// The state has become useless. A search that began as a repair goes on.
+    pub fn handle_lost_state(&mut self) {
+        self.state = State::Rejoining(self.search().map(std::mem::take).unwrap_or_default());
+    }
+
+    /// The state was wrong at the checkpoint of `frame`.
+    pub fn handle_divergence(&mut self, frame: Frame) {
+        self.repaired = frame;
+        if let State::Sound = self.state {
+            self.state = State::Repairing(Search::default());
+        }
+    }
+
+    pub fn handle_offer(&mut self, from: Seat, now: Time) {
+        if let Some(search) = self.search() {
+            search.offered_by.insert(from);
+            search.first_offer.get_or_insert(now);
+        }
+    }
+
+    /// Begins to fetch the snapshot of `certificate`, in place of any other.
+    pub fn handle_fetch(&mut self, certificate: &CheckpointCertificate, now: Time) {
+        if let Some(search) = self.search() {
+            search.fetch = Some((Fetch::new(certificate.body, now), certificate.certified()));
+        }
+    }
+
+    pub fn handle_piece(&mut self, from: Seat, frame: Frame, id: PieceId, bytes: &[u8], now: Time) {
+        if let Some(fetch) = self.fetch().filter(|fetch| fetch.checkpoint().frame == frame) {
+            fetch.receive(from, id, bytes, now);
+        }
+    }
+
+    /// Takes the frame of the snapshot that has been loaded, and that of the `newest` certificate.
+    pub fn handle_load(&mut self, frame: Frame, newest: Option<Frame>) {
+        self.stale_by = newest.map_or(0, |newest| newest - frame);
+        (self.state, self.loaded) = (State::Sound, frame);
+    }
+
+    /// Keeps a wrong state of this peer's from the repair. Gives the report on any that it displaces.
+    pub fn handle_wrong_state(&mut self, own: Arc<Snapshot>) -> Option<Divergence> {
+        self.report.keep(own)
+    }
+
+    /// Ends the report on the wrong state, with the `right` one if that has come.
+    pub fn poll_divergence(&mut self, right: Option<&Snapshot>) -> Option<Divergence> {
+        self.report.close(right)
+    }
+
+    /// What to ask now of the `servers`, given with their round trips. None has over `most` on their way.
+    pub fn poll_asks(
+        &mut self,
+        servers: impl FnOnce() -> PerSeat<Option<Duration>>,
+        most: usize,
+        now: Time,
+    ) -> Vec<(Seat, Part)> {
+        let Some(fetch) = self.fetch() else { return Vec::new() };
+        let (frame, servers) = (fetch.checkpoint().frame, servers());
+        let asks = fetch.asks(servers.present(), most, |it| servers[it].unwrap_or_default(), now);
+        asks.into_iter().map(|(to, pieces)| (to, Part::Ask(frame, pieces))).collect()
+    }
+
+    /// The snapshot that was being fetched, once all of it is here.
+    pub fn poll_snapshot(&mut self) -> Option<(Arc<Snapshot>, Certified)> {
+        let (fetch, certified) = self.search()?.fetch.take_if(|(fetch, _)| fetch.is_complete())?;
+        Some((Arc::new(fetch.into_snapshot()), certified))
+    }
+
+    fn search(&mut self) -> Option<&mut Search> {
+        match &mut self.state {
+            State::Sound => None,
+            State::Repairing(search) | State::Rejoining(search) => Some(search),
+        }
+    }
+
+    fn fetch(&mut self) -> Option<&mut Fetch> {
+        self.search()?.fetch.as_mut().map(|(fetch, _)| fetch)
+    }
+}

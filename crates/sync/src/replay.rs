@@ -1,11 +1,11 @@
 //! Replays: the signed inputs of a race, from which anyone can run it again.
 //!
-//! A session's [`tape::Tape`] writes the file, [`Replay`] reads it, and [`Replayed`] is what is left
+//! A session's [`writer::ReplayWriter`] writes the file, [`Replay`] reads it, and [`Replayed`] is what is left
 //! once nothing in it has to be taken on trust.
 
 mod check;
 mod footage;
-pub(crate) mod tape;
+pub(crate) mod writer;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! A session: both halves of one peer, on one thread.
 
-use crate::node::insight::Insight;
+use crate::insight::Insight;
 use crate::{Divergence, Ending, Frame, Game, Node, Roster, Seat, Seats, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 

@@ -3,8 +3,8 @@
 mod agreement;
 mod checkpoints;
 mod downlink;
-mod hearing;
 mod inputs;
+mod instance;
 mod link;
 mod log;
 mod packet;

@@ -1,6 +1,6 @@
 //! The protocol's own types, for tools that watch, attack or model it. Not a stable interface.
 
-pub use crate::node::insight::Insight;
+pub use crate::insight::Insight;
 pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
 pub use crate::protocol::chain::{CHAIN, Chain, ChainLink};
 pub use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate, CheckpointVote};

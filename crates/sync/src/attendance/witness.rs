@@ -44,8 +44,7 @@ const FIRM: (i32, i32) = (12, 4);
 const FORGOTTEN: u32 = 120;
 
 /// What the witness is shown.
-pub struct View<'a> {
-    pub roll: &'a Roll,
+pub struct View {
     /// The frame that is due to be signed now.
     pub due: Frame,
     /// The newest frame held of each followed stream.
@@ -143,14 +142,14 @@ impl Witness {
     }
 
     /// Takes a beat of the race clock, which may have `moved` or stood still.
-    pub fn handle_beat(&mut self, view: &View, moved: bool) {
+    pub fn handle_beat(&mut self, roll: &Roll, view: &View, moved: bool) {
         self.beats = self.beats.wrapping_add(1);
         if !moved {
             // Clocks will start again at different times, and look late until they are back in step.
             self.lenient_until = view.due + AFTER_STANDSTILL;
         }
-        let tolerance = self.tolerance(view.roll);
-        for seat in view.roll.members().without(self.me) {
+        let tolerance = self.tolerance(roll);
+        for seat in roll.members().without(self.me) {
             let (watch, age) = (&mut self.watches[seat], view.due - view.signed[seat]);
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
@@ -160,17 +159,17 @@ impl Witness {
                 watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
             }
         }
-        if self.is_crowded(view) {
+        if self.is_crowded(roll, view) {
             self.lenient_until = self.lenient_until.max(view.due + AFTER_CROWD);
         }
-        let late = view.roll.jurors().filter(|seat| view.due - view.signed[seat] > tolerance);
-        self.blame(late, view);
-        self.take_stance(view);
+        let late = roll.jurors().filter(|seat| view.due - view.signed[seat] > tolerance);
+        self.blame(late, roll, view);
+        self.take_stance(roll, view);
     }
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
-    pub fn handle_stall(&mut self, seats: Seats, view: &View) {
-        self.blame(seats, view);
+    pub fn handle_stall(&mut self, seats: Seats, roll: &Roll, view: &View) {
+        self.blame(seats, roll, view);
     }
 
     /// Takes the roll's progress. An input that was settled as counting must be said to have come.
@@ -191,17 +190,17 @@ impl Witness {
     }
 
     /// The mark for `frame`, the next of this peer's stream. It takes in all that is waiting if it is `fresh`.
-    pub fn poll_mark(&mut self, frame: Frame, fresh: bool, view: &View) -> Mark {
+    pub fn poll_mark(&mut self, frame: Frame, fresh: bool, roll: &Roll, view: &View) -> Mark {
         // A new term may begin before the end of the last, and gives its verdicts afresh.
         if frame <= std::mem::replace(&mut self.marked, frame) {
             self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
         }
         let suffering = self.watches.0.iter().any(|watch| watch.unblamed >= 2 * BLAME);
         if fresh || suffering || frame - self.refreshed.0 >= LAZY {
-            self.refresh(frame, view.roll);
+            self.refresh(frame, roll);
         }
         let (_, lazy) = self.refreshed;
-        let charged = view.roll.charged();
+        let charged = roll.charged();
         let proof =
             |seat| (3 * (charged[seat].min(WARY as u32) as i32 - DROPOUT)).clamp(READY, WARY);
         let ready =
@@ -211,8 +210,8 @@ impl Witness {
         let expired =
             unheard.filter(|it| self.rules.outlasts_window(self.watches[it].beats_unheard));
         let mut mark = Mark { ready, unheard, expired, stance: self.stance, ..lazy };
-        for seat in view.roll.members().without(self.me) {
-            self.judge(seat, frame, view, &mut mark);
+        for seat in roll.members().without(self.me) {
+            self.judge(seat, frame, roll, view, &mut mark);
         }
         mark
     }
@@ -249,8 +248,8 @@ impl Witness {
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
-    pub fn is_crowded(&self, view: &View) -> bool {
-        let others = view.roll.jurors().without(self.me);
+    pub fn is_crowded(&self, roll: &Roll, view: &View) -> bool {
+        let others = roll.jurors().without(self.me);
         let late = others.filter(|it| view.due - view.signed[it] > self.watches[it].ample + 1);
         late.len() >= 2 && 2 * late.len() >= others.len()
     }
@@ -274,7 +273,7 @@ impl Witness {
     }
 
     /// Gives the verdict on `seat` at the usual deadline, or puts off a "lacked" where more is owed.
-    fn judge(&mut self, seat: Seat, frame: Frame, view: &View, mark: &mut Mark) {
+    fn judge(&mut self, seat: Seat, frame: Frame, roll: &Roll, view: &View, mark: &mut Mark) {
         let watch = &mut self.watches[seat];
         let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
         if view.busy && !watch.late {
@@ -285,8 +284,8 @@ impl Witness {
         mark.deadlines.set(seat, usual + watch.put_off);
         let early = mark.deadlines.of(seat);
         // No verdict on a suspended seat counts, so none is worth a new mark.
-        let held = if view.roll.term(seat).is_some() { held } else { frame - early };
-        let patience = view.roll.budget_left(seat) - DROP;
+        let held = if roll.term(seat).is_some() { held } else { frame - early };
+        let patience = roll.budget_left(seat) - DROP;
         let last = match () {
             () if lenient => Deadlines::LONGEST,
             () if view.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
@@ -317,8 +316,8 @@ impl Witness {
     }
 
     /// Each beat is blamed on one seat at most, in turn, and no stall for longer than a deadline.
-    fn blame(&mut self, seats: Seats, view: &View) {
-        let recent = view.due - view.roll.frame() <= self.budget + Deadlines::LONGEST;
+    fn blame(&mut self, seats: Seats, roll: &Roll, view: &View) {
+        let recent = view.due - roll.frame() <= self.budget + Deadlines::LONGEST;
         let seats = if recent { seats.without(self.me) } else { Seats::NONE };
         let turn = (self.beats as usize).checked_rem(seats.len());
         if let Some(turn) = turn.filter(|_| view.due > self.lenient_until.max(self.blamed)) {
@@ -328,14 +327,14 @@ impl Witness {
     }
 
     /// A seat turns firm once waiting for its jurors has cost it too much.
-    fn take_stance(&mut self, view: &View) {
+    fn take_stance(&mut self, roll: &Roll, view: &View) {
         // On jittery links, a wait that nearly stalls the screen will soon do so.
-        let ample = self.second_highest(view.roll, |watch| watch.ample);
-        let margin = if ample > self.farthest(view.roll) + 1 { 2 } else { 0 };
+        let ample = self.second_highest(roll, |watch| watch.ample);
+        let margin = if ample > self.farthest(roll) + 1 { 2 } else { 0 };
         let waits = view.due - view.acknowledged > self.budget - margin
-            && view.roll.jurors().contains(self.me)
+            && roll.jurors().contains(self.me)
             && view.due - view.signed[self.me] <= 1
-            && !self.is_crowded(view);
+            && !self.is_crowded(roll, view);
         let forgotten = self.beats.is_multiple_of(FORGOTTEN);
         let change = i32::from(waits) - i32::from(forgotten);
         self.unacknowledged = (self.unacknowledged + change).clamp(0, FIRM.0 + FIRM.1);

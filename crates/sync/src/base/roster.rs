@@ -132,6 +132,11 @@ impl Roster {
         self.first_lives.as_ref()?.get(seat.index()).copied()
     }
 
+    /// Whether the roster lets `life` help to start the race.
+    pub(crate) fn may_start(&self, seat: Seat, life: Life) -> bool {
+        self.first_life(seat).is_none_or(|first| first == life)
+    }
+
     /// The deadline for the start, in seconds of Unix time. A session has no such clock, so whoever
     /// drives it must call [`recall_start`](crate::Session::recall_start) once this has passed.
     pub fn start_by(&self) -> Option<u64> {

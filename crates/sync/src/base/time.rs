@@ -6,8 +6,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Seat;
+
 /// Frames in one second of racing.
 pub const FRAMES_PER_SECOND: i32 = 60;
+
+/// One frame, rounded up to a microsecond.
+pub const FRAME: Duration = Duration::from_micros(16_667);
 
 /// One step of the game. The race begins at frame 0; the countdown is negative.
 ///
@@ -80,5 +85,38 @@ impl Sub for Time {
     /// Zero if `earlier` is in fact later.
     fn sub(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// The moment of a call, by both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    pub session: Time,
+    /// Stamps use this one, so that a pause doesn't look like a change in the round trip.
+    pub caller: Time,
+}
+
+/// Counts the beats of the race clock, which go on while its frame stands still. It wraps.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Beat(u32);
+
+impl Beat {
+    pub fn next(self) -> Beat {
+        Beat(self.0.wrapping_add(1))
+    }
+
+    /// The same count as seen by the link to `seat`, so that links don't all do a thing at once.
+    pub fn staggered(self, seat: Seat) -> Beat {
+        Beat(self.0.wrapping_add(seat.index() as u32))
+    }
+
+    /// Whether this is the one beat in each so many.
+    pub fn is_every(self, beats: u32) -> bool {
+        self.0.is_multiple_of(beats)
+    }
+
+    /// Which of so many takes its turn, if each turn lasts `beats`.
+    pub fn turn(self, among: usize, beats: u32) -> usize {
+        (self.0 / beats) as usize % among.max(1)
     }
 }

@@ -1,10 +1,10 @@
 //! This peer's own controls, on their way into its stream.
 
-use crate::inputs::stream::Stream;
 use crate::protocol::chain::{Chain, ChainLink};
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
 use crate::protocol::signing::{Notary, encode};
+use crate::protocol::stream::Stream;
 use crate::{Frame, Life, Seat, SecretKey};
 
 /// A run goes back beyond what is unacknowledged while it has one mark and no more spans than

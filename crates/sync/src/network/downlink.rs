@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::pacer::Least;
+use crate::base::least::Least;
 use crate::protocol::packet::STAMP_US;
 use crate::{PerSeat, Seat, Seats, Time};
 

@@ -2,17 +2,18 @@
 //!
 //! Authors send their own messages at once. Whoever gets one tells everyone so, and passes it on
 //! to those who haven't said the same in good time. Each message has a slot, and the slots are
-//! few, so nothing that a peer signs can make the board grow.
+//! few, so nothing that a peer signs can make them more.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::link::Link;
-use crate::pacer::FRAME;
+use crate::base::time::FRAME;
+use crate::protocol::log::Enacted;
 use crate::protocol::mark::Term;
 use crate::protocol::message::{Message, MessageId};
 use crate::protocol::packet::{Packet, Part};
-use crate::protocol::ruling::Height;
+use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::signing::encode;
 use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
 
@@ -37,20 +38,14 @@ pub enum Topic {
 }
 
 impl Topic {
-    /// The ruling that it is part of making.
-    pub fn height(self) -> Option<Height> {
-        use Topic::*;
-        match self {
-            Prevote(height) | Precommit(height) | GiveUp(height) | Polka(height) => Some(height),
-            _ => None,
-        }
-    }
-
     /// Whether someone is frozen, or soon will be, until it arrives.
     fn is_pressing(self) -> bool {
         !matches!(self, Topic::Checkpoint { .. } | Topic::Condemnation(..) | Topic::Proof)
     }
 }
+
+/// What a message is about, and whose it is. Each slot holds one message.
+pub type Slot = (Topic, Seat);
 
 /// One seat can replace a message no more often than this, so it can't keep everyone relaying.
 const REPLACE: Duration = Duration::from_millis(80);
@@ -60,11 +55,11 @@ const RESTART: Duration = Duration::from_millis(100);
 const RECEIPTS_KEPT: usize = 96;
 
 #[derive(Debug)]
-pub struct Post {
-    pub topic: Topic,
-    pub seat: Seat,
+struct Post {
+    topic: Topic,
+    seat: Seat,
     /// For a checkpoint vote, its frame.
-    pub frame: Option<Frame>,
+    frame: Option<Frame>,
     id: MessageId,
     encoded: Vec<u8>,
     /// It is this peer's to deliver, not merely to pass on.
@@ -99,16 +94,16 @@ impl Receipts {
 }
 
 #[derive(Debug, Default)]
-pub struct Board {
+pub struct Gossip {
     posts: Vec<Post>,
     receipts: PerSeat<Receipts>,
 }
 
-impl Board {
+impl Gossip {
     /// Puts up a checked message for delivery over `links`, and owes each of them a receipt.
     pub fn post<'a>(
         &mut self,
-        (topic, seat): (Topic, Seat),
+        (topic, seat): Slot,
         message: Message,
         own: bool,
         links: impl Iterator<Item = &'a Link>,
@@ -145,8 +140,34 @@ impl Board {
         post.is_none_or(|post| now - post.posted >= REPLACE)
     }
 
-    pub fn retain(&mut self, keep: impl FnMut(&Post) -> bool) {
-        self.posts.retain(keep);
+    /// Takes down what the ruling has answered.
+    pub fn handle_ruling(&mut self, enacted: &Enacted, me: Seat) {
+        let cuts = if let Ruling::Cut(cuts) = &enacted.ruling { &cuts[..] } else { &[] };
+        let is_cut = |seat, term| cuts.iter().any(|cut| (cut.seat, cut.term) == (seat, term));
+        self.posts.retain(|post| {
+            let admitted = enacted.admitted.iter().find(|it| it.seat == post.seat);
+            match post.topic {
+                Topic::Knock => admitted.is_none(),
+                Topic::Complaint(seat) => cuts.iter().all(|cut| cut.seat != seat),
+                Topic::Condemnation(seat, term) => !is_cut(seat, term),
+                Topic::Seal(seat, term) => {
+                    !is_cut(seat, term) && admitted.is_none_or(|it| !it.is_new_life)
+                }
+                // Others may still lack this peer's, which is cheaper to send than the whole entry.
+                Topic::Precommit(height) => (height, post.seat) == (enacted.height, me),
+                Topic::Prevote(_) | Topic::GiveUp(_) | Topic::Polka(_) => false,
+                Topic::Checkpoint { .. } | Topic::Proof | Topic::Endorsement => true,
+            }
+        });
+    }
+
+    /// The condemnation of `seat` stands for the complaints of the others.
+    pub fn handle_condemnation(&mut self, seat: Seat, me: Seat) {
+        self.posts.retain(|post| post.topic != Topic::Complaint(seat) || post.seat == me);
+    }
+
+    pub fn forget_votes_before(&mut self, oldest: Frame) {
+        self.posts.retain(|post| post.frame.is_none_or(|frame| frame >= oldest));
     }
 
     /// `link`'s peer sent a message that it need not send again.

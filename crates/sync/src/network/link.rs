@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::margin::Margin;
-use crate::pacer::{FRAME, Least};
+use crate::base::least::Least;
+use crate::base::time::{FRAME, Now};
 use crate::protocol::mark::Term;
 use crate::protocol::message::MessageId;
 use crate::protocol::packet::{Header, LinkKey, Need, Packet, Parts, Report, STAMP_US};
 use crate::protocol::ruling::Height;
 use crate::protocol::snapshot::{PieceId, Snapshot};
+use crate::tuning::LONGEST_ROUND_TRIP;
 use crate::{Bytes, Frame, Life, MAX_SEATS, PerSeat, Seat, Seats, Time};
 
 /// A peer not heard for this long is out of touch.
@@ -19,8 +21,6 @@ const IN_TOUCH: Duration = Duration::from_millis(500);
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
 /// More than jitter alone adds to most links at once.
 const UNMISTAKABLE: Duration = Duration::from_millis(12);
-/// A peer can claim any round trip, and is waited for by no more than this one.
-pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
 const STAMPS_KEPT: usize = 128;
@@ -39,16 +39,8 @@ pub enum Arrival {
     Overtaken,
 }
 
-/// The moment of a call, by both clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    pub session: Time,
-    /// Stamps use this one, so that a pause doesn't look like a change in the round trip.
-    pub caller: Time,
-}
-
 pub struct Link {
-    pub seat: Seat,
+    pub(super) seat: Seat,
     outgoing: LinkKey,
     incoming: LinkKey,
     /// Who this peer is, and the last stamp it used.
@@ -58,13 +50,13 @@ pub struct Link {
     past_lives: VecDeque<(Bytes<4>, u32)>,
     distrusted_until: Time,
     far: Option<FarEnd>,
-    pub owed: Owed,
+    pub(super) owed: Owed,
     /// When the old inputs sent so far will have been paid for. A new life doesn't clear the debt.
-    pub backlog_paid: Time,
-    pub margin: Margin,
-    pub passed: PerSeat<Passed>,
+    pub(super) backlog_paid: Time,
+    pub(super) margin: Margin,
+    pub(super) passed: PerSeat<Passed>,
     /// For each stream with a gap at the far end, the frame to send next.
-    pub refill: PerSeat<Frame>,
+    pub(super) refill: PerSeat<Frame>,
 }
 
 /// How much of one stream has been sent over a link.
@@ -139,6 +131,10 @@ impl Link {
             passed: PerSeat::default(),
             refill: PerSeat::default(),
         }
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.seat
     }
 
     /// Opens a datagram, unless it is forged, repeated or very old.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::pacer::FRAME;
+use crate::base::time::FRAME;
 use crate::protocol::packet::Care;
 
 /// The share of the past that is forgotten in each beat: about four seconds are remembered.

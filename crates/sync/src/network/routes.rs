@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
-use crate::simulation::screen::TOLERANCE;
+use crate::tuning::TOLERANCE;
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// A seat whose inputs haven't come straight from it for this long needs relaying.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::pacer::FRAME;
+use crate::base::time::FRAME;
 
 /// What IP and UDP add to each datagram.
 const HEADERS: usize = 28;

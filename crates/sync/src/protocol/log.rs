@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::agreement::{Ballot, Round};
 use crate::protocol::lineup::Lineup;
+use crate::protocol::mark::Term;
 use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
-use crate::protocol::signing::{Certificate, Notary, Signable, encode};
-use crate::{Change, Frame, Hash, Outcome, Roster, Seats, Why};
+use crate::protocol::signing::{Certificate, Notary, Signable};
+use crate::{Change, Frame, Life, Outcome, Roster, Seat, Seats, Why};
 
 /// A ballot in the agreement on one ruling.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +26,26 @@ impl Signable for Vote {
 
 /// A quorum's precommits for a ruling.
 pub type Entry = Certificate<Vote>;
+
+/// A ruling that has just been appended, and what it has changed.
+#[derive(Clone, Debug)]
+pub struct Enacted {
+    pub height: Height,
+    pub ruling: Ruling,
+    pub admitted: Vec<Admission>,
+    /// The changes to who is racing that it makes final.
+    pub decisions: Vec<Decision>,
+}
+
+/// A term that a ruling has opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Admission {
+    pub seat: Seat,
+    pub term: Term,
+    pub life: Life,
+    /// The seat's last term, if it had one, was another process's.
+    pub is_new_life: bool,
+}
 
 #[derive(Clone, Debug)]
 pub struct Log {
@@ -115,14 +136,35 @@ impl Log {
             && self.is_quorum(entry, notary)
     }
 
-    /// Appends an entry that is known to be the next.
+    /// Appends an entry that is known to be the next, and binds `notary` to it if it is the start.
     pub fn push(&mut self, entry: Entry, notary: &mut Notary) {
-        let Some(ruling) = entry.body.ballot.value() else { return };
-        if !self.started() {
-            notary.bind_to_start(Hash::of(&encode(ruling)));
+        if let Some(start) = self.append(entry).filter(|enacted| enacted.height == 0) {
+            notary.bind_to_start(&start.ruling);
         }
-        self.lineup.apply(ruling);
+    }
+
+    /// The same, for a caller that sees to its notary. Says what has changed.
+    pub(crate) fn append(&mut self, entry: Entry) -> Option<Enacted> {
+        let (height, ruling) = (self.height(), entry.body.ballot.value()?.clone());
+        self.lineup.apply(&ruling);
         self.members.push(self.lineup.members());
         self.entries.push(entry);
+        let seats = match &ruling {
+            Ruling::Start { .. } => self.lineup.starters(),
+            Ruling::Admit(request) => request.seat.into(),
+            _ => Seats::NONE,
+        };
+        let admission = |seat| {
+            let (tenure, earlier) = self.lineup.terms(seat).split_last()?;
+            let is_new_life = earlier.last().is_none_or(|last| last.life != tenure.life);
+            Some(Admission {
+                seat,
+                term: self.lineup.latest(seat)?,
+                life: tenure.life,
+                is_new_life,
+            })
+        };
+        let admitted = seats.iter().filter_map(admission).collect();
+        Some(Enacted { height, ruling, admitted, decisions: self.decisions(height) })
     }
 }

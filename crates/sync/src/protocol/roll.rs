@@ -48,6 +48,11 @@ impl Rules {
         frames > self.window + TRANSIT
     }
 
+    /// Whether `frame` has a checkpoint in any race that gets that far. The last frame has one too.
+    pub fn is_checkpoint(self, frame: Frame) -> bool {
+        frame.0 > 0 && frame.0 % self.interval == 0
+    }
+
     /// Whether the mark of `frame` is the last chance to stand for the checkpoint before it.
     pub fn is_state_due(self, frame: Frame) -> bool {
         (frame - self.next_state_due(Frame(0))) % self.interval == 0

@@ -87,8 +87,8 @@ impl Notary {
         self.race
     }
 
-    pub(crate) fn bind_to_start(&mut self, start: Hash) {
-        self.start = start;
+    pub(crate) fn bind_to_start(&mut self, start: &impl Serialize) {
+        self.start = Hash::of(&encode(start));
     }
 
     pub(crate) fn operations(&self) -> u64 {

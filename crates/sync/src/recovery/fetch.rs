@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::network::link::LONGEST_ROUND_TRIP;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
+use crate::tuning::{FETCH_PATIENCE, LONGEST_ROUND_TRIP, PIECES_IN_FLIGHT};
 use crate::{Hash, PerSeat, Seat, Seats, Time};
 
-/// The most pieces asked of one peer and not yet received.
-pub const WINDOW: usize = 24;
 const HASH: usize = 32;
 /// By this long into a fetch, an honest peer that has the snapshot has served some of it.
 const WIDELY_SERVED: Duration = Duration::from_secs(6);
@@ -25,7 +23,7 @@ struct Request {
 
 #[derive(Debug)]
 pub struct Fetch {
-    pub checkpoint: Checkpoint,
+    checkpoint: Checkpoint,
     levels: Vec<Vec<u8>>,
     /// Pieces whose hashes are known, and are still to come.
     missing: BTreeMap<PieceId, Option<Request>>,
@@ -58,6 +56,10 @@ impl Fetch {
         }
     }
 
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
     /// Whether too much has come, and is still coming, to start again on a newer snapshot.
     ///
     /// It must come from most of the peers `in_touch`. Liars alone could serve one that nobody else
@@ -65,7 +67,7 @@ impl Fetch {
     pub fn is_worth_finishing(&self, now: Time, in_touch: Seats) -> bool {
         let progressed = self.delivered_at.0.into_iter().flatten().max();
         let idle = in_touch - self.delivered_at.present();
-        progressed.is_some_and(|at| now - at < Duration::from_millis(1500))
+        progressed.is_some_and(|at| now - at < FETCH_PATIENCE)
             && (now - self.began < WIDELY_SERVED || 2 * idle.len() <= in_touch.len())
     }
 
@@ -146,7 +148,7 @@ impl Fetch {
             }
         }
         if self.windows[from] > 0 {
-            self.windows[from] = (self.windows[from] + 1).min(WINDOW);
+            self.windows[from] = (self.windows[from] + 1).min(PIECES_IN_FLIGHT);
         }
         (self.delivered_at[from], self.failures[from]) = (Some(now), 0);
     }

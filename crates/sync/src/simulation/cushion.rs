@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Frame;
-use crate::pacer::FRAME;
+use crate::base::time::FRAME;
 
 /// The cushion when most inputs come too late for any screen that keeps the input delay.
 const LARGEST: i64 = 31_500;

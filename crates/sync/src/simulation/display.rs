@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::pacer::FRAME;
+use crate::base::time::FRAME;
 use crate::{Frame, Time};
 
 /// How far the race may be past the edge of a frame before a steady cadence gives way to it.

@@ -13,8 +13,7 @@ use crate::{Frame, Time, Wake};
 const GRACE: Duration = Duration::from_micros(7_900);
 /// Its cushion on a network with little margin, in microseconds: under half a frame of extra lag.
 const SMALL: i64 = 7_200;
-/// The most that inputs can lag a beat and still be shown in time, on a network with little margin.
-pub const TOLERANCE: Duration = Duration::from_micros(SMALL as u64 + GRACE.as_micros() as u64);
+const _: () = assert!(crate::tuning::TOLERANCE.as_micros() == SMALL as u128 + GRACE.as_micros());
 /// The most frames that the race clock is taken to have run on since its last known beat.
 const EXTRAPOLATED: f64 = 2.0;
 

@@ -4,10 +4,10 @@ use super::*;
 use crate::checkpoints::Checkpoints;
 
 fn after(field: &Field, votes: &[(&str, Checkpoint)]) -> Checkpoints {
-    let mut checkpoints = Checkpoints::new(120);
+    let mut checkpoints = Checkpoints::new(120, Snapshot::start(Vec::new()));
     for &(voters, checkpoint) in votes {
         for seat in seats(voters) {
-            checkpoints.record(field.checkpoint_vote(seat.index(), checkpoint), &field.log);
+            checkpoints.handle_vote(field.checkpoint_vote(seat.index(), checkpoint), &field.log);
         }
     }
     checkpoints
@@ -44,19 +44,21 @@ fn the_fifth_vote_alike_certifies_and_the_sixth_is_no_news() {
     let mut checkpoints = after(&field, &[("0123", checkpoint(120, 1)), ("7", checkpoint(120, 2))]);
     assert_eq!(checkpoints.newest(), None);
     let mut vote =
-        |by| checkpoints.record(field.checkpoint_vote(by, checkpoint(120, 1)), &field.log);
+        |by| checkpoints.handle_vote(field.checkpoint_vote(by, checkpoint(120, 1)), &field.log);
     assert_eq!(vote(4).map(|it| (it.frame, it.signers)), Some((Frame(120), seats("01234"))));
     assert_eq!(vote(5), None);
     assert_eq!(
-        [-120, 0, 119, 240].map(|it| checkpoints.is_due(Frame(it))),
+        [-120, 0, 119, 240].map(|it| Rules::new(120, 0).is_checkpoint(Frame(it))),
         [false, false, false, true]
     );
 }
 
 #[test]
 fn four_certificates_are_kept_in_order_and_none_from_long_before_the_newest() {
-    let (field, mut checkpoints) = (Field::after(&[]), Checkpoints::new(120));
-    let mut certify = |frame| checkpoints.certify(field.certificate("", checkpoint(frame, 1)));
+    let (field, mut checkpoints) =
+        (Field::after(&[]), Checkpoints::new(120, Snapshot::start(Vec::new())));
+    let mut certify =
+        |frame| checkpoints.handle_certificate(field.certificate("", checkpoint(frame, 1)));
     let news = [480, 120, 240, 360, 720, 600].map(|frame| certify(frame).is_some());
     assert_eq!(news, [true, false, true, true, true, true]);
     assert_eq!(checkpoints.horizon(), Frame(600));
@@ -99,10 +101,11 @@ fn a_peer_is_outvoted_only_alone_against_nearly_a_quorum_with_the_same_inputs() 
 
 #[test]
 fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
-    let (field, mut checkpoints) = (Field::after(&[]), Checkpoints::new(120));
+    let (field, mut checkpoints) =
+        (Field::after(&[]), Checkpoints::new(120, Snapshot::start(Vec::new())));
     let tallies = [Tally::default(), checkpoint(120, 1).tally(), checkpoint(240, 1).tally()];
     let backed = [120, 240, 360].map(|frame| {
-        checkpoints.certify(field.certificate("", checkpoint(frame, 1)));
+        checkpoints.handle_certificate(field.certificate("", checkpoint(frame, 1)));
         tallies.each_ref().map(|tally| checkpoints.backs(tally))
     });
     assert_eq!(backed, [[true, true, false], [false, true, true], [false, false, true]]);

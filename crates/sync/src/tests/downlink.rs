@@ -1,8 +1,8 @@
 //! Telling a queue on this peer's own line from trouble elsewhere.
 
 use super::*;
+use crate::base::time::FRAME;
 use crate::network::downlink::Downlink;
-use crate::pacer::FRAME;
 
 struct Line {
     downlink: Downlink,

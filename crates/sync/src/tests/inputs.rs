@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::inputs::signer::{Place, Signer};
-use crate::inputs::stream::{Fit, Stream};
+use crate::protocol::stream::{Fit, Stream};
 
 /// A stream that begins at frame 0.
 fn stream(claims: &[&Claim]) -> Stream {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::checkpoints::shelf::Shelf;
-use crate::consensus::door::Door;
+use crate::checkpoints::snapshots::Snapshots;
+use crate::consensus::join_requests::JoinRequests;
 use crate::protocol::snapshot::PIECE;
-use crate::recovery::fetch::{Fetch, WINDOW};
+use crate::recovery::fetch::Fetch;
+use crate::tuning::PIECES_IN_FLIGHT;
 
 /// With this round trip, a server has 400 ms to answer.
 const ROUND_TRIP: Duration = Duration::from_millis(200);
@@ -17,7 +18,7 @@ fn snapshot(frame: i32, bytes: usize) -> Snapshot {
 
 /// Whom of `among` it asks, in the order of their picks, and for what. Lower seats are nearer.
 fn asks(fetch: &mut Fetch, among: &str, now: Time) -> Vec<(usize, Vec<PieceId>)> {
-    let asks = fetch.asks(seats(among), WINDOW, |_| ROUND_TRIP, now);
+    let asks = fetch.asks(seats(among), PIECES_IN_FLIGHT, |_| ROUND_TRIP, now);
     asks.into_iter().map(|(seat, pieces)| (seat.index(), pieces)).collect()
 }
 
@@ -51,7 +52,7 @@ fn a_snapshot_of_any_size_is_fetched_whole_a_growing_window_at_a_time() {
             most = most.max(ids.len());
             serve(&mut fetch, 1, &snapshot, &ids, at(0));
         }
-        assert_eq!(most == WINDOW, bytes > 100 * PIECE);
+        assert_eq!(most == PIECES_IN_FLIGHT, bytes > 100 * PIECE);
         assert_eq!(fetch.into_snapshot().saved(), snapshot.saved());
     }
 }
@@ -94,8 +95,8 @@ fn the_last_piece_goes_round_all_servers_and_first_to_one_that_has_delivered_sin
 fn a_server_gains_little_time_by_claiming_to_be_far_and_none_once_it_is_asked() {
     for (claimed, limit) in [(0, 100), (2000, 700)] {
         let (mut fetch, _) = under_way();
-        let (_, ids) = fetch.asks(seats("1"), WINDOW, |_| ms(claimed), at(0)).remove(0);
-        assert_eq!(fetch.asks(seats("1"), WINDOW, |_| ms(2000), at(limit)), []);
+        let (_, ids) = fetch.asks(seats("1"), PIECES_IN_FLIGHT, |_| ms(claimed), at(0)).remove(0);
+        assert_eq!(fetch.asks(seats("1"), PIECES_IN_FLIGHT, |_| ms(2000), at(limit)), []);
         let (next, taken_back) = asks(&mut fetch, "12", at(limit) + MICROSECOND).remove(0);
         assert!(next == 2 && taken_back.contains(&ids[0]));
     }
@@ -142,10 +143,11 @@ fn it_gets_only_twice_as_long_when_nothing_else_is_left_to_ask_for() {
 
 #[test]
 fn a_shelf_keeps_the_last_three_snapshots_and_the_trusted_one() {
-    let mut shelf = Shelf::new(snapshot(-1, 1));
+    let mut shelf = Snapshots::new(snapshot(-1, 1));
     shelf.trust(Arc::new(snapshot(0, 1)));
     (1..=4).for_each(|frame| shelf.add(snapshot(frame, 1)));
-    let kept = |shelf: &Shelf| Vec::from_iter((-1..9).filter(|&it| shelf.at(Frame(it)).is_some()));
+    let kept =
+        |shelf: &Snapshots| Vec::from_iter((-1..9).filter(|&it| shelf.at(Frame(it)).is_some()));
     assert_eq!((kept(&shelf), shelf.latest().unwrap().frame), (vec![0, 2, 3, 4], Frame(4)));
     let next = |frame| shelf.first_after(Frame(frame)).map(|it| it.frame.0);
     assert_eq!([0, 2, 4].map(next), [Some(2), Some(3), None]);
@@ -187,9 +189,9 @@ fn knock(life: u8) -> Signed<Knock> {
 
 #[test]
 fn a_knock_is_news_only_from_a_new_life_and_from_no_more_than_three_a_term() {
-    let mut door = Door::default();
+    let mut door = JoinRequests::default();
     let news = [0, 0, 1, 0, 2, 3].map(|life| {
-        door.is_news(seat(1), &knock(life).body).then(|| door.handle_knock(knock(life))).is_some()
+        door.is_news(seat(1), &knock(life).body).then(|| door.handle_request(knock(life))).is_some()
     });
     assert_eq!(news, [true, false, true, false, true, false]);
     assert_eq!((door.latest(seat(1)), door.latest(seat(2))), (Some(&knock(2)), None));
@@ -200,7 +202,7 @@ fn a_knock_is_news_only_from_a_new_life_and_from_no_more_than_three_a_term() {
 #[test]
 fn a_seat_gets_a_few_terms_at_once_and_then_waits_twice_as_long_for_each() {
     let wait = |term| {
-        let mut door = Door::default();
+        let mut door = JoinRequests::default();
         door.handle_admission(seat(1), term, at(1000));
         assert!(door.is_open(seat(2), at(1000)));
         (0..).step_by(100).find(|wait| door.is_open(seat(1), at(1000 + wait))).unwrap()

@@ -53,13 +53,13 @@ impl Stand {
         Stand::new(&Config::default())
     }
 
-    fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &witness::View) -> T) -> T {
+    fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &Roll, &witness::View) -> T) -> T {
         let Stand { due, signed, firm, returning, unheard, has_quorum, .. } = *self;
         let (roll, acknowledged) = (&self.roll, due - self.own_age);
         act(
             &mut self.witness,
+            roll,
             &witness::View {
-                roll,
                 due,
                 signed,
                 firm,
@@ -74,7 +74,7 @@ impl Stand {
 
     fn beat(&mut self, moved: bool) {
         self.due = self.due + i32::from(moved);
-        self.show(|witness, view| witness.handle_beat(view, moved));
+        self.show(|witness, roll, view| witness.handle_beat(roll, view, moved));
     }
 
     /// Signs every mark that is due, and holds each to the one rule.
@@ -82,7 +82,8 @@ impl Stand {
         let mut marks = Vec::new();
         while self.marked < self.due {
             let frame = self.marked + 1;
-            let mark = self.show(|witness, view| witness.poll_mark(frame, frame.0 % 7 == 0, view));
+            let mark = self
+                .show(|witness, roll, view| witness.poll_mark(frame, frame.0 % 7 == 0, roll, view));
             for seat in seats("1234567") {
                 let has = self.signed[seat].max(self.roll.last_counted(seat).0);
                 for input in (self.judged[seat].0 + 1..=mark.judges(frame, seat).0).map(Frame) {
@@ -227,7 +228,9 @@ fn each_stall_is_blamed_once_and_never_on_this_peer() {
     }
     for beat in 0..300 {
         if beat < crate::protocol::roll::BLAME {
-            stand.show(|it, view| (0..3).for_each(|_| it.handle_stall(seats("07"), view)));
+            stand.show(|it, roll, view| {
+                (0..3).for_each(|_| it.handle_stall(seats("07"), roll, view))
+            });
         }
         blamed.push(stand.pass(1, "")[0].blamed);
     }
@@ -269,7 +272,7 @@ fn a_window_runs_on_while_frames_stand_still_but_not_without_a_quorum() {
     let mut expired_after = |beats, unheard, has_quorum| {
         (stand.unheard, stand.has_quorum) = (seats(unheard), has_quorum);
         (0..beats).for_each(|_| stand.beat(false));
-        stand.show(|witness, view| witness.poll_mark(view.due, false, view)).expired
+        stand.show(|witness, roll, view| witness.poll_mark(view.due, false, roll, view)).expired
     };
     assert_eq!(expired_after(612, "67", true), seats(""));
     assert_eq!(expired_after(999, "67", false), seats(""));

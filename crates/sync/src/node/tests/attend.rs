@@ -35,21 +35,21 @@ fn a_peer_whose_input_is_dropped_tells_the_game_and_races_on_with_no_snapshot() 
         _ => None,
     });
     assert_eq!(dropped, [(99, seats("0")), (100, seats("0"))]);
-    assert!(rig.session.is_active() && !rig.session.recovery.is_needed());
+    assert!(rig.node.facts().is_active() && !rig.node.recovery.is_needed());
     assert_eq!(rig.simulation.view().state, &[1; 111]);
 }
 
 #[test]
 fn a_firm_peer_whose_settled_input_is_dropped_has_to_rejoin() {
     let mut rig = Rig::racing(100);
-    assert!(rig.say("1234567", 102, lacking("0")).session.recovery.is_rejoining());
+    assert!(rig.say("1234567", 102, lacking("0")).node.recovery.is_rejoining());
 }
 
 #[test]
 fn a_seat_is_unheard_only_if_neither_its_datagrams_nor_its_inputs_come() {
     let mut rig = Rig::racing(100);
     let relayed = Part::Inputs(rig.field.claim(5, 110, &[(1, 20)]));
-    rig.report("1234", |_| {}).send(1, relayed).clock_at(101).session.sign_inputs();
+    rig.report("1234", |_| {}).send(1, relayed).clock_at(101).node.sign_inputs();
     assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("67"));
 }
 
@@ -70,7 +70,7 @@ fn a_mark_that_vouches_for_a_term_that_the_log_lacks_is_not_taken_in() {
 fn a_seat_that_says_it_has_left_is_unheard_from_then_on() {
     let mut rig = Rig::without("7", 100);
     rig.report("7", |its| its.need = Need::Leave).report("1234567", |_| {});
-    rig.clock_at(101).session.sign_inputs();
+    rig.clock_at(101).node.sign_inputs();
     assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("7"));
 }
 
@@ -78,6 +78,6 @@ fn a_seat_that_says_it_has_left_is_unheard_from_then_on() {
 fn one_liars_report_does_not_keep_a_seat_from_ending_a_standstill() {
     let mut rig = Rig::without("012345", 100);
     rig.admit(0, life(seat(0))).report("123456", |_| {}).report("7", holding(9999));
-    (0..999).for_each(|_| rig.session.standstill.handle_beat(Frame(100), true));
-    assert!(rig.session.sign_inputs(), "it signs nothing, so the log can't name it");
+    (0..999).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true));
+    assert!(rig.node.sign_inputs(), "it signs nothing, so the log can't name it");
 }

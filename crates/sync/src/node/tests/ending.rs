@@ -5,17 +5,17 @@ use crate::Ending;
 
 impl Rig {
     fn endorsed_by(&mut self, by: &str) -> &mut Rig {
-        let text = self.session.finale.statement().unwrap().to_owned();
+        let text = self.statement();
         for by in seats(by) {
-            self.session.publish(Message::Endorsement(by, key(by).sign(text.as_bytes())));
+            self.node.publish(Message::Endorsement(by, key(by).sign(text.as_bytes())));
         }
         self
     }
 
     /// The ending, once this many more milliseconds have passed.
     fn ending_in(&mut self, wait: u64) -> Option<Ending> {
-        self.pass(ms(wait)).session.conclude();
-        self.session.ending().cloned()
+        self.pass(ms(wait)).node.conclude();
+        self.node.ending().cloned()
     }
 }
 
@@ -23,7 +23,7 @@ impl Rig {
 fn a_peer_signs_only_an_outcome_that_it_saw_for_itself() {
     let signs = |rig: &mut Rig, ruling| {
         rig.rule(ruling).ending_in(0);
-        rig.session.finale.is_endorsed_by(seat(0))
+        rig.node.finish.draft().unwrap().endorsements[seat(0)].is_some()
     };
     let finished = |checkpoint: Checkpoint| {
         let (frame, hash) = (checkpoint.frame, checkpoint.state);
@@ -58,7 +58,7 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
         assert!(matches!(rig.ending_in(1), Some(Ending::Finished(_))));
     }
     let mut rig = Rig::racing(FINISH);
-    rig.session.follower.cue(Cue::Beat(Frame(FINISH), Time(0)));
+    rig.node.follower.cue(Cue::Beat(Frame(FINISH), Time(0)));
     assert_eq!(rig.exchange().simulation.tick(Time(0), |_| false), Some(Frame(FINISH)));
     rig.exchange();
     assert!(rig.rule(finished).endorsed_by("1234").ending_in(0).is_some());
@@ -67,16 +67,16 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
 #[test]
 fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_two_seconds() {
     let mut rig = Rig::racing(100);
-    rig.clock_at(101).session.leave();
-    rig.session.sign_inputs();
+    rig.clock_at(101).node.leave();
+    rig.node.sign_inputs();
     assert_eq!(rig.stream(0).cell(Frame(107)).unwrap().mark.stance, Stance::Leaving);
     assert_eq!([1999, 1].map(|wait| rig.ending_in(wait)), [None, Some(Ending::Left)]);
 
     let mut lobby = Rig::lobby(REBORN);
-    lobby.session.leave();
+    lobby.node.leave();
     assert_eq!(lobby.ending_in(0), Some(Ending::Left));
     let mut ruled = Rig::racing(100);
-    ruled.rule(void(2)).session.leave();
+    ruled.rule(void(2)).node.leave();
     assert_eq!(ruled.ending_in(0), None);
     assert_eq!(Rig::racing(100).rule(remove(0, 150)).ending_in(0), Some(Ending::Left));
 }
@@ -99,7 +99,9 @@ fn a_peer_lingers_only_with_a_result_and_only_while_someone_may_come_for_it() {
     let lingers = |rig: &mut Rig, done| {
         assert!(rig.ending_in(0).is_some());
         rig.report(done, |its| its.need = Need::Nothing).ending_in(0);
-        (1..200).find(|_| rig.ending_in(100).is_some() && rig.session.is_done()).map(|n| n * 100)
+        (1..200)
+            .find(|_| rig.ending_in(100).is_some() && policy::ending::is_done(&rig.node.facts()))
+            .map(|n| n * 100)
     };
     let void = |done| lingers(Rig::racing(10).expose(2).rule(void(2)).endorsed_by("1345"), done);
     assert_eq!([void("1234567"), void("123456")], [Some(400), Some(11_400)]);

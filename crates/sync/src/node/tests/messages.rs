@@ -54,21 +54,6 @@ fn a_polka_is_a_quorum_of_prevotes_and_is_taken_once_a_round() {
 }
 
 #[test]
-fn a_stale_vote_gets_a_receipt_and_an_early_one_must_come_again() {
-    let fate = |ruling, height| {
-        let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
-        let vote =
-            rig.rule(ruling).field.sign(2, Vote { height, round: 0, ballot: Ballot::GiveUp });
-        let taken = rig.takes(Message::Vote(vote));
-        rig.session.board.write_receipts(seat(1), &mut receipts);
-        (taken, !receipts.is_empty())
-    };
-    let fates = [1, 2, 3].map(|height| fate(idle(), height));
-    assert_eq!(fates, [(false, true), (true, true), (false, false)]);
-    assert_eq!(fate(void(3), 2), (false, true));
-}
-
-#[test]
 fn a_complaint_is_of_an_uncut_stream_and_a_checkpoint_near_the_present() {
     let takes = |complaint| {
         let mut rig = Rig::racing(480);
@@ -120,21 +105,6 @@ fn a_vote_to_admit_counts_only_with_a_signed_knock_and_spreads_it() {
 }
 
 #[test]
-fn an_endorsement_is_a_members_signature_on_the_statement() {
-    let endorsement =
-        |by, text: &str| Message::Endorsement(seat(by), key(seat(by)).sign(text.as_bytes()));
-    let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
-    assert!(!rig.rule(remove(7, 50)).takes(endorsement(2, "")));
-    rig.session.board.write_receipts(seat(1), &mut receipts);
-    assert!(receipts.is_empty());
-    assert!(!rig.session.links.get(seat(1)).unwrap().is_suspect(rig.session.now.session - ms(1)));
-    let text = rig.rule(void(3)).session.finale.statement().unwrap().to_owned();
-    let taken =
-        [(2, ""), (7, &text), (2, &text)].map(|(by, text)| rig.takes(endorsement(by, text)));
-    assert_eq!(taken, [false, false, true]);
-}
-
-#[test]
 fn votes_from_before_the_last_three_certificates_are_no_longer_passed_on() {
     let mut rig = Rig::racing(10);
     rig.clock_at(480);
@@ -142,7 +112,7 @@ fn votes_from_before_the_last_three_certificates_are_no_longer_passed_on() {
         rig.vouch("12345", checkpoint(frame, 1));
         Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(frame, 1))).id()
     });
-    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, true, true, true]);
+    assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [false, true, true, true]);
 }
 
 #[test]
@@ -168,19 +138,6 @@ fn a_knock_for_another_term_or_setup_displaces_no_other() {
 }
 
 #[test]
-fn a_proof_is_passed_on_at_once_and_other_gossip_is_left_to_its_author() {
-    let field = Rig::racing(10).field;
-    let complaint = Message::Complaint(field.sign(2, complaint(7, 0)));
-    for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (complaint, false)] {
-        let (mut rig, mut packet) = (Rig::racing(10), Packet::default());
-        assert!(rig.takes(message));
-        let Node { board, links, now, .. } = &mut rig.session;
-        board.write(links.get(seat(3)).unwrap(), &mut packet, 1000, 0, now.session);
-        assert_eq!(!packet.is_empty(), at_once);
-    }
-}
-
-#[test]
 fn a_vote_for_a_ranking_longer_than_any_roster_is_not_kept() {
     let takes = |places| {
         let (mut rig, (frame, hash)) = (Rig::racing(10), Default::default());
@@ -199,15 +156,4 @@ fn a_suspended_peer_takes_votes_up_to_one_checkpoint_past_what_the_racers_report
         rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(1, checkpoint(240, 1))))
     };
     assert_eq!([119, 120].map(takes), [false, true]);
-}
-
-#[test]
-fn a_knock_for_a_past_term_gets_a_receipt_and_one_for_a_later_term_must_come_again() {
-    let acknowledged = |term| {
-        let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
-        rig.takes(Message::Knock(rig.field.sign(7, Knock { term, ..rig.knock_of(7) })));
-        rig.session.board.write_receipts(seat(1), &mut receipts);
-        !receipts.is_empty()
-    };
-    assert_eq!([0, 2].map(acknowledged), [true, false]);
 }

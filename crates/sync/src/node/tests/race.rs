@@ -5,20 +5,20 @@ use super::*;
 /// Where the clock comes to rest, with no more inputs.
 fn clock_stops_at(rig: &mut Rig) -> i32 {
     for _ in 0..100 {
-        rig.pass(ms(17)).session.beat();
+        rig.pass(ms(17)).node.beat();
     }
-    rig.session.clock.frame().0
+    rig.node.pacer.frame().0
 }
 
 fn signs_up_to(rig: &mut Rig) -> i32 {
-    rig.session.sign_inputs();
+    rig.node.sign_inputs();
     rig.held(0)
 }
 
 #[test]
 fn inputs_are_signed_the_input_delay_ahead_in_runs_that_others_accept() {
     let mut rig = Rig::started(life(seat(0)));
-    assert!(rig.clock_at(100).session.sign_inputs() && !rig.session.sign_inputs());
+    assert!(rig.clock_at(100).node.sign_inputs() && !rig.node.sign_inputs());
     let signed = rig.events(|event| match *event {
         Event::Signed { frame, .. } => Some(frame.0),
         _ => None,
@@ -33,7 +33,7 @@ fn nothing_is_signed_by_a_peer_that_has_no_open_term_or_no_state() {
     let stops: [fn(&mut Rig); 4] = [
         |rig| _ = rig.expose(2),
         |rig| _ = rig.rule(cut("0", 106)),
-        |rig| rig.session.recovery.rejoin(),
+        |rig| rig.node.recovery.handle_lost_state(),
         |rig| _ = rig.condemn(0),
     ];
     for stop in stops {
@@ -42,8 +42,8 @@ fn nothing_is_signed_by_a_peer_that_has_no_open_term_or_no_state() {
         assert_eq!(signs_up_to(rig.clock_at(110)), 106);
     }
     let mut reborn = Rig::started(REBORN);
-    reborn.session.recovery = Default::default();
-    assert!(!reborn.clock_at(110).session.sign_inputs());
+    reborn.node.recovery = Default::default();
+    assert!(!reborn.clock_at(110).node.sign_inputs());
 }
 
 #[test]
@@ -55,7 +55,8 @@ fn nothing_is_settled_beyond_this_peers_seal() {
 
 #[test]
 fn nothing_is_settled_after_a_proof_or_while_rejoining() {
-    let stops: [fn(&mut Rig); 2] = [|rig| _ = rig.expose(2), |rig| rig.session.recovery.rejoin()];
+    let stops: [fn(&mut Rig); 2] =
+        [|rig| _ = rig.expose(2), |rig| rig.node.recovery.handle_lost_state()];
     for stop in stops {
         let mut rig = Rig::racing(100);
         stop(&mut rig);
@@ -82,7 +83,7 @@ fn a_run_of_a_later_term_names_it_and_keeps_what_the_player_pressed() {
 fn a_suspended_peer_signs_only_while_its_physics_keeps_up() {
     let signs = |frame| {
         let mut rig = Rig::without("0", 100);
-        rig.admit(0, life(seat(0))).hold("1234567", frame + 2).clock_at(frame).session.sign_inputs()
+        rig.admit(0, life(seat(0))).hold("1234567", frame + 2).clock_at(frame).node.sign_inputs()
     };
     assert_eq!([108, 109].map(signs), [true, false]);
 }
@@ -90,7 +91,7 @@ fn a_suspended_peer_signs_only_while_its_physics_keeps_up() {
 #[test]
 fn no_mark_is_signed_that_would_have_to_stand_for_a_checkpoint_not_yet_come_to() {
     let mut rig = Rig::racing(119);
-    let limit = rig.session.history.rules().next_state_due(Frame(0)).0;
+    let limit = rig.node.attendance.history().rules().next_state_due(Frame(0)).0;
     assert_eq!(signs_up_to(rig.clock_at(300)), limit - 1);
     assert_eq!(signs_up_to(rig.race_to(120).clock_at(300)), 306);
     let state = |at| rig.stream(0).cell(Frame(at)).unwrap().mark.state;
@@ -102,7 +103,7 @@ fn no_mark_is_signed_that_would_have_to_stand_for_a_checkpoint_not_yet_come_to()
 
 #[test]
 fn the_clock_stops_a_lead_past_the_inputs() {
-    assert_eq!(clock_stops_at(&mut Rig::racing(100)), 100 + crate::node::beat::LEAD);
+    assert_eq!(clock_stops_at(&mut Rig::racing(100)), 100 + crate::tuning::CLOCK_LEAD);
     assert_eq!(Frame(clock_stops_at(&mut Rig::lobby(REBORN))), FIRST_FRAME - 7);
 }
 
@@ -110,8 +111,8 @@ fn the_clock_stops_a_lead_past_the_inputs() {
 fn the_clock_jumps_to_where_half_of_the_members_have_signed() {
     let jumps_to = |ahead| {
         let mut rig = Rig::racing(100);
-        rig.hold("01234567", 130).hold(ahead, 200).session.beat();
-        rig.session.clock.frame().0
+        rig.hold("01234567", 130).hold(ahead, 200).node.beat();
+        rig.node.pacer.frame().0
     };
     assert_eq!(["567", "4567"].map(jumps_to), [122, 192]);
 }
@@ -129,13 +130,14 @@ fn inputs_are_kept_for_fifteen_seconds_and_back_to_the_certificate_before_last()
 #[test]
 fn only_an_admitted_peer_with_a_state_of_its_own_votes_on_checkpoints() {
     let mut reborn = Rig::started(REBORN);
-    reborn.session.recovery = Default::default();
-    assert_eq!(reborn.race_to(120).session.voted, Frame::START);
+    reborn.node.recovery = Default::default();
+    assert_eq!(reborn.race_to(120).node.checkpoints.voted(), Frame::START);
     let mut rig = Rig::racing(120);
-    assert_eq!(std::mem::replace(&mut rig.session.voted, Frame::START), Frame(120));
-    rig.session.recovery.rejoin();
-    rig.session.vote_on_checkpoint();
-    assert_eq!(rig.session.voted, Frame::START);
+    assert_eq!(rig.node.checkpoints.voted(), Frame(120));
+    rig.node.checkpoints.handle_undo(Frame(0));
+    rig.node.recovery.handle_lost_state();
+    rig.node.vote_on_checkpoints();
+    assert_eq!(rig.node.checkpoints.voted(), Frame::START);
 }
 
 #[test]
@@ -147,7 +149,7 @@ fn a_seats_input_plays_as_its_last_in_the_frame_that_drops_it_and_is_nothing_aft
 #[test]
 fn the_clock_of_a_peer_that_steers_stops_before_it_must_vouch_for_a_state_that_it_lacks() {
     let stops_at = |mut rig: Rig| {
-        let settled = rig.session.follower.settled().0;
+        let settled = rig.node.follower.settled().0;
         clock_stops_at(rig.hold("01234567", settled + 80).clock_at(settled + 80)) - settled
     };
     assert_eq!(stops_at(Rig::racing(119)), 209 - 6 - 119);
@@ -161,10 +163,10 @@ fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
         for clock in 101..=150 {
             let held = Held::new(&held_but(acknowledged, "", 0));
             rig.report("1", |its| its.held = held)
-                .session
+                .node
                 .follower
                 .handle_controls(Reading { bits: clock as u64, at: Time(0) });
-            rig.clock_at(clock).session.sign_inputs();
+            rig.clock_at(clock).node.sign_inputs();
         }
         rig.stream(0).newest().unwrap().first().0
     };
@@ -174,7 +176,7 @@ fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
 #[test]
 fn a_peer_never_forgets_the_inputs_that_its_next_run_must_repeat() {
     let mut rig = Rig::racing(100);
-    rig.session.streams.forget_before(Frame(107));
+    rig.node.inputs.streams_mut().forget_before(Frame(107));
     assert_eq!(signs_up_to(rig.clock_at(101)), 107);
     assert!(rig.stream(0).newest().unwrap().first() <= Frame(107) - (MIN_RUN - 1));
 }
@@ -183,23 +185,11 @@ fn a_peer_never_forgets_the_inputs_that_its_next_run_must_repeat() {
 fn a_frame_whose_inputs_were_forgotten_is_never_settled() {
     let settles_to = |oldest| {
         let mut rig = Rig::racing(100);
-        rig.session.streams.forget_before(Frame(oldest) + MIN_RUN);
+        rig.node.inputs.streams_mut().forget_before(Frame(oldest) + MIN_RUN);
         rig.hold("01234567", 140);
         rig.clock_at(130).catch_up()
     };
     assert_eq!([101, 102, 110].map(settles_to), [130, 100, 100]);
-}
-
-#[test]
-fn a_link_is_judged_only_while_its_seat_races_signs_and_is_heard() {
-    let judged = |away, flowing, silence| {
-        let mut rig = Rig::without(away, 100);
-        rig.session.routes.progressed(seat(flowing), rig.session.now.session);
-        rig.report("1", |_| {}).pass(silence).session.beat();
-        rig.session.links.get(seat(1)).unwrap().margin.care() == Care::Double
-    };
-    assert!(judged("7", 1, 4 * FRAME - MICROSECOND) && !judged("7", 1, 4 * FRAME));
-    assert!(!judged("1", 1, FRAME) && !judged("7", 2, FRAME));
 }
 
 #[test]
@@ -209,14 +199,13 @@ fn the_clock_falls_back_to_most_members_or_to_laggards_who_are_half_of_the_race(
         let punctual = (Seats::ALL - seats(laggards)).iter().map(|seat| seat.to_string());
         rig.hold(&punctual.collect::<String>(), 116).clock_at(110).measure(behind, Duration::ZERO);
         for _ in 0..31 {
-            let view = rig.session.view(rig.session.history.roll());
-            rig.session.witness.handle_beat(&view, true);
-            let Node { clock, now, .. } = &mut rig.session;
-            let late = now.session + ms(100);
-            seats(behind).iter().for_each(|seat| clock.heard(seat, Frame(111), late, now.session));
+            rig.node.attendance.handle_beat(&policy::signing::view(&rig.node.facts()), true);
+            let (now, clock) = (rig.now(), rig.node.pacer.clock_mut());
+            let late = now + ms(100);
+            seats(behind).iter().for_each(|seat| clock.heard(seat, Frame(111), late, now));
         }
-        rig.session.beat();
-        rig.session.clock.time_of(Frame(111)) - rig.session.now.session > ms(90)
+        rig.node.beat();
+        rig.node.pacer.clock_mut().time_of(Frame(111)) - rig.now() > ms(90)
     };
     assert_eq!(
         [falls_back("12345", ""), falls_back("123", "123"), falls_back("123", "12")],
@@ -230,7 +219,7 @@ fn only_a_wrong_guess_counts_as_a_rollback() {
         let mut rig = Rig::racing(100);
         rig.clock_at(102).catch_up();
         rig.send(7, Part::Inputs(rig.field.claim(7, 110, &[(input, 10), (1, 10)]))).catch_up();
-        let stats = rig.simulation.stats(rig.session.stats());
+        let stats = rig.simulation.stats(rig.node.stats());
         (stats.rollbacks, stats.rolled_back_frames)
     };
     assert_eq!([1, 2].map(counted), [(0, 0), (1, 2)]);

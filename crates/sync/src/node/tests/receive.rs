@@ -24,25 +24,11 @@ fn inputs_are_stored_up_to_a_minute_ahead() {
 }
 
 #[test]
-fn a_link_prolongs_its_own_run_with_no_signature_check() {
-    let mut rig = Rig::racing(10);
-    let claim = rig.stream(2).newest().unwrap().clone();
-    let link = |frame| chain(2, 10).link(Frame(frame)).unwrap();
-    let checks = rig.session.public_key_operations();
-    let mut after = |part| (rig.send(1, part).held(2), rig.session.routes.unanchored[seat(1)]);
-    assert_eq!(after(Part::Same(seat(2), Frame(10), link(10))), (10, seats("")));
-    assert_eq!(after(Part::Same(seat(2), Frame(12), link(11))), (10, seats("2")));
-    assert_eq!(after(Part::Same(seat(2), Frame(12), link(12))), (12, seats("")));
-    assert_eq!(after(Part::Inputs(Claim { same: Some((4, link(14))), ..claim })), (14, seats("")));
-    assert_eq!(rig.session.public_key_operations(), checks);
-}
-
-#[test]
 fn only_a_signed_contradiction_stops_the_race() {
     let mut rig = Rig::racing(10);
     let claim = rig.field.claim(2, 20, &[(2, 11)]);
     rig.send(1, Part::Inputs(Claim { run: forged(claim.run.clone()), same: None }));
-    assert!(!rig.session.has_failed_closed());
+    assert!(!rig.node.facts().has_failed_closed());
     rig.send(1, Part::Inputs(claim));
     assert_eq!((rig.wish(), rig.held(2)), (Some(void(2)), 10));
 }
@@ -61,8 +47,9 @@ fn a_link_that_passed_on_three_forgeries_gets_no_checks_for_a_while() {
 fn a_ruling_is_enacted_only_with_its_quorum_and_only_once() {
     let mut rig = Rig::racing(10);
     let [short, full] = ["1234", "12345"].map(|by| rig.field.entry(by, idle()));
-    let mut height =
-        |entry: &Entry| rig.send(1, Part::Ruled(entry.clone().into())).session.log.height();
+    let mut height = |entry: &Entry| {
+        rig.send(1, Part::Ruled(entry.clone().into())).node.consensus.log().height()
+    };
     assert_eq!([&short, &full, &full].map(&mut height), [1, 2, 2]);
 }
 
@@ -70,7 +57,7 @@ fn a_ruling_is_enacted_only_with_its_quorum_and_only_once() {
 fn only_a_seats_newest_datagram_says_where_to_reply() {
     let mut rig = Rig::racing(10);
     let [first, second, third] = [(); 3].map(|()| rig.datagram(1, life(seat(1)), &[]));
-    let mut reply_to = |datagram: &Vec<u8>| rig.session.receive(rig.now, rig.now, datagram);
+    let mut reply_to = |datagram: &Vec<u8>| rig.node.receive(rig.now, rig.now, datagram);
     let replies = [&first, &third, &second, &third].map(&mut reply_to);
     assert_eq!(replies, [Some(seat(1)), Some(seat(1)), None, None]);
 }
@@ -81,15 +68,15 @@ fn only_a_new_life_is_sent_everything_again() {
     assert!(rig.takes(Message::Complaint(rig.field.sign(2, complaint(7, 0)))));
     for (life, pending) in [(life(seat(1)), false), (REBORN, true)] {
         let datagram = rig.datagram(1, life, &[]);
-        rig.session.receive(rig.now, rig.now, &datagram);
-        assert_eq!(rig.session.board.is_pending(seats("1")), pending);
+        rig.node.receive(rig.now, rig.now, &datagram);
+        assert_eq!(rig.node.network.gossip().is_pending(seats("1")), pending);
     }
 }
 
 #[test]
 fn no_inputs_are_taken_once_the_race_has_ended() {
     let mut rig = Rig::racing(10);
-    rig.rule(remove(0, 50)).session.conclude();
+    rig.rule(remove(0, 50)).node.conclude();
     let claim = rig.field.claim(2, 20, &[(1, 20)]);
     assert_eq!(rig.send(1, Part::Inputs(claim)).held(2), 10);
 }
@@ -104,12 +91,12 @@ fn a_clock_is_learned_only_from_a_seats_own_live_and_signed_inputs() {
             rig.report(&from.to_string(), |its| its.held = held);
             rig.send(from, Part::Same(seat(2), Frame(frame), link)).pass(FRAME);
         }
-        let Node { clock, now, .. } = &mut rig.session;
+        let (now, clock) = (rig.now(), rig.node.pacer.clock_mut());
         let before = clock.next_beat();
-        clock.steer(now.session, seats("2"), 0, |_| Some(Duration::ZERO));
+        clock.steer(now, seats("2"), 0, |_| Some(Duration::ZERO));
         assert_eq!(clock.next_beat(), before, "they were signed the input delay ahead");
         // Had it not learned the phase, no round trip could make that look wrong.
-        clock.steer(now.session, seats("2"), 0, |_| Some(ms(40)));
+        clock.steer(now, seats("2"), 0, |_| Some(ms(40)));
         clock.next_beat() != before
     };
     assert!(learns(2, 10, 0) && learns(2, 10, 63));
@@ -121,10 +108,9 @@ fn a_datagram_that_is_repeated_very_old_or_from_a_past_life_is_not_read() {
     let mut rig = Rig::racing(10);
     let mut read = |life, stamp: u32| {
         rig.stamp = stamp - 1;
-        let (datagram, before) =
-            (rig.datagram(1, life, &[]), rig.session.readout.totals.received_bytes);
-        rig.session.receive(rig.now, rig.now, &datagram);
-        rig.session.readout.totals.received_bytes > before
+        let (datagram, before) = (rig.datagram(1, life, &[]), rig.node.stats().received_bytes);
+        rig.node.receive(rig.now, rig.now, &datagram);
+        rig.node.stats().received_bytes > before
     };
     // Half a second is 7812 stamps.
     let stamps = [10_000, 10_000, 2188, 2188, 2187];
@@ -134,24 +120,12 @@ fn a_datagram_that_is_repeated_very_old_or_from_a_past_life_is_not_read() {
 }
 
 #[test]
-fn a_link_needs_less_care_the_earlier_its_inputs_come() {
-    let care = |frame| {
-        let mut rig = Rig::racing(10);
-        rig.send(1, Part::Inputs(rig.field.claim(1, frame, &[(1, 20)])));
-        let margin = &mut rig.session.links.get_mut(seat(1)).unwrap().margin;
-        margin.beat();
-        margin.care()
-    };
-    assert_eq!([10, 11, 12].map(care), [Care::Double, Care::Plain, Care::Light]);
-}
-
-#[test]
 fn inputs_that_keep_coming_late_put_the_screen_back() {
     let mut rig = Rig::racing(10);
     rig.hold("234567", 40).clock_at(40);
     for last in 11..=25 {
         rig.send(1, Part::Inputs(rig.field.claim(1, last, &[(1, 20)])));
     }
-    rig.session.follower.cue(Cue::Beat(Frame(0), rig.now));
+    rig.node.follower.cue(Cue::Beat(Frame(0), rig.now));
     assert!(rig.exchange().simulation.wake(Time(0)).unwrap().at > rig.now);
 }

@@ -14,7 +14,7 @@ fn snapshot(frame: i32, bytes: usize) -> Snapshot {
 /// This state, with the roll of a race in which every input so far has counted.
 fn snapshot_of(frame: i32, saved: Vec<u8>) -> Snapshot {
     let mut rig = Rig::racing(frame);
-    let history = &rig.hold("01234567", frame).session.history;
+    let history = &rig.hold("01234567", frame).node.attendance.history();
     Snapshot::new(
         history.at(Frame(frame)).unwrap(),
         &[],
@@ -33,7 +33,7 @@ impl Rig {
 
     /// Every snapshot loaded so far, after one more look at whether to.
     fn loads(&mut self) -> Vec<(i32, LoadReason)> {
-        self.session.recover();
+        self.node.recover();
         self.exchange();
         self.events(|event| match *event {
             Event::Loaded { snapshot, why } => Some((snapshot.frame.0, why)),
@@ -43,7 +43,7 @@ impl Rig {
 
     fn wants_snapshot(&mut self) -> bool {
         let loads = self.events(|event| matches!(event, Event::Loaded { .. }).then_some(()));
-        self.loads().len() > loads.len() || self.session.recovery.is_needed()
+        self.loads().len() > loads.len() || self.node.recovery.is_needed()
     }
 
     fn offer(&mut self, from: &str, of: Option<&Snapshot>) -> &mut Rig {
@@ -55,9 +55,9 @@ impl Rig {
 
     /// The frame of the snapshot being fetched.
     fn fetching(&mut self) -> Option<i32> {
-        self.session.recover();
+        self.node.recover();
         self.exchange();
-        self.session.recovery.fetch().map(|fetch| fetch.checkpoint.frame.0)
+        self.node.recovery.need()?.1.fetch.as_ref().map(|(fetch, _)| fetch.checkpoint().frame.0)
     }
 
     /// Serves one level of a snapshot.
@@ -91,15 +91,15 @@ fn an_offer_counts_only_with_a_quorum_and_only_for_a_peer_in_need() {
     let fetches = |mut rig: Rig, signers, height| {
         let offer = Part::Offer(Some(rig.field.certificate(signers, checkpoint(120, 1)).into()));
         rig.report("1", |its| its.height = height).send(1, offer);
-        rig.session.checkpoints.newest().is_some()
+        rig.node.checkpoints.newest().is_some()
     };
     assert!(fetches(Rig::restarted(), "12345", 2) && fetches(Rig::restarted(), "12345", 3));
     assert!(!fetches(Rig::restarted(), "1234", 2) && !fetches(Rig::restarted(), "1234", 3));
     assert!(!fetches(Rig::racing(10), "12345", 1));
 
     let (mut rig, snapshot) = (Rig::restarted(), snapshot(120, 121));
-    let checks = rig.offer("1", Some(&snapshot)).session.public_key_operations();
-    assert_eq!(rig.offer("2", Some(&snapshot)).session.public_key_operations(), checks);
+    let checks = rig.offer("1", Some(&snapshot)).node.public_key_operations();
+    assert_eq!(rig.offer("2", Some(&snapshot)).node.public_key_operations(), checks);
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn nothing_is_loaded_by_a_seat_still_racing_or_from_a_start_with_other_settings(
     // A proof stops the loading, but the state is still of no use should the race finish after all.
     let mut halted = Rig::restarted();
     assert_eq!(halted.expose(2).offer("1234", None).loads(), []);
-    assert!(halted.session.recovery.is_rejoining());
+    assert!(halted.node.recovery.is_rejoining());
     assert_eq!(Rig::restarted().offer("1234", None).loads(), [(-1, Rejoin)]);
 }
 
@@ -227,8 +227,8 @@ fn a_repair_replays_in_place_of_fetching_a_big_state_if_it_still_has_the_inputs(
     let replays = |bytes, oldest| {
         let (mut rig, trusted) = (Rig::racing(240), snapshot(120, bytes));
         let rival = rig.vouch("12345", trusted.checkpoint).rival(240);
-        rig.session.shelf.trust(trusted.into());
-        rig.session.streams.forget_before(Frame(oldest));
+        rig.node.checkpoints.snapshots_mut().trust(trusted.into());
+        rig.node.inputs.streams_mut().forget_before(Frame(oldest));
         rig.vouch("12345", rival).loads() == [(120, Repair)]
     };
     assert!(replays(QUICK + 1, 121));
@@ -236,23 +236,10 @@ fn a_repair_replays_in_place_of_fetching_a_big_state_if_it_still_has_the_inputs(
 }
 
 #[test]
-fn a_snapshot_is_served_a_window_at_a_time_even_after_it_has_left_the_shelf() {
-    let mut rig = Rig::racing(240);
-    let owed = |rig: &mut Rig, frame, indices: std::ops::Range<u32>| {
-        let ids = indices.map(|index| PieceId { level: 0, index }).collect();
-        let owed =
-            &rig.send(1, Part::Ask(Frame(frame), ids)).session.links.get(seat(1)).unwrap().owed;
-        (owed.snapshot.as_ref().unwrap().0.checkpoint.frame.0, owed.pieces.len())
-    };
-    assert_eq!([owed(&mut rig, 120, 0..2), owed(&mut rig, 120, 1..3)], [(120, 2), (120, 3)]);
-    assert_eq!([owed(&mut rig, 240, 0..1), owed(&mut rig, 125, 1..9)], [(240, 1); 2]);
-    assert_eq!(owed(rig.race_to(600), 240, 0..99), (240, 24));
-}
-
-#[test]
 fn only_a_member_that_has_no_term_to_sign_in_knocks() {
-    let knocks =
-        |rig: &mut Rig| rig.deliberate().session.door.latest(seat(0)).map(|it| it.body.term);
+    let knocks = |rig: &mut Rig| {
+        rig.deliberate().node.consensus.join_requests().latest(seat(0)).map(|it| it.body.term)
+    };
     assert_eq!(knocks(Rig::racing(100).rule(suspend("0", 100))), None);
     assert_eq!([knocks(&mut Rig::without("0", 100)), knocks(&mut Rig::restarted())], [Some(1); 2]);
     assert_eq!(knocks(Rig::restarted().admit(0, REBORN)), None);
@@ -271,8 +258,8 @@ fn reloaded() -> Rig {
 #[test]
 fn a_new_process_catches_up_before_it_votes() {
     let votes = |rig: &mut Rig, others, signed| {
-        rig.hold("01234567", 130).report(others, holding(signed)).session.beat();
-        let agreement = rig.knock("7").deliberate().session.hearing.agreement();
+        rig.hold("01234567", 130).report(others, holding(signed)).node.beat();
+        let agreement = rig.knock("7").deliberate().node.consensus.instance().agreement();
         !agreement.is_news(seat(0), 0, &Ballot::Prevote(idle()))
     };
     assert!(!votes(Rig::restarted().admit(0, REBORN), "12345", 0));
@@ -283,7 +270,7 @@ fn a_new_process_catches_up_before_it_votes() {
 #[test]
 fn a_new_process_does_not_seal_a_stream_short_of_the_snapshot_that_it_loaded() {
     let mut rig = reloaded();
-    rig.report("1234", holding(130)).session.beat();
+    rig.report("1234", holding(130)).node.beat();
     let holds = rig.condemn(7).deliberate().own_seal(7);
     assert!(holds.is_none_or(|holds| holds >= 120), "it would vote for a cut at {holds:?}");
 }
@@ -296,8 +283,8 @@ fn a_repair_moves_on_to_a_newer_certificate_and_keeps_its_own_state_of_that_fram
     assert_eq!(rig.vouch("12345", right.checkpoint).fetching(), Some(240));
     assert_eq!(rig.serve_all(&right).loads(), [(240, Repair)]);
     assert_eq!(Frame(rig.oldest()), FIRST_FRAME);
-    rig.session.compare_states();
-    assert_eq!(rig.session.last_divergence().map(|it| it.frame), Some(Frame(240)));
+    rig.node.report_divergence();
+    assert_eq!(rig.node.last_divergence().map(|it| it.frame), Some(Frame(240)));
 }
 
 #[test]
@@ -315,8 +302,8 @@ fn a_state_given_up_to_rejoin_is_not_reported_as_divergent() {
     let (mut rig, right) = (Rig::racing(120), snapshot(120, 99));
     rig.rule(cut("0", 100)).offer("1234", Some(&right)).fetching();
     assert_eq!(rig.serve_all(&right).loads(), [(120, Rejoin)]);
-    rig.session.compare_states();
-    assert_eq!(rig.session.last_divergence(), None);
+    rig.node.report_divergence();
+    assert_eq!(rig.node.last_divergence(), None);
 }
 
 #[test]
@@ -341,7 +328,13 @@ fn the_votes_of_an_offered_certificate_are_passed_on() {
     let (mut rig, offered) = (Rig::restarted(), snapshot(120, 99));
     rig.clock_at(130).offer("1", Some(&offered));
     let certificate = rig.field.certificate("12345", offered.checkpoint);
-    assert!(certificate.votes().all(|vote| rig.session.board.has(&Message::Checkpoint(vote).id())));
+    assert!(
+        certificate.votes().all(|vote| rig
+            .node
+            .network
+            .gossip()
+            .has(&Message::Checkpoint(vote).id()))
+    );
 }
 
 #[test]

@@ -14,7 +14,7 @@ fn ruled(rig: &Rig) -> Vec<(usize, Change, i32)> {
 fn only_the_admitted_life_of_a_member_votes() {
     let votes = |mut rig: Rig| {
         let own = Message::Vote(rig.field.sign(0, rig.field.vote(Ballot::Precommit(idle()))));
-        rig.prevote("12345", idle()).deliberate().session.board.has(&own.id())
+        rig.prevote("12345", idle()).deliberate().node.network.gossip().has(&own.id())
     };
     let mut removed = Rig::racing(10);
     removed.rule(remove(0, 50));
@@ -23,10 +23,10 @@ fn only_the_admitted_life_of_a_member_votes() {
 
 #[test]
 fn a_ruling_that_undoes_a_settled_frame_sends_this_peer_to_rejoin() {
-    let rejoins = |mut rig: Rig, ruling| rig.rule(ruling).session.recovery.is_rejoining();
+    let rejoins = |mut rig: Rig, ruling| rig.rule(ruling).node.recovery.is_rejoining();
     assert_eq!([99, 100].map(|last| rejoins(Rig::racing(100), cut("7", last))), [true, false]);
     assert!(!rejoins(Rig::racing(-20), cut("7", -30)));
-    assert!(Rig::started(REBORN).session.recovery.is_rejoining());
+    assert!(Rig::started(REBORN).node.recovery.is_rejoining());
 }
 
 #[test]
@@ -53,9 +53,9 @@ fn a_peer_complains_only_when_long_stuck_and_sure_that_the_fault_is_not_its_own(
     let complains = |coming, in_touch, beats, clock| {
         let mut rig = Rig::racing(100);
         rig.hold(coming, 160).clock_at(clock).report(in_touch, |_| {});
-        let has_quorum = rig.session.in_touch().len() >= 5;
-        (0..beats).for_each(|_| rig.session.standstill.handle_beat(Frame(100), has_quorum));
-        let seals = &rig.deliberate().session.seals;
+        let has_quorum = rig.node.facts().in_touch().len() >= 5;
+        (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), has_quorum));
+        let seals = &rig.deliberate().node.consensus.seals();
         Seats::ALL.filter(|of| !seals.is_news(seat(0), &complaint(of.index(), 0)))
     };
     assert_eq!(complains("012345", "1234", 60, 150), seats("67"));
@@ -73,7 +73,7 @@ fn a_peer_complains_only_when_long_stuck_and_sure_that_the_fault_is_not_its_own(
 #[test]
 fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_on_the_board() {
     let mut rig = Rig::racing(100);
-    rig.prevote("12345", idle()).session.deliberate();
+    rig.prevote("12345", idle()).node.deliberate();
     let vote = |by, ballot| Message::Vote(rig.field.sign(by, rig.field.vote(ballot))).id();
     let ids = [
         Message::Polka(rig.field.certify(seats("12345"), rig.field.vote(Ballot::Prevote(idle()))))
@@ -83,9 +83,9 @@ fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_on_the_boa
         Message::Complaint(rig.field.sign(2, complaint(7, 0))).id(),
     ];
     rig.hear("2", Message::Complaint, complaint(7, 0));
-    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [true; 4]);
+    assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [true; 4]);
     rig.rule(idle());
-    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [false, false, true, true]);
+    assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [false, false, true, true]);
 }
 
 #[test]
@@ -97,26 +97,20 @@ fn a_knock_is_passed_on_until_it_is_answered() {
     };
     let mut rig = Rig::lobby(life(seat(0)));
     let early = knock(&mut rig, 1);
-    assert!(!rig.rule(start("012345", rig.session.setup)).session.board.has(&early));
+    assert!(
+        !rig.rule(start("012345", rig.node.identity.setup())).node.network.gossip().has(&early)
+    );
     let ids = [6, 7].map(|by| knock(&mut rig, by));
     rig.admit(7, life(seat(7)));
-    assert_eq!(ids.map(|id| rig.session.board.has(&id)), [true, false]);
+    assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [true, false]);
 }
 
 #[test]
 fn a_polka_is_posted_once_so_that_its_wait_before_being_passed_on_can_end() {
     let mut rig = Rig::racing(100);
-    rig.prevote("12345", idle()).session.deliberate();
-    rig.pass(ms(100)).session.deliberate();
-    assert!(rig.session.board.may_replace(Topic::Polka(1), seat(0), rig.session.now.session));
-}
-
-#[test]
-fn a_peer_that_was_level_is_given_time_to_reach_a_ruling_by_itself() {
-    let mut rig = Rig::racing(100);
-    rig.report("1", |_| {}).report("2", |its| its.height = 0).rule(idle());
-    let next_sent = |to| rig.session.links.get(seat(to)).unwrap().owed.ruling.0;
-    assert_eq!([1, 2].map(next_sent), [2, 0]);
+    rig.prevote("12345", idle()).node.deliberate();
+    rig.pass(ms(100)).node.deliberate();
+    assert!(rig.node.network.gossip().may_replace(Topic::Polka(1), seat(0), rig.now()));
 }
 
 #[test]
@@ -131,8 +125,8 @@ fn a_race_that_ends_without_a_quorum_tells_of_an_unrecorded_change_only_if_no_ot
         let mut rig = Rig::racing(99);
         rig.rule(cut("7", 99)).race_to(130);
         rig.pass(ms(31_000)).report(in_touch, |its| its.heard = seats(hears)).keep_time();
-        rig.session.conclude();
-        assert_eq!(rig.session.ending(), Some(&crate::Ending::NoQuorum));
+        rig.node.conclude();
+        assert_eq!(rig.node.ending(), Some(&crate::Ending::NoQuorum));
         ruled(&rig)
     };
     let told = [("123", "0"), ("12", "0"), ("123", "")].map(told);
@@ -141,6 +135,6 @@ fn a_race_that_ends_without_a_quorum_tells_of_an_unrecorded_change_only_if_no_ot
 
 #[test]
 fn a_peer_whose_frames_were_undone_may_vote_on_them_again() {
-    let voted = |last| Rig::racing(130).rule(cut("7", last)).session.voted.0;
+    let voted = |last| Rig::racing(130).rule(cut("7", last)).node.checkpoints.voted().0;
     assert_eq!([119, 125, 130].map(voted), [119, 120, 120]);
 }

@@ -9,27 +9,27 @@ use crate::{Life, PerSeat, Seat, Time};
 
 /// Each seat's knocks for its next term.
 #[derive(Debug, Default)]
-pub struct Door {
+pub struct JoinRequests {
     /// Of its first few lives to knock, oldest first.
     knocks: PerSeat<Vec<Signed<Knock>>>,
     /// When it may next be admitted. Every admission is an entry that all must keep and check.
     opens: PerSeat<Time>,
 }
 
-impl Door {
+impl JoinRequests {
     /// With this many lives, voters can't be expected to have seen the same ones.
-    const FICKLE: usize = 3;
+    const MANY_LIVES: usize = 3;
     /// A seat gets this many terms at once. Then it waits, twice as long each time, up to the longest.
     const FREE_TERMS: u8 = 5;
     const FIRST_WAIT: Duration = Duration::from_millis(500);
     const LONGEST_WAIT: Duration = Duration::from_secs(16);
 
     pub fn is_news(&self, seat: Seat, knock: &Knock) -> bool {
-        !self.has_knocked(seat, knock.life) && !self.is_fickle(seat)
+        !self.has_asked(seat, knock.life) && !self.has_many_lives(seat)
     }
 
     /// Takes in a checked knock for the seat's next term.
-    pub fn handle_knock(&mut self, knock: Signed<Knock>) {
+    pub fn handle_request(&mut self, knock: Signed<Knock>) {
         self.knocks[knock.seat].push(knock);
     }
 
@@ -51,11 +51,11 @@ impl Door {
     }
 
     /// Whether any life will do for the seat at the start. A wrong one costs it one dropout.
-    pub fn is_fickle(&self, seat: Seat) -> bool {
-        self.knocks[seat].len() >= Self::FICKLE
+    pub fn has_many_lives(&self, seat: Seat) -> bool {
+        self.knocks[seat].len() >= Self::MANY_LIVES
     }
 
-    pub fn has_knocked(&self, seat: Seat, life: Life) -> bool {
+    pub fn has_asked(&self, seat: Seat, life: Life) -> bool {
         self.knocks[seat].iter().any(|knock| knock.body.life == life)
     }
 }

@@ -8,7 +8,7 @@ use crate::protocol::snapshot::Snapshot;
 
 /// The snapshots that this peer can load or serve.
 #[derive(Debug)]
-pub struct Shelf {
+pub struct Snapshots {
     /// The newest that is known to be right: at first, the starting state.
     trusted: Arc<Snapshot>,
     start: Arc<Snapshot>,
@@ -16,12 +16,12 @@ pub struct Shelf {
     recent: Vec<Arc<Snapshot>>,
 }
 
-impl Shelf {
+impl Snapshots {
     const KEPT: usize = 3;
 
-    pub fn new(start: Snapshot) -> Shelf {
+    pub fn new(start: Snapshot) -> Snapshots {
         let start = Arc::new(start);
-        Shelf { trusted: start.clone(), start, recent: Vec::new() }
+        Snapshots { trusted: start.clone(), start, recent: Vec::new() }
     }
 
     pub fn start(&self) -> &Arc<Snapshot> {

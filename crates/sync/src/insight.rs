@@ -1,13 +1,12 @@
 //! A read-only look inside a session, for tools that watch or attack the protocol.
 
-use super::Node;
-use crate::inputs::Streams;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::roll::Roll;
 use crate::protocol::roll::history::History;
 use crate::protocol::signing::Notary;
-use crate::{Frame, PerSeat, Time};
+use crate::protocol::streams::Streams;
+use crate::{Frame, Node, PerSeat, Time};
 
 /// What a session knows just now.
 #[derive(Clone, Copy, Debug)]
@@ -35,11 +34,23 @@ pub struct Insight<'a> {
 impl Node {
     #[doc(hidden)]
     pub fn insight(&self) -> Insight<'_> {
-        let (held, certificate) = (self.streams.held(), self.checkpoints.newest());
-        let (log, notary, streams, roll) =
-            (&self.log, &self.notary, &self.streams, self.history.roll());
-        let next_beat = self.now.caller + (self.clock.next_beat() - self.now.session);
-        let (history, due) = (&self.history, self.due());
-        Insight { log, notary, held, streams, roll, history, due, next_beat, certificate }
+        let facts = self.facts();
+        Insight {
+            log: facts.log(),
+            notary: facts.identity.notary(),
+            held: facts.streams().held(),
+            streams: facts.streams(),
+            roll: facts.history().roll(),
+            history: facts.history(),
+            due: facts.pacer.due(),
+            next_beat: facts.pacer.next_beat(),
+            certificate: facts.checkpoints.newest(),
+        }
+    }
+
+    /// How many signatures it has made or checked.
+    #[doc(hidden)]
+    pub fn public_key_operations(&self) -> u64 {
+        self.facts().identity.notary().operations()
     }
 }

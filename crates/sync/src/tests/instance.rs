@@ -1,7 +1,7 @@
 //! The timers of a hearing, and the certificates that come of it.
 
 use super::*;
-use crate::consensus::hearing::Hearing;
+use crate::consensus::instance::Instance;
 
 /// Wishes for nothing, and accepts nothing.
 struct Aloof;
@@ -15,18 +15,18 @@ impl Opinion<Ruling> for Aloof {
     }
 }
 
-fn hearing() -> Hearing {
-    Hearing::new(seat(0), &Field::after(&[]).log)
+fn hearing() -> Instance {
+    Instance::new(seat(0), &Field::after(&[]).log)
 }
 
-fn hear(hearing: &mut Hearing, by: &str, round: Round, ballot: Ballot<Ruling>) {
+fn hear(hearing: &mut Instance, by: &str, round: Round, ballot: Ballot<Ruling>) {
     let body = Vote { height: 1, round, ballot };
     for seat in seats(by) {
         hearing.handle_vote(Signed { seat, body: body.clone(), signature: Bytes::default() });
     }
 }
 
-fn gives_up(hearing: &Hearing, now: Time, in_touch: Seats) -> bool {
+fn gives_up(hearing: &Instance, now: Time, in_touch: Seats) -> bool {
     hearing.next_vote(&Aloof, now, ms(100), in_touch).is_some_and(|it| it.ballot == Ballot::GiveUp)
 }
 
@@ -63,7 +63,7 @@ fn a_peer_sits_only_for_its_own_wish_or_a_polka() {
         let mut hearing = hearing();
         hear(&mut hearing, voters, 0, Ballot::Prevote(idle()));
         hearing.handle_time(at(0), wishes);
-        hearing.is_sitting()
+        hearing.is_under_way()
     };
     assert!(sits("12345", false) && sits("", true) && !sits("1234", false));
 }

@@ -3,18 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Node;
-use crate::inputs::stream::Stream;
-use crate::network::link::Link;
+use super::{Network, Supply};
 use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::{MAX_DATAGRAM, Need, Packet, Part};
 use crate::protocol::run::MIN_RUN;
-use crate::protocol::snapshot::{PIECE, PieceId};
-use crate::recovery::fetch::WINDOW;
-use crate::{Frame, Seat, Time};
+use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
+use crate::protocol::stream::Stream;
+use crate::tuning::{PIECES_IN_FLIGHT, SERVING};
+use crate::{Bytes, Frame, Seat, Time};
 
-/// A snapshot that nobody has asked for in this long is no longer being served.
-const SERVING: Duration = Duration::from_secs(3);
 /// What each byte of old inputs costs a peer, and how far it may run into debt. One that only
 /// pretends to be behind gets 32 kbit/s.
 const BACKLOG_BYTE: Duration = Duration::from_micros(250);
@@ -22,8 +19,15 @@ const BACKLOG_CREDIT: Duration = Duration::from_secs(4);
 /// With less room than this, a piece would keep the next beat's inputs waiting on the line.
 const LEAST_BULK: usize = PIECE / 4;
 
-impl Node {
-    pub(super) fn take_ask(&mut self, from: Seat, frame: Frame, pieces: Vec<PieceId>) {
+impl Network {
+    /// Takes a request for pieces of the snapshot of `frame`, which this peer may have `kept`.
+    pub fn handle_ask(
+        &mut self,
+        from: Seat,
+        frame: Frame,
+        pieces: Vec<PieceId>,
+        kept: Option<&Arc<Snapshot>>,
+    ) {
         let now = self.now.session;
         let Some(link) = self.links.get_mut(from) else { return };
         // A peer that has waited this long for a piece has asked others for all that it was owed.
@@ -32,9 +36,7 @@ impl Node {
             link.owed.pieces.clear();
         }
         let serving = link.owed.snapshot.as_ref().map(|(snapshot, _)| snapshot);
-        let Some(snapshot) =
-            serving.filter(|it| it.checkpoint.frame == frame).or(self.shelf.at(frame))
-        else {
+        let Some(snapshot) = serving.filter(|it| it.checkpoint.frame == frame).or(kept) else {
             return;
         };
         if serving.is_none_or(|serving| !Arc::ptr_eq(serving, snapshot)) {
@@ -42,45 +44,33 @@ impl Node {
         }
         link.owed.snapshot = Some((snapshot.clone(), now));
         for id in pieces {
-            if link.owed.pieces.len() < WINDOW && !link.owed.pieces.contains(&id) {
+            if link.owed.pieces.len() < PIECES_IN_FLIGHT && !link.owed.pieces.contains(&id) {
                 link.owed.pieces.push_back(id);
             }
         }
     }
 
-    pub(super) fn ask_for_pieces(
-        &mut self,
-        packet: &mut Packet,
-        send: &mut impl FnMut(Seat, &[u8]),
-    ) {
-        let now = self.now.session;
-        let Some(fetch) = self.recovery.fetch() else { return };
-        let round_trip =
-            |seat| self.links.get(seat).map_or(Duration::ZERO, Link::round_trip_or_guess);
-        let has_state = |link: &Link| link.report().is_some_and(|its| its.need != Need::Snapshot);
-        let servers = self.links.seats(|link| link.in_touch(now) && has_state(link));
-        let frame = fetch.checkpoint.frame;
-        let most = if self.downlink.is_full() { 1 } else { WINDOW };
-        for (to, pieces) in fetch.asks(servers, most, round_trip, now) {
-            packet.push(&Part::Ask(frame, pieces));
-            self.flush(to, packet, true, send);
+    /// Takes a peer's digest of the inputs up to `frame`, to compare once this one has decided that far.
+    pub fn handle_digest(&mut self, from: Seat, frame: Frame, digest: Bytes<8>) {
+        if let Some(link) = self.links.get_mut(from) {
+            link.owed.digest = Some((frame, digest));
         }
     }
 
     /// What a peer that is behind, away or misled needs, as far as the uplink has room.
-    pub(super) fn write_bulk(&mut self, to: Seat, packet: &mut Packet) {
+    pub(super) fn write_bulk(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
         let now = self.now.session;
-        let returning = !self.racing().contains(to);
+        let returning = !supply.situation.racing.contains(to);
         let Some(link) = self.links.get_mut(to).filter(|link| link.in_touch(now)) else { return };
         let Some(&report) = link.report().filter(|its| its.need != Need::Nothing) else { return };
-        let (lineup, answer_due) = (self.log.lineup(), link.answer_due());
+        let (lineup, answer_due) = (supply.log.lineup(), link.answer_due());
         let (owed, paid) = (&mut link.owed, &mut link.backlog_paid);
-        if report.height < self.log.height() && self.uplink.for_urgent() > 0 {
+        if report.height < supply.log.height() && self.uplink.for_urgent() > 0 {
             let (next, sent) = &mut owed.ruling;
             if *next <= report.height || now - *sent >= answer_due {
                 *next = report.height;
             }
-            for entry in self.log.entries().iter().skip(*next as usize) {
+            for entry in supply.log.entries().iter().skip(*next as usize) {
                 if !packet.push(&Part::Ruled(Box::new(entry.clone()))) {
                     break;
                 }
@@ -92,7 +82,7 @@ impl Node {
             return;
         }
         if room < LEAST_BULK {
-            return self.write_audit_on_credit(to, packet);
+            return self.write_audit_on_credit(supply, to, packet);
         }
         let rulings_end = packet.len();
         // An offer is as long as a piece, and must not take the turns of pieces on a full line.
@@ -100,8 +90,8 @@ impl Node {
         if report.need != Need::Snapshot {
             *offers = 0;
         } else if now - *offered >= answer_due * (*offers * *offers).max(1) {
-            let newest = self.checkpoints.newest().cloned().map(Box::new);
-            if !self.recovery.is_rejoining() && packet.push(&Part::Offer(newest)) {
+            let newest = supply.certificate.cloned().map(Box::new);
+            if supply.situation.has_state && packet.push(&Part::Offer(newest)) {
                 (*offers, *offered) = ((*offers + 1).min(3), now);
             }
         }
@@ -109,14 +99,14 @@ impl Node {
             let before = packet.len();
             // A peer that is about to load a snapshot has no use for what came before it.
             let floor = if report.need == Need::Snapshot {
-                self.checkpoints.horizon() - (MIN_RUN + 1)
+                supply.situation.horizon - (MIN_RUN + 1)
             } else {
                 Frame(i32::MIN)
             };
             for seat in
                 report.relays.needed.with(self.me).filter(|seat| report.held.of(seat) >= floor - 1)
             {
-                if let Some(stream) = self.streams.get(seat, report.term(seat)) {
+                if let Some(stream) = supply.streams.get(seat, report.term(seat)) {
                     write_backlog(stream, report.held.of(seat) + 1, packet);
                 }
             }
@@ -141,7 +131,7 @@ impl Node {
             owed.pieces.pop_front();
             *busy = now;
         }
-        self.write_audit(to, packet);
+        self.write_audit(supply, to, packet);
         if packet.len() > rulings_end {
             self.uplink.served_bulk();
         }
@@ -151,10 +141,10 @@ impl Node {
     }
 
     /// A fork must come to light on a full line too, or its victims would be removed as divergent.
-    fn write_audit_on_credit(&mut self, to: Seat, packet: &mut Packet) {
+    fn write_audit_on_credit(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
         let (now, before) = (self.now.session, packet.len());
         if self.links.get(to).is_some_and(|link| link.backlog_paid <= now) {
-            self.write_audit(to, packet);
+            self.write_audit(supply, to, packet);
         }
         if let Some(link) = self.links.get_mut(to).filter(|_| packet.len() > before) {
             link.backlog_paid = now + BACKLOG_BYTE * (packet.len() - before) as u32;
@@ -162,11 +152,11 @@ impl Node {
     }
 
     /// If `to` has settled other inputs, sends it the signed originals. Two of them will make a proof.
-    fn write_audit(&mut self, to: Seat, packet: &mut Packet) {
+    fn write_audit(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
         let Some(link) = self.links.get_mut(to) else { return };
-        let (owed, decided) = (&mut link.owed, self.history.frame());
+        let (owed, decided) = (&mut link.owed, supply.history.frame());
         if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= decided) {
-            match self.history.at(frame).map(|own| own.digest().prefix() == theirs) {
+            match supply.history.at(frame).map(|own| own.digest().prefix() == theirs) {
                 Some(true) => (owed.agreed, owed.audit) = (Some(frame), None),
                 Some(false) if owed.audit.is_none() => {
                     owed.audit = Seat::new(0).map(|seat| (seat, 0, Stream::NOTHING))
@@ -175,7 +165,7 @@ impl Node {
             }
         }
         let Some((first_seat, first_term, resume)) = owed.audit.take() else { return };
-        let streams = self
+        let streams = supply
             .streams
             .iter()
             .skip_while(|&(seat, term, _)| (seat, term) < (first_seat, first_term));

@@ -8,16 +8,17 @@ const ANSWER_DUE: Duration = Duration::from_micros(200_001);
 impl Rig {
     /// The bulk that is due to seat 1 now.
     fn bulk(&mut self) -> Vec<Part> {
-        let (mut packet, now) = (Packet::default(), self.session.now);
-        self.session.write_bulk(seat(1), &mut packet);
-        let datagram = self.session.links.get_mut(seat(1)).unwrap().seal(&mut packet, now);
+        let (mut packet, (network, supply)) = (Packet::default(), self.node.supply());
+        network.write_bulk(&supply, seat(1), &mut packet);
+        let datagram = network.links.get_mut(seat(1)).unwrap().seal(&mut packet, network.now);
         self.open(seat(1), datagram)
     }
 
     /// The same, a moment after this report from it.
     fn served(&mut self, change: impl Fn(&mut Report)) -> Vec<Part> {
         self.pass(ms(200)).report("1", change);
-        self.session.uplink.refill(self.session.now.session, Duration::ZERO);
+        let now = self.now();
+        self.network().uplink.refill(now, Duration::ZERO);
         self.bulk()
     }
 
@@ -34,7 +35,7 @@ impl Rig {
 
 #[test]
 fn a_peer_that_settled_other_inputs_is_sent_the_signed_originals_of_every_seat() {
-    let own = Rig::racing(10).session.history.roll().digest().prefix();
+    let own = Rig::racing(10).node.facts().history().roll().digest().prefix();
     assert_eq!(Rig::racing(10).audit(10, own), []);
     assert_eq!(Rig::racing(9).audit(10, Bytes::default()), []);
     let sent = Rig::racing(10).audit(10, Bytes::default());
@@ -82,7 +83,7 @@ fn pieces_that_a_peer_has_given_up_waiting_for_are_not_sent() {
         let ask = |index| Part::Ask(Frame(120), vec![PieceId { level: 0, index }]);
         let mut rig = Rig::racing(120);
         rig.send(1, ask(0)).pass(wait).send(1, ask(1));
-        rig.session.links.get(seat(1)).unwrap().owed.pieces.len()
+        rig.network().links.get(seat(1)).unwrap().owed.pieces.len()
     };
     assert_eq!([ANSWER_DUE, ANSWER_DUE + MICROSECOND].map(owed), [2, 1]);
 }
@@ -92,7 +93,7 @@ fn pieces_are_not_owed_once_their_snapshot_is_dropped() {
     let mut rig = Rig::racing(120);
     rig.send(1, Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }]));
     rig.pass(ms(3000)).served(|_| {});
-    let owed = &rig.session.links.get(seat(1)).unwrap().owed;
+    let owed = &rig.network().links.get(seat(1)).unwrap().owed;
     assert!(owed.snapshot.is_none() && owed.pieces.is_empty());
 }
 
@@ -102,7 +103,7 @@ fn a_snapshot_is_kept_for_three_seconds_after_it_was_last_asked_for() {
         let mut rig = Rig::racing(120);
         rig.send(1, Part::Ask(Frame(120), Vec::new())).pass(ms(wait)).report("1", |_| {});
         rig.line(ROOMY).bulk();
-        rig.session.links.get(seat(1)).unwrap().owed.snapshot.is_some()
+        rig.network().links.get(seat(1)).unwrap().owed.snapshot.is_some()
     };
     assert_eq!([3000, 3001].map(kept), [true, false]);
 }
@@ -110,7 +111,7 @@ fn a_snapshot_is_kept_for_three_seconds_after_it_was_last_asked_for() {
 #[test]
 fn an_audit_begins_where_the_digests_last_agreed() {
     let mut rig = Rig::racing(100);
-    assert_eq!(rig.audit(100, rig.session.history.roll().digest().prefix()), []);
+    assert_eq!(rig.audit(100, rig.node.facts().history().roll().digest().prefix()), []);
     assert_eq!(rig.race_to(110).audit(110, Bytes::default())[..2], [(0, 116), (1, 110)]);
 }
 
@@ -134,9 +135,9 @@ fn bulk_waits_for_room_on_the_line_but_a_returning_seat_has_a_share_of_its_own()
     let offered = |left| !Rig::racing(10).needs_snapshot().line(left).bulk().is_empty();
     assert_eq!([127, 128].map(offered), [false, true]);
     let mut rig = Rig::without("1", 10);
-    let share = rig.needs_snapshot().line(0).session.uplink.for_returning();
+    let share = rig.needs_snapshot().line(0).network().uplink.for_returning();
     assert_eq!(rig.bulk(), [Part::Offer(None)]);
-    assert_eq!(share - rig.session.uplink.for_returning(), encode(&Part::Offer(None)).len());
+    assert_eq!(share - rig.network().uplink.for_returning(), encode(&Part::Offer(None)).len());
 }
 
 #[test]
@@ -144,10 +145,11 @@ fn bulk_uses_up_its_turn_on_a_full_line_only_if_some_is_sent() {
     for (need, turn_left) in [(Need::Inputs, true), (Need::Snapshot, false)] {
         let mut rig = Rig::racing(10);
         rig.line(0).pass(ms(500)).report("1", |its| its.need = need);
-        rig.session.uplink.refill(rig.session.now.session, Duration::ZERO);
-        rig.session.uplink.spend(2000, true);
+        let now = rig.now();
+        rig.network().uplink.refill(now, Duration::ZERO);
+        rig.network().uplink.spend(2000, true);
         rig.bulk();
-        assert_eq!(rig.session.uplink.for_bulk() > 0, turn_left);
+        assert_eq!(rig.network().uplink.for_bulk() > 0, turn_left);
     }
 }
 
@@ -187,14 +189,36 @@ fn a_peer_that_will_load_a_snapshot_is_sent_no_backlog_from_before_it() {
 fn a_backlog_is_charged_by_the_byte_and_stops_at_four_seconds_of_debt() {
     let charged = |debt| {
         let mut rig = Rig::racing(300);
-        let paid = rig.session.now.session + ms(debt);
-        rig.session.links.get_mut(seat(1)).unwrap().backlog_paid = paid;
+        let paid = rig.now() + ms(debt);
+        rig.network().links.get_mut(seat(1)).unwrap().backlog_paid = paid;
         assert_eq!(rig.report("1", |_| {}).line(ROOMY).bulk(), []);
         let parts = rig.report("1", holding(241)).bulk();
         let bytes: usize = parts.iter().map(|part| encode(part).len()).sum();
-        let charge = rig.session.links.get(seat(1)).unwrap().backlog_paid - paid;
+        let charge = rig.network().links.get(seat(1)).unwrap().backlog_paid - paid;
         assert_eq!(charge, 250 * MICROSECOND * bytes as u32);
         bytes > 0
     };
     assert_eq!([3999, 4000].map(charged), [true, false]);
+}
+
+#[test]
+fn a_snapshot_is_served_a_window_at_a_time_even_after_it_has_left_the_shelf() {
+    let mut rig = Rig::racing(240);
+    let owed = |rig: &mut Rig, frame, indices: std::ops::Range<u32>| {
+        let ids = indices.map(|index| PieceId { level: 0, index }).collect();
+        let owed =
+            &rig.send(1, Part::Ask(Frame(frame), ids)).network().links.get(seat(1)).unwrap().owed;
+        (owed.snapshot.as_ref().unwrap().0.checkpoint.frame.0, owed.pieces.len())
+    };
+    assert_eq!([owed(&mut rig, 120, 0..2), owed(&mut rig, 120, 1..3)], [(120, 2), (120, 3)]);
+    assert_eq!([owed(&mut rig, 240, 0..1), owed(&mut rig, 125, 1..9)], [(240, 1); 2]);
+    assert_eq!(owed(rig.race_to(600), 240, 0..99), (240, 24));
+}
+
+#[test]
+fn a_peer_that_was_level_is_given_time_to_reach_a_ruling_by_itself() {
+    let mut rig = Rig::racing(100);
+    rig.report("1", |_| {}).report("2", |its| its.height = 0).rule(idle());
+    let next_sent = |to| rig.network().links.get(seat(to)).unwrap().owed.ruling.0;
+    assert_eq!([1, 2].map(next_sent), [2, 0]);
 }

@@ -7,7 +7,7 @@ fn the_start_waits_for_everyone_and_then_for_a_quorum() {
     let wish = |knocked, waited| {
         Rig::lobby(life(seat(0))).deliberate().knock(knocked).pass(ms(waited)).wish()
     };
-    let setup = Rig::lobby(REBORN).session.setup;
+    let setup = Rig::lobby(REBORN).node.identity.setup();
     assert_eq!(wish("1234567", 0), Some(start("01234567", setup)));
     assert_eq!(wish("12345", 3000), Some(start("012345", setup)));
     assert_eq!([wish("123456", 2999), wish("1234", 3000)], [None, None]);
@@ -16,7 +16,7 @@ fn the_start_waits_for_everyone_and_then_for_a_quorum() {
 #[test]
 fn a_start_is_accepted_only_if_it_names_just_the_lives_that_knocked() {
     let mut rig = Rig::lobby(life(seat(0)));
-    let setup = rig.session.setup;
+    let setup = rig.node.identity.setup();
     assert!(!rig.knock("01234").accepts(start("01234", setup)));
     assert!(rig.knock("56").accepts(start("0123456", setup)));
     for unfair in ["012345", "123456", "01234567"] {
@@ -30,7 +30,7 @@ fn a_start_is_accepted_only_if_it_names_just_the_lives_that_knocked() {
 #[test]
 fn a_void_needs_a_proof_and_a_proof_rules_out_all_else() {
     let mut rig = Rig::racing(10);
-    let admission = rig.field.admission(7, REBORN, rig.session.setup);
+    let admission = rig.field.admission(7, REBORN, rig.node.identity.setup());
     assert!(rig.accepts(admission.clone()) && !rig.accepts(void(2)) && !rig.accepts(cut("7", 10)));
     rig.expose(2);
     assert!(rig.accepts(void(2)) && !rig.accepts(void(3)) && !rig.accepts(admission));
@@ -39,7 +39,7 @@ fn a_void_needs_a_proof_and_a_proof_rules_out_all_else() {
 #[test]
 fn the_finish_waits_a_while_for_every_seat_to_agree() {
     let mut rig = Rig::racing(FINISH);
-    rig.session.conclude();
+    rig.node.conclude();
     let (last, finished) = (rig.own(FINISH), rig.finished());
     assert_eq!(rig.vouch("123456", last).pass(ms(1499)).wish(), None);
     assert!(!rig.accepts(finished.clone()));
@@ -47,7 +47,7 @@ fn the_finish_waits_a_while_for_every_seat_to_agree() {
     let hash = Bytes::default();
     let other = Outcome::Finished { frame: last.frame, hash, ranking: Seats::ALL.iter().collect() };
     assert!(rig.accepts(finished) && !rig.accepts(Ruling::End(other, Tally::default())));
-    rig.session.recovery.rejoin();
+    rig.node.recovery.handle_lost_state();
     assert_eq!(rig.wish(), None);
 }
 
@@ -57,7 +57,7 @@ fn the_finish_waits_for_an_open_window_unless_the_seat_is_heard_or_had_crossed_t
     let at_the_finish = |crossed: Option<i32>| {
         let mut rig = Rig::without("7", FINISH - 100);
         rig.simulation.game_mut().crossed = crossed.map(Frame);
-        rig.say("123456", FINISH, unheard).race_to(FINISH).session.conclude();
+        rig.say("123456", FINISH, unheard).race_to(FINISH).node.conclude();
         rig.vouch("123456", rig.own(FINISH));
         rig
     };
@@ -79,7 +79,7 @@ fn the_finish_waits_for_an_open_window_unless_the_seat_is_heard_or_had_crossed_t
 fn the_finish_says_what_each_seat_was_charged() {
     let mut rig = Rig::racing(FINISH - 20);
     rig.say("12345", FINISH - 15, Mark { blamed: seats("7"), ..firm() }).race_to(FINISH);
-    rig.session.conclude();
+    rig.node.conclude();
     let Some(Ruling::End(_, tally)) = rig.vouch("1234567", rig.own(FINISH)).wish() else {
         panic!()
     };
@@ -115,7 +115,7 @@ fn any_life_will_do_at_the_start_for_a_seat_that_knocked_with_three() {
                 Knock { life: Bytes([0xf0 + life; _]), ..rig.knock_of(7) },
             );
         }
-        let start = start("01234567", rig.session.setup);
+        let start = start("01234567", rig.node.identity.setup());
         assert_eq!(rig.knock("0123456").accepts(start), fickle);
     }
 }
@@ -129,19 +129,20 @@ fn only_the_first_lives_that_a_roster_names_can_start_the_race() {
         let knock = Message::Knock(rig.field.sign(7, knock));
         assert!(!rig.pass(ms(1000)).takes(knock));
     }
-    let setup = rig.session.setup;
+    let setup = rig.node.identity.setup();
     assert_eq!(rig.deliberate().knock("1234").wish(), Some(start("01234", setup)));
     assert!(!rig.accepts(start("012347", setup)));
 
     let mut reborn = Rig::of(roster, REBORN);
-    let signatures = reborn.knock("1234567").pass(ms(9000)).session.public_key_operations();
-    assert_eq!(reborn.deliberate().session.public_key_operations(), signatures);
+    let signatures = reborn.knock("1234567").pass(ms(9000)).node.public_key_operations();
+    assert_eq!(reborn.deliberate().node.public_key_operations(), signatures);
     assert_eq!(
         reborn
             .rule(start("1234567", setup))
             .deliberate()
-            .session
-            .door
+            .node
+            .consensus
+            .join_requests()
             .latest(seat(0))
             .unwrap()
             .body
@@ -153,8 +154,8 @@ fn only_the_first_lives_that_a_roster_names_can_start_the_race() {
 #[test]
 fn a_process_that_recalls_the_start_does_not_help_to_start_again() {
     let mut rig = Rig::lobby(REBORN);
-    rig.session.recall_start();
-    assert_eq!(rig.knock("1234567").pass(ms(9000)).deliberate().session.public_key_operations(), 0);
+    rig.node.recall_start();
+    assert_eq!(rig.knock("1234567").pass(ms(9000)).deliberate().node.public_key_operations(), 0);
 }
 
 #[test]

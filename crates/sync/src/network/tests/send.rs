@@ -53,7 +53,7 @@ fn pattern(beats: usize, mut happens: impl FnMut() -> bool) -> String {
 /// Its newest run is of frames -47 to 16, and a link has prolonged that to 18.
 fn prolonged() -> Rig {
     let mut rig = Rig::racing(10);
-    let stream = rig.session.streams.get_mut(seat(0), 0).unwrap();
+    let stream = rig.streams().get_mut(seat(0), 0).unwrap();
     assert!(stream.prolong(Frame(18), chain(0, 16).link(Frame(18)).unwrap()));
     rig
 }
@@ -63,7 +63,8 @@ fn awaiting_7(direct: bool) -> Rig {
     let mut rig = Rig::racing(100);
     rig.hold("0123456", 120);
     if direct {
-        rig.session.routes.came_direct(seat(7), Frame(100), rig.session.now.session);
+        let now = rig.now();
+        rig.network().routes.came_direct(seat(7), Frame(100), now);
     }
     rig
 }
@@ -122,10 +123,11 @@ fn a_suspended_peer_that_is_owed_pieces_gets_one_beat_in_four() {
 fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
     let mut rig = Rig::without("7", 10);
     rig.admit(7, REBORN).report("1", |_| {});
-    rig.session.routes.unanchored[seat(1)] = seats("2");
-    let link = rig.session.links.get_mut(seat(1)).unwrap();
+    rig.network().routes.unanchored[seat(1)] = seats("2");
+    let now = rig.now();
+    let link = rig.network().links.get_mut(seat(1)).unwrap();
     link.margin.beat();
-    let transit = link.transit(rig.session.now.session);
+    let transit = link.transit(now);
     let report = rig.reports(ROOMY).unwrap();
     assert_eq!((report.transit, report.care), (transit, Care::Double));
     assert_eq!((report.unanchored, report.terms), (seats("2"), vec![(seat(7), 1)].into()));
@@ -135,7 +137,7 @@ fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
 fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
     let reports = |care, direct| {
         let mut rig = Rig::racing(10);
-        let Node { routes, now, .. } = &mut rig.session;
+        let Network { routes, now, .. } = rig.network();
         seats(direct).iter().for_each(|seat| _ = routes.came_direct(seat, Frame(10), now.session));
         rig.asked_for(care, 10);
         pattern(2, || rig.reports(ROOMY).is_some())
@@ -179,7 +181,8 @@ fn a_peer_whose_queue_is_full_asks_for_less_and_gets_every_other_beat() {
     // The stamps of these datagrams hardly move, so each is later than the last.
     for _ in 0..20 {
         rig.pass(ms(50)).report("123456", holding(120));
-        rig.session.downlink.handle_time(rig.session.now.session);
+        let now = rig.now();
+        rig.network().downlink.handle_time(now);
     }
     assert_eq!(rig.clock_at(130).relays_of_7().len(), 1);
     let report = rig.reports(ROOMY).unwrap();
@@ -219,7 +222,8 @@ fn a_round_trip_that_stays_longer_however_little_is_sent_stops_counting_as_a_que
     rig.measure("1", ms(20));
     let queued = pattern(3, || {
         rig.pass(ms(1200)).measure("1", ms(200)).sends();
-        !rig.session.links.queueing(rig.session.now.session).is_zero()
+        let now = rig.now();
+        !rig.network().links.queueing(now).is_zero()
     });
     assert_eq!(queued, "xx.");
 }

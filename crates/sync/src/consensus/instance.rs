@@ -13,7 +13,7 @@ const ROUND_SLACK: Duration = Duration::from_millis(120);
 const LONGEST_ROUND: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
-pub struct Hearing {
+pub struct Instance {
     height: Height,
     agreement: Agreement<Ruling, Signature>,
     /// The round of the last polka that was passed on.
@@ -21,11 +21,11 @@ pub struct Hearing {
     round_began: Option<(Round, Time)>,
 }
 
-impl Hearing {
-    pub fn new(me: Seat, log: &Log) -> Hearing {
+impl Instance {
+    pub fn new(me: Seat, log: &Log) -> Instance {
         let (height, members) = (log.height(), log.lineup().members());
         let agreement = Agreement::new(me, members, log.quorum(), height);
-        Hearing { height, agreement, polka_posted: None, round_began: None }
+        Instance { height, agreement, polka_posted: None, round_began: None }
     }
 
     pub fn agreement(&self) -> &Agreement<Ruling, Signature> {
@@ -33,7 +33,7 @@ impl Hearing {
     }
 
     /// Whether this peer has a ruling to see through.
-    pub fn is_sitting(&self) -> bool {
+    pub fn is_under_way(&self) -> bool {
         self.round_began.is_some()
     }
 

@@ -1,0 +1,171 @@
+//! The finish: signatures on the result, the timers that end a race, and lingering afterwards.
+
+use std::time::Duration;
+
+use crate::identity::Identity;
+use crate::protocol::log::{Enacted, Log};
+use crate::protocol::ruling::Ruling;
+use crate::{Change, PerSeat, RaceResult, Seat, Signature, Statement, Time, Why};
+
+/// How the race ended for this peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// It was run to the end, and a quorum signed the ranking.
+    Finished(RaceResult),
+    /// Someone equivocated. The result names them, with proof.
+    Void(RaceResult),
+    /// A quorum ruled this seat out of the race.
+    Removed(Why),
+    /// This player left.
+    Left,
+    /// Too few peers were in touch, or agreed on the state, for too long.
+    NoQuorum,
+}
+
+impl Ending {
+    /// The signed result, if there is one.
+    pub fn result(&self) -> Option<&RaceResult> {
+        match self {
+            Ending::Finished(result) | Ending::Void(result) => Some(result),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// With when the simulation came to the last frame. A load can take it back.
+    Open { over_since: Option<Time> },
+    /// With since when nobody has needed this peer.
+    Ended { ending: Box<Ending>, at: Time, idle_since: Option<Time> },
+}
+
+/// An outcome that the log has ruled, on its way to being a result. It can come after the ending.
+#[derive(Debug)]
+pub struct Draft {
+    pub statement: String,
+    pub ruled_at: Time,
+    pub endorsements: PerSeat<Option<Signature>>,
+}
+
+#[derive(Debug)]
+pub struct Finish {
+    stage: Stage,
+    draft: Option<Draft>,
+    leaving_since: Option<Time>,
+    removed: Option<Why>,
+    last_beat: Time,
+    out_of_touch: Duration,
+    fruitless: Duration,
+}
+
+impl Finish {
+    pub fn new(now: Time) -> Finish {
+        Finish {
+            stage: Stage::Open { over_since: None },
+            draft: None,
+            leaving_since: None,
+            removed: None,
+            last_beat: now,
+            out_of_touch: Duration::ZERO,
+            fruitless: Duration::ZERO,
+        }
+    }
+
+    pub fn ending(&self) -> Option<&Ending> {
+        self.ended().map(|(ending, _)| ending)
+    }
+
+    /// The ending, and when it came.
+    pub fn ended(&self) -> Option<(&Ending, Time)> {
+        if let Stage::Ended { ending, at, .. } = &self.stage { Some((ending, *at)) } else { None }
+    }
+
+    pub fn over_since(&self) -> Option<Time> {
+        if let Stage::Open { over_since } = self.stage { over_since } else { None }
+    }
+
+    pub fn idle_since(&self) -> Option<Time> {
+        if let Stage::Ended { idle_since, .. } = self.stage { idle_since } else { None }
+    }
+
+    pub fn draft(&self) -> Option<&Draft> {
+        self.draft.as_ref()
+    }
+
+    pub fn leaving_since(&self) -> Option<Time> {
+        self.leaving_since
+    }
+
+    /// Why the log has removed this peer's seat.
+    pub fn removed(&self) -> Option<Why> {
+        self.removed
+    }
+
+    /// How long this peer has been without a quorum.
+    pub fn out_of_touch(&self) -> Duration {
+        self.out_of_touch
+    }
+
+    /// How long it has been in touch with one, but with nothing certified or ruled.
+    pub fn fruitless(&self) -> Duration {
+        self.fruitless
+    }
+
+    pub fn handle_beat(&mut self, now: Time, has_quorum: bool) {
+        let elapsed = now - std::mem::replace(&mut self.last_beat, now);
+        if has_quorum {
+            (self.out_of_touch, self.fruitless) = (Duration::ZERO, self.fruitless + elapsed);
+        } else {
+            self.out_of_touch += elapsed;
+        }
+    }
+
+    /// Something has been certified or ruled.
+    pub fn handle_progress(&mut self) {
+        (self.out_of_touch, self.fruitless) = (Duration::ZERO, Duration::ZERO);
+    }
+
+    pub fn handle_ruling(&mut self, enacted: &Enacted, log: &Log, identity: &Identity, now: Time) {
+        // Any one seat can bring about an admission, so that is no sign that the race is going anywhere.
+        if !matches!(enacted.ruling, Ruling::Admit(_)) {
+            self.handle_progress();
+        }
+        for decision in &enacted.decisions {
+            if (decision.seat, decision.change) == (identity.seat(), Change::Remove) {
+                self.removed = Some(decision.why);
+            }
+        }
+        if let Ruling::End(..) = enacted.ruling {
+            let statement = Statement::of(log, identity.roster()).map(|it| it.text());
+            let endorsements = PerSeat::default();
+            self.draft =
+                statement.map(|statement| Draft { statement, ruled_at: now, endorsements });
+        }
+    }
+
+    /// Takes in a checked signature on the draft's statement.
+    pub fn handle_endorsement(&mut self, seat: Seat, signature: Signature) {
+        if let Some(draft) = &mut self.draft {
+            draft.endorsements[seat] = Some(signature);
+        }
+    }
+
+    pub fn handle_leaving(&mut self, now: Time) {
+        self.leaving_since.get_or_insert(now);
+    }
+
+    /// Takes whether the simulation is at the last frame, and whether another peer may need this one.
+    pub fn handle_time(&mut self, now: Time, is_over: bool, is_needed: bool) {
+        let (since, goes_on) = match &mut self.stage {
+            Stage::Open { over_since } => (over_since, is_over),
+            Stage::Ended { idle_since, .. } => (idle_since, !is_needed),
+        };
+        *since = goes_on.then(|| since.unwrap_or(now));
+    }
+
+    pub fn handle_ending(&mut self, ending: Ending, now: Time) {
+        assert!(self.ending().is_none(), "a race ends once");
+        self.stage = Stage::Ended { ending: ending.into(), at: now, idle_since: None };
+    }
+}

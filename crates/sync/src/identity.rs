@@ -1,0 +1,87 @@
+//! Who this process is: its seat, its life and its key, and the race that it signs for.
+
+use crate::protocol::log::Enacted;
+use crate::protocol::packet::LinkKey;
+use crate::protocol::signing::{Notary, Signable, Signed};
+use crate::{Config, Hash, Life, Roster, Seat, SecretKey, Setup, SetupError, Signature};
+
+pub struct Identity {
+    seat: Seat,
+    life: Life,
+    key: SecretKey,
+    notary: Notary,
+    config: Config,
+    /// The hash of what every peer must have the same: settings, rules and starting state.
+    setup: Hash,
+    /// An earlier process of this seat saw the race begin.
+    recalls_start: bool,
+}
+
+impl Identity {
+    pub fn new(given: Setup, setup: Hash) -> Result<Identity, SetupError> {
+        let Setup { roster, key, life, config, checked } = given;
+        let seat = roster.seat_of(&key.public()).ok_or(SetupError::NotInRoster)?;
+        if let Some(problem) = config.problem() {
+            return Err(SetupError::Config(problem));
+        }
+        let notary = Notary::new(roster, checked);
+        Ok(Identity { seat, life, key, notary, config, setup, recalls_start: false })
+    }
+
+    pub fn handle_recalled_start(&mut self) {
+        self.recalls_start = true;
+    }
+
+    pub fn handle_ruling(&mut self, enacted: &Enacted) {
+        if enacted.height == 0 {
+            self.notary.bind_to_start(&enacted.ruling);
+        }
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.seat
+    }
+
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
+    pub fn notary(&self) -> &Notary {
+        &self.notary
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.notary.roster()
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn setup(&self) -> Hash {
+        self.setup
+    }
+
+    /// Whether this process may help to start the race.
+    pub fn may_start(&self) -> bool {
+        !self.recalls_start && self.roster().may_start(self.seat, self.life)
+    }
+
+    /// The keys of the link to another seat of the roster.
+    pub fn link_keys(&self, seat: Seat) -> Option<[LinkKey; 2]> {
+        LinkKey::pair(&self.notary, &self.key, self.seat, seat).filter(|_| seat != self.seat)
+    }
+
+    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        self.notary.sign(&self.key, self.seat, body)
+    }
+
+    /// Signs the text of a result.
+    pub fn endorse(&self, statement: &str) -> Signature {
+        self.notary.sign_bytes(&self.key, statement.as_bytes())
+    }
+}

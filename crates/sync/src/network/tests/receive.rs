@@ -1,0 +1,97 @@
+//! What the network makes of datagrams, and what it answers.
+
+use super::*;
+
+#[test]
+fn a_link_is_judged_only_while_its_seat_races_signs_and_is_heard() {
+    let judged = |away, flowing, silence| {
+        let mut rig = Rig::without(away, 100);
+        let now = rig.now();
+        rig.network().routes.progressed(seat(flowing), now);
+        rig.report("1", |_| {}).pass(silence).beat();
+        rig.network().links.get(seat(1)).unwrap().margin.care() == Care::Double
+    };
+    assert!(judged("7", 1, 4 * FRAME - MICROSECOND) && !judged("7", 1, 4 * FRAME));
+    assert!(!judged("1", 1, FRAME) && !judged("7", 2, FRAME));
+}
+
+#[test]
+fn a_link_prolongs_its_own_run_with_no_signature_check() {
+    let mut rig = Rig::racing(10);
+    let claim = rig.stream(2).newest().unwrap().clone();
+    let link = |frame| chain(2, 10).link(Frame(frame)).unwrap();
+    let checks = rig.node.public_key_operations();
+    let mut after = |part| (rig.send(1, part).held(2), rig.network().routes.unanchored[seat(1)]);
+    assert_eq!(after(Part::Same(seat(2), Frame(10), link(10))), (10, seats("")));
+    assert_eq!(after(Part::Same(seat(2), Frame(12), link(11))), (10, seats("2")));
+    assert_eq!(after(Part::Same(seat(2), Frame(12), link(12))), (12, seats("")));
+    assert_eq!(after(Part::Inputs(Claim { same: Some((4, link(14))), ..claim })), (14, seats("")));
+    assert_eq!(rig.node.public_key_operations(), checks);
+}
+
+#[test]
+fn a_link_needs_less_care_the_earlier_its_inputs_come() {
+    let care = |frame| {
+        let mut rig = Rig::racing(10);
+        rig.send(1, Part::Inputs(rig.field.claim(1, frame, &[(1, 20)])));
+        let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
+        margin.beat();
+        margin.care()
+    };
+    assert_eq!([10, 11, 12].map(care), [Care::Double, Care::Plain, Care::Light]);
+}
+
+#[test]
+fn a_stale_vote_gets_a_receipt_and_an_early_one_must_come_again() {
+    let fate = |ruling, height| {
+        let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
+        let vote =
+            rig.rule(ruling).field.sign(2, Vote { height, round: 0, ballot: Ballot::GiveUp });
+        let taken = rig.takes(Message::Vote(vote));
+        rig.network().gossip.write_receipts(seat(1), &mut receipts);
+        (taken, !receipts.is_empty())
+    };
+    let fates = [1, 2, 3].map(|height| fate(idle(), height));
+    assert_eq!(fates, [(false, true), (true, true), (false, false)]);
+    assert_eq!(fate(void(3), 2), (false, true));
+}
+
+#[test]
+fn a_proof_is_passed_on_at_once_and_other_gossip_is_left_to_its_author() {
+    let field = Rig::racing(10).field;
+    let complaint = Message::Complaint(field.sign(2, complaint(7, 0)));
+    for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (complaint, false)] {
+        let (mut rig, mut packet) = (Rig::racing(10), Packet::default());
+        assert!(rig.takes(message));
+        let Network { gossip: board, links, now, .. } = rig.network();
+        board.write(links.get(seat(3)).unwrap(), &mut packet, 1000, 0, now.session);
+        assert_eq!(!packet.is_empty(), at_once);
+    }
+}
+
+#[test]
+fn a_knock_for_a_past_term_gets_a_receipt_and_one_for_a_later_term_must_come_again() {
+    let acknowledged = |term| {
+        let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
+        rig.takes(Message::Knock(rig.field.sign(7, Knock { term, ..rig.knock_of(7) })));
+        rig.network().gossip.write_receipts(seat(1), &mut receipts);
+        !receipts.is_empty()
+    };
+    assert_eq!([0, 2].map(acknowledged), [true, false]);
+}
+
+#[test]
+fn an_endorsement_is_a_members_signature_on_the_statement() {
+    let endorsement =
+        |by, text: &str| Message::Endorsement(seat(by), key(seat(by)).sign(text.as_bytes()));
+    let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
+    assert!(!rig.rule(remove(7, 50)).takes(endorsement(2, "")));
+    rig.network().gossip.write_receipts(seat(1), &mut receipts);
+    assert!(receipts.is_empty());
+    let now = rig.now();
+    assert!(!rig.network().links.get(seat(1)).unwrap().is_suspect(now - ms(1)));
+    let text = rig.rule(void(3)).statement();
+    let taken =
+        [(2, ""), (7, &text), (2, &text)].map(|(by, text)| rig.takes(endorsement(by, text)));
+    assert_eq!(taken, [false, false, true]);
+}

@@ -1,0 +1,146 @@
+//! What follows from a checked message, a ruling or a decided frame, wherever it came from.
+
+use super::Node;
+use crate::network::gossip::{Slot, Topic};
+use crate::policy::{intake, pacing, permits, proposals, sending};
+use crate::protocol::checkpoint::{CheckpointCertificate, CheckpointVote};
+use crate::protocol::log::Entry;
+use crate::protocol::message::Message;
+use crate::protocol::ruling::{Decision, Ruling};
+use crate::protocol::signing::{Signable, Signed};
+use crate::{Certified, Event, Frame, Outcome};
+
+impl Node {
+    /// Decides every frame that the streams and the log allow.
+    pub(super) fn decide_frames(&mut self) {
+        let Some(limit) = pacing::deciding_limit(&self.facts()) else { return };
+        let evidence = self.inputs.evidence(self.consensus.log().lineup(), self.consensus.seals());
+        let undone = self.attendance.handle_evidence(&evidence, limit);
+        self.undo(undone);
+        for seat in self.roster().seats() {
+            self.inputs.handle_follow(seat, sending::stream_to_follow(&self.facts(), seat));
+        }
+    }
+
+    /// Gives up the state, if the simulation may have settled a frame that has been decided anew.
+    fn undo(&mut self, frame: Option<Frame>) {
+        let frame = frame.map(|frame| frame.max(Frame(0)));
+        if let Some(frame) = frame.filter(|&frame| frame <= self.follower.released()) {
+            self.recovery.handle_lost_state();
+            self.checkpoints.handle_undo(frame);
+        }
+    }
+
+    /// Appends a ruling that is known to be the next, and tells every component.
+    pub(super) fn enact(&mut self, entry: Entry) {
+        if let Some(Ruling::End(Outcome::Void { .. }, _)) = entry.body.ballot.value() {
+            self.announce(&proposals::unrecorded_decisions(&self.facts()));
+        }
+        let now = self.pacer.now();
+        let Some(enacted) = self.consensus.handle_entry(entry, now) else { return };
+        let log = self.consensus.log();
+        self.identity.handle_ruling(&enacted);
+        self.network.handle_ruling(&enacted);
+        self.inputs.handle_ruling(&enacted);
+        self.finish.handle_ruling(&enacted, log, &self.identity, now);
+        let evidence = self.inputs.evidence(log.lineup(), self.consensus.seals());
+        let undone = self.attendance.handle_ruling(&enacted, &evidence);
+        self.undo(undone);
+        if enacted.height == 0 && !self.facts().is_admitted() {
+            self.recovery.handle_lost_state();
+        }
+        self.announce(&enacted.decisions);
+        self.vote_on_checkpoints();
+        self.decide_frames();
+    }
+
+    /// Signs this peer's new checkpoints.
+    pub(super) fn vote_on_checkpoints(&mut self) {
+        while permits::may_vote_on_checkpoints(&self.facts())
+            && let Some(checkpoint) = self.checkpoints.poll_unvoted()
+        {
+            self.attendance.handle_checkpoint(&checkpoint);
+            let vote = CheckpointVote { checkpoint, height: self.consensus.log().height() };
+            self.publish(Message::Checkpoint(self.sign_as_voter(vote)));
+        }
+    }
+
+    pub(super) fn sign_as_voter<T: Signable>(&self, body: T) -> Signed<T> {
+        assert!(self.facts().is_admitted(), "a process votes only while the log names its life");
+        self.identity.sign(body)
+    }
+
+    /// Takes in a message of this peer's own, and sends it to everyone.
+    pub(super) fn publish(&mut self, message: Message) {
+        self.accept_if_news(message, true);
+    }
+
+    fn accept_if_news(&mut self, message: Message, own: bool) {
+        if let Ok(slot) = intake::slot(&self.facts(), &message) {
+            self.accept(slot, message, own);
+        }
+    }
+
+    /// Takes in a checked message that is news, and passes it on: at once if it is `own`.
+    pub(super) fn accept(&mut self, slot: Slot, message: Message, own: bool) {
+        self.network.handle_message(slot, message.clone(), own);
+        // A request that was whispered to a few reaches the rest in their votes.
+        if let Message::Vote(vote) = &message
+            && let Some(Ruling::Admit(request)) = vote.body.ballot.value()
+            && request.seat != self.seat()
+        {
+            self.accept_if_news(Message::Knock(request.clone()), false);
+        }
+        match message {
+            Message::Proof(proof) => self.inputs.handle_proof(proof),
+            Message::Endorsement(seat, signature) => {
+                self.finish.handle_endorsement(seat, signature)
+            }
+            Message::Checkpoint(vote) => {
+                let certified = self.checkpoints.handle_vote(vote, self.consensus.log());
+                self.note_certified(certified);
+            }
+            message => {
+                if let Some(complaints) = self.consensus.handle_message(message, self.pacer.now()) {
+                    let topic = Topic::Condemnation(complaints.body.seat, complaints.body.term);
+                    self.accept((topic, self.seat()), Message::Condemnation(complaints), false);
+                }
+            }
+        }
+    }
+
+    /// Takes in a checked certificate. Its votes are passed on: this peer may be the only one to hold it.
+    pub(super) fn accept_certificate(&mut self, certificate: CheckpointCertificate) {
+        let votes: Vec<_> = certificate.votes().map(Message::Checkpoint).collect();
+        let certified = self.checkpoints.handle_certificate(certificate);
+        self.note_certified(certified);
+        votes.into_iter().for_each(|vote| self.accept_if_news(vote, false));
+    }
+
+    fn note_certified(&mut self, certified: Option<Certified>) {
+        let Some(certified) = certified else { return };
+        self.notice_until_ended(Event::Certified(certified));
+        self.finish.handle_progress();
+        self.network.handle_certificate(self.checkpoints.votes_from());
+    }
+
+    /// Keeps this peer's state at `frame`, which is known to be wrong, for the game's makers.
+    pub(super) fn keep_wrong_state(&mut self, frame: Frame) {
+        let own = self.checkpoints.snapshots().at(frame).cloned();
+        if let Some(displaced) = own.and_then(|own| self.recovery.handle_wrong_state(own)) {
+            self.follower.notice(Event::Diverged(displaced));
+        }
+    }
+
+    pub(super) fn announce(&mut self, decisions: &[Decision]) {
+        for &Decision { seat, change, frame, why } in decisions {
+            self.notice_until_ended(Event::Ruled { seat, change, frame, why });
+        }
+    }
+
+    pub(super) fn notice_until_ended(&mut self, event: Event<u64>) {
+        if self.ending().is_none() {
+            self.follower.notice(event);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Feeding the simulation, and acting on what it has settled.
+
+use super::Node;
+use crate::feed::{Decided, Feed, Feedback, Load, News, Outlook};
+use crate::policy::{permits, signing};
+use crate::protocol::snapshot::Snapshot;
+use crate::{Frame, LoadReason, Seat};
+
+impl Node {
+    /// What the simulation must be told. Call it after each tick.
+    pub fn poll_feed(&mut self) -> Feed {
+        let (halted, history) = (!permits::may_simulate(&self.facts()), self.attendance.history());
+        let (clock, mut guesses) = (self.pacer.frame(), Vec::new());
+        if !halted && !self.follower.is_over() {
+            // What is released can't be taken back, so nothing is before the screen can want it.
+            while self.follower.released() < clock
+                && let Some(roll) = history.at(self.follower.released() + 1)
+            {
+                self.follower.release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });
+            }
+            let (released, evidence) = (self.follower.released(), self.facts().evidence());
+            let ahead = 1..=i32::from(self.identity.config().max_rollback);
+            guesses.extend(ahead.map(|ahead| history.inputs(released + ahead, &evidence)));
+        }
+        self.follower.poll_feed(Outlook { guesses, clock, halted, status: self.status() })
+    }
+
+    /// Takes the simulation's news.
+    pub fn handle_feedback(&mut self, Feedback { news, settled, shown, slack }: Feedback) {
+        let mut stalled = false;
+        for news in news {
+            match news {
+                News::Controls(reading) => self.follower.handle_controls(reading),
+                News::Saved { frame, state, standings } => {
+                    self.keep_state(frame, state, &standings)
+                }
+                News::Finished(finish) => self.follower.handle_finish(finish),
+                News::Loaded(success) => self.finish_loading(success),
+                News::Stalled => stalled = true,
+            }
+        }
+        self.follower.handle_progress(self.pacer.now(), settled, shown, slack);
+        self.attendance.handle_settled(settled);
+        if stalled {
+            self.attendance.handle_stall(self.waiting_for().1, &signing::view(&self.facts()));
+        }
+    }
+
+    fn keep_state(&mut self, frame: Frame, state: Vec<u8>, standings: &[Seat]) {
+        let history = self.attendance.history();
+        // The frames that led to it may have been undone while it was on its way.
+        let roll = history.at(frame).filter(|_| !self.recovery.is_rejoining());
+        let Some((roll, saved)) = roll.zip(history.save(frame)) else { return };
+        self.checkpoints.handle_snapshot(Snapshot::new(roll, standings, state, &saved));
+        self.vote_on_checkpoints();
+        self.inputs.handle_checkpoint(frame, self.checkpoints.horizon());
+    }
+
+    /// Goes on from the snapshot, once the simulation has it too.
+    fn finish_loading(&mut self, success: bool) {
+        let Some(Load { snapshot, why, .. }) = self.follower.handle_loaded(success) else { return };
+        let (checkpoint, frame) = (snapshot.checkpoint, snapshot.checkpoint.frame);
+        if !self.attendance.handle_load(&snapshot) {
+            return;
+        }
+        if frame > Frame::START && self.attendance.history().frame() == frame {
+            self.inputs.handle_load(frame);
+        }
+        if frame > self.checkpoints.voted() {
+            self.attendance.handle_checkpoint(&checkpoint);
+        }
+        if why == LoadReason::Repair && self.checkpoints.snapshots().matching(&checkpoint).is_none()
+        {
+            self.keep_wrong_state(frame);
+        }
+        self.checkpoints.handle_load(snapshot);
+        self.recovery.handle_load(frame, self.checkpoints.newest().map(|it| it.body.frame));
+        self.consensus.handle_load();
+        self.decide_frames();
+    }
+}

@@ -1,0 +1,221 @@
+//! What a node does when time has passed. [`Node::tick`] is the table of contents.
+
+use super::Node;
+use crate::feed::{Cue, Load};
+use crate::finish::Ending;
+use crate::network::gossip::Topic;
+use crate::network::{Network, Supply};
+use crate::policy::diagnosis::{Fault, Remedy};
+use crate::policy::{complaints, diagnosis, ending, pacing, permits, proposals, sending, signing};
+use crate::protocol::mark::{Cell, Term};
+use crate::protocol::message::Message;
+use crate::protocol::run::MIN_RUN;
+use crate::protocol::seals::Complaint;
+use crate::{Event, Frame, LoadReason, Seat, Time};
+
+impl Node {
+    /// Does whatever is due. Datagrams go to `send` in the order they should be sent.
+    pub fn tick(&mut self, now: Time, mut send: impl FnMut(Seat, &[u8])) {
+        self.set_time(now);
+        self.decide_frames();
+        let is_beat = self.beat();
+        if self.ending().is_none() {
+            self.recover();
+            self.deliberate();
+        }
+        let has_signed = self.sign_inputs();
+        if has_signed {
+            self.decide_frames();
+        }
+        self.conclude();
+        self.transmit(is_beat || has_signed, &mut send);
+        self.report_links();
+        self.report_divergence();
+    }
+
+    /// Moves the race clock, and does what is done sixty times a second. Says whether a beat has come.
+    pub(super) fn beat(&mut self) -> bool {
+        let slack = self.follower.slack();
+        if !self.pacer.is_beat_due(slack) {
+            return false;
+        }
+        let moved = self.pacer.handle_beat(slack, pacing::clock_bounds(&self.facts()));
+        self.follower.cue(Cue::Beat(self.pacer.frame(), self.pacer.last_beat()));
+        if self.consensus.log().started() {
+            self.attendance.handle_beat(&signing::view(&self.facts()), moved);
+        }
+        let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
+        self.consensus.handle_beat(self.attendance.history().frame(), has_quorum);
+        self.finish.handle_beat(self.pacer.now(), has_quorum);
+        self.network.handle_beat(self.facts().racing());
+        if let Some(steering) = pacing::steering(&self.facts()) {
+            self.pacer.handle_steering(&steering);
+        }
+        if !self.consensus.is_caught_up() && permits::has_caught_up(&self.facts()) {
+            self.consensus.handle_caught_up();
+        }
+        if ending::has_game_hung(&self.facts()) {
+            self.leave();
+        }
+        true
+    }
+
+    /// Finds out whether this peer needs a snapshot, and takes the next step toward one.
+    pub(super) fn recover(&mut self) {
+        // The need stays: a proof that comes at the finish may yet lose to the result.
+        if self.facts().has_failed_closed() || self.follower.is_loading() {
+            return;
+        }
+        self.checkpoints.trust_newest();
+        match diagnosis::fault(&self.facts()) {
+            Some(Fault::LeftBehind) => self.recovery.handle_lost_state(),
+            Some(Fault::Diverged(frame)) => {
+                self.keep_wrong_state(frame);
+                self.recovery.handle_divergence(frame);
+            }
+            None => {}
+        }
+        let Some((why, remedy)) = diagnosis::remedy(&self.facts()) else { return };
+        let at_hand = match remedy {
+            Remedy::Load(snapshot, certified) => Some((snapshot, certified)),
+            Remedy::LoadFetched => self.recovery.poll_snapshot(),
+            Remedy::Fetch(certificate) => {
+                self.recovery.handle_fetch(&certificate, self.pacer.now());
+                if why == LoadReason::Rejoin {
+                    self.inputs.handle_fetch(certificate.body.frame);
+                }
+                None
+            }
+        };
+        if let Some((snapshot, certified)) = at_hand {
+            self.follower.load(Load { snapshot, certified, why });
+        }
+    }
+
+    /// Says all that there is to say on the next ruling, and enacts it if it is decided.
+    pub(super) fn deliberate(&mut self) {
+        while self.consensus.log().outcome().is_none() {
+            if let Some(request) = proposals::join_request(&self.facts()) {
+                self.publish(Message::Knock(self.identity.sign(request)));
+            }
+            let may_vote = permits::may_vote(&self.facts());
+            if may_vote && !self.facts().has_failed_closed() {
+                self.complain(complaints::of_lost_streams(&self.facts()));
+                for seal in complaints::seals_due(&self.facts()) {
+                    self.publish(Message::Seal(self.sign_as_voter(seal)));
+                }
+                self.complain(complaints::of_missing_seals(&self.facts()));
+            }
+            if let Some(entry) = self.consensus.instance().decision() {
+                self.enact(entry);
+            } else if !(may_vote && self.vote()) {
+                if let Some(polka) = self.consensus.poll_polka() {
+                    let slot = (Topic::Polka(polka.body.height), self.seat());
+                    self.network.handle_message(slot, Message::Polka(polka), false);
+                }
+                return;
+            }
+        }
+    }
+
+    fn complain(&mut self, complaints: Vec<Complaint>) {
+        for complaint in complaints {
+            if complaints::is_worth_signing(&self.facts(), &complaint) {
+                self.publish(Message::Complaint(self.sign_as_voter(complaint)));
+            }
+        }
+    }
+
+    /// Casts this peer's next vote. Says whether there was one.
+    fn vote(&mut self) -> bool {
+        let has_proposal = proposals::proposal(&self.facts()).is_some();
+        self.consensus.handle_time(self.pacer.now(), has_proposal);
+        let Some(vote) = proposals::next_vote(&self.facts()) else { return false };
+        self.publish(Message::Vote(self.sign_as_voter(vote)));
+        true
+    }
+
+    /// Signs an input and a mark for every frame that is due. Says whether there was one.
+    pub(super) fn sign_inputs(&mut self) -> bool {
+        let Some(term) = permits::signing_term(&self.facts()) else { return false };
+        let (me, due) = (self.seat(), self.pacer.due().min(signing::limit(&self.facts()) - 1));
+        let mut has_signed = false;
+        while let Some(held) = self.inputs.streams().get(me, term).map(|stream| stream.held())
+            && held < due
+        {
+            let frames = (held + 1).0..=due.min(held + MIN_RUN).0;
+            let cells: Vec<_> = frames.map(|frame| self.own_cell(term, Frame(frame))).collect();
+            let unacknowledged = signing::unacknowledged(&self.facts(), term, held);
+            self.inputs.handle_own_cells(&cells, unacknowledged, &self.identity);
+            has_signed = true;
+        }
+        has_signed
+    }
+
+    fn own_cell(&mut self, term: Term, frame: Frame) -> Cell {
+        let value = signing::fixed_input(&self.facts(), term, frame)
+            .unwrap_or_else(|| self.follower.poll_controls(frame));
+        let before = self.inputs.streams().cell(self.seat(), term, frame - 1);
+        let is_new = before.is_none_or(|cell| cell.value != value);
+        Cell {
+            value,
+            mark: self.attendance.poll_mark(frame, is_new, &signing::view(&self.facts())),
+        }
+    }
+
+    /// Does what the end of the race calls for, and notes the ending when it has come.
+    pub(super) fn conclude(&mut self) {
+        let now = self.pacer.now();
+        self.finish.handle_time(now, self.follower.is_over(), ending::is_needed(&self.facts()));
+        if self.ending().is_some() {
+            return;
+        }
+        if let Some(statement) = ending::to_endorse(&self.facts()) {
+            self.publish(Message::Endorsement(self.seat(), self.identity.endorse(statement)));
+        }
+        let Some(ending) = ending::ending(&self.facts()) else { return };
+        if ending == Ending::NoQuorum && !ending::others_can_rule(&self.facts()) {
+            self.announce(&proposals::unrecorded_decisions(&self.facts()));
+        }
+        self.finish.handle_ending(ending, now);
+    }
+
+    /// Sends what is due. The newest inputs go only `with_inputs`.
+    pub(super) fn transmit(&mut self, with_inputs: bool, send: &mut impl FnMut(Seat, &[u8])) {
+        let (servers, most) = (|| self.network.snapshot_servers(), self.network.room_for_pieces());
+        let asks = self.recovery.poll_asks(servers, most, self.pacer.now());
+        let demand = with_inputs.then(|| sending::demand(&self.facts()));
+        let (network, supply) = self.supply();
+        network.transmit(&supply, demand, asks, send);
+    }
+
+    /// The network, and what it may send.
+    pub(crate) fn supply(&mut self) -> (&mut Network, Supply<'_>) {
+        let supply = Supply {
+            log: self.consensus.log(),
+            seals: self.consensus.seals(),
+            streams: self.inputs.streams(),
+            history: self.attendance.history(),
+            certificate: self.checkpoints.newest(),
+            situation: sending::situation(&self.facts()),
+        };
+        (&mut self.network, supply)
+    }
+
+    /// Tells the game of links that have come or gone. After the end, peers going away is no news.
+    fn report_links(&mut self) {
+        let (down, up) = self.network.poll_link_changes();
+        let events = down.iter().map(Event::LinkDown).chain(up.iter().map(Event::LinkUp));
+        events.for_each(|event| self.notice_until_ended(event));
+    }
+
+    /// Tells the game of a wrong state once the certified one is here, or never will be.
+    pub(super) fn report_divergence(&mut self) {
+        let right = diagnosis::right_state(&self.facts()).cloned();
+        if (right.is_some() || self.ending().is_some())
+            && let Some(divergence) = self.recovery.poll_divergence(right.as_deref())
+        {
+            self.follower.notice(Event::Diverged(divergence));
+        }
+    }
+}

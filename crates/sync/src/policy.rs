@@ -1,0 +1,142 @@
+//! Policy: what this peer should say or do, given all that its components hold.
+//!
+//! Every rule is a function of the [`Facts`], which can only be read. The node acts on the answers.
+
+pub mod complaints;
+pub mod diagnosis;
+pub mod ending;
+pub mod intake;
+pub mod pacing;
+pub mod permits;
+pub mod proposals;
+pub mod sending;
+pub mod signing;
+
+use crate::attendance::Attendance;
+use crate::checkpoints::Checkpoints;
+use crate::consensus::Consensus;
+use crate::finish::Finish;
+use crate::follower::Follower;
+use crate::identity::Identity;
+use crate::inputs::{AtHand, Inputs};
+use crate::network::Network;
+use crate::pacer::Pacer;
+use crate::protocol::lineup::Lineup;
+use crate::protocol::log::Log;
+use crate::protocol::mark::Term;
+use crate::protocol::roll::history::History;
+use crate::protocol::seals::Seals;
+use crate::protocol::streams::Streams;
+use crate::recovery::Recovery;
+use crate::{Frame, Outcome, Seat, Seats, Signature, Time};
+
+/// Every component of a node, to be read.
+pub struct Facts<'a> {
+    pub me: Seat,
+    pub now: Time,
+    pub identity: &'a Identity,
+    pub pacer: &'a Pacer,
+    pub network: &'a Network,
+    pub inputs: &'a Inputs,
+    pub attendance: &'a Attendance,
+    pub consensus: &'a Consensus,
+    pub checkpoints: &'a Checkpoints,
+    pub recovery: &'a Recovery,
+    pub finish: &'a Finish,
+    pub follower: &'a Follower,
+}
+
+/// Short ways to what most rules read.
+impl<'a> Facts<'a> {
+    pub fn log(&self) -> &'a Log {
+        self.consensus.log()
+    }
+
+    pub fn lineup(&self) -> &'a Lineup {
+        self.log().lineup()
+    }
+
+    pub fn seals(&self) -> &'a Seals<Signature> {
+        self.consensus.seals()
+    }
+
+    pub fn history(&self) -> &'a History {
+        self.attendance.history()
+    }
+
+    pub fn streams(&self) -> &'a Streams {
+        self.inputs.streams()
+    }
+
+    pub fn evidence(&self) -> AtHand<'a> {
+        self.inputs.evidence(self.lineup(), self.seals())
+    }
+}
+
+/// What follows from several components at once, and is asked by several rules.
+impl Facts<'_> {
+    /// Whether this process may sign for its seat. A restarted one has forgotten what it signed,
+    /// so it may not until a ruling names its new life.
+    pub fn is_admitted(&self) -> bool {
+        match self.log().started() {
+            true => self.lineup().admits(self.me, self.identity.life()),
+            false => self.identity.may_start(),
+        }
+    }
+
+    /// Whether the inputs of this process count, by its own roll.
+    pub fn is_active(&self) -> bool {
+        self.inputs.own().is_some_and(|own| self.history().roll().term(self.me) == Some(own.term))
+    }
+
+    /// Whether this peer knows that someone equivocated, and has stopped racing.
+    pub fn has_failed_closed(&self) -> bool {
+        match self.log().outcome() {
+            Some(outcome) => matches!(outcome, Outcome::Void { .. }),
+            None => !self.inputs.proofs().present().is_empty(),
+        }
+    }
+
+    /// The seats whose inputs count. A peer that needs a snapshot has only the log to go by.
+    pub fn racing(&self) -> Seats {
+        let rejoining = self.recovery.is_rejoining();
+        if rejoining { self.lineup().racing() } else { self.history().roll().active() }
+    }
+
+    /// The racing seats whose next cell was due to be signed at least this many frames ago.
+    pub fn older_than(&self, frames: i32) -> Seats {
+        let (due, held) = (self.pacer.due(), self.streams().held());
+        self.racing().filter(|seat| due - held[seat] >= frames)
+    }
+
+    /// The members whose admitted process this peer hears from, directly or through another.
+    ///
+    /// Relayed inputs aren't enough to go by: they stop when the race stalls.
+    pub fn in_touch(&self) -> Seats {
+        let heard = self.network.heard(self.log());
+        let reports = heard.iter().filter_map(|seat| self.network.fresh_report(seat));
+        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
+        let others = (heard | second_hand | self.network.flowing()).without(self.me);
+        self.lineup().members() & if self.is_admitted() { others.with(self.me) } else { others }
+    }
+
+    /// How far the middle one of the racing peers says that it has signed.
+    pub fn reported_frame(&self) -> Option<Frame> {
+        let signed = |seat| Some(self.network.fresh_report(seat)?.held.of(seat));
+        let mut frames: Vec<_> = self.racing().iter().filter_map(signed).collect();
+        frames.sort_unstable();
+        frames.get(frames.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// Whether the stream exists, and is neither cut nor about to be.
+    pub fn is_open(&self, seat: Seat, term: Term) -> bool {
+        self.lineup().is_open(seat, term) && !self.seals().is_condemned(seat, term)
+    }
+
+    /// The term in which a suspended seat may come back.
+    pub fn returning_term(&self, seat: Seat) -> Option<Term> {
+        let term = self.streams().followed_term(seat);
+        let suspended = self.history().roll().suspended().contains(seat);
+        (suspended && self.is_open(seat, term)).then_some(term)
+    }
+}

@@ -1,0 +1,112 @@
+//! When verdicts can't decide a frame: which streams to complain of, and where to seal them.
+
+use super::Facts;
+use crate::protocol::mark::{Deadlines, Term};
+use crate::protocol::seals::{Complaint, Seal, View};
+use crate::protocol::stream::Stream;
+use crate::{Frame, Seat, Seats};
+
+/// The age beyond the allowance at which a stream is overdue, and up to which it is in good time.
+/// Verdicts decide an input within a crossing of the first, if they are going to.
+const OVERDUE: i32 = 16;
+const PUNCTUAL: i32 = 6;
+/// A small allowance doesn't make links any shorter.
+const LEAST_ALLOWANCE: i32 = 8;
+
+/// Complaints of the streams that keep a frame undecided.
+pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
+    let history = facts.history();
+    // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
+    let mut frame = history.confirmed();
+    let mut streams = lost(facts, frame, history.doubts(&facts.evidence()));
+    if streams.is_empty() {
+        frame = history.frame();
+        streams = lost(facts, frame, followed(facts, history.waiting().streams & facts.racing()));
+    }
+    if !streams.is_empty() {
+        // Seats that have fallen silent too would be next, and one ruling can cut them all.
+        let overdue = facts.older_than(allowance(facts) + OVERDUE);
+        streams.extend(followed(facts, overdue - facts.in_touch()));
+    }
+    complaints(facts, streams, frame)
+}
+
+/// A cut may undo what a seat without a seal has settled. So that seat is cut too.
+pub fn of_missing_seals(facts: &Facts) -> Vec<Complaint> {
+    if !facts.consensus.standstill().expects_seals(facts.now, facts.network.longest_round_trip()) {
+        return Vec::new();
+    }
+    let missing = facts.seals().unsealed(sealers(facts)).without(facts.me);
+    complaints(facts, followed(facts, missing), facts.history().frame())
+}
+
+/// Whether a complaint of this peer's would add anything.
+pub fn is_worth_signing(facts: &Facts, complaint: &Complaint) -> bool {
+    facts.is_open(complaint.seat, complaint.term) && facts.seals().is_news(facts.me, complaint)
+}
+
+/// The seals that this peer has yet to put on condemned streams.
+pub fn seals_due(facts: &Facts) -> Vec<Seal> {
+    let seal = |(seat, term)| {
+        // What a seat signs far ahead must not be more than the others can fetch in time.
+        let used = facts.pacer.due().max(facts.history().frame() + Deadlines::LONGEST);
+        // A new process may hold nothing of the frames that its snapshot stands for.
+        let loaded = Some(facts.recovery.loaded()).filter(|&frame| frame > Frame::START);
+        let holds = signed(facts, seat, term).min(used).max(loaded.unwrap_or(Stream::NOTHING));
+        Seal { seat, term, holds }
+    };
+    let unsealed =
+        |&(seat, term): &(Seat, Term)| facts.seals().seal(facts.me, seat, term).is_none();
+    facts.seals().condemned().filter(unsealed).map(seal).collect()
+}
+
+/// What this peer weighs a cut by.
+pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
+    let (standstill, sealers) = (facts.consensus.standstill(), sealers(facts));
+    let round_trip = facts.network.longest_round_trip();
+    let awaited = match () {
+        () if standstill.has_waited_out(facts.now, round_trip) => Seats::NONE,
+        () if standstill.expects_seals(facts.now, round_trip) => facts.seals().unsealed(sealers),
+        () => sealers,
+    };
+    View { awaited, held: |seat, term| signed(facts, seat, term), passed: facts.history().frame() }
+}
+
+/// The seats whose seals a cut waits for.
+fn sealers(facts: &Facts) -> Seats {
+    facts.racing() & facts.in_touch()
+}
+
+fn signed(facts: &Facts, seat: Seat, term: Term) -> Frame {
+    facts.streams().get(seat, term).map_or(Stream::NOTHING, Stream::signed)
+}
+
+fn allowance(facts: &Facts) -> i32 {
+    facts.pacer.allowance().max(LEAST_ALLOWANCE)
+}
+
+fn followed(facts: &Facts, seats: Seats) -> Vec<(Seat, Term)> {
+    seats.iter().map(|seat| (seat, facts.streams().followed_term(seat))).collect()
+}
+
+fn complaints(facts: &Facts, streams: Vec<(Seat, Term)>, frame: Frame) -> Vec<Complaint> {
+    let checkpoint = frame - frame.0.rem_euclid(facts.history().rules().interval);
+    streams.into_iter().map(|(seat, term)| Complaint { seat, term, checkpoint }).collect()
+}
+
+/// Those of `streams` that have kept the frame after `frame` undecided for too long.
+fn lost(facts: &Facts, frame: Frame, mut streams: Vec<(Seat, Term)>) -> Vec<(Seat, Term)> {
+    let (due, allowance) = (facts.pacer.due(), allowance(facts));
+    let standstill = facts.consensus.standstill();
+    let held = |seat, term| facts.streams().get(seat, term).map(Stream::held);
+    streams.retain(|&(seat, term)| held(seat, term) <= Some(due - (allowance + OVERDUE)));
+    if streams.is_empty() || !standstill.is_informed() {
+        return Vec::new();
+    }
+    let crossing = facts.attendance.witness().farthest(facts.history().roll()).min(allowance);
+    let ripe = due - frame >= allowance + OVERDUE + crossing;
+    // With fewer than a quorum in good time, the fault may well be on this peer's own line.
+    let punctual = facts.in_touch() - facts.older_than(allowance + PUNCTUAL);
+    let sure = punctual.len() >= facts.log().quorum();
+    if ripe && (sure || standstill.is_hopeless()) { streams } else { Vec::new() }
+}

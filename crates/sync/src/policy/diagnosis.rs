@@ -1,0 +1,197 @@
+//! Whether this peer needs a snapshot, and which one it should load.
+
+use std::sync::Arc;
+
+use super::Facts;
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate};
+use crate::protocol::ruling::Ruling;
+use crate::protocol::snapshot::{PIECE, Snapshot};
+use crate::recovery::Search;
+use crate::tuning::{FETCH_PATIENCE, LONG_REPLAY};
+use crate::{Certified, Frame, LoadReason};
+
+/// Frames after a checkpoint by which it has its certificate, if it is going to get one.
+const CERTIFIED_BY: i32 = 30;
+
+/// A repair fetches a snapshot up to this size. A bigger one would not come before the next
+/// checkpoint, so the peer goes back to its own last certified one and plays forward again. So
+/// does one whose fetch is taking too long.
+const QUICK_FETCH: u32 = 32 * 1024;
+
+/// Something that has turned out to be wrong with this peer's state.
+pub enum Fault {
+    /// The newest snapshot is a quicker way to the present than its inputs and its physics.
+    LeftBehind,
+    /// It differs from a quorum's at this checkpoint.
+    Diverged(Frame),
+}
+
+/// The next step toward a certified state.
+pub enum Remedy {
+    /// Load a snapshot of this peer's own.
+    Load(Arc<Snapshot>, Certified),
+    /// Begin to fetch this one, in place of any other.
+    Fetch(Box<CheckpointCertificate>),
+    /// Load the one that is being fetched, once it is here.
+    LoadFetched,
+}
+
+pub fn fault(facts: &Facts) -> Option<Fault> {
+    if facts.recovery.is_rejoining() {
+        None
+    } else if is_left_behind(facts) && has_dropped_out(facts) {
+        Some(Fault::LeftBehind)
+    } else {
+        let frame = outvoted_at(facts).or_else(|| contradicted_at(facts));
+        frame.filter(|&frame| frame > facts.recovery.repaired()).map(Fault::Diverged)
+    }
+}
+
+pub fn remedy(facts: &Facts) -> Option<(LoadReason, Remedy)> {
+    let (why, search) = facts.recovery.need()?;
+    let remedy = match why {
+        // Settled frames are never given up by a peer that is still racing in step with the rest.
+        LoadReason::Rejoin if !has_dropped_out(facts) => None,
+        LoadReason::Rejoin => newest_snapshot(facts, search, knows_the_newest(facts, search)),
+        LoadReason::Repair => own_replay(facts).or_else(|| newest_snapshot(facts, search, true)),
+    };
+    Some((why, remedy?))
+}
+
+/// The certified state that goes with a wrong one of this peer's, once it has been loaded or reached.
+pub fn right_state<'a>(facts: &Facts<'a>) -> Option<&'a Arc<Snapshot>> {
+    let certificate = facts.checkpoints.certificate(facts.recovery.report().awaits()?)?;
+    facts.checkpoints.snapshots().matching(&certificate.body)
+}
+
+/// Whether this peer's own roll, or the log, says that it is not racing.
+fn has_dropped_out(facts: &Facts) -> bool {
+    !facts.is_active()
+        || !facts.lineup().racing().contains(facts.me)
+        || facts.log().outcome().is_some()
+}
+
+fn interval(facts: &Facts) -> i32 {
+    facts.history().rules().interval
+}
+
+fn is_slow(checkpoint: &Checkpoint) -> bool {
+    checkpoint.outline.state_bytes > QUICK_FETCH
+}
+
+fn is_left_behind(facts: &Facts) -> bool {
+    // The votes of the newest certificate may be long gone, and so may the inputs that it needs.
+    let gap = facts.reported_frame().map_or(0, |reported| reported - facts.history().frame());
+    if gap > LONG_REPLAY && facts.consensus.standstill().is_hopeless() {
+        return true;
+    }
+    let Some(newest) = facts.checkpoints.newest().map(|it| &it.body) else { return false };
+    let far = if is_slow(newest) { LONG_REPLAY } else { LONG_REPLAY.min(2 * interval(facts)) };
+    // Fetching again is no use while this peer is gaining on the race.
+    let losing = far.max(facts.recovery.stale_by() + interval(facts));
+    newest.frame - facts.follower.settled() > losing
+}
+
+/// This peer's latest checkpoint, if a rival lacks only its vote and the certificate is overdue.
+fn outvoted_at(facts: &Facts) -> Option<Frame> {
+    let checkpoints = facts.checkpoints;
+    let own = checkpoints.snapshots().latest()?;
+    // A vote that a ruling or a bad link is holding up may be on this peer's side.
+    let awaited = facts.racing() - checkpoints.voters_at(own.frame);
+    let due_by = if awaited.is_empty() { CERTIFIED_BY } else { interval(facts) * 3 / 4 };
+    let overdue =
+        checkpoints.certificate(own.frame).is_none() && facts.pacer.frame() - own.frame > due_by;
+    (overdue && checkpoints.outvoted(own, facts.lineup())).then_some(own.frame)
+}
+
+/// The newest certified checkpoint, if this peer has come to another state there.
+fn contradicted_at(facts: &Facts) -> Option<Frame> {
+    let (checkpoints, snapshots) = (facts.checkpoints, facts.checkpoints.snapshots());
+    let certified = &checkpoints.newest()?.body;
+    let (own, passed) =
+        (snapshots.at(certified.frame), facts.follower.settled() >= certified.frame);
+    // After a long freeze, a peer can be several checkpoints on before the first is certified.
+    let forgotten =
+        passed && own.is_none() && facts.history().rules().is_checkpoint(certified.frame);
+    if !(passed || facts.follower.is_over())
+        || forgotten
+        || certified.frame <= facts.recovery.loaded()
+        || snapshots.matching(certified).is_some()
+    {
+        return None;
+    }
+    // Other inputs mean that someone equivocated. The proof has until the next checkpoint to turn up.
+    let other_inputs = own.is_some_and(|own| own.checkpoint.inputs != certified.inputs);
+    let first_time =
+        snapshots.trusted().checkpoint.frame >= checkpoints.horizon().max(Frame(1)) - 2;
+    (!(other_inputs && first_time)).then_some(certified.frame)
+}
+
+/// This peer's last certified snapshot, if playing forward from there is the better repair.
+fn own_replay(facts: &Facts) -> Option<Remedy> {
+    let (trusted, wrong_at) = (facts.checkpoints.snapshots().trusted(), facts.recovery.repaired());
+    let uncertified = facts.checkpoints.newest().is_none_or(|newest| newest.body.frame < wrong_at);
+    let pressed = facts.pacer.frame() - wrong_at > interval(facts) * 2 / 3;
+    // The starting state needs the countdown's inputs too.
+    let frame = trusted.checkpoint.frame;
+    let first_input = if frame == Frame::START { FIRST_FRAME } else { frame + 1 };
+    let replayable = facts.streams().needed_from() <= first_input;
+    let better = replayable && (uncertified || pressed || is_slow(&trusted.checkpoint));
+    better.then(|| load_own(facts, trusted))?
+}
+
+/// Whether no certificate can be much newer than this peer's newest.
+fn knows_the_newest(facts: &Facts, search: &Search) -> bool {
+    let (lineup, newest) = (facts.lineup(), facts.checkpoints.newest().map(|it| &it.body));
+    // After a short spike its own snapshot is as new as any, and waiting would prolong the stall.
+    let has_own = newest.is_some_and(|it| facts.checkpoints.snapshots().matching(it).is_some());
+    let stale_at = newest.map_or(Frame(0), |newest| newest.frame) + interval(facts) * 3 / 2;
+    let current = facts.network.reporting(|seat, its| {
+        its.height.saturating_add(1) >= facts.log().height() && its.held.of(seat) < stale_at
+    });
+    // Any quorum has an honest peer in it, and so do this many.
+    let members = lineup.members().len();
+    let offers = (members - lineup.quorum() + 1).min(members.saturating_sub(1));
+    has_own && (current & lineup.racing()).len() >= lineup.quorum() - 1
+        || search.offered_by.len() >= offers
+        || search.first_offer.is_some_and(|first| facts.now - first >= FETCH_PATIENCE)
+}
+
+/// The way to the newest certified state. It is loaded only by a peer `sure` that it is the newest.
+fn newest_snapshot(facts: &Facts, search: &Search, sure: bool) -> Option<Remedy> {
+    let snapshots = facts.checkpoints.snapshots();
+    let Some(newest) = facts.checkpoints.newest() else {
+        return load_own(facts, snapshots.start()).filter(|_| sure);
+    };
+    if let Some(own) = snapshots.matching(&newest.body) {
+        return sure.then(|| Remedy::Load(own.clone(), newest.certified()));
+    }
+    let goes_on = search.fetch.as_ref().is_some_and(|(fetch, _)| {
+        let is_big = fetch.checkpoint().outline.state_bytes as usize > PIECE;
+        fetch.checkpoint().frame >= newest.body.frame
+            || sure && is_big && fetch.is_worth_finishing(facts.now, facts.network.connected())
+    });
+    if goes_on {
+        sure.then_some(Remedy::LoadFetched)
+    } else {
+        Some(Remedy::Fetch(newest.clone().into()))
+    }
+}
+
+/// Loads a snapshot of this peer's own, if a quorum has signed for it.
+fn load_own(facts: &Facts, snapshot: &Arc<Snapshot>) -> Option<Remedy> {
+    let Checkpoint { frame, state, .. } = snapshot.checkpoint;
+    let certified = if frame == Frame::START {
+        let Ruling::Start { setup, .. } = facts.log().ruling(0)? else { return None };
+        let signers = facts.log().entries().first()?.signers();
+        (*setup == facts.identity.setup()).then_some(Certified { frame, hash: state, signers })?
+    } else {
+        facts
+            .checkpoints
+            .certificate(frame)
+            .filter(|it| it.body == snapshot.checkpoint)?
+            .certified()
+    };
+    Some(Remedy::Load(snapshot.clone(), certified))
+}

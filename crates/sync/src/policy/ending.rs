@@ -1,0 +1,95 @@
+//! When a race has ended for this peer, and how long it then stays for the others.
+
+use std::time::Duration;
+
+use super::Facts;
+use crate::finish::Ending;
+use crate::network::link::Link;
+use crate::protocol::packet::Need;
+use crate::tuning::{CATCH_UP, GOODBYE, LEAVING, WINDOW_SLACK};
+use crate::{Outcome, RaceResult, Why};
+
+/// The statement that this peer has yet to sign, once it has seen the outcome for itself.
+pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
+    let draft = facts.finish.draft().filter(|draft| draft.endorsements[facts.me].is_none())?;
+    (facts.is_admitted() && agrees_with_outcome(facts)).then_some(&draft.statement)
+}
+
+/// The ending, if its time has come.
+pub fn ending(facts: &Facts) -> Option<Ending> {
+    let (finish, config) = (facts.finish, facts.identity.config());
+    let has_stayed = |since| facts.now - since >= LEAVING || !facts.log().started();
+    // At the finish, nothing is certified or ruled while a window runs.
+    let patience = config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK);
+    let hopeless = finish.out_of_touch() >= config.quorum_wait || finish.fruitless() >= patience;
+    match finish.removed() {
+        Some(Why::Left) => Some(Ending::Left),
+        Some(why) => Some(Ending::Removed(why)),
+        None => result(facts)
+            .or(finish.leaving_since().is_some_and(has_stayed).then_some(Ending::Left))
+            .or(hopeless.then_some(Ending::NoQuorum)),
+    }
+}
+
+/// A game that has hung can't race, and must not keep its seat.
+pub fn has_game_hung(facts: &Facts) -> bool {
+    facts.log().started()
+        && facts.follower.silence(facts.now) > facts.identity.config().rejoin_window
+}
+
+/// Whether there is a quorum that this peer is cut off from, in either direction.
+pub fn others_can_rule(facts: &Facts) -> bool {
+    let hear_me = facts.network.reporting(|_, its| its.heard.contains(facts.me));
+    let near = (facts.network.heard(facts.log()) & hear_me).with(facts.me);
+    (facts.lineup().members() - near).len() >= facts.log().quorum()
+}
+
+/// Whether some member may still come for the result.
+pub fn is_needed(facts: &Facts) -> bool {
+    let Some((ending, at)) = facts.finish.ended() else { return true };
+    let has_ended = |link: &Link| link.report().is_some_and(|its| its.need == Need::Nothing);
+    let others = facts.lineup().members().without(facts.me);
+    let stragglers = others - facts.network.links().seats(has_ended);
+    let window = facts.identity.config().rejoin_window + Duration::from_secs(1);
+    ending.result().is_some() && !stragglers.is_empty() && facts.now - at < window
+}
+
+/// Whether there is nothing left to do for anyone.
+pub fn is_done(facts: &Facts) -> bool {
+    facts.finish.idle_since().is_some_and(|since| facts.now - since >= GOODBYE)
+}
+
+fn agrees_with_outcome(facts: &Facts) -> bool {
+    match facts.log().outcome() {
+        Some(&Outcome::Finished { frame, hash, .. }) => {
+            let own = facts.checkpoints.snapshots().at(frame);
+            facts.follower.settled() == frame
+                && !facts.recovery.is_rejoining()
+                && own.is_some_and(|own| own.checkpoint.state == hash)
+        }
+        Some(&Outcome::Void { cheater }) => facts.inputs.proofs()[cheater].is_some(),
+        None => false,
+    }
+}
+
+fn result(facts: &Facts) -> Option<Ending> {
+    let draft = facts.finish.draft()?;
+    if draft.endorsements.present().len() < facts.lineup().quorum() {
+        return None;
+    }
+    let result = |proof| RaceResult {
+        statement: draft.statement.clone(),
+        signatures: draft.endorsements.iter().filter_map(|(by, it)| Some((by, (*it)?))).collect(),
+        log: facts.log().entries().to_vec(),
+        proof,
+    };
+    match *facts.log().outcome()? {
+        Outcome::Void { cheater } => {
+            Some(Ending::Void(result(Some(facts.inputs.proofs()[cheater].clone()?))))
+        }
+        Outcome::Finished { frame, .. } => {
+            let seen = agrees_with_outcome(facts) && facts.follower.shown() >= frame;
+            (seen || facts.now - draft.ruled_at >= CATCH_UP).then(|| Ending::Finished(result(None)))
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! How far the race clock and the history may run, and whose clocks to follow.
+
+use super::{Facts, signing};
+use crate::network::link::Link;
+use crate::pacer::Steering;
+use crate::protocol::FIRST_FRAME;
+use crate::tuning::{CLOCK_LEAD, MOST_UNPLAYED};
+use crate::{Frame, PerSeat, Seats};
+
+/// The least and the most that the race clock may show after this beat.
+pub fn clock_bounds(facts: &Facts) -> (Frame, Frame) {
+    let (delay, decided) = (facts.pacer.input_delay(), facts.history().frame());
+    if !facts.log().started() {
+        return (FIRST_FRAME - (delay + 1), FIRST_FRAME - (delay + 1));
+    }
+    // Half of the members have signed this far, and one of those is honest.
+    let signed = facts.streams().signed();
+    let mut others: Vec<_> = facts.racing().without(facts.me).iter().map(|it| signed[it]).collect();
+    others.sort_unstable();
+    let half = others.iter().rev().nth(facts.lineup().members().len().saturating_sub(1) / 2);
+    let floor = half.map_or(decided, |&half| half.max(decided)) - (delay + 2);
+    // If all machines are too slow for the physics, the whole race slows down.
+    let playable = if facts.is_active() { signing::limit(facts) - delay } else { Frame::NEVER };
+    let known = decided.max(facts.streams().needed_from());
+    (floor, (known + CLOCK_LEAD).min(playable).max(floor))
+}
+
+pub fn steering(facts: &Facts) -> Option<Steering> {
+    // A queue in one direction makes every other clock look late by half of it.
+    if facts.network.is_downlink_full() {
+        return None;
+    }
+    let (members, racing) = (facts.lineup().members(), facts.racing().without(facts.me));
+    let round_trip = |seat| facts.network.links().get(seat).and_then(Link::round_trip);
+    Some(Steering {
+        racing,
+        abstaining: if facts.is_active() { (members - racing).len() } else { 0 },
+        laggards: facts.attendance.witness().laggards() & racing,
+        round_trips: PerSeat::from_fn(round_trip),
+    })
+}
+
+/// The last frame that the history may decide, if it may decide any.
+pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
+    let follower = facts.follower;
+    let limit = if follower.is_over() { Frame::NEVER } else { follower.settled() + MOST_UNPLAYED };
+    (facts.log().started() && !facts.has_failed_closed()).then_some(limit)
+}
+
+/// The next frame to settle, and the seats whose inputs are undecided in it.
+pub fn waiting_for(facts: &Facts) -> (Frame, Seats) {
+    let (history, settled) = (facts.history(), facts.follower.settled());
+    (settled + 1, if history.frame() <= settled { history.waiting().inputs } else { Seats::NONE })
+}
+
+/// Whether someone may be frozen until this peer answers, so that no datagram should wait for a beat.
+pub fn is_urgent(facts: &Facts) -> bool {
+    let sealing = facts.seals().condemned().next().is_some();
+    let agreeing = facts.consensus.instance().is_under_way() || sealing || facts.follower.is_over();
+    let starved =
+        facts.pacer.frame() - facts.history().frame() > facts.identity.config().max_rollback.into();
+    (starved || agreeing || facts.recovery.is_needed()) && facts.finish.ending().is_none()
+}

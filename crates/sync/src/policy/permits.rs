@@ -1,0 +1,126 @@
+//! Where this peer stands, and so whether it may sign, vote and simulate.
+
+use super::Facts;
+use crate::protocol::mark::Term;
+use crate::protocol::packet::Report;
+use crate::protocol::run::MIN_RUN;
+use crate::tuning::CLOCK_LEAD;
+use crate::{Frame, Status};
+
+/// How far the race has come. It is derived, never stored: a load or a ruling can move it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Lobby,
+    Running,
+    /// The simulation has settled the last frame.
+    Over,
+    FailedClosed,
+    Ended,
+}
+
+/// This peer's part in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Active,
+    /// It has a state, but its inputs don't count.
+    Suspended,
+    /// It has no state that is of any use.
+    Rejoining,
+}
+
+fn phase(facts: &Facts) -> Phase {
+    match () {
+        () if facts.finish.ending().is_some() => Phase::Ended,
+        () if !facts.log().started() => Phase::Lobby,
+        () if facts.has_failed_closed() => Phase::FailedClosed,
+        () if facts.follower.is_over() => Phase::Over,
+        () => Phase::Running,
+    }
+}
+
+fn role(facts: &Facts) -> Role {
+    match () {
+        () if facts.recovery.is_rejoining() => Role::Rejoining,
+        () if facts.is_active() => Role::Active,
+        () => Role::Suspended,
+    }
+}
+
+pub fn status(facts: &Facts) -> Status {
+    match (phase(facts), role(facts)) {
+        (Phase::Lobby, _) => Status::Lobby,
+        (Phase::Running, Role::Active) if facts.pacer.frame() < Frame(0) => Status::Countdown,
+        (Phase::Running, Role::Active) => Status::Racing,
+        (Phase::Running, Role::Suspended | Role::Rejoining) => Status::Rejoining,
+        (Phase::Over | Phase::FailedClosed, _) => Status::Finishing,
+        (Phase::Ended, _) => Status::Ended,
+    }
+}
+
+pub fn may_simulate(facts: &Facts) -> bool {
+    match (phase(facts), role(facts)) {
+        (Phase::FailedClosed | Phase::Ended, _) | (_, Role::Rejoining) => false,
+        _ => !facts.follower.is_loading(),
+    }
+}
+
+/// The term to sign inputs in, if this is a time to sign.
+///
+/// A suspended seat shows that it is ready by delivering, so it signs only while it keeps up. One
+/// that has settled what did not stand goes silent, so as to be suspended and rejoin.
+pub fn signing_term(facts: &Facts) -> Option<Term> {
+    let (me, term) = (facts.me, facts.inputs.own()?.term);
+    let may_sign = match (phase(facts), role(facts)) {
+        (Phase::Running | Phase::Over, Role::Active) => true,
+        (Phase::Running | Phase::Over, Role::Suspended) => keeps_up(facts),
+        _ => false,
+    };
+    (may_sign && facts.streams().followed_term(me) == term && facts.is_open(me, term))
+        .then_some(term)
+}
+
+/// A process that has restarted catches up before it votes, unless there is no race left to see.
+pub fn may_vote(facts: &Facts) -> bool {
+    let informed = match phase(facts) {
+        Phase::Lobby | Phase::FailedClosed => true,
+        Phase::Running | Phase::Over => facts.consensus.is_caught_up(),
+        Phase::Ended => false,
+    };
+    informed && facts.is_admitted() && facts.lineup().members().contains(facts.me)
+}
+
+pub fn may_vote_on_checkpoints(facts: &Facts) -> bool {
+    facts.is_admitted() && !facts.recovery.is_needed()
+}
+
+/// Whether its physics is level with its history, and that is no further behind the racing peers
+/// than their own can be.
+fn keeps_up(facts: &Facts) -> bool {
+    let (decided, pacer) = (facts.history().frame(), facts.pacer);
+    let unplayed = decided.min(pacer.frame()) - facts.follower.settled();
+    let near = |reported| reported - decided <= CLOCK_LEAD + 2 * pacer.allowance();
+    (facts.follower.is_over() || unplayed <= MIN_RUN)
+        && !facts.recovery.is_needed()
+        && (facts.reported_frame().is_none_or(near) || facts.consensus.standstill().is_hopeless())
+}
+
+/// Whether a new process has a state, and holds what a quorum of the others held when it came.
+/// Its seals then cover all that a quorum may have settled with its last life among them.
+pub fn has_caught_up(facts: &Facts) -> bool {
+    let (racing, streams) = (facts.racing(), facts.streams());
+    let held = streams.held();
+    let covers = |its: &Report| {
+        // What a seat has signed far ahead of the rest, nobody has settled.
+        let mut frames: Vec<_> = racing.iter().map(|seat| its.held.of(seat)).collect();
+        frames.sort_unstable();
+        let used = frames.get(frames.len() / 2).map_or(Frame::NEVER, |&it| it + CLOCK_LEAD);
+        let same = racing.filter(|seat| its.term(seat) == streams.followed_term(seat));
+        same.iter().all(|seat| held[seat] >= its.held.of(seat).min(used))
+    };
+    let others = facts.lineup().members().without(facts.me);
+    let covered = others & facts.network.links().seats(|it| it.first_report().is_some_and(covers));
+    let knows = covered.len() >= facts.log().quorum().min(others.len());
+    facts.log().started()
+        && !facts.recovery.is_rejoining()
+        && (knows || facts.consensus.standstill().is_hopeless())
+}

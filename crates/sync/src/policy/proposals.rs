@@ -1,0 +1,238 @@
+//! Which rulings this peer proposes, and which it goes along with.
+//!
+//! Every ruling but the start follows from things that all honest peers come to hold alike: signed
+//! messages and the roll. So the same proposal turns up everywhere: a private timer can only put one off.
+
+use super::{Facts, complaints};
+use crate::protocol::agreement::Opinion;
+use crate::protocol::knock::Knock;
+use crate::protocol::log::Vote;
+use crate::protocol::mark::{Term, Terms};
+use crate::protocol::proof::Proof;
+use crate::protocol::result::final_ranking;
+use crate::protocol::roll::Standing;
+use crate::protocol::roll::history::Made;
+use crate::protocol::ruling::{Decision, Ruling, Tally};
+use crate::protocol::signing::Signed;
+use crate::tuning::{CLOCK_LEAD, LAST_WORD};
+use crate::{Change, Frame, Life, Outcome, PerSeat, Seat, Seats};
+
+impl Opinion<Ruling> for Facts<'_> {
+    fn wish(&self) -> Option<Ruling> {
+        proposal(self)
+    }
+
+    fn accepts(&self, ruling: &Ruling) -> bool {
+        accepts(self, ruling)
+    }
+}
+
+/// The ruling that this peer would have next.
+pub fn proposal(facts: &Facts) -> Option<Ruling> {
+    if let Some(cheater) = facts.inputs.proofs().present().iter().next() {
+        let tally = facts.checkpoints.newest().map(|newest| newest.body.tally());
+        return Some(Ruling::End(Outcome::Void { cheater }, tally.unwrap_or_default()));
+    }
+    if !facts.log().started() {
+        return start(facts);
+    }
+    // What holds up the race goes first, and then what holds up one seat. But once too many
+    // voters have restarted, nothing can be ruled ever again.
+    let short = facts.in_touch().len() <= facts.log().quorum() + 1;
+    let cutting = facts.seals().condemned().next().is_some();
+    finish(facts)
+        .or_else(|| admission(facts).filter(|it| short && is_first_return(it)))
+        .or_else(|| record(facts).filter(|_| are_records_overdue(facts)))
+        .or_else(|| facts.seals().cuts(&complaints::cut_view(facts)).map(Ruling::Cut))
+        .or_else(|| resumption(facts))
+        .or_else(|| admission(facts))
+        .or_else(|| record(facts).filter(|_| !cutting))
+}
+
+/// Whether it would go along with a leader who proposed `ruling`.
+pub fn accepts(facts: &Facts, ruling: &Ruling) -> bool {
+    match ruling {
+        Ruling::End(Outcome::Void { cheater }, tally) => {
+            facts.inputs.proofs()[*cheater].is_some() && facts.checkpoints.backs(tally)
+        }
+        _ if facts.has_failed_closed() => false,
+        Ruling::Start { lives, setup } => {
+            !facts.log().started()
+                && *setup == facts.identity.setup()
+                && accepts_lives(facts, lives)
+        }
+        _ if !facts.log().started() => false,
+        // A vote is taken in only if the request in it is signed.
+        Ruling::Admit(request) => fits(facts, request) && may_admit(facts, request.seat),
+        Ruling::Cut(cuts) => {
+            let view = complaints::cut_view(facts);
+            !cuts.is_empty() && cuts.iter().all(|cut| facts.seals().accepts(cut, &view))
+        }
+        Ruling::Resume { frame, terms } => accepts_resumption(facts, *frame, terms),
+        Ruling::Record { .. } => record(facts).as_ref() == Some(ruling),
+        Ruling::End(Outcome::Finished { .. }, _) => finish(facts).as_ref() == Some(ruling),
+    }
+}
+
+/// The next vote for this peer to sign.
+pub fn next_vote(facts: &Facts) -> Option<Vote> {
+    let instance = facts.consensus.instance();
+    if !instance.is_under_way() && instance.agreement().leader().is_none() {
+        return None;
+    }
+    instance.next_vote(facts, facts.now, facts.network.longest_round_trip(), facts.in_touch())
+}
+
+/// A request for the seat's next term, if this process has none that it can sign in.
+pub fn join_request(facts: &Facts) -> Option<Knock> {
+    let (me, life, lineup) = (facts.me, facts.identity.life(), facts.lineup());
+    let has_term = facts.inputs.own().is_some_and(|own| lineup.is_open(me, own.term));
+    let asks = match facts.log().started() {
+        true => !(facts.is_admitted() && has_term),
+        false => facts.is_admitted(),
+    };
+    let asked = facts.consensus.join_requests().has_asked(me, life);
+    let term = lineup.next_term(me).filter(|_| asks && !asked && lineup.members().contains(me))?;
+    Some(Knock { life, term, setup: facts.identity.setup() })
+}
+
+/// Whether a member is asking for its next term, in a race with the same settings.
+pub fn fits(facts: &Facts, &Signed { seat, body, .. }: &Signed<Knock>) -> bool {
+    facts.lineup().members().contains(seat)
+        && Some(body.term) == facts.lineup().next_term(seat)
+        && body.setup == facts.identity.setup()
+}
+
+/// The decisions that this peer has raced by, to tell the game of if the race ends before they
+/// are recorded.
+pub fn unrecorded_decisions(facts: &Facts) -> Vec<Decision> {
+    // After a fork, others may have raced by other decisions.
+    let forks = facts.inputs.proofs().0.iter().flatten().filter_map(Proof::frame);
+    let sure = forks.fold(facts.history().confirmed(), |sure, fork| sure.min(fork - 1));
+    // Only the log removes a seat. In a void race it is merely out, and in one that broke off
+    // others may yet record it.
+    let out = |&(_, decision): &Made| match decision.change {
+        Change::Remove => {
+            facts.has_failed_closed().then_some(Decision { change: Change::Suspend, ..decision })
+        }
+        _ => Some(decision),
+    };
+    unrecorded(facts).filter(|&&(at, _)| at <= sure).map_while(out).collect()
+}
+
+fn start(facts: &Facts) -> Option<Ruling> {
+    let requests = facts.consensus.join_requests();
+    let lives = PerSeat::from_fn(|seat| Some(requests.latest(seat)?.body.life));
+    let waited = facts.pacer.uptime() >= facts.identity.config().lobby_wait;
+    let everyone = lives.present() == facts.lineup().members();
+    let enough = waited && lives.present().len() >= facts.log().quorum();
+    (everyone || enough).then_some(Ruling::Start { lives, setup: facts.identity.setup() })
+}
+
+fn accepts_lives(facts: &Facts, lives: &PerSeat<Option<Life>>) -> bool {
+    let requests = facts.consensus.join_requests();
+    let fair = |(seat, life): (Seat, &Option<Life>)| match *life {
+        Some(life) => requests.has_asked(seat, life) || requests.has_many_lives(seat),
+        None => requests.latest(seat).is_none(),
+    };
+    lives.present().len() >= facts.log().quorum() && lives.iter().all(fair)
+}
+
+fn may_admit(facts: &Facts, seat: Seat) -> bool {
+    facts.consensus.join_requests().is_open(seat, facts.now)
+        && facts.history().roll().members().contains(seat)
+}
+
+/// The seat with the fewest terms goes first, so that one which keeps asking holds up no other.
+fn admission(facts: &Facts) -> Option<Ruling> {
+    let admissible = facts.lineup().members().filter(|seat| may_admit(facts, seat));
+    let requests =
+        admissible.iter().filter_map(|seat| facts.consensus.join_requests().latest(seat));
+    requests.min_by_key(|it| it.body.term).cloned().map(Ruling::Admit)
+}
+
+/// Liars can ask to join without end, and must not keep a cut waiting with it.
+fn is_first_return(admission: &Ruling) -> bool {
+    matches!(admission, Ruling::Admit(request) if request.body.term <= 1)
+}
+
+/// If frames stand still, the suspended seats whose next input is here.
+fn ready_to_resume(facts: &Facts) -> Option<Terms> {
+    let roll = Some(facts.history().roll()).filter(|roll| roll.is_halted())?;
+    let ready = |seat| {
+        let has_next = |&term: &Term| facts.streams().cell(seat, term, roll.frame() + 1).is_some();
+        facts.returning_term(seat).filter(has_next)
+    };
+    Some(Terms(PerSeat::from_fn(ready)))
+}
+
+fn resumption(facts: &Facts) -> Option<Ruling> {
+    let (frame, terms) = (facts.history().frame(), ready_to_resume(facts)?);
+    accepts_resumption(facts, frame, &terms).then_some(Ruling::Resume { frame, terms })
+}
+
+fn accepts_resumption(facts: &Facts, frame: Frame, terms: &Terms) -> bool {
+    let roll = facts.history().roll();
+    let are_ready = |ready: Terms| terms.iter().all(|(seat, term)| ready.0[seat] == Some(term));
+    frame == roll.frame()
+        && (roll.active() | terms.0.present()).len() >= roll.quorum()
+        && ready_to_resume(facts).is_some_and(are_ready)
+}
+
+/// The roll's decisions that bear on the race, and that the log has yet to record.
+///
+/// After the last frame those are only the removals of seats whose windows were open at it.
+fn unrecorded<'a>(facts: &Facts<'a>) -> impl Iterator<Item = &'a Made> {
+    let (history, recorded) = (facts.history(), facts.lineup().recorded());
+    let (settled, over) = (facts.follower.settled(), facts.follower.is_over());
+    let reached = settled.min(history.frame());
+    let awaited = awaited_at_finish(facts).unwrap_or_default();
+    let closed = over.then(|| history.windows_closed(settled, awaited)).flatten();
+    let bears = move |&&(at, decision): &&Made| {
+        let timed_out = decision.change == Change::Remove
+            && awaited.contains(decision.seat)
+            && closed.is_none_or(|closed| at <= closed);
+        (at <= reached || timed_out) && (!over || decision.frame <= settled)
+    };
+    let decisions = history.decisions();
+    decisions[decisions.partition_point(|&(at, _)| Some(at) <= recorded)..].iter().filter(bears)
+}
+
+/// Players are told of a decision once it is recorded, and must not race on for long without.
+fn are_records_overdue(facts: &Facts) -> bool {
+    unrecorded(facts).next().is_some_and(|&(at, _)| facts.history().frame() - at > 2 * CLOCK_LEAD)
+}
+
+fn record(facts: &Facts) -> Option<Ruling> {
+    let &(frame, _) = unrecorded(facts).next()?;
+    let made = unrecorded(facts).take_while(|&&(at, _)| at == frame);
+    Some(Ruling::Record { frame, decisions: made.map(|&(_, decision)| decision).collect() })
+}
+
+/// The seats that were away at the last frame, and had not crossed the line.
+fn awaited_at_finish(facts: &Facts) -> Option<Seats> {
+    let (finish, last) =
+        facts.follower.finish().zip(facts.history().at(facts.follower.settled()))?;
+    let unfinished = |seat| match last.standing(seat) {
+        Standing::Suspended { since } => finish.finished_at[seat].is_none_or(|at| at >= since),
+        _ => false,
+    };
+    Some((Seats::ALL - last.played()).filter(unfinished))
+}
+
+fn finish(facts: &Facts) -> Option<Ruling> {
+    let over_for = facts.now - facts.finish.over_since()?;
+    let last = &facts.checkpoints.snapshots().at(facts.follower.settled())?.checkpoint;
+    let finishers = facts.history().at(last.frame)?.active();
+    let unanimous = (finishers - facts.checkpoints.voters_for(last)).is_empty();
+    facts.history().windows_closed(last.frame, awaited_at_finish(facts)?)?;
+    let ready = !facts.recovery.is_needed() && (unanimous || over_for >= LAST_WORD);
+    if !ready || unrecorded(facts).next().is_some() {
+        return None;
+    }
+    let by_game = facts.follower.finish()?;
+    let finished_at = |seat| by_game.finished_at[seat];
+    let ranking = final_ranking(by_game.ranking.clone(), facts.lineup(), finished_at);
+    let outcome = Outcome::Finished { frame: last.frame, hash: last.state, ranking };
+    Some(Ruling::End(outcome, Tally { charged: last.charged, standings: None }))
+}

@@ -1,0 +1,90 @@
+//! What this peer tells the others of itself, and which streams it asks them for.
+
+use super::Facts;
+use crate::inputs::Follow;
+use crate::network::{Demand, Situation};
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::mark::Deadlines;
+use crate::protocol::packet::Need;
+use crate::protocol::roll::{Roll, Standing};
+use crate::{Seat, Seats};
+
+/// Frames that a peer has been stalled for a stream when it says so.
+const STALLED: i32 = 6;
+
+pub fn situation(facts: &Facts) -> Situation {
+    let need = match () {
+        () if facts.finish.ending().is_some() => Need::Nothing,
+        () if facts.finish.leaving_since().is_some() => Need::Leave,
+        () if facts.recovery.is_needed() && !facts.has_failed_closed() => Need::Snapshot,
+        () => Need::Inputs,
+    };
+    Situation {
+        beat: facts.pacer.beat(),
+        need,
+        racing: facts.racing(),
+        horizon: facts.checkpoints.horizon(),
+        has_state: !facts.recovery.is_rejoining(),
+        is_frozen: facts.history().frame() + facts.pacer.allowance() + STALLED < facts.pacer.due(),
+        is_out_of_touch: !facts.finish.out_of_touch().is_zero(),
+    }
+}
+
+pub fn demand(facts: &Facts) -> Demand {
+    Demand { awaited: awaited(facts), urgent: overdue(facts, 1), late: overdue(facts, STALLED) }
+}
+
+/// The streams that have stalled the screen for this many frames, by no fault of this peer's line.
+fn overdue(facts: &Facts, frames: i32) -> Seats {
+    let excused = facts.network.is_downlink_full() || facts.recovery.is_rejoining();
+    if excused { Seats::NONE } else { facts.older_than(facts.pacer.allowance() + frames) }
+}
+
+/// The streams of which this peer needs more.
+fn awaited(facts: &Facts) -> Seats {
+    if facts.finish.ending().is_some() {
+        return Seats::NONE;
+    }
+    let (history, lineup, held) = (facts.history(), facts.lineup(), facts.streams().held());
+    let unfinished = |seat| {
+        lineup.term(seat, facts.streams().followed_term(seat)).is_some_and(|tenure| {
+            // A restarted peer needs what its earlier life signed, too.
+            let own = (seat, tenure.life) == (facts.me, facts.identity.life());
+            !own && tenure.cut.is_none_or(|last| held[seat] < last)
+        })
+    };
+    // A suspended seat that this peer can't hear must be able to show it that it is back.
+    let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
+    let returning =
+        reports.flat_map(|its| its.heard).collect::<Seats>() - facts.network.connected();
+    let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.is_rejoining());
+    let racing = facts.racing() | confirmed.map_or(Seats::NONE, Roll::jurors);
+    let racing = racing.filter(|seat| held[seat] <= facts.pacer.due() + Deadlines::LONGEST);
+    let condemned: Seats = facts.seals().condemned().map(|(seat, _)| seat).collect();
+    (racing | condemned | returning & lineup.members()).filter(unfinished)
+}
+
+/// The term of `seat` that counts, or whose verdicts are still wanted, or else the one that may come to.
+pub fn stream_to_follow(facts: &Facts, seat: Seat) -> Follow {
+    let (history, oldest) = (facts.history(), facts.streams().needed_from());
+    let (roll, next) = (history.roll(), history.frame() + 1);
+    let latest = facts.lineup().latest(seat).unwrap_or(0);
+    if next < oldest {
+        return Follow { term: latest, from: oldest, needs: None };
+    }
+    let confirmed = history.at(history.confirmed()).unwrap_or(roll);
+    let condemned = facts.seals().condemned().find(|it| it.0 == seat).map(|it| it.1);
+    let (term, from, needs) = match (roll.standing(seat), confirmed.standing(seat), condemned) {
+        (Standing::Active { term, since }, ..) => (term, since, next),
+        (_, Standing::Active { term, since }, _) if seat != facts.me => (term, since, next),
+        // To propose the same cut as the others, it must hold what their seals name.
+        (.., Some(term)) => {
+            let sealed = facts.seals().seal(facts.me, seat, term);
+            (term, FIRST_FRAME, sealed.map_or(next, |holds| holds + 1))
+        }
+        _ => (latest, next, next),
+    };
+    // It may have skipped that frame, before an undo or the condemnation.
+    let signs = seat == facts.me && facts.inputs.own().is_some_and(|own| own.term == term);
+    Follow { term, from, needs: (!signs).then_some(needs) }
+}

@@ -1,0 +1,55 @@
+//! What goes into this peer's own stream.
+
+use super::Facts;
+use crate::attendance::witness::View;
+use crate::network::link::Link;
+use crate::protocol::mark::{Stance, Term};
+use crate::protocol::run::MAX_RUN;
+use crate::{Frame, PerSeat, Seats};
+
+/// The first frame whose mark must stand for a checkpoint that this peer has yet to come to.
+pub fn limit(facts: &Facts) -> Frame {
+    let (rules, voted) = (facts.history().rules(), facts.checkpoints.voted().max(Frame(0)));
+    let limit = rules.next_state_due(voted - voted.0 % rules.interval);
+    if facts.follower.is_over() { Frame::NEVER } else { limit }
+}
+
+/// The input of `frame`, if it is too late for the controls to have a say.
+pub fn fixed_input(facts: &Facts, term: Term, frame: Frame) -> Option<u64> {
+    // What the player pressed for a frame stands, even if the stream that it was in has been cut.
+    let life = |term| facts.lineup().term(facts.me, term).map(|tenure| tenure.life);
+    let mut earlier_terms = (0..term).filter(|&it| life(it) == Some(facts.identity.life()));
+    let earlier = earlier_terms.find_map(|it| facts.streams().cell(facts.me, it, frame));
+    earlier.map(|cell| cell.value).or((frame <= facts.history().frame()).then_some(0))
+}
+
+/// The oldest frame that another peer lacks of this one's stream, which reaches `held`.
+pub fn unacknowledged(facts: &Facts, term: Term, held: Frame) -> Frame {
+    let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
+    let acknowledged = reports.filter_map(|its| its.holds(facts.me, term));
+    // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
+    acknowledged.filter(|&frame| held - frame < MAX_RUN / 2).fold(held, Frame::min) + 1
+}
+
+/// What the witness makes its marks from.
+pub fn view(facts: &Facts) -> View {
+    let (network, lineup, streams) = (facts.network, facts.lineup(), facts.streams());
+    // A suspended seat's marks don't count, so this is how it leaves.
+    let heard = (network.connected() | network.flowing()) - network.links().seats(Link::has_left);
+    // One with other settings can never be given a term.
+    let requests = facts.consensus.join_requests();
+    let heard = heard.filter(|it| lineup.latest(it).is_some() || requests.latest(it).is_some());
+    let jurors = facts.history().roll().jurors();
+    let acknowledged = jurors.iter().filter_map(|juror| facts.inputs.own()?.acknowledged[juror]);
+    let stance = |seat| Some(streams.followed(seat)?.newest_cell()?.mark.stance);
+    View {
+        due: facts.pacer.due(),
+        signed: streams.signed(),
+        firm: Seats::ALL.filter(|seat| stance(seat) == Some(Stance::Firm)),
+        returning: PerSeat::from_fn(|seat| facts.returning_term(seat)),
+        unheard: lineup.members().without(facts.me) - heard,
+        has_quorum: facts.finish.out_of_touch().is_zero(),
+        acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
+        busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),
+    }
+}

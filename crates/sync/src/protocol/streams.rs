@@ -1,0 +1,102 @@
+//! Each seat's signed streams, of one value and one mark for every frame.
+
+use crate::protocol::FIRST_FRAME;
+use crate::protocol::mark::{Cell, Term};
+use crate::protocol::run::{Claim, MIN_RUN};
+use crate::protocol::stream::Stream;
+use crate::{Frame, PerSeat, Seat};
+
+/// The stream of every term that the log has, this peer's own included.
+#[derive(Debug)]
+pub struct Streams {
+    terms: PerSeat<Vec<Stream>>,
+    /// The term of each seat that this peer asks for.
+    followed: PerSeat<Term>,
+    /// No frame before this one is needed.
+    needed_from: Frame,
+}
+
+impl Default for Streams {
+    fn default() -> Streams {
+        let (terms, followed) = Default::default();
+        Streams { terms, followed, needed_from: FIRST_FRAME }
+    }
+}
+
+impl Streams {
+    /// Makes room for the next term of `seat`.
+    pub fn open(&mut self, seat: Seat) {
+        self.terms[seat].push(Stream::from(self.needed_from - MIN_RUN));
+    }
+
+    pub fn get(&self, seat: Seat, term: Term) -> Option<&Stream> {
+        self.terms[seat].get(usize::from(term))
+    }
+
+    pub fn get_mut(&mut self, seat: Seat, term: Term) -> Option<&mut Stream> {
+        self.terms[seat].get_mut(usize::from(term))
+    }
+
+    /// Takes in a claim that [fits](Stream::fit) its stream and holds.
+    pub fn extend(&mut self, claim: Claim) {
+        if let Some(stream) = self.get_mut(claim.seat(), claim.term()) {
+            stream.extend(claim);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Seat, Term, &Stream)> {
+        self.terms.iter().flat_map(|(seat, streams)| {
+            streams.iter().zip(0..=Term::MAX).map(move |(stream, term)| (seat, term, stream))
+        })
+    }
+
+    pub fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
+        self.get(seat, term)?.cell(frame)
+    }
+
+    /// Asks for `term` of `seat`, which is needed from `frame` on. A stream that begins there has a
+    /// few frames before it, so that its first run is long enough.
+    pub fn follow(&mut self, seat: Seat, term: Term, frame: Frame) {
+        self.followed[seat] = term;
+        if let Some(stream) = self.get_mut(seat, term) {
+            stream.skip_to(frame - MIN_RUN);
+        }
+    }
+
+    pub fn followed_term(&self, seat: Seat) -> Term {
+        self.followed[seat]
+    }
+
+    pub fn followed(&self, seat: Seat) -> Option<&Stream> {
+        self.get(seat, self.followed[seat])
+    }
+
+    /// The frame of each followed stream after which the next claim must begin.
+    pub fn held(&self) -> PerSeat<Frame> {
+        let nothing = self.needed_from - (MIN_RUN + 1);
+        PerSeat::from_fn(|seat| self.followed(seat).map_or(nothing, Stream::held))
+    }
+
+    /// The newest frame that each seat is known to have signed, in its followed stream.
+    pub fn signed(&self) -> PerSeat<Frame> {
+        PerSeat::from_fn(|seat| self.followed(seat).map_or(Stream::NOTHING, Stream::signed))
+    }
+
+    /// No longer waits for what only frames before `frame` need.
+    pub fn skip_to(&mut self, frame: Frame) {
+        if self.held().0.iter().any(|&held| held < frame - (MIN_RUN + 1)) {
+            self.forget_before(frame);
+        }
+    }
+
+    /// Forgets what only frames before `frame` need, and no longer waits for it.
+    pub fn forget_before(&mut self, frame: Frame) {
+        self.needed_from = self.needed_from.max(frame);
+        self.terms.0.iter_mut().flatten().for_each(|stream| stream.forget_before(frame - MIN_RUN));
+    }
+
+    /// The first frame that can still be settled from these streams.
+    pub fn needed_from(&self) -> Frame {
+        self.needed_from
+    }
+}

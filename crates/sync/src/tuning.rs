@@ -1,0 +1,71 @@
+//! The numbers that several components share, or that depend on one another, and how they must relate.
+//!
+//! What only one estimator uses stays beside it. What every peer must have the same is in `protocol`.
+
+use std::time::Duration;
+
+use crate::FRAMES_PER_SECOND;
+use crate::protocol::mark::Deadlines;
+
+// How far ahead and how far back, in frames.
+
+/// How far the race clock, and the button with it, runs on through a stall before it marks time.
+pub const CLOCK_LEAD: i32 = 60;
+/// The history runs at most this far ahead of the physics, since it keeps every frame between.
+pub const MOST_UNPLAYED: i32 = 1024;
+/// Inputs further ahead of the decided frame are not stored.
+pub const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
+/// Settled frames keep their rolls this long, to compare digests and to see what a cut undoes.
+pub const ROLLS_KEPT: i32 = 180;
+/// Settled inputs are kept this long for peers that fall behind.
+pub const INPUTS_KEPT: i32 = 15 * FRAMES_PER_SECOND;
+/// The most frames of inputs that are asked for instead of a snapshot.
+pub const LONG_REPLAY: i32 = 12 * FRAMES_PER_SECOND;
+
+const _: () = {
+    assert!(CLOCK_LEAD > Deadlines::LONGEST, "a stalled peer must get to sign its verdicts");
+    assert!(ROLLS_KEPT > CLOCK_LEAD + Deadlines::LONGEST, "what a cut can undo must be kept");
+    assert!(LONG_REPLAY + CLOCK_LEAD < INPUTS_KEPT, "what is asked for must still be kept");
+    assert!(INPUTS_KEPT < MOST_UNPLAYED && MOST_UNPLAYED < MOST_AHEAD, "a backlog must fit");
+};
+
+// Links.
+
+/// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
+pub const TOLERANCE: Duration = Duration::from_micros(15_100);
+/// A peer can claim any round trip, and is waited for by no more than this one.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+// Snapshots.
+
+/// The most pieces asked of one peer and not yet received, and so the most that one is owed.
+pub const PIECES_IN_FLIGHT: usize = 24;
+/// How long a peer waits for more offers of a snapshot, and for the next piece of an outdated one.
+pub const FETCH_PATIENCE: Duration = Duration::from_millis(1500);
+/// A snapshot that nobody has asked for in this long is no longer being served.
+pub const SERVING: Duration = Duration::from_secs(3);
+
+const _: () = {
+    assert!(FETCH_PATIENCE.as_millis() > 2 * LONGEST_ROUND_TRIP.as_millis(), "one loss is allowed");
+    assert!(SERVING.as_millis() > FETCH_PATIENCE.as_millis(), "the fetcher must give up first");
+};
+
+// The end of a race.
+
+/// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
+/// repair, or for an equivocation to come to light.
+pub const LAST_WORD: Duration = Duration::from_millis(1500);
+/// How long a peer with the result in hand goes on trying to reach the last frame itself.
+pub const CATCH_UP: Duration = Duration::from_secs(3);
+/// How long a peer that is leaving stays to vote on its own removal.
+pub const LEAVING: Duration = Duration::from_secs(2);
+/// Ample time to rule on a window that has closed.
+pub const WINDOW_SLACK: Duration = Duration::from_secs(10);
+/// How long a peer stays to get its last datagrams through.
+pub const GOODBYE: Duration = Duration::from_millis(400);
+
+const _: () = {
+    let round_trip = LONGEST_ROUND_TRIP.as_millis();
+    assert!(LEAVING.as_millis() > 3 * round_trip, "a verdict and a ruling take three at most");
+    assert!(WINDOW_SLACK.as_millis() > LAST_WORD.as_millis() + 3 * round_trip, "so does the end");
+};
