@@ -2,8 +2,12 @@
 //
 // Each seat's input is how hard it pulls, and the first boat past the line ends the race.
 
+#define _POSIX_C_SOURCE 200809L
+
 #include <stdio.h>
 #include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
 
 #include "skidline.h"
 
@@ -24,7 +28,7 @@ static void step(void *user, void *state, int32_t frame, const SkidlineInput *in
         river->distance[seat] += inputs[seat].bits < STRONGEST ? inputs[seat].bits : STRONGEST;
 }
 
-static bool ranking(void *user, const void *state, uint8_t *seats) {
+static void standings(void *user, const void *state, uint8_t *seats) {
     (void)user;
     const uint32_t *distance = ((const River *)state)->distance;
     for (uint8_t seat = 0; seat < SEATS; seat++) {
@@ -33,7 +37,11 @@ static bool ranking(void *user, const void *state, uint8_t *seats) {
             seats[place] = seats[place - 1];
         seats[place] = seat;
     }
-    return distance[seats[0]] >= LINE;
+}
+
+static bool ranking(void *user, const void *state, uint8_t *seats) {
+    standings(user, state, seats);
+    return ((const River *)state)->distance[seats[0]] >= LINE;
 }
 
 static void settled(void *user, const void *state, int32_t frame, const SkidlineInput *inputs) {
@@ -60,30 +68,41 @@ static void check(SkidlineCode code) {
     exit(1);
 }
 
+static void wait_for_the_display(void) {
+    nanosleep(&(struct timespec){.tv_nsec = 1000000000 / 60}, NULL);
+}
+
 static void race(SkidlinePeer peer) {
     uint8_t seat;
     check(skidline_peer_seat(peer, &seat));
     uint64_t pull = 0;
-    River river = {0};
-    for (SkidlineTick tick = {0}; !tick.done; check(skidline_peer_wait(peer))) {
-        check(skidline_peer_tick(peer, pull, &tick));
-        if (tick.show == SKIDLINE_NO_FRAME) continue;
-        check(skidline_peer_screen(peer, &river, sizeof river)); // A game would draw it here.
-        pull = rower(NULL, tick.show, seat);
+    double drawn = 0;
+    for (SkidlineRefresh refresh = {0}; !refresh.done; wait_for_the_display()) {
+        River before, now;
+        check(skidline_peer_refresh(peer, pull, &before, &now, sizeof now, &refresh));
+        drawn = before.distance[seat] + (now.distance[seat] - before.distance[seat]) * refresh.fraction;
+        pull = rower(NULL, refresh.frame, seat);
     }
     SkidlineStats stats;
     check(skidline_peer_stats(peer, &stats));
-    printf("rowed %u, and sent %llu bytes\n", river.distance[seat], (unsigned long long)stats.sent_bytes);
+    printf("rowed %.0f, and sent %llu bytes\n", drawn, (unsigned long long)stats.sent_bytes);
 }
 
 int main(int argc, char **argv) {
     if (argc != 4) return fputs("usage: race KEY ROSTER DATA\n", stderr), 2;
     setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
     SkidlineGame game = {.state_size = sizeof(River), .seats = SEATS, .start = start, .step = step,
-                         .ranking = ranking, .settled = settled, .notice = notice};
+                         .ranking = ranking, .standings = standings, .settled = settled, .notice = notice};
     check(skidline_check_determinism(&game, 1000, rower));
 
     SkidlineOptions options = {.key_path = argv[1], .roster_path = argv[2], .data_path = argv[3]};
+
+    // A matchmaker would collect the lives, and hand out the roster.
+    SkidlineLife life;
+    check(skidline_draw_life(&life));
+    printf("life %s\n", life.hex);
+    while (access(options.roster_path, R_OK) != 0) wait_for_the_display();
+
     SkidlinePeer peer;
     SkidlineCode joined = skidline_peer_join(&game, &options, &peer);
     if (joined != SKIDLINE_CODE_ALREADY_OVER) {

@@ -17,6 +17,9 @@
 // Stands for no frame at all.
 #define SKIDLINE_NO_FRAME -1
 
+// The library sends no longer datagram.
+#define SKIDLINE_MAX_DATAGRAM 1200
+
 // How a call went.
 typedef enum {
   SKIDLINE_CODE_OK,
@@ -26,8 +29,6 @@ typedef enum {
   SKIDLINE_CODE_BAD_HANDLE,
   // The peer is in another call: this one came from its callback, or from another thread.
   SKIDLINE_CODE_BUSY,
-  // There is nothing of the kind yet.
-  SKIDLINE_CODE_NOT_YET,
   // A file or the socket can't be used.
   SKIDLINE_CODE_IO,
   // The data folder already has this race's result.
@@ -87,7 +88,7 @@ typedef enum {
 
 // What one seat does in one frame.
 typedef struct {
-  // What the seat gave skidline_peer_tick, or a guess at it. A cheater can send any bits.
+  // What the seat gave skidline_peer_refresh, or a guess at it. A cheater can send any bits.
   uint64_t bits;
   // False, with bits of 0, while the seat is away. A dropped input repeats the last that counted.
   bool counts;
@@ -129,7 +130,15 @@ typedef struct {
   // Optional: writes every seat once, leader first, as the race stands. A void result records the
   // last that were certified, so every peer must give the same, or none at all.
   void (*standings)(void *user, const void *state, uint8_t *seats);
+  // Which bits of an input are buttons. Every press of one counts for at least a frame, however
+  // short it was. The other bits, such as a stick's, count as they were last read.
+  uint64_t buttons;
 } SkidlineGame;
+
+// A life as a roster has it: 16 hex digits, and a zero.
+typedef struct {
+  char hex[17];
+} SkidlineLife;
 
 // How a race is run. Every peer must use the same first four values.
 typedef struct {
@@ -149,11 +158,27 @@ typedef struct {
   uint32_t uplink_kbit;
 } SkidlineConfig;
 
+// Carries datagrams between seats. It may lose, repeat, reorder and damage them, but should not
+// hold one back to send it again or to fill a packet. It need not say who sent one.
+//
+// Neither callback may block. They are called one at a time, on the library's thread unless
+// one_thread is set, and never after the peer is freed.
+typedef struct {
+  // Passed to each callback. It must outlive the peer.
+  void *user;
+  // Sends a datagram to a seat, or loses it.
+  void (*send)(void *user, uint8_t seat, const uint8_t *bytes, size_t size);
+  // Copies out the next datagram and gives its size, or 0 if none has come. There is room for
+  // SKIDLINE_MAX_DATAGRAM bytes. A greater size says that one was too long, and is ignored.
+  size_t (*receive)(void *user, uint8_t *bytes);
+} SkidlineTransport;
+
 // Who this player is, and in which race.
 typedef struct {
   // A file from skidline_create_key.
   const char *key_path;
   // A file like {"race": "NAME", "keys": ["HEX", ...], "addresses": ["IP:PORT", ...]}.
+  // A ranked race should also have "first_lives": see skidline_draw_life.
   const char *roster_path;
   // The folder that gets result.json. It is made if need be.
   const char *data_path;
@@ -161,21 +186,26 @@ typedef struct {
   const char *listen;
   // Optional: other settings than the default.
   const SkidlineConfig *config;
+  // Optional: the game's own transport instead of UDP. Then no address is needed.
+  const SkidlineTransport *transport;
+  // Talk to the others only inside skidline_peer_refresh, and not on a thread of the library's.
+  // It is for a transport that no other thread may touch, and a hitch then holds up the others.
+  bool one_thread;
 } SkidlineOptions;
 
 // One player's end of one race. Never 0, and never reused. Any thread may use it, one at a time.
 typedef uint64_t SkidlinePeer;
 
-// What one tick came to.
+// What one refresh came to.
 typedef struct {
   SkidlineStatus status;
-  // The new frame that is ready for skidline_peer_screen, or SKIDLINE_NO_FRAME.
-  int32_t show;
-  // How soon to tick again, for a game that sleeps in its own way.
-  uint32_t wait_us;
+  // The frame to draw, or SKIDLINE_NO_FRAME while that is still the starting state.
+  int32_t frame;
+  // How far to blend from the previous state, at 0, to the current one, at 1.
+  float fraction;
   // Nothing is left to do. It comes a little after the end, as a peer stays for stragglers.
   bool done;
-} SkidlineTick;
+} SkidlineRefresh;
 
 // A public key as a roster has it: 64 hex digits, and a zero.
 typedef struct {
@@ -242,7 +272,13 @@ SkidlineCode skidline_check_determinism(const SkidlineGame *game,
                                         uint32_t frames,
                                         uint64_t (*input)(void *user, int32_t frame, uint8_t seat));
 
-// Joins a race over UDP, or after a crash rejoins it. Tick straight away.
+// Draws a life for the next race, to announce with the public key before the roster is made.
+//
+// A roster with "first_lives": ["HEX", ...] can be started only once, and only by the processes
+// that drew them. This process's first join uses the life. Any other join can only rejoin.
+SkidlineCode skidline_draw_life(SkidlineLife *out);
+
+// Joins a race, or after a crash rejoins it. Refresh straight away.
 SkidlineCode skidline_peer_join(const SkidlineGame *game,
                                 const SkidlineOptions *options,
                                 SkidlinePeer *out);
@@ -250,21 +286,25 @@ SkidlineCode skidline_peer_join(const SkidlineGame *game,
 // Gives this player's seat: the place of its key in the roster.
 SkidlineCode skidline_peer_seat(SkidlinePeer peer, uint8_t *out);
 
-// Receives, advances the race with the controls as they are now, and sends. It waits for no peer.
+// Takes the controls as they are now, runs the physics that is due, and copies out what to draw.
 //
-// Small inputs take fewer bytes, and 0 should mean "hands off".
-SkidlineCode skidline_peer_tick(SkidlinePeer peer, uint64_t input, SkidlineTick *out);
+// Call it once at each refresh of the display, at any rate, until done. It waits for no peer.
+// Small inputs take fewer bytes, and 0 should mean "hands off". `current` gets the state to draw,
+// and `previous`, which is optional, the one before it. `size` must be the game's state_size.
+SkidlineCode skidline_peer_refresh(SkidlinePeer peer,
+                                   uint64_t input,
+                                   void *previous,
+                                   void *current,
+                                   size_t size,
+                                   SkidlineRefresh *out);
 
-// Sleeps until the next tick is due, or an awaited datagram comes.
-SkidlineCode skidline_peer_wait(SkidlinePeer peer);
+// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
+SkidlineCode skidline_peer_read_controls(SkidlinePeer peer, uint64_t input);
 
-// Copies out the state to draw. `size` must be the game's state_size. NOT_YET before frame 0.
-SkidlineCode skidline_peer_screen(SkidlinePeer peer, void *out, size_t size);
-
-// Leaves the race so that nobody has to wait. Keep ticking until done.
+// Leaves the race so that nobody has to wait. Keep refreshing until done.
 SkidlineCode skidline_peer_leave(SkidlinePeer peer);
 
-// Closes the socket and frees the peer. Before it is done, the others take that for a crash.
+// Stops the peer's thread, and frees it. Before it is done, the others take that for a crash.
 SkidlineCode skidline_peer_free(SkidlinePeer peer);
 
 // Draws a secret key into a new file that only its owner can read.

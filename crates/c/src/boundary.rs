@@ -17,8 +17,6 @@ pub enum Code {
     BadHandle,
     /// The peer is in another call: this one came from its callback, or from another thread.
     Busy,
-    /// There is nothing of the kind yet.
-    NotYet,
     /// A file or the socket can't be used.
     Io,
     /// The data folder already has this race's result.
@@ -87,4 +85,10 @@ pub unsafe fn text<'a>(pointer: *const c_char, name: &str) -> Result<&'a str, Fa
 
 pub unsafe fn path<'a>(pointer: *const c_char, name: &str) -> Result<&'a Path, Failure> {
     unsafe { text(pointer, name) }.map(Path::new)
+}
+
+/// The text, which must be shorter than `N`, padded with zeros.
+pub fn c_string<const N: usize>(text: impl Display) -> [c_char; N] {
+    let mut bytes = text.to_string().into_bytes().into_iter();
+    std::array::from_fn(|_| bytes.next().unwrap_or(0) as c_char)
 }

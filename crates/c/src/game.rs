@@ -18,7 +18,7 @@ const LARGEST_STATE: usize = 1 << 28;
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
 pub struct Input {
-    /// What the seat gave skidline_peer_tick, or a guess at it. A cheater can send any bits.
+    /// What the seat gave skidline_peer_refresh, or a guess at it. A cheater can send any bits.
     pub bits: u64,
     /// False, with bits of 0, while the seat is away. A dropped input repeats the last that counted.
     pub counts: bool,
@@ -71,6 +71,9 @@ pub struct Game {
     /// last that were certified, so every peer must give the same, or none at all.
     pub standings:
         Option<unsafe extern "C" fn(user: *mut c_void, state: *const c_void, seats: *mut u8)>,
+    /// Which bits of an input are buttons. Every press of one counts for at least a frame, however
+    /// short it was. The other bits, such as a stick's, count as they were last read.
+    pub buttons: u64,
 }
 
 // SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from.
@@ -116,6 +119,10 @@ fn flatten(inputs: &[Option<u64>]) -> [Input; MAX_SEATS] {
 impl sync::Game for Game {
     type State = Vec<Block>;
     type Input = u64;
+
+    fn buttons(&self) -> u64 {
+        self.buttons
+    }
 
     fn start(&mut self) -> Vec<Block> {
         let mut state = self.zeroed();

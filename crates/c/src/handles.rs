@@ -3,23 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
 
-use skidline_net::Udp;
-use skidline_sync::{Session, Wake};
+use skidline_net::Player;
 
-use crate::boundary::{Code, Failure};
+use crate::boundary::{Code, Failure, guard};
 use crate::game::Game;
 
 /// One player's end of one race. Never 0, and never reused. Any thread may use it, one at a time.
 pub type Peer = u64;
 
-pub struct Seated {
-    pub peer: skidline_net::Peer<Session<Game>, Udp>,
-    /// What the last tick asked for.
-    pub wake: Option<Wake>,
-}
-
 /// Empty once freed, for a call that had already looked it up.
-type Slot = Arc<Mutex<Option<Seated>>>;
+type Slot = Arc<Mutex<Option<Player<Game>>>>;
 
 /// The last handle given out, and those in use.
 static PEERS: Mutex<(Peer, BTreeMap<Peer, Slot>)> = Mutex::new((0, BTreeMap::new()));
@@ -40,27 +33,36 @@ fn find(handle: Peer) -> Result<Slot, Failure> {
     peers().1.get(&handle).cloned().ok_or_else(unknown)
 }
 
-pub fn insert(seated: Seated) -> Peer {
+pub fn insert(player: Player<Game>) -> Peer {
     let (last, slots) = &mut *peers();
     *last += 1;
-    slots.insert(*last, Arc::new(Mutex::new(Some(seated))));
+    slots.insert(*last, Arc::new(Mutex::new(Some(player))));
     *last
 }
 
 pub fn with<T>(
     handle: Peer,
-    call: impl FnOnce(&mut Seated) -> Result<T, Failure>,
+    call: impl FnOnce(&mut Player<Game>) -> Result<T, Failure>,
 ) -> Result<T, Failure> {
     match find(handle)?.try_lock() {
-        Ok(mut seated) => call(seated.as_mut().ok_or_else(unknown)?),
+        Ok(mut player) => call(player.as_mut().ok_or_else(unknown)?),
         Err(TryLockError::WouldBlock) => Err(busy()),
         Err(TryLockError::Poisoned(_)) => Err(Code::Broken.of("an earlier call broke this peer")),
     }
 }
 
+/// The body of a call that gives nothing back.
+pub fn tell(handle: Peer, call: impl FnOnce(&mut Player<Game>)) -> Code {
+    let call = |player: &mut Player<Game>| {
+        call(player);
+        Ok(())
+    };
+    guard(|| with(handle, call))
+}
+
 pub fn free(handle: Peer) -> Result<(), Failure> {
     match find(handle)?.try_lock() {
-        Ok(mut seated) => drop(seated.take()),
+        Ok(mut player) => drop(player.take()),
         Err(TryLockError::Poisoned(broken)) => drop(broken.into_inner().take()),
         Err(TryLockError::WouldBlock) => return Err(busy()),
     }

@@ -13,6 +13,8 @@ mod boundary;
 mod event;
 mod game;
 mod handles;
+mod lives;
 mod peer;
 mod race;
 mod stats;
+mod transport;

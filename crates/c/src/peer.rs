@@ -1,15 +1,18 @@
 //! One player's end of a race: joining, the loop, and leaving.
 
+use std::collections::BTreeMap;
 use std::ffi::{c_char, c_void};
 use std::net::{SocketAddr, UdpSocket};
 
-use skidline_net::{DataFolder, JoinError, RosterFile, now, read_key};
-use skidline_sync::{self as sync, SecretKey};
+use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, read_key};
+use skidline_sync::{self as sync, Seat, Setup};
 
 use crate::boundary::{Code, Failure, fill, guard, path, read, text, usable};
-use crate::game::{Game, NO_FRAME};
-use crate::handles::{self, Peer, Seated};
+use crate::game::Game;
+use crate::handles::{self, Peer};
+use crate::lives::with_life;
 use crate::race::{Config, read_roster};
+use crate::transport::{Polled, Transport};
 
 /// Who this player is, and in which race.
 #[repr(C)]
@@ -18,6 +21,7 @@ pub struct Options {
     /// A file from skidline_create_key.
     pub key_path: *const c_char,
     /// A file like {"race": "NAME", "keys": ["HEX", ...], "addresses": ["IP:PORT", ...]}.
+    /// A ranked race should also have "first_lives": see skidline_draw_life.
     pub roster_path: *const c_char,
     /// The folder that gets result.json. It is made if need be.
     pub data_path: *const c_char,
@@ -25,6 +29,11 @@ pub struct Options {
     pub listen: *const c_char,
     /// Optional: other settings than the default.
     pub config: *const Config,
+    /// Optional: the game's own transport instead of UDP. Then no address is needed.
+    pub transport: *const Transport,
+    /// Talk to the others only inside skidline_peer_refresh, and not on a thread of the library's.
+    /// It is for a transport that no other thread may touch, and a hitch then holds up the others.
+    pub one_thread: bool,
 }
 
 /// Where the race stands for this peer.
@@ -70,19 +79,19 @@ impl Status {
     }
 }
 
-/// What one tick came to.
+/// What one refresh came to.
 #[repr(C)]
-pub struct Tick {
+pub struct Refresh {
     pub status: Status,
-    /// The new frame that is ready for skidline_peer_screen, or SKIDLINE_NO_FRAME.
-    pub show: i32,
-    /// How soon to tick again, for a game that sleeps in its own way.
-    pub wait_us: u32,
+    /// The frame to draw, or SKIDLINE_NO_FRAME while that is still the starting state.
+    pub frame: i32,
+    /// How far to blend from the previous state, at 0, to the current one, at 1.
+    pub fraction: f32,
     /// Nothing is left to do. It comes a little after the end, as a peer stays for stragglers.
     pub done: bool,
 }
 
-/// Joins a race over UDP, or after a crash rejoins it. Tick straight away.
+/// Joins a race, or after a crash rejoins it. Refresh straight away.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn skidline_peer_join(
     game: *const Game,
@@ -95,103 +104,107 @@ pub unsafe extern "C" fn skidline_peer_join(
 unsafe fn join(game: Game, options: Options) -> Result<Peer, Failure> {
     let key = read_key(unsafe { path(options.key_path, "key_path") }?);
     let key = key.map_err(|it| Code::Io.of(it))?;
-    let roster = unsafe { read_roster(options.roster_path) }?;
-    if roster.roster.seats().len() != game.seats {
+    let file = unsafe { read_roster(options.roster_path) }?;
+    if file.roster.seats().len() != game.seats {
         return Err(Code::BadArgument.of("the roster and the game have different numbers of seats"));
     }
+    let seat = file.roster.seat_of(&key.public());
+    let seat = seat.ok_or_else(|| Code::BadArgument.of("the key is not in the roster"))?;
     let config = match options.config.is_null() {
         true => sync::Config::default(),
         false => unsafe { read(options.config, "config") }?.into(),
     };
     let data = DataFolder::open(unsafe { path(options.data_path, "data_path") }?);
     let data = data.map_err(|it| Code::Io.of(it))?;
-    let address = unsafe { own_address(options.listen, &roster, &key) }?;
-    let socket = UdpSocket::bind(address)
-        .map_err(|error| Code::Io.of(format_args!("can't listen on {address}: {error}")))?;
-    match skidline_net::Peer::join(game, config, key, &roster, socket, data) {
-        Ok(peer) => Ok(handles::insert(Seated { peer, wake: None })),
-        Err(error @ JoinError::AlreadyOver(_)) => Err(Code::AlreadyOver.of(error)),
-        Err(error @ JoinError::Setup(_)) => Err(Code::BadArgument.of(error)),
-        Err(error) => Err(Code::Io.of(error)),
-    }
+    let threads = if options.one_thread { Threads::One } else { Threads::Two };
+    with_life(file.roster.first_life(seat), |life| {
+        let setup = Setup { config, ..Setup::new(file.roster.clone(), key, life) };
+        let player = match options.transport.is_null() {
+            true => Player::start(
+                game,
+                setup,
+                unsafe { udp(options.listen, &file, seat) }?,
+                data,
+                threads,
+            ),
+            false => Player::start(
+                game,
+                setup,
+                unsafe { Polled::checked(options.transport) }?,
+                data,
+                threads,
+            ),
+        };
+        player.map(handles::insert).map_err(|error| match error {
+            JoinError::AlreadyOver(_) => Code::AlreadyOver.of(error),
+            JoinError::Setup(_) => Code::BadArgument.of(error),
+            _ => Code::Io.of(error),
+        })
+    })
 }
 
-unsafe fn own_address(
-    listen: *const c_char,
-    roster: &RosterFile,
-    key: &SecretKey,
-) -> Result<SocketAddr, Failure> {
-    if listen.is_null() {
-        let address = roster.roster.seat_of(&key.public()).and_then(|seat| roster.address(seat));
-        return address
-            .ok_or_else(|| Code::BadArgument.of("the roster has no address for this key"));
-    }
-    unsafe { text(listen, "listen") }?
-        .parse()
-        .map_err(|_| Code::BadArgument.of("listen is not IP:PORT"))
+unsafe fn udp(listen: *const c_char, file: &RosterFile, seat: Seat) -> Result<Udp, Failure> {
+    let address: Result<SocketAddr, _> = match listen.is_null() {
+        true => file.address(seat).ok_or("the roster has no address for this key"),
+        false => unsafe { text(listen, "listen") }?.parse().or(Err("listen is not IP:PORT")),
+    };
+    let address = address.map_err(|it| Code::BadArgument.of(it))?;
+    UdpSocket::bind(address)
+        .and_then(|socket| Udp::new(socket, file.routes(&BTreeMap::new())))
+        .map_err(|error| Code::Io.of(format_args!("can't listen on {address}: {error}")))
 }
 
 /// Gives this player's seat: the place of its key in the roster.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn skidline_peer_seat(peer: Peer, out: *mut u8) -> Code {
-    unsafe { fill(out, || handles::with(peer, |seated| Ok(seated.peer.session().seat().into()))) }
+    unsafe { fill(out, || handles::with(peer, |player| Ok(player.seat().into()))) }
 }
 
-/// Receives, advances the race with the controls as they are now, and sends. It waits for no peer.
+/// Takes the controls as they are now, runs the physics that is due, and copies out what to draw.
 ///
-/// Small inputs take fewer bytes, and 0 should mean "hands off".
+/// Call it once at each refresh of the display, at any rate, until done. It waits for no peer.
+/// Small inputs take fewer bytes, and 0 should mean "hands off". `current` gets the state to draw,
+/// and `previous`, which is optional, the one before it. `size` must be the game's state_size.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn skidline_peer_tick(peer: Peer, input: u64, out: *mut Tick) -> Code {
-    let tick = |seated: &mut Seated| {
-        let tick = seated.peer.tick(input).map_err(|it| Code::Io.of(it))?;
-        seated.wake = tick.wake;
-        Ok(Tick {
-            status: Status::of(tick.status, seated.peer.ending()),
-            show: tick.show.map_or(NO_FRAME, |frame| frame.0),
-            wait_us: tick.wake.map_or(0, |wake| (wake.at - now()).as_micros() as u32),
-            done: tick.wake.is_none(),
-        })
-    };
-    unsafe { fill(out, || handles::with(peer, tick)) }
-}
-
-/// Sleeps until the next tick is due, or an awaited datagram comes.
-#[unsafe(no_mangle)]
-pub extern "C" fn skidline_peer_wait(peer: Peer) -> Code {
-    let wait = |seated: &mut Seated| {
-        seated.wake.map_or(Ok(()), |wake| seated.peer.wait(wake)).map_err(|it| Code::Io.of(it))
-    };
-    guard(|| handles::with(peer, wait))
-}
-
-/// Copies out the state to draw. `size` must be the game's state_size. NOT_YET before frame 0.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn skidline_peer_screen(peer: Peer, out: *mut c_void, size: usize) -> Code {
-    let copy = |seated: &mut Seated| {
-        let (session, out) = (seated.peer.session(), out.cast::<u8>());
-        usable(out, "out")?;
-        if size != session.game().state_size {
+pub unsafe extern "C" fn skidline_peer_refresh(
+    peer: Peer,
+    input: u64,
+    previous: *mut c_void,
+    current: *mut c_void,
+    size: usize,
+    out: *mut Refresh,
+) -> Code {
+    let refresh = |player: &mut Player<Game>| {
+        usable(current.cast::<u8>(), "current")?;
+        if size != player.game().state_size {
             return Err(Code::BadArgument.of("size is not the game's state_size"));
         }
-        let (_, state) =
-            session.screen().ok_or_else(|| Code::NotYet.of("the race has not begun"))?;
-        unsafe { out.copy_from_nonoverlapping(state.as_ptr().cast(), size) };
-        Ok(())
+        player.refresh(input).map_err(|it| Code::Io.of(it))?;
+        let view = player.view();
+        for (to, state) in [(previous, view.previous), (current, view.state)] {
+            if !to.is_null() {
+                unsafe { to.cast::<u8>().copy_from_nonoverlapping(state.as_ptr().cast(), size) };
+            }
+        }
+        let status = Status::of(view.status, player.ending());
+        Ok(Refresh { status, frame: view.frame.0, fraction: view.fraction, done: player.is_done() })
     };
-    guard(|| handles::with(peer, copy))
+    unsafe { fill(out, || handles::with(peer, refresh)) }
 }
 
-/// Leaves the race so that nobody has to wait. Keep ticking until done.
+/// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
+#[unsafe(no_mangle)]
+pub extern "C" fn skidline_peer_read_controls(peer: Peer, input: u64) -> Code {
+    handles::tell(peer, |player| player.read_controls(input))
+}
+
+/// Leaves the race so that nobody has to wait. Keep refreshing until done.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_leave(peer: Peer) -> Code {
-    let leave = |seated: &mut Seated| {
-        seated.peer.session_mut().leave();
-        Ok(())
-    };
-    guard(|| handles::with(peer, leave))
+    handles::tell(peer, Player::leave)
 }
 
-/// Closes the socket and frees the peer. Before it is done, the others take that for a crash.
+/// Stops the peer's thread, and frees it. Before it is done, the others take that for a crash.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_free(peer: Peer) -> Code {
     guard(|| handles::free(peer))

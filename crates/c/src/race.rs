@@ -6,7 +6,7 @@ use std::time::Duration;
 use skidline_net::{RosterFile, create_key};
 use skidline_sync::{self as sync, Outcome, RaceResult, Standings};
 
-use crate::boundary::{Code, Failure, fill, path};
+use crate::boundary::{Code, Failure, c_string, fill, path};
 use crate::game::{MAX_SEATS, NO_FRAME};
 
 /// A public key as a roster has it: 64 hex digits, and a zero.
@@ -21,8 +21,7 @@ pub unsafe extern "C" fn skidline_create_key(key_path: *const c_char, out: *mut 
     let create = || {
         let key =
             create_key(unsafe { path(key_path, "key_path") }?).map_err(|it| Code::Io.of(it))?;
-        let mut digits = key.public().to_string().into_bytes().into_iter();
-        Ok(PublicKey { hex: std::array::from_fn(|_| digits.next().unwrap_or(0) as c_char) })
+        Ok(PublicKey { hex: c_string(key.public()) })
     };
     unsafe { fill(out, create) }
 }

@@ -36,7 +36,7 @@ pub struct Stats {
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn skidline_peer_stats(peer: Peer, out: *mut Stats) -> Code {
     let stats = || {
-        let stats = handles::with(peer, |seated| Ok(seated.peer.session().stats()))?;
+        let stats = handles::with(peer, |player| Ok(player.stats()))?;
         Ok(Stats {
             links: stats.links.0.map(Option::unwrap_or_default).map(|link| LinkStats {
                 round_trip_us: link.round_trip.unwrap_or_default().as_micros() as u32,

@@ -1,8 +1,11 @@
 // Every wrong call gets an error, and none crashes. Run in an empty folder.
 
+#define _POSIX_C_SOURCE 200809L
+
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 
 #include "skidline.h"
 
@@ -36,10 +39,16 @@ static bool ranking(void *user, const void *state, uint8_t *seats) {
     return *(const uint8_t *)state >= 10;
 }
 
+static SkidlineRefresh refreshed;
+
+static SkidlineCode refresh(SkidlinePeer handle) {
+    uint8_t state;
+    return skidline_peer_refresh(handle, 0, NULL, &state, 1, &refreshed);
+}
+
 static void meddle(void *user, const SkidlineEvent *event) {
     (void)user, (void)event;
-    SkidlineTick tick;
-    EXPECT(BUSY, skidline_peer_tick(peer, 0, &tick));
+    EXPECT(BUSY, refresh(peer));
     EXPECT(BUSY, skidline_peer_free(peer));
     meddled++;
 }
@@ -77,6 +86,7 @@ static void write_roster(const char *address) {
 static void bad_joins(void) {
     SkidlineConfig config;
     EXPECT(BAD_ARGUMENT, skidline_default_config(NULL));
+    EXPECT(BAD_ARGUMENT, skidline_draw_life(NULL));
     EXPECT(OK, skidline_default_config(&config));
     config.input_delay = 200;
     EXPECT(BAD_ARGUMENT, skidline_peer_join(NULL, &OPTIONS, &peer));
@@ -89,22 +99,22 @@ static void bad_joins(void) {
     REFUSED(BAD_ARGUMENT, options.data_path = NULL);
     REFUSED(BAD_ARGUMENT, options.listen = "nowhere");
     REFUSED(BAD_ARGUMENT, options.key_path = "1.key");
+    SkidlineTransport empty = {0};
+    REFUSED(BAD_ARGUMENT, options.transport = &empty);
     REFUSED(IO, options.roster_path = "missing");
     REFUSED(BAD_ARGUMENT, options.config = &config);
     SAYS("input_delay");
 }
 
 static void all_refuse(SkidlineCode code, SkidlinePeer handle) {
-    SkidlineTick tick;
     SkidlineStats stats;
     uint8_t byte;
-    SkidlineCode codes[] = {skidline_peer_tick(handle, 0, &tick),  skidline_peer_wait(handle),
-                            skidline_peer_stats(handle, &stats),   skidline_peer_seat(handle, &byte),
-                            skidline_peer_screen(handle, &byte, 1), skidline_peer_leave(handle)};
+    SkidlineCode codes[] = {refresh(handle), skidline_peer_read_controls(handle, 0), skidline_peer_leave(handle),
+                            skidline_peer_stats(handle, &stats), skidline_peer_seat(handle, &byte)};
     for (size_t at = 0; at < sizeof codes / sizeof *codes; at++) expect(codes[at] == code, "a refusal");
 }
 
-// Two peers race until the first finds the bad ranking, which panics deep inside its tick.
+// Two peers race until the first finds the bad ranking, which panics deep inside its refresh.
 static void bad_calls(void) {
     SkidlineGame meddler = GAME;
     meddler.notice = meddle;
@@ -113,19 +123,16 @@ static void bad_calls(void) {
     EXPECT(OK, skidline_peer_join(&meddler, &OPTIONS, &peer));
     EXPECT(OK, skidline_peer_join(&GAME, &options, &other));
     uint8_t state[2];
-    EXPECT(OK, skidline_peer_wait(peer));
-    EXPECT(NOT_YET, skidline_peer_screen(peer, state, 1));
-    EXPECT(BAD_ARGUMENT, skidline_peer_screen(peer, state, 2));
-    EXPECT(BAD_ARGUMENT, skidline_peer_screen(peer, NULL, 1));
-    EXPECT(BAD_ARGUMENT, skidline_peer_tick(peer, 0, NULL));
+    EXPECT(BAD_ARGUMENT, skidline_peer_refresh(peer, 0, NULL, state, 2, &refreshed));
+    EXPECT(BAD_ARGUMENT, skidline_peer_refresh(peer, 0, state, NULL, 1, &refreshed));
+    EXPECT(BAD_ARGUMENT, skidline_peer_refresh(peer, 0, NULL, state, 1, NULL));
     EXPECT(BAD_ARGUMENT, skidline_peer_stats(peer, NULL));
     EXPECT(BAD_ARGUMENT, skidline_peer_seat(peer, NULL));
 
-    SkidlineTick tick;
     SkidlineCode code;
-    while ((code = skidline_peer_tick(peer, 0, &tick)) == SKIDLINE_CODE_OK && !tick.done) {
-        skidline_peer_tick(other, 0, &tick);
-        EXPECT(OK, skidline_peer_wait(peer));
+    while ((code = refresh(peer)) == SKIDLINE_CODE_OK && !refreshed.done) {
+        refresh(other);
+        nanosleep(&(struct timespec){.tv_nsec = 5000000}, NULL);
     }
     EXPECT(BROKEN, code);
     SAYS("every seat once");

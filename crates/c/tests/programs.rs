@@ -1,17 +1,20 @@
-//! C programs, built against the header and each library, as real processes on loopback.
+//! C and C# programs, built against each library, as real processes on loopback.
 //!
-//! They need a C compiler, so `.ci/run` runs them with `--ignored`.
+//! They need a C compiler and Mono, so `.ci/run` runs them with `--ignored`.
 
 #![cfg(target_os = "linux")]
 
-use std::io::{BufRead, BufReader};
-use std::net::UdpSocket;
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Lines};
+use std::net::{SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
 
-use skidline_net::{DataFolder, Peer, RosterFile, create_key};
-use skidline_sync::{Config, Frame, Game, Outcome, Roster, Seat, Seats, SecretKey, Statement};
+use skidline_net::{DataFolder, Player, RosterFile, Threads, Udp, create_key, fresh_life};
+use skidline_sync::{
+    Config, Frame, Game, Life, Outcome, Roster, Seat, Seats, SecretKey, Setup, Statement,
+};
 
 /// The game of `examples/race.c`, written again in Rust.
 struct Rowing;
@@ -38,95 +41,174 @@ impl Game for Rowing {
         Some(<[_; 4]>::try_from(bytes.as_chunks().0).ok()?.map(u32::from_ne_bytes))
     }
 
-    fn ranking(&self, river: &[u32; 4]) -> Option<Vec<Seat>> {
+    fn standings(&self, river: &[u32; 4]) -> Vec<Seat> {
         let mut seats = Vec::from_iter(Seats::first(4));
         seats.sort_by_key(|seat| !river[seat.index()]);
-        (river[seats[0].index()] >= 400_000).then_some(seats)
+        seats
     }
+
+    fn ranking(&self, river: &[u32; 4]) -> Option<Vec<Seat>> {
+        river.iter().any(|&distance| distance >= 400_000).then(|| self.standings(river))
+    }
+}
+
+fn run(command: &mut Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Builds the libraries, and gives their folder. Cargo builds only Rust libraries for a test.
+fn libraries() -> PathBuf {
+    run(Command::new(env!("CARGO")).args(["build", "--quiet", "-p", "skidline-c"]));
+    Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("debug")
 }
 
 /// Compiles `source` against `library`, into `folder`.
 fn compile(source: &str, library: &str, folder: &Path) -> PathBuf {
-    // Cargo builds only Rust libraries for a test.
-    let built = Command::new(env!("CARGO")).args(["build", "--quiet", "-p", "skidline-c"]).status();
-    assert!(built.unwrap().success());
-    let libraries = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("debug");
     let program = folder.join(format!("{library}.out"));
     let mut cc = Command::new("cc");
     cc.args(["-std=c99", "-Wall", "-Wextra", "-Wpedantic", "-Werror", "-Iinclude", source]);
-    cc.arg(libraries.join(library)).args(["-lpthread", "-ldl", "-lm", "-o"]).arg(&program);
-    assert!(cc.status().unwrap().success());
+    run(cc.arg(libraries().join(library)).args(["-lpthread", "-ldl", "-lm", "-o"]).arg(&program));
     program
 }
 
-fn socket() -> UdpSocket {
-    UdpSocket::bind("127.0.0.1:0").unwrap()
+/// Compiles the binding, and then `source` without leave to be unsafe. Gives what runs it.
+fn compile_sharp(source: &str, folder: &Path) -> impl Fn() -> Command {
+    let (binding, program) = (folder.join("Skidline.dll"), folder.join("program.exe"));
+    let mcs = |out: &Path, args: &[&str]| {
+        run(Command::new("mcs")
+            .arg("-warnaserror")
+            .arg(format!("-out:{}", out.display()))
+            .args(args));
+    };
+    mcs(&binding, &["-unsafe", "-target:library", "csharp/Skidline/*.cs"]);
+    mcs(&program, &[&format!("-r:{}", binding.display()), source]);
+    let libraries = libraries();
+    move || {
+        let mut mono = Command::new("mono");
+        mono.arg(&program).env("LD_LIBRARY_PATH", &libraries);
+        mono
+    }
 }
 
-fn row_in_rust(key: SecretKey, roster: &RosterFile, socket: UdpSocket, data: &Path) -> Statement {
+/// At an address of these tests' own, nobody can take the port of a process that is down.
+fn address(port: u16) -> SocketAddr {
+    let [_, a, b, c] = std::process::id().to_be_bytes();
+    ([127, a + 1, b, c], port).into()
+}
+
+fn row_in_rust(key: SecretKey, life: Life, roster: &RosterFile, data: &Path) -> Statement {
+    let address = roster.address(roster.roster.seat_of(&key.public()).unwrap()).unwrap();
+    let udp = Udp::new(UdpSocket::bind(address).unwrap(), roster.routes(&BTreeMap::new())).unwrap();
     let config = Config { lobby_wait: Duration::from_secs(20), ..Config::default() };
+    let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
     let data = DataFolder::open(data).unwrap();
-    let mut peer = Peer::join(Rowing, config, key, roster, socket, data.clone()).unwrap();
-    while let Some(wake) = peer.tick(400).unwrap().wake {
-        peer.wait(wake).unwrap();
+    let mut player = Player::start(Rowing, setup, udp, data.clone(), Threads::Two).unwrap();
+    while !player.is_done() {
+        player.refresh(400).unwrap();
+        std::thread::sleep(Duration::from_secs(1) / 60);
     }
     data.saved_result(&roster.roster).unwrap()
 }
 
-fn row_in_c(program: &Path, seat: usize) -> Child {
-    let mut command = Command::new(program);
-    command.args([format!("{seat}.key"), "roster.json".into(), seat.to_string()]);
-    command.current_dir(program.parent().unwrap()).stdout(Stdio::piped()).spawn().unwrap()
+/// A process that has announced its life.
+struct Rower {
+    child: Child,
+    life: Life,
+    lines: Lines<BufReader<ChildStdout>>,
 }
 
-fn said(child: Child) -> String {
-    let output = child.wait_with_output().unwrap();
-    assert!(output.status.success());
-    String::from_utf8(output.stdout).unwrap()
+impl Rower {
+    fn start(command: &mut Command) -> Rower {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let life = lines.next().unwrap().unwrap().strip_prefix("life ").unwrap().parse().unwrap();
+        Rower { child, life, lines }
+    }
+
+    fn said(mut self) -> String {
+        let said = String::from_iter(self.lines.map(|line| line.unwrap() + "\n"));
+        println!("{said}");
+        assert!(self.child.wait().unwrap().success());
+        said
+    }
+}
+
+/// Seats 0 and 1 are in Rust, and 2 and 3 are `program`, given its files. Seat 2 is killed.
+///
+/// The roster names first lives, so the two in Rust can't start unless the program uses its own.
+fn regatta(
+    folder: &Path,
+    addresses: [SocketAddr; 4],
+    program: impl Fn(usize, [String; 3]) -> Command,
+) {
+    let row = |seat: usize| {
+        let files = [format!("{seat}.key"), "roster.json".into(), seat.to_string()];
+        Rower::start(program(seat, files).current_dir(folder))
+    };
+    let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
+    let (mut doomed, steady) = (row(2), row(3));
+    let lives = [fresh_life(), fresh_life(), doomed.life, steady.life];
+    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let roster = roster.with_first_lives(&lives).unwrap();
+    let roster = &RosterFile { roster, addresses: addresses.map(Some).into() };
+    roster.write(&folder.join("draft")).unwrap();
+    std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
+
+    let (proved, printed) = std::thread::scope(|scope| {
+        let in_rust = [0, 1].map(|seat| {
+            let (key, data) = (keys[seat].clone(), folder.join(seat.to_string()));
+            scope.spawn(move || row_in_rust(key, lives[seat], roster, &data))
+        });
+        assert!(doomed.lines.any(|line| line.unwrap() == "frame 180 is final"));
+        doomed.child.kill().and_then(|()| doomed.child.wait()).unwrap();
+        let printed = [row(2).said(), steady.said()];
+        (in_rust.map(|peer| peer.join().unwrap()), printed)
+    });
+
+    assert_eq!(proved[0], proved[1]);
+    assert_eq!(proved[0].removed, []);
+    let Outcome::Finished { frame, hash, ranking } = &proved[0].outcome else { panic!() };
+    assert_eq!(ranking[0].index(), 3, "the strongest rower is not in Rust");
+    let ranking = String::from_iter(ranking.iter().map(|seat| format!(" {seat}")));
+    let verified = format!("verified: frame {frame}, hash {hash}, ranking{ranking}\n");
+    for printed in &printed {
+        assert!(printed.ends_with(&verified) && printed.contains("seat 0 is here"));
+        assert!(!printed.contains("diverged"));
+    }
+    assert!(printed[0].contains("rejoined from frame"));
+    let drawn = printed[1].split_once("rowed ").and_then(|(_, rest)| rest.split(',').next());
+    assert!(drawn.unwrap().parse::<u32>().unwrap().abs_diff(400_000) <= 2000, "it drew the finish");
+    assert_eq!(row(3).said(), verified, "a finished race is not run again");
 }
 
 #[test]
 #[ignore = "needs a C compiler"]
 fn c_peers_race_against_rust_peers_and_one_is_killed_and_rejoins() {
     let folder = tempfile::tempdir().unwrap();
-    let folder = folder.path();
-    let [linked, shared] =
-        ["libskidline_c.a", "libskidline_c.so"].map(|it| compile("examples/race.c", it, folder));
-    let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
-    let mut sockets = Vec::from([(); 4].map(|()| socket()));
-    let roster = &RosterFile {
-        roster: Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap(),
-        addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
-    };
-    roster.write(&folder.join("roster.json")).unwrap();
-    sockets.truncate(2);
-
-    let (proved, printed) = std::thread::scope(|scope| {
-        let in_rust = keys.into_iter().zip(sockets).enumerate().map(|(seat, (key, socket))| {
-            scope.spawn(move || row_in_rust(key, roster, socket, &folder.join(seat.to_string())))
-        });
-        let in_rust = Vec::from_iter(in_rust);
-        let (mut doomed, steady) = (row_in_c(&linked, 2), row_in_c(&shared, 3));
-        let mut lines = BufReader::new(doomed.stdout.as_mut().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap() == "frame 180 is final"));
-        doomed.kill().and_then(|()| doomed.wait()).unwrap();
-        let printed = [said(row_in_c(&linked, 2)), said(steady)];
-        (Vec::from_iter(in_rust.into_iter().map(|peer| peer.join().unwrap())), printed)
+    let programs = ["libskidline_c.a", "libskidline_c.so"];
+    let programs = programs.map(|it| compile("examples/race.c", it, folder.path()));
+    regatta(folder.path(), [7000, 7001, 7002, 7003].map(address), |seat, files| {
+        let mut command = Command::new(&programs[seat - 2]);
+        command.args(files);
+        command
     });
+}
 
-    assert_eq!(proved[0], proved[1]);
-    assert_eq!(proved[0].removed, []);
-    let Outcome::Finished { frame, hash, ranking } = &proved[0].outcome else { panic!() };
-    assert_eq!(ranking[0].index(), 3, "the strongest rower is in C");
-    let ranking = String::from_iter(ranking.iter().map(|seat| format!(" {seat}")));
-    let verified = format!("verified: frame {frame}, hash {hash}, ranking{ranking}\n");
-    for printed in &printed {
-        println!("{printed}");
-        assert!(printed.ends_with(&verified) && printed.contains("seat 0 is here"));
-        assert!(!printed.contains("diverged"));
-    }
-    assert!(printed[0].contains("rejoined from frame"));
-    assert_eq!(said(row_in_c(&shared, 3)), verified, "a finished race is not run again");
+#[test]
+#[ignore = "needs Mono"]
+fn so_do_c_sharp_peers_over_their_own_transport_on_two_threads_or_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let mono = compile_sharp("csharp/Rowing.cs", folder.path());
+    let addresses = [7010, 7011, 7012, 7013].map(address);
+    regatta(folder.path(), addresses, |seat, files| {
+        let mut command = mono();
+        command.args(files).arg(addresses[seat].to_string());
+        command
+            .args(addresses.map(|it| it.to_string()))
+            .args((seat == 3).then_some("--one-thread"));
+        command
+    });
 }
 
 #[test]
@@ -134,7 +216,23 @@ fn c_peers_race_against_rust_peers_and_one_is_killed_and_rejoins() {
 fn misuse_and_panics_come_back_as_errors() {
     let folder = tempfile::tempdir().unwrap();
     let mut misuse = Command::new(compile("tests/misuse.c", "libskidline_c.a", folder.path()));
-    let address = socket().local_addr().unwrap();
-    let output = misuse.arg(address.to_string()).current_dir(&folder).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    run(misuse.arg(address(7020).to_string()).current_dir(&folder));
+}
+
+#[test]
+#[ignore = "needs Mono"]
+fn no_exception_crosses_the_library_and_no_callback_needs_code_made_at_run_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut misuse = compile_sharp("tests/Misuse.cs", folder.path())();
+    // Like IL2CPP, Mono's full AOT refuses a callback that is not static and marked.
+    std::fs::copy("/usr/lib/mono/4.5/mscorlib.dll", folder.path().join("mscorlib.dll")).unwrap();
+    for assembly in ["mscorlib.dll", "Skidline.dll", "program.exe"] {
+        let mut mono = Command::new("mono");
+        run(mono
+            .args(["--aot=full", assembly])
+            .env("MONO_PATH", folder.path())
+            .current_dir(&folder));
+    }
+    misuse.env("MONO_ENV_OPTIONS", "--full-aot").env("MONO_PATH", folder.path());
+    run(misuse.current_dir(&folder));
 }

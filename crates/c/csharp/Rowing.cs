@@ -1,0 +1,123 @@
+// One player in the race of ../examples/race.c, on a socket of the game's own:
+// Rowing KEY ROSTER DATA OWN_ADDRESS EACH_SEATS_ADDRESS... [--one-thread]
+
+using System;
+using System.IO;
+using System.Linq;
+using System.Net;
+using System.Net.Sockets;
+using System.Runtime.InteropServices;
+using System.Threading;
+using Skidline;
+
+sealed class Rowing : Game
+{
+    const uint Line = 400000, Strongest = 2000;
+
+    public override int Seats => 4;
+
+    public override int StateSize => Seats * sizeof(uint);
+
+    public override ulong Buttons => 0;
+
+    public static uint Distance(ReadOnlySpan<byte> state, int seat) => MemoryMarshal.Read<uint>(state.Slice(seat * sizeof(uint)));
+
+    public override void Start(Span<byte> state) { } // All zeros will do.
+
+    public override void Step(Span<byte> state, int frame, ReadOnlySpan<SeatInput> inputs)
+    {
+        var distances = MemoryMarshal.Cast<byte, uint>(state);
+        for (var seat = 0; seat < Seats; seat++) distances[seat] += (uint)Math.Min(inputs[seat].Bits, Strongest);
+    }
+
+    public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats)
+    {
+        var distances = MemoryMarshal.Cast<byte, uint>(state).ToArray();
+        Enumerable.Range(0, Seats).OrderBy(seat => ~distances[seat]).Select(seat => (byte)seat).ToArray().CopyTo(seats);
+    }
+
+    public override bool IsOver(ReadOnlySpan<byte> state) => MemoryMarshal.Cast<byte, uint>(state).ToArray().Max() >= Line;
+
+    public override void Settled(ReadOnlySpan<byte> state, int frame, ReadOnlySpan<SeatInput> inputs)
+    {
+        if (frame % 60 == 0) Console.WriteLine($"frame {frame} is final");
+    }
+
+    public override void Notice(RaceEvent news)
+    {
+        if (news.Kind == EventKind.LinkUp) Console.WriteLine($"seat {news.Seat} is here");
+        if (news.Kind == EventKind.Loaded) Console.WriteLine($"rejoined from frame {news.Frame}");
+        if (news.Kind == EventKind.Diverged) Console.WriteLine($"diverged by frame {news.Frame}");
+    }
+}
+
+// Steam's sockets, or the engine's, would go here.
+sealed class Udp : ITransport
+{
+    readonly Socket socket = new Socket(AddressFamily.InterNetwork, SocketType.Dgram, ProtocolType.Udp) { Blocking = false };
+    readonly byte[] buffer = new byte[Race.MaxDatagram];
+    readonly IPEndPoint[] seats;
+
+    public Udp(IPEndPoint own, IPEndPoint[] seats)
+    {
+        socket.Bind(own);
+        this.seats = seats;
+    }
+
+    public void Send(int seat, ReadOnlySpan<byte> datagram)
+    {
+        try { socket.SendTo(datagram.ToArray(), seats[seat]); }
+        catch (SocketException) { } // It is lost, as any datagram may be.
+    }
+
+    public int Receive(Span<byte> room)
+    {
+        var size = socket.Receive(buffer, 0, buffer.Length, SocketFlags.None, out _);
+        buffer.AsSpan(0, size).CopyTo(room);
+        return size;
+    }
+}
+
+static class Program
+{
+    static ulong Rower(int frame, int seat) => (ulong)(500 + 100 * seat + frame / 10 % 5 * 100);
+
+    static IPEndPoint Address(string text) => new IPEndPoint(IPAddress.Parse(text.Split(':')[0]), int.Parse(text.Split(':')[1]));
+
+    static void Row(Peer peer)
+    {
+        ulong pull = 0;
+        float drawn = 0;
+        // In Unity, this is Update.
+        for (var refresh = new Refresh(); !refresh.Done; Thread.Sleep(16))
+        {
+            refresh = peer.Refresh(pull);
+            float from = Rowing.Distance(peer.Previous, peer.Seat), to = Rowing.Distance(peer.Current, peer.Seat);
+            drawn = from + (to - from) * refresh.Fraction;
+            pull = Rower(refresh.Frame, peer.Seat);
+        }
+        Console.WriteLine($"rowed {drawn:F0}, and sent {peer.Stats().SentBytes} bytes");
+    }
+
+    static int Main(string[] args)
+    {
+        Race.CheckDeterminism(new Rowing(), 1000, Rower);
+        var options = new Options { KeyPath = args[0], RosterPath = args[1], DataPath = args[2] };
+        options.OneThread = args.Contains("--one-thread");
+        options.Transport = new Udp(Address(args[3]), args.Skip(4).Take(4).Select(Address).ToArray());
+
+        // A matchmaker would collect the lives, and hand out the roster.
+        Console.WriteLine($"life {Race.DrawLife()}");
+        while (!File.Exists(options.RosterPath)) Thread.Sleep(16);
+        try
+        {
+            using (var peer = new Peer(new Rowing(), options)) Row(peer);
+        }
+        catch (SkidlineException error) when (error.Code == Code.AlreadyOver) { }
+
+        var result = Race.Verify(Path.Combine(options.DataPath, "result.json"), options.RosterPath);
+        var hash = string.Concat(result.Hash.Select(part => part.ToString("x2")));
+        Console.WriteLine($"verified: frame {result.Frame}, hash {hash}, ranking {string.Join(" ", result.Ranking.Take(result.Seats))}");
+        return result.Finished ? 0 : 1;
+    }
+}

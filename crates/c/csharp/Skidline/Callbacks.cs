@@ -1,0 +1,190 @@
+// The way from the library back into C#. IL2CPP can call only static methods that carry the attribute, so each finds
+// its game through `user`. No exception may cross the library: the first is kept, and thrown when the call is back.
+
+using System;
+using System.Runtime.ExceptionServices;
+using System.Runtime.InteropServices;
+using System.Threading;
+
+namespace Skidline
+{
+    /// <summary>IL2CPP and Mono's AOT compiler know it by its name alone.</summary>
+    [AttributeUsage(AttributeTargets.Method)]
+    sealed class MonoPInvokeCallbackAttribute : Attribute
+    {
+        public MonoPInvokeCallbackAttribute(Type type) { }
+    }
+
+    sealed unsafe class Callbacks : IDisposable
+    {
+        const CallingConvention C = CallingConvention.Cdecl;
+        [UnmanagedFunctionPointer(C)] delegate void StartCall(IntPtr user, void* state);
+        [UnmanagedFunctionPointer(C)] delegate void FrameCall(IntPtr user, void* state, int frame, void* inputs);
+        [UnmanagedFunctionPointer(C)] delegate byte RankingCall(IntPtr user, void* state, void* seats);
+        [UnmanagedFunctionPointer(C)] delegate void StandingsCall(IntPtr user, void* state, void* seats);
+        [UnmanagedFunctionPointer(C)] delegate int FinishedCall(IntPtr user, void* state, byte seat);
+        [UnmanagedFunctionPointer(C)] delegate void NoticeCall(IntPtr user, RaceEvent* news);
+        [UnmanagedFunctionPointer(C)] delegate ulong InputCall(IntPtr user, int frame, byte seat);
+        [UnmanagedFunctionPointer(C)] delegate void SendCall(IntPtr user, byte seat, void* bytes, UIntPtr size);
+        [UnmanagedFunctionPointer(C)] delegate UIntPtr ReceiveCall(IntPtr user, void* bytes);
+
+        static readonly Native.Game GameTable = new Native.Game
+        {
+            Start = Pointer<StartCall>(Start),
+            Step = Pointer<FrameCall>(Step),
+            Ranking = Pointer<RankingCall>(Ranking),
+            FinishedAt = Pointer<FinishedCall>(FinishedAt),
+            Settled = Pointer<FrameCall>(Settled),
+            Notice = Pointer<NoticeCall>(Notice),
+            Standings = Pointer<StandingsCall>(Standings),
+        };
+        static readonly IntPtr SendPointer = Pointer<SendCall>(Send), ReceivePointer = Pointer<ReceiveCall>(Receive);
+        public static readonly IntPtr InputPointer = Pointer<InputCall>(Input);
+
+        readonly Game game;
+        // Read once, since the library's buffers have the sizes that it was told.
+        readonly int size, seats;
+        GCHandle self;
+        ExceptionDispatchInfo thrown;
+
+        public ITransport Transport;
+        public Func<int, int, ulong> Inputs;
+
+        public Callbacks(Game game)
+        {
+            this.game = game;
+            size = game.StateSize;
+            seats = game.Seats;
+            self = GCHandle.Alloc(this);
+        }
+
+        public void Dispose()
+        {
+            if (self.IsAllocated) self.Free();
+        }
+
+        public Native.Game NativeGame()
+        {
+            var native = GameTable;
+            native.User = GCHandle.ToIntPtr(self);
+            native.StateSize = (UIntPtr)size;
+            native.Seats = (UIntPtr)seats;
+            native.Buttons = game.Buttons;
+            return native;
+        }
+
+        public Native.Transport NativeTransport() =>
+            new Native.Transport { User = GCHandle.ToIntPtr(self), Send = SendPointer, Receive = ReceivePointer };
+
+        /// <summary>Throws what a callback threw, or else the library's own error.</summary>
+        public void Check(Code code)
+        {
+            Volatile.Read(ref thrown)?.Throw();
+            Native.Check(code);
+        }
+
+        static IntPtr Pointer<T>(T call)
+        {
+            GCHandle.Alloc(call); // Never freed: the pointer is good only while the delegate lives.
+            return Marshal.GetFunctionPointerForDelegate(call);
+        }
+
+        static Callbacks Of(IntPtr user) => (Callbacks)GCHandle.FromIntPtr(user).Target;
+
+        void Keep(Exception error) => Interlocked.CompareExchange(ref thrown, ExceptionDispatchInfo.Capture(error), null);
+
+        Span<byte> State(void* state) => new Span<byte>(state, size);
+
+        Span<T> Each<T>(void* items) => new Span<T>(items, seats);
+
+        [MonoPInvokeCallback(typeof(StartCall))]
+        static void Start(IntPtr user, void* state)
+        {
+            var it = Of(user);
+            try { it.game.Start(it.State(state)); }
+            catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(FrameCall))]
+        static void Step(IntPtr user, void* state, int frame, void* inputs)
+        {
+            var it = Of(user);
+            try { it.game.Step(it.State(state), frame, it.Each<SeatInput>(inputs)); }
+            catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(RankingCall))]
+        static byte Ranking(IntPtr user, void* state, void* seats)
+        {
+            var it = Of(user);
+            try
+            {
+                // A game that has thrown has no ranking worth signing.
+                if (it.thrown != null || !it.game.IsOver(it.State(state))) return 0;
+                it.game.Rank(it.State(state), it.Each<byte>(seats));
+                return 1;
+            }
+            catch (Exception error) { it.Keep(error); }
+            return 0;
+        }
+
+        [MonoPInvokeCallback(typeof(StandingsCall))]
+        static void Standings(IntPtr user, void* state, void* seats)
+        {
+            var it = Of(user);
+            try { it.game.Rank(it.State(state), it.Each<byte>(seats)); }
+            catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(FinishedCall))]
+        static int FinishedAt(IntPtr user, void* state, byte seat)
+        {
+            var it = Of(user);
+            try { return it.game.FinishedAt(it.State(state), seat); }
+            catch (Exception error) { it.Keep(error); }
+            return Race.NoFrame;
+        }
+
+        [MonoPInvokeCallback(typeof(FrameCall))]
+        static void Settled(IntPtr user, void* state, int frame, void* inputs)
+        {
+            var it = Of(user);
+            try { it.game.Settled(it.State(state), frame, it.Each<SeatInput>(inputs)); }
+            catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(NoticeCall))]
+        static void Notice(IntPtr user, RaceEvent* news)
+        {
+            var it = Of(user);
+            try { it.game.Notice(*news); }
+            catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(InputCall))]
+        static ulong Input(IntPtr user, int frame, byte seat)
+        {
+            var it = Of(user);
+            try { return it.Inputs(frame, seat); }
+            catch (Exception error) { it.Keep(error); }
+            return 0;
+        }
+
+        [MonoPInvokeCallback(typeof(SendCall))]
+        static void Send(IntPtr user, byte seat, void* bytes, UIntPtr size)
+        {
+            var it = Of(user);
+            try { it.Transport.Send(seat, new ReadOnlySpan<byte>(bytes, (int)size)); }
+            catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(ReceiveCall))]
+        static UIntPtr Receive(IntPtr user, void* bytes)
+        {
+            var it = Of(user);
+            try { return (UIntPtr)(uint)it.Transport.Receive(new Span<byte>(bytes, Race.MaxDatagram)); }
+            catch (Exception error) { it.Keep(error); }
+            return UIntPtr.Zero;
+        }
+    }
+}

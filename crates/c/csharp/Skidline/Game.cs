@@ -1,0 +1,49 @@
+using System;
+
+namespace Skidline
+{
+    /// <summary>
+    /// A deterministic game, as SkidlineGame in skidline.h. Its state is one flat block of bytes: see it as your own
+    /// structs with MemoryMarshal.Cast. Its methods run on the thread that calls the library.
+    /// </summary>
+    public abstract class Game
+    {
+        public abstract int StateSize { get; }
+
+        public abstract int Seats { get; }
+
+        /// <summary>Which bits of an input are buttons, whose every press counts, however short.</summary>
+        public abstract ulong Buttons { get; }
+
+        /// <summary>Fills in the state before frame 0, which comes zeroed.</summary>
+        public abstract void Start(Span<byte> state);
+
+        /// <summary>Simulates a frame. It may be rolled back, so play no sounds.</summary>
+        public abstract void Step(Span<byte> state, int frame, ReadOnlySpan<SeatInput> inputs);
+
+        /// <summary>Writes every seat once, leader first. Once the race is over, that is its ranking.</summary>
+        public abstract void Rank(ReadOnlySpan<byte> state, Span<byte> seats);
+
+        public abstract bool IsOver(ReadOnlySpan<byte> state);
+
+        /// <summary>The frame in which a seat crossed the line. It keeps its place if it drops out later.</summary>
+        public virtual int FinishedAt(ReadOnlySpan<byte> state, int seat) => Race.NoFrame;
+
+        /// <summary>This frame is final. After a load it goes on from there, so may skip or repeat.</summary>
+        public virtual void Settled(ReadOnlySpan<byte> state, int frame, ReadOnlySpan<SeatInput> inputs) { }
+
+        public virtual void Notice(RaceEvent news) { }
+    }
+
+    /// <summary>
+    /// Carries datagrams between seats, as SkidlineTransport in skidline.h. It is called on the library's thread,
+    /// unless Options.OneThread is set, and must not block.
+    /// </summary>
+    public interface ITransport
+    {
+        void Send(int seat, ReadOnlySpan<byte> datagram);
+
+        /// <summary>Copies out the next datagram and gives its size, or 0 if none has come.</summary>
+        int Receive(Span<byte> room);
+    }
+}

@@ -1,0 +1,104 @@
+using System;
+
+namespace Skidline
+{
+    /// <summary>Who this player is, and in which race, as SkidlineOptions in skidline.h.</summary>
+    public sealed class Options
+    {
+        public string KeyPath, RosterPath, DataPath, Listen;
+        public Config Config = Race.DefaultConfig();
+        public ITransport Transport;
+        public bool OneThread;
+    }
+
+    /// <summary>One player's end of one race. Dispose of it, or the library's thread outlives your code.</summary>
+    public sealed unsafe class Peer : IDisposable
+    {
+        readonly Callbacks callbacks;
+        readonly byte[] previous, current;
+        ulong handle;
+
+        /// <summary>Joins a race, or after a crash rejoins it. Refresh straight away.</summary>
+        public Peer(Game game, Options options)
+        {
+            previous = new byte[game.StateSize];
+            current = new byte[previous.Length];
+            callbacks = new Callbacks(game) { Transport = options.Transport };
+            try
+            {
+                callbacks.Check(Join(options));
+                Native.Check(Native.skidline_peer_seat(handle, out var seat));
+                Seat = seat;
+            }
+            catch
+            {
+                Dispose();
+                throw;
+            }
+        }
+
+        public int Seat { get; }
+
+        /// <summary>The state to draw, as of the last refresh.</summary>
+        public ReadOnlySpan<byte> Current => current;
+
+        /// <summary>The state before it, to interpolate from by the refresh's Fraction.</summary>
+        public ReadOnlySpan<byte> Previous => previous;
+
+        /// <summary>
+        /// Call it at each refresh of the display, with the controls as they are now. All physics runs in here.
+        /// It throws what the game or the transport has thrown, and the peer is then only good for disposing of.
+        /// </summary>
+        public Refresh Refresh(ulong input)
+        {
+            callbacks.Check(Code.Ok);
+            fixed (byte* from = previous, to = current)
+            {
+                callbacks.Check(Native.skidline_peer_refresh(handle, input, from, to, (UIntPtr)current.Length, out var refresh));
+                return refresh;
+            }
+        }
+
+        /// <summary>Takes the controls between two refreshes, so that a press that is over by the next is not lost.</summary>
+        public void ReadControls(ulong input) => Native.Check(Native.skidline_peer_read_controls(handle, input));
+
+        public Stats Stats()
+        {
+            Native.Check(Native.skidline_peer_stats(handle, out var stats));
+            return stats;
+        }
+
+        /// <summary>Leaves the race so that nobody has to wait. Keep refreshing until Done.</summary>
+        public void Leave() => Native.Check(Native.skidline_peer_leave(handle));
+
+        /// <summary>Before the peer is done, the others take this for a crash.</summary>
+        public void Dispose()
+        {
+            if (handle != 0) Native.Check(Native.skidline_peer_free(handle));
+            handle = 0;
+            callbacks.Dispose();
+        }
+
+        Code Join(Options options)
+        {
+            var game = callbacks.NativeGame();
+            var transport = callbacks.NativeTransport();
+            var config = options.Config;
+            fixed (byte* key = Native.Utf8(options.KeyPath), roster = Native.Utf8(options.RosterPath),
+                data = Native.Utf8(options.DataPath), listen = Native.Utf8(options.Listen))
+            {
+                var native = new Native.Options
+                {
+                    KeyPath = key,
+                    RosterPath = roster,
+                    DataPath = data,
+                    Listen = listen,
+                    Config = &config,
+                    Transport = options.Transport == null ? null : &transport,
+                    OneThread = (byte)(options.OneThread ? 1 : 0),
+                };
+                return Native.skidline_peer_join(&game, &native, out handle);
+            }
+        }
+    }
+}

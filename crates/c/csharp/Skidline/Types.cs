@@ -1,0 +1,96 @@
+// The plain types of skidline.h, which says what each member means. A test keeps the two in step.
+
+using System;
+using System.Runtime.InteropServices;
+
+namespace Skidline
+{
+    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken }
+
+    public enum Status
+    {
+        Lobby, Countdown, Racing, Stalled, Rejoining, Finishing, Finished, Void, Removed, Left, NoQuorum
+    }
+
+    public enum EventKind
+    {
+        LinkUp, LinkDown, Suspended, Readmitted, Removed, Certified, Loaded, Diverged, Dropped
+    }
+
+    public struct SeatInput
+    {
+        public readonly ulong Bits;
+        readonly byte counts;
+
+        public SeatInput(ulong bits, bool counts) { Bits = bits; this.counts = (byte)(counts ? 1 : 0); }
+
+        public bool Counts => counts != 0;
+    }
+
+    public struct RaceEvent
+    {
+        public EventKind Kind;
+        public byte Seat;
+        public int Frame;
+    }
+
+    public struct Config
+    {
+        public byte InputDelay;
+        public byte MaxRollback;
+        public ushort CheckpointInterval;
+        public uint RejoinWindowMs;
+        public uint LobbyWaitMs;
+        public uint QuorumWaitMs;
+        public uint UplinkKbit;
+    }
+
+    public struct Refresh
+    {
+        public Status Status;
+        public int Frame;
+        public float Fraction;
+        [MarshalAs(UnmanagedType.U1)] public bool Done;
+    }
+
+    public struct LinkStats
+    {
+        public uint RoundTripUs;
+        public float Loss;
+        [MarshalAs(UnmanagedType.U1)] public bool InTouch;
+        [MarshalAs(UnmanagedType.U1)] public bool Doubled;
+        [MarshalAs(UnmanagedType.U1)] public bool Relayed;
+    }
+
+    public struct Stats
+    {
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public LinkStats[] Links;
+        public ulong Rollbacks;
+        public ulong RolledBackFrames;
+        public ulong Stalls;
+        public ulong StalledFrames;
+        public ulong SentBytes;
+        public ulong ReceivedBytes;
+    }
+
+    public struct Statement
+    {
+        [MarshalAs(UnmanagedType.U1)] public bool Finished;
+        public byte Cheater;
+        public byte Seats;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public byte[] Ranking;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] byte[] removed;
+        public int Frame;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = 32)] public byte[] Hash;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public uint[] Charged;
+
+        public bool WasRemoved(int seat) => removed[seat] != 0;
+    }
+
+    public sealed class SkidlineException : Exception
+    {
+        public Code Code { get; }
+
+        internal SkidlineException(Code code, string message) : base(message) { Code = code; }
+    }
+}

@@ -1,0 +1,83 @@
+// What a callback throws comes back to the caller, from whichever thread. Run in an empty folder.
+
+using System;
+using System.IO;
+using System.Threading;
+using Skidline;
+
+sealed class Counter : Game
+{
+    public Func<int, byte> Count = frame => (byte)frame;
+
+    public override int StateSize => 1;
+    public override int Seats => 2;
+    public override ulong Buttons => 0;
+    public override void Start(Span<byte> state) => state.Fill(Count(Race.NoFrame));
+    public override void Step(Span<byte> state, int frame, ReadOnlySpan<SeatInput> inputs) => state.Fill(Count(frame));
+    public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats) => new byte[] { 0, 1 }.CopyTo(seats);
+    public override bool IsOver(ReadOnlySpan<byte> state) => false;
+}
+
+sealed class Unplugged : ITransport
+{
+    public volatile int Thread;
+
+    public void Send(int seat, ReadOnlySpan<byte> datagram)
+    {
+        Thread = Environment.CurrentManagedThreadId;
+        GC.Collect(); // The callbacks must outlive it.
+        throw new IOException();
+    }
+
+    public int Receive(Span<byte> room) => int.MaxValue; // An endless flood of datagrams that are too long.
+}
+
+static class Misuse
+{
+    static T Throws<T>(Action call) where T : Exception
+    {
+        try { call(); }
+        catch (T error) { return error; }
+        throw new Exception($"expected a {typeof(T)}");
+    }
+
+    static void Expect(bool holds)
+    {
+        if (!holds) throw new Exception("unexpected");
+    }
+
+    static void Check(Func<int, byte> count) => Race.CheckDeterminism(new Counter { Count = count }, 9, (frame, seat) => 0);
+
+    static void Main()
+    {
+        byte calls = 0;
+        Check(frame => 7);
+        Throws<DivideByZeroException>(() => Check(frame => (byte)(9 / (frame - 3))));
+        Expect(Throws<SkidlineException>(() => Check(frame => calls++)).Code == Code.Invalid);
+
+        var keys = $"\"{Race.CreateKey("zürich.key")}\", \"{Race.CreateKey("other.key")}\"";
+        File.WriteAllText("roster.json", $"{{\"race\": \"misuse\", \"keys\": [{keys}]}}");
+        var options = new Options { KeyPath = "zürich.key", RosterPath = "roster.json", DataPath = "data" };
+        Expect(Throws<SkidlineException>(() => new Peer(new Counter(), options)).Message.Contains("no address"));
+        foreach (var oneThread in new[] { false, true })
+        {
+            var transport = new Unplugged();
+            options.Transport = transport;
+            options.OneThread = oneThread;
+            Throws<DivideByZeroException>(() => new Peer(new Counter { Count = frame => (byte)(9 / (frame + 1)) }, options));
+            Throws<IOException>(() =>
+            {
+                using (var peer = new Peer(new Counter(), options))
+                    while (!peer.Refresh(0).Done) Thread.Sleep(5);
+            });
+            Expect(oneThread == (transport.Thread == Environment.CurrentManagedThreadId));
+        }
+
+        options.Transport = null;
+        options.Listen = "127.0.0.1:0";
+        var disposed = new Peer(new Counter(), options);
+        disposed.Dispose();
+        disposed.Dispose();
+        Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
+    }
+}

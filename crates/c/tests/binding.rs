@@ -1,0 +1,48 @@
+//! The C# binding is written by hand, so this holds it to the header, which is generated.
+
+const HEADER: &str = include_str!("../include/skidline.h");
+const BINDING: &str = concat!(
+    include_str!("../csharp/Skidline/Types.cs"),
+    include_str!("../csharp/Skidline/Native.cs")
+);
+
+fn words(code: &str) -> impl Iterator<Item = &str> {
+    code.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|word| !word.is_empty())
+}
+
+/// The names of a type's members, spelled so that the languages agree.
+fn members(body: &str) -> Vec<String> {
+    let body = String::from_iter(body.lines().filter(|line| !line.trim().starts_with("//")));
+    let names = body.split(if body.contains(';') { ';' } else { ',' }).filter_map(|member| {
+        match member.split_once("(*") {
+            Some((_, function)) => words(function).next(),
+            None => words(member)
+                .filter(|it| it.parse::<u8>().is_err() && *it != "SKIDLINE_MAX_SEATS")
+                .last(),
+        }
+    });
+    names.map(|name| name.replace('_', "").to_lowercase()).collect()
+}
+
+#[test]
+fn the_c_sharp_binding_has_every_function_and_every_member_in_order() {
+    for function in words(HEADER).filter(|word| word.starts_with("skidline_")) {
+        assert!(BINDING.contains(&format!("{function}(")), "{function} is missing");
+    }
+    let binding = BINDING.replace("SeatInput", "Input").replace("RaceEvent", "Event");
+    let binding = binding.replace("\r", "").replace("\n\n", "}");
+    let types =
+        Vec::from_iter(HEADER.split("typedef ").filter_map(|it| it.split_once("} Skidline")));
+    assert!(types.len() > 10);
+    for (body, name) in types {
+        let (kind, body) = body.split_once(" {").unwrap();
+        let name = words(name).next().unwrap();
+        let prefix = format!("skidline{}", name.to_lowercase());
+        let in_c = Vec::from_iter(members(body).iter().map(|it| it.replace(&prefix, "")));
+        // C# has a string for these.
+        if in_c != ["hex"] {
+            let (_, rest) = binding.split_once(&format!("public {kind} {name}")).expect(name);
+            assert_eq!(members(rest.split(['{', '}']).nth(1).unwrap()), in_c, "in {name}");
+        }
+    }
+}
