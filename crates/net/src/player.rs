@@ -9,6 +9,7 @@ use skidline_sync::{
     Ending, Feed, Feedback, Frame, Game, Node, Roster, Schedule, Seat, Seats, Session, Setup,
     Simulation, Stats, View, Wake,
 };
+use sync_wrapper::SyncWrapper;
 
 use crate::{DataFolder, JoinError, Peer, Transport, now};
 
@@ -34,7 +35,8 @@ pub struct Player<G: Game> {
     seat: Seat,
     roster: Roster,
     standing: Standing,
-    line: Line,
+    /// Wrapped so that a player is `Sync` if its game is, as an engine's resources must be.
+    line: SyncWrapper<Line>,
 }
 
 /// What the node last said of itself.
@@ -98,7 +100,8 @@ impl<G: Game> Player<G> {
             ),
             Threads::One => Place::Here(Box::new(move || talker.turn())),
         });
-        let (line, standing) = (Line { orders, bulletins, node }, Standing::default());
+        let (line, standing) =
+            (SyncWrapper::new(Line { orders, bulletins, node }), Standing::default());
         Ok(Player { simulation, seat, roster, standing, line })
     }
 
@@ -110,26 +113,26 @@ impl<G: Game> Player<G> {
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
         let began = now();
         self.read_controls(input);
-        if let Some(Place::Here(turn)) = &mut self.line.node
+        if let Some(Place::Here(turn)) = &mut self.line.get_mut().node
             && turn()?.is_none()
         {
-            self.line.node = None;
+            self.line.get_mut().node = None;
         }
-        while let Some((feed, standing)) = self.line.receive()? {
+        while let Some((feed, standing)) = self.line.get_mut().receive()? {
             self.simulation.handle_feed(feed);
             self.standing =
                 Standing { ending: standing.ending.or(self.standing.ending.take()), ..standing };
         }
         let deadline = now() + CATCH_UP;
         self.simulation.tick(began, |_| now() < deadline);
-        self.line.send(Order::Feedback(self.simulation.poll_feedback()));
+        self.line.get_mut().send(Order::Feedback(self.simulation.poll_feedback()));
         Ok(self.view())
     }
 
     /// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
     pub fn read_controls(&mut self, input: G::Input) {
         self.simulation.handle_input(now(), input);
-        self.line.send(Order::Feedback(self.simulation.poll_feedback()));
+        self.line.get_mut().send(Order::Feedback(self.simulation.poll_feedback()));
     }
 
     /// What the last [`refresh`](Player::refresh) gave.
@@ -139,7 +142,7 @@ impl<G: Game> Player<G> {
 
     /// Leaves the race so that nobody has to wait. Go on refreshing: the ending comes within seconds.
     pub fn leave(&mut self) {
-        self.line.send(Order::Leave);
+        self.line.get_mut().send(Order::Leave);
     }
 
     /// How the race ended, once any result is safely on disk.
