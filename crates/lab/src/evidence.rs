@@ -143,6 +143,25 @@ impl<'a> Evidence<'a> {
         last_frame(self.statement()?)
     }
 
+    /// The frame before which every ruling must have been reported. That happens once a quorum has
+    /// recorded it. A race that breaks off is known to have had one only up to its last certificate.
+    pub fn recorded(&self) -> Frame {
+        // A divergent game may run on past the last frame, where nothing is recorded.
+        self.last_frame().map_or_else(|| self.had_quorum_until(), |last| last + 1)
+    }
+
+    fn had_quorum_until(&self) -> Frame {
+        let certified = self.all_lives().flat_map(Life::entries).filter_map(|entry| match entry {
+            Entry::Checkpoint(certified) => Some(certified.frame),
+            _ => None,
+        });
+        // Seats that come and go can certify a checkpoint without ever being in touch all at once.
+        let together = self.steady().len() >= quorum(self.seats);
+        let ruled = self.rulings.log.iter().map(|ruling| ruling.frame).max();
+        let proved = if together { certified.max() } else { certified.max().min(ruled) };
+        proved.unwrap_or(Frame::START).min(self.history.reach() - TWO_SECONDS)
+    }
+
     /// The scenario's faults, each with what `faults.jsonl` says of it.
     pub fn faults(&self) -> impl Iterator<Item = Befell<'a>> {
         let lines = self.fault_lines;

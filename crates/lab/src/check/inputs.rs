@@ -66,20 +66,8 @@ fn unsplit<'a>(race: &'a Evidence) -> impl Iterator<Item = &'a [Settled<'a>]> {
     race.history.frames().take_while(|lines| lines[0].frame < race.history.split)
 }
 
-/// The frame before which every ruling must have been reported. That happens once a quorum has
-/// recorded it. A race that breaks off is known to have had a quorum only up to its last certificate.
-fn recorded(race: &Evidence) -> Frame {
-    let certified = race.all_lives().flat_map(Life::entries).filter_map(|entry| match entry {
-        Entry::Checkpoint(certified) => Some(certified.frame),
-        _ => None,
-    });
-    let certified = certified.max().unwrap_or(Frame::START);
-    // A divergent game may run on past the last frame, where nothing is recorded.
-    race.last_frame().map_or(certified.min(race.history.reach() - TWO_SECONDS), |last| last + 1)
-}
-
 fn dropped_as_ruled(race: &Evidence, found: &mut Found) {
-    let recorded = recorded(race);
+    let recorded = race.recorded();
     for lines in unsplit(race).take_while(|lines| lines[0].frame < recorded) {
         let counting = race.rulings.counting(lines[0].frame);
         let wrong = |line: &&Settled| {
@@ -223,7 +211,7 @@ fn restarts_wait(race: &Evidence, lives: &[Life], found: &mut Found) {
         let theirs = lives[..at].iter().flat_map(Life::inputs).map(|(_, frame, _)| frame).max();
         let signed = life.inputs().map(|(_, frame, _)| frame).filter(|&it| Some(it) > theirs);
         if let Some(frame) =
-            signed.take_while(|&it| it < back.min(recorded(race))).find(|&it| counts(it))
+            signed.take_while(|&it| it < back.min(race.recorded())).find(|&it| counts(it))
         {
             found.add(life.seat, frame, "restarted, and its input counted before its readmission");
         }

@@ -60,7 +60,9 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
     let held_up = !race.steady().contains(seat) || race.dropped_last.contains(seat);
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
+    let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
     suspended
+        || unrecorded
         || race.rulings.out_during(seat, settled, last)
         || diverged
         || straggler

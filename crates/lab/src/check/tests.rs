@@ -319,6 +319,10 @@ fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_histor
     assert!(!miscounts(leave_out(cut_short(), 8, LAST - 120)));
     assert!(miscounts(leave_out(cut_short(), 8, LAST - 121)), "they raced on too long");
     assert!(miscounts(leave_out(cut_short(), 7, LAST)), "one seat counted it");
+    let shaky = format!("{GONE}\nkind='pause', seats=[0,1,2], at_s=1.0, for_s=0.1");
+    let shaky = || no_result(Fixture::new(&shaky, &[(3, 306, None)]));
+    assert!(!miscounts(leave_out(shaky(), 8, 306)), "no quorum may have met again");
+    assert!(miscounts(leave_out(shaky(), 8, 305)) && miscounts(leave_out(shaky(), 7, 900)));
     assert!(miscounts(leave_out(cut_short(), 1, LAST)), "one seat left it out alone");
     assert!(miscounts(leave_out(Fixture::calm(), 8, LAST)), "they finished");
 }

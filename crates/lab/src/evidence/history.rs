@@ -41,6 +41,8 @@ pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
     lines: Vec<Settled<'a>>,
     unsound: Seats,
+    /// In a race that broke off, the frames in which most of the others dropped each seat's input.
+    dropped: PerSeat<BTreeSet<Frame>>,
     /// The first frame in which two seats settled different inputs of a liar, or [`Frame::NEVER`].
     /// From there on there is more than one history.
     pub split: Frame,
@@ -55,13 +57,13 @@ impl<'a> History<'a> {
         ending: Ending,
     ) -> History<'a> {
         let mut stretches: Vec<_> = lives.0.iter().flatten().flat_map(Stretch::all_of).collect();
-        find_strays(&mut stretches, rulings, ending);
+        let dropped = find_strays(&mut stretches, rulings, ending);
         let mut lines = Vec::new();
         for Stretch { lines: all, strayed } in stretches {
             lines.extend(all.into_iter().map(|(line, _)| line).filter(|it| it.frame < strayed));
         }
         lines.sort_by_key(|line| line.frame);
-        let mut history = History { lines, unsound, split: Frame::NEVER };
+        let mut history = History { lines, unsound, dropped, split: Frame::NEVER };
         let split = history.frames().find(|lines| !two_faced(lines, forkers).is_empty());
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history
@@ -75,6 +77,11 @@ impl<'a> History<'a> {
     pub fn at(&self, frame: Frame) -> &[Settled<'a>] {
         let from = self.lines.partition_point(|line| line.frame < frame);
         &self.lines[from..self.lines.partition_point(|line| line.frame <= frame)]
+    }
+
+    /// Whether the seat's inputs were dropped near `frame`, in a race that broke off.
+    pub fn fell_out_near(&self, seat: Seat, frame: Frame) -> bool {
+        self.dropped[seat].range(frame - UNAWARE..=frame + UNAWARE).next().is_some()
     }
 
     /// The highest frame that a sound seat settled.
@@ -137,8 +144,12 @@ impl<'a> Stretch<'a> {
 }
 
 /// Finds where each stretch strays: where it first counts other inputs than the seats that stayed,
-/// its own seat having dropped out.
-fn find_strays(stretches: &mut [Stretch], rulings: &Rulings, ending: Ending) {
+/// its own seat having dropped out. Gives the drops that stood for suspensions.
+fn find_strays(
+    stretches: &mut [Stretch],
+    rulings: &Rulings,
+    ending: Ending,
+) -> PerSeat<BTreeSet<Frame>> {
     let all = stretches.iter().enumerate();
     let mut all: Vec<_> = all.flat_map(|(at, it)| it.lines.iter().map(move |l| (at, *l))).collect();
     all.sort_by_key(|(_, (line, _))| line.frame);
@@ -147,7 +158,11 @@ fn find_strays(stretches: &mut [Stretch], rulings: &Rulings, ending: Ending) {
     let mut dropped: PerSeat<BTreeSet<Frame>> = PerSeat::default();
     for lines in frames().filter(|_| !ending.finished) {
         let lines = || lines.iter().map(|(_, (line, _))| line);
-        for seat in by_most(lines().map(|it| (it.seat, it.dropped))) {
+        // Drops in the countdown have no lines.
+        let out = |it: &Settled| {
+            if it.frame == Frame(0) { Seats::ALL - it.inputs.present() } else { it.dropped }
+        };
+        for seat in by_most(lines().map(|it| (it.seat, out(it)))) {
             dropped[seat].extend(lines().next().map(|line| line.frame));
         }
     }
@@ -182,6 +197,7 @@ fn find_strays(stretches: &mut [Stretch], rulings: &Rulings, ending: Ending) {
         let strays: Vec<_> = lines.iter().filter(strays).map(|(at, _)| *at).collect();
         strays.into_iter().for_each(|at| stretches[at].strayed = frame);
     }
+    dropped
 }
 
 /// The seats that most of the others name. No seat's own word counts.
