@@ -100,6 +100,7 @@ impl Consensus {
         match &enacted.ruling {
             Ruling::Start { .. } => self.caught_up = self.log.lineup().admits(self.me, self.life),
             Ruling::Cut(cuts) => cuts.iter().for_each(|cut| self.seals.handle_cut(cut)),
+            Ruling::End(..) => self.seals.handle_end(),
             _ => {}
         }
         for admission in &enacted.admitted {
@@ -119,6 +120,9 @@ impl Consensus {
     /// Takes a beat at which the frames up to `decided` are decided.
     pub fn handle_beat(&mut self, decided: Frame, has_quorum: bool) {
         self.standstill.handle_beat(decided, has_quorum);
+        if self.seals.condemned().next().is_some() {
+            self.standstill.handle_cutting();
+        }
     }
 
     pub fn handle_load(&mut self) {

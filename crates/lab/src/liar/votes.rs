@@ -9,6 +9,9 @@ use skidline_sync::{Bytes, Frame, Hash, Seats, Time};
 use super::forger::Forger;
 use super::{Cheat, Letter, Turn, Versions, gossip, show};
 
+/// They sign this many frames early. Where the clock jumps, the session would otherwise sign a true mark.
+const LEAD: i32 = 4;
+
 /// A vote for a state that never was. The whole gang arrives at the same one.
 pub(super) fn wrong_vote(genuine: CheckpointVote, forger: &Forger) -> Message {
     let state = Hash::of(&genuine.checkpoint.state.0);
@@ -20,7 +23,7 @@ pub(super) struct BadHash;
 
 impl Cheat for BadHash {
     fn lead(&self, _: &Turn) -> Option<i32> {
-        Some(0)
+        Some(LEAD)
     }
 
     fn write(&mut self, turn: &mut Turn, _: Frame, cell: &mut Cell) {
@@ -41,7 +44,7 @@ pub(super) struct NoVotes;
 
 impl Cheat for NoVotes {
     fn lead(&self, _: &Turn) -> Option<i32> {
-        Some(0)
+        Some(LEAD)
     }
 
     /// Its marks stand for no checkpoint.

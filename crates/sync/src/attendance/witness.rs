@@ -56,6 +56,8 @@ pub struct View {
     pub unheard: Seats,
     /// This peer is in touch with a quorum. Otherwise it may be the one that is away.
     pub has_quorum: bool,
+    /// A cut may be holding up honest seats.
+    pub aftermath: bool,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
@@ -159,7 +161,7 @@ impl Witness {
                 watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
             }
         }
-        if self.is_crowded(roll, view) {
+        if view.aftermath || self.is_crowded(roll, view) {
             self.lenient_until = self.lenient_until.max(view.due + AFTER_CROWD);
         }
         let late = roll.jurors().filter(|seat| view.due - view.signed[seat] > tolerance);

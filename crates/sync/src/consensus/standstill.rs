@@ -8,12 +8,12 @@ use crate::{FRAMES_PER_SECOND, Frame, Time};
 
 /// After a partition heals, everyone on its far side is overdue until their backlog has come.
 const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
+/// Beats that the seats which a cut has held up are given to fall back into step.
+const AFTER_CUT: i32 = FRAMES_PER_SECOND;
 /// Beats after which waiting for more of the same is no use.
 const HOPELESS: i32 = 2 * FRAMES_PER_SECOND;
-/// What a seal is given beyond two round trips: before its seat is complained of, or what it claims
-/// is no longer waited for; and before a cut goes on without it.
-const SEAL_DUE: Duration = Duration::from_millis(400);
-const WAIT_OUT: Duration = Duration::from_secs(2);
+/// What a seal, and all that it names, is given beyond two round trips.
+const SEAL_DUE: Duration = Duration::from_millis(700);
 
 #[derive(Debug, Default)]
 pub struct Standstill {
@@ -22,6 +22,8 @@ pub struct Standstill {
     in_touch: i32,
     stuck: i32,
     sealed: Time,
+    /// Beats until the last cut has blown over.
+    aftermath: i32,
 }
 
 impl Standstill {
@@ -31,6 +33,18 @@ impl Standstill {
         self.in_touch = count(self.in_touch, has_quorum);
         self.stuck = count(self.stuck, has_quorum && frame == self.frame);
         self.frame = frame;
+        self.aftermath = (self.aftermath - 1).max(0);
+    }
+
+    /// Takes a beat in which some stream is condemned.
+    pub fn handle_cutting(&mut self) {
+        self.aftermath = AFTER_CUT;
+    }
+
+    /// Whether a cut may be what holds up a seat. Each seal stops its signer at another frame, as
+    /// liars choose, and one that is stopped early runs out of frames to sign.
+    pub fn is_aftermath(&self) -> bool {
+        self.aftermath > 0
     }
 
     pub fn handle_load(&mut self) {
@@ -50,13 +64,8 @@ impl Standstill {
         self.stuck >= HOPELESS
     }
 
-    /// Whether the others' seals are overdue.
-    pub fn expects_seals(&self, now: Time, round_trip: Duration) -> bool {
+    /// Whether a cut goes on without the seals that are still missing.
+    pub fn are_seals_overdue(&self, now: Time, round_trip: Duration) -> bool {
         self.is_informed() && now - self.sealed >= 2 * round_trip + SEAL_DUE
-    }
-
-    /// Whether complaining of missing seals has come to nothing, too.
-    pub fn has_waited_out(&self, now: Time, round_trip: Duration) -> bool {
-        self.is_informed() && now - self.sealed >= 2 * round_trip + WAIT_OUT
     }
 }

@@ -104,7 +104,6 @@ impl Node {
                 for seal in complaints::seals_due(&self.facts()) {
                     self.publish(Message::Seal(self.sign_as_voter(seal)));
                 }
-                self.complain(complaints::of_missing_seals(&self.facts()));
             }
             if let Some(entry) = self.consensus.instance().decision() {
                 self.enact(entry);

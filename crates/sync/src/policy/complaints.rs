@@ -31,15 +31,6 @@ pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
     complaints(facts, streams, frame)
 }
 
-/// A cut may undo what a seat without a seal has settled. So that seat is cut too.
-pub fn of_missing_seals(facts: &Facts) -> Vec<Complaint> {
-    if !facts.consensus.standstill().expects_seals(facts.now, facts.network.longest_round_trip()) {
-        return Vec::new();
-    }
-    let missing = facts.seals().unsealed(sealers(facts)).without(facts.me);
-    complaints(facts, followed(facts, missing), facts.history().frame())
-}
-
 /// Whether a complaint of this peer's would add anything.
 pub fn is_worth_signing(facts: &Facts, complaint: &Complaint) -> bool {
     facts.is_open(complaint.seat, complaint.term) && facts.seals().is_news(facts.me, complaint)
@@ -62,19 +53,10 @@ pub fn seals_due(facts: &Facts) -> Vec<Seal> {
 
 /// What this peer weighs a cut by.
 pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
-    let (standstill, sealers) = (facts.consensus.standstill(), sealers(facts));
     let round_trip = facts.network.longest_round_trip();
-    let awaited = match () {
-        () if standstill.has_waited_out(facts.now, round_trip) => Seats::NONE,
-        () if standstill.expects_seals(facts.now, round_trip) => facts.seals().unsealed(sealers),
-        () => sealers,
-    };
+    let overdue = facts.consensus.standstill().are_seals_overdue(facts.now, round_trip);
+    let awaited = if overdue { Seats::NONE } else { facts.racing() & facts.in_touch() };
     View { awaited, held: |seat, term| signed(facts, seat, term), passed: facts.history().frame() }
-}
-
-/// The seats whose seals a cut waits for.
-fn sealers(facts: &Facts) -> Seats {
-    facts.racing() & facts.in_touch()
 }
 
 fn signed(facts: &Facts, seat: Seat, term: Term) -> Frame {
@@ -100,6 +82,7 @@ fn lost(facts: &Facts, frame: Frame, mut streams: Vec<(Seat, Term)>) -> Vec<(Sea
     let standstill = facts.consensus.standstill();
     let held = |seat, term| facts.streams().get(seat, term).map(Stream::held);
     streams.retain(|&(seat, term)| held(seat, term) <= Some(due - (allowance + OVERDUE)));
+    streams.retain(|&(seat, _)| !(standstill.is_aftermath() && facts.in_touch().contains(seat)));
     if streams.is_empty() || !standstill.is_informed() {
         return Vec::new();
     }

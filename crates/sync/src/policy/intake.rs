@@ -179,7 +179,8 @@ fn is_premature(facts: &Facts, frame: Frame) -> bool {
 
 fn uncut(facts: &Facts, seat: Seat, term: Term) -> Result<(), Declined> {
     let tenure = facts.lineup().term(seat, term).ok_or(Declined::Early)?;
-    tenure.cut.map_or(Ok(()), |_| Err(Declined::Stale))
+    let is_open = tenure.cut.is_none() && facts.log().outcome().is_none();
+    if is_open { Ok(()) } else { Err(Declined::Stale) }
 }
 
 fn at_height(facts: &Facts, height: Height) -> Result<(), Declined> {

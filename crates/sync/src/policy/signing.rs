@@ -34,21 +34,24 @@ pub fn unacknowledged(facts: &Facts, term: Term, held: Frame) -> Frame {
 /// What the witness makes its marks from.
 pub fn view(facts: &Facts) -> View {
     let (network, lineup, streams) = (facts.network, facts.lineup(), facts.streams());
+    let stance = |seat| Some(streams.followed(seat)?.newest_cell()?.mark.stance);
+    let standing = |wanted| Seats::ALL.filter(|seat| stance(seat) == Some(wanted));
     // A suspended seat's marks don't count, so this is how it leaves.
-    let heard = (network.connected() | network.flowing()) - network.links().seats(Link::has_left);
+    let left = network.links().seats(Link::has_left) | standing(Stance::Leaving);
+    let heard = (network.connected() | network.flowing()) - left;
     // One with other settings can never be given a term.
     let requests = facts.consensus.join_requests();
     let heard = heard.filter(|it| lineup.latest(it).is_some() || requests.latest(it).is_some());
     let jurors = facts.history().roll().jurors();
     let acknowledged = jurors.iter().filter_map(|juror| facts.inputs.own()?.acknowledged[juror]);
-    let stance = |seat| Some(streams.followed(seat)?.newest_cell()?.mark.stance);
     View {
         due: facts.pacer.due(),
         signed: streams.signed(),
-        firm: Seats::ALL.filter(|seat| stance(seat) == Some(Stance::Firm)),
+        firm: standing(Stance::Firm),
         returning: PerSeat::from_fn(|seat| facts.returning_term(seat)),
         unheard: lineup.members().without(facts.me) - heard,
         has_quorum: facts.finish.out_of_touch().is_zero(),
+        aftermath: facts.consensus.standstill().is_aftermath(),
         acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
         busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),
     }

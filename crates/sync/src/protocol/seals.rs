@@ -105,6 +105,11 @@ impl<S: Clone> Seals<S> {
         self.condemned.remove(&(cut.seat, cut.term));
     }
 
+    /// The log has ended. No cut can follow, so a seal would only keep its peer from the last frame.
+    pub fn handle_end(&mut self) {
+        self.condemned.clear();
+    }
+
     /// `by` has a new life, which is not bound by the seals of its last and has to make its own.
     pub fn handle_new_life(&mut self, by: Seat) {
         self.condemned.values_mut().for_each(|holds| holds[by] = None);
@@ -121,12 +126,6 @@ impl<S: Clone> Seals<S> {
     /// How much of a condemned stream `by` has sealed.
     pub fn seal(&self, by: Seat, seat: Seat, term: Term) -> Option<Frame> {
         self.condemned.get(&(seat, term))?[by]
-    }
-
-    /// Those of `seats` that are not condemned, and have yet to seal some stream that is.
-    pub fn unsealed(&self, seats: Seats) -> Seats {
-        let unsealed = |by| self.condemned.values().any(|holds| holds[by].is_none());
-        self.staying(seats).filter(unsealed)
     }
 
     /// The cuts that this peer would propose, once it has the seals for every condemned stream.

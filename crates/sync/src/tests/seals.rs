@@ -123,10 +123,12 @@ fn only_unbroken_time_with_a_quorum_makes_a_peer_informed_or_hopeless() {
 fn seals_get_two_round_trips_and_more_from_this_peers_own() {
     let mut standstill = Standstill::default();
     standstill.handle_seal(at(1000));
-    assert!(!standstill.has_waited_out(at(9000), ms(100)), "it has only just come into touch");
+    assert!(!standstill.are_seals_overdue(at(9000), ms(100)), "it has only just come into touch");
     (0..60).for_each(|_| standstill.handle_beat(Frame(5), true));
-    assert_eq!([1599, 1600].map(|now| standstill.expects_seals(at(now), ms(100))), [false, true]);
-    assert_eq!([3199, 3200].map(|now| standstill.has_waited_out(at(now), ms(100))), [false, true]);
+    assert_eq!(
+        [1899, 1900].map(|now| standstill.are_seals_overdue(at(now), ms(100))),
+        [false, true]
+    );
 }
 
 #[test]

@@ -67,6 +67,7 @@ impl Stand {
                 unheard,
                 has_quorum,
                 acknowledged,
+                aftermath: false,
                 busy: false,
             },
         )

@@ -81,3 +81,18 @@ fn one_liars_report_does_not_keep_a_seat_from_ending_a_standstill() {
     (0..999).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true));
     assert!(rig.node.sign_inputs(), "it signs nothing, so the log can't name it");
 }
+
+#[test]
+fn a_seat_whose_relayed_stream_says_it_has_left_is_unheard_too() {
+    let mut rig = Rig::without("7", 100);
+    rig.admit(7, life(seat(7))).node.decide_frames();
+    let (term, mark) = (
+        rig.node.inputs.streams().followed_term(seat(7)),
+        Mark { stance: Stance::Leaving, ..firm() },
+    );
+    let claim = rig.field.claim(7, 120, &[(1, 40)]);
+    let claim = rig.field.reworded(&claim, |run| (run.term, run.marks[0].value) = (term, mark));
+    rig.report("123456", |_| {}).send(1, Part::Inputs(claim)).clock_at(101).node.sign_inputs();
+    assert_eq!(rig.held(7), 120);
+    assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("7"));
+}

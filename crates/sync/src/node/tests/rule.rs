@@ -138,3 +138,31 @@ fn a_peer_whose_frames_were_undone_may_vote_on_them_again() {
     let voted = |last| Rig::racing(130).rule(cut("7", last)).node.checkpoints.voted().0;
     assert_eq!([119, 125, 130].map(voted), [119, 120, 120]);
 }
+
+#[test]
+fn the_end_frees_a_seal_so_that_a_straggler_can_reach_the_last_frame() {
+    let mut rig = Rig::racing(100);
+    rig.condemn(7).deliberate().hold("01234567", 110).node.decide_frames();
+    assert_eq!(rig.node.attendance.history().frame(), Frame(100));
+    let outcome = crate::Outcome::Finished {
+        frame: Frame(110),
+        hash: crate::Hash::default(),
+        ranking: vec![],
+    };
+    rig.rule(Ruling::End(outcome, Default::default())).condemn(7).deliberate().node.decide_frames();
+    assert_eq!(rig.node.attendance.history().frame(), Frame(110));
+}
+
+#[test]
+fn a_seat_that_is_heard_is_not_complained_of_until_a_second_after_a_cut() {
+    let complains = |beats| {
+        let mut rig = Rig::racing(100);
+        rig.hold("012345", 160).clock_at(150).report("123456", |_| {});
+        rig.condemn(1).node.consensus.handle_beat(Frame(100), true);
+        rig.rule(cut("1", 160));
+        (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true));
+        let seals = &rig.deliberate().node.consensus.seals();
+        Seats::ALL.filter(|of| !seals.is_news(seat(0), &complaint(of.index(), 0)))
+    };
+    assert_eq!([59, 60].map(complains), ["7", "67"].map(seats));
+}
