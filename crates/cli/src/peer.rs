@@ -6,6 +6,10 @@ mod machine;
 mod settings;
 mod traced;
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
 use anyhow::{Context, Result};
 use skidline_lab::trace::Outcome;
 use skidline_net::{Peer, Transport, now};
@@ -15,7 +19,7 @@ use skidline_terminal::Flag;
 use crate::system::watch_pauses;
 pub use by_hand::{PeerArgs, by_hand};
 pub use launched::launched;
-use machine::Lateness;
+use machine::{Lateness, RealMachine};
 pub use settings::Settings;
 use traced::Traced;
 
@@ -37,6 +41,29 @@ fn drive<T: Transport>(
     quit: &Flag,
     hooks: &mut impl Hooks<T>,
 ) -> Result<()> {
+    let Some(mut driver) = peer.session_mut().racer.split_off(RealMachine) else {
+        return talk(peer, quit, hooks);
+    };
+    let done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while let Some(at) = driver.next_refresh().filter(|_| !done.load(Relaxed)) {
+                thread::sleep(at - now());
+                driver.refresh();
+            }
+        });
+        let talked = catch_unwind(AssertUnwindSafe(|| talk(peer, quit, hooks)));
+        done.store(true, Relaxed);
+        talked.unwrap_or_else(|panic| resume_unwind(panic))
+    })
+}
+
+/// The thread that talks. Unless the game has a thread of its own, it does everything.
+fn talk<T: Transport>(
+    mut peer: Peer<Traced, T>,
+    quit: &Flag,
+    hooks: &mut impl Hooks<T>,
+) -> Result<()> {
     let mut was_paused = watch_pauses()?;
     let mut lateness = Lateness::new();
     let mut ended = false;
@@ -54,7 +81,11 @@ fn drive<T: Transport>(
         peer.session_mut().trace.check()?;
         let Some(wake) = tick.wake else { return Ok(()) };
         let due = wake.at.max(now());
-        peer.wait(wake)?;
+        if peer.session().racer.has_one_thread() {
+            thread::sleep(wake.at - now());
+        } else {
+            peer.wait(wake)?;
+        }
         // Being stopped is a fault of the scenario, not of the machine's scheduler.
         if !was_paused() {
             lateness.record(due, now());

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use serde::Serialize;
-use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat};
+use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Schedule, Seat};
 
 use crate::evidence::{Evidence, Life, TWO_SECONDS};
 use crate::record::FaultLine;
@@ -78,6 +78,8 @@ pub struct Figures {
     pub worst: BTreeMap<Figure, f64>,
     /// The race's input delay, which is the lag that it is meant to have.
     pub input_delay: u8,
+    /// The median lag of each steady seat, and when its session ran.
+    pub lags: Vec<(Schedule, f64)>,
     /// The pace of the fastest steady seat.
     pub top_pace: f64,
     /// The CPU of the average steady seat, in percent of one core.
@@ -121,6 +123,10 @@ impl Figures {
                         figures.note(Figure::BystanderFreezeMs, value)
                     }
                     Figure::Pace => figures.top_pace = figures.top_pace.max(value),
+                    Figure::LagMedianFrames => {
+                        let schedule = race.scenario.map(|it| it.schedule(life.seat));
+                        figures.lags.push((schedule.unwrap_or(Schedule::OnDemand), value))
+                    }
                     Figure::CpuPercent => cpu.push(value),
                     _ => {}
                 }
@@ -137,18 +143,23 @@ impl Figures {
         let Some(&stall) = self.worst.get(&Figure::StallPercent) else {
             return Some("no steady seat raced");
         };
-        if self
-            .worst
-            .get(&Figure::LagMedianFrames)
-            .is_none_or(|&lag| lag > f64::from(self.input_delay) + 0.5)
-        {
+        let over = |on_display: bool, frames: f64| {
+            let mut lags = self.lags.iter().filter(|it| (it.0 != Schedule::OnDemand) == on_display);
+            lags.any(|it| it.1 > f64::from(self.input_delay) + frames)
+        };
+        let has_display = over(true, f64::NEG_INFINITY);
+        if self.lags.is_empty() || over(false, 0.5) {
             Some(if self.input_delay == 6 {
                 "median lag is over 6.5"
             } else {
                 "median lag is over the input delay plus 0.5"
             })
-        } else if self[Figure::SkipPercent] > stall + 0.1 {
+        } else if over(true, 2.1) {
+            Some("median lag on a display is over the input delay plus 2.1")
+        } else if !has_display && self[Figure::SkipPercent] > stall + 0.1 {
             Some("skip is over stall plus 0.1")
+        } else if self[Figure::SkipPercent] > stall + 0.25 {
+            Some("skip is over stall plus 0.25")
         } else if self[Figure::Pace] < 60.0 * (1.0 - stall / 100.0) - 0.2 {
             Some("pace is too low")
         } else if self.top_pace > 60.3 {
@@ -166,10 +177,11 @@ impl Figures {
     }
 
     fn note_rejoins(&mut self, race: &Evidence) {
-        use FaultKind::{Cut, Delay, Kill, Pause, Transfer};
+        use FaultKind::{Cut, Delay, Hitch, Kill, Pause, Transfer};
         let Some(honest) = race.scenario.map(|scenario| scenario.honest()) else { return };
-        for befell in
-            race.faults().filter(|b| matches!(b.fault.kind, Pause | Kill | Cut | Delay | Transfer))
+        for befell in race
+            .faults()
+            .filter(|b| matches!(b.fault.kind, Pause | Hitch | Kill | Cut | Delay | Transfer))
         {
             let Some(ended) = befell.ended else { continue };
             for seat in befell.fault.seats & honest {

@@ -5,14 +5,16 @@
 //! trace's `start` and `end` lines, and carries the datagrams through the network model.
 
 mod clock;
+mod display;
+mod driver;
+mod pipe;
 mod recorder;
 
 use std::time::Duration;
 
-use skidline_kart::Bot;
 use skidline_sync::{
-    CheckedSignatures, Ending, Frame, Life, Roster, Seat, Seats, Session, SetupError, Status, Tick,
-    Time, Wake,
+    CheckedSignatures, Ending, Event, Frame, Life, Node, Roster, Schedule, Seat, Session,
+    SetupError, Tick, Time, Wake,
 };
 
 use crate::liar::Liar;
@@ -22,13 +24,13 @@ use crate::record::FaultLine;
 use crate::scenario::{Fault, FaultKind};
 use crate::trace::{End, Entry, Line, Outcome};
 use clock::SeatClock;
+pub use driver::Driver;
+use driver::{Brief, Debrief};
+use pipe::Pipe;
 use recorder::Recorder;
 
-/// A frame and a half.
-const MISSED_REFRESH: Duration = Duration::from_millis(25);
-
-/// The machine under a racer: a real one, or the simulator's.
-pub trait Machine {
+/// A thread of the machine under a racer: a real one, or the simulator's. A clone is the same thread.
+pub trait Machine: Clone {
     /// Its monotonic clock.
     fn now(&self) -> Time;
     /// Spends this much CPU time on physics.
@@ -47,10 +49,13 @@ pub struct Setup {
     pub checked: Option<CheckedSignatures>,
 }
 
-/// One life of one seat.
+/// One life of one seat: the half that talks, and its [`Driver`] unless that has a thread of its own.
 pub struct Racer<M: Machine> {
-    session: Session<Recorder<M>>,
-    bot: Bot,
+    node: Node,
+    machine: M,
+    schedule: Schedule,
+    driver: Option<Driver<M>>,
+    pipe: Pipe<Brief, Debrief>,
     liar: Option<Liar>,
     clock: SeatClock,
     started: Time,
@@ -58,17 +63,20 @@ pub struct Racer<M: Machine> {
     faults: Vec<Option<Fault>>,
     work: Work,
     sent_bytes: u64,
-    /// When the last frame was shown, and the last `wait` since.
-    shown: Option<(Time, Option<(Frame, Seats)>)>,
+    lines: Vec<Line>,
+    /// What the driver has said: the newest frame shown since the last tick, and that the last is settled.
+    show: Option<Frame>,
+    finished: bool,
+    /// Its trace has nothing more to say.
+    ended: bool,
 }
 
 /// The time spent in calls to the session.
 #[derive(Default)]
 struct Work {
     key_operations: u64,
-    /// A wake-up is the datagrams taken in and the tick that follows them.
-    this_wake_up: Duration,
-    longest_since_show: Duration,
+    /// When the wake-up began: the datagrams taken in, and the tick that follows them.
+    woken: Option<Time>,
     total: Duration,
 }
 
@@ -77,79 +85,100 @@ impl<M: Machine> Racer<M> {
     pub fn new(plan: &Plan, setup: Setup, machine: M) -> Result<Racer<M>, SetupError> {
         let Setup { seat, restarts, life, checked } = setup;
         let (scenario, started) = (&plan.scenario, machine.now());
-        let origin = plan.clock_origin(seat, restarts);
+        let (origin, schedule) = (plan.clock_origin(seat, restarts), scenario.schedule(seat));
         let (roster, key) = (plan.roster.clone(), plan.keys[seat].clone());
         let setup =
             skidline_sync::Setup { roster, key, life, config: plan.config.clone(), checked };
         let own = |fault: &Fault| fault.seats.contains(seat).then(|| fault.clone());
-        let mut session = Session::new(Recorder::new(plan, seat, machine), setup, origin)?;
-        let liar = Liar::new(plan, seat, session.insight());
-        session.game_mut().keeps_checkpoints = liar.is_some();
+        let session = Session::new(Recorder::new(plan, seat, machine.clone()), setup, origin)?;
+        let (node, mut simulation) = session.split(schedule);
+        let liar = Liar::new(plan, seat, node.insight());
+        simulation.game_mut().keeps_checkpoints = liar.is_some();
+        let clock = SeatClock::new(started, origin, scenario.seat(seat).clock_ppm);
+        let (pipe, its_pipe) = Pipe::pair();
         Ok(Racer {
-            session,
-            bot: Bot::new(plan.bot_seed(seat), scenario.game.presses_per_s),
+            node,
+            machine,
+            schedule,
+            driver: Some(Driver::new(plan, seat, simulation, clock, its_pipe)),
+            pipe,
             liar,
-            clock: SeatClock::new(started, origin, scenario.seat(seat).clock_ppm),
+            clock,
             started,
             faults: scenario.faults.iter().map(own).collect(),
             work: Work::default(),
             sent_bytes: 0,
-            shown: None,
+            lines: Vec::new(),
+            show: None,
+            finished: false,
+            ended: false,
         })
     }
 
-    /// As [`Session::receive`].
+    /// Gives the driver, if the scenario has it on a `thread` of its own. The host must then refresh it.
+    pub fn split_off(&mut self, thread: M) -> Option<Driver<M>> {
+        let mut driver = self.driver.take_if(|_| self.schedule == Schedule::TwoThreads)?;
+        driver.set_machine(thread);
+        Some(driver)
+    }
+
+    /// Whether it may run only at the times that its ticks give, which are its display's.
+    pub fn has_one_thread(&self) -> bool {
+        self.schedule == Schedule::OneThread
+    }
+
+    /// As [`Node::receive`].
     pub fn receive(&mut self, arrived: Time, datagram: &[u8]) -> Option<Seat> {
-        let began = self.machine().now();
-        let now = self.clock.read(began);
+        let began = self.machine.now();
+        let woken = *self.work.woken.get_or_insert(began);
+        let (now, arrived) =
+            (self.clock.read(began), if self.has_one_thread() { woken } else { arrived });
         let censored = self.liar.as_mut().and_then(|liar| liar.incoming(now, datagram));
         let datagram = censored.as_deref().unwrap_or(datagram);
-        let sender = self.session.receive(now, self.clock.read(arrived), datagram);
+        let sender = self.node.receive(now, self.clock.read(arrived), datagram);
         self.account(began);
         sender
     }
 
-    /// As [`Session::tick`], with the bot at the controls. `send` is dropped when the session drops it.
-    pub fn tick(&mut self, mut send: impl FnMut(Lane, Seat, &[u8])) -> Tick {
-        let began = self.machine().now();
-        let now = self.clock.read(began);
-        let button = self.bot.button(Time(0) + (began - self.started));
-        let (sent_bytes, liar) = (&mut self.sent_bytes, &mut self.liar);
-        let mut wire = move |lane, to, datagram: &[u8]| {
-            *sent_bytes += (datagram.len() + HEADER_BYTES) as u64;
-            send(lane, to, datagram);
-        };
-        if let Some(liar) = liar {
-            liar.tick(now, self.session.insight(), &mut wire);
-            if let Some(own) = liar.dictate(now, button.into(), self.session.insight()) {
-                self.session.receive(now, now, &own);
-            }
-        }
-        let mut tick = self.session.tick(now, button, move |to, datagram: &[u8]| match liar {
-            Some(liar) => liar.outgoing(now, to, datagram, &mut wire),
-            None => wire(Lane::Uplink, to, datagram),
-        });
+    /// As [`Session::tick`], with the bot at the controls. `send` is dropped before any physics.
+    pub fn tick(&mut self, send: impl FnMut(Lane, Seat, &[u8])) -> Tick {
+        let began = self.machine.now();
+        let (now, woken) = (self.clock.read(began), self.work.woken.take().unwrap_or(began));
+        let button = self.driver.as_mut().is_some_and(|driver| driver.read_controls(began));
+        self.hear_driver();
+        self.talk(now, button, send);
         self.account(began);
-        self.close_wake_up(tick.show);
-        self.note_wait(began, &tick);
-        self.brief_liar(now);
-        tick.wake = tick.wake.map(|wake| self.machine_wake(now, wake));
-        tick
+        self.feed_driver();
+        if let Some(driver) = &mut self.driver {
+            driver.draw(if self.schedule == Schedule::OnDemand { began } else { woken }, woken);
+            self.hear_driver();
+        }
+        self.ended = self.ending().is_some();
+        if let Some(liar) = self.liar.as_mut().filter(|_| !self.ended) {
+            let t = self.machine.now().0;
+            self.lines.extend(liar.tally(now).map(|entry| Line { t, entry }));
+        }
+        let wake = self.node.wake().map(|wake| self.machine_wake(now, wake));
+        Tick { show: self.show.take(), status: self.node.status(), wake }
     }
 
     /// Takes the next line of `faults.jsonl`. A new process is given all the earlier lines too.
     ///
     /// Tick soon after one that names this seat: the last wake-up time may no longer be right.
-    pub fn apply(&mut self, line: &FaultLine) {
+    pub fn apply(&mut self, now: Time, line: &FaultLine) {
         let Some(Some(fault)) = self.faults.get(line.fault) else { return };
         // What happens once, and happened to an earlier process, is over.
         let strikes = line.on && line.t >= self.started.0;
+        let brief = Brief::Fault(fault.kind, line.on);
         match fault.kind {
-            FaultKind::Clock if strikes => self.clock.jump(fault.span()),
-            FaultKind::Glitch if strikes => self.session.game_mut().glitch(),
-            FaultKind::Diverge => self.session.game_mut().diverge(line.on),
+            FaultKind::Clock if strikes => {
+                self.clock.jump(fault.span());
+                self.pipe.send(now, Brief::ClockJump(fault.span()));
+            }
+            FaultKind::Glitch if strikes => self.pipe.send(now, brief),
+            FaultKind::Diverge | FaultKind::Hitch => self.pipe.send(now, brief),
             FaultKind::Lie => {
-                let now = self.clock.read(self.machine().now());
+                let now = self.clock.read(now);
                 self.liar.iter_mut().for_each(|liar| liar.set_fault(now, line.fault, line.on));
             }
             _ => {}
@@ -158,42 +187,42 @@ impl<M: Machine> Racer<M> {
 
     /// As [`Session::roster`].
     pub fn roster(&self) -> &Roster {
-        self.session.roster()
+        self.node.roster()
     }
 
     /// As [`Session::recall_start`].
     pub fn recall_start(&mut self) {
-        self.session.recall_start();
+        self.node.recall_start();
     }
 
     /// The player quits politely. Keep ticking.
     pub fn leave(&mut self) {
-        self.session.leave();
+        self.node.leave();
     }
 
     /// Takes the trace's lines since the last call.
     pub fn lines(&mut self) -> impl Iterator<Item = Line> {
-        self.session.game_mut().lines.drain(..)
+        self.lines.drain(..)
     }
 
     /// As [`Session::take_replay`].
     pub fn take_replay(&mut self) -> Vec<u8> {
-        self.session.take_replay()
+        self.node.take_replay()
     }
 
     /// Whether it has settled the last frame.
     pub fn has_finished(&self) -> bool {
-        self.session.game().finished
+        self.finished
     }
 
     /// As [`Session::last_divergence`].
     pub fn last_divergence(&self) -> Option<&skidline_sync::Divergence> {
-        self.session.last_divergence()
+        self.node.last_divergence()
     }
 
     /// As [`Session::ending`].
     pub fn ending(&self) -> Option<&Ending> {
-        self.session.ending()
+        self.node.ending()
     }
 
     /// The trace's `end`, to write once any result is saved. Its `cpu_us` is the time spent in the
@@ -210,60 +239,64 @@ impl<M: Machine> Racer<M> {
         Some(End { outcome, sent_bytes, cpu_us, wake_late_us: None, rss_kb: None })
     }
 
-    pub fn machine(&self) -> &M {
-        &self.session.game().machine
-    }
-
-    pub fn machine_mut(&mut self) -> &mut M {
-        &mut self.session.game_mut().machine
-    }
-
-    /// Counts the call into the session that began then.
-    fn account(&mut self, began: Time) {
-        let done = self.session.public_key_operations();
-        let fresh = done - std::mem::replace(&mut self.work.key_operations, done);
-        self.machine_mut().charge_key_operations(fresh);
-        self.work.this_wake_up += self.machine().now() - began;
-    }
-
-    fn close_wake_up(&mut self, shown: Option<Frame>) {
-        let took = std::mem::take(&mut self.work.this_wake_up);
-        self.work.total += took;
-        self.work.longest_since_show = self.work.longest_since_show.max(took);
-        if let Some(frame) = shown {
-            self.session.game_mut().show(frame, std::mem::take(&mut self.work.longest_since_show));
+    fn talk(&mut self, now: Time, button: bool, mut send: impl FnMut(Lane, Seat, &[u8])) {
+        let Racer { node, sent_bytes, liar, .. } = self;
+        let mut wire = move |lane, to, datagram: &[u8]| {
+            *sent_bytes += (datagram.len() + HEADER_BYTES) as u64;
+            send(lane, to, datagram);
+        };
+        if let Some(liar) = liar {
+            liar.tick(now, node.insight(), &mut wire);
+            if let Some(own) = liar.dictate(now, button.into(), node.insight()) {
+                node.receive(now, now, &own);
+            }
         }
+        node.tick(now, move |to, datagram: &[u8]| match liar {
+            Some(liar) => liar.outgoing(now, to, datagram, &mut wire),
+            None => wire(Lane::Uplink, to, datagram),
+        });
     }
 
-    /// Goes by the time, because a screen can stand still without [`Status::Stalled`].
-    fn note_wait(&mut self, now: Time, tick: &Tick) {
-        if tick.show.is_some() {
-            self.shown = Some((now, None));
-        } else if let Some((shown, noted)) = &mut self.shown
-            && now - *shown >= MISSED_REFRESH
-            && !matches!(tick.status, Status::Finishing | Status::Ended)
-        {
-            let (frame, seats) = self.session.waiting_for();
-            if noted.replace((frame, seats)) != Some((frame, seats)) {
-                self.session.game_mut().record(Entry::Wait { frame, seats });
+    /// The node's events are traced here, so that they are not lost with a game that hangs or is killed.
+    fn feed_driver(&mut self) {
+        let (now, feed) = (self.machine.now(), self.node.poll_feed());
+        for event in feed.events() {
+            let t = match *event {
+                Event::Signed { read_at, .. } => self.clock.when(read_at).min(now).0,
+                _ => now.0,
+            };
+            self.lines.extend(Entry::of_event(event).map(|entry| Line { t, entry }));
+        }
+        self.pipe.send(now, Brief::Feed(feed, self.node.waiting_for()));
+    }
+
+    fn hear_driver(&mut self) {
+        while let Some(debrief) = self.pipe.receive(self.machine.now()) {
+            self.node.handle_feedback(debrief.feedback);
+            self.lines.extend(debrief.lines.into_iter().filter(|_| !self.ended));
+            (self.show, self.finished) = (debrief.show.or(self.show), debrief.finished);
+            self.work.total += debrief.work;
+            if let Some((liar, (frame, saved))) = self.liar.as_mut().zip(debrief.checkpoint) {
+                let history = self.node.insight().history.save(frame).unwrap_or_default();
+                liar.remember(frame, &saved, &history);
             }
         }
     }
 
-    /// Gives a liar any new checkpoint's state, and the trace its attempts.
-    fn brief_liar(&mut self, now: Time) {
-        let racing = self.ending().is_none();
-        let Some(liar) = self.liar.as_mut().filter(|_| racing) else { return };
-        if let Some((frame, saved)) = self.session.game_mut().checkpoint.take() {
-            let history = self.session.insight().history.save(frame).unwrap_or_default();
-            liar.remember(frame, &saved, &history);
-        }
-        let recorder = self.session.game_mut();
-        liar.tally(now).for_each(|entry| recorder.record(entry));
+    /// Counts the call into the node that began then.
+    fn account(&mut self, began: Time) {
+        let done = self.node.public_key_operations();
+        let fresh = done - std::mem::replace(&mut self.work.key_operations, done);
+        self.machine.charge_key_operations(fresh);
+        self.work.total += self.machine.now() - began;
     }
 
-    /// The sooner of the session's wake-up and the liar's, on the machine's clock.
+    /// When to tick again, on the machine's clock, given what the node wants.
     fn machine_wake(&self, now: Time, wake: Wake) -> Wake {
+        if let Some(at) = self.driver.as_ref().and_then(Driver::next_refresh) {
+            return Wake { at, on_datagram: false };
+        }
+        let wake = self.driver.as_ref().and_then(|it| it.wake(now)).map_or(wake, |it| it.or(wake));
         let wake = self.liar.as_ref().map_or(wake, |liar| liar.wake(now, wake));
         Wake { at: self.clock.when(wake.at), ..wake }
     }

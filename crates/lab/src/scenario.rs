@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{MAX_SEATS, Seat, Seats};
+use skidline_sync::{MAX_SEATS, Schedule, Seat, Seats};
 
 pub use config::ConfigSpec;
 pub use fault::{Direction, Disk, Fault, FaultKind, Lie, Onset};
@@ -61,6 +61,12 @@ pub struct GameSpec {
     pub state_bytes: usize,
     /// Each bot's mean rate of presses.
     pub presses_per_s: f64,
+    /// The game runs only at its display's refreshes; 0 is a game that runs whenever the session asks.
+    #[serde(skip_serializing_if = "is_default")]
+    pub display_hz: f64,
+    /// With a display, nothing at all runs between refreshes.
+    #[serde(skip_serializing_if = "is_default")]
+    pub one_thread: bool,
 }
 
 /// The `[machine]` table: what the simulator takes every seat's machine to be like.
@@ -105,8 +111,9 @@ pub struct SeatSpec {
     /// How much its clock runs fast.
     #[serde(default, skip_serializing_if = "is_default")]
     pub clock_ppm: f64,
-    /// Overrides `[game]`.
+    /// These two override `[game]`.
     pub step_us: Option<u32>,
+    pub display_hz: Option<f64>,
     /// Further loss on everything it sends or receives.
     #[serde(default, skip_serializing_if = "is_default")]
     pub loss: f64,
@@ -267,6 +274,26 @@ impl Scenario {
         Duration::from_micros(self.seat(seat).step_us.unwrap_or(self.game.step_us).into())
     }
 
+    /// The rate of the seat's display, if it has one.
+    pub fn display_hz(&self, seat: Seat) -> Option<f64> {
+        Some(self.seat(seat).display_hz.unwrap_or(self.game.display_hz)).filter(|&hz| hz > 0.0)
+    }
+
+    /// When the two halves of the seat's session run.
+    pub fn schedule(&self, seat: Seat) -> Schedule {
+        match self.display_hz(seat) {
+            None => Schedule::OnDemand,
+            Some(_) if self.game.one_thread => Schedule::OneThread,
+            Some(_) => Schedule::TwoThreads,
+        }
+    }
+
+    /// Whether `fault` stops the whole process of `seat`, which it names. With one thread a hitch does.
+    pub fn pauses(&self, fault: &Fault, seat: Seat) -> bool {
+        fault.kind == FaultKind::Pause
+            || fault.kind == FaultKind::Hitch && self.schedule(seat) == Schedule::OneThread
+    }
+
     /// The seats named in `seats` by a fault for which `matches` holds.
     pub fn named_by(&self, matches: impl Fn(&Fault) -> bool) -> Seats {
         self.faults.iter().filter(|fault| matches(fault)).flat_map(|fault| fault.seats).collect()
@@ -282,9 +309,12 @@ impl Scenario {
         self.everyone() - self.named_by(|_| true)
     }
 
-    /// The steady seats whose tables, if they have any, give them nothing but a clock.
+    /// The steady seats whose tables, if they have any, give them nothing but a clock or a display.
     pub fn bystanders(&self) -> Seats {
-        let plain = |seat| SeatSpec { clock_ppm: 0.0, ..self.seat(seat) } == SeatSpec::plain(seat);
+        let plain = |seat| {
+            SeatSpec { clock_ppm: 0.0, display_hz: None, ..self.seat(seat) }
+                == SeatSpec::plain(seat)
+        };
         self.steady().filter(plain)
     }
 
@@ -316,6 +346,7 @@ impl SeatSpec {
             seat,
             clock_ppm: 0.0,
             step_us: None,
+            display_hz: None,
             loss: 0.0,
             outage_every_s: 0.0,
             outage_ms: 0.0,
@@ -351,7 +382,13 @@ impl Default for Scenario {
 
 impl Default for GameSpec {
     fn default() -> GameSpec {
-        GameSpec { step_us: 0, state_bytes: 0, presses_per_s: 3.0 }
+        GameSpec {
+            step_us: 0,
+            state_bytes: 0,
+            presses_per_s: 3.0,
+            display_hz: 0.0,
+            one_thread: false,
+        }
     }
 }
 

@@ -75,7 +75,10 @@ impl Timetable {
         self.steps.iter().any(|&(_, step)| match step {
             Step::Start(_) => true,
             Step::Switch { on, fault } => {
-                !on && matches!(self.faults[fault].kind, FaultKind::Kill | FaultKind::Pause)
+                !on && matches!(
+                    self.faults[fault].kind,
+                    FaultKind::Kill | FaultKind::Pause | FaultKind::Hitch
+                )
             }
         })
     }

@@ -28,7 +28,7 @@ pub struct Line {
 pub enum Entry {
     /// A process began. Two times can be compared only if they have the same `clock`.
     Start { clock: Option<String> },
-    /// The local button was read just now, and signed for `frame`.
+    /// The local button was read then, and signed for `frame`.
     Input { frame: Frame, value: bool },
     /// A tick ended with a newer frame for the screen.
     Show { frame: Frame, rollback: u32, work_us: u64 },
@@ -51,15 +51,14 @@ pub enum Entry {
 }
 
 impl Entry {
-    /// The line for a session's event, if it has one.
-    pub fn of_event(event: Event<bool>) -> Option<Entry> {
-        match event {
-            Event::Signed { frame, input, .. } => Some(Entry::Input { frame, value: input }),
+    /// The line for an event of a session's node, if it has one.
+    pub fn of_event(event: &Event<u64>) -> Option<Entry> {
+        match *event {
+            Event::Signed { frame, input, .. } => Some(Entry::Input { frame, value: input != 0 }),
             Event::Certified(certified) => Some(Entry::Checkpoint(certified)),
             Event::Ruled { seat, change, frame, why } => {
                 Some(Entry::Ruling(Ruling { kind: change, seat, frame, why: Some(why) }))
             }
-            Event::Loaded { snapshot, why } => Some(Entry::Load { snapshot, why }),
             _ => None,
         }
     }

@@ -124,7 +124,7 @@ impl<G: Game> Player<G> {
                 Standing { ending: standing.ending.or(self.standing.ending.take()), ..standing };
         }
         let deadline = now() + CATCH_UP;
-        self.simulation.tick(began, |_| now() < deadline);
+        self.simulation.tick(began, || now() < deadline);
         self.line.get_mut().send(Order::Feedback(self.simulation.poll_feedback()));
         Ok(self.view())
     }

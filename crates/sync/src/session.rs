@@ -49,7 +49,7 @@ impl<G: Game> Session<G> {
         node.handle_feedback(simulation.poll_feedback());
         node.tick(now, send);
         simulation.handle_feed(node.poll_feed());
-        let show = simulation.tick(now, |_| false);
+        let show = simulation.tick(now, || false);
         node.handle_feedback(simulation.poll_feedback());
         let wake = node.wake().map(|wake| simulation.wake(now).map_or(wake, |own| wake.or(own)));
         Tick { show, status: simulation.status(), wake }

@@ -112,14 +112,14 @@ impl<G: Game> Simulation<G> {
     ///
     /// It simulates one frame more than the deepest rollback. If it is behind after that, it does so
     /// again for as long as `has_time` says.
-    pub fn tick(&mut self, now: Time, mut has_time: impl FnMut(&G) -> bool) -> Option<Frame> {
+    pub fn tick(&mut self, now: Time, mut has_time: impl FnMut() -> bool) -> Option<Frame> {
         let catching_up = std::mem::take(&mut self.behind).then_some(self.outlook.clock);
         self.showing = Showing::Same;
         if self.outlook.halted {
             self.screen.blank();
         } else if let Some(target) = self.screen.poll_target(now).or(catching_up) {
             self.behind = self.advance(target);
-            while self.behind && has_time(&self.game) {
+            while self.behind && has_time() {
                 self.behind = self.advance(target);
             }
             let (head, last) = (self.timeline.head(), self.timeline.is_over());

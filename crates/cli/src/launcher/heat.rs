@@ -148,10 +148,15 @@ impl Heat {
                 _ if !fault.seats.contains(seat) => {}
                 FaultKind::Absent => {}
                 FaultKind::Pause => station.pause(on, spawner),
+                FaultKind::Hitch if self.plan.scenario.pauses(fault, seat) => {
+                    station.notify(spawner);
+                    station.pause(on, spawner);
+                }
                 FaultKind::Quit => station.quit(spawner),
                 FaultKind::Kill if on => station.kill(fault, spawner)?,
                 FaultKind::Kill => station.revive(spawner)?,
                 FaultKind::Transfer
+                | FaultKind::Hitch
                 | FaultKind::Clock
                 | FaultKind::Glitch
                 | FaultKind::Diverge

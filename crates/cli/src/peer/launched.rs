@@ -82,7 +82,7 @@ impl LauncherLink {
         for line in self.faults.fresh_lines()? {
             peer.transport_mut().apply(&line);
             let racer = peer.session_mut();
-            racer.racer.apply(&line);
+            racer.racer.apply(now(), &line);
             if let Some(stamper) = &mut racer.stamper {
                 stamper.apply(&line);
             }

@@ -9,6 +9,7 @@ use skidline_sync::Time;
 
 use crate::system::cpu_time;
 
+#[derive(Clone)]
 pub struct RealMachine;
 
 impl Machine for RealMachine {

@@ -29,7 +29,7 @@ impl Settings {
     /// The flags get the same checks as a scenario file.
     pub fn scenario(&self) -> Result<Scenario> {
         let Settings { state_bytes, presses_per_s, .. } = *self;
-        let game = GameSpec { state_bytes, presses_per_s, step_us: 0 };
+        let game = GameSpec { state_bytes, presses_per_s, ..GameSpec::default() };
         let scenario = Scenario { seconds: self.seconds.into(), game, ..Scenario::default() };
         Ok(Scenario::parse(&scenario.to_toml())?)
     }

@@ -5,7 +5,7 @@ use skidline_sync::{Outcome, Seat};
 use super::Found;
 use super::owed::Owed;
 use super::survivors::gave_up_in_touch;
-use crate::evidence::Evidence;
+use crate::evidence::{Befell, Evidence};
 use crate::scenario::FaultKind;
 use crate::trace::Outcome::{Finished, Left, Removed, Void};
 
@@ -43,6 +43,10 @@ fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
         let stopped = faults.any(|befell| match befell.fault.kind {
             FaultKind::Absent => true,
             FaultKind::Kill | FaultKind::Pause => befell.ended.is_none(),
+            FaultKind::Hitch => {
+                befell.ended.is_none()
+                    && race.scenario.is_some_and(|it| it.pauses(befell.fault, seat))
+            }
             _ => false,
         });
         if !stopped && !by_hand {
@@ -53,10 +57,16 @@ fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
     let has_result = matches!(end.outcome, Finished | Void);
     if end.outcome == Removed && !race.rulings.removed().contains(seat) {
         found.add(seat, shown, "ended removed, but no ruling removes it");
-    } else if end.outcome == Left && !by_hand && !faults.any(|b| b.fault.kind == FaultKind::Quit) {
+    } else if end.outcome == Left && !by_hand && !faults.any(|it| makes_it_leave(race, &it)) {
         found.add(seat, shown, "ended left, but was never told to quit");
     } else if owed.result && owed.well_connected.contains(seat) && !has_result {
         let what = format_args!("ended {}, though steady and well connected", end.outcome);
         found.add(seat, shown, what);
     }
+}
+
+/// A game that hangs for longer than the window leaves, as if it had been told to quit.
+fn makes_it_leave(race: &Evidence, befell: &Befell) -> bool {
+    let hung = || befell.lasted().is_none_or(|span| span > race.config.window());
+    befell.fault.kind == FaultKind::Quit || befell.fault.kind == FaultKind::Hitch && hung()
 }

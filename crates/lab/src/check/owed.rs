@@ -164,7 +164,7 @@ fn starts(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
 /// How long the fault keeps a living process from its work. `None` if for good, or if it does worse.
 fn hindrance(scenario: &Scenario, fault: &Fault) -> Option<Duration> {
     match fault.kind {
-        FaultKind::Pause | FaultKind::Cut => fault.lasts(),
+        FaultKind::Pause | FaultKind::Hitch | FaultKind::Cut => fault.lasts(),
         FaultKind::Delay => Some(fault.lasts()? + fault.span()),
         FaultKind::Transfer => {
             Some(fault.lasts()? + fault.seats.iter().map(|seat| scenario.queue(seat)).max()?)
@@ -181,9 +181,10 @@ fn time_out(scenario: &Scenario, seat: Seat) -> Option<Duration> {
 
 /// When `seat` goes for good, if that is all that happens to it. At the finish doesn't count.
 fn departure(scenario: &Scenario, seat: Seat) -> Option<Duration> {
-    use FaultKind::{Absent, Kill, Pause, Quit};
+    use FaultKind::{Absent, Hitch, Kill, Pause, Quit};
     let [fault] = faults_of(scenario, seat).collect::<Vec<_>>()[..] else { return None };
-    let goes = matches!(fault.kind, Absent | Kill | Pause | Quit) && fault.lasts().is_none();
+    let goes =
+        matches!(fault.kind, Absent | Kill | Pause | Hitch | Quit) && fault.lasts().is_none();
     match fault.onset() {
         Onset::Launch | Onset::Start => goes.then_some(Duration::ZERO),
         Onset::Racing(after) => goes.then_some(after),

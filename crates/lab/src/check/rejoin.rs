@@ -71,8 +71,10 @@ fn loads(race: &Evidence, found: &mut Found) {
 /// Whether each fault only keeps the seat away within its window, with time to return in between.
 fn always_back_in_time(race: &Evidence, faults: &[Befell]) -> bool {
     let brief = |befell: &Befell| {
-        matches!(befell.fault.kind, FaultKind::Pause | FaultKind::Kill | FaultKind::Cut)
-            && befell.fault.lasts().is_some_and(|span| span <= race.config.window())
+        matches!(
+            befell.fault.kind,
+            FaultKind::Pause | FaultKind::Hitch | FaultKind::Kill | FaultKind::Cut
+        ) && befell.fault.lasts().is_some_and(|span| span <= race.config.window())
             && befell.lasted().is_some_and(|span| span <= race.config.window() + SIGNAL_SLACK)
     };
     let before = |a: &Befell, b: &Befell| match (a.fault.onset(), a.fault.lasts(), b.fault.onset())
@@ -185,11 +187,11 @@ fn shown_by(race: &Evidence, line: &FaultLine) -> Option<Frame> {
 
 /// Whether nobody outside the fault's seats hears them until their window has surely closed.
 fn away_too_long(race: &Evidence, befell: &Befell) -> bool {
-    use FaultKind::{Absent, Cut, Kill, Pause, Quit};
+    use FaultKind::{Absent, Cut, Hitch, Kill, Pause, Quit};
     let fault = befell.fault;
     let rest = race.seats - fault.seats;
     let unheard = match fault.kind {
-        Absent | Kill | Pause | Quit => true,
+        Absent | Kill | Pause | Hitch | Quit => true,
         Cut => fault.seats.iter().all(|from| rest.iter().all(|to| fault.cuts(from, to))),
         _ => false,
     };
@@ -254,14 +256,17 @@ fn refused(
 ) {
     let Some((last, gone)) = race.last_frame().zip(begun_by(befell.fault)) else { return };
     // A paused process is told to quit only when it wakes, and may be heard first.
-    let pauses = race.faults_naming(seat).filter(|it| it.fault.kind == FaultKind::Pause);
+    let pauses = race.faults_naming(seat).filter(|it| scenario.pauses(it.fault, seat));
     let asleep =
         pauses.filter(|pause| befell.fault.kind == FaultKind::Quit && pause.covers(befell));
     let gone = gone + frames_in(asleep.filter_map(|pause| pause.lasted()).sum());
+    let is_heard = befell.fault.kind == FaultKind::Hitch && !scenario.pauses(befell.fault, seat);
     if !race.rulings.removed().contains(seat) {
         let span = race.config.window() + GRACE;
-        // The result need not wait for a kart that has crossed the line.
-        if gone < nobody_finished_before(scenario, last) || last - gone > frames_in(span + LOBBY) {
+        // The result need not wait for a kart that has crossed the line, nor for a seat that is heard.
+        if !is_heard && gone < nobody_finished_before(scenario, last)
+            || last - gone > frames_in(span + LOBBY)
+        {
             let what = format!(
                 "was away for {} s or more from about here, yet not removed",
                 span.as_secs_f64()
@@ -274,7 +279,8 @@ fn refused(
     let outcome = race.lives[seat].last().and_then(|life| life.end).map(|(_, end)| end.outcome);
     let waited = befell.fault.kind == FaultKind::Kill || befell.lasted() < Some(STILL_WAITING);
     let asked = only_fault && waited && back_by.is_some_and(|frame| frame < last);
-    if asked && outcome != Some(trace::Outcome::Removed) {
+    let told = if is_heard { trace::Outcome::Left } else { trace::Outcome::Removed };
+    if asked && outcome != Some(told) {
         found.add(seat, back_by, "came back too late, and was not told that it was removed");
     }
 }

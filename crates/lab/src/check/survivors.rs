@@ -44,7 +44,10 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         };
         let faults: Vec<_> = race.faults().filter(on).map(|befell| befell.fault).collect();
         let hindered = faults.iter().filter(|f| {
-            matches!(f.kind, FaultKind::Pause | FaultKind::Delay | FaultKind::Transfer)
+            matches!(
+                f.kind,
+                FaultKind::Pause | FaultKind::Hitch | FaultKind::Delay | FaultKind::Transfer
+            )
         });
         let present =
             sound.filter(|seat| span(seat).is_some_and(|it| it.start <= from && it.end >= until));

@@ -51,6 +51,7 @@ pub fn fault(fault: &Fault) -> String {
         (FaultKind::Transfer, Direction::In) => format!("a download filled the line of {who}"),
         (FaultKind::Transfer, Direction::Out) => format!("an upload filled the line of {who}"),
         (FaultKind::Transfer, Direction::Both) => format!("transfers filled the line of {who}"),
+        (FaultKind::Hitch, _) => format!("the game of {who} hung"),
         (FaultKind::Clock, _) => format!("the clock of {who} jumped {ms} ms"),
         (FaultKind::Glitch, _) => format!("a bit flipped in the state of {who}"),
         (FaultKind::Diverge, _) => format!("the physics of {who} went wrong"),

@@ -7,6 +7,7 @@ use skidline_sync::Time;
 /// Further off than any race lasts, and near enough for an `f64` to count its microseconds.
 const HORIZON_US: u64 = 1 << 50;
 
+#[derive(Clone, Copy)]
 pub(super) struct SeatClock {
     /// A time on the machine's clock, and what this clock reads then.
     anchor: Time,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use skidline_kart::{Race, Skidline};
-use skidline_sync::{Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats};
+use skidline_sync::{Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats, Time};
 
 use super::Machine;
 use crate::plan::Plan;
@@ -73,9 +73,10 @@ impl<M: Machine> Recorder<M> {
         self.divergences = self.divergences.saturating_add_signed(if on { 1 } else { -1 });
     }
 
-    pub fn show(&mut self, frame: Frame, work: Duration) {
+    pub fn show(&mut self, at: Time, frame: Frame, work: Duration) {
         let rollback = std::mem::take(&mut self.deepest_rewind);
-        self.record(Entry::Show { frame, rollback, work_us: work.as_micros() as u64 });
+        let entry = Entry::Show { frame, rollback, work_us: work.as_micros() as u64 };
+        self.lines.push(Line { t: at.0, entry });
     }
 
     pub fn record(&mut self, entry: Entry) {
@@ -152,16 +153,14 @@ impl<M: Machine> Game for Recorder<M> {
     }
 
     fn notice(&mut self, event: Event<bool>) {
-        if let Event::Loaded { snapshot, .. } = &event {
+        if let Event::Loaded { snapshot, why } = event {
+            self.record(Entry::Load { snapshot, why });
             self.newest = snapshot.frame;
             self.glitches.iter_mut().for_each(|glitch| glitch.frame = None);
         }
         if let Event::Dropped { frame, seats } = event {
             self.dropped = seats;
             seats.iter().for_each(|seat| self.record(Entry::Drop { seat, frame, frames: 1 }));
-        }
-        if let Some(entry) = Entry::of_event(event) {
-            self.record(entry);
         }
     }
 }
@@ -194,7 +193,7 @@ mod tests {
         let race = recorder.start();
         let depth = |recorder: &mut Recorder<_>, frames: &[i32]| {
             stepped(recorder, &race, frames);
-            recorder.show(Frame(0), Duration::ZERO);
+            recorder.show(Time(0), Frame(0), Duration::ZERO);
             let Entry::Show { rollback, .. } = recorder.lines.pop().unwrap().entry else {
                 panic!()
             };

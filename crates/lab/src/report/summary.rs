@@ -5,6 +5,7 @@ use std::fmt;
 use std::path::Path;
 
 use serde::{Serialize, Serializer};
+use skidline_sync::Schedule;
 
 use super::{Report, Spread};
 use crate::check::Promise;
@@ -37,6 +38,11 @@ pub struct Tally {
     /// In how many races the stall figure stands, and why it doesn't in the rest.
     pub stall_stands: usize,
     pub stall_caveats: BTreeMap<&'static str, usize>,
+    /// The mean of the steady seats' median lags.
+    pub mean_lag_frames: Mean,
+    /// The same, less the input delay, of those whose games have a display and a second thread.
+    #[serde(skip)]
+    display_lag: Mean,
     pub mean_dropped_percent: Mean,
     pub mean_cpu_percent: Mean,
     pub rejoins: usize,
@@ -91,6 +97,12 @@ impl Summary {
 }
 
 impl Tally {
+    /// Why no race's stall figure stands, whatever each says for itself.
+    pub fn run_caveat(&self) -> Option<&'static str> {
+        (self.display_lag.get() > 1.6)
+            .then_some("median lags average over the input delay plus 1.6")
+    }
+
     fn add(&mut self, race: usize, report: &Report) {
         let Report { verdict, figures, .. } = report;
         self.races += 1;
@@ -111,6 +123,12 @@ impl Tally {
         match report.stall_caveat() {
             Some(caveat) => *self.stall_caveats.entry(caveat).or_default() += 1,
             None => self.stall_stands += 1,
+        }
+        for &(schedule, lag) in &figures.lags {
+            self.mean_lag_frames.add(lag);
+            if schedule == Schedule::TwoThreads {
+                self.display_lag.add(lag - f64::from(figures.input_delay));
+            }
         }
         self.mean_dropped_percent.add(figures.dropped_percent);
         figures.mean_cpu_percent.into_iter().for_each(|cpu| self.mean_cpu_percent.add(cpu));
@@ -149,11 +167,13 @@ impl fmt::Display for Tally {
         }
         let (dropped, cpu) = (self.mean_dropped_percent.get(), self.mean_cpu_percent.get());
         let Tally { suspensions, removals, rejoins, failed_rejoins, .. } = self;
-        writeln!(f, "  on average {dropped:.3}% dropped, {cpu:.3}% of a core for each peer")?;
+        write!(f, "  on average {dropped:.3}% dropped, {cpu:.3}% of a core for each peer, ")?;
+        writeln!(f, "{:.2} frames of lag", self.mean_lag_frames.get())?;
         write!(f, "  suspensions {suspensions}, removals {removals}, ")?;
         writeln!(f, "rejoins {rejoins}, failed rejoins {failed_rejoins}")?;
         write!(f, "  the stall figure stands in {} of {}", self.stall_stands, self.races)?;
         self.stall_caveats.iter().try_for_each(|(why, count)| write!(f, "; in {count}, {why}"))?;
+        self.run_caveat().iter().try_for_each(|why| write!(f, "; but over the run, {why}"))?;
         writeln!(f)
     }
 }

@@ -62,6 +62,8 @@ pub enum FaultKind {
     Delay,
     /// A bulk transfer keeps their queues full.
     Transfer,
+    /// Their games' own threads are busy, and the rest of their processes run on.
+    Hitch,
     /// Their clocks jump forward.
     Clock,
     /// One bit of their game state flips, once.

@@ -50,7 +50,12 @@ fn config(config: &ConfigSpec) -> Checked {
 fn game(game: &GameSpec) -> Checked {
     within("step_us", game.step_us.into(), STEP_US)?;
     within("state_bytes", game.state_bytes as f64, 0.0..=1024.0 * 1024.0)?;
+    display(game.display_hz)?;
     within("presses_per_s", game.presses_per_s, 0.0..=1000.0)
+}
+
+fn display(hz: f64) -> Checked {
+    if hz == 0.0 { Ok(()) } else { within("display_hz", hz, 1.0..=1000.0) }
 }
 
 fn network(network: &NetworkSpec, players: usize) -> Checked {
@@ -86,6 +91,7 @@ fn seat(spec: &SeatSpec, earlier: &[SeatSpec], everyone: Seats) -> Checked {
     require("seat", earlier.iter().all(|other| other.seat != spec.seat), "has a table already")?;
     within("clock_ppm", spec.clock_ppm, -500_000.0..=500_000.0)?;
     within("step_us", spec.step_us.unwrap_or(0).into(), STEP_US)?;
+    display(spec.display_hz.unwrap_or(0.0))?;
     within("loss", spec.loss, CHANCE)?;
     within("outage_every_s", spec.outage_every_s, SECONDS)?;
     within("outage_ms", spec.outage_ms, MILLISECONDS)?;

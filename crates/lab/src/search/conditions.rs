@@ -30,6 +30,7 @@ pub fn game(draw: &mut Draw) -> GameSpec {
         step_us: draw.sometimes(0.3, 3000.0) as u32,
         state_bytes: draw.count(0, most_bytes),
         presses_per_s: draw.one_of(&[0.2, 3.0, 3.0, 3.0, 12.0]),
+        ..GameSpec::default()
     }
 }
 

@@ -33,7 +33,7 @@ impl Sim<'_> {
         for seat in fault.seats {
             let station = &mut self.stations[seat];
             match fault.kind {
-                FaultKind::Pause => station.pause(on),
+                _ if self.plan.scenario.pauses(fault, seat) => station.pause(on),
                 FaultKind::Kill if on => {
                     station.kill(now, fault.disk);
                     if fault.new_address {

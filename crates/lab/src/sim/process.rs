@@ -1,5 +1,7 @@
 //! One simulated process: the loop that a real one runs around its racer, and what its work costs.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use skidline_sync::{PerSeat, Seat, Tick, Time, Wake};
@@ -7,7 +9,7 @@ use skidline_sync::{PerSeat, Seat, Tick, Time, Wake};
 use super::post::{Address, Outgoing, Post};
 use crate::network::Network;
 use crate::plan::Plan;
-use crate::racer::{Machine, Racer, Setup};
+use crate::racer::{Driver, Machine, Racer, Setup};
 use crate::record::FaultLine;
 use crate::seed::{Dice, exponential};
 
@@ -18,35 +20,56 @@ const DRAIN_BUDGET: Duration = Duration::from_millis(2);
 /// The least time between two wake-ups, so that a process that spins still lets time pass.
 const TURNAROUND: Duration = Duration::from_micros(10);
 
-/// A machine whose clock moves only by what it is charged.
-#[derive(Clone, Copy, Debug, Default)]
+/// A thread whose clock moves only by what it is charged.
+#[derive(Clone, Debug, Default)]
 pub struct VirtualMachine {
-    now: Time,
-    /// The part of this wake-up that went on physics.
-    physics: Duration,
+    /// Its time, and the part of this wake-up that went on physics.
+    clock: Rc<Cell<(Time, Duration)>>,
+}
+
+impl VirtualMachine {
+    fn at(now: Time) -> VirtualMachine {
+        VirtualMachine { clock: Rc::new(Cell::new((now, Duration::ZERO))) }
+    }
+
+    fn wake(&self, now: Time) {
+        self.clock.set((now, Duration::ZERO));
+    }
+
+    fn physics(&self) -> Duration {
+        self.clock.get().1
+    }
 }
 
 impl Machine for VirtualMachine {
     fn now(&self) -> Time {
-        self.now
+        self.clock.get().0
     }
 
     fn burn(&mut self, cpu: Duration) {
-        self.now += cpu;
-        self.physics += cpu;
+        self.clock.set((self.now() + cpu, self.physics() + cpu));
     }
 
     fn charge_key_operations(&mut self, count: u64) {
         if count > 0 {
-            self.now += KEY_OPERATION * count as u32;
+            self.clock.set((self.now() + KEY_OPERATION * count as u32, self.physics()));
         }
     }
+}
+
+/// The game's own thread.
+struct GameThread {
+    driver: Driver<VirtualMachine>,
+    machine: VirtualMachine,
+    due: Time,
 }
 
 pub(super) struct Process {
     pub racer: Racer<VirtualMachine>,
     /// Its trace has its `end`, and it only lingers.
     pub ended: bool,
+    machine: VirtualMachine,
+    game: Option<GameThread>,
     seat: Seat,
     network: Network,
     /// Where it believes each seat lives.
@@ -72,56 +95,72 @@ impl Scheduler {
         Scheduler { dice, mean_us, delay: Duration::ZERO }
     }
 
-    fn draw(&mut self) {
-        if self.mean_us > 0.0 {
-            self.delay = Duration::from_micros(exponential(&mut self.dice, self.mean_us));
-        }
+    fn draw(&mut self) -> Duration {
+        let late = (self.mean_us > 0.0).then(|| exponential(&mut self.dice, self.mean_us));
+        Duration::from_micros(late.unwrap_or(0))
     }
 }
 
 impl Process {
     pub fn new(now: Time, plan: &Plan, setup: Setup) -> Process {
-        let machine = VirtualMachine { now, physics: Duration::ZERO };
+        let (seat, machine, thread) =
+            (setup.seat, VirtualMachine::at(now), VirtualMachine::at(now));
+        let (network, scheduler) =
+            (Network::new(plan, seat, setup.restarts), Scheduler::new(plan, &setup));
+        let mut racer =
+            Racer::new(plan, setup, machine.clone()).expect("a plan's keys are in its roster");
+        let game = racer.split_off(thread.clone());
         Process {
+            racer,
             ended: false,
-            seat: setup.seat,
-            network: Network::new(plan, setup.seat, setup.restarts),
+            machine,
+            game: game.map(|driver| GameThread { driver, machine: thread, due: now }),
+            seat,
+            network,
             routes: PerSeat::from_fn(Address::original),
             wake: Wake { at: now, on_datagram: false },
-            scheduler: Scheduler::new(plan, &setup),
+            scheduler,
             outbox: Vec::new(),
-            racer: Racer::new(plan, setup, machine).expect("a plan's keys are in its roster"),
         }
     }
 
     /// When its last wake-up ended.
     pub fn busy_until(&self) -> Time {
-        self.racer.machine().now
+        self.machine.now()
     }
 
     /// When it next runs, given when its socket has or will have a datagram.
     pub fn due(&self, arrival: Option<Time>) -> Time {
         let early = arrival.filter(|&at| self.wake.on_datagram && at < self.wake.at);
-        early.unwrap_or(self.wake.at).max(self.busy_until() + TURNAROUND) + self.scheduler.delay
+        let at = early.unwrap_or(self.wake.at).max(self.busy_until() + TURNAROUND)
+            + self.scheduler.delay;
+        self.game.as_ref().map_or(at, |game| game.due.min(at))
+    }
+
+    /// Runs the game's own thread, if it has one and that is what is due. Says whether it was.
+    pub fn refresh(&mut self, now: Time) -> bool {
+        let Some(game) = self.game.as_mut().filter(|game| game.due <= now) else { return false };
+        game.machine.wake(now);
+        game.driver.refresh();
+        game.due = game.driver.next_refresh().unwrap_or(Time(u64::MAX)) + self.scheduler.draw();
+        true
     }
 
     /// Cuts its sleep short, as a signal does.
     pub fn interrupt(&mut self, now: Time) {
-        self.wake.at = self.wake.at.min(now);
+        if !self.racer.has_one_thread() {
+            self.wake.at = self.wake.at.min(now);
+        }
     }
 
     pub fn tell(&mut self, now: Time, line: &FaultLine) {
         self.network.set_fault(Time(line.t), line.fault, line.on);
-        // Its clock is right for the racer to read, and then goes back to marking its last work.
-        let idle = *self.racer.machine();
-        self.racer.machine_mut().now = idle.now.max(now);
-        self.racer.apply(line);
-        *self.racer.machine_mut() = idle;
+        self.racer.apply(self.busy_until().max(now), line);
     }
 
     /// One wake-up.
     pub fn run(&mut self, now: Time, post: &mut Post) -> Tick {
-        *self.racer.machine_mut() = VirtualMachine { now, physics: Duration::ZERO };
+        self.machine.wake(now);
         let backlog = self.drain(now, post);
         let outbox = &mut self.outbox;
         let tick = self.racer.tick(|lane, to, datagram| {
@@ -129,13 +168,13 @@ impl Process {
         });
         // Datagrams leave before the physics. The order of the rest of a tick's work can't be seen
         // from here, so they wait for all of it.
-        let sent = self.busy_until() - self.racer.machine().physics;
+        let sent = self.busy_until() - self.machine.physics();
         for outgoing in self.outbox.drain(..) {
             let route = self.routes[outgoing.to];
             post.send(now, sent, self.seat, route, outgoing, &mut self.network);
         }
         self.wake = tick.wake.unwrap_or(self.wake);
-        self.scheduler.draw();
+        self.scheduler.delay = self.scheduler.draw();
         if backlog {
             self.interrupt(now);
         }

@@ -69,6 +69,9 @@ impl Station {
     /// Runs the process, which is [due](Station::due).
     pub fn wake(&mut self, now: Time, seat: Seat, post: &mut Post, record: &mut Record) -> News {
         let process = self.process.as_mut().expect("only a process is ever due");
+        if process.refresh(now) {
+            return News { at: now, showed: false, finished: false };
+        }
         let tick = process.run(now, post);
         let (at, racer) = (process.busy_until(), &mut process.racer);
         record.traces[seat].extend(racer.lines());
