@@ -5,15 +5,15 @@ mod controls;
 use std::time::Duration;
 
 use crate::feed::{Cue, Decided, Feed, Finish, Load, Outlook, Reading};
-use crate::{Event, Frame, Status, Time};
+use crate::{Event, FRAMES_PER_SECOND, Frame, Status, Time};
 use controls::Controls;
 
 #[derive(Debug)]
 pub struct Follower {
     cues: Vec<Cue>,
     controls: Controls,
-    /// When it was last heard from.
-    heard: Time,
+    /// The beats in which the race has moved on since it was last heard from.
+    missed: u32,
     slack: Duration,
     released: Frame,
     settled: Frame,
@@ -25,11 +25,11 @@ pub struct Follower {
 
 impl Follower {
     /// `buttons` are those of [`Game::buttons`](crate::Game::buttons).
-    pub fn new(buttons: u64, now: Time) -> Follower {
+    pub fn new(buttons: u64) -> Follower {
         Follower {
             cues: Vec::new(),
             controls: Controls::new(buttons),
-            heard: now,
+            missed: 0,
             slack: Duration::ZERO,
             released: Frame::START,
             settled: Frame::START,
@@ -39,9 +39,19 @@ impl Follower {
         }
     }
 
-    /// How long the game has not run, while there is a race for it to run.
-    pub fn silence(&self, now: Time) -> Duration {
-        if self.is_over() { Duration::ZERO } else { now - self.heard }
+    /// How long the race has gone on without the game.
+    pub fn absence(&self) -> Duration {
+        if self.is_over() {
+            Duration::ZERO
+        } else {
+            Duration::from_secs(1) * self.missed / FRAMES_PER_SECOND as u32
+        }
+    }
+
+    /// Takes a beat of the race clock, which may have `moved` or stood still.
+    pub fn handle_beat(&mut self, frame: Frame, at: Time, moved: bool) {
+        self.missed += u32::from(moved);
+        self.cue(Cue::Beat(frame, at));
     }
 
     /// How early to take a beat.
@@ -127,8 +137,8 @@ impl Follower {
         self.finish = Some(finish);
     }
 
-    pub fn handle_progress(&mut self, now: Time, settled: Frame, shown: Frame, slack: Duration) {
-        (self.heard, self.settled, self.shown, self.slack) = (now, settled, shown, slack);
+    pub fn handle_progress(&mut self, settled: Frame, shown: Frame, slack: Duration) {
+        (self.missed, self.settled, self.shown, self.slack) = (0, settled, shown, slack);
     }
 
     /// The notices that have yet to be sent.

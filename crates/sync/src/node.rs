@@ -66,7 +66,7 @@ impl Node {
             checkpoints: Checkpoints::new(config.checkpoint_interval, start),
             recovery: Recovery::default(),
             finish: Finish::new(now.session),
-            follower: Follower::new(buttons, now.session),
+            follower: Follower::new(buttons),
             identity,
         })
     }

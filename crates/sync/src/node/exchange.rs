@@ -39,7 +39,7 @@ impl Node {
                 News::Stalled => stalled = true,
             }
         }
-        self.follower.handle_progress(self.pacer.now(), settled, shown, slack);
+        self.follower.handle_progress(settled, shown, slack);
         self.attendance.handle_settled(settled);
         if stalled {
             self.attendance.handle_stall(self.waiting_for().1, &signing::view(&self.facts()));

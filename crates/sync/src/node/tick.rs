@@ -1,7 +1,7 @@
 //! What a node does when time has passed. [`Node::tick`] is the table of contents.
 
 use super::Node;
-use crate::feed::{Cue, Load};
+use crate::feed::Load;
 use crate::finish::Ending;
 use crate::network::gossip::Topic;
 use crate::network::{Network, Supply};
@@ -40,7 +40,7 @@ impl Node {
             return false;
         }
         let moved = self.pacer.handle_beat(slack, pacing::clock_bounds(&self.facts()));
-        self.follower.cue(Cue::Beat(self.pacer.frame(), self.pacer.last_beat()));
+        self.follower.handle_beat(self.pacer.frame(), self.pacer.last_beat(), moved);
         if self.consensus.log().started() {
             self.attendance.handle_beat(&signing::view(&self.facts()), moved);
         }

@@ -33,8 +33,8 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
 
 /// A game that has hung can't race, and must not keep its seat.
 pub fn has_game_hung(facts: &Facts) -> bool {
-    facts.log().started()
-        && facts.follower.silence(facts.now) > facts.identity.config().rejoin_window
+    // One that is back just as its window closes must still be in time.
+    facts.follower.absence() > facts.identity.config().rejoin_window + Duration::from_secs(1)
 }
 
 /// Whether there is a quorum that this peer is cut off from, in either direction.
