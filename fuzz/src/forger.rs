@@ -3,8 +3,8 @@
 mod draw;
 
 use skidline_sync::wire::{
-    Cell, Chain, Claim, Header, Insight, LinkKey, MIN_RUN, Mark, Message, Notary, Packet, Part,
-    Run, STAMP_US, Signable, Signed, Span, Term, claimed_sender, encode,
+    Cell, Chain, Claim, Header, Insight, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Run,
+    STAMP_US, Signable, Signed, SigningContext, Span, Term, claimed_sender, encode,
 };
 use skidline_sync::{Bytes, Frame, Seat, SecretKey};
 
@@ -18,7 +18,7 @@ pub struct Liar {
     pub life: Bytes<4>,
     pub stamp_shift: u32,
     key: SecretKey,
-    notary: Notary,
+    context: SigningContext,
     /// To and from each seat.
     links: Vec<[LinkKey; 2]>,
     sent: u32,
@@ -31,20 +31,20 @@ pub fn gossip(message: Message) -> Part {
 impl Liar {
     pub fn new(table: &Table) -> Liar {
         let seat = table.liar();
-        let (key, notary) = (key(seat), table.sessions[0].insight().notary.clone());
-        let pair = |peer| LinkKey::pair(&notary, &key, seat, peer);
+        let (key, context) = (key(seat), table.sessions[0].insight().context.clone());
+        let pair = |peer| LinkKey::pair(&context, &key, seat, peer);
         let links = table.roster.seats().iter().filter_map(pair).collect();
         let life = Bytes(*first_life(seat).0.first_chunk().expect("a life is longer"));
-        Liar { seat, life, stamp_shift: 0, key, notary, links, sent: 0 }
+        Liar { seat, life, stamp_shift: 0, key, context, links, sent: 0 }
     }
 
     /// Learns what signatures are bound to, which changes at the start.
     pub fn catch_up(&mut self, table: &Table) {
-        self.notary = table.sessions[0].insight().notary.clone();
+        self.context = table.sessions[0].insight().context.clone();
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
-        self.notary.sign(&self.key, self.seat, body)
+        self.context.sign(&self.key, self.seat, body)
     }
 
     /// `spans` are (value, frames), newest first, and the first value goes on for `same` frames.

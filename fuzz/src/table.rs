@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use skidline_sync::wire::{Message, Part};
+use skidline_sync::wire::{CheckedSignatures, Message, Part};
 use skidline_sync::{
-    Bytes, CheckedSignatures, Config, Frame, Life, Roster, Seat, Seats, SecretKey, Session, Setup,
-    Time,
+    Bytes, Config, Frame, Life, Roster, Seat, Seats, SecretKey, Session, Setup, Time,
 };
 
 use crate::forger::Liar;
@@ -71,9 +70,11 @@ fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> S
     let (lobby_wait, rejoin_window) = (Duration::from_millis(500), Duration::from_secs(2));
     let config =
         Config { checkpoint_interval: INTERVAL, lobby_wait, rejoin_window, ..Config::default() };
-    let checked = Some(CHECKED.clone());
-    let setup = Setup { config, checked, ..Setup::new(roster.clone(), key(seat), life) };
-    Session::new(Stir { seats: roster.seats().len(), last }, setup, now).expect("a good setup")
+    let setup = Setup { config, ..Setup::new(roster.clone(), key(seat), life) };
+    let mut session =
+        Session::new(Stir { seats: roster.seats().len(), last }, setup, now).expect("a good setup");
+    session.share_checks(CHECKED.clone());
+    session
 }
 
 impl Table {

@@ -90,8 +90,8 @@ fn no_flood_makes_a_session_keep_growing() {
             let part = Draw { bytes: &mut Unstructured::new(&bytes[1..]), table, liar }.part(kind);
             liar.send(table, to, &part);
         });
-        // Knocks now earn terms, a dozen in this time, and every session keeps their rulings.
-        let admits = kinds.iter().any(|kind| matches!(kind, Kind::Knock));
+        // Join requests now earn terms, a dozen in this time, and every session keeps their rulings.
+        let admits = kinds.iter().any(|kind| matches!(kind, Kind::JoinRequest));
         let most = calm + if admits { 256 } else { 128 } * KIB;
         faults.extend(excesses(&format!("{kinds:?}"), peaks, most));
     }

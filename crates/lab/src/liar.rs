@@ -15,7 +15,7 @@ mod echo;
 mod equivocate;
 mod flood;
 mod forger;
-mod knocks;
+mod join_requests;
 mod mail;
 mod pen;
 mod position;
@@ -41,7 +41,7 @@ use crate::scenario::{Fault, FaultKind, Lie};
 use crate::trace::Entry;
 use equivocate::{Equivocate, Fork};
 use forger::{Forger, author};
-use knocks::{Knocker, Trick};
+use join_requests::{Joiner, Trick};
 use mail::{Letter, Mail};
 use pen::Pen;
 use scribe::{Hand, Scribe};
@@ -171,9 +171,9 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::Crumbs => Box::new(runs::Crumbs::default()),
         Lie::SignAhead => Box::new(runs::SignAhead(fault.frames())),
         Lie::LastGasp => Box::new(runs::LastGasp::new(fault.frames(), fault.span())),
-        Lie::ManyLives => Box::new(Knocker::new(Trick::ManyLives)),
-        Lie::Whisper => Box::new(Knocker::new(Trick::Whisper)),
-        Lie::YoYo => Box::new(Knocker::new(Trick::YoYo)),
+        Lie::ManyLives => Box::new(Joiner::new(Trick::ManyLives)),
+        Lie::Whisper => Box::new(Joiner::new(Trick::Whisper)),
+        Lie::YoYo => Box::new(Joiner::new(Trick::YoYo)),
         Lie::LateVotes => Box::new(votes::LateVotes::new(fault.span())),
         Lie::Beg => Box::new(beg::Beg),
         Lie::LinkFork => Box::new(Scribe::new(Hand::LinkFork)),
@@ -191,7 +191,7 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
         Lie::HalfSnapshot => Box::new(dawdle::HalfSnapshot),
         Lie::SlowSnapshot => Box::new(dawdle::SlowSnapshot::default()),
         Lie::Echo => Box::new(echo::Echo::default()),
-        Lie::TakeTurns => Box::new(Knocker::new(Trick::TakeTurns)),
+        Lie::TakeTurns => Box::new(Joiner::new(Trick::TakeTurns)),
     }
 }
 
@@ -224,7 +224,7 @@ impl Liar {
         let plots: Vec<_> = plan.scenario.faults.iter().enumerate().filter_map(plot).collect();
         (!plots.is_empty()).then(|| Liar {
             plots,
-            mail: Mail::new(insight.notary, &plan.keys[seat], seat),
+            mail: Mail::new(insight.context, &plan.keys[seat], seat),
             forger: Forger::new(plan, seat, insight),
             pen: Pen::default(),
             outbox: Vec::new(),

@@ -12,9 +12,9 @@ mod recorder;
 
 use std::time::Duration;
 
+use skidline_sync::wire::CheckedSignatures;
 use skidline_sync::{
-    CheckedSignatures, Ending, Event, Frame, Life, Node, Roster, Schedule, Seat, Session,
-    SetupError, Tick, Time, Wake,
+    Ending, Event, Frame, Life, Node, Roster, Schedule, Seat, Session, SetupError, Tick, Time, Wake,
 };
 
 use crate::liar::Liar;
@@ -87,11 +87,13 @@ impl<M: Machine> Racer<M> {
         let (scenario, started) = (&plan.scenario, machine.now());
         let (origin, schedule) = (plan.clock_origin(seat, restarts), scenario.schedule(seat));
         let (roster, key) = (plan.roster.clone(), plan.keys[seat].clone());
-        let setup =
-            skidline_sync::Setup { roster, key, life, config: plan.config.clone(), checked };
+        let setup = skidline_sync::Setup { roster, key, life, config: plan.config.clone() };
         let own = |fault: &Fault| fault.seats.contains(seat).then(|| fault.clone());
         let session = Session::new(Recorder::new(plan, seat, machine.clone()), setup, origin)?;
-        let (node, mut simulation) = session.split(schedule);
+        let (mut node, mut simulation) = session.split(schedule);
+        if let Some(checked) = checked {
+            node.share_checks(checked);
+        }
         let liar = Liar::new(plan, seat, node.insight());
         simulation.game_mut().keeps_checkpoints = liar.is_some();
         let clock = SeatClock::new(started, origin, scenario.seat(seat).clock_ppm);

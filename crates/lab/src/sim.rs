@@ -12,7 +12,8 @@ mod station;
 
 use std::time::Duration;
 
-use skidline_sync::{CheckedSignatures, FRAMES_PER_SECOND, PerSeat, Seat, Seats, Time};
+use skidline_sync::wire::CheckedSignatures;
+use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats, Time};
 
 use crate::plan::Plan;
 use crate::record::Record;

@@ -267,7 +267,7 @@ fn a_seat_that_returns_to_a_frozen_race_gets_its_backlog_through() {
     }
 }
 
-/// A peer that no longer had the certified checkpoint on its shelf thought that it had diverged.
+/// A peer that no longer had the certified checkpoint among its snapshots thought that it had diverged.
 #[test]
 fn a_certificate_that_comes_three_checkpoints_late_causes_no_repair() {
     let race = Race::censor(NEAR, 12, 1, &[], |packet, part| {

@@ -13,7 +13,7 @@ use crate::protocol::signing::encode;
 use crate::protocol::snapshot::Snapshot;
 use crate::tuning::ROLLS_KEPT;
 use crate::{Bytes, Config, Frame, Seat, Seats};
-use witness::{View, Witness};
+use witness::{Observation, Witness};
 
 pub struct Attendance {
     seats: Seats,
@@ -77,13 +77,13 @@ impl Attendance {
     }
 
     /// Takes a beat of the race clock, which may have `moved` or stood still.
-    pub fn handle_beat(&mut self, view: &View, moved: bool) {
-        self.witness.handle_beat(self.history.roll(), view, moved);
+    pub fn handle_beat(&mut self, seen: &Observation, moved: bool) {
+        self.witness.handle_beat(self.history.roll(), seen, moved);
     }
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
-    pub fn handle_stall(&mut self, seats: Seats, view: &View) {
-        self.witness.handle_stall(seats, self.history.roll(), view);
+    pub fn handle_stall(&mut self, seats: Seats, seen: &Observation) {
+        self.witness.handle_stall(seats, self.history.roll(), seen);
     }
 
     /// Makes this peer's marks stand for `checkpoint`, unless it is only the race's last frame.
@@ -98,9 +98,9 @@ impl Attendance {
     }
 
     /// The mark for `frame`, the next of this peer's stream. A `new_input` is signed in any case.
-    pub fn poll_mark(&mut self, frame: Frame, new_input: bool, view: &View) -> Mark {
+    pub fn poll_mark(&mut self, frame: Frame, new_input: bool, seen: &Observation) -> Mark {
         let fresh = new_input || self.history.rules().is_state_due(frame);
-        self.witness.poll_mark(frame, fresh, self.history.roll(), view)
+        self.witness.poll_mark(frame, fresh, self.history.roll(), seen)
     }
 
     fn go_back_to_start(&mut self) {

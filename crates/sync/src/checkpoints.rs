@@ -189,3 +189,6 @@ impl Checkpoints {
         (frame - 1).0.div_euclid(self.interval).rem_euclid(KEPT) as u32
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -72,7 +72,7 @@ impl Consensus {
         now: Time,
     ) -> Option<Certificate<Complaint>> {
         match message {
-            Message::Knock(request) => self.join_requests.handle_request(request),
+            Message::JoinRequest(request) => self.join_requests.handle_request(request),
             Message::Complaint(Signed { seat, body, signature }) => {
                 let (members, quorum) = (self.log.lineup().members(), self.log.quorum());
                 return self.seals.handle_complaint((seat, body, signature), members, quorum);

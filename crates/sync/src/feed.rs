@@ -80,7 +80,7 @@ pub(crate) enum News {
         standings: Vec<Seat>,
     },
     /// The settled state ends the race.
-    Finished(Finish),
+    Finished(Placings),
     /// The answer to [`Cue::Load`]: whether the game could read the state.
     Loaded(bool),
     /// The screen has stopped for want of a new frame.
@@ -96,7 +96,7 @@ pub(crate) struct Reading {
 
 /// What the game makes of the last frame.
 #[derive(Clone, Debug)]
-pub(crate) struct Finish {
+pub(crate) struct Placings {
     pub ranking: Vec<Seat>,
     pub finished_at: PerSeat<Option<Frame>>,
 }

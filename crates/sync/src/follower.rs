@@ -4,7 +4,7 @@ mod controls;
 
 use std::time::Duration;
 
-use crate::feed::{Cue, Decided, Feed, Finish, Load, Outlook, Reading};
+use crate::feed::{Cue, Decided, Feed, Load, Outlook, Placings, Reading};
 use crate::{Event, FRAMES_PER_SECOND, Frame, Status, Time};
 use controls::Controls;
 
@@ -18,7 +18,7 @@ pub struct Follower {
     released: Frame,
     settled: Frame,
     shown: Frame,
-    finish: Option<Finish>,
+    finish: Option<Placings>,
     /// The snapshot that it has been told to load, until it answers.
     loading: Option<Load>,
 }
@@ -87,7 +87,7 @@ impl Follower {
     }
 
     /// What the game makes of the settled state, if that ends the race.
-    pub fn finish(&self) -> Option<&Finish> {
+    pub fn finish(&self) -> Option<&Placings> {
         self.finish.as_ref()
     }
 
@@ -133,7 +133,7 @@ impl Follower {
         Some(load)
     }
 
-    pub fn handle_finish(&mut self, finish: Finish) {
+    pub fn handle_finish(&mut self, finish: Placings) {
         self.finish = Some(finish);
     }
 

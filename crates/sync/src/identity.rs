@@ -2,14 +2,14 @@
 
 use crate::protocol::log::Enacted;
 use crate::protocol::packet::LinkKey;
-use crate::protocol::signing::{Notary, Signable, Signed};
+use crate::protocol::signing::{Signable, Signed, SigningContext};
 use crate::{Config, Hash, Life, Roster, Seat, SecretKey, Setup, SetupError, Signature};
 
 pub struct Identity {
     seat: Seat,
     life: Life,
     key: SecretKey,
-    notary: Notary,
+    context: SigningContext,
     config: Config,
     /// The hash of what every peer must have the same: settings, rules and starting state.
     setup: Hash,
@@ -19,13 +19,18 @@ pub struct Identity {
 
 impl Identity {
     pub fn new(given: Setup, setup: Hash) -> Result<Identity, SetupError> {
-        let Setup { roster, key, life, config, checked } = given;
+        let Setup { roster, key, life, config } = given;
         let seat = roster.seat_of(&key.public()).ok_or(SetupError::NotInRoster)?;
         if let Some(problem) = config.problem() {
             return Err(SetupError::Config(problem));
         }
-        let notary = Notary::new(roster, checked);
-        Ok(Identity { seat, life, key, notary, config, setup, recalls_start: false })
+        let context = SigningContext::new(roster);
+        Ok(Identity { seat, life, key, context, config, setup, recalls_start: false })
+    }
+
+    #[cfg(feature = "internals")]
+    pub fn share_checks(&mut self, checked: crate::protocol::signing::CheckedSignatures) {
+        self.context.share_checks(checked);
     }
 
     pub fn handle_recalled_start(&mut self) {
@@ -34,7 +39,7 @@ impl Identity {
 
     pub fn handle_ruling(&mut self, enacted: &Enacted) {
         if enacted.height == 0 {
-            self.notary.bind_to_start(&enacted.ruling);
+            self.context.bind_to_start(&enacted.ruling);
         }
     }
 
@@ -50,12 +55,12 @@ impl Identity {
         &self.key
     }
 
-    pub fn notary(&self) -> &Notary {
-        &self.notary
+    pub fn context(&self) -> &SigningContext {
+        &self.context
     }
 
     pub fn roster(&self) -> &Roster {
-        self.notary.roster()
+        self.context.roster()
     }
 
     pub fn config(&self) -> &Config {
@@ -73,15 +78,15 @@ impl Identity {
 
     /// The keys of the link to another seat of the roster.
     pub fn link_keys(&self, seat: Seat) -> Option<[LinkKey; 2]> {
-        LinkKey::pair(&self.notary, &self.key, self.seat, seat).filter(|_| seat != self.seat)
+        LinkKey::pair(&self.context, &self.key, self.seat, seat).filter(|_| seat != self.seat)
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
-        self.notary.sign(&self.key, self.seat, body)
+        self.context.sign(&self.key, self.seat, body)
     }
 
     /// Signs the text of a result.
     pub fn endorse(&self, statement: &str) -> Signature {
-        self.notary.sign_bytes(&self.key, statement.as_bytes())
+        self.context.sign_bytes(&self.key, statement.as_bytes())
     }
 }

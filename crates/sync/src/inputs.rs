@@ -50,7 +50,7 @@ impl Inputs {
         Inputs {
             me,
             life,
-            signer: Signer::new(me, identity.key(), life, identity.notary()),
+            signer: Signer::new(me, identity.key(), life, identity.context()),
             own: None,
             streams: Streams::default(),
             proofs: PerSeat::default(),
@@ -82,7 +82,7 @@ impl Inputs {
             self.own.expect("a process signs only in a term that the log gave its life").term;
         let stream = self.streams.get_mut(self.me, term).expect("every term has a stream");
         let place = Place { term, unacknowledged };
-        self.signer.add(stream, cells, place, identity.notary(), identity.key());
+        self.signer.add(stream, cells, place, identity.context(), identity.key());
     }
 
     /// Takes in a checked claim that extends its stream.
@@ -182,3 +182,6 @@ impl Evidence for AtHand<'_> {
         self.inputs.own.is_some_and(|own| own.acknowledged[juror] >= Some(frame))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,10 +8,11 @@ mod consensus;
 mod determinism;
 mod feed;
 mod finish;
+#[cfg(test)]
+mod fixture;
 mod follower;
 mod identity;
 mod inputs;
-mod insight;
 mod network;
 mod node;
 mod pacer;
@@ -23,10 +24,8 @@ mod replay;
 mod session;
 mod setup;
 mod simulation;
-#[cfg(test)]
-mod tests;
 mod tuning;
-#[doc(hidden)]
+#[cfg(feature = "internals")]
 pub mod wire;
 
 pub use base::bytes::{Bytes, Hash};
@@ -45,7 +44,6 @@ pub use protocol::packet::MAX_DATAGRAM;
 pub use protocol::result::{
     InvalidResult, MalformedResult, Outcome, RaceResult, Standings, Statement,
 };
-pub use protocol::signing::CheckedSignatures;
 pub use replay::{InvalidReplay, MalformedReplay, Replay, Replayed};
 pub use session::Session;
 pub use setup::{Setup, SetupError, Status, Tick, Wake};

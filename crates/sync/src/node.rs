@@ -139,6 +139,12 @@ impl Node {
         self.identity.roster()
     }
 
+    /// Has it remember good signatures in `checked`, which a simulator shares among its peers.
+    #[cfg(feature = "internals")]
+    pub fn share_checks(&mut self, checked: crate::wire::CheckedSignatures) {
+        self.identity.share_checks(checked);
+    }
+
     pub(crate) fn facts(&self) -> Facts<'_> {
         Facts {
             me: self.identity.seat(),

@@ -104,6 +104,7 @@ impl Pacer {
     }
 
     /// When the next will be.
+    #[cfg(feature = "internals")]
     pub fn next_beat(&self) -> Time {
         self.now.caller + (self.clock.next_beat() - self.now())
     }

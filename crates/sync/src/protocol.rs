@@ -5,7 +5,7 @@
 pub mod agreement;
 pub mod chain;
 pub mod checkpoint;
-pub mod knock;
+pub mod join_request;
 pub mod lineup;
 pub mod log;
 pub mod mark;

@@ -162,3 +162,6 @@ impl Recovery {
         self.search()?.fetch.as_mut().map(|(fetch, _)| fetch)
     }
 }
+
+#[cfg(test)]
+mod tests;

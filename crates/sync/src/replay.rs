@@ -4,7 +4,7 @@
 //! once nothing in it has to be taken on trust.
 
 mod check;
-mod footage;
+mod merged;
 pub(crate) mod writer;
 
 use serde::{Deserialize, Serialize};

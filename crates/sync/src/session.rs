@@ -1,6 +1,5 @@
 //! A session: both halves of one peer, on one thread.
 
-use crate::insight::Insight;
 use crate::{Divergence, Ending, Frame, Game, Node, Roster, Seat, Seats, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
@@ -110,14 +109,22 @@ impl<G: Game> Session<G> {
     pub fn game_mut(&mut self) -> &mut G {
         self.simulation.game_mut()
     }
+}
 
-    #[doc(hidden)]
+#[cfg(feature = "internals")]
+impl<G: Game> Session<G> {
+    /// As [`Node::share_checks`].
+    pub fn share_checks(&mut self, checked: crate::wire::CheckedSignatures) {
+        self.node.share_checks(checked);
+    }
+
+    /// As [`Node::public_key_operations`].
     pub fn public_key_operations(&self) -> u64 {
         self.node.public_key_operations()
     }
 
-    #[doc(hidden)]
-    pub fn insight(&self) -> Insight<'_> {
+    /// As [`Node::insight`].
+    pub fn insight(&self) -> crate::wire::Insight<'_> {
         self.node.insight()
     }
 }

@@ -1,6 +1,6 @@
 //! What a session is made from, and what it says of itself.
 
-use crate::{CheckedSignatures, Config, Frame, Life, Roster, SecretKey, Time};
+use crate::{Config, Frame, Life, Roster, SecretKey, Time};
 
 /// What a session needs besides its game.
 #[derive(Clone, Debug)]
@@ -13,14 +13,12 @@ pub struct Setup {
     pub life: Life,
     /// The settings.
     pub config: Config,
-    /// `None` for a game. A simulator gives clones of one to its sessions, which then share checks.
-    pub checked: Option<CheckedSignatures>,
 }
 
 impl Setup {
     /// A setup with the default settings.
     pub fn new(roster: Roster, key: SecretKey, life: Life) -> Setup {
-        Setup { roster, key, life, config: Config::default(), checked: None }
+        Setup { roster, key, life, config: Config::default() }
     }
 }
 

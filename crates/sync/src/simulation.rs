@@ -9,7 +9,7 @@ pub(crate) mod timeline;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::feed::{Cue, Decided, Feed, Feedback, Finish, Load, News, Outlook, Reading};
+use crate::feed::{Cue, Decided, Feed, Feedback, Load, News, Outlook, Placings, Reading};
 use crate::{Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake};
 use display::Display;
 use screen::{Screen, Showing};
@@ -249,6 +249,6 @@ impl<G: Game> Simulation<G> {
         let finished_at = |seat| self.game.finished_at(state, seat);
         let finished_at =
             PerSeat::from_fn(|it| self.seats.contains(it).then(|| finished_at(it))?);
-        self.news.push(News::Finished(Finish { ranking, finished_at }));
+        self.news.push(News::Finished(Placings { ranking, finished_at }));
     }
 }

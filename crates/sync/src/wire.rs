@@ -1,10 +1,11 @@
 //! The protocol's own types, for tools that watch, attack or model it. Not a stable interface.
 
-pub use crate::insight::Insight;
+mod insight;
+
 pub use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
 pub use crate::protocol::chain::{CHAIN, Chain, ChainLink};
 pub use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate, CheckpointVote};
-pub use crate::protocol::knock::Knock;
+pub use crate::protocol::join_request::JoinRequest;
 pub use crate::protocol::lineup::Lineup;
 pub use crate::protocol::log::{Entry, Log, Vote};
 pub use crate::protocol::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
@@ -15,10 +16,13 @@ pub use crate::protocol::packet::{
 pub use crate::protocol::proof::Proof;
 pub use crate::protocol::roll::history::History;
 pub use crate::protocol::roll::verdict::{Evidence, Known, Waiting};
-pub use crate::protocol::roll::{MOST_DROPS, Roll, Rules, Standing};
+pub use crate::protocol::roll::{MOST_DROPS, Roll, Rules, SeatState};
 pub use crate::protocol::ruling::{Cut, Decision, Height, Ruling, Tally, quorum, start_quorum};
 pub use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
 pub use crate::protocol::seals::{Complaint, Seal, Seals, View};
-pub use crate::protocol::signing::{Certificate, Notary, Signable, Signed, encode};
+pub use crate::protocol::signing::{
+    Certificate, CheckedSignatures, Signable, Signed, SigningContext, encode,
+};
 pub use crate::protocol::snapshot::{Outline, PieceId, Snapshot};
 pub use crate::protocol::{FIRST_FRAME, FrameInputs};
+pub use insight::Insight;

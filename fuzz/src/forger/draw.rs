@@ -23,7 +23,7 @@ pub enum Kind {
     Offer,
     Ask,
     Piece,
-    Knock,
+    JoinRequest,
     Complaint,
     Condemnation,
     Seal,
@@ -41,7 +41,7 @@ impl Kind {
     #[rustfmt::skip]
     pub const ALL: [Kind; 21] = {
         use Kind::*;
-        [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, Knock, Complaint,
+        [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
          Condemnation, Seal, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk]
     };
 }
@@ -73,7 +73,7 @@ impl Draw<'_, '_> {
             Kind::Piece => {
                 Part::Piece(self.checkpoint().frame, self.piece(), self.list(Self::byte))
             }
-            Kind::Knock => gossip(Message::Knock(liar.sign(self.knock()))),
+            Kind::JoinRequest => gossip(Message::JoinRequest(liar.sign(self.ask_to_join()))),
             Kind::Complaint => gossip(Message::Complaint(liar.sign(self.complaint()))),
             Kind::Condemnation => gossip(Message::Condemnation(self.certificate(Self::complaint))),
             Kind::Seal => {
@@ -154,15 +154,17 @@ impl Draw<'_, '_> {
 
     /// The real one, if the race has said it yet.
     fn setup(&mut self) -> Bytes<32> {
-        let knocked = || {
+        let asked = || {
             self.liar.overheard(self.table).into_iter().find_map(|part| match part {
-                Part::Gossip(ref it) if let Message::Knock(knock) = &**it => Some(knock.body.setup),
+                Part::Gossip(ref it) if let Message::JoinRequest(request) = &**it => {
+                    Some(request.body.setup)
+                }
                 _ => None,
             })
         };
         let real = match self.insight().log.ruling(0) {
             Some(Ruling::Start { setup, .. }) => Some(*setup),
-            _ => knocked(),
+            _ => asked(),
         };
         real.filter(|_| self.byte() < 224).unwrap_or_default()
     }
@@ -263,9 +265,13 @@ impl Draw<'_, '_> {
         }
     }
 
-    fn knock(&mut self) -> Knock {
+    fn ask_to_join(&mut self) -> JoinRequest {
         let terms = self.insight().log.lineup().terms(self.liar.seat).len();
-        Knock { life: self.hash(), term: self.number(terms as u32) as Term, setup: self.setup() }
+        JoinRequest {
+            life: self.hash(),
+            term: self.number(terms as u32) as Term,
+            setup: self.setup(),
+        }
     }
 
     fn ruling(&mut self) -> Ruling {
@@ -273,7 +279,7 @@ impl Draw<'_, '_> {
         match self.below(7) {
             0 => Ruling::Admit(Signed {
                 seat: if self.byte() < 192 { self.liar.seat } else { seat },
-                ..self.liar.sign(self.knock())
+                ..self.liar.sign(self.ask_to_join())
             }),
             1 => {
                 let lives = PerSeat::from_fn(|it| seats.contains(it).then(|| first_life(it)));

@@ -134,7 +134,7 @@ RUN = struct(
     anchor=LINK,
 )
 CLAIM = struct(run=signed(RUN), same=option(row(U8, LINK)))
-KNOCK = struct(life=LIFE, term=U8, setup=HASH)
+JOIN_REQUEST = struct(life=LIFE, term=U8, setup=HASH)
 DECISION = struct(
     seat=SEAT,
     change=enum(suspend=None, readmit=None, remove=None),
@@ -144,7 +144,7 @@ DECISION = struct(
 FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH),
-    admit=signed(KNOCK),
+    admit=signed(JOIN_REQUEST),
     cut=vec(struct(seat=SEAT, term=U8, last=FRAME)),
     resume=struct(frame=FRAME, terms=TERMS),
     record=struct(frame=FRAME, decisions=vec(DECISION)),
@@ -165,7 +165,7 @@ CHECKPOINT = struct(
 CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
-    knock=signed(KNOCK),
+    join_request=signed(JOIN_REQUEST),
     complaint=signed(COMPLAINT),
     condemnation=struct(body=COMPLAINT, signatures=vec(row(SEAT, SIGNATURE))),
     seal=signed(SEAL),

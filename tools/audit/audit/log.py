@@ -66,11 +66,11 @@ class Log:
             else:
                 self.told.append(("suspend", seat, 0))
 
-    def _admit(self, knock):
-        seat = knock["seat"]
-        need(self.binding.good("knock", **knock), f"seat {seat} was admitted without knocking")
-        need(seat in self.members and knock["body"]["term"] == len(self.terms[seat]), "an old knock was admitted")
-        self.terms[seat].append(Term(knock["body"]["life"], len(self.rulings)))
+    def _admit(self, request):
+        seat = request["seat"]
+        need(self.binding.good("join_request", **request), f"seat {seat} was admitted without asking to join")
+        need(seat in self.members and request["body"]["term"] == len(self.terms[seat]), "an old join request was admitted")
+        self.terms[seat].append(Term(request["body"]["life"], len(self.rulings)))
 
     def _cut(self, cuts):
         for cut in cuts:

@@ -15,7 +15,7 @@ KINDS = {
     "vote": (2, codec.VOTE),
     "seal": (3, codec.SEAL),
     "checkpoint": (4, codec.CHECKPOINT_VOTE),
-    "knock": (5, codec.KNOCK),
+    "join_request": (5, codec.JOIN_REQUEST),
     "complaint": (6, codec.COMPLAINT),
 }
 
@@ -44,7 +44,7 @@ class Binding:
 
     def signed_bytes(self, kind, seat, body):
         number, body_type = KINDS[kind]
-        unbound = kind == "knock" or (kind == "vote" and body["height"] == 0)
+        unbound = kind == "join_request" or (kind == "vote" and body["height"] == 0)
         start = bytes(32) if unbound else self.start
         return b"skidline/2" + self.race + start + bytes([number, seat]) + body_type.write(body)
 

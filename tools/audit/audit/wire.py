@@ -41,7 +41,7 @@ def signatures_in(part):
         yield from signatures_in(fields)
     elif kind == "inputs":
         yield "run", *fields["run"].values()
-    elif kind in ("knock", "complaint", "seal", "vote", "checkpoint"):
+    elif kind in ("join_request", "complaint", "seal", "vote", "checkpoint"):
         yield kind, *fields.values()
     elif kind in ("polka", "ruled"):
         yield from (("vote", seat, fields["body"], signature) for seat, signature in fields["signatures"])

@@ -4,7 +4,7 @@ use serde_json::Value;
 use skidline_lab::plan::Plan;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_sync::wire::{Claim, Log, Notary};
+use skidline_sync::wire::{Claim, Log, SigningContext};
 use skidline_sync::{Frame, Seat};
 
 use crate::Bench;
@@ -121,14 +121,14 @@ fn a_seat_cannot_rewrite_its_own_inputs_with_its_own_key() {
     let bench = simulated(6, "");
     let plan = Plan::draw(&[Scenario::parse(&bench.read("race.toml")).unwrap()], Seed(1), 0);
     let start = bench.lines("out/race-0000/seat-0.result.json")[0]["log"][0].clone();
-    let mut notary = Notary::new(plan.roster.clone(), None);
-    Log::new(&plan.roster).push(serde_json::from_value(start).unwrap(), &mut notary);
+    let mut context = SigningContext::new(plan.roster.clone());
+    Log::new(&plan.roster).push(serde_json::from_value(start).unwrap(), &mut context);
     let seat = Seat::new(3).unwrap();
     tamper(&bench, |lines, _| {
         for line in lines.iter_mut().filter(|line| line["claim"]["run"]["seat"] == 3) {
             let mut claim = claim(line).unwrap();
             claim.run.body.spans.iter_mut().for_each(|span| span.value ^= 1);
-            claim.run = notary.sign(&plan.keys[seat], seat, claim.run.body);
+            claim.run = context.sign(&plan.keys[seat], seat, claim.run.body);
             line["claim"] = serde_json::to_value(claim).unwrap();
         }
     });

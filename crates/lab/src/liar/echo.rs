@@ -10,7 +10,7 @@ use super::{Cheat, Timer, Turn, claims};
 
 /// A little longer than peers make a seat wait before it replaces a message.
 const REPEAT: Duration = Duration::from_millis(85);
-/// Parts other than knocks that go out with each.
+/// Parts other than join requests that go out with each.
 const AT_ONCE: usize = 4;
 
 #[derive(Default)]
@@ -21,10 +21,10 @@ pub(super) struct Echo {
 
 #[derive(Default)]
 struct Hoard {
-    /// The life that began the race. Its knocks are never passed on while it lasts.
+    /// The life that began the race. Its join requests are never passed on while it lasts.
     life: Option<Life>,
     outlived: bool,
-    knocks: Vec<Part>,
+    requests: Vec<Part>,
     rest: Vec<Part>,
     echoes: usize,
 }
@@ -34,25 +34,25 @@ impl Hoard {
     fn keep(&mut self, part: &Part) -> bool {
         let life = match part {
             Part::Gossip(message) => match **message {
-                Message::Knock(Signed { body, .. }) => Some(body.life),
+                Message::JoinRequest(Signed { body, .. }) => Some(body.life),
                 _ => None,
             },
             _ => None,
         };
         self.outlived |= life.is_some() && life != self.life;
-        let pile = if life.is_some() { &mut self.knocks } else { &mut self.rest };
+        let pile = if life.is_some() { &mut self.requests } else { &mut self.rest };
         if !self.outlived && !pile.contains(part) {
             pile.push(part.clone());
         }
         self.outlived || life.is_none()
     }
 
-    /// The knocks go in order, so that each is news. The rest go newest first.
+    /// The join requests go in order, so that each is news. The rest go newest first.
     fn next(&mut self) -> Vec<Part> {
-        let knock = self.knocks.iter().cycle().nth(self.echoes);
+        let request = self.requests.iter().cycle().nth(self.echoes);
         let rest = self.rest.iter().rev().cycle().skip(self.echoes * AT_ONCE).take(AT_ONCE);
         self.echoes += 1;
-        knock.into_iter().chain(rest).cloned().collect()
+        request.into_iter().chain(rest).cloned().collect()
     }
 }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_sync::wire::{Ballot, Certificate, Knock, Message, Part, Ruling, Signed, Vote};
+use skidline_sync::wire::{Ballot, Certificate, JoinRequest, Message, Part, Ruling, Signed, Vote};
 use skidline_sync::{Bytes, MAX_DATAGRAM, MAX_SEATS, Seat, Seats, Time, Wake};
 
 use super::{Cheat, Letter, Turn, claims, gossip};
@@ -55,8 +55,8 @@ impl Flood {
             1 => gossip(Message::Vote(Signed { seat, body, signature })),
             2 => {
                 let (life, setup) = (self.bytes(), self.bytes());
-                let body = Knock { life, term: 1, setup };
-                gossip(Message::Knock(Signed { seat, body, signature }))
+                let body = JoinRequest { life, term: 1, setup };
+                gossip(Message::JoinRequest(Signed { seat, body, signature }))
             }
             _ => {
                 let signers = Seats::ALL.iter().take(turn.forger.log.quorum());

@@ -1,8 +1,9 @@
 //! What a liar knows of the race, and the keys it signs with.
 
 use skidline_sync::wire::{
-    Ballot, Certificate, Checkpoint, CheckpointCertificate, Complaint, Height, Insight, Knock, Log,
-    Mark, Message, Notary, Part, Report, Round, Ruling, Signable, Signed, Term, Vote,
+    Ballot, Certificate, Checkpoint, CheckpointCertificate, Complaint, Height, Insight,
+    JoinRequest, Log, Mark, Message, Part, Report, Round, Ruling, Signable, Signed, SigningContext,
+    Term, Vote,
 };
 use skidline_sync::{Frame, PerSeat, Seat, Seats, SecretKey, Signature, Time};
 
@@ -15,7 +16,7 @@ pub(super) struct Forger {
     pub me: Seat,
     /// Its own, and those of the seats it lies together with.
     keys: PerSeat<Option<SecretKey>>,
-    notary: Notary,
+    context: SigningContext,
     pub log: Log,
     /// The last frame that it really holds of each stream.
     pub held: PerSeat<Frame>,
@@ -23,8 +24,8 @@ pub(super) struct Forger {
     pub newest_certificate: Option<CheckpointCertificate>,
     /// The last checkpoint that its session voted for.
     pub checkpoint: Option<Checkpoint>,
-    /// The last knock that its session signed.
-    pub knock: Option<Knock>,
+    /// The last join request that its session signed.
+    pub request: Option<JoinRequest>,
     /// What each seat last reported.
     pub reports: PerSeat<Option<Report>>,
     /// The highest round that anyone has been heard voting in.
@@ -46,7 +47,7 @@ pub(super) struct Forger {
 /// The one seat that signed `message`.
 pub(super) fn author(message: &Message) -> Option<Seat> {
     match *message {
-        Message::Knock(Signed { seat, .. })
+        Message::JoinRequest(Signed { seat, .. })
         | Message::Complaint(Signed { seat, .. })
         | Message::Seal(Signed { seat, .. })
         | Message::Vote(Signed { seat, .. })
@@ -64,13 +65,13 @@ impl Forger {
         Forger {
             me,
             keys: PerSeat::from_fn(|seat| friends.contains(seat).then(|| plan.keys[seat].clone())),
-            notary: insight.notary.clone(),
+            context: insight.context.clone(),
             log: insight.log.clone(),
             held: insight.held,
             oldest_certificate: None,
             newest_certificate: None,
             checkpoint: None,
-            knock: None,
+            request: None,
             reports: PerSeat::default(),
             round: (0, 0),
             heard: PerSeat::from_fn(|_| Time(0)),
@@ -85,7 +86,7 @@ impl Forger {
 
     pub fn update(&mut self, insight: Insight) {
         if insight.log.height() != self.log.height() {
-            (self.log, self.notary) = (insight.log.clone(), insight.notary.clone());
+            (self.log, self.context) = (insight.log.clone(), insight.context.clone());
         }
         if insight.certificate != self.newest_certificate.as_ref() {
             self.newest_certificate = insight.certificate.cloned();
@@ -117,13 +118,13 @@ impl Forger {
     pub fn note_own(&mut self, genuine: &Message) {
         match genuine {
             Message::Checkpoint(vote) => self.checkpoint = Some(vote.body.checkpoint),
-            Message::Knock(knock) => self.knock = Some(knock.body),
+            Message::JoinRequest(request) => self.request = Some(request.body),
             _ => {}
         }
     }
 
     pub fn seats(&self) -> Seats {
-        self.notary.roster().seats()
+        self.context.roster().seats()
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -132,8 +133,8 @@ impl Forger {
 
     /// Whether `term` is this process's own, and has not been cut.
     pub fn owns(&self, term: Term) -> bool {
-        let tenure = self.log.lineup().term(self.me, term).filter(|it| it.cut.is_none());
-        tenure.zip(self.knock).is_some_and(|(tenure, knock)| tenure.life == knock.life)
+        let record = self.log.lineup().term(self.me, term).filter(|it| it.cut.is_none());
+        record.zip(self.request).is_some_and(|(record, request)| record.life == request.life)
     }
 
     /// The newest regular checkpoint that it has come to, or seen certified.
@@ -174,7 +175,7 @@ impl Forger {
     }
 
     pub fn race(&self) -> &str {
-        self.notary.roster().race()
+        self.context.roster().race()
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
@@ -183,7 +184,7 @@ impl Forger {
 
     /// Signs with the key of `seat` if that is a friend's, and with its own if not.
     pub fn sign_as<T: Signable>(&self, seat: Seat, body: T) -> Signed<T> {
-        self.notary.sign(self.key_for(seat), seat, body)
+        self.context.sign(self.key_for(seat), seat, body)
     }
 
     pub fn sign_text(&self, text: &str) -> Signature {

@@ -1,6 +1,8 @@
 //! Steaming datagrams open and sealing them again, with the link keys that the seat really has.
 
-use skidline_sync::wire::{Header, LinkKey, Notary, Packet, Part, STAMP_US, claimed_sender};
+use skidline_sync::wire::{
+    Header, LinkKey, Packet, Part, STAMP_US, SigningContext, claimed_sender,
+};
 use skidline_sync::{PerSeat, Seat, SecretKey, Time};
 
 use super::Wire;
@@ -51,9 +53,9 @@ pub(super) struct Mail {
 }
 
 impl Mail {
-    pub fn new(notary: &Notary, key: &SecretKey, me: Seat) -> Mail {
+    pub fn new(context: &SigningContext, key: &SecretKey, me: Seat) -> Mail {
         let link = |seat| {
-            let [outgoing, incoming] = LinkKey::pair(notary, key, me, seat)?;
+            let [outgoing, incoming] = LinkKey::pair(context, key, me, seat)?;
             Some(Link { outgoing, incoming, header: None, last_sent: Vec::new() })
         };
         Mail { links: PerSeat::from_fn(link), held: Vec::new(), incoming: None, slipped: 0 }

@@ -1,6 +1,6 @@
 //! `tease`: dropping out, and then seeming ready to come back, to some seats only.
 //!
-//! A seat offers to return by knocking, and by delivering its stream while that doesn't count.
+//! A seat offers to return by asking to join, and by delivering its stream while that doesn't count.
 
 use skidline_sync::wire::{Cell, Message, Part};
 use skidline_sync::{Frame, Seats};
@@ -27,7 +27,7 @@ impl Cheat for Tease {
     }
 
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if matches!(genuine, Message::Knock(_)) {
+        if matches!(genuine, Message::JoinRequest(_)) {
             show(versions, Seats::ALL - turn.victims, None);
         }
         self.0.forge(turn, genuine, versions);

@@ -53,7 +53,7 @@ impl Cheat for NoVotes {
     }
 
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if !matches!(genuine, Message::Knock(_)) {
+        if !matches!(genuine, Message::JoinRequest(_)) {
             turn.attempt();
             show(versions, Seats::ALL, None);
         }

@@ -78,8 +78,8 @@ fn lie(lie: Lie) -> &'static str {
         Lie::Crumbs => "a signature for every frame",
         Lie::SignAhead => "signing far ahead",
         Lie::LastGasp => "a last burst of inputs",
-        Lie::ManyLives => "knocks from ever new lives",
-        Lie::Whisper => "knocks that only some hear",
+        Lie::ManyLives => "join requests from ever new lives",
+        Lie::Whisper => "join requests that only some hear",
         Lie::YoYo => "returning only to drop out",
         Lie::LateVotes => "voting late",
         Lie::Beg => "asking for everything",
@@ -98,7 +98,7 @@ fn lie(lie: Lie) -> &'static str {
         Lie::HalfSnapshot => "half-served snapshots",
         Lie::SlowSnapshot => "a snapshot by the drop",
         Lie::Echo => "an earlier life's messages",
-        Lie::TakeTurns => "knocking in turns",
+        Lie::TakeTurns => "asking to join in turns",
     }
 }
 

@@ -122,7 +122,7 @@ pub enum Lie {
     SignAhead,
     /// Falls silent, and `ms` later gives the victims alone `frames` more inputs.
     LastGasp,
-    /// Sends no inputs, and knocks with ever new lives.
+    /// Sends no inputs, and asks to join with ever new lives.
     ManyLives,
     /// The same with one life, and only to the victims.
     Whisper,
@@ -152,7 +152,7 @@ pub enum Lie {
     SlowSnapshot,
     /// Keeps what the victims sign, and sends it round once they have restarted.
     Echo,
-    /// Sends no inputs, and knocks only in its turn, so that the gang is never all in touch at once.
+    /// Sends no inputs, and asks to join only in its turn, so that the gang is never all in touch at once.
     TakeTurns,
 }
 

@@ -1,6 +1,7 @@
 //! One seat's simulated machine: a disk, and at most one process.
 
-use skidline_sync::{CheckedSignatures, RaceResult, Seat, Status, Time};
+use skidline_sync::wire::CheckedSignatures;
+use skidline_sync::{RaceResult, Seat, Status, Time};
 
 use super::post::Post;
 use super::process::Process;

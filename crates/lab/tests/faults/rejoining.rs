@@ -80,8 +80,8 @@ fn a_restarted_process_signs_no_input_and_casts_no_vote_before_it_has_caught_up_
 fn admitter(part: &Part, seat: Seat) -> Option<Seat> {
     let Part::Gossip(message) = part else { return None };
     let Message::Vote(vote) = &**message else { return None };
-    let Ballot::Precommit(Ruling::Admit(knock)) = &vote.body.ballot else { return None };
-    (knock.seat == seat).then_some(vote.seat)
+    let Ballot::Precommit(Ruling::Admit(request)) = &vote.body.ballot else { return None };
+    (request.seat == seat).then_some(vote.seat)
 }
 
 /// An input's frame, or any other signed message in full.

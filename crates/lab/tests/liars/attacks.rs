@@ -1,4 +1,4 @@
-//! Attacks on the protocol's own machinery: knocks, votes and the shape of runs.
+//! Attacks on the protocol's own machinery: join requests, votes and the shape of runs.
 //! `journal/attacks.md` tells what each did when it was first tried.
 
 use skidline_lab::figures::Figure;
@@ -23,9 +23,9 @@ fn ever_new_lives_block_neither_the_start_nor_the_race() {
     survived(FAR, 8, &[&lie("many_lives", ALONE, "at_s = 1")]);
 }
 
-/// Each knock replaced the last before that was passed on, so half the voters waited out its window.
+/// Each join request replaced the last before that was passed on, so half the voters waited out its window.
 #[test]
-fn knocks_that_only_some_hear_do_not_hold_up_the_result() {
+fn join_requests_that_only_some_hear_do_not_hold_up_the_result() {
     let race = survived(FAR, 20, &[&lie("whisper", ALONE, "at_s = 1")]);
     assert!(race.report.figures[Figure::ResultWaitMs] < 3000.0);
 }

@@ -9,7 +9,7 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{self, Finished, Packet, Passage, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{LinkKey, Message, Notary, Part, Ruling};
+use skidline_sync::wire::{LinkKey, Message, Part, Ruling, SigningContext};
 use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
 use skidline_sync::{Game, Seat, Seats};
 
@@ -100,8 +100,8 @@ pub fn plan(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Plan {
 
 /// The key of each link, by sender and then receiver.
 pub fn link_keys(plan: &Plan) -> PerSeat<PerSeat<LinkKey>> {
-    let notary = Notary::new(plan.roster.clone(), None);
-    let key = |from, to| LinkKey::pair(&notary, &plan.keys[from], from, to).unwrap()[0].clone();
+    let context = SigningContext::new(plan.roster.clone());
+    let key = |from, to| LinkKey::pair(&context, &plan.keys[from], from, to).unwrap()[0].clone();
     PerSeat::from_fn(|from| PerSeat::from_fn(|to| key(from, to)))
 }
 

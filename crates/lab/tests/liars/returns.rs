@@ -48,7 +48,7 @@ fn asking_for_everything_leaves_a_returning_seat_its_share() {
     }
 }
 
-/// Only the liar hears the first life knock. It passes those knocks on among the second life's.
+/// Only the liar hears the first life ask to join. It passes those join requests on among the second life's.
 #[test]
 fn what_an_earlier_life_signed_neither_frames_a_seat_nor_keeps_it_out() {
     for it in settings() {
@@ -113,7 +113,7 @@ fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
     });
     let finished = sim.finish();
     let said: usize = scripts.0.iter().map(|left| script.len() - left.len()).sum();
-    // A life knocks once, so a script may have just one part for each of the other seats.
+    // A life asks once, so a script may have just one part for each of the other seats.
     assert!(said >= 7, "only {said} parts got out");
     finished
 }
@@ -150,15 +150,17 @@ fn nothing_from_another_race_of_the_same_players_counts() {
     }
 }
 
-/// Knocks aren't bound to the start. They get a race of their own, because the bad signatures of
+/// Join requests aren't bound to the start. They get a race of their own, because the bad signatures of
 /// the rest soon end all checks on the link.
 #[test]
 fn once_started_a_second_run_of_a_roster_takes_nothing_from_the_first() {
-    let is_knock =
-        |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Knock(_)));
+    let is_join_request =
+        |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::JoinRequest(_)));
     for it in settings() {
         let (plan, _, mut script) = rerun(it, str::to_owned);
-        script.retain(|(at, part)| *at > Time(1_500_000) && (it.gang != ALONE || is_knock(part)));
+        script.retain(|(at, part)| {
+            *at > Time(1_500_000) && (it.gang != ALONE || is_join_request(part))
+        });
         survives_script(plan, script);
     }
 }
@@ -181,7 +183,7 @@ fn the_first_runs_start_keeps_a_second_from_having_another_result() {
 
 /// This one works: see the threat model. What it must not do is harm anyone who stays.
 #[test]
-fn a_seat_that_keeps_its_place_with_empty_knocks_takes_nobody_elses() {
+fn a_seat_that_keeps_its_place_with_empty_join_requests_takes_nobody_elses() {
     let squat = lie("whisper", ALONE, "at_s = 1, others = [0, 1, 2, 3, 4, 5, 7]");
     let race = Race::run(FAR, 35, 1, &[&squat]);
     race.assert_bystanders_unharmed();
@@ -200,9 +202,9 @@ fn voters_split_on_a_window_still_agree_on_the_result() {
     }
 }
 
-/// The result waited for all of them to have knocked within 2 s, and no window ever closed.
+/// The result waited for all of them to have asked to join within 2 s, and no window ever closed.
 #[test]
-fn liars_that_knock_in_turns_do_not_put_off_the_result() {
+fn liars_that_ask_to_join_in_turns_do_not_put_off_the_result() {
     for it in settings() {
         let gang = if it.gang == ALONE { "[1, 4]" } else { THREE };
         let race = it.survived(0, 5, &[&lie("take_turns", gang, "at_s = 1")]);

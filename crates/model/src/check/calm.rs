@@ -76,7 +76,7 @@ impl World {
 
     /// How much of a stream is still to be had. The voters of a cut are taken to have kept it.
     fn reach(&self, id @ (seat, term): StreamId) -> Frame {
-        let cut = self.lineup.term(seat, term).and_then(|tenure| tenure.cut);
+        let cut = self.lineup.term(seat, term).and_then(|record| record.cut);
         let held = self.alive().iter().map(|me| self.peers[&me].held(id));
         held.fold(cut.unwrap_or(NOTHING), Frame::max)
     }
@@ -90,17 +90,17 @@ impl World {
             self.peer_mut(me).seal(id);
         }
         let peers = || alive.iter().map(|me| self.peers[&me].as_ref());
-        let wishes = peers().flat_map(|peer| {
+        let proposals = peers().flat_map(|peer| {
             let cuts = self.seals_at(peer, alive).cuts(&view(peer, alive)).unwrap_or_default();
             let frame = peer.history.frame();
             let others = [Action::Resume(frame, peer.returning(frame + 1)), Action::Admit(peer.me)];
             cuts.into_iter().map(Action::Cut).chain(others)
         });
         let accepts = |peer, cut: &_| self.seals_at(peer, alive).accepts(cut, &view(peer, alive));
-        let carried = wishes.collect_vec().into_iter().find(|wish| match wish {
+        let carried = proposals.collect_vec().into_iter().find(|proposal| match proposal {
             Action::Cut(cut) => peers().filter(|it| accepts(it, cut)).count() >= case.quorum(),
             Action::Resume(frame, terms) => self.resumers(*frame, terms).len() >= case.quorum(),
-            _ => self.allows(case, *wish),
+            _ => self.allows(case, *proposal),
         });
         carried.map(|ruling| self.apply(case, ruling)).is_some()
     }

@@ -95,8 +95,8 @@ impl World {
             let frame = after.frame();
             // A seat that was resumed for this frame has no term before it, and is let off.
             let uncut = |seat| {
-                let tenure = before.term(seat).and_then(|term| peer.lineup.term(seat, term));
-                tenure.is_some_and(|tenure| tenure.cut.is_none_or(|last| frame <= last))
+                let record = before.term(seat).and_then(|term| peer.lineup.term(seat, term));
+                record.is_some_and(|record| record.cut.is_none_or(|last| frame <= last))
             };
             after.dropped().filter(uncut).iter().all(|seat| {
                 let jury = (before.jurors().without(seat) - case.liars).iter();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skidline_sync::wire::{Cut, Knock, Ruling, Signed, Terms};
+use skidline_sync::wire::{Cut, JoinRequest, Ruling, Signed, Terms};
 use skidline_sync::{Bytes, Frame, Hash, Life, Seat, Seats};
 
 use super::code::{Seal, Seals, View};
@@ -62,7 +62,7 @@ impl World {
 
     pub fn admit(&mut self, seat: Seat) {
         let term = self.lineup.next_term(seat).expect("no run uses up the terms");
-        let body = Knock { life: Life::default(), term, setup: Hash::default() };
+        let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
         self.streams.insert((seat, term), Arc::default());
         self.rule(Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) }), Seats::NONE);
     }

@@ -148,8 +148,8 @@ impl Peer {
         self.height += 1;
         self.lineup.apply(ruling);
         match ruling {
-            Ruling::Admit(knock) if knock.seat == self.me => {
-                (self.term, self.acknowledged) = (knock.body.term, PerSeat::default());
+            Ruling::Admit(request) if request.seat == self.me => {
+                (self.term, self.acknowledged) = (request.body.term, PerSeat::default());
                 None
             }
             Ruling::Cut(cuts) => {

@@ -38,11 +38,11 @@ pub enum Step {
     Restart(Seat),
 }
 
-/// A voter that wishes for one value, and would go along with either.
-struct Wish(bool);
+/// A voter that proposes one value, and would go along with either.
+struct Proposal(bool);
 
-impl Opinion<bool> for Wish {
-    fn wish(&self) -> Option<bool> {
+impl Opinion<bool> for Proposal {
+    fn proposal(&self) -> Option<bool> {
         Some(self.0)
     }
 
@@ -133,7 +133,7 @@ impl Vote {
             if let Some(leader) = voter.leader().filter(|&leader| proposers.contains(leader)) {
                 voter.record(leader, round, proposal, ());
             }
-            says.extend(voter.next(&Wish(value), false).map(|ballot| (round, ballot)));
+            says.extend(voter.next(&Proposal(value), false).map(|ballot| (round, ballot)));
         }
         says
     }

@@ -14,7 +14,7 @@ const SAMPLES: usize = 240;
 const JUDGE_EVERY: u32 = 30;
 /// A new mark costs a signature, so what isn't pressing waits this many frames for one that is due anyway.
 const LAZY: i32 = 60;
-/// Frames beyond the budget that a screen can make up for, at under two frames of lag.
+/// Frames beyond the allowance that a screen can make up for, at under two frames of lag.
 const CUSHION: i32 = 2;
 /// No deadline is shorter: votes and snapshots can hold up an honest seat's inputs on its own line.
 const SHORTEST: i32 = 5;
@@ -44,7 +44,7 @@ const FIRM: (i32, i32) = (12, 4);
 const FORGOTTEN: u32 = 120;
 
 /// What the witness is shown.
-pub struct View {
+pub struct Observation {
     /// The frame that is due to be signed now.
     pub due: Frame,
     /// The newest frame held of each followed stream.
@@ -92,7 +92,7 @@ struct Watch {
 pub struct Witness {
     me: Seat,
     /// The age at which a stream stalls the screen.
-    budget: i32,
+    allowance: i32,
     rules: Rules,
     watches: PerSeat<Watch>,
     beats: u32,
@@ -110,12 +110,12 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(me: Seat, config: &Config, rules: Rules) -> Witness {
-        let budget = i32::from(config.input_delay) + i32::from(config.max_rollback);
+        let allowance = i32::from(config.input_delay) + i32::from(config.max_rollback);
         let never = Frame(i32::MIN);
         let watch = |_| Watch {
             ages: VecDeque::new(),
-            usual: budget,
-            ample: budget,
+            usual: allowance,
+            ample: allowance,
             unblamed: 0,
             beats_in_time: 0,
             beats_unheard: 0,
@@ -128,14 +128,14 @@ impl Witness {
         };
         Witness {
             me,
-            budget,
+            allowance,
             rules,
             watches: PerSeat::from_fn(watch),
             beats: 0,
             lenient_until: FIRST_JUDGED,
             marked: never,
             // Before frame 0 is due on the screen, lateness costs nobody anything.
-            blamed: Frame(budget),
+            blamed: Frame(allowance),
             refreshed: (never, Mark::default()),
             unacknowledged: 0,
             stance: Stance::Droppable,
@@ -144,34 +144,34 @@ impl Witness {
     }
 
     /// Takes a beat of the race clock, which may have `moved` or stood still.
-    pub fn handle_beat(&mut self, roll: &Roll, view: &View, moved: bool) {
+    pub fn handle_beat(&mut self, roll: &Roll, seen: &Observation, moved: bool) {
         self.beats = self.beats.wrapping_add(1);
         if !moved {
             // Clocks will start again at different times, and look late until they are back in step.
-            self.lenient_until = view.due + AFTER_STANDSTILL;
+            self.lenient_until = seen.due + AFTER_STANDSTILL;
         }
         let tolerance = self.tolerance(roll);
         for seat in roll.members().without(self.me) {
-            let (watch, age) = (&mut self.watches[seat], view.due - view.signed[seat]);
+            let (watch, age) = (&mut self.watches[seat], seen.due - seen.signed[seat]);
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
-            let missed = watch.beats_unheard.saturating_add(view.has_quorum.into());
-            watch.beats_unheard = if view.unheard.contains(seat) { missed } else { 0 };
+            let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
+            watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
             if moved && age <= Deadlines::LONGEST {
                 watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
             }
         }
-        if view.aftermath || self.is_crowded(roll, view) {
-            self.lenient_until = self.lenient_until.max(view.due + AFTER_CROWD);
+        if seen.aftermath || self.is_crowded(roll, seen) {
+            self.lenient_until = self.lenient_until.max(seen.due + AFTER_CROWD);
         }
-        let late = roll.jurors().filter(|seat| view.due - view.signed[seat] > tolerance);
-        self.blame(late, roll, view);
-        self.take_stance(roll, view);
+        let late = roll.jurors().filter(|seat| seen.due - seen.signed[seat] > tolerance);
+        self.blame(late, roll, seen);
+        self.take_stance(roll, seen);
     }
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
-    pub fn handle_stall(&mut self, seats: Seats, roll: &Roll, view: &View) {
-        self.blame(seats, roll, view);
+    pub fn handle_stall(&mut self, seats: Seats, roll: &Roll, seen: &Observation) {
+        self.blame(seats, roll, seen);
     }
 
     /// Takes the roll's progress. An input that was settled as counting must be said to have come.
@@ -192,7 +192,13 @@ impl Witness {
     }
 
     /// The mark for `frame`, the next of this peer's stream. It takes in all that is waiting if it is `fresh`.
-    pub fn poll_mark(&mut self, frame: Frame, fresh: bool, roll: &Roll, view: &View) -> Mark {
+    pub fn poll_mark(
+        &mut self,
+        frame: Frame,
+        fresh: bool,
+        roll: &Roll,
+        seen: &Observation,
+    ) -> Mark {
         // A new term may begin before the end of the last, and gives its verdicts afresh.
         if frame <= std::mem::replace(&mut self.marked, frame) {
             self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
@@ -206,14 +212,14 @@ impl Witness {
         let proof =
             |seat| (3 * (charged[seat].min(WARY as u32) as i32 - DROPOUT)).clamp(READY, WARY);
         let ready =
-            |seat| view.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
+            |seat| seen.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
         let ready = Terms(PerSeat::from_fn(ready));
-        let unheard = view.unheard;
+        let unheard = seen.unheard;
         let expired =
             unheard.filter(|it| self.rules.outlasts_window(self.watches[it].beats_unheard));
         let mut mark = Mark { ready, unheard, expired, stance: self.stance, ..lazy };
         for seat in roll.members().without(self.me) {
-            self.judge(seat, frame, roll, view, &mut mark);
+            self.judge(seat, frame, roll, seen, &mut mark);
         }
         mark
     }
@@ -240,19 +246,19 @@ impl Witness {
     }
 
     fn deadline(&self, ample: i32, farthest: i32) -> i32 {
-        // A drop is free while its verdicts can cross within the budget. One that stalls the others
+        // A drop is free while its verdicts can cross within the allowance. One that stalls the others
         // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
-        let free = self.budget - farthest;
+        let free = self.allowance - farthest;
         // On jittery links a near miss is common, and each would cost such a wait.
         let slack = if ample > farthest + 1 { 1 } else { 2 };
         let soon = ample.max(free).max(SHORTEST);
-        if ample > free + slack { (ample + 1).max(self.budget + CUSHION + 1) } else { soon }
+        if ample > free + slack { (ample + 1).max(self.allowance + CUSHION + 1) } else { soon }
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
-    pub fn is_crowded(&self, roll: &Roll, view: &View) -> bool {
+    pub fn is_crowded(&self, roll: &Roll, seen: &Observation) -> bool {
         let others = roll.jurors().without(self.me);
-        let late = others.filter(|it| view.due - view.signed[it] > self.watches[it].ample + 1);
+        let late = others.filter(|it| seen.due - seen.signed[it] > self.watches[it].ample + 1);
         late.len() >= 2 && 2 * late.len() >= others.len()
     }
 
@@ -275,10 +281,17 @@ impl Witness {
     }
 
     /// Gives the verdict on `seat` at the usual deadline, or puts off a "lacked" where more is owed.
-    fn judge(&mut self, seat: Seat, frame: Frame, roll: &Roll, view: &View, mark: &mut Mark) {
+    fn judge(
+        &mut self,
+        seat: Seat,
+        frame: Frame,
+        roll: &Roll,
+        seen: &Observation,
+        mark: &mut Mark,
+    ) {
         let watch = &mut self.watches[seat];
-        let (held, lenient) = (view.signed[seat].max(watch.counted), frame <= self.lenient_until);
-        if view.busy && !watch.late {
+        let (held, lenient) = (seen.signed[seat].max(watch.counted), frame <= self.lenient_until);
+        if seen.busy && !watch.late {
             watch.unrest = watch.unrest.max(TOO_RESTLESS / 2);
             watch.put_off = watch.put_off.max(PUT_OFF);
         }
@@ -290,7 +303,7 @@ impl Witness {
         let patience = roll.budget_left(seat) - DROP;
         let last = match () {
             () if lenient => Deadlines::LONGEST,
-            () if view.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
+            () if seen.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
             () => early,
         };
         // Going back and forth would cost a signature each time, on lines that may be full.
@@ -309,34 +322,35 @@ impl Witness {
         watch.judged = watch.judged.max(judges);
     }
 
-    /// The age up to which a stream is in time: within the budget, or no later than most.
+    /// The age up to which a stream is in time: within the allowance, or no later than most.
     fn tolerance(&self, roll: &Roll) -> i32 {
         let others = roll.active().without(self.me);
         let mut usual: Vec<_> = others.iter().map(|seat| self.watches[seat].usual).collect();
         usual.sort_unstable();
-        usual.get(usual.len() / 2).map_or(self.budget, |&usual| usual.max(self.budget)) + CUSHION
+        usual.get(usual.len() / 2).map_or(self.allowance, |&usual| usual.max(self.allowance))
+            + CUSHION
     }
 
     /// Each beat is blamed on one seat at most, in turn, and no stall for longer than a deadline.
-    fn blame(&mut self, seats: Seats, roll: &Roll, view: &View) {
-        let recent = view.due - roll.frame() <= self.budget + Deadlines::LONGEST;
+    fn blame(&mut self, seats: Seats, roll: &Roll, seen: &Observation) {
+        let recent = seen.due - roll.frame() <= self.allowance + Deadlines::LONGEST;
         let seats = if recent { seats.without(self.me) } else { Seats::NONE };
         let turn = (self.beats as usize).checked_rem(seats.len());
-        if let Some(turn) = turn.filter(|_| view.due > self.lenient_until.max(self.blamed)) {
-            self.blamed = view.due;
+        if let Some(turn) = turn.filter(|_| seen.due > self.lenient_until.max(self.blamed)) {
+            self.blamed = seen.due;
             seats.iter().skip(turn).take(1).for_each(|seat| self.watches[seat].unblamed += 1);
         }
     }
 
     /// A seat turns firm once waiting for its jurors has cost it too much.
-    fn take_stance(&mut self, roll: &Roll, view: &View) {
+    fn take_stance(&mut self, roll: &Roll, seen: &Observation) {
         // On jittery links, a wait that nearly stalls the screen will soon do so.
         let ample = self.second_highest(roll, |watch| watch.ample);
         let margin = if ample > self.farthest(roll) + 1 { 2 } else { 0 };
-        let waits = view.due - view.acknowledged > self.budget - margin
+        let waits = seen.due - seen.acknowledged > self.allowance - margin
             && roll.jurors().contains(self.me)
-            && view.due - view.signed[self.me] <= 1
-            && !self.is_crowded(roll, view);
+            && seen.due - seen.signed[self.me] <= 1
+            && !self.is_crowded(roll, seen);
         let forgotten = self.beats.is_multiple_of(FORGOTTEN);
         let change = i32::from(waits) - i32::from(forgotten);
         self.unacknowledged = (self.unacknowledged + change).clamp(0, FIRM.0 + FIRM.1);
@@ -375,3 +389,6 @@ impl Watch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -207,7 +207,7 @@ impl Serialize for Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::signing::Notary;
+    use crate::protocol::signing::SigningContext;
 
     fn plain() -> Roster {
         Roster::new("race", &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public())).unwrap()
@@ -219,7 +219,7 @@ mod tests {
 
     #[test]
     fn first_lives_are_part_of_the_race_and_the_deadline_is_not() {
-        let hash = |roster| Notary::new(roster, None).race().to_owned();
+        let hash = |roster| SigningContext::new(roster).race().to_owned();
         let keys = Vec::from_iter(plain().seats().iter().filter_map(|seat| plain().key(seat)));
         assert_eq!(
             hash(plain()),

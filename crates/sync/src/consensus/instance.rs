@@ -1,4 +1,4 @@
-//! A hearing: the [`Agreement`] on one height, with the signatures and the timer that it leaves out.
+//! One instance of consensus: the [`Agreement`] on one height, with the signatures and the timer that it leaves out.
 
 use std::time::Duration;
 
@@ -44,16 +44,16 @@ impl Instance {
     pub fn handle_polka(&mut self, Certificate { body: vote, signatures }: Certificate<Vote>) {
         if let Ballot::Prevote(body) = vote.ballot {
             self.agreement.record_polka(vote.round, Certificate { body, signatures });
-            // It may have replaced a later polka on the board.
+            // It may have replaced a later polka in the gossip.
             self.polka_posted = Some(vote.round);
         }
     }
 
-    /// Runs the round's timer, but only while this peer `wishes` for a ruling or knows a polka.
-    pub fn handle_time(&mut self, now: Time, wishes: bool) {
+    /// Runs the round's timer, but only while this peer has a proposal or knows a polka.
+    pub fn handle_time(&mut self, now: Time, has_proposal: bool) {
         let round = self.agreement.round();
         let began = self.round_began.filter(|began| began.0 == round).unwrap_or((round, now));
-        self.round_began = (wishes || self.agreement.polka().is_some()).then_some(began);
+        self.round_began = (has_proposal || self.agreement.polka().is_some()).then_some(began);
     }
 
     /// The next vote for this peer to sign.
@@ -88,3 +88,6 @@ impl Instance {
         Some(Certificate { body, signatures })
     }
 }
+
+#[cfg(test)]
+mod tests;

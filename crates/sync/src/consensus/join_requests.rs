@@ -1,17 +1,17 @@
-//! The knocks that this peer has seen, and how soon it grants them.
+//! The join requests that this peer has seen, and how soon it grants them.
 
 use std::time::Duration;
 
-use crate::protocol::knock::Knock;
+use crate::protocol::join_request::JoinRequest;
 use crate::protocol::mark::Term;
 use crate::protocol::signing::Signed;
 use crate::{Life, PerSeat, Seat, Time};
 
-/// Each seat's knocks for its next term.
+/// Each seat's join requests for its next term.
 #[derive(Debug, Default)]
 pub struct JoinRequests {
-    /// Of its first few lives to knock, oldest first.
-    knocks: PerSeat<Vec<Signed<Knock>>>,
+    /// Of its first few lives to ask, oldest first.
+    requests: PerSeat<Vec<Signed<JoinRequest>>>,
     /// When it may next be admitted. Every admission is an entry that all must keep and check.
     opens: PerSeat<Time>,
 }
@@ -24,26 +24,26 @@ impl JoinRequests {
     const FIRST_WAIT: Duration = Duration::from_millis(500);
     const LONGEST_WAIT: Duration = Duration::from_secs(16);
 
-    pub fn is_news(&self, seat: Seat, knock: &Knock) -> bool {
-        !self.has_asked(seat, knock.life) && !self.has_many_lives(seat)
+    pub fn is_news(&self, seat: Seat, request: &JoinRequest) -> bool {
+        !self.has_asked(seat, request.life) && !self.has_many_lives(seat)
     }
 
-    /// Takes in a checked knock for the seat's next term.
-    pub fn handle_request(&mut self, knock: Signed<Knock>) {
-        self.knocks[knock.seat].push(knock);
+    /// Takes in a checked join request for the seat's next term.
+    pub fn handle_request(&mut self, request: Signed<JoinRequest>) {
+        self.requests[request.seat].push(request);
     }
 
     /// The seat has been given `term`.
     pub fn handle_admission(&mut self, seat: Seat, term: Term, now: Time) {
-        self.knocks[seat].clear();
+        self.requests[seat].clear();
         if let Some(over) = term.checked_sub(Self::FREE_TERMS) {
             self.opens[seat] =
                 now + (Self::FIRST_WAIT * (1 << over.min(8))).min(Self::LONGEST_WAIT);
         }
     }
 
-    pub fn latest(&self, seat: Seat) -> Option<&Signed<Knock>> {
-        self.knocks[seat].last()
+    pub fn latest(&self, seat: Seat) -> Option<&Signed<JoinRequest>> {
+        self.requests[seat].last()
     }
 
     pub fn is_open(&self, seat: Seat, now: Time) -> bool {
@@ -52,10 +52,10 @@ impl JoinRequests {
 
     /// Whether any life will do for the seat at the start. A wrong one costs it one dropout.
     pub fn has_many_lives(&self, seat: Seat) -> bool {
-        self.knocks[seat].len() >= Self::MANY_LIVES
+        self.requests[seat].len() >= Self::MANY_LIVES
     }
 
     pub fn has_asked(&self, seat: Seat, life: Life) -> bool {
-        self.knocks[seat].iter().any(|knock| knock.body.life == life)
+        self.requests[seat].iter().any(|request| request.body.life == life)
     }
 }

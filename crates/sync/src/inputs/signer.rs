@@ -3,7 +3,7 @@
 use crate::protocol::chain::{Chain, ChainLink};
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
-use crate::protocol::signing::{Notary, encode};
+use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::stream::Stream;
 use crate::{Frame, Life, Seat, SecretKey};
 
@@ -29,8 +29,8 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub fn new(seat: Seat, key: &SecretKey, life: Life, notary: &Notary) -> Signer {
-        let material = encode(&(key.expose_seed(), life, notary.race()));
+    pub fn new(seat: Seat, key: &SecretKey, life: Life, context: &SigningContext) -> Signer {
+        let material = encode(&(key.expose_seed(), life, context.race()));
         Signer { seat, secret: blake3::derive_key("skidline/1 chains", &material), chain: None }
     }
 
@@ -40,7 +40,7 @@ impl Signer {
         stream: &mut Stream,
         cells: &[Cell],
         place: Place,
-        notary: &Notary,
+        context: &SigningContext,
         key: &SecretKey,
     ) {
         let last = stream.held() + cells.len() as i32;
@@ -56,7 +56,7 @@ impl Signer {
         let older = (0..).map_while(|back| stream.cell(stream.held() - back));
         let needed = place.unacknowledged.min(last - (MIN_RUN - 1));
         fill(&mut run, cells.iter().rev().chain(older), needed);
-        stream.extend(Claim { run: notary.sign(key, self.seat, run), same: None });
+        stream.extend(Claim { run: context.sign(key, self.seat, run), same: None });
     }
 }
 

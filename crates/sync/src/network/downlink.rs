@@ -94,3 +94,6 @@ impl Downlink {
         if self.is_full() { 0 } else { self.extras as usize }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -20,7 +20,7 @@ use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
 /// What a message is about. A newer message of the same seat and topic replaces the older.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Topic {
-    Knock,
+    JoinRequest,
     Complaint(Seat),
     Condemnation(Seat, Term),
     Seal(Seat, Term),
@@ -147,7 +147,7 @@ impl Gossip {
         self.posts.retain(|post| {
             let admitted = enacted.admitted.iter().find(|it| it.seat == post.seat);
             match post.topic {
-                Topic::Knock => admitted.is_none(),
+                Topic::JoinRequest => admitted.is_none(),
                 Topic::Complaint(seat) => cuts.iter().all(|cut| cut.seat != seat),
                 Topic::Condemnation(seat, term) => !is_cut(seat, term),
                 Topic::Seal(seat, term) => {
@@ -269,3 +269,6 @@ impl Post {
         now - since >= wait
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,9 +6,8 @@ mod serve;
 
 use super::*;
 use crate::Time;
+use crate::fixture::*;
 use crate::node::tests::*;
-use crate::tests::*;
-use crate::wire::*;
 
 impl Rig {
     /// Gives it a thin line of 1,000 bytes a beat, with this many `left`. Bulk has just had its turn.

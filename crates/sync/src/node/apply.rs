@@ -89,7 +89,7 @@ impl Node {
             && let Some(Ruling::Admit(request)) = vote.body.ballot.value()
             && request.seat != self.seat()
         {
-            self.accept_if_news(Message::Knock(request.clone()), false);
+            self.accept_if_news(Message::JoinRequest(request.clone()), false);
         }
         match message {
             Message::Proof(proof) => self.inputs.handle_proof(proof),

@@ -42,7 +42,8 @@ impl Node {
         self.follower.handle_progress(settled, shown, slack);
         self.attendance.handle_settled(settled);
         if stalled {
-            self.attendance.handle_stall(self.waiting_for().1, &signing::view(&self.facts()));
+            self.attendance
+                .handle_stall(self.waiting_for().1, &signing::observation(&self.facts()));
         }
     }
 

@@ -84,7 +84,7 @@ impl Node {
     }
 
     fn take_claim(&mut self, source: Source, claim: Claim) {
-        let (seat, last, notary) = (claim.seat(), claim.last(), self.identity.notary());
+        let (seat, last, context) = (claim.seat(), claim.last(), self.identity.context());
         match (intake::weigh_claim(&self.facts(), &claim), claim.same) {
             (Worth::Nothing, _) => {}
             (Worth::Link, Some((_, link))) => {
@@ -92,14 +92,14 @@ impl Node {
             }
             (Worth::Link | Worth::Timing, _) => self.note_arrival(source, seat, last),
             (Worth::Cells, _) => {
-                if self.network.vet(source.from, || claim.holds(notary)) {
+                if self.network.vet(source.from, || claim.verify(context)) {
                     self.inputs.handle_claim(claim);
                     self.note_growth(source, seat);
                 }
                 self.note_arrival(source, seat, last);
             }
             (Worth::Proof(proof), _) => {
-                if self.network.vet(source.from, || proof.holds(notary)) {
+                if self.network.vet(source.from, || proof.verify(context)) {
                     self.publish(Message::Proof(*proof));
                 }
             }
@@ -144,7 +144,7 @@ impl Node {
     }
 
     fn take_message(&mut self, from: Seat, message: Message) {
-        let (id, notary) = (message.id(), self.identity.notary());
+        let (id, context) = (message.id(), self.identity.context());
         let slot = match self.network.gossip().has(&id) {
             true => Err(Declined::Stale),
             false => intake::slot(&self.facts(), &message),
@@ -153,10 +153,10 @@ impl Node {
             Err(Declined::Early) => return,
             Err(Declined::Stale) => {}
             // This process has all that it signed itself. An earlier life's word must not pass for its own.
-            Ok((Topic::Knock | Topic::Seal(..), seat)) if seat == self.seat() => {}
+            Ok((Topic::JoinRequest | Topic::Seal(..), seat)) if seat == self.seat() => {}
             Ok((topic, seat)) => {
                 let is_signed =
-                    || intake::is_signed(&message, notary, &self.consensus, &self.finish);
+                    || intake::is_signed(&message, context, &self.consensus, &self.finish);
                 let has_room = self.network.gossip().may_replace(topic, seat, self.pacer.now());
                 if !(has_room && self.network.vet(from, is_signed)) {
                     return;
@@ -169,9 +169,9 @@ impl Node {
     }
 
     fn take_entry(&mut self, from: Seat, entry: Entry) {
-        let (log, notary) = (self.consensus.log(), self.identity.notary());
+        let (log, context) = (self.consensus.log(), self.identity.context());
         if entry.body.height == log.height()
-            && self.network.vet(from, || log.is_next(&entry, notary))
+            && self.network.vet(from, || log.is_next(&entry, context))
         {
             self.enact(entry);
         }
@@ -183,8 +183,8 @@ impl Node {
         }
         let newest = self.checkpoints.newest().map(|newest| newest.body.frame);
         if let Some(certificate) = offer.filter(|offer| Some(offer.body.frame) > newest) {
-            let (log, notary) = (self.consensus.log(), self.identity.notary());
-            if !self.network.vet(from, || certificate.holds(log, notary)) {
+            let (log, context) = (self.consensus.log(), self.identity.context());
+            if !self.network.vet(from, || certificate.verify(log, context)) {
                 return;
             }
             self.accept_certificate(certificate);

@@ -15,14 +15,12 @@ use std::time::Duration;
 use super::Node;
 use crate::base::time::FRAME;
 use crate::feed::{Cue, Reading};
+use crate::fixture::*;
 use crate::network::Network;
 use crate::pacer::clock::Clock;
 use crate::policy;
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
-use crate::tests::timeline::Diary;
-use crate::tests::*;
-use crate::wire::*;
 use crate::{Bytes, Change, Event, Frame, Life, Outcome, PerSeat, Roster, Seat, Seats, Time, Why};
 use crate::{Session, Setup, Simulation};
 
@@ -137,8 +135,8 @@ impl Rig {
     pub fn say(&mut self, of: &str, frame: i32, mark: Mark) -> &mut Rig {
         for seat in seats(of) {
             let term = self.node.inputs.streams().followed_term(seat);
-            let Some(tenure) = self.field.log.lineup().term(seat, term) else { continue };
-            let last = tenure.cut.map_or(frame, |cut| frame.min(cut.0));
+            let Some(record) = self.field.log.lineup().term(seat, term) else { continue };
+            let last = record.cut.map_or(frame, |cut| frame.min(cut.0));
             let stream = self.node.inputs.streams_mut().get_mut(seat, term).unwrap();
             while stream.held().0 < last {
                 let claim =
@@ -201,7 +199,7 @@ impl Rig {
 
     pub fn datagram(&mut self, from: usize, life: Life, parts: &[Part]) -> Vec<u8> {
         let (from, mut packet) = (seat(from), Packet::default());
-        let [key, _] = LinkKey::pair(&self.field.notary, &key(from), from, seat(0)).unwrap();
+        let [key, _] = LinkKey::pair(&self.field.context, &key(from), from, seat(0)).unwrap();
         assert!(parts.iter().all(|part| packet.push(part)));
         self.stamp += 1;
         packet.seal(&Header { from, life: life.prefix(), stamp: self.stamp }, &key).to_vec()
@@ -244,7 +242,7 @@ impl Rig {
     }
 
     pub fn open(&self, to: Seat, datagram: &[u8]) -> Vec<Part> {
-        let [key, _] = LinkKey::pair(&self.field.notary, &key(seat(0)), seat(0), to).unwrap();
+        let [key, _] = LinkKey::pair(&self.field.context, &key(seat(0)), seat(0), to).unwrap();
         key.open(datagram).unwrap().1.collect()
     }
 
@@ -304,14 +302,14 @@ impl Rig {
         self.hear(by, Message::Checkpoint, CheckpointVote { checkpoint, height })
     }
 
-    pub fn knock_of(&self, by: usize) -> Knock {
+    pub fn join_request_of(&self, by: usize) -> JoinRequest {
         let term = self.field.log.lineup().next_term(seat(by)).unwrap();
-        Knock { life: life(seat(by)), term, setup: self.node.identity.setup() }
+        JoinRequest { life: life(seat(by)), term, setup: self.node.identity.setup() }
     }
 
-    pub fn knock(&mut self, by: &str) -> &mut Rig {
+    pub fn ask_to_join(&mut self, by: &str) -> &mut Rig {
         for by in seats(by) {
-            self.hear(&by.to_string(), Message::Knock, self.knock_of(by.index()));
+            self.hear(&by.to_string(), Message::JoinRequest, self.join_request_of(by.index()));
         }
         self
     }
@@ -325,8 +323,8 @@ impl Rig {
         self.node.checkpoints.snapshots().at(Frame(frame)).unwrap().checkpoint
     }
 
-    pub fn wish(&self) -> Option<Ruling> {
-        self.node.facts().wish()
+    pub fn proposal(&self) -> Option<Ruling> {
+        self.node.facts().proposal()
     }
 
     pub fn accepts(&self, ruling: Ruling) -> bool {

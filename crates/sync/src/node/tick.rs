@@ -5,7 +5,7 @@ use crate::feed::Load;
 use crate::finish::Ending;
 use crate::network::gossip::Topic;
 use crate::network::{Network, Supply};
-use crate::policy::diagnosis::{Fault, Remedy};
+use crate::policy::diagnosis::{Diagnosis, Remedy};
 use crate::policy::{complaints, diagnosis, ending, pacing, permits, proposals, sending, signing};
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::message::Message;
@@ -42,7 +42,7 @@ impl Node {
         let moved = self.pacer.handle_beat(slack, pacing::clock_bounds(&self.facts()));
         self.follower.handle_beat(self.pacer.frame(), self.pacer.last_beat(), moved);
         if self.consensus.log().started() {
-            self.attendance.handle_beat(&signing::view(&self.facts()), moved);
+            self.attendance.handle_beat(&signing::observation(&self.facts()), moved);
         }
         let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
         self.consensus.handle_beat(self.attendance.history().frame(), has_quorum);
@@ -67,9 +67,9 @@ impl Node {
             return;
         }
         self.checkpoints.trust_newest();
-        match diagnosis::fault(&self.facts()) {
-            Some(Fault::LeftBehind) => self.recovery.handle_lost_state(),
-            Some(Fault::Diverged(frame)) => {
+        match diagnosis::diagnose(&self.facts()) {
+            Some(Diagnosis::LeftBehind) => self.recovery.handle_lost_state(),
+            Some(Diagnosis::Diverged(frame)) => {
                 self.keep_wrong_state(frame);
                 self.recovery.handle_divergence(frame);
             }
@@ -96,7 +96,7 @@ impl Node {
     pub(super) fn deliberate(&mut self) {
         while self.consensus.log().outcome().is_none() {
             if let Some(request) = proposals::join_request(&self.facts()) {
-                self.publish(Message::Knock(self.identity.sign(request)));
+                self.publish(Message::JoinRequest(self.identity.sign(request)));
             }
             let may_vote = permits::may_vote(&self.facts());
             if may_vote && !self.facts().has_failed_closed() {
@@ -158,7 +158,7 @@ impl Node {
         let is_new = before.is_none_or(|cell| cell.value != value);
         Cell {
             value,
-            mark: self.attendance.poll_mark(frame, is_new, &signing::view(&self.facts())),
+            mark: self.attendance.poll_mark(frame, is_new, &signing::observation(&self.facts())),
         }
     }
 

@@ -20,7 +20,7 @@ const CERTIFIED_BY: i32 = 30;
 const QUICK_FETCH: u32 = 32 * 1024;
 
 /// Something that has turned out to be wrong with this peer's state.
-pub enum Fault {
+pub enum Diagnosis {
     /// The newest snapshot is a quicker way to the present than its inputs and its physics.
     LeftBehind,
     /// It differs from a quorum's at this checkpoint.
@@ -37,14 +37,14 @@ pub enum Remedy {
     LoadFetched,
 }
 
-pub fn fault(facts: &Facts) -> Option<Fault> {
+pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
     if facts.recovery.is_rejoining() {
         None
     } else if is_left_behind(facts) && has_dropped_out(facts) {
-        Some(Fault::LeftBehind)
+        Some(Diagnosis::LeftBehind)
     } else {
         let frame = outvoted_at(facts).or_else(|| contradicted_at(facts));
-        frame.filter(|&frame| frame > facts.recovery.repaired()).map(Fault::Diverged)
+        frame.filter(|&frame| frame > facts.recovery.repaired()).map(Diagnosis::Diverged)
     }
 }
 

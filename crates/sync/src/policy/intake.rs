@@ -8,7 +8,7 @@ use crate::finish::Finish;
 use crate::network::gossip::{Slot, Topic};
 use crate::protocol::agreement::Ballot;
 use crate::protocol::checkpoint::CheckpointCertificate;
-use crate::protocol::knock::Knock;
+use crate::protocol::join_request::JoinRequest;
 use crate::protocol::log::Vote;
 use crate::protocol::mark::Term;
 use crate::protocol::message::Message;
@@ -16,7 +16,7 @@ use crate::protocol::proof::Proof;
 use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::run::Claim;
 use crate::protocol::seals::{Complaint, Seal};
-use crate::protocol::signing::{Certificate, Notary, Signed};
+use crate::protocol::signing::{Certificate, Signed, SigningContext};
 use crate::protocol::stream::Fit;
 use crate::tuning::MOST_AHEAD;
 use crate::{Frame, Seat};
@@ -88,7 +88,7 @@ pub fn heeds_offer(facts: &Facts, offer: Option<&CheckpointCertificate>) -> bool
 pub fn slot(facts: &Facts, message: &Message) -> Result<Slot, Declined> {
     let (me, members, seals) = (facts.me, facts.lineup().members(), facts.seals());
     match message {
-        Message::Knock(request) => join_request_slot(facts, request),
+        Message::JoinRequest(request) => join_request_slot(facts, request),
         Message::Vote(Signed { seat, body, .. }) => vote_slot(facts, *seat, body),
         Message::Polka(Certificate { body, .. }) => {
             at_height(facts, body.height)?;
@@ -135,30 +135,30 @@ pub fn slot(facts: &Facts, message: &Message) -> Result<Slot, Declined> {
 
 pub fn is_signed(
     message: &Message,
-    notary: &Notary,
+    context: &SigningContext,
     consensus: &Consensus,
     finish: &Finish,
 ) -> bool {
     match message {
-        Message::Knock(request) => notary.check(request),
-        Message::Complaint(complaint) => notary.check(complaint),
-        Message::Condemnation(it) => notary.check_quorum(it, it.signers(), 1),
-        Message::Seal(seal) => notary.check(seal),
+        Message::JoinRequest(request) => context.check(request),
+        Message::Complaint(complaint) => context.check(complaint),
+        Message::Condemnation(it) => context.check_quorum(it, it.signers(), 1),
+        Message::Seal(seal) => context.check(seal),
         Message::Vote(vote) => match vote.body.ballot.value() {
             Some(Ruling::Admit(it)) if consensus.join_requests().latest(it.seat) != Some(it) => {
-                notary.check(it) && notary.check(vote)
+                context.check(it) && context.check(vote)
             }
-            _ => notary.check(vote),
+            _ => context.check(vote),
         },
         Message::Polka(polka) => {
             matches!(polka.body.ballot, Ballot::Prevote(_))
-                && consensus.log().is_quorum(polka, notary)
+                && consensus.log().is_quorum(polka, context)
         }
-        Message::Checkpoint(vote) => notary.check(vote),
-        Message::Proof(proof) => proof.holds(notary),
+        Message::Checkpoint(vote) => context.check(vote),
+        Message::Proof(proof) => proof.verify(context),
         Message::Endorsement(seat, signature) => finish
             .draft()
-            .is_some_and(|draft| notary.check_bytes(*seat, draft.statement.as_bytes(), signature)),
+            .is_some_and(|draft| context.check_bytes(*seat, draft.statement.as_bytes(), signature)),
     }
 }
 
@@ -178,8 +178,8 @@ fn is_premature(facts: &Facts, frame: Frame) -> bool {
 }
 
 fn uncut(facts: &Facts, seat: Seat, term: Term) -> Result<(), Declined> {
-    let tenure = facts.lineup().term(seat, term).ok_or(Declined::Early)?;
-    let is_open = tenure.cut.is_none() && facts.log().outcome().is_none();
+    let record = facts.lineup().term(seat, term).ok_or(Declined::Early)?;
+    let is_open = record.cut.is_none() && facts.log().outcome().is_none();
     if is_open { Ok(()) } else { Err(Declined::Stale) }
 }
 
@@ -190,12 +190,12 @@ fn at_height(facts: &Facts, height: Height) -> Result<(), Declined> {
 }
 
 /// A request that doesn't fit is not kept: it could displace one that does before that is passed on.
-fn join_request_slot(facts: &Facts, request: &Signed<Knock>) -> Result<Slot, Declined> {
-    let Signed { seat, body: Knock { life, term, .. }, .. } = *request;
+fn join_request_slot(facts: &Facts, request: &Signed<JoinRequest>) -> Result<Slot, Declined> {
+    let Signed { seat, body: JoinRequest { life, term, .. }, .. } = *request;
     early_if(usize::from(term) > facts.lineup().terms(seat).len())?;
     early_if(!facts.log().started() && !facts.identity.roster().may_start(seat, life))?;
     let is_news = facts.consensus.join_requests().is_news(seat, &request.body);
-    news(is_news && proposals::fits(facts, request), Topic::Knock, seat)
+    news(is_news && proposals::fits(facts, request), Topic::JoinRequest, seat)
 }
 
 fn vote_slot(facts: &Facts, seat: Seat, vote: &Vote) -> Result<Slot, Declined> {

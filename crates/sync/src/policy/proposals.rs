@@ -5,12 +5,12 @@
 
 use super::{Facts, complaints};
 use crate::protocol::agreement::Opinion;
-use crate::protocol::knock::Knock;
+use crate::protocol::join_request::JoinRequest;
 use crate::protocol::log::Vote;
 use crate::protocol::mark::{Term, Terms};
 use crate::protocol::proof::Proof;
 use crate::protocol::result::final_ranking;
-use crate::protocol::roll::Standing;
+use crate::protocol::roll::SeatState;
 use crate::protocol::roll::history::Made;
 use crate::protocol::ruling::{Decision, Ruling, Tally};
 use crate::protocol::signing::Signed;
@@ -18,7 +18,7 @@ use crate::tuning::{CLOCK_LEAD, LAST_WORD};
 use crate::{Change, Frame, Life, Outcome, PerSeat, Seat, Seats};
 
 impl Opinion<Ruling> for Facts<'_> {
-    fn wish(&self) -> Option<Ruling> {
+    fn proposal(&self) -> Option<Ruling> {
         proposal(self)
     }
 
@@ -84,7 +84,7 @@ pub fn next_vote(facts: &Facts) -> Option<Vote> {
 }
 
 /// A request for the seat's next term, if this process has none that it can sign in.
-pub fn join_request(facts: &Facts) -> Option<Knock> {
+pub fn join_request(facts: &Facts) -> Option<JoinRequest> {
     let (me, life, lineup) = (facts.me, facts.identity.life(), facts.lineup());
     let has_term = facts.inputs.own().is_some_and(|own| lineup.is_open(me, own.term));
     let asks = match facts.log().started() {
@@ -93,11 +93,11 @@ pub fn join_request(facts: &Facts) -> Option<Knock> {
     };
     let asked = facts.consensus.join_requests().has_asked(me, life);
     let term = lineup.next_term(me).filter(|_| asks && !asked && lineup.members().contains(me))?;
-    Some(Knock { life, term, setup: facts.identity.setup() })
+    Some(JoinRequest { life, term, setup: facts.identity.setup() })
 }
 
 /// Whether a member is asking for its next term, in a race with the same settings.
-pub fn fits(facts: &Facts, &Signed { seat, body, .. }: &Signed<Knock>) -> bool {
+pub fn fits(facts: &Facts, &Signed { seat, body, .. }: &Signed<JoinRequest>) -> bool {
     facts.lineup().members().contains(seat)
         && Some(body.term) == facts.lineup().next_term(seat)
         && body.setup == facts.identity.setup()
@@ -213,8 +213,8 @@ fn record(facts: &Facts) -> Option<Ruling> {
 fn awaited_at_finish(facts: &Facts) -> Option<Seats> {
     let (finish, last) =
         facts.follower.finish().zip(facts.history().at(facts.follower.settled()))?;
-    let unfinished = |seat| match last.standing(seat) {
-        Standing::Suspended { since } => finish.finished_at[seat].is_none_or(|at| at >= since),
+    let unfinished = |seat| match last.state(seat) {
+        SeatState::Suspended { since } => finish.finished_at[seat].is_none_or(|at| at >= since),
         _ => false,
     };
     Some((Seats::ALL - last.played()).filter(unfinished))

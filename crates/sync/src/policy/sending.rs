@@ -6,7 +6,7 @@ use crate::network::{Demand, Situation};
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::Need;
-use crate::protocol::roll::{Roll, Standing};
+use crate::protocol::roll::{Roll, SeatState};
 use crate::{Seat, Seats};
 
 /// Frames that a peer has been stalled for a stream when it says so.
@@ -47,10 +47,10 @@ fn awaited(facts: &Facts) -> Seats {
     }
     let (history, lineup, held) = (facts.history(), facts.lineup(), facts.streams().held());
     let unfinished = |seat| {
-        lineup.term(seat, facts.streams().followed_term(seat)).is_some_and(|tenure| {
+        lineup.term(seat, facts.streams().followed_term(seat)).is_some_and(|record| {
             // A restarted peer needs what its earlier life signed, too.
-            let own = (seat, tenure.life) == (facts.me, facts.identity.life());
-            !own && tenure.cut.is_none_or(|last| held[seat] < last)
+            let own = (seat, record.life) == (facts.me, facts.identity.life());
+            !own && record.cut.is_none_or(|last| held[seat] < last)
         })
     };
     // A suspended seat that this peer can't hear must be able to show it that it is back.
@@ -74,9 +74,9 @@ pub fn stream_to_follow(facts: &Facts, seat: Seat) -> Follow {
     }
     let confirmed = history.at(history.confirmed()).unwrap_or(roll);
     let condemned = facts.seals().condemned().find(|it| it.0 == seat).map(|it| it.1);
-    let (term, from, needs) = match (roll.standing(seat), confirmed.standing(seat), condemned) {
-        (Standing::Active { term, since }, ..) => (term, since, next),
-        (_, Standing::Active { term, since }, _) if seat != facts.me => (term, since, next),
+    let (term, from, needs) = match (roll.state(seat), confirmed.state(seat), condemned) {
+        (SeatState::Active { term, since }, ..) => (term, since, next),
+        (_, SeatState::Active { term, since }, _) if seat != facts.me => (term, since, next),
         // To propose the same cut as the others, it must hold what their seals name.
         (.., Some(term)) => {
             let sealed = facts.seals().seal(facts.me, seat, term);

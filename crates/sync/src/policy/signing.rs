@@ -1,7 +1,7 @@
 //! What goes into this peer's own stream.
 
 use super::Facts;
-use crate::attendance::witness::View;
+use crate::attendance::witness::Observation;
 use crate::network::link::Link;
 use crate::protocol::mark::{Stance, Term};
 use crate::protocol::run::MAX_RUN;
@@ -17,7 +17,7 @@ pub fn limit(facts: &Facts) -> Frame {
 /// The input of `frame`, if it is too late for the controls to have a say.
 pub fn fixed_input(facts: &Facts, term: Term, frame: Frame) -> Option<u64> {
     // What the player pressed for a frame stands, even if the stream that it was in has been cut.
-    let life = |term| facts.lineup().term(facts.me, term).map(|tenure| tenure.life);
+    let life = |term| facts.lineup().term(facts.me, term).map(|record| record.life);
     let mut earlier_terms = (0..term).filter(|&it| life(it) == Some(facts.identity.life()));
     let earlier = earlier_terms.find_map(|it| facts.streams().cell(facts.me, it, frame));
     earlier.map(|cell| cell.value).or((frame <= facts.history().frame()).then_some(0))
@@ -32,7 +32,7 @@ pub fn unacknowledged(facts: &Facts, term: Term, held: Frame) -> Frame {
 }
 
 /// What the witness makes its marks from.
-pub fn view(facts: &Facts) -> View {
+pub fn observation(facts: &Facts) -> Observation {
     let (network, lineup, streams) = (facts.network, facts.lineup(), facts.streams());
     let stance = |seat| Some(streams.followed(seat)?.newest_cell()?.mark.stance);
     let standing = |wanted| Seats::ALL.filter(|seat| stance(seat) == Some(wanted));
@@ -44,7 +44,7 @@ pub fn view(facts: &Facts) -> View {
     let heard = heard.filter(|it| lineup.latest(it).is_some() || requests.latest(it).is_some());
     let jurors = facts.history().roll().jurors();
     let acknowledged = jurors.iter().filter_map(|juror| facts.inputs.own()?.acknowledged[juror]);
-    View {
+    Observation {
         due: facts.pacer.due(),
         signed: streams.signed(),
         firm: standing(Stance::Firm),

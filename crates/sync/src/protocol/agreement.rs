@@ -40,7 +40,7 @@ impl<V> Ballot<V> {
 /// What a voter makes of the world by itself. It gates only values that have no polka behind them.
 pub trait Opinion<V> {
     /// The value it would propose.
-    fn wish(&self) -> Option<V>;
+    fn proposal(&self) -> Option<V>;
     /// Whether it would go along with a leader who proposed `value`.
     fn accepts(&self, value: &V) -> bool;
 }
@@ -170,7 +170,7 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
     fn choice(&self, opinion: &impl Opinion<V>) -> Option<V> {
         let Some(leader) = self.leader().filter(|&leader| leader != self.me) else {
             let backed = self.polka().map(|(_, polka)| polka.body.clone());
-            return backed.or_else(|| opinion.wish()).filter(|value| self.lock_allows(value));
+            return backed.or_else(|| opinion.proposal()).filter(|value| self.lock_allows(value));
         };
         let (_, value, _) = self.prevotes[leader].as_ref().filter(|vote| vote.0 == self.round)?;
         let backed = self.polkas.values().any(|polka| polka.body == *value);
@@ -199,3 +199,6 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         (signatures.len() >= self.quorum).then(|| Certificate { body: value.clone(), signatures })
     }
 }
+
+#[cfg(test)]
+mod tests;

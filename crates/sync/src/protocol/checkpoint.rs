@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::log::Log;
 use super::roll::Digest;
 use super::ruling::{Height, Tally, quorum};
-use super::signing::{Certificate, Notary, Signable, Signed};
+use super::signing::{Certificate, Signable, Signed, SigningContext};
 use super::snapshot::Outline;
 use crate::{Certified, Frame, Hash, MAX_SEATS, PerSeat, Seat, Seats, Signature, Standings};
 
@@ -69,9 +69,9 @@ impl CheckpointCertificate {
         })
     }
 
-    pub fn holds(&self, log: &Log, notary: &Notary) -> bool {
+    pub fn verify(&self, log: &Log, context: &SigningContext) -> bool {
         self.signers().len() == self.signatures.len()
             && self.has_quorum(log)
-            && self.votes().all(|vote| notary.check(&vote))
+            && self.votes().all(|vote| context.check(&vote))
     }
 }

@@ -7,7 +7,7 @@ use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
 
 /// One term of a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Tenure {
+pub struct TermRecord {
     pub life: Life,
     /// The last frame of its stream, if that has been cut.
     pub cut: Option<Frame>,
@@ -15,7 +15,7 @@ pub struct Tenure {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lineup {
-    terms: PerSeat<Vec<Tenure>>,
+    terms: PerSeat<Vec<TermRecord>>,
     members: Seats,
     /// The seats that began the race, and those that are racing as far as the log has recorded.
     starters: Seats,
@@ -55,11 +55,11 @@ impl Lineup {
         self.recorded
     }
 
-    pub fn terms(&self, seat: Seat) -> &[Tenure] {
+    pub fn terms(&self, seat: Seat) -> &[TermRecord] {
         &self.terms[seat]
     }
 
-    pub fn term(&self, seat: Seat, term: Term) -> Option<&Tenure> {
+    pub fn term(&self, seat: Seat, term: Term) -> Option<&TermRecord> {
         self.terms[seat].get(usize::from(term))
     }
 
@@ -74,12 +74,12 @@ impl Lineup {
 
     /// Whether `life` is the one process that may vote for `seat`.
     pub fn admits(&self, seat: Seat, life: Life) -> bool {
-        self.terms[seat].last().is_some_and(|tenure| tenure.life == life)
+        self.terms[seat].last().is_some_and(|record| record.life == life)
     }
 
     /// Whether the term exists and has not been cut.
     pub fn is_open(&self, seat: Seat, term: Term) -> bool {
-        self.term(seat, term).is_some_and(|tenure| tenure.cut.is_none())
+        self.term(seat, term).is_some_and(|record| record.cut.is_none())
     }
 
     /// What a peer may make of one frame of a stream, given its own seal and the cell if it has it.
@@ -90,7 +90,7 @@ impl Lineup {
         sealed: Option<Frame>,
         cell: Option<&'a Cell>,
     ) -> Known<'a> {
-        match self.term(seat, term).and_then(|tenure| tenure.cut) {
+        match self.term(seat, term).and_then(|record| record.cut) {
             Some(last) if frame > last => Known::Cut,
             None if sealed.is_some_and(|holds| frame > holds) => Known::Missing,
             _ => cell.map_or(Known::Missing, Known::Held),
@@ -110,7 +110,7 @@ impl Lineup {
     }
 
     pub fn apply(&mut self, ruling: &Ruling) {
-        let open = |life| Tenure { life, cut: None };
+        let open = |life| TermRecord { life, cut: None };
         match ruling {
             Ruling::Start { lives, .. } => {
                 self.starters = lives.present() & self.members;
@@ -119,13 +119,13 @@ impl Lineup {
                     .iter()
                     .for_each(|seat| self.terms[seat].extend(lives[seat].map(open)));
             }
-            Ruling::Admit(knock) if self.next_term(knock.seat).is_some() => {
-                self.terms[knock.seat].push(open(knock.body.life));
+            Ruling::Admit(request) if self.next_term(request.seat).is_some() => {
+                self.terms[request.seat].push(open(request.body.life));
             }
             Ruling::Cut(cuts) => {
                 for &Cut { seat, term, last } in cuts {
-                    if let Some(tenure) = self.terms[seat].get_mut(usize::from(term)) {
-                        tenure.cut.get_or_insert(last);
+                    if let Some(record) = self.terms[seat].get_mut(usize::from(term)) {
+                        record.cut.get_or_insert(last);
                     }
                 }
             }

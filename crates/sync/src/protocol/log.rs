@@ -6,7 +6,7 @@ use crate::protocol::agreement::{Ballot, Round};
 use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::Term;
 use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
-use crate::protocol::signing::{Certificate, Notary, Signable};
+use crate::protocol::signing::{Certificate, Signable, SigningContext};
 use crate::{Change, Frame, Life, Outcome, Roster, Seat, Seats, Why};
 
 /// A ballot in the agreement on one ruling.
@@ -118,9 +118,9 @@ impl Log {
     }
 
     /// Whether a quorum of the present members signed `votes`, at the present height.
-    pub fn is_quorum(&self, votes: &Certificate<Vote>, notary: &Notary) -> bool {
+    pub fn is_quorum(&self, votes: &Certificate<Vote>, context: &SigningContext) -> bool {
         votes.body.height == self.height()
-            && notary.check_quorum(votes, self.lineup.members(), self.quorum())
+            && context.check_quorum(votes, self.lineup.members(), self.quorum())
     }
 
     /// Whether `signers` have been a quorum of the members at any height.
@@ -129,21 +129,21 @@ impl Log {
     }
 
     /// Whether `entry` is proved to be the next one.
-    pub fn is_next(&self, entry: &Entry, notary: &Notary) -> bool {
+    pub fn is_next(&self, entry: &Entry, context: &SigningContext) -> bool {
         let Ballot::Precommit(ruling) = &entry.body.ballot else { return false };
         matches!(ruling, Ruling::Start { .. }) != self.started()
             && self.outcome().is_none()
-            && self.is_quorum(entry, notary)
+            && self.is_quorum(entry, context)
     }
 
-    /// Appends an entry that is known to be the next, and binds `notary` to it if it is the start.
-    pub fn push(&mut self, entry: Entry, notary: &mut Notary) {
+    /// Appends an entry that is known to be the next, and binds `context` to it if it is the start.
+    pub fn push(&mut self, entry: Entry, context: &mut SigningContext) {
         if let Some(start) = self.append(entry).filter(|enacted| enacted.height == 0) {
-            notary.bind_to_start(&start.ruling);
+            context.bind_to_start(&start.ruling);
         }
     }
 
-    /// The same, for a caller that sees to its notary. Says what has changed.
+    /// The same, for a caller that sees to its context. Says what has changed.
     pub(crate) fn append(&mut self, entry: Entry) -> Option<Enacted> {
         let (height, ruling) = (self.height(), entry.body.ballot.value()?.clone());
         self.lineup.apply(&ruling);
@@ -155,12 +155,12 @@ impl Log {
             _ => Seats::NONE,
         };
         let admission = |seat| {
-            let (tenure, earlier) = self.lineup.terms(seat).split_last()?;
-            let is_new_life = earlier.last().is_none_or(|last| last.life != tenure.life);
+            let (record, earlier) = self.lineup.terms(seat).split_last()?;
+            let is_new_life = earlier.last().is_none_or(|last| last.life != record.life);
             Some(Admission {
                 seat,
                 term: self.lineup.latest(seat)?,
-                life: tenure.life,
+                life: record.life,
                 is_new_life,
             })
         };
@@ -168,3 +168,6 @@ impl Log {
         Some(Enacted { height, ruling, admitted, decisions: self.decisions(height) })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::CheckpointVote;
-use super::knock::Knock;
+use super::join_request::JoinRequest;
 use super::log::Vote;
 use super::proof::Proof;
 use super::seals::{Complaint, Seal};
@@ -12,7 +12,7 @@ use crate::{Bytes, Seat, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    Knock(Signed<Knock>),
+    JoinRequest(Signed<JoinRequest>),
     Complaint(Signed<Complaint>),
     /// A quorum's complaints.
     Condemnation(Certificate<Complaint>),

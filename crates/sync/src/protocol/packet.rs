@@ -9,7 +9,7 @@ use crate::protocol::mark::{Term, Terms};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::Height;
 use crate::protocol::run::Claim;
-use crate::protocol::signing::{Notary, encode};
+use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::snapshot::PieceId;
 use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, SecretKey};
 
@@ -150,12 +150,17 @@ pub struct LinkKey([u8; 32]);
 
 impl LinkKey {
     /// The keys for what `me` sends to `peer`, and for what it receives from it.
-    pub fn pair(notary: &Notary, key: &SecretKey, me: Seat, peer: Seat) -> Option<[LinkKey; 2]> {
-        let shared = key.shared_with(&notary.roster().key(peer)?);
+    pub fn pair(
+        context: &SigningContext,
+        key: &SecretKey,
+        me: Seat,
+        peer: Seat,
+    ) -> Option<[LinkKey; 2]> {
+        let shared = key.shared_with(&context.roster().key(peer)?);
         let derive = |from: Seat, to: Seat| {
             LinkKey(blake3::derive_key(
                 "skidline/1 link",
-                &encode(&(shared, notary.race(), from, to)),
+                &encode(&(shared, context.race(), from, to)),
             ))
         };
         Some([derive(me, peer), derive(peer, me)])
@@ -243,3 +248,6 @@ impl Packet {
         &self.bytes[..len + TAG]
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::run::Claim;
-use crate::protocol::signing::Notary;
+use crate::protocol::signing::SigningContext;
 use crate::{Frame, Seat};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,11 +26,11 @@ impl Proof {
         forked.last().map(|(frame, _)| frame)
     }
 
-    pub fn holds(&self, notary: &Notary) -> bool {
+    pub fn verify(&self, context: &SigningContext) -> bool {
         let Proof::Inputs(one, other) = self;
         (one.seat(), one.term()) == (other.seat(), other.term())
-            && one.holds(notary)
-            && other.holds(notary)
+            && one.verify(context)
+            && other.verify(context)
             && self.frame().is_some()
     }
 }

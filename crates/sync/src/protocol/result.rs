@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
-use crate::protocol::signing::Notary;
+use crate::protocol::signing::SigningContext;
 use crate::{Frame, Hash, Roster, Seat, Seats, Signature};
 
 /// How a race ended.
@@ -179,7 +179,7 @@ impl RaceResult {
 
     /// Checks everything, trusting only `roster`, and gives what is proved.
     pub fn verify(&self, roster: &Roster) -> Result<Statement, InvalidResult> {
-        let (log, notary) = self.follow_log(roster)?;
+        let (log, context) = self.follow_log(roster)?;
         let statement = Statement::of(&log, roster).ok_or(InvalidResult::NoOutcome)?;
         if statement.text() != self.statement {
             return Err(InvalidResult::OtherStatement);
@@ -193,7 +193,7 @@ impl RaceResult {
             }
             Outcome::Void { cheater } => {
                 let proof = self.proof.as_ref().filter(|proof| proof.cheater() == cheater);
-                if !proof.is_some_and(|proof| proof.holds(&notary)) {
+                if !proof.is_some_and(|proof| proof.verify(&context)) {
                     return Err(InvalidResult::UnprovedCheat(cheater));
                 }
             }
@@ -203,16 +203,19 @@ impl RaceResult {
     }
 
     /// Checks each ruling against the members that the ones before it leave.
-    pub(crate) fn follow_log(&self, roster: &Roster) -> Result<(Log, Notary), InvalidResult> {
-        let mut notary = Notary::new(roster.clone(), None);
+    pub(crate) fn follow_log(
+        &self,
+        roster: &Roster,
+    ) -> Result<(Log, SigningContext), InvalidResult> {
+        let mut context = SigningContext::new(roster.clone());
         let mut log = Log::new(roster);
         for (height, entry) in self.log.iter().enumerate() {
-            if !log.is_next(entry, &notary) {
+            if !log.is_next(entry, &context) {
                 return Err(InvalidResult::UnprovedRuling(height));
             }
-            log.push(entry.clone(), &mut notary);
+            log.push(entry.clone(), &mut context);
         }
-        Ok((log, notary))
+        Ok((log, context))
     }
 
     fn check_signatures(&self, lineup: &Lineup, roster: &Roster) -> Result<(), InvalidResult> {
@@ -260,3 +263,6 @@ fn read_signatures<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(Seat, Sign
     }
     from.deserialize_map(Entries)
 }
+
+#[cfg(test)]
+mod tests;

@@ -67,7 +67,7 @@ impl Rules {
 
 /// Where a seat stands from the next frame on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum SeatState {
     Active { term: Term, since: Frame },
     Suspended { since: Frame },
     Removed,
@@ -75,7 +75,7 @@ pub enum Standing {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Place {
-    standing: Standing,
+    state: SeatState,
     /// Its last cell that counted. A dropped frame plays as this one.
     last: Cell,
     counted: Frame,
@@ -102,10 +102,10 @@ impl Roll {
     /// The roll before the first frame of the countdown, with `present` in their first terms.
     pub fn new(seats: Seats, present: Seats) -> Roll {
         let place = |seat| Place {
-            standing: match (seats.contains(seat), present.contains(seat)) {
-                (false, _) => Standing::Removed,
-                (true, true) => Standing::Active { term: 0, since: FIRST_FRAME },
-                (true, false) => Standing::Suspended { since: FIRST_FRAME },
+            state: match (seats.contains(seat), present.contains(seat)) {
+                (false, _) => SeatState::Removed,
+                (true, true) => SeatState::Active { term: 0, since: FIRST_FRAME },
+                (true, false) => SeatState::Suspended { since: FIRST_FRAME },
             },
             last: Cell::default(),
             counted: FIRST_FRAME - if present.contains(seat) { 1 } else { 2 },
@@ -130,13 +130,13 @@ impl Roll {
         self.digest
     }
 
-    pub fn standing(&self, seat: Seat) -> Standing {
-        self.places[seat].standing
+    pub fn state(&self, seat: Seat) -> SeatState {
+        self.places[seat].state
     }
 
     /// The term whose cells count for `seat`, if it is active.
     pub fn term(&self, seat: Seat) -> Option<Term> {
-        if let Standing::Active { term, .. } = self.standing(seat) { Some(term) } else { None }
+        if let SeatState::Active { term, .. } = self.state(seat) { Some(term) } else { None }
     }
 
     pub fn active(&self) -> Seats {
@@ -144,7 +144,7 @@ impl Roll {
     }
 
     pub fn members(&self) -> Seats {
-        Seats::ALL.filter(|seat| self.standing(seat) != Standing::Removed)
+        Seats::ALL.filter(|seat| self.state(seat) != SeatState::Removed)
     }
 
     pub fn suspended(&self) -> Seats {
@@ -304,11 +304,10 @@ impl Roll {
             return;
         }
         let counted = |seat| self.places[seat].counted;
-        let raced = |seat| matches!(self.standing(seat), Standing::Active { since, .. } if since <= counted(seat));
+        let raced = |seat| matches!(self.state(seat), SeatState::Active { since, .. } if since <= counted(seat));
         let judged = Seats::ALL.filter(raced);
-        let state = |seat: Seat| self.places[seat].last.mark.state;
-        let mut sides =
-            judged.iter().map(|seat| judged.filter(|other| state(other) == state(seat)));
+        let said = |seat: Seat| self.places[seat].last.mark.state;
+        let mut sides = judged.iter().map(|seat| judged.filter(|other| said(other) == said(seat)));
         let Some(agreeing) = sides.find(|side| side.len() >= self.quorum()) else { return };
         for seat in judged {
             let differs = !agreeing.contains(seat);
@@ -328,24 +327,24 @@ impl Roll {
     }
 
     fn suspend(&mut self, seat: Seat, out: &mut Vec<Decision>) {
-        self.places[seat].standing = Standing::Suspended { since: self.frame + 1 };
+        self.places[seat].state = SeatState::Suspended { since: self.frame + 1 };
         out.push(Decision::new(seat, Change::Suspend, self.frame + 1, Why::Late));
     }
 
     fn readmit(&mut self, seat: Seat, term: Term, out: &mut Vec<Decision>) {
-        let standing = Standing::Active { term, since: self.frame + 1 };
+        let state = SeatState::Active { term, since: self.frame + 1 };
         // It is no juror until its first input has counted.
         let counted = self.places[seat].counted.min(self.frame - 1);
         let mark = Mark { blamed: self.places[seat].last.mark.blamed, ..Mark::default() };
         let last = Cell { value: 0, mark };
         self.places[seat] =
-            Place { standing, last, counted, arrears: 0, unheard: 0, ..self.places[seat] };
+            Place { state, last, counted, arrears: 0, unheard: 0, ..self.places[seat] };
         out.push(Decision::new(seat, Change::Readmit, self.frame + 1, Why::Returned));
     }
 
     fn remove(&mut self, seat: Seat, why: Why, out: &mut Vec<Decision>) {
-        let gone = match std::mem::replace(&mut self.places[seat].standing, Standing::Removed) {
-            Standing::Suspended { since } => since,
+        let gone = match std::mem::replace(&mut self.places[seat].state, SeatState::Removed) {
+            SeatState::Suspended { since } => since,
             _ => self.frame + 1,
         };
         out.push(Decision::new(seat, Change::Remove, gone, why));

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::knock::Knock;
+use crate::protocol::join_request::JoinRequest;
 use crate::protocol::mark::{Term, Terms};
 use crate::protocol::signing::Signed;
 use crate::{Change, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Standings, Why};
@@ -18,8 +18,8 @@ pub type Height = u32;
 pub enum Ruling {
     /// Admits one life for each seat that showed up. `setup` covers the settings and starting state.
     Start { lives: PerSeat<Option<Life>>, setup: Hash },
-    /// Gives the life that knocked the seat's next term. It votes from here on, and may be vouched for.
-    Admit(Signed<Knock>),
+    /// Gives the life that asked the seat's next term. It votes from here on, and may be vouched for.
+    Admit(Signed<JoinRequest>),
     /// Ends condemned streams.
     Cut(Vec<Cut>),
     /// Names who goes on after `frame`, at which fewer than a quorum were left active.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::chain::{CHAIN, ChainLink, walk_back};
 use crate::protocol::mark::{Cell, Mark, Term};
-use crate::protocol::signing::{Notary, Signable, Signed};
+use crate::protocol::signing::{Signable, Signed, SigningContext};
 use crate::{Frame, Seat};
 
 /// The most frames that one run may cover.
@@ -107,11 +107,11 @@ impl Claim {
     }
 
     /// Whether its signature and its link are both good.
-    pub fn holds(&self, notary: &Notary) -> bool {
+    pub fn verify(&self, context: &SigningContext) -> bool {
         let (frames, link) = self.newest_link();
         self.is_well_formed()
             && walk_back(self.seat(), self.last(), link, frames) == self.run.body.anchor
-            && notary.check(&self.run)
+            && context.check(&self.run)
     }
 
     /// Makes it reach `frame`, if `link` is that frame's link of its chain.

@@ -161,3 +161,6 @@ impl<S: Clone> Seals<S> {
         seats - self.condemned().map(|(seat, _)| seat).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,12 +1,13 @@
 //! Signed statements, and what every signature is bound to.
 
-use std::cell::Cell;
-use std::collections::HashSet;
-use std::sync::{Arc, Mutex, PoisonError};
+#[cfg(feature = "internals")]
+mod checked;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Roster, Seat, Seats, SecretKey, Signature};
+#[cfg(feature = "internals")]
+pub use checked::CheckedSignatures;
 
 /// Something that a seat can sign.
 pub trait Signable: Serialize {
@@ -40,42 +41,31 @@ impl<T, S> Certificate<T, S> {
     }
 }
 
-/// Remembers good signatures, so that sessions in one process don't each check the same one.
-#[derive(Clone, Debug, Default)]
-pub struct CheckedSignatures(Arc<Mutex<[HashSet<Hash>; 2]>>);
-
-impl CheckedSignatures {
-    const GENERATION: usize = 2048;
-
-    fn check(&self, key: Hash, verify: impl FnOnce() -> bool) -> bool {
-        let mut guard = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let [young, old] = &mut *guard;
-        if young.contains(&key) || old.contains(&key) {
-            return true;
-        }
-        if young.len() >= Self::GENERATION {
-            std::mem::swap(young, old);
-            young.clear();
-        }
-        verify() && young.insert(key)
-    }
-}
-
 /// Makes and checks the signatures of one race.
 #[derive(Clone, Debug)]
-pub struct Notary {
+pub struct SigningContext {
     roster: Roster,
     race: Hash,
     /// The hash of the start ruling, which names every life. Zero until the start.
     start: Hash,
+    #[cfg(feature = "internals")]
     checked: Option<CheckedSignatures>,
-    operations: Cell<u64>,
+    #[cfg(feature = "internals")]
+    operations: std::cell::Cell<u64>,
 }
 
-impl Notary {
-    pub fn new(roster: Roster, checked: Option<CheckedSignatures>) -> Notary {
+impl SigningContext {
+    pub fn new(roster: Roster) -> SigningContext {
         let race = Hash::of(&encode(&roster));
-        Notary { roster, race, start: Hash::default(), checked, operations: Cell::new(0) }
+        SigningContext {
+            roster,
+            race,
+            start: Hash::default(),
+            #[cfg(feature = "internals")]
+            checked: None,
+            #[cfg(feature = "internals")]
+            operations: Default::default(),
+        }
     }
 
     pub fn roster(&self) -> &Roster {
@@ -91,6 +81,12 @@ impl Notary {
         self.start = Hash::of(&encode(start));
     }
 
+    #[cfg(feature = "internals")]
+    pub(crate) fn share_checks(&mut self, checked: CheckedSignatures) {
+        self.checked = Some(checked);
+    }
+
+    #[cfg(feature = "internals")]
     pub(crate) fn operations(&self) -> u64 {
         self.operations.get()
     }
@@ -124,17 +120,22 @@ impl Notary {
     }
 
     pub(crate) fn sign_bytes(&self, key: &SecretKey, message: &[u8]) -> Signature {
+        #[cfg(feature = "internals")]
         self.operations.set(self.operations.get() + 1);
         key.sign(message)
     }
 
     pub(crate) fn check_bytes(&self, seat: Seat, message: &[u8], signature: &Signature) -> bool {
+        #[cfg(feature = "internals")]
         self.operations.set(self.operations.get() + 1);
         let verify = || self.roster.signed(seat, message, signature);
-        let Some(checked) = &self.checked else { return verify() };
-        let mut key = blake3::Hasher::new_keyed(&self.race.0);
-        key.update(&[seat.into()]).update(&signature.0).update(message);
-        checked.check(key.finalize().into(), verify)
+        #[cfg(feature = "internals")]
+        if let Some(checked) = &self.checked {
+            let mut key = blake3::Hasher::new_keyed(&self.race.0);
+            key.update(&[seat.into()]).update(&signature.0).update(message);
+            return checked.check(key.finalize().into(), verify);
+        }
+        verify()
     }
 
     /// The bytes that are signed. They can't be mistaken for a result, which begins with `{`.
@@ -148,3 +149,6 @@ impl Notary {
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(192)).expect("wire types always encode")
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,6 +1,6 @@
 //! Running a race again from its replay, trusting only the roster.
 
-use super::footage::Footage;
+use super::merged::MergedCells;
 use super::{Conditions, Header, Replay};
 use crate::protocol::FrameInputs;
 use crate::protocol::lineup::Lineup;
@@ -64,14 +64,14 @@ impl<G: Game> Replayed<G> {
         make_game: impl FnOnce(&str) -> Option<G>,
     ) -> Result<Self, InvalidReplay> {
         let statement = result.verify(roster)?;
-        let (log, notary) = result.follow_log(roster)?;
+        let (log, context) = result.follow_log(roster)?;
         let conditions = conditions(files, &log)?;
-        let footage = Footage::merge(files, log.lineup(), &notary)?;
+        let merged = MergedCells::merge(files, log.lineup(), &context)?;
         let last = match statement.outcome {
             Outcome::Finished { frame, .. } => Some(frame),
             Outcome::Void { .. } => None,
         };
-        let inputs = footage.inputs(roster.seats(), conditions.roll_rules(), last)?;
+        let inputs = merged.inputs(roster.seats(), conditions.roll_rules(), last)?;
         let game = make_game(&conditions.rules).ok_or(InvalidReplay::OtherGame)?;
         let (last, seats) = (Frame(inputs.len() as i32 - 1), roster.seats().len());
         let mut race = Replayed { game, statement, last, changes: changes(&log), seats, inputs };

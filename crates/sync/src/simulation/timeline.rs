@@ -167,3 +167,6 @@ impl<G: Game> Timeline<G> {
 fn typed<G: Game>(inputs: &FrameInputs) -> [Option<G::Input>; crate::MAX_SEATS] {
     inputs.0.map(|bits| bits.map(G::Input::from_bits))
 }
+
+#[cfg(test)]
+mod tests;

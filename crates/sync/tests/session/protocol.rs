@@ -13,7 +13,7 @@ const DOCUMENT: &str = include_str!("../../../../docs/protocol.md");
 /// The two-seat race of the vectors, just after its start.
 struct Example {
     keys: [SecretKey; 2],
-    notary: Notary,
+    context: SigningContext,
     start: Entry,
 }
 
@@ -25,17 +25,17 @@ impl Example {
     fn new() -> Example {
         let mut table = Table::new(2, &Config::default());
         table.run_until(|table| table.peers[0].session.insight().log.started());
-        let Insight { log, notary, .. } = table.peers[0].session.insight();
+        let Insight { log, context, .. } = table.peers[0].session.insight();
         let keys = [0, 1].map(|seed| SecretKey::from_seed([seed; 32]));
-        Example { keys, notary: notary.clone(), start: log.entries()[0].clone() }
+        Example { keys, context: context.clone(), start: log.entries()[0].clone() }
     }
 
     fn roster(&self) -> &Roster {
-        self.notary.roster()
+        self.context.roster()
     }
 
     fn sign<T: Signable>(&self, by: usize, body: T) -> Signed<T> {
-        self.notary.sign(&self.keys[by], seat(by), body)
+        self.context.sign(&self.keys[by], seat(by), body)
     }
 
     /// Seat 1 says that it held `value` in frames 9 and 10, and for two frames more.
@@ -71,7 +71,7 @@ fn the_keys_and_hashes_are_as_documented() {
     let Ruling::Start { setup, .. } = start else { panic!("{start:?}") };
     assert_documented(&[
         ("roster", serde_json::to_string(example.roster()).unwrap()),
-        ("RACE", example.notary.race().to_string()),
+        ("RACE", example.context.race().to_string()),
         ("SETUP", setup.to_string()),
         ("START", Hash::of(&encode(start)).to_string()),
     ]);
@@ -80,7 +80,7 @@ fn the_keys_and_hashes_are_as_documented() {
 #[test]
 fn a_run_with_a_link_and_a_vote_are_as_documented() {
     let example = Example::new();
-    assert!(example.claim(1).holds(&example.notary));
+    assert!(example.claim(1).verify(&example.context));
     let vote = Message::Vote(example.sign(0, example.void()));
     assert_documented(&[
         ("claim", hex::encode(encode(&example.claim(1)))),
@@ -92,7 +92,7 @@ fn a_run_with_a_link_and_a_vote_are_as_documented() {
 #[test]
 fn a_datagram_is_as_documented() {
     let example = Example::new();
-    let [key, _] = LinkKey::pair(&example.notary, &example.keys[0], seat(0), seat(1)).unwrap();
+    let [key, _] = LinkKey::pair(&example.context, &example.keys[0], seat(0), seat(1)).unwrap();
     let mut held = PerSeat([FIRST_FRAME - (MIN_RUN + 1); _]);
     (held[seat(0)], held[seat(1)]) = (Frame(14), Frame(12));
     let mut packet = Packet::default();

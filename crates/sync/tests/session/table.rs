@@ -45,7 +45,7 @@ impl Table {
             Roster::new("table", &Vec::from_iter(keys.iter().map(SecretKey::public))).unwrap();
         let peer = |(index, key)| {
             let (roster, life) = (roster.clone(), Bytes([index as u8; _]));
-            let setup = Setup { roster, key, life, config: config(index), checked: None };
+            let setup = Setup { roster, key, life, config: config(index) };
             let session =
                 Session::new(Tally { seats, ..Tally::default() }, setup, Time(0)).unwrap();
             let wake = Some(Wake { at: Time(0), on_datagram: false });

@@ -1,7 +1,9 @@
 //! All that the adversary knows of the wire: the kinds of part, their fields, and how to sign one.
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::wire::{Ballot, Cell, CheckpointVote, Cut, Deadlines, Decision, Held, Knock};
+use skidline_sync::wire::{
+    Ballot, Cell, CheckpointVote, Cut, Deadlines, Decision, Held, JoinRequest,
+};
 use skidline_sync::wire::{Message, Part, PieceId, Report, Ruling, Seal, Signable, Signed, Term};
 use skidline_sync::wire::{Terms, Vote};
 use skidline_sync::{Change, Frame, Outcome, PerSeat, Seat, Why};
@@ -28,7 +30,7 @@ pub enum PartKind {
     Offer,
     Ask,
     Piece,
-    Knock,
+    JoinRequest,
     Complaint,
     Condemnation,
     Seal,
@@ -110,7 +112,7 @@ impl PartKind {
         (Kind::Offer, CHECKPOINT),
         (Kind::Ask, &["Ask.0", "level", "index"]),
         (Kind::Piece, &["Piece.0", "level", "index", "Piece.2"]),
-        (Kind::Knock, &["life", "term", "setup"]),
+        (Kind::JoinRequest, &["life", "term", "setup"]),
         (Kind::Complaint, &["body.seat", "term", "checkpoint"]),
         (Kind::Condemnation, &["body.seat", "term", "checkpoint", "signatures"]),
         (Kind::Seal, &["body.seat", "term", "holds"]),
@@ -136,7 +138,7 @@ impl PartKind {
     pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
     /// The kinds that can be made up.
     pub(crate) const INVENTED: &[PartKind] = &[
-        Kind::Knock,
+        Kind::JoinRequest,
         Kind::Complaint,
         Kind::Seal,
         Kind::Vote,
@@ -160,7 +162,7 @@ impl PartKind {
             Part::Piece(..) => Kind::Piece,
             Part::Extra => Kind::Any,
             Part::Gossip(message) => match **message {
-                Message::Knock(_) => Kind::Knock,
+                Message::JoinRequest(_) => Kind::JoinRequest,
                 Message::Complaint(_) => Kind::Complaint,
                 Message::Condemnation(_) => Kind::Condemnation,
                 Message::Seal(_) => Kind::Seal,
@@ -240,7 +242,7 @@ fn sign(mut part: Part, by: Option<Seat>, forger: &Forger) -> Part {
     match &mut part {
         Part::Inputs(claim) => again(&mut claim.run, by, forger),
         Part::Gossip(message) => match &mut **message {
-            Message::Knock(it) => again(it, by, forger),
+            Message::JoinRequest(it) => again(it, by, forger),
             Message::Complaint(it) => again(it, by, forger),
             Message::Seal(it) => again(it, by, forger),
             Message::Vote(it) => again(it, by, forger),
@@ -256,7 +258,7 @@ fn sign(mut part: Part, by: Option<Seat>, forger: &Forger) -> Part {
 pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
     let (height, seat) = (forger.log.height(), rule.about.iter().next().unwrap_or(forger.me));
     let message = match rule.part {
-        Kind::Knock => Message::Knock(knock(forger)?),
+        Kind::JoinRequest => Message::JoinRequest(request(forger)?),
         Kind::Complaint => Message::Complaint(forger.sign(forger.complaint(seat))),
         Kind::Seal => {
             let (term, holds) = (forger.terms[seat], forger.held[seat]);
@@ -288,8 +290,13 @@ pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
     Some(gossip(message))
 }
 
-fn knock(forger: &Forger) -> Option<Signed<Knock>> {
-    Some(forger.sign(Knock { term: forger.log.lineup().next_term(forger.me)?, ..forger.knock? }))
+fn request(forger: &Forger) -> Option<Signed<JoinRequest>> {
+    Some(
+        forger.sign(JoinRequest {
+            term: forger.log.lineup().next_term(forger.me)?,
+            ..forger.request?
+        }),
+    )
 }
 
 fn ruling(rule: &Rule, forger: &Forger) -> Option<Ruling> {
@@ -298,7 +305,7 @@ fn ruling(rule: &Rule, forger: &Forger) -> Option<Ruling> {
     let cut = |seat| Cut { seat, term: forger.terms[seat], last: forger.held[seat] };
     let removal = Decision::new(seat, Change::Remove, frame, Why::TimedOut);
     Some(match rule.form / 3 % 6 {
-        0 => Ruling::Admit(knock(forger)?),
+        0 => Ruling::Admit(request(forger)?),
         1 => Ruling::Cut(rule.about.iter().map(cut).collect()),
         2 => Ruling::Resume { frame, terms: Terms(PerSeat::from_fn(named)) },
         3 => Ruling::Record { frame, decisions: vec![removal] },

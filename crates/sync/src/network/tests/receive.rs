@@ -63,17 +63,19 @@ fn a_proof_is_passed_on_at_once_and_other_gossip_is_left_to_its_author() {
     for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (complaint, false)] {
         let (mut rig, mut packet) = (Rig::racing(10), Packet::default());
         assert!(rig.takes(message));
-        let Network { gossip: board, links, now, .. } = rig.network();
-        board.write(links.get(seat(3)).unwrap(), &mut packet, 1000, 0, now.session);
+        let Network { gossip, links, now, .. } = rig.network();
+        gossip.write(links.get(seat(3)).unwrap(), &mut packet, 1000, 0, now.session);
         assert_eq!(!packet.is_empty(), at_once);
     }
 }
 
 #[test]
-fn a_knock_for_a_past_term_gets_a_receipt_and_one_for_a_later_term_must_come_again() {
+fn a_join_request_for_a_past_term_gets_a_receipt_and_one_for_a_later_term_must_come_again() {
     let acknowledged = |term| {
         let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());
-        rig.takes(Message::Knock(rig.field.sign(7, Knock { term, ..rig.knock_of(7) })));
+        rig.takes(Message::JoinRequest(
+            rig.field.sign(7, JoinRequest { term, ..rig.join_request_of(7) }),
+        ));
         rig.network().gossip.write_receipts(seat(1), &mut receipts);
         !receipts.is_empty()
     };

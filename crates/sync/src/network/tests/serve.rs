@@ -202,7 +202,7 @@ fn a_backlog_is_charged_by_the_byte_and_stops_at_four_seconds_of_debt() {
 }
 
 #[test]
-fn a_snapshot_is_served_a_window_at_a_time_even_after_it_has_left_the_shelf() {
+fn a_snapshot_is_served_a_window_at_a_time_even_after_it_has_been_replaced() {
     let mut rig = Rig::racing(240);
     let owed = |rig: &mut Rig, frame, indices: std::ops::Range<u32>| {
         let ids = indices.map(|index| PieceId { level: 0, index }).collect();

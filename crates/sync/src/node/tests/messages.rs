@@ -9,7 +9,7 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
     }
     let (height, checkpoint) = (rig.field.log.height(), checkpoint(120, 1));
     [
-        Message::Knock(sign(rig, by, forge, rig.knock_of(by))),
+        Message::JoinRequest(sign(rig, by, forge, rig.join_request_of(by))),
         Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
         Message::Complaint(sign(rig, by, forge, complaint(6, 0))),
         Message::Seal(sign(rig, by, forge, Seal { seat: seat(7), term: 0, holds: Frame(9) })),
@@ -31,7 +31,7 @@ fn nothing_forged_is_taken_in() {
 }
 
 #[test]
-fn a_removed_seat_has_no_say_and_the_lobby_hears_only_knocks_and_votes() {
+fn a_removed_seat_has_no_say_and_the_lobby_hears_only_join_requests_and_votes() {
     let mut rig = Rig::racing(10);
     rig.condemn(7).rule(remove(2, 50));
     assert_eq!(each_kind(&rig, 2, false).map(|message| rig.takes(message))[..4], [false; 4]);
@@ -80,25 +80,25 @@ fn a_condemnation_takes_a_quorums_signatures_and_comes_before_any_seal() {
 }
 
 #[test]
-fn an_earlier_lifes_seal_or_knock_does_not_pass_for_this_ones() {
+fn an_earlier_lifes_seal_or_join_request_does_not_pass_for_this_ones() {
     let mut rig = Rig::racing(10);
     let seal = Seal { seat: seat(7), term: 0, holds: Frame(5) };
     let own = [
         Message::Seal(rig.field.sign(0, seal)),
-        Message::Knock(rig.field.sign(0, rig.knock_of(0))),
+        Message::JoinRequest(rig.field.sign(0, rig.join_request_of(0))),
     ];
     assert_eq!(own.map(|message| rig.condemn(7).takes(message)), [false; 2]);
 }
 
 #[test]
-fn a_vote_to_admit_counts_only_with_a_signed_knock_and_spreads_it() {
+fn a_vote_to_admit_counts_only_with_a_signed_join_request_and_spreads_it() {
     for forge in [false, true] {
         let mut rig = Rig::racing(10);
-        let knock = rig.field.sign(7, rig.knock_of(7));
-        let admission = Ruling::Admit(if forge { forged(knock) } else { knock });
+        let request = rig.field.sign(7, rig.join_request_of(7));
+        let admission = Ruling::Admit(if forge { forged(request) } else { request });
         let vote = rig.field.sign(2, rig.field.vote(Ballot::Prevote(admission.clone())));
         assert_eq!(
-            (rig.takes(Message::Vote(vote)), rig.wish() == Some(admission)),
+            (rig.takes(Message::Vote(vote)), rig.proposal() == Some(admission)),
             (!forge, !forge)
         );
     }
@@ -127,14 +127,14 @@ fn a_vote_on_a_frame_that_the_race_has_not_reached_waits() {
 }
 
 #[test]
-fn a_knock_for_another_term_or_setup_displaces_no_other() {
+fn a_join_request_for_another_term_or_setup_displaces_no_other() {
     let mut rig = Rig::racing(10);
-    let fitting = rig.rule(suspend("7", 10)).knock_of(7);
-    let others = [0, 2].map(|term| Knock { term, ..fitting });
-    for knock in others.into_iter().chain([Knock { setup: Bytes::default(), ..fitting }]) {
-        assert!(!rig.takes(Message::Knock(rig.field.sign(7, knock))));
+    let fitting = rig.rule(suspend("7", 10)).join_request_of(7);
+    let others = [0, 2].map(|term| JoinRequest { term, ..fitting });
+    for request in others.into_iter().chain([JoinRequest { setup: Bytes::default(), ..fitting }]) {
+        assert!(!rig.takes(Message::JoinRequest(rig.field.sign(7, request))));
     }
-    assert!(rig.takes(Message::Knock(rig.field.sign(7, fitting))));
+    assert!(rig.takes(Message::JoinRequest(rig.field.sign(7, fitting))));
 }
 
 #[test]

@@ -4,27 +4,29 @@ use super::*;
 
 #[test]
 fn the_start_waits_for_everyone_and_then_for_a_quorum() {
-    let wish = |knocked, waited| {
-        Rig::lobby(life(seat(0))).deliberate().knock(knocked).pass(ms(waited)).wish()
+    let proposal = |asked, waited| {
+        Rig::lobby(life(seat(0))).deliberate().ask_to_join(asked).pass(ms(waited)).proposal()
     };
     let setup = Rig::lobby(REBORN).node.identity.setup();
-    assert_eq!(wish("1234567", 0), Some(start("01234567", setup)));
-    assert_eq!(wish("12345", 3000), Some(start("012345", setup)));
-    assert_eq!([wish("123456", 2999), wish("1234", 3000)], [None, None]);
+    assert_eq!(proposal("1234567", 0), Some(start("01234567", setup)));
+    assert_eq!(proposal("12345", 3000), Some(start("012345", setup)));
+    assert_eq!([proposal("123456", 2999), proposal("1234", 3000)], [None, None]);
 }
 
 #[test]
-fn a_start_is_accepted_only_if_it_names_just_the_lives_that_knocked() {
+fn a_start_is_accepted_only_if_it_names_just_the_lives_that_asked() {
     let mut rig = Rig::lobby(life(seat(0)));
     let setup = rig.node.identity.setup();
-    assert!(!rig.knock("01234").accepts(start("01234", setup)));
-    assert!(rig.knock("56").accepts(start("0123456", setup)));
+    assert!(!rig.ask_to_join("01234").accepts(start("01234", setup)));
+    assert!(rig.ask_to_join("56").accepts(start("0123456", setup)));
     for unfair in ["012345", "123456", "01234567"] {
         assert!(!rig.accepts(start(unfair, setup)));
     }
     assert!(!rig.accepts(start("0123456", Bytes::default())) && !rig.accepts(idle()));
     assert!(!rig.rule(start("0123456", setup)).accepts(start("0123456", setup)));
-    assert!(!Rig::lobby(REBORN).deliberate().knock("123456").accepts(start("0123456", setup)));
+    assert!(
+        !Rig::lobby(REBORN).deliberate().ask_to_join("123456").accepts(start("0123456", setup))
+    );
 }
 
 #[test]
@@ -41,14 +43,14 @@ fn the_finish_waits_a_while_for_every_seat_to_agree() {
     let mut rig = Rig::racing(FINISH);
     rig.node.conclude();
     let (last, finished) = (rig.own(FINISH), rig.finished());
-    assert_eq!(rig.vouch("123456", last).pass(ms(1499)).wish(), None);
+    assert_eq!(rig.vouch("123456", last).pass(ms(1499)).proposal(), None);
     assert!(!rig.accepts(finished.clone()));
-    assert_eq!(rig.pass(ms(1)).wish(), Some(finished.clone()));
+    assert_eq!(rig.pass(ms(1)).proposal(), Some(finished.clone()));
     let hash = Bytes::default();
     let other = Outcome::Finished { frame: last.frame, hash, ranking: Seats::ALL.iter().collect() };
     assert!(rig.accepts(finished) && !rig.accepts(Ruling::End(other, Tally::default())));
     rig.node.recovery.handle_lost_state();
-    assert_eq!(rig.wish(), None);
+    assert_eq!(rig.proposal(), None);
 }
 
 #[test]
@@ -61,7 +63,7 @@ fn the_finish_waits_for_an_open_window_unless_the_seat_is_heard_or_had_crossed_t
         rig.vouch("123456", rig.own(FINISH));
         rig
     };
-    let finishes = |rig: &mut Rig| rig.wish() == Some(rig.finished());
+    let finishes = |rig: &mut Rig| rig.proposal() == Some(rig.finished());
     assert!(finishes(&mut at_the_finish(Some(FINISH - 100))));
     assert!(
         !finishes(&mut at_the_finish(Some(FINISH - 99))) && !finishes(&mut at_the_finish(None))
@@ -69,7 +71,8 @@ fn the_finish_waits_for_an_open_window_unless_the_seat_is_heard_or_had_crossed_t
     assert!(finishes(at_the_finish(None).hold("0123456", FINISH + 5)));
 
     let mut rig = at_the_finish(None);
-    let removal = rig.hold("0", FINISH + 600).say("123456", FINISH + 600, unheard).wish().unwrap();
+    let removal =
+        rig.hold("0", FINISH + 600).say("123456", FINISH + 600, unheard).proposal().unwrap();
     let gone = Decision::new(seat(7), Change::Remove, Frame(FINISH - 99), Why::TimedOut);
     assert!(matches!(&removal, Ruling::Record { decisions, .. } if *decisions == [gone]));
     assert!(finishes(rig.rule(removal)));
@@ -80,7 +83,7 @@ fn the_finish_says_what_each_seat_was_charged() {
     let mut rig = Rig::racing(FINISH - 20);
     rig.say("12345", FINISH - 15, Mark { blamed: seats("7"), ..firm() }).race_to(FINISH);
     rig.node.conclude();
-    let Some(Ruling::End(_, tally)) = rig.vouch("1234567", rig.own(FINISH)).wish() else {
+    let Some(Ruling::End(_, tally)) = rig.vouch("1234567", rig.own(FINISH)).proposal() else {
         panic!()
     };
     assert_eq!(
@@ -97,7 +100,7 @@ fn the_finish_says_what_each_seat_was_charged() {
 fn a_void_says_how_the_race_stood_at_its_last_certified_checkpoint() {
     let mut rig = Rig::racing(250);
     rig.vouch("1234", rig.own(120)).expose(2);
-    let Some(Ruling::End(outcome, tally)) = rig.wish() else { panic!() };
+    let Some(Ruling::End(outcome, tally)) = rig.proposal() else { panic!() };
     let standings = tally.standings.clone().unwrap();
     assert_eq!((standings.frame, standings.ranking), (Frame(120), vec![seat(3), seat(0)]));
     assert!(rig.accepts(Ruling::End(outcome.clone(), tally)));
@@ -105,18 +108,18 @@ fn a_void_says_how_the_race_stood_at_its_last_certified_checkpoint() {
 }
 
 #[test]
-fn any_life_will_do_at_the_start_for_a_seat_that_knocked_with_three() {
-    for (lives, fickle) in [(2, false), (3, true)] {
+fn any_life_will_do_at_the_start_for_a_seat_that_asked_with_three() {
+    for (lives, has_many_lives) in [(2, false), (3, true)] {
         let mut rig = Rig::lobby(life(seat(0)));
         for life in 0..lives {
             rig.hear(
                 "7",
-                Message::Knock,
-                Knock { life: Bytes([0xf0 + life; _]), ..rig.knock_of(7) },
+                Message::JoinRequest,
+                JoinRequest { life: Bytes([0xf0 + life; _]), ..rig.join_request_of(7) },
             );
         }
         let start = start("01234567", rig.node.identity.setup());
-        assert_eq!(rig.knock("0123456").accepts(start), fickle);
+        assert_eq!(rig.ask_to_join("0123456").accepts(start), has_many_lives);
     }
 }
 
@@ -125,16 +128,16 @@ fn only_the_first_lives_that_a_roster_names_can_start_the_race() {
     let roster = roster("field").with_first_lives(&PerSeat::from_fn(life).0).unwrap();
     let mut rig = Rig::of(roster.clone(), life(seat(0)));
     for other in 0..3 {
-        let knock = Knock { life: Bytes([0xf0 + other; _]), ..rig.knock_of(7) };
-        let knock = Message::Knock(rig.field.sign(7, knock));
-        assert!(!rig.pass(ms(1000)).takes(knock));
+        let request = JoinRequest { life: Bytes([0xf0 + other; _]), ..rig.join_request_of(7) };
+        let request = Message::JoinRequest(rig.field.sign(7, request));
+        assert!(!rig.pass(ms(1000)).takes(request));
     }
     let setup = rig.node.identity.setup();
-    assert_eq!(rig.deliberate().knock("1234").wish(), Some(start("01234", setup)));
+    assert_eq!(rig.deliberate().ask_to_join("1234").proposal(), Some(start("01234", setup)));
     assert!(!rig.accepts(start("012347", setup)));
 
     let mut reborn = Rig::of(roster, REBORN);
-    let signatures = reborn.knock("1234567").pass(ms(9000)).node.public_key_operations();
+    let signatures = reborn.ask_to_join("1234567").pass(ms(9000)).node.public_key_operations();
     assert_eq!(reborn.deliberate().node.public_key_operations(), signatures);
     assert_eq!(
         reborn
@@ -155,33 +158,36 @@ fn only_the_first_lives_that_a_roster_names_can_start_the_race() {
 fn a_process_that_recalls_the_start_does_not_help_to_start_again() {
     let mut rig = Rig::lobby(REBORN);
     rig.node.recall_start();
-    assert_eq!(rig.knock("1234567").pass(ms(9000)).deliberate().node.public_key_operations(), 0);
+    assert_eq!(
+        rig.ask_to_join("1234567").pass(ms(9000)).deliberate().node.public_key_operations(),
+        0
+    );
 }
 
 #[test]
 fn an_admission_is_of_a_member_for_its_next_term_in_this_race() {
-    let accepts = |mut rig: Rig, change: fn(&mut Knock)| {
-        let mut knock = rig.rule(remove(6, 50)).knock_of(7);
-        change(&mut knock);
-        assert!(!rig.accepts(Ruling::Admit(rig.field.sign(6, knock))));
-        rig.accepts(Ruling::Admit(rig.field.sign(7, knock)))
+    let accepts = |mut rig: Rig, change: fn(&mut JoinRequest)| {
+        let mut request = rig.rule(remove(6, 50)).join_request_of(7);
+        change(&mut request);
+        assert!(!rig.accepts(Ruling::Admit(rig.field.sign(6, request))));
+        rig.accepts(Ruling::Admit(rig.field.sign(7, request)))
     };
     assert!(accepts(Rig::racing(10), |_| {}) && accepts(Rig::racing(10), |it| it.life = REBORN));
-    let unfit: [fn(&mut Knock); 3] =
+    let unfit: [fn(&mut JoinRequest); 3] =
         [|it| it.term = 0, |it| it.term = 2, |it| it.setup = Bytes::default()];
     assert_eq!(unfit.map(|change| accepts(Rig::racing(10), change)), [false; 3]);
 }
 
 #[test]
-fn a_seat_that_keeps_knocking_goes_last_and_soon_has_to_wait() {
+fn a_seat_that_keeps_asking_to_join_goes_last_and_soon_has_to_wait() {
     let mut rig = Rig::racing(10);
-    let admitted = |rig: &mut Rig| match rig.wish()? {
-        Ruling::Admit(knock) => Some(knock.seat.index()),
+    let admitted = |rig: &mut Rig| match rig.proposal()? {
+        Ruling::Admit(request) => Some(request.seat.index()),
         other => panic!("{other:?}"),
     };
-    assert_eq!(admitted(rig.admit(1, REBORN).knock("17")), Some(7));
+    assert_eq!(admitted(rig.admit(1, REBORN).ask_to_join("17")), Some(7));
     (0..4).for_each(|_| _ = rig.admit(1, REBORN));
-    assert_eq!(admitted(rig.admit(7, REBORN).knock("1")), None);
+    assert_eq!(admitted(rig.admit(7, REBORN).ask_to_join("1")), None);
     assert_eq!(admitted(rig.pass(ms(500))), Some(1));
 }
 
@@ -189,33 +195,35 @@ fn a_seat_that_keeps_knocking_goes_last_and_soon_has_to_wait() {
 fn a_record_copies_what_the_roll_decided_in_one_settled_frame() {
     let mut rig = Rig::racing(100);
     rig.rule(cut("67", 100)).rule(cut("5", 101)).hold("012345", 110);
-    assert_eq!(rig.wish(), None);
-    assert_eq!(rig.race_to(105).wish(), Some(suspend("67", 101)));
+    assert_eq!(rig.proposal(), None);
+    assert_eq!(rig.race_to(105).proposal(), Some(suspend("67", 101)));
     assert!(rig.accepts(suspend("67", 101)));
     for other in [suspend("7", 101), suspend("67", 100), suspend("5", 102), remove(7, 102)] {
         assert!(!rig.accepts(other));
     }
-    assert_eq!(rig.rule(suspend("67", 101)).wish(), Some(suspend("5", 102)));
-    assert_eq!(rig.rule(suspend("5", 102)).wish(), None);
+    assert_eq!(rig.rule(suspend("67", 101)).proposal(), Some(suspend("5", 102)));
+    assert_eq!(rig.rule(suspend("5", 102)).proposal(), None);
 }
 
 #[test]
 fn a_seat_that_leaves_is_removed_unless_the_race_had_finished() {
-    let wish = |frame| {
+    let proposal = |frame| {
         let mut rig = Rig::racing(frame - 1);
-        rig.say("7", frame, Mark { stance: Stance::Leaving, ..firm() }).race_to(frame + 5).wish()
+        rig.say("7", frame, Mark { stance: Stance::Leaving, ..firm() })
+            .race_to(frame + 5)
+            .proposal()
     };
-    assert_eq!([100, FINISH + 1].map(wish), [Some(remove(7, 101)), None]);
+    assert_eq!([100, FINISH + 1].map(proposal), [Some(remove(7, 101)), None]);
 }
 
 #[test]
 fn a_cut_waits_for_the_seals_of_all_who_race_and_are_in_touch() {
-    assert_eq!(Rig::racing(100).condemn(7).seal("012345", 7, 100).wish(), Some(cut("7", 100)));
+    assert_eq!(Rig::racing(100).condemn(7).seal("012345", 7, 100).proposal(), Some(cut("7", 100)));
     let mut rig = Rig::racing(100);
     rig.report("6", |_| {});
-    assert_eq!(rig.condemn(7).seal("012345", 7, 100).wish(), None);
-    assert_eq!(rig.seal("6", 7, 103).wish(), None, "it can't reach that far yet");
-    assert_eq!(rig.hold("7", 104).wish(), Some(cut("7", 103)));
+    assert_eq!(rig.condemn(7).seal("012345", 7, 100).proposal(), None);
+    assert_eq!(rig.seal("6", 7, 103).proposal(), None, "it can't reach that far yet");
+    assert_eq!(rig.hold("7", 104).proposal(), Some(cut("7", 103)));
     assert_eq!([102, 104, 105].map(|last| rig.accepts(cut("7", last))), [false, true, false]);
     assert!(!rig.accepts(cut("67", 103)) && !rig.accepts(idle()));
 }
@@ -227,8 +235,8 @@ fn frames_that_stand_still_go_on_with_seats_whose_next_input_is_here() {
         Ruling::Resume { frame: Frame(frame), terms }
     };
     let mut rig = Rig::without("4567", 100);
-    assert_eq!(rig.admit(6, REBORN).admit(7, REBORN).hold("67", 100).wish(), None);
-    assert_eq!(rig.hold("7", 101).wish(), Some(resume(100, "7", 1)));
+    assert_eq!(rig.admit(6, REBORN).admit(7, REBORN).hold("67", 100).proposal(), None);
+    assert_eq!(rig.hold("7", 101).proposal(), Some(resume(100, "7", 1)));
     for other in [resume(100, "", 1), resume(100, "67", 1), resume(100, "7", 0), resume(99, "7", 1)]
     {
         assert!(!rig.accepts(other));

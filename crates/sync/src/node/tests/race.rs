@@ -25,7 +25,7 @@ fn inputs_are_signed_the_input_delay_ahead_in_runs_that_others_accept() {
     });
     assert_eq!(signed, Vec::from_iter(0..=106));
     assert_eq!(signs_up_to(rig.clock_at(101)), 107);
-    assert!(rig.stream(0).newest().unwrap().holds(&rig.field.notary));
+    assert!(rig.stream(0).newest().unwrap().verify(&rig.field.context));
 }
 
 #[test]
@@ -199,7 +199,7 @@ fn the_clock_falls_back_to_most_members_or_to_laggards_who_are_half_of_the_race(
         let punctual = (Seats::ALL - seats(laggards)).iter().map(|seat| seat.to_string());
         rig.hold(&punctual.collect::<String>(), 116).clock_at(110).measure(behind, Duration::ZERO);
         for _ in 0..31 {
-            rig.node.attendance.handle_beat(&policy::signing::view(&rig.node.facts()), true);
+            rig.node.attendance.handle_beat(&policy::signing::observation(&rig.node.facts()), true);
             let (now, clock) = (rig.now(), rig.node.pacer.clock_mut());
             let late = now + ms(100);
             seats(behind).iter().for_each(|seat| clock.heard(seat, Frame(111), late, now));

@@ -30,7 +30,7 @@ fn only_a_signed_contradiction_stops_the_race() {
     rig.send(1, Part::Inputs(Claim { run: forged(claim.run.clone()), same: None }));
     assert!(!rig.node.facts().has_failed_closed());
     rig.send(1, Part::Inputs(claim));
-    assert_eq!((rig.wish(), rig.held(2)), (Some(void(2)), 10));
+    assert_eq!((rig.proposal(), rig.held(2)), (Some(void(2)), 10));
 }
 
 #[test]

@@ -236,15 +236,18 @@ fn a_repair_replays_in_place_of_fetching_a_big_state_if_it_still_has_the_inputs(
 }
 
 #[test]
-fn only_a_member_that_has_no_term_to_sign_in_knocks() {
-    let knocks = |rig: &mut Rig| {
+fn only_a_member_that_has_no_term_to_sign_in_asks_to_join() {
+    let requests = |rig: &mut Rig| {
         rig.deliberate().node.consensus.join_requests().latest(seat(0)).map(|it| it.body.term)
     };
-    assert_eq!(knocks(Rig::racing(100).rule(suspend("0", 100))), None);
-    assert_eq!([knocks(&mut Rig::without("0", 100)), knocks(&mut Rig::restarted())], [Some(1); 2]);
-    assert_eq!(knocks(Rig::restarted().admit(0, REBORN)), None);
-    assert_eq!(knocks(Rig::restarted().rule(remove(0, 60))), None);
-    assert_eq!(knocks(Rig::restarted().rule(void(2))), None);
+    assert_eq!(requests(Rig::racing(100).rule(suspend("0", 100))), None);
+    assert_eq!(
+        [requests(&mut Rig::without("0", 100)), requests(&mut Rig::restarted())],
+        [Some(1); 2]
+    );
+    assert_eq!(requests(Rig::restarted().admit(0, REBORN)), None);
+    assert_eq!(requests(Rig::restarted().rule(remove(0, 60))), None);
+    assert_eq!(requests(Rig::restarted().rule(void(2))), None);
 }
 
 /// A new process that has been admitted, and has loaded the snapshot of frame 120.
@@ -259,7 +262,7 @@ fn reloaded() -> Rig {
 fn a_new_process_catches_up_before_it_votes() {
     let votes = |rig: &mut Rig, others, signed| {
         rig.hold("01234567", 130).report(others, holding(signed)).node.beat();
-        let agreement = rig.knock("7").deliberate().node.consensus.instance().agreement();
+        let agreement = rig.ask_to_join("7").deliberate().node.consensus.instance().agreement();
         !agreement.is_news(seat(0), 0, &Ballot::Prevote(idle()))
     };
     assert!(!votes(Rig::restarted().admit(0, REBORN), "12345", 0));

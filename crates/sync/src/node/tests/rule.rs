@@ -71,7 +71,7 @@ fn a_peer_complains_only_when_long_stuck_and_sure_that_the_fault_is_not_its_own(
 }
 
 #[test]
-fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_on_the_board() {
+fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_in_the_gossip() {
     let mut rig = Rig::racing(100);
     rig.prevote("12345", idle()).node.deliberate();
     let vote = |by, ballot| Message::Vote(rig.field.sign(by, rig.field.vote(ballot))).id();
@@ -89,18 +89,18 @@ fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_on_the_boa
 }
 
 #[test]
-fn a_knock_is_passed_on_until_it_is_answered() {
-    let knock = |rig: &mut Rig, by: usize| {
-        let knock = Message::Knock(rig.field.sign(by, rig.knock_of(by)));
-        assert!(rig.takes(knock.clone()));
-        knock.id()
+fn a_join_request_is_passed_on_until_it_is_answered() {
+    let request = |rig: &mut Rig, by: usize| {
+        let request = Message::JoinRequest(rig.field.sign(by, rig.join_request_of(by)));
+        assert!(rig.takes(request.clone()));
+        request.id()
     };
     let mut rig = Rig::lobby(life(seat(0)));
-    let early = knock(&mut rig, 1);
+    let early = request(&mut rig, 1);
     assert!(
         !rig.rule(start("012345", rig.node.identity.setup())).node.network.gossip().has(&early)
     );
-    let ids = [6, 7].map(|by| knock(&mut rig, by));
+    let ids = [6, 7].map(|by| request(&mut rig, by));
     rig.admit(7, life(seat(7)));
     assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [true, false]);
 }

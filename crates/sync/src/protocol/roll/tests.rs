@@ -4,7 +4,7 @@ mod budget;
 mod history;
 
 use super::*;
-use crate::tests::{seat, seats};
+use crate::fixture::{seat, seats};
 
 const RULES: Rules = Rules { interval: 120, window: 600 };
 

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::*;
+use crate::fixture::Dice;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::roll::history::History;
 use crate::protocol::roll::verdict::{Evidence, Known, Waiting};
-use crate::tests::Dice;
 
 /// Every seat's first term. Unless a mark is changed, it judges two frames back and had everything.
 #[derive(Clone)]

@@ -1,20 +1,20 @@
 //! When gossip goes again, and what the uplink keeps for a returning seat.
 
-use super::*;
+use crate::fixture::*;
 use crate::network::gossip::{Gossip, Topic};
 use crate::network::link::Link;
 use crate::network::uplink::Uplink;
 
 /// At which of these times a message that was posted at zero is sent, if no receipt ever comes.
 fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
-    let (field, mut board) = (Field::lobby(), Gossip::default());
-    let keys = LinkKey::pair(&field.notary, &key(seat(0)), seat(0), seat(1)).unwrap();
+    let (field, mut gossip) = (Field::lobby(), Gossip::default());
+    let keys = LinkKey::pair(&field.context, &key(seat(0)), seat(0), seat(1)).unwrap();
     let link = Link::new(seat(0), life(seat(0)), seat(1), keys);
     let message = Message::Vote(field.sign(2, field.vote(Ballot::GiveUp)));
-    board.post((topic, seat(2)), message, own, [&link].into_iter(), at(0));
+    gossip.post((topic, seat(2)), message, own, [&link].into_iter(), at(0));
     let sent = |&time: &u64| {
         let mut packet = Packet::default();
-        board.write(&link, &mut packet, usize::MAX, 1, at(time));
+        gossip.write(&link, &mut packet, usize::MAX, 1, at(time));
         !packet.is_empty()
     };
     times.iter().copied().filter(sent).collect()

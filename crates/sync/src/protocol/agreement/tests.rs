@@ -1,14 +1,14 @@
 //! Rounds, polkas and locks, as seat 0 of four sees them.
 
-use super::*;
+use crate::fixture::*;
 use crate::protocol::agreement::Agreement;
 use Ballot::{GiveUp, Precommit, Prevote};
 
-/// Wishes for its first letter, and accepts any of them.
+/// Proposes its first letter, and accepts any of them.
 pub struct Likes(&'static str);
 
 impl Opinion<char> for Likes {
-    fn wish(&self) -> Option<char> {
+    fn proposal(&self) -> Option<char> {
         self.0.chars().next()
     }
     fn accepts(&self, value: &char) -> bool {

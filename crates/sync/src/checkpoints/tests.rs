@@ -1,7 +1,7 @@
 //! Checkpoint votes, certificates and convictions, with a checkpoint every 120 frames.
 
-use super::*;
 use crate::checkpoints::Checkpoints;
+use crate::fixture::*;
 
 fn after(field: &Field, votes: &[(&str, Checkpoint)]) -> Checkpoints {
     let mut checkpoints = Checkpoints::new(120, Snapshot::start(Vec::new()));
@@ -17,7 +17,8 @@ fn after(field: &Field, votes: &[(&str, Checkpoint)]) -> Checkpoints {
 fn a_certificate_needs_a_quorum_each_once_and_every_signature_good() {
     let field = Field::after(&[]);
     let by = |signers| field.certificate(signers, checkpoint(120, 1));
-    let holds = |certificate: &CheckpointCertificate| certificate.holds(&field.log, &field.notary);
+    let holds =
+        |certificate: &CheckpointCertificate| certificate.verify(&field.log, &field.context);
     assert!(holds(&by("01234")) && !holds(&by("0123")));
     assert!(!holds(&Certificate { body: checkpoint(120, 2), ..by("01234") }));
     let mut repeated = by("01234");
@@ -31,7 +32,7 @@ fn the_smaller_quorum_after_a_removal_is_only_for_voters_who_knew_of_it() {
     let holds = |unaware, aware, known: &Field| {
         let mut certificate = before.certificate(unaware, checkpoint(120, 1));
         certificate.signatures.extend(since.certificate(aware, checkpoint(120, 1)).signatures);
-        certificate.holds(&known.log, &known.notary)
+        certificate.verify(&known.log, &known.context)
     };
     assert!(holds("", "0123", &since) && holds("07", "123", &since));
     assert!(!holds("0", "123", &since) && !holds("", "0127", &since));

@@ -4,7 +4,7 @@ use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::roll::Roll;
 use crate::protocol::roll::history::History;
-use crate::protocol::signing::Notary;
+use crate::protocol::signing::SigningContext;
 use crate::protocol::streams::Streams;
 use crate::{Frame, Node, PerSeat, Time};
 
@@ -14,7 +14,7 @@ pub struct Insight<'a> {
     /// The rulings so far.
     pub log: &'a Log,
     /// What signatures are bound to. It holds no secret.
-    pub notary: &'a Notary,
+    pub context: &'a SigningContext,
     /// The last frame held of each stream.
     pub held: PerSeat<Frame>,
     /// Every cell and claim that it holds.
@@ -32,12 +32,12 @@ pub struct Insight<'a> {
 }
 
 impl Node {
-    #[doc(hidden)]
+    /// What it knows just now.
     pub fn insight(&self) -> Insight<'_> {
         let facts = self.facts();
         Insight {
             log: facts.log(),
-            notary: facts.identity.notary(),
+            context: facts.identity.context(),
             held: facts.streams().held(),
             streams: facts.streams(),
             roll: facts.history().roll(),
@@ -49,8 +49,7 @@ impl Node {
     }
 
     /// How many signatures it has made or checked.
-    #[doc(hidden)]
     pub fn public_key_operations(&self) -> u64 {
-        self.facts().identity.notary().operations()
+        self.facts().identity.context().operations()
     }
 }

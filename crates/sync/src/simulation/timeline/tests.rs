@@ -1,54 +1,8 @@
 //! Guessing, rolling back and settling.
 
-use super::*;
-use crate::Game;
+use crate::fixture::*;
 use crate::protocol::FrameInputs;
 use crate::simulation::timeline::{Limits, Progress, Timeline};
-
-/// A game whose state is the list of seat 0's inputs so far.
-pub struct Diary {
-    pub frames: usize,
-    /// When every seat crossed the line, if that is to matter.
-    pub crossed: Option<Frame>,
-    pub events: Vec<crate::Event<u8>>,
-}
-
-impl Diary {
-    pub fn of(frames: usize) -> Diary {
-        Diary { frames, crossed: None, events: Vec::new() }
-    }
-}
-
-impl Game for Diary {
-    type State = Vec<u8>;
-    type Input = u8;
-
-    fn start(&mut self) -> Vec<u8> {
-        Vec::new()
-    }
-    fn step(&mut self, state: &mut Vec<u8>, frame: Frame, inputs: &[Option<u8>]) {
-        assert_eq!(frame.0 as usize, state.len());
-        state.push(inputs[0].unwrap_or(0));
-    }
-    fn save(&self, state: &Vec<u8>, out: &mut Vec<u8>) {
-        out.extend(state);
-    }
-    fn load(&self, bytes: &[u8]) -> Option<Vec<u8>> {
-        Some(bytes.to_vec())
-    }
-    fn ranking(&self, state: &Vec<u8>) -> Option<Vec<Seat>> {
-        (state.len() >= self.frames).then(|| Seats::ALL.iter().collect())
-    }
-    fn standings(&self, _: &Vec<u8>) -> Vec<Seat> {
-        vec![seat(3), seat(0)]
-    }
-    fn finished_at(&self, _: &Vec<u8>, _: Seat) -> Option<Frame> {
-        self.crossed
-    }
-    fn notice(&mut self, event: crate::Event<u8>) {
-        self.events.push(event);
-    }
-}
 
 /// Inputs of 1 before `change`, and 2 from there on.
 fn inputs(change: i32) -> impl Fn(Frame) -> FrameInputs {

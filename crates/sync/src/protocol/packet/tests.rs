@@ -1,10 +1,10 @@
 //! Datagrams and their tags.
 
-use super::*;
 use crate::MAX_DATAGRAM;
+use crate::fixture::*;
 
 fn keys(race: &str, me: usize, peer: usize) -> [LinkKey; 2] {
-    LinkKey::pair(&Notary::new(roster(race), None), &key(seat(me)), seat(me), seat(peer)).unwrap()
+    LinkKey::pair(&SigningContext::new(roster(race)), &key(seat(me)), seat(me), seat(peer)).unwrap()
 }
 
 fn header() -> Header {

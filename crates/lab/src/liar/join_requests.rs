@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use skidline_sync::wire::{Knock, Message};
+use skidline_sync::wire::{JoinRequest, Message};
 use skidline_sync::{Bytes, Seat, Seats};
 
 use super::{Cheat, Letter, Timer, Turn, Versions, claims, gossip, show};
 
-/// Each knock is replaced as soon as it can be, and so before it is passed on.
+/// Each join request is replaced as soon as it can be, and so before it is passed on.
 const REPEAT: Duration = Duration::from_millis(15);
 /// Seconds from one turn to the next. A liar is heard for the first half of the first.
 const TURN: u64 = 3;
@@ -17,7 +17,7 @@ const TURN: u64 = 3;
 pub(super) enum Trick {
     /// Each seat is shown lives of its own, ever new.
     ManyLives,
-    /// Only the victims hear its knocks, for one term after another.
+    /// Only the victims hear its join requests, for one term after another.
     Whisper,
     /// It delivers while it is suspended, so it is readmitted and lost again and again.
     YoYo,
@@ -25,15 +25,15 @@ pub(super) enum Trick {
     TakeTurns,
 }
 
-pub(super) struct Knocker {
+pub(super) struct Joiner {
     trick: Trick,
-    knocks: u32,
+    requests: u32,
     repeat: Timer,
 }
 
-impl Knocker {
-    pub fn new(trick: Trick) -> Knocker {
-        Knocker { trick, knocks: 0, repeat: Timer::default() }
+impl Joiner {
+    pub fn new(trick: Trick) -> Joiner {
+        Joiner { trick, requests: 0, repeat: Timer::default() }
     }
 
     fn audience(&self, turn: &Turn) -> Seats {
@@ -52,19 +52,19 @@ impl Knocker {
         }
     }
 
-    fn knock_for(&self, to: Seat, turn: &Turn) -> Option<Knock> {
-        let (forger, genuine) = (turn.forger, turn.forger.knock?);
+    fn join_request_for(&self, to: Seat, turn: &Turn) -> Option<JoinRequest> {
+        let (forger, genuine) = (turn.forger, turn.forger.request?);
         let life = match self.trick {
-            Trick::ManyLives => Bytes::of(format!("{to} {}", self.knocks).as_bytes()),
+            Trick::ManyLives => Bytes::of(format!("{to} {}", self.requests).as_bytes()),
             _ => genuine.life,
         };
-        Some(Knock { life, term: forger.log.lineup().next_term(forger.me)?, ..genuine })
+        Some(JoinRequest { life, term: forger.log.lineup().next_term(forger.me)?, ..genuine })
     }
 }
 
-impl Cheat for Knocker {
+impl Cheat for Joiner {
     fn forge(&mut self, _: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if matches!(genuine, Message::Knock(_)) && self.trick != Trick::YoYo {
+        if matches!(genuine, Message::JoinRequest(_)) && self.trick != Trick::YoYo {
             show(versions, Seats::ALL, None);
         }
     }
@@ -72,10 +72,11 @@ impl Cheat for Knocker {
     fn act(&mut self, turn: &mut Turn) {
         let out = turn.forger.is_suspended() || !turn.forger.log.started();
         if out && self.trick != Trick::YoYo && self.repeat.fires(turn.now, REPEAT) {
-            self.knocks += 1;
+            self.requests += 1;
             for to in self.audience(turn) {
-                let knock = self.knock_for(to, turn).map(|knock| turn.forger.sign(knock));
-                turn.send(to, Vec::from_iter(knock.map(Message::Knock).map(gossip)));
+                let request =
+                    self.join_request_for(to, turn).map(|request| turn.forger.sign(request));
+                turn.send(to, Vec::from_iter(request.map(Message::JoinRequest).map(gossip)));
             }
         }
     }

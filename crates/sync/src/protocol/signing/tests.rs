@@ -1,7 +1,7 @@
 //! Rosters, signatures and certificates.
 
-use super::*;
-use crate::{CheckedSignatures, RosterError};
+use crate::RosterError;
+use crate::fixture::*;
 
 const GIVE_UP: Vote = Vote { height: 1, round: 7, ballot: Ballot::GiveUp };
 
@@ -45,31 +45,31 @@ fn a_secret_key_is_stored_by_its_seed_and_prints_only_its_public_half() {
 fn a_signature_is_bound_to_its_seat_body_race_and_start() {
     let field = Field::after(&[]);
     let signed = field.sign(1, GIVE_UP);
-    assert!(field.notary.check(&signed));
-    assert!(!field.notary.check(&forged(signed.clone())));
-    assert!(!field.notary.check(&Signed { seat: seat(2), ..signed.clone() }));
-    assert!(!field.notary.check(&Signed { body: Vote { round: 8, ..GIVE_UP }, ..signed.clone() }));
+    assert!(field.context.check(&signed));
+    assert!(!field.context.check(&forged(signed.clone())));
+    assert!(!field.context.check(&Signed { seat: seat(2), ..signed.clone() }));
+    assert!(!field.context.check(&Signed { body: Vote { round: 8, ..GIVE_UP }, ..signed.clone() }));
 
     let mut rerun = Field::lobby();
-    assert!(!Notary::new(roster("other"), None).check(&rerun.sign(1, GIVE_UP)));
+    assert!(!SigningContext::new(roster("other")).check(&rerun.sign(1, GIVE_UP)));
     rerun.rule(start("0123456", Hash::default()));
-    assert!(!rerun.notary.check(&signed));
+    assert!(!rerun.context.check(&signed));
 }
 
 #[test]
-fn only_knocks_and_votes_on_the_start_are_good_both_before_and_after_it() {
+fn only_join_requests_and_votes_on_the_start_are_good_both_before_and_after_it() {
     let (before, after) = (Field::lobby(), Field::after(&[]));
     let setup = Hash::default();
-    let knock = Knock { life: life(seat(1)), term: 0, setup };
-    assert!(before.notary.check(&after.sign(1, knock)));
+    let request = JoinRequest { life: life(seat(1)), term: 0, setup };
+    assert!(before.context.check(&after.sign(1, request)));
     let vote = |height| after.sign(1, Vote { height, round: 0, ballot: Ballot::GiveUp });
-    assert_eq!([0, 1, 2].map(|height| before.notary.check(&vote(height))), [true, false, false]);
+    assert_eq!([0, 1, 2].map(|height| before.context.check(&vote(height))), [true, false, false]);
 }
 
 #[test]
 fn a_certificate_needs_enough_voters_each_once_and_nobody_else() {
     let field = Field::after(&[]);
-    let holds = |certificate: &_| field.notary.check_quorum(certificate, seats("0123"), 3);
+    let holds = |certificate: &_| field.context.check_quorum(certificate, seats("0123"), 3);
     let by = |signers| field.certify(seats(signers), GIVE_UP);
     assert_eq!(["012", "0123", "01", "0124"].map(|it| holds(&by(it))), [true, true, false, false]);
 
@@ -84,15 +84,20 @@ fn a_certificate_needs_enough_voters_each_once_and_nobody_else() {
 #[test]
 fn shared_checks_remember_only_what_was_good_in_that_race() {
     let checked = CheckedSignatures::default();
-    let notary = Notary::new(roster("field"), Some(checked.clone()));
-    let signed = notary.sign(&key(seat(1)), seat(1), GIVE_UP);
+    let sharing = |roster, checked| {
+        let mut context = SigningContext::new(roster);
+        context.share_checks(checked);
+        context
+    };
+    let context = sharing(roster("field"), checked.clone());
+    let signed = context.sign(&key(seat(1)), seat(1), GIVE_UP);
     for _ in 0..2 {
-        assert!(notary.check(&signed));
-        assert!(!notary.check(&forged(signed.clone())));
-        assert!(!notary.check(&Signed { seat: seat(2), ..signed.clone() }));
+        assert!(context.check(&signed));
+        assert!(!context.check(&forged(signed.clone())));
+        assert!(!context.check(&Signed { seat: seat(2), ..signed.clone() }));
     }
-    assert!(!Notary::new(roster("other"), Some(checked)).check(&signed));
-    assert_eq!(notary.operations(), 7);
+    assert!(!sharing(roster("other"), checked).check(&signed));
+    assert_eq!(context.operations(), 7);
 }
 
 #[test]
@@ -107,6 +112,6 @@ fn a_complaint_does_not_pass_for_a_seal() {
     let field = Field::after(&[]);
     let Signed { seat, signature, .. } =
         field.sign(1, Complaint { seat: seat(7), term: 0, checkpoint: Frame(120) });
-    let body = Seal { seat: super::seat(7), term: 0, holds: Frame(120) };
-    assert!(!field.notary.check(&Signed { seat, body, signature }));
+    let body = Seal { seat: crate::fixture::seat(7), term: 0, holds: Frame(120) };
+    assert!(!field.context.check(&Signed { seat, body, signature }));
 }

@@ -1,6 +1,6 @@
 //! Chains, runs, proofs, streams and the signer.
 
-use super::*;
+use crate::fixture::*;
 use crate::inputs::signer::{Place, Signer};
 use crate::protocol::stream::{Fit, Stream};
 
@@ -28,18 +28,18 @@ fn a_claim_gives_values_for_just_its_own_frames() {
 #[test]
 fn a_claim_holds_only_if_well_formed_signed_and_linked() {
     let field = Field::after(&[]);
-    let holds = |spans: &[_]| field.claim(1, 10, spans).holds(&field.notary);
+    let holds = |spans: &[_]| field.claim(1, 10, spans).verify(&field.context);
     assert!(holds(&[(1, 64)]) && holds(&[(1, 1); 40]));
     assert!(!holds(&[(1, 65)]) && !holds(&[(1, 1); 41]));
     assert!(!holds(&[]) && !holds(&[(1, 1), (2, 0)]));
 
     let claim = field.claim(1, 10, &[(1, 1)]);
     let linked = |frames, frame| {
-        Claim { same: Some((frames, link(10, frame))), ..claim.clone() }.holds(&field.notary)
+        Claim { same: Some((frames, link(10, frame))), ..claim.clone() }.verify(&field.context)
     };
     assert!(linked(1, 11) && linked(64, 74));
     assert!(!linked(0, 10) && !linked(2, 11) && !linked(1, 12));
-    assert!(!Claim { run: forged(claim.run), same: None }.holds(&field.notary));
+    assert!(!Claim { run: forged(claim.run), same: None }.verify(&field.context));
 }
 
 #[test]
@@ -65,8 +65,8 @@ fn inputs_prove_a_cheat_only_if_one_seat_signed_two_values_for_a_frame_of_one_te
     let field = Field::after(&[]);
     let one = field.claim(1, 10, &[(1, 3)]);
     let proves = |other: Claim| {
-        let holds = Proof::Inputs(one.clone(), other.clone()).holds(&field.notary);
-        assert_eq!(Proof::Inputs(other, one.clone()).holds(&field.notary), holds);
+        let holds = Proof::Inputs(one.clone(), other.clone()).verify(&field.context);
+        assert_eq!(Proof::Inputs(other, one.clone()).verify(&field.context), holds);
         holds
     };
     let differs = |last| field.claim(1, last, &[(2, 1)]);
@@ -102,7 +102,7 @@ fn a_contradiction_is_traced_to_the_claim_that_said_otherwise() {
     assert_eq!([contradicted(&twos), contradicted(&ones)], [Some(&old), Some(&new)]);
     let remarked = field.reworded(&new, |run| run.marks[0].value.lacked = seats("2"));
     assert_eq!([contradicted(&new), contradicted(&remarked)], [None, Some(&new)]);
-    assert!(Proof::Inputs(new.clone(), remarked).holds(&field.notary));
+    assert!(Proof::Inputs(new.clone(), remarked).verify(&field.context));
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_run_has_one_mark_for_each_of_its_frames() {
         let marks = lengths.iter().map(|&frames| Span { value: firm(), frames }).collect();
         field
             .reworded(&field.claim(1, 10, &[(1, 16)]), |run| run.marks = marks)
-            .holds(&field.notary)
+            .verify(&field.context)
     };
     assert!(holds(&[16]) && holds(&[9, 7]));
     assert!(!holds(&[15]) && !holds(&[17]) && !holds(&[16, 0]) && !holds(&[]) && !holds(&[1; 16]));
@@ -187,7 +187,7 @@ struct Own {
 impl Own {
     fn new(life: Life) -> Own {
         let field = Field::after(&[]);
-        let signer = Signer::new(seat(1), &key(seat(1)), life, &field.notary);
+        let signer = Signer::new(seat(1), &key(seat(1)), life, &field.context);
         let place = Place { term: 0, unacknowledged: Frame::NEVER };
         Own { field, signer, stream: stream(&[]), place, mark: firm() }
     }
@@ -195,10 +195,10 @@ impl Own {
     fn add(&mut self, values: impl IntoIterator<Item = u64>) -> Claim {
         let cells: Vec<_> =
             values.into_iter().map(|value| Cell { value, mark: self.mark }).collect();
-        let notary = &self.field.notary;
-        self.signer.add(&mut self.stream, &cells, self.place, notary, &key(seat(1)));
+        let context = &self.field.context;
+        self.signer.add(&mut self.stream, &cells, self.place, context, &key(seat(1)));
         let newest = self.stream.newest().unwrap();
-        assert!(newest.holds(notary));
+        assert!(newest.verify(context));
         assert_eq!(newest.last(), self.stream.held());
         newest.clone()
     }

@@ -1,24 +1,10 @@
-//! Each rule on its own, at its boundaries. Whole races are in `tests/` and in the lab.
+//! What the tests of every module share: eight seats with their keys, and a game.
 
-mod agreement;
-mod checkpoints;
-mod downlink;
-mod inputs;
-mod instance;
-mod link;
-mod log;
-mod packet;
-mod rejoin;
-mod result;
-mod seals;
-mod signing;
-pub mod timeline;
-mod witness;
+pub use std::time::Duration;
 
-use std::time::Duration;
-
-use crate::wire::*;
-use crate::{
+use crate::Game;
+pub use crate::wire::*;
+pub use crate::{
     Bytes, Change, Frame, Hash, Life, Outcome, PerSeat, Roster, Seat, Seats, SecretKey, Time, Why,
 };
 
@@ -98,7 +84,7 @@ pub fn remove(index: usize, frame: i32) -> Ruling {
 
 /// Eight seats with all their keys, and the log that they have agreed on.
 pub struct Field {
-    pub notary: Notary,
+    pub context: SigningContext,
     pub log: Log,
 }
 
@@ -108,7 +94,7 @@ impl Field {
     }
 
     pub fn of(roster: Roster) -> Field {
-        Field { log: Log::new(&roster), notary: Notary::new(roster, None) }
+        Field { log: Log::new(&roster), context: SigningContext::new(roster) }
     }
 
     /// Everyone started, and then there were these rulings.
@@ -120,7 +106,7 @@ impl Field {
     }
 
     pub fn sign<T: Signable>(&self, by: usize, body: T) -> Signed<T> {
-        self.notary.sign(&key(seat(by)), seat(by), body)
+        self.context.sign(&key(seat(by)), seat(by), body)
     }
 
     pub fn certify<T: Signable + Clone>(&self, signers: Seats, body: T) -> Certificate<T> {
@@ -139,7 +125,7 @@ impl Field {
     pub fn rule(&mut self, ruling: Ruling) -> Entry {
         let members = self.log.lineup().members();
         let entry = self.certify(members, self.vote(Ballot::Precommit(ruling)));
-        self.log.push(entry.clone(), &mut self.notary);
+        self.log.push(entry.clone(), &mut self.context);
         entry
     }
 
@@ -162,7 +148,7 @@ impl Field {
     /// The admission of `life` to the next term of its seat.
     pub fn admission(&self, by: usize, life: Life, setup: Hash) -> Ruling {
         let term = self.log.lineup().next_term(seat(by)).unwrap();
-        Ruling::Admit(self.sign(by, Knock { life, term, setup }))
+        Ruling::Admit(self.sign(by, JoinRequest { life, term, setup }))
     }
 
     pub fn equivocation(&self, by: usize) -> Proof {
@@ -210,5 +196,50 @@ impl Dice {
         self.0 =
             self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         (self.0 >> 33) as i32 % count
+    }
+}
+
+/// A game whose state is the list of seat 0's inputs so far.
+pub struct Diary {
+    pub frames: usize,
+    /// When every seat crossed the line, if that is to matter.
+    pub crossed: Option<Frame>,
+    pub events: Vec<crate::Event<u8>>,
+}
+
+impl Diary {
+    pub fn of(frames: usize) -> Diary {
+        Diary { frames, crossed: None, events: Vec::new() }
+    }
+}
+
+impl Game for Diary {
+    type State = Vec<u8>;
+    type Input = u8;
+
+    fn start(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+    fn step(&mut self, state: &mut Vec<u8>, frame: Frame, inputs: &[Option<u8>]) {
+        assert_eq!(frame.0 as usize, state.len());
+        state.push(inputs[0].unwrap_or(0));
+    }
+    fn save(&self, state: &Vec<u8>, out: &mut Vec<u8>) {
+        out.extend(state);
+    }
+    fn load(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        Some(bytes.to_vec())
+    }
+    fn ranking(&self, state: &Vec<u8>) -> Option<Vec<Seat>> {
+        (state.len() >= self.frames).then(|| Seats::ALL.iter().collect())
+    }
+    fn standings(&self, _: &Vec<u8>) -> Vec<Seat> {
+        vec![seat(3), seat(0)]
+    }
+    fn finished_at(&self, _: &Vec<u8>, _: Seat) -> Option<Frame> {
+        self.crossed
+    }
+    fn notice(&mut self, event: crate::Event<u8>) {
+        self.events.push(event);
     }
 }

@@ -1,7 +1,7 @@
 //! Telling a queue on this peer's own line from trouble elsewhere.
 
-use super::*;
 use crate::base::time::FRAME;
+use crate::fixture::*;
 use crate::network::downlink::Downlink;
 
 struct Line {

@@ -9,17 +9,17 @@ use crate::protocol::mark::{Cell, Term, Terms};
 use crate::protocol::roll::verdict::{Evidence, Fate, Known, fate};
 use crate::protocol::roll::{Roll, Rules};
 use crate::protocol::run::Claim;
-use crate::protocol::signing::{Notary, encode};
+use crate::protocol::signing::{SigningContext, encode};
 use crate::{Frame, PerSeat, Seat, Seats};
 
 #[derive(Debug)]
-pub struct Footage<'a> {
+pub struct MergedCells<'a> {
     lineup: &'a Lineup,
     /// `None` where a seat signed two cells.
     cells: BTreeMap<(Seat, Term, Frame), Option<Cell>>,
 }
 
-impl Evidence for Footage<'_> {
+impl Evidence for MergedCells<'_> {
     fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_> {
         let cell = self.cells.get(&(seat, term, frame)).and_then(Option::as_ref);
         self.lineup.known((seat, term), frame, None, cell)
@@ -34,27 +34,27 @@ impl Evidence for Footage<'_> {
     }
 }
 
-impl<'a> Footage<'a> {
+impl<'a> MergedCells<'a> {
     /// Checks every claim, needed or not, so that no change to a file goes unremarked.
     pub fn merge(
         files: &[Replay],
         lineup: &'a Lineup,
-        notary: &Notary,
+        context: &SigningContext,
     ) -> Result<Self, InvalidReplay> {
-        let mut footage = Footage { lineup, cells: BTreeMap::new() };
+        let mut merged = MergedCells { lineup, cells: BTreeMap::new() };
         let (mut seen, mut forged) = (HashSet::new(), None);
         for (file, replay) in files.iter().enumerate() {
             for claim in replay.claims.iter().filter(|claim| seen.insert(encode(claim))) {
-                if claim.holds(notary) {
-                    footage.add(claim);
+                if claim.verify(context) {
+                    merged.add(claim);
                 } else {
                     forged.get_or_insert((file, claim));
                 }
             }
         }
         match forged {
-            Some((file, claim)) => Err(footage.blame(file, claim)),
-            None => Ok(footage),
+            Some((file, claim)) => Err(merged.blame(file, claim)),
+            None => Ok(merged),
         }
     }
 

@@ -1,10 +1,10 @@
-//! Snapshots and fetching them, and the door.
+//! Snapshots and fetching them, and join requests.
 
 use std::sync::Arc;
 
-use super::*;
 use crate::checkpoints::snapshots::Snapshots;
 use crate::consensus::join_requests::JoinRequests;
+use crate::fixture::*;
 use crate::protocol::snapshot::PIECE;
 use crate::recovery::fetch::Fetch;
 use crate::tuning::PIECES_IN_FLIGHT;
@@ -143,18 +143,19 @@ fn it_gets_only_twice_as_long_when_nothing_else_is_left_to_ask_for() {
 
 #[test]
 fn a_shelf_keeps_the_last_three_snapshots_and_the_trusted_one() {
-    let mut shelf = Snapshots::new(snapshot(-1, 1));
-    shelf.trust(Arc::new(snapshot(0, 1)));
-    (1..=4).for_each(|frame| shelf.add(snapshot(frame, 1)));
-    let kept =
-        |shelf: &Snapshots| Vec::from_iter((-1..9).filter(|&it| shelf.at(Frame(it)).is_some()));
-    assert_eq!((kept(&shelf), shelf.latest().unwrap().frame), (vec![0, 2, 3, 4], Frame(4)));
-    let next = |frame| shelf.first_after(Frame(frame)).map(|it| it.frame.0);
+    let mut snapshots = Snapshots::new(snapshot(-1, 1));
+    snapshots.trust(Arc::new(snapshot(0, 1)));
+    (1..=4).for_each(|frame| snapshots.add(snapshot(frame, 1)));
+    let kept = |snapshots: &Snapshots| {
+        Vec::from_iter((-1..9).filter(|&it| snapshots.at(Frame(it)).is_some()))
+    };
+    assert_eq!((kept(&snapshots), snapshots.latest().unwrap().frame), (vec![0, 2, 3, 4], Frame(4)));
+    let next = |frame| snapshots.first_after(Frame(frame)).map(|it| it.frame.0);
     assert_eq!([0, 2, 4].map(next), [Some(2), Some(3), None]);
-    let matches = |bytes| shelf.matching(&snapshot(3, bytes).checkpoint).is_some();
+    let matches = |bytes| snapshots.matching(&snapshot(3, bytes).checkpoint).is_some();
     assert_eq!([1, 2].map(matches), [true, false]);
-    shelf.restart_from(Arc::new(snapshot(8, 1)));
-    assert_eq!((kept(&shelf), shelf.start().checkpoint.frame), (vec![8], Frame::START));
+    snapshots.restart_from(Arc::new(snapshot(8, 1)));
+    assert_eq!((kept(&snapshots), snapshots.start().checkpoint.frame), (vec![8], Frame::START));
 }
 
 #[test]
@@ -182,30 +183,33 @@ fn no_server_is_asked_for_more_than_the_downlink_allows() {
     assert_eq!(fetch.asks(seats("17"), 1, |_| ROUND_TRIP, at(0)), []);
 }
 
-fn knock(life: u8) -> Signed<Knock> {
-    let body = Knock { life: Bytes([life; _]), term: 1, setup: Hash::default() };
+fn request(life: u8) -> Signed<JoinRequest> {
+    let body = JoinRequest { life: Bytes([life; _]), term: 1, setup: Hash::default() };
     Signed { seat: seat(1), body, signature: Bytes::default() }
 }
 
 #[test]
-fn a_knock_is_news_only_from_a_new_life_and_from_no_more_than_three_a_term() {
-    let mut door = JoinRequests::default();
+fn a_join_request_is_news_only_from_a_new_life_and_from_no_more_than_three_a_term() {
+    let mut requests = JoinRequests::default();
     let news = [0, 0, 1, 0, 2, 3].map(|life| {
-        door.is_news(seat(1), &knock(life).body).then(|| door.handle_request(knock(life))).is_some()
+        requests
+            .is_news(seat(1), &request(life).body)
+            .then(|| requests.handle_request(request(life)))
+            .is_some()
     });
     assert_eq!(news, [true, false, true, false, true, false]);
-    assert_eq!((door.latest(seat(1)), door.latest(seat(2))), (Some(&knock(2)), None));
-    door.handle_admission(seat(1), 1, at(0));
-    assert!(door.latest(seat(1)).is_none() && door.is_news(seat(1), &knock(3).body));
+    assert_eq!((requests.latest(seat(1)), requests.latest(seat(2))), (Some(&request(2)), None));
+    requests.handle_admission(seat(1), 1, at(0));
+    assert!(requests.latest(seat(1)).is_none() && requests.is_news(seat(1), &request(3).body));
 }
 
 #[test]
 fn a_seat_gets_a_few_terms_at_once_and_then_waits_twice_as_long_for_each() {
     let wait = |term| {
-        let mut door = JoinRequests::default();
-        door.handle_admission(seat(1), term, at(1000));
-        assert!(door.is_open(seat(2), at(1000)));
-        (0..).step_by(100).find(|wait| door.is_open(seat(1), at(1000 + wait))).unwrap()
+        let mut requests = JoinRequests::default();
+        requests.handle_admission(seat(1), term, at(1000));
+        assert!(requests.is_open(seat(2), at(1000)));
+        (0..).step_by(100).find(|wait| requests.is_open(seat(1), at(1000 + wait))).unwrap()
     };
     assert_eq!([0, 4, 5, 6, 7, 10, Term::MAX].map(wait), [0, 0, 500, 1000, 2000, 16_000, 16_000]);
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::*;
 use crate::Config;
 use crate::attendance::witness::{self, Witness};
+use crate::fixture::*;
 use crate::protocol::roll::Rules;
 
 /// How old a stream is when all is well.
@@ -53,13 +53,13 @@ impl Stand {
         Stand::new(&Config::default())
     }
 
-    fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &Roll, &witness::View) -> T) -> T {
+    fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &Roll, &witness::Observation) -> T) -> T {
         let Stand { due, signed, firm, returning, unheard, has_quorum, .. } = *self;
         let (roll, acknowledged) = (&self.roll, due - self.own_age);
         act(
             &mut self.witness,
             roll,
-            &witness::View {
+            &witness::Observation {
                 due,
                 signed,
                 firm,

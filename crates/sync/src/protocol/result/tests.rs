@@ -1,12 +1,12 @@
 //! Results that a quorum really signed, and that still must not pass. The lab has the forged ones.
 
-use super::*;
+use crate::fixture::*;
 use crate::protocol::result::final_ranking;
 use crate::{InvalidResult, RaceResult, Standings, Statement};
 
 fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
-    let Field { log, notary } = Field::after(rulings);
-    let statement = Statement::of(&log, notary.roster()).map_or(String::new(), |it| it.text());
+    let Field { log, context } = Field::after(rulings);
+    let statement = Statement::of(&log, context.roster()).map_or(String::new(), |it| it.text());
     let signatures = seats(signers).iter().map(|by| (by, key(by).sign(statement.as_bytes())));
     RaceResult { signatures: signatures.collect(), statement, log: log.entries().to_vec(), proof }
 }

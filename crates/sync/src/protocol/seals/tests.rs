@@ -1,7 +1,7 @@
 //! Complaints, seals and cuts, as seat 0 of eight sees them, and how long it waits.
 
-use super::*;
 use crate::consensus::standstill::Standstill;
+use crate::fixture::*;
 
 fn complaint(term: Term, checkpoint: i32) -> Complaint {
     Complaint { seat: seat(7), term, checkpoint: Frame(checkpoint) }
@@ -30,7 +30,7 @@ fn view(awaited: &str, held: i32) -> View<impl Fn(Seat, Term) -> Frame + use<>> 
     View { awaited: seats(awaited), held: move |_, _| Frame(held), passed: FIRST_FRAME }
 }
 
-fn wish(seals: &Seals<()>, awaited: &str, held: i32) -> Option<i32> {
+fn proposal(seals: &Seals<()>, awaited: &str, held: i32) -> Option<i32> {
     seals.cuts(&view(awaited, held)).map(|cuts| cuts[0].last.0)
 }
 
@@ -67,21 +67,21 @@ fn only_a_seats_first_seal_on_a_condemned_stream_counts_until_it_has_a_new_life(
 #[test]
 fn the_cut_is_at_the_most_that_any_sealer_holds_and_waits_a_while_for_all() {
     let seals = sealed(&[("012", 10), ("3", 14), ("45", 12)]);
-    assert_eq!([wish(&seals, "0123457", 20), wish(&seals, "", 20)], [Some(14); 2]);
-    assert_eq!(wish(&seals, "01234567", 20), None);
-    assert_eq!(wish(&sealed(&[("123456", 10)]), "", 20), None, "its own seal comes first");
+    assert_eq!([proposal(&seals, "0123457", 20), proposal(&seals, "", 20)], [Some(14); 2]);
+    assert_eq!(proposal(&seals, "01234567", 20), None);
+    assert_eq!(proposal(&sealed(&[("123456", 10)]), "", 20), None, "its own seal comes first");
 }
 
 #[test]
 fn a_seal_that_claims_more_than_this_peer_can_get_is_waited_for_and_then_left_out() {
     let seals = sealed(&[("012345", 10), ("6", 999)]);
-    assert_eq!([wish(&seals, "0123456", 20), wish(&seals, "", 20)], [None, Some(10)]);
+    assert_eq!([proposal(&seals, "0123456", 20), proposal(&seals, "", 20)], [None, Some(10)]);
 }
 
 #[test]
 fn the_condemned_seats_own_seal_counts_but_is_not_waited_for() {
-    assert_eq!(wish(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(15));
-    assert_eq!(wish(&sealed(&[("0123456", 10)]), "01234567", 20), Some(10));
+    assert_eq!(proposal(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(15));
+    assert_eq!(proposal(&sealed(&[("0123456", 10)]), "01234567", 20), Some(10));
 }
 
 #[test]
@@ -94,14 +94,14 @@ fn a_cut_is_accepted_from_the_highest_seal_up_to_what_this_peer_holds() {
         !seals.accepts(&cut(1, 12), &view("", 20)) && !seals.accepts(&cut(0, 12), &view("2", 20))
     );
     seals.handle_cut(&cut(0, 12));
-    assert!(!seals.is_condemned(seat(7), 0) && wish(&seals, "", 20).is_none());
+    assert!(!seals.is_condemned(seat(7), 0) && proposal(&seals, "", 20).is_none());
 }
 
 #[test]
 fn streams_that_are_condemned_together_are_cut_together() {
     let mut seals = sealed(&[("0", 10)]);
     seals.handle_condemnation(seat(6), 2);
-    assert_eq!(wish(&seals, "", 20), None);
+    assert_eq!(proposal(&seals, "", 20), None);
     seals.handle_seal(seat(0), Seal { seat: seat(6), term: 2, holds: Frame(15) });
     let cuts = seals.cuts(&view("067", 20)).unwrap();
     assert_eq!(Vec::from_iter(cuts.iter().map(|cut| (cut.term, cut.last.0))), [(2, 15), (0, 10)]);

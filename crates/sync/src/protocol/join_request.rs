@@ -1,4 +1,4 @@
-//! Knocks: how a process asks for a term of its own.
+//! Join requests: how a process asks for a term of its own.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,15 +8,15 @@ use crate::{Hash, Life};
 
 /// "This life is here, and would like this term."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Knock {
+pub struct JoinRequest {
     pub life: Life,
-    /// The number of terms that the seat has had, so that an old knock is of no use later.
+    /// The number of terms that the seat has had, so that an old join request is of no use later.
     pub term: Term,
     /// The hash of its settings and starting state.
     pub setup: Hash,
 }
 
-impl Signable for Knock {
+impl Signable for JoinRequest {
     const KIND: u8 = 5;
     fn follows_start(&self) -> bool {
         false

@@ -1,12 +1,12 @@
 //! The log of rulings, and the lineup that it adds up to.
 
-use super::*;
+use crate::fixture::*;
 
 #[test]
 fn the_start_takes_six_of_eight_and_comes_first_and_only_once() {
     let start = start("01234567", Hash::default());
     let is_next = |field: &Field, signers, ruling: &Ruling| {
-        field.log.is_next(&field.entry(signers, ruling.clone()), &field.notary)
+        field.log.is_next(&field.entry(signers, ruling.clone()), &field.context)
     };
     assert!(is_next(&Field::lobby(), "012345", &start));
     assert!(!is_next(&Field::lobby(), "01234", &start));
@@ -18,14 +18,14 @@ fn the_start_takes_six_of_eight_and_comes_first_and_only_once() {
 fn a_ruling_takes_the_precommits_of_a_quorum_of_the_members_at_its_height() {
     let mut field = Field::after(&[remove(7, 10)]);
     let passes =
-        |field: &Field, signers| field.log.is_next(&field.entry(signers, idle()), &field.notary);
+        |field: &Field, signers| field.log.is_next(&field.entry(signers, idle()), &field.context);
     assert_eq!(["01234", "0123", "01237"].map(|by| passes(&field, by)), [true, false, false]);
 
     let precommit = field.vote(Ballot::Precommit(idle()));
     let prevote = field.vote(Ballot::Prevote(idle()));
     for vote in [prevote, Vote { height: 1, ..precommit.clone() }, Vote { height: 3, ..precommit }]
     {
-        assert!(!field.log.is_next(&field.certify(seats("01234"), vote), &field.notary));
+        assert!(!field.log.is_next(&field.certify(seats("01234"), vote), &field.context));
     }
 
     field.rule(remove(6, 10));
@@ -52,7 +52,7 @@ fn a_no_show_is_a_suspended_member_with_no_life() {
 fn the_start_takes_five_of_eight_if_the_roster_names_first_lives() {
     let field = Field::of(roster("field").with_first_lives(&PerSeat::from_fn(life).0).unwrap());
     let is_next =
-        |by| field.log.is_next(&field.entry(by, start(by, Hash::default())), &field.notary);
+        |by| field.log.is_next(&field.entry(by, start(by, Hash::default())), &field.context);
     assert_eq!(["0123", "01234"].map(is_next), [false, true]);
 }
 

@@ -1,0 +1,27 @@
+//! Sparing a simulator the same check in each of its peers.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use crate::Hash;
+
+/// Remembers good signatures, so that sessions in one process don't each check the same one.
+#[derive(Clone, Debug, Default)]
+pub struct CheckedSignatures(Arc<Mutex<[HashSet<Hash>; 2]>>);
+
+impl CheckedSignatures {
+    const GENERATION: usize = 2048;
+
+    pub(super) fn check(&self, key: Hash, verify: impl FnOnce() -> bool) -> bool {
+        let mut guard = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let [young, old] = &mut *guard;
+        if young.contains(&key) || old.contains(&key) {
+            return true;
+        }
+        if young.len() >= Self::GENERATION {
+            std::mem::swap(young, old);
+            young.clear();
+        }
+        verify() && young.insert(key)
+    }
+}
