@@ -31,7 +31,7 @@ pub fn gossip(message: Message) -> Part {
 impl Liar {
     pub fn new(table: &Table) -> Liar {
         let seat = table.liar();
-        let (key, context) = (key(seat), table.sessions[0].insight().context.clone());
+        let (key, context) = (key(seat), table.sessions[0].node().insight().context.clone());
         let pair = |peer| LinkKey::pair(&context, &key, seat, peer);
         let links = table.roster.seats().iter().filter_map(pair).collect();
         let life = Bytes(*first_life(seat).0.first_chunk().expect("a life is longer"));
@@ -40,7 +40,7 @@ impl Liar {
 
     /// Learns what signatures are bound to, which changes at the start.
     pub fn catch_up(&mut self, table: &Table) {
-        self.context = table.sessions[0].insight().context.clone();
+        self.context = table.sessions[0].node().insight().context.clone();
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
@@ -70,7 +70,7 @@ impl Liar {
 
     /// The term that seat 0 follows of this seat, and the newest cells that it holds of it.
     pub fn newest(&self, table: &Table) -> (Term, Frame, Vec<Cell>) {
-        let Insight { streams, held, .. } = table.sessions[0].insight();
+        let Insight { streams, held, .. } = table.sessions[0].node().insight();
         let (term, held) = (streams.followed_term(self.seat), held[self.seat]);
         let cells = (0..MIN_RUN).map_while(|back| streams.cell(self.seat, term, held - back));
         (term, held, cells.copied().collect())

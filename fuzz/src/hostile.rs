@@ -49,7 +49,7 @@ fn manoeuvre(table: &mut Table, liar: &mut Liar, choice: u8, detail: u8) {
 pub fn judge(table: &Table, phase: Phase) {
     let troubled =
         if phase == Phase::Sealed { Seats::NONE.with(seat(1)).with(seat(2)) } else { Seats::NONE };
-    let log = table.sessions[0].insight().log.entries();
+    let log = table.sessions[0].node().insight().log.entries();
     let mut statements = table.honest().map(|session| {
         let result = session.ending().and_then(Ending::result);
         let result = result.unwrap_or_else(|| {

@@ -24,8 +24,13 @@ pub fn intrude(table: &mut Table, input: &[u8]) {
 fn expect_ignored(table: &mut Table, to: Seat, datagram: &[u8]) {
     let state = |table: &Table| {
         let session = &table.sessions[to.index()];
-        let insight = session.insight();
-        (insight.held, insight.log.height(), session.public_key_operations(), session.stats())
+        let insight = session.node().insight();
+        (
+            insight.held,
+            insight.log.height(),
+            session.node().public_key_operations(),
+            session.stats(),
+        )
     };
     // Handing a session the time is not the stranger's doing.
     table.deliver(to, &[]);

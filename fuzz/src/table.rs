@@ -97,7 +97,9 @@ impl Table {
         let mut table = Table::new("fuzz", seats, FINISH);
         match phase {
             Phase::Lobby => table.run_until(|table| !table.overheard.is_empty()),
-            Phase::Countdown => table.run_until(|table| table.sessions[0].insight().log.started()),
+            Phase::Countdown => {
+                table.run_until(|table| table.sessions[0].node().insight().log.started())
+            }
             Phase::Finishing => table.run_to(FINISH - 2),
             Phase::Racing | Phase::Sealed | Phase::Rejoining => table.run_to(Frame(110)),
         }
@@ -149,7 +151,7 @@ impl Table {
             }
             self.step();
         }
-        panic!("the race is stuck: {:?}", self.sessions[0].insight().log.entries());
+        panic!("the race is stuck: {:?}", self.sessions[0].node().insight().log.entries());
     }
 
     /// Runs until seat 0 shows `frame`.

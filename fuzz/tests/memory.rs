@@ -58,7 +58,7 @@ fn no_flood_makes_a_session_keep_growing() {
             liar.take_over(table);
         }
         // Runs of many marks take the most room, and these repeat those that were signed before.
-        let Insight { held, streams, .. } = table.sessions[0].insight();
+        let Insight { held, streams, .. } = table.sessions[0].node().insight();
         let last = held[liar.seat] + 1;
         let cell = |back| streams.cell(liar.seat, 0, last - back).copied().unwrap_or_default();
         let marks =
@@ -66,7 +66,8 @@ fn no_flood_makes_a_session_keep_growing() {
         let claim = liar.run(0, last, vec![Span { value: 0, frames: MOST_MARKS as u8 }], marks, 0);
         liar.send(table, to, &encode(&Part::Inputs(claim)));
     });
-    let (held, shown) = (table.sessions[0].insight().held, table.sessions[0].screen().unwrap().0);
+    let (held, shown) =
+        (table.sessions[0].node().insight().held, table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
     // The other ceilings stand on this one, so it needs a limit of its own. Over half is the rolls

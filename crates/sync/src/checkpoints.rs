@@ -119,6 +119,7 @@ impl Checkpoints {
             frame_of(held) == body.frame || self.ring(frame_of(held)) != self.ring(body.frame)
         });
         votes.push(vote);
+        assert!(votes.len() <= 2 * KEPT as usize, "a seat has a fixed number of places for votes");
         self.votes[seat] = votes;
         let alike = self.votes.0.iter().flatten().filter(|vote| vote.body.checkpoint == body);
         let signatures =

@@ -95,6 +95,8 @@ impl Consensus {
 
     /// Appends an entry that is known to be the next, and says what it has changed.
     pub fn handle_entry(&mut self, entry: Entry, now: Time) -> Option<Enacted> {
+        let is_next = entry.body.height == self.log.height() && self.log.outcome().is_none();
+        assert!(is_next, "the log has no gap, and nothing follows its end");
         let enacted = self.log.append(entry)?;
         self.instance = Instance::new(self.me, &self.log);
         match &enacted.ruling {

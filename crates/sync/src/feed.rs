@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::base::time::Micros;
 use crate::protocol::FrameInputs;
 use crate::protocol::snapshot::Snapshot;
 use crate::{Certified, Event, Frame, LoadReason, PerSeat, Seat, Seats, Status, Time};
@@ -30,8 +31,8 @@ pub(crate) enum Cue {
     Notice(Event<u64>),
     /// The race clock came to this frame, at this time.
     Beat(Frame, Time),
-    /// The inputs up to this frame were all here so many microseconds after they were needed.
-    Complete(Frame, i64),
+    /// The inputs up to this frame were all here so long after they were needed.
+    Complete(Frame, Micros),
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -109,11 +109,18 @@ impl Follower {
 
     /// Lets it settle the frame after the last that was [released](Self::released).
     pub fn release(&mut self, decided: Decided) {
+        assert!(!self.is_loading(), "no frame is settled on a state that is being given up");
         self.released = self.released + 1;
         self.cue(Cue::Decided(decided));
     }
 
     pub fn load(&mut self, load: Load) {
+        let (own, signed) = (&load.snapshot.checkpoint, &load.certified);
+        assert_eq!(
+            (own.frame, own.state),
+            (signed.frame, signed.hash),
+            "only what is certified is loaded"
+        );
         self.cue(Cue::Load(load.clone()));
         self.loading = Some(load);
     }

@@ -16,7 +16,7 @@ pub mod uplink;
 use std::time::Duration;
 
 use crate::base::stats::Loss;
-use crate::base::time::{FRAME, Now};
+use crate::base::time::{FRAME, Micros, Now};
 use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
 use crate::protocol::message::{Message, MessageId};
@@ -106,11 +106,11 @@ impl Network {
         Some(Datagram { from, stamp, is_newest: arrival != Arrival::Overtaken, parts })
     }
 
-    /// Takes how many microseconds late a seat's own input was, in its first datagram of a beat.
-    pub fn handle_lateness(&mut self, from: Seat, frame: Frame, lateness: i64) {
+    /// Takes how late a seat's own input was, in its first datagram of a beat.
+    pub fn handle_lateness(&mut self, from: Seat, frame: Frame, lateness: Micros) {
         self.routes.timed(from, from, lateness);
         self.meter.loss[from].arrived(frame);
-        let to_spare = u64::try_from(TOLERANCE.as_micros() as i64 - lateness).ok();
+        let to_spare = u64::try_from((TOLERANCE - lateness).0).ok();
         if let Some((link, to_spare)) = self.links.get_mut(from).zip(to_spare) {
             link.margin.arrived(Duration::from_micros(to_spare));
         }
@@ -122,7 +122,7 @@ impl Network {
         (from, stamp): (Seat, u32),
         report: Report,
         racing: Seats,
-        lateness: impl Fn(Frame) -> i64,
+        lateness: impl Fn(Frame) -> Micros,
     ) {
         if let Some(link) = self.links.get_mut(from) {
             link.take_report(stamp, report, self.now.session);

@@ -141,7 +141,7 @@ impl Node {
 
     /// Has it remember good signatures in `checked`, which a simulator shares among its peers.
     #[cfg(feature = "internals")]
-    pub fn share_checks(&mut self, checked: crate::wire::CheckedSignatures) {
+    pub fn share_checks(&mut self, checked: crate::protocol::signing::CheckedSignatures) {
         self.identity.share_checks(checked);
     }
 

@@ -5,7 +5,7 @@ mod stopwatch;
 
 use std::time::Duration;
 
-use crate::base::time::{Beat, Now};
+use crate::base::time::{Beat, Micros, Now};
 use crate::protocol::FIRST_FRAME;
 use crate::{Config, Frame, PerSeat, Seat, Seats, Time};
 use clock::Clock;
@@ -128,9 +128,9 @@ impl Pacer {
         self.input_delay + self.max_rollback
     }
 
-    /// How many microseconds after the screen needs them the inputs of `frame` are, at `arrived`.
-    pub fn lateness(&self, frame: Frame, arrived: Time) -> i64 {
-        arrived.0 as i64 - self.clock.time_of(frame + self.max_rollback).0 as i64
+    /// How long after the screen needs them the inputs of `frame` are, at `arrived`.
+    pub fn lateness(&self, frame: Frame, arrived: Time) -> Micros {
+        Micros::between(self.clock.time_of(frame + self.max_rollback), arrived)
     }
 }
 

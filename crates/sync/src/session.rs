@@ -113,18 +113,13 @@ impl<G: Game> Session<G> {
 
 #[cfg(feature = "internals")]
 impl<G: Game> Session<G> {
+    /// The half that talks, for a look inside.
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
     /// As [`Node::share_checks`].
-    pub fn share_checks(&mut self, checked: crate::wire::CheckedSignatures) {
+    pub fn share_checks(&mut self, checked: crate::protocol::signing::CheckedSignatures) {
         self.node.share_checks(checked);
-    }
-
-    /// As [`Node::public_key_operations`].
-    pub fn public_key_operations(&self) -> u64 {
-        self.node.public_key_operations()
-    }
-
-    /// As [`Node::insight`].
-    pub fn insight(&self) -> crate::wire::Insight<'_> {
-        self.node.insight()
     }
 }

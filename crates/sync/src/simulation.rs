@@ -102,7 +102,7 @@ impl<G: Game> Simulation<G> {
                 Cue::Load(load) => self.load(load),
                 Cue::Notice(event) => self.game.notice(event.map_input(G::Input::from_bits)),
                 Cue::Beat(frame, at) => self.screen.handle_beat(frame, at),
-                Cue::Complete(frame, wait) => self.screen.handle_inputs(frame, wait),
+                Cue::Complete(frame, wait) => self.screen.handle_inputs(frame, wait.0),
             }
         }
         self.outlook = feed.outlook;

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use crate::FRAMES_PER_SECOND;
+use crate::base::time::Micros;
 use crate::protocol::mark::Deadlines;
 
 // How far ahead and how far back, in frames.
@@ -32,7 +33,7 @@ const _: () = {
 // Links.
 
 /// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
-pub const TOLERANCE: Duration = Duration::from_micros(15_100);
+pub const TOLERANCE: Micros = Micros(15_100);
 /// A peer can claim any round trip, and is waited for by no more than this one.
 pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 

@@ -21,7 +21,7 @@ pub use crate::protocol::ruling::{Cut, Decision, Height, Ruling, Tally, quorum, 
 pub use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
 pub use crate::protocol::seals::{Complaint, Seal, Seals, View};
 pub use crate::protocol::signing::{
-    Certificate, CheckedSignatures, Signable, Signed, SigningContext, encode,
+    Certificate, CheckedSignatures, Signable, Signed, SignedKind, SigningContext, encode,
 };
 pub use crate::protocol::snapshot::{Outline, PieceId, Snapshot};
 pub use crate::protocol::{FIRST_FRAME, FrameInputs};

@@ -123,7 +123,7 @@ impl Draw<'_, '_> {
     }
 
     fn insight(&self) -> Insight<'_> {
-        self.table.sessions[0].insight()
+        self.table.sessions[0].node().insight()
     }
 
     fn frame(&mut self) -> Frame {

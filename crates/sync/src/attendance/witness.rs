@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use crate::base::time::Beat;
 use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
 use crate::protocol::roll::{BLAME, Roll, Rules};
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
@@ -95,7 +96,7 @@ pub struct Witness {
     allowance: i32,
     rules: Rules,
     watches: PerSeat<Watch>,
-    beats: u32,
+    beat: Beat,
     /// Up to this frame of its own it drops and blames nobody.
     lenient_until: Frame,
     /// The last frame that was given a mark, and the last that was blamed on anyone.
@@ -131,7 +132,7 @@ impl Witness {
             allowance,
             rules,
             watches: PerSeat::from_fn(watch),
-            beats: 0,
+            beat: Beat::default(),
             lenient_until: FIRST_JUDGED,
             marked: never,
             // Before frame 0 is due on the screen, lateness costs nobody anything.
@@ -145,7 +146,7 @@ impl Witness {
 
     /// Takes a beat of the race clock, which may have `moved` or stood still.
     pub fn handle_beat(&mut self, roll: &Roll, seen: &Observation, moved: bool) {
-        self.beats = self.beats.wrapping_add(1);
+        self.beat = self.beat.next();
         if !moved {
             // Clocks will start again at different times, and look late until they are back in step.
             self.lenient_until = seen.due + AFTER_STANDSTILL;
@@ -158,7 +159,7 @@ impl Witness {
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
             if moved && age <= Deadlines::LONGEST {
-                watch.sample(age, self.beats.is_multiple_of(JUDGE_EVERY));
+                watch.sample(age, self.beat.is_every(JUDGE_EVERY));
             }
         }
         if seen.aftermath || self.is_crowded(roll, seen) {
@@ -319,6 +320,11 @@ impl Witness {
         if !lenient && late && held < judges.max(watch.judged + 1) {
             mark.lacked.insert(seat);
         }
+        let denies = mark.lacked.contains(seat) && judges > watch.judged;
+        assert!(
+            !denies || judges > watch.counted,
+            "a juror never lacks an input that it has settled"
+        );
         watch.judged = watch.judged.max(judges);
     }
 
@@ -335,8 +341,8 @@ impl Witness {
     fn blame(&mut self, seats: Seats, roll: &Roll, seen: &Observation) {
         let recent = seen.due - roll.frame() <= self.allowance + Deadlines::LONGEST;
         let seats = if recent { seats.without(self.me) } else { Seats::NONE };
-        let turn = (self.beats as usize).checked_rem(seats.len());
-        if let Some(turn) = turn.filter(|_| seen.due > self.lenient_until.max(self.blamed)) {
+        if !seats.is_empty() && seen.due > self.lenient_until.max(self.blamed) {
+            let turn = self.beat.turn(seats.len(), 1);
             self.blamed = seen.due;
             seats.iter().skip(turn).take(1).for_each(|seat| self.watches[seat].unblamed += 1);
         }
@@ -351,7 +357,7 @@ impl Witness {
             && roll.jurors().contains(self.me)
             && seen.due - seen.signed[self.me] <= 1
             && !self.is_crowded(roll, seen);
-        let forgotten = self.beats.is_multiple_of(FORGOTTEN);
+        let forgotten = self.beat.is_every(FORGOTTEN);
         let change = i32::from(waits) - i32::from(forgotten);
         self.unacknowledged = (self.unacknowledged + change).clamp(0, FIRM.0 + FIRM.1);
         self.stance = match self.stance {

@@ -1,7 +1,7 @@
 //! Frames and times. The session never reads a clock: every time is handed in.
 
 use std::fmt;
-use std::ops::{Add, AddAssign, Sub};
+use std::ops::{Add, AddAssign, Div, Neg, Sub};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,53 @@ impl Sub for Time {
     /// Zero if `earlier` is in fact later.
     fn sub(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A span of time that can be negative: how late something is, or how far one clock is behind another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Micros(pub i64);
+
+impl Micros {
+    pub const fn of(span: Duration) -> Micros {
+        Micros(span.as_micros() as i64)
+    }
+
+    /// How long after `earlier` it is at `later`.
+    pub fn between(earlier: Time, later: Time) -> Micros {
+        Micros(later.0 as i64 - earlier.0 as i64)
+    }
+
+    pub fn abs(self) -> Micros {
+        Micros(self.0.abs())
+    }
+}
+
+impl Add for Micros {
+    type Output = Micros;
+    fn add(self, other: Micros) -> Micros {
+        Micros(self.0 + other.0)
+    }
+}
+
+impl Sub for Micros {
+    type Output = Micros;
+    fn sub(self, other: Micros) -> Micros {
+        Micros(self.0 - other.0)
+    }
+}
+
+impl Neg for Micros {
+    type Output = Micros;
+    fn neg(self) -> Micros {
+        Micros(-self.0)
+    }
+}
+
+impl Div<i64> for Micros {
+    type Output = Micros;
+    fn div(self, parts: i64) -> Micros {
+        Micros(self.0 / parts)
     }
 }
 

@@ -30,6 +30,10 @@ impl JoinRequests {
 
     /// Takes in a checked join request for the seat's next term.
     pub fn handle_request(&mut self, request: Signed<JoinRequest>) {
+        assert!(
+            !self.has_many_lives(request.seat),
+            "a seat has a fixed number of places for requests"
+        );
         self.requests[request.seat].push(request);
     }
 

@@ -15,6 +15,10 @@ const HOPELESS: i32 = 2 * FRAMES_PER_SECOND;
 /// What a seal, and all that it names, is given beyond two round trips.
 const SEAL_DUE: Duration = Duration::from_millis(700);
 
+const _: () = {
+    assert!(RECONNECTING < HOPELESS, "a peer knows who is missing before it gives up on them");
+};
+
 #[derive(Debug, Default)]
 pub struct Standstill {
     frame: Frame,

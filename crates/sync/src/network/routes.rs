@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::base::time::Micros;
 use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
@@ -19,17 +20,16 @@ const STANDING: Duration = Duration::from_secs(10);
 const RELAYS: usize = 2;
 /// A relay that says it holds this many frames more is not passing them on, and each gets this long to.
 const WITHHELD: (i32, Duration) = (24, Duration::from_millis(100));
-/// Inputs that usually come this early, in microseconds, outlast nearly any outage of their link.
-const ROOMY: i64 = 65_000;
+/// Inputs that usually come this early outlast nearly any outage of their link.
+const ROOMY: Micros = Micros(65_000);
 /// A relay that is usually later than this would not shorten a stall by much.
-const TOO_SLOW: i64 = 45_000;
-const IN_TIME: i64 = TOLERANCE.as_micros() as i64;
+const TOO_SLOW: Micros = Micros(45_000);
 /// How much faster another relay must be to take over.
-const LOYALTY: i64 = 4_000;
+const LOYALTY: Micros = Micros(4_000);
 
-fn smooth(average: &mut Option<i64>, sample: i64) {
+fn smooth(average: &mut Option<Micros>, sample: Micros) {
     // One stall says little about the usual.
-    let sample = sample.clamp(-4 * ROOMY, 4 * ROOMY);
+    let sample = sample.clamp(Micros(-4 * ROOMY.0), Micros(4 * ROOMY.0));
     *average = Some(average.map_or(sample, |old| old + (sample - old) / 32));
 }
 
@@ -39,10 +39,10 @@ struct Route {
     /// The newest frame that came straight from the seat, and when.
     direct: Option<(Frame, Time)>,
     standing_until: Time,
-    /// How late its inputs usually come straight from it, in microseconds after they are needed.
-    direct_wait: Option<i64>,
+    /// How late its inputs usually come straight from it, after they are needed.
+    direct_wait: Option<Micros>,
     /// The same through each other peer, if that peer passed them on.
-    relayed_wait: PerSeat<Option<i64>>,
+    relayed_wait: PerSeat<Option<Micros>>,
     /// The peer chosen to pass them on all the time.
     standby: Option<Seat>,
 }
@@ -85,7 +85,7 @@ impl Routes {
     }
 
     /// Notes that `seat`'s newest input reached `via`, and could have got here `wait` too late.
-    pub fn timed(&mut self, seat: Seat, via: Seat, wait: i64) {
+    pub fn timed(&mut self, seat: Seat, via: Seat, wait: Micros) {
         let route = &mut self.seats[seat];
         smooth(
             if via == seat { &mut route.direct_wait } else { &mut route.relayed_wait[via] },
@@ -156,13 +156,13 @@ impl Route {
     /// Whether the direct link is usually too late, and the standby usually in time.
     fn is_detoured(&self) -> bool {
         let relayed = self.standby.and_then(|relay| self.relayed_wait[relay]);
-        self.direct_wait > Some(IN_TIME) && relayed.is_some_and(|wait| wait < IN_TIME)
+        self.direct_wait > Some(TOLERANCE) && relayed.is_some_and(|wait| wait < TOLERANCE)
     }
 
     /// A second datagram is lost in the same outage as the first. A link with little margin needs
     /// a second path, and needs it before the outage begins.
     fn choose_standby(&mut self, heard: Seats, standing: bool) {
-        let loyalty = |kept: bool| if kept { LOYALTY } else { 0 };
+        let loyalty = |kept: bool| if kept { LOYALTY } else { Micros(0) };
         let tight = standing
             || self.direct_wait.is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
         let wait = |relay: Seat| {

@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::network::gossip::{Slot, Topic};
-use crate::policy::{intake, pacing, permits, proposals, sending};
+use crate::policy::{complaints, intake, pacing, permits, proposals, sending};
 use crate::protocol::checkpoint::{CheckpointCertificate, CheckpointVote};
 use crate::protocol::log::Entry;
 use crate::protocol::message::Message;
@@ -15,7 +15,12 @@ impl Node {
     pub(super) fn decide_frames(&mut self) {
         let Some(limit) = pacing::deciding_limit(&self.facts()) else { return };
         let evidence = self.inputs.evidence(self.consensus.log().lineup(), self.consensus.seals());
+        let before = self.attendance.history().frame();
         let undone = self.attendance.handle_evidence(&evidence, limit);
+        assert!(
+            complaints::keeps_its_seals(&self.facts(), before),
+            "nothing beyond a seal is used"
+        );
         self.undo(undone);
         for seat in self.roster().seats() {
             self.inputs.handle_follow(seat, sending::stream_to_follow(&self.facts(), seat));

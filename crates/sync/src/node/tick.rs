@@ -138,6 +138,8 @@ impl Node {
     pub(super) fn sign_inputs(&mut self) -> bool {
         let Some(term) = permits::signing_term(&self.facts()) else { return false };
         let (me, due) = (self.seat(), self.pacer.due().min(signing::limit(&self.facts()) - 1));
+        let life = self.consensus.log().lineup().term(me, term).map(|record| record.life);
+        assert_eq!(life, Some(self.identity.life()), "a process signs only in a term of its own");
         let mut has_signed = false;
         while let Some(held) = self.inputs.streams().get(me, term).map(|stream| stream.held())
             && held < due

@@ -6,38 +6,47 @@
 use std::time::Duration;
 
 use crate::base::least::Least;
+use crate::base::time::Micros;
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// The share of the gap to the median that is closed in each beat.
 const GAIN: i64 = 48;
-/// The most that one beat is stretched or shortened, in microseconds.
-const MAX_SLEW: i64 = 400;
+/// The most that one beat is stretched or shortened.
+const MAX_SLEW: Micros = Micros(400);
 /// The most that the mean adds to that: 0.15% of a frame.
-const MAX_NUDGE: i64 = 25;
-/// Uneven routes can make an honest seat look this far ahead or behind, in microseconds.
-const PLAUSIBLE: i64 = 90_000;
-/// A gap wider than this is jumped, in microseconds. It shows as a stall or a skip.
-const JUMP: i64 = 25_000;
+const MAX_NUDGE: Micros = Micros(25);
+/// Uneven routes can make an honest seat look this far ahead or behind.
+const PLAUSIBLE: Micros = Micros(90_000);
+/// A gap wider than this is jumped. It shows as a stall or a skip.
+const JUMP: Micros = Micros(25_000);
 /// Nobody sees the countdown, so smaller gaps are jumped there.
-const COUNTDOWN_JUMP: i64 = 2_000;
-/// A clock that is set back has no beats meanwhile, and its peer says nothing. In microseconds.
-const LONGEST_SETBACK: i64 = 300_000;
-/// For this long after standing still, a clock may make up this many of the microseconds that it lost.
-const CATCHING_UP: (Duration, i64) = (Duration::from_millis(1500), 500_000);
+const COUNTDOWN_JUMP: Micros = Micros(2_000);
+/// A clock that is set back has no beats meanwhile, and its peer says nothing.
+const LONGEST_SETBACK: Micros = Micros(300_000);
+/// For this long after standing still, a clock may make up this much of the time that it lost.
+const CATCHING_UP: (Duration, Micros) = (Duration::from_millis(1500), Micros(500_000));
 /// After a jump, inputs still in flight tell of the time before it.
 const SETTLE: Duration = Duration::from_millis(250);
+
+const _: () = {
+    assert!(
+        MAX_NUDGE.0 < MAX_SLEW.0,
+        "the mean, which a liar can move, must not outweigh the median"
+    );
+    assert!(COUNTDOWN_JUMP.0 < JUMP.0 && JUMP.0 < LONGEST_SETBACK.0, "a jump must be possible");
+};
 
 /// The race clock. It *beats* sixty times a second, and normally each beat is a new frame.
 #[derive(Debug)]
 pub struct Clock {
-    /// When frame 0 is or was due, in microseconds.
-    origin: i64,
+    /// When frame 0 is or was due.
+    origin: Micros,
     frame: Frame,
     /// For each seat: when its clock's frame 0 was, plus the time its inputs take to get here.
     phases: PerSeat<Phase>,
     deaf_until: Time,
-    /// When it last stood still, and the microseconds that it has lost by that and not made up.
-    lost: (Time, i64),
+    /// When it last stood still, and the time that it has lost by that and not made up.
+    lost: (Time, Micros),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,16 +55,16 @@ struct Phase {
     samples: u32,
 }
 
-fn micros(frame: Frame) -> i64 {
-    i64::from(frame.0) * 50_000 / 3
+fn micros(frame: Frame) -> Micros {
+    Micros(i64::from(frame.0) * 50_000 / 3)
 }
 
 impl Clock {
     /// A clock whose first beat, `frame`, is due at `now`.
     pub fn new(now: Time, frame: Frame) -> Clock {
-        let origin = now.0 as i64 - micros(frame);
+        let origin = Micros::between(Time(0), now) - micros(frame);
         let phases = PerSeat::default();
-        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: (now, 0) }
+        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: (now, Micros(0)) }
     }
 
     pub fn frame(&self) -> Frame {
@@ -69,11 +78,12 @@ impl Clock {
     /// Takes the beat that has come. The frame is kept within `floor..=ceiling`: a clock that is too
     /// far ahead of the inputs marks time, and one that all the inputs have passed jumps.
     pub fn beat(&mut self, now: Time, floor: Frame, ceiling: Frame) {
-        let due = Frame(((now.0 as i64 - self.origin) * 3 / 50_000 - 1) as i32).max(self.frame + 1);
+        let due =
+            Frame(((now.0 as i64 - self.origin.0) * 3 / 50_000 - 1) as i32).max(self.frame + 1);
         let due =
             (0..3).map(|more| due + more).rfind(|&frame| self.time_of(frame) <= now).unwrap_or(due);
         self.frame = due.max(floor).min(ceiling.max(self.frame));
-        self.origin += micros(due) - micros(self.frame);
+        self.origin = self.origin + micros(due) - micros(self.frame);
         if self.frame < due {
             // Everyone else is marking time too, so what was known of their clocks is void.
             self.phases = PerSeat::default();
@@ -82,16 +92,16 @@ impl Clock {
         }
     }
 
-    /// The microseconds that it may still make up.
-    fn owed(&self, now: Time) -> i64 {
-        if now - self.lost.0 < CATCHING_UP.0 { self.lost.1 } else { 0 }
+    /// The time that it may still make up.
+    fn owed(&self, now: Time) -> Micros {
+        if now - self.lost.0 < CATCHING_UP.0 { self.lost.1 } else { Micros(0) }
     }
 
     /// Notes that the input which `seat` signed at its own frame `beat` came straight from it.
     pub fn heard(&mut self, seat: Seat, beat: Frame, arrived: Time, now: Time) {
         if now >= self.deaf_until {
             let phase = &mut self.phases[seat];
-            phase.least.sample(now, arrived.0 as i64 - micros(beat));
+            phase.least.sample(now, arrived.0 as i64 - micros(beat).0);
             phase.samples = phase.samples.saturating_add(1);
         }
     }
@@ -109,31 +119,31 @@ impl Clock {
         gaps.sort_unstable();
         // Clocks stand still for as long as liars choose, each its own time, and three liars can
         // then keep two late ones from ever seeing a majority ahead. Two others are enough to bench a seat.
-        let regained = gaps.get(1).map_or(0, |&second| second.max(-self.owed(now)));
+        let regained = gaps.get(1).map_or(Micros(0), |&second| second.max(-self.owed(now)));
         let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
         let proven = proven_gap(&gaps, racing.len() + abstaining).min(LONGEST_SETBACK);
         // With few links to go by, only the gentle steering is safe.
         let abstaining = if informed { abstaining } else { abstaining.max(gaps.len()) };
         let blind = gaps.is_empty();
-        gaps.extend(std::iter::repeat_n(0, abstaining));
+        gaps.extend(std::iter::repeat_n(Micros(0), abstaining));
         gaps.sort_unstable();
         if now < self.deaf_until || blind {
             return;
         }
         let gap = median(&gaps);
         if regained < -JUMP && regained < proven {
-            self.lost.1 += regained;
+            self.lost.1 = self.lost.1 + regained;
             self.jump(now, regained);
         } else if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
-            self.lost.1 = (self.lost.1 + proven.min(0)).max(0);
+            self.lost.1 = (self.lost.1 + proven.min(Micros(0))).max(Micros(0));
             self.jump(now, proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
             // is not, but a liar can move it, so it gets only a very light touch.
             let plausible = gaps.iter().filter(|gap| gap.abs() < PLAUSIBLE);
-            let nudge =
-                (plausible.sum::<i64>() / gaps.len() as i64 / GAIN).clamp(-MAX_NUDGE, MAX_NUDGE);
-            self.origin += (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
+            let nudge = (Micros(plausible.map(|gap| gap.0).sum()) / gaps.len() as i64 / GAIN)
+                .clamp(-MAX_NUDGE, MAX_NUDGE);
+            self.origin = self.origin + (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
         }
     }
 
@@ -157,113 +167,37 @@ impl Clock {
         now: Time,
         seats: Seats,
         round_trip: impl Fn(Seat) -> Option<Duration>,
-    ) -> Vec<i64> {
+    ) -> Vec<Micros> {
         let gap_to = |seat: Seat| {
             let phase = Some(&self.phases[seat]).filter(|phase| phase.samples >= 6)?;
-            Some(phase.least.get(now)? - round_trip(seat)?.as_micros() as i64 / 2 - self.origin)
+            Some(Micros(phase.least.get(now)?) - Micros::of(round_trip(seat)?) / 2 - self.origin)
         };
         seats.iter().filter_map(gap_to).collect()
     }
 
-    fn jump(&mut self, now: Time, by: i64) {
-        self.origin += by;
+    fn jump(&mut self, now: Time, by: Micros) {
+        self.origin = self.origin + by;
         self.phases = PerSeat::default();
         self.deaf_until = now + SETTLE;
     }
 
     /// When `frame` is or was due.
     pub fn time_of(&self, frame: Frame) -> Time {
-        Time((self.origin + micros(frame)).max(0) as u64)
+        Time((self.origin + micros(frame)).0.max(0) as u64)
     }
 }
 
-fn median(sorted: &[i64]) -> i64 {
+fn median(sorted: &[Micros]) -> Micros {
     (sorted[(sorted.len() - 1) / 2] + sorted[sorted.len() / 2]) / 2
 }
 
 /// The median gap of all `seats`, counting those not heard as none, so that liars alone can't cause a jump.
-fn proven_gap(known: &[i64], seats: usize) -> i64 {
+fn proven_gap(known: &[Micros], seats: usize) -> Micros {
     let mut gaps = known.to_vec();
-    gaps.resize(seats.max(1), 0);
+    gaps.resize(seats.max(1), Micros(0));
     gaps.sort_unstable();
     median(&gaps)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::base::time::FRAME;
-
-    const NOW: Time = Time(1 << 30);
-
-    /// A clock that has measured the first seats at these gaps.
-    fn measured(gaps_ms: &[i64]) -> Clock {
-        let mut clock = Clock::new(NOW, Frame(100));
-        for (seat, gap) in Seats::ALL.iter().zip(gaps_ms) {
-            let arrived = Time(NOW.0.saturating_add_signed(gap * 1000));
-            (0..6).for_each(|_| clock.heard(seat, Frame(100), arrived, NOW));
-        }
-        clock
-    }
-
-    /// How far one beat moves such a clock, with seven seats racing.
-    fn moved_by(gaps_ms: &[i64]) -> i64 {
-        let mut clock = measured(gaps_ms);
-        let before = clock.origin;
-        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
-        clock.origin - before
-    }
-
-    #[test]
-    fn a_clock_falls_back_to_laggards_but_is_never_pushed_ahead_by_them() {
-        let waited = |gaps_ms: &[i64]| {
-            let mut clock = measured(gaps_ms);
-            let before = clock.origin;
-            clock.wait_for(NOW, Seats::first(3), |_| Some(Duration::ZERO));
-            (clock.origin - before) / 1000
-        };
-        let gaps: [&[i64]; 5] = [&[90, 100, 900], &[900; 3], &[25; 3], &[-200; 3], &[200]];
-        assert_eq!(gaps.map(waited), [100, 300, 0, 0, 0]);
-    }
-
-    #[test]
-    fn three_liars_that_are_measured_first_cannot_make_the_clock_jump() {
-        assert!(moved_by(&[-900, -900, -900, 0]).abs() <= MAX_SLEW);
-        assert_eq!(moved_by(&[-900, -900, -900, -100]), -100_000);
-    }
-
-    #[test]
-    fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_two_others_are_ahead() {
-        let moved = |lost_ms: i64, gaps_ms: &[i64]| {
-            let mut clock = Clock { lost: (NOW, lost_ms * 1000), ..measured(gaps_ms) };
-            let before = clock.origin;
-            clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
-            (clock.origin - before) / 1000
-        };
-        let two_ahead = [-900, -150, 0, 0, 0, 0, 0];
-        assert_eq!([0, 100, 400].map(|lost| moved(lost, &two_ahead)), [0, -100, -150]);
-        assert_eq!(moved(400, &[-900, 0, 0, 0, 0, 0, 0]), 0);
-    }
-
-    #[test]
-    fn smaller_gaps_are_jumped_until_the_countdown_is_nearly_over() {
-        let jumps = |frame, gap_ms| {
-            let mut clock = Clock { frame: Frame(frame), ..measured(&[gap_ms]) };
-            clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::ZERO));
-            clock.deaf_until > NOW
-        };
-        assert!(jumps(100, 26) && jumps(-16, 3));
-        assert!(!jumps(100, 25) && !jumps(-16, 2) && !jumps(-15, 3));
-    }
-
-    #[test]
-    fn a_jump_allows_for_half_the_round_trip_and_for_the_inputs_still_in_flight() {
-        let (mut clock, seat) = (measured(&[100]), Seat::new(0).unwrap());
-        clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::from_millis(80)));
-        assert_eq!(clock.time_of(Frame(100)) - NOW, Duration::from_millis(60));
-        for now in [NOW + SETTLE - FRAME, NOW + SETTLE] {
-            clock.heard(seat, Frame(100), now, now);
-        }
-        assert_eq!(clock.phases[seat].samples, 1);
-    }
-}
+mod tests;

@@ -2,6 +2,7 @@
 
 use super::Facts;
 use crate::protocol::mark::{Deadlines, Term};
+use crate::protocol::roll::SeatState;
 use crate::protocol::seals::{Complaint, Seal, View};
 use crate::protocol::stream::Stream;
 use crate::{Frame, Seat, Seats};
@@ -49,6 +50,19 @@ pub fn seals_due(facts: &Facts) -> Vec<Seal> {
     let unsealed =
         |&(seat, term): &(Seat, Term)| facts.seals().seal(facts.me, seat, term).is_none();
     facts.seals().condemned().filter(unsealed).map(seal).collect()
+}
+
+/// Whether no cell beyond one of this peer's seals has counted in a frame after `before`.
+pub fn keeps_its_seals(facts: &Facts, before: Frame) -> bool {
+    let roll = facts.history().roll();
+    facts.seals().condemned().all(|(seat, condemned)| {
+        let SeatState::Active { term, since } = roll.state(seat) else { return true };
+        let (counted, sealed) =
+            (roll.last_counted(seat).0, facts.seals().seal(facts.me, seat, term));
+        term != condemned
+            || counted < since
+            || sealed.is_none_or(|holds| counted <= holds.max(before))
+    })
 }
 
 /// What this peer weighs a cut by.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::log::Log;
 use super::roll::Digest;
 use super::ruling::{Height, Tally, quorum};
-use super::signing::{Certificate, Signable, Signed, SigningContext};
+use super::signing::{Certificate, Signable, Signed, SignedKind, SigningContext};
 use super::snapshot::Outline;
 use crate::{Certified, Frame, Hash, MAX_SEATS, PerSeat, Seat, Seats, Signature, Standings};
 
@@ -38,7 +38,9 @@ pub struct CheckpointVote {
 }
 
 impl Signable for CheckpointVote {
-    const KIND: u8 = 4;
+    fn kind() -> SignedKind {
+        SignedKind::CheckpointVote
+    }
 }
 
 pub type CheckpointCertificate = Certificate<Checkpoint, (Height, Signature)>;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::mark::Term;
-use super::signing::Signable;
+use super::signing::{Signable, SignedKind};
 use crate::{Hash, Life};
 
 /// "This life is here, and would like this term."
@@ -17,7 +17,10 @@ pub struct JoinRequest {
 }
 
 impl Signable for JoinRequest {
-    const KIND: u8 = 5;
+    fn kind() -> SignedKind {
+        SignedKind::JoinRequest
+    }
+
     fn follows_start(&self) -> bool {
         false
     }

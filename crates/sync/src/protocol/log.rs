@@ -6,7 +6,7 @@ use crate::protocol::agreement::{Ballot, Round};
 use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::Term;
 use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
-use crate::protocol::signing::{Certificate, Signable, SigningContext};
+use crate::protocol::signing::{Certificate, Signable, SignedKind, SigningContext};
 use crate::{Change, Frame, Life, Outcome, Roster, Seat, Seats, Why};
 
 /// A ballot in the agreement on one ruling.
@@ -18,7 +18,10 @@ pub struct Vote {
 }
 
 impl Signable for Vote {
-    const KIND: u8 = 2;
+    fn kind() -> SignedKind {
+        SignedKind::Vote
+    }
+
     fn follows_start(&self) -> bool {
         self.height > 0
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::chain::{CHAIN, ChainLink, walk_back};
 use crate::protocol::mark::{Cell, Mark, Term};
-use crate::protocol::signing::{Signable, Signed, SigningContext};
+use crate::protocol::signing::{Signable, Signed, SignedKind, SigningContext};
 use crate::{Frame, Seat};
 
 /// The most frames that one run may cover.
@@ -51,7 +51,9 @@ fn unrolled<T: Copy>(spans: &[Span<T>]) -> impl Iterator<Item = T> {
 }
 
 impl Signable for Run {
-    const KIND: u8 = 1;
+    fn kind() -> SignedKind {
+        SignedKind::Run
+    }
 }
 
 /// What a seat can be shown to have said about its inputs: a run, and how long its last cell held.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::mark::Term;
 use crate::protocol::ruling::Cut;
-use crate::protocol::signing::{Certificate, Signable};
+use crate::protocol::signing::{Certificate, Signable, SignedKind};
 use crate::{Frame, PerSeat, Seat, Seats};
 
 /// "I am stuck for want of this stream."
@@ -26,7 +26,9 @@ pub struct Complaint {
 }
 
 impl Signable for Complaint {
-    const KIND: u8 = 6;
+    fn kind() -> SignedKind {
+        SignedKind::Complaint
+    }
 }
 
 /// "I hold this condemned stream this far, and will use no more of it until it is cut."
@@ -38,7 +40,9 @@ pub struct Seal {
 }
 
 impl Signable for Seal {
-    const KIND: u8 = 3;
+    fn kind() -> SignedKind {
+        SignedKind::Seal
+    }
 }
 
 /// What a voter knows, besides the seals, when it weighs a cut.

@@ -9,10 +9,19 @@ use crate::{Hash, Roster, Seat, Seats, SecretKey, Signature};
 #[cfg(feature = "internals")]
 pub use checked::CheckedSignatures;
 
+/// Sets each kind of statement apart from every other.
+pub enum SignedKind {
+    Run = 1,
+    Vote = 2,
+    Seal = 3,
+    CheckpointVote = 4,
+    JoinRequest = 5,
+    Complaint = 6,
+}
+
 /// Something that a seat can sign.
 pub trait Signable: Serialize {
-    /// Sets this kind of statement apart from every other.
-    const KIND: u8;
+    fn kind() -> SignedKind;
 
     /// Whether it is bound to the start ruling. Only what leads up to the start is not.
     fn follows_start(&self) -> bool {
@@ -141,7 +150,7 @@ impl SigningContext {
     /// The bytes that are signed. They can't be mistaken for a result, which begins with `{`.
     fn message<T: Signable>(&self, seat: Seat, body: &T) -> Vec<u8> {
         let start = if body.follows_start() { self.start } else { Hash::default() };
-        encode(&(b"skidline/2", self.race, start, T::KIND, seat, body))
+        encode(&(b"skidline/2", self.race, start, T::kind() as u8, seat, body))
     }
 }
 

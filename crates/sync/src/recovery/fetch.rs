@@ -8,7 +8,6 @@ use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
 use crate::tuning::{FETCH_PATIENCE, LONGEST_ROUND_TRIP, PIECES_IN_FLIGHT};
 use crate::{Hash, PerSeat, Seat, Seats, Time};
 
-const HASH: usize = 32;
 /// By this long into a fetch, an honest peer that has the snapshot has served some of it.
 const WIDELY_SERVED: Duration = Duration::from_secs(6);
 
@@ -41,7 +40,7 @@ impl Fetch {
     pub fn new(checkpoint: Checkpoint, now: Time) -> Fetch {
         let mut levels = vec![vec![0; checkpoint.outline.bytes as usize]];
         while let Some(level) = levels.last().filter(|level| level.len() > PIECE) {
-            levels.push(vec![0; level.len().div_ceil(PIECE) * HASH]);
+            levels.push(vec![0; level.len().div_ceil(PIECE) * size_of::<Hash>()]);
         }
         let top = PieceId { level: (levels.len() - 1) as u8, index: 0 };
         Fetch {
@@ -132,7 +131,8 @@ impl Fetch {
         let (level, index) = (usize::from(id.level), id.index as usize);
         let above = self.levels.get(level + 1);
         let top = &self.checkpoint.outline.top.0[..];
-        let expected = above.map_or(top, |hashes| &hashes[index * HASH..][..HASH]);
+        let expected =
+            above.map_or(top, |hashes| &hashes[index * size_of::<Hash>()..][..size_of::<Hash>()]);
         let genuine = Hash::of(bytes).0 == expected;
         match self.levels[level].chunks_mut(PIECE).nth(index) {
             Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
@@ -140,8 +140,8 @@ impl Fetch {
         }
         self.missing.remove(&id);
         if let Some(level) = id.level.checked_sub(1) {
-            let first = index * PIECE / HASH;
-            for index in first..first + bytes.len() / HASH {
+            let first = index * PIECE / size_of::<Hash>();
+            for index in first..first + bytes.len() / size_of::<Hash>() {
                 let id = PieceId { level, index: index as u32 };
                 self.missing.insert(id, None);
                 self.unasked.push_back(id);

@@ -7,10 +7,13 @@ use crate::protocol::log::Log;
 use crate::protocol::mark::Term;
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
+use crate::tuning::INPUTS_KEPT;
 use crate::{FRAMES_PER_SECOND, Frame, Seat};
 
-/// Frames between two writes. Streams keep their claims many times as long.
+/// Frames between two writes.
 const STRIDE: i32 = 2 * FRAMES_PER_SECOND;
+
+const _: () = assert!(4 * STRIDE < INPUTS_KEPT, "claims must be written before they are forgotten");
 
 #[derive(Debug)]
 pub struct ReplayWriter {

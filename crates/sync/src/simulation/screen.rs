@@ -13,7 +13,7 @@ use crate::{Frame, Time, Wake};
 const GRACE: Duration = Duration::from_micros(7_900);
 /// Its cushion on a network with little margin, in microseconds: under half a frame of extra lag.
 const SMALL: i64 = 7_200;
-const _: () = assert!(crate::tuning::TOLERANCE.as_micros() == SMALL as u128 + GRACE.as_micros());
+const _: () = assert!(crate::tuning::TOLERANCE.0 == SMALL + GRACE.as_micros() as i64);
 /// The most frames that the race clock is taken to have run on since its last known beat.
 const EXTRAPOLATED: f64 = 2.0;
 

@@ -95,6 +95,7 @@ impl<G: Game> Timeline<G> {
     /// Takes back every guess from the first whose inputs have turned out otherwise. Says how many.
     pub fn roll_back(&mut self, inputs: impl Fn(Frame) -> FrameInputs) -> usize {
         let before = self.guesses.len();
+        assert!(before <= self.max_guesses, "no rollback is deeper than the settings allow");
         let mut guessed = self.guesses.iter().zip(1..);
         if let Some(wrong) = guessed.position(|((used, _), n)| *used != inputs(self.settled + n)) {
             self.spare.extend(self.guesses.drain(wrong..).map(|(_, state)| state));

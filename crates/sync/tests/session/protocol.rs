@@ -24,8 +24,8 @@ fn seat(index: usize) -> Seat {
 impl Example {
     fn new() -> Example {
         let mut table = Table::new(2, &Config::default());
-        table.run_until(|table| table.peers[0].session.insight().log.started());
-        let Insight { log, context, .. } = table.peers[0].session.insight();
+        table.run_until(|table| table.peers[0].session.node().insight().log.started());
+        let Insight { log, context, .. } = table.peers[0].session.node().insight();
         let keys = [0, 1].map(|seed| SecretKey::from_seed([seed; 32]));
         Example { keys, context: context.clone(), start: log.entries()[0].clone() }
     }

@@ -17,6 +17,9 @@ const FORGIVEN: i32 = 150;
 /// The seconds that a seat sits out the first time, the second, and from then on.
 const PENALTIES: [i32; 3] = [2, 16, 64];
 
+const _: () =
+    assert!(PROBATION + BLAME <= BUDGET, "one blame must not bench a seat that is just back");
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Budgets(PerSeat<Account>);
 

@@ -1,0 +1,35 @@
+use super::*;
+use crate::protocol::signing::SigningContext;
+
+fn plain() -> Roster {
+    Roster::new("race", &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public())).unwrap()
+}
+
+fn with_lives(second: u8) -> Roster {
+    plain().with_first_lives(&[Bytes([1; 8]), Bytes([second; 8])]).unwrap()
+}
+
+#[test]
+fn first_lives_are_part_of_the_race_and_the_deadline_is_not() {
+    let hash = |roster| SigningContext::new(roster).race().to_owned();
+    let keys = Vec::from_iter(plain().seats().iter().filter_map(|seat| plain().key(seat)));
+    assert_eq!(
+        hash(plain()),
+        crate::Hash::of(&postcard::to_extend(&("race", keys), Vec::new()).unwrap())
+    );
+    assert_eq!(hash(plain()), hash(plain().with_start_by(5)));
+    assert_ne!(hash(plain()), hash(with_lives(2)));
+    assert_ne!(hash(with_lives(2)), hash(with_lives(3)));
+}
+
+#[test]
+fn both_come_back_from_json_and_every_seat_needs_a_life() {
+    let json = serde_json::to_string(&with_lives(2).with_start_by(5)).unwrap();
+    assert!(
+        json.ends_with(r#""first_lives":["0101010101010101","0202020202020202"],"start_by":5}"#)
+    );
+    let read: Roster = serde_json::from_str(&json).unwrap();
+    assert_eq!(read.first_life(Seat::new(1).unwrap()), Some(Bytes([2; 8])));
+    assert_eq!(read.start_by(), Some(5));
+    assert!(serde_json::from_str::<Roster>(&json.replace(r#""0101010101010101","#, "")).is_err());
+}

@@ -1,0 +1,34 @@
+use super::*;
+
+/// What is signed when each group of readings comes before one frame. The low digit has the buttons.
+fn signed<const N: usize>(groups: [&[u64]; N]) -> [u64; N] {
+    let mut controls = Controls::new(0xf);
+    groups.map(|group| {
+        group.iter().for_each(|&bits| controls.read(Reading { bits, ..Reading::default() }));
+        controls.take().bits
+    })
+}
+
+#[test]
+fn a_tap_between_two_frames_gets_one_while_the_stick_goes_on_moving() {
+    assert_eq!(signed([&[0x10, 0x21, 0x30], &[0x40, 0x50], &[]]), [0x31, 0x50, 0x50]);
+}
+
+#[test]
+fn every_tap_in_a_stall_gets_a_frame_and_so_does_every_gap() {
+    assert_eq!(signed([&[1, 0, 1, 1, 0, 2, 0], &[], &[], &[], &[]]), [1, 0, 1, 2, 0]);
+}
+
+#[test]
+fn a_release_or_a_second_button_is_not_held_over() {
+    assert_eq!(signed([&[1], &[1, 0], &[1, 3]]), [1, 0, 3]);
+}
+
+#[test]
+fn the_queue_is_bounded_and_ends_with_the_newest_reading() {
+    let mut controls = Controls::new(1);
+    (0..1000).for_each(|n| controls.read(Reading { bits: n % 2, ..Reading::default() }));
+    assert_eq!((controls.waiting.len(), controls.waiting[LONGEST - 1].bits), (LONGEST, 1));
+    controls.forget_presses();
+    assert_eq!([controls.take().bits, controls.take().bits], [1, 1]);
+}

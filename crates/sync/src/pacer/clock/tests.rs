@@ -1,0 +1,75 @@
+use super::*;
+use crate::base::time::FRAME;
+
+const NOW: Time = Time(1 << 30);
+
+/// A clock that has measured the first seats at these gaps.
+fn measured(gaps_ms: &[i64]) -> Clock {
+    let mut clock = Clock::new(NOW, Frame(100));
+    for (seat, gap) in Seats::ALL.iter().zip(gaps_ms) {
+        let arrived = Time(NOW.0.saturating_add_signed(gap * 1000));
+        (0..6).for_each(|_| clock.heard(seat, Frame(100), arrived, NOW));
+    }
+    clock
+}
+
+/// How far one beat moves such a clock, with seven seats racing.
+fn moved_by(gaps_ms: &[i64]) -> i64 {
+    let mut clock = measured(gaps_ms);
+    let before = clock.origin;
+    clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
+    (clock.origin - before).0
+}
+
+#[test]
+fn a_clock_falls_back_to_laggards_but_is_never_pushed_ahead_by_them() {
+    let waited = |gaps_ms: &[i64]| {
+        let mut clock = measured(gaps_ms);
+        let before = clock.origin;
+        clock.wait_for(NOW, Seats::first(3), |_| Some(Duration::ZERO));
+        (clock.origin - before).0 / 1000
+    };
+    let gaps: [&[i64]; 5] = [&[90, 100, 900], &[900; 3], &[25; 3], &[-200; 3], &[200]];
+    assert_eq!(gaps.map(waited), [100, 300, 0, 0, 0]);
+}
+
+#[test]
+fn three_liars_that_are_measured_first_cannot_make_the_clock_jump() {
+    assert!(moved_by(&[-900, -900, -900, 0]).abs() <= MAX_SLEW.0);
+    assert_eq!(moved_by(&[-900, -900, -900, -100]), -100_000);
+}
+
+#[test]
+fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_two_others_are_ahead() {
+    let moved = |lost_ms: i64, gaps_ms: &[i64]| {
+        let mut clock = Clock { lost: (NOW, Micros(lost_ms * 1000)), ..measured(gaps_ms) };
+        let before = clock.origin;
+        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
+        (clock.origin - before).0 / 1000
+    };
+    let two_ahead = [-900, -150, 0, 0, 0, 0, 0];
+    assert_eq!([0, 100, 400].map(|lost| moved(lost, &two_ahead)), [0, -100, -150]);
+    assert_eq!(moved(400, &[-900, 0, 0, 0, 0, 0, 0]), 0);
+}
+
+#[test]
+fn smaller_gaps_are_jumped_until_the_countdown_is_nearly_over() {
+    let jumps = |frame, gap_ms| {
+        let mut clock = Clock { frame: Frame(frame), ..measured(&[gap_ms]) };
+        clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::ZERO));
+        clock.deaf_until > NOW
+    };
+    assert!(jumps(100, 26) && jumps(-16, 3));
+    assert!(!jumps(100, 25) && !jumps(-16, 2) && !jumps(-15, 3));
+}
+
+#[test]
+fn a_jump_allows_for_half_the_round_trip_and_for_the_inputs_still_in_flight() {
+    let (mut clock, seat) = (measured(&[100]), Seat::new(0).unwrap());
+    clock.steer(NOW, Seats::first(1), 0, |_| Some(Duration::from_millis(80)));
+    assert_eq!(clock.time_of(Frame(100)) - NOW, Duration::from_millis(60));
+    for now in [NOW + SETTLE - FRAME, NOW + SETTLE] {
+        clock.heard(seat, Frame(100), now, now);
+    }
+    assert_eq!(clock.phases[seat].samples, 1);
+}

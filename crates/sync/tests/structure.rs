@@ -1,0 +1,157 @@
+//! The shape of the library, as `ARCHITECTURE.md` describes it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use syn::visit::{self, Visit};
+
+/// Lowest first. A module may use those of lower layers, and none of its own layer.
+const LAYERS: &[&str] = &[
+    "base",
+    "protocol",
+    "determinism setup tuning",
+    "feed identity replay",
+    "attendance checkpoints consensus finish follower inputs network pacer recovery simulation",
+    "policy",
+    "node",
+    "session",
+    "wire",
+];
+
+/// One file of the library, apart from its tests.
+#[derive(Default)]
+struct Source {
+    /// Under `src`, with no extension.
+    path: Vec<String>,
+    /// The first name after each `crate::`.
+    uses: Vec<String>,
+    /// Each struct's name and number of fields.
+    structs: Vec<(String, usize)>,
+    constants: usize,
+    mutable_references: usize,
+}
+
+impl Visit<'_> for Source {
+    fn visit_use_path(&mut self, path: &syn::UsePath) {
+        if path.ident == "crate" {
+            self.uses.extend(first_names(&path.tree));
+        }
+    }
+
+    fn visit_path(&mut self, path: &syn::Path) {
+        if path.segments[0].ident == "crate" {
+            self.uses.extend(path.segments.get(1).map(|segment| segment.ident.to_string()));
+        }
+        visit::visit_path(self, path);
+    }
+
+    fn visit_item_struct(&mut self, item: &syn::ItemStruct) {
+        self.structs.push((item.ident.to_string(), item.fields.len()));
+        visit::visit_item_struct(self, item);
+    }
+
+    fn visit_item_const(&mut self, item: &syn::ItemConst) {
+        self.constants += usize::from(item.ident != "_");
+        visit::visit_item_const(self, item);
+    }
+
+    fn visit_impl_item_const(&mut self, _: &syn::ImplItemConst) {
+        self.constants += 1;
+    }
+
+    fn visit_type_reference(&mut self, reference: &syn::TypeReference) {
+        self.mutable_references += usize::from(reference.mutability.is_some());
+        visit::visit_type_reference(self, reference);
+    }
+}
+
+fn first_names(tree: &syn::UseTree) -> Vec<String> {
+    match tree {
+        syn::UseTree::Path(syn::UsePath { ident, .. })
+        | syn::UseTree::Name(syn::UseName { ident })
+        | syn::UseTree::Rename(syn::UseRename { ident, .. }) => vec![ident.to_string()],
+        syn::UseTree::Group(group) => group.items.iter().flat_map(first_names).collect(),
+        syn::UseTree::Glob(_) => Vec::new(),
+    }
+}
+
+fn rust_files(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = paths.flat_map(|path| if path.is_dir() { rust_files(&path) } else { vec![path] });
+    files.filter(|path| path.extension().is_some_and(|it| it == "rs")).collect()
+}
+
+fn parse(path: &Path) -> syn::File {
+    syn::parse_file(&fs::read_to_string(path).unwrap()).unwrap()
+}
+
+fn sources() -> Vec<Source> {
+    let read = |file: PathBuf| {
+        let names = file.with_extension("");
+        let path: Vec<_> = names.iter().skip(1).map(|it| it.to_string_lossy().into()).collect();
+        let is_test = path.iter().any(|name| name == "tests" || name == "fixture");
+        let mut source = Source { path, ..Source::default() };
+        source.visit_file(&parse(&file));
+        (!is_test && source.path != ["lib"]).then_some(source)
+    };
+    rust_files(Path::new("src")).into_iter().filter_map(read).collect()
+}
+
+/// The module that each name at the crate's root comes from.
+fn exports() -> BTreeMap<String, String> {
+    let mut exports = BTreeMap::new();
+    for item in parse(Path::new("src/lib.rs")).items {
+        let syn::Item::Use(syn::ItemUse { tree: syn::UseTree::Path(module), .. }) = item else {
+            continue;
+        };
+        let mut tree = &*module.tree;
+        while let syn::UseTree::Path(inner) = tree {
+            tree = &inner.tree;
+        }
+        exports.extend(first_names(tree).into_iter().map(|name| (name, module.ident.to_string())));
+    }
+    exports
+}
+
+fn layer(module: &str) -> usize {
+    let layer = LAYERS.iter().position(|layer| layer.split(' ').any(|name| name == module));
+    layer.unwrap_or_else(|| panic!("give `{module}` a layer"))
+}
+
+#[test]
+fn imports_point_down_so_no_component_knows_another() {
+    let exports = exports();
+    for Source { path, uses, .. } in sources() {
+        for name in &uses {
+            let used = exports.get(name).unwrap_or(name);
+            assert!(*used == path[0] || layer(used) < layer(&path[0]), "{path:?} uses {name}");
+        }
+    }
+}
+
+#[test]
+fn policy_only_reads() {
+    for source in sources().iter().filter(|source| source.path[0] == "policy") {
+        assert_eq!(source.mutable_references, 0, "{:?}", source.path);
+    }
+}
+
+#[test]
+fn at_most_five_files_connect_the_components() {
+    assert!(sources().iter().filter(|source| source.path[0] == "node").count() <= 5);
+}
+
+#[test]
+fn no_struct_has_over_sixteen_fields() {
+    for (name, fields) in sources().into_iter().flat_map(|source| source.structs) {
+        assert!(fields <= 16, "{name} has {fields} fields");
+    }
+}
+
+/// A new constant is nearly always a new special case. Look for one to take out first.
+#[test]
+fn the_constants_do_not_grow_in_number() {
+    let constants: usize = sources().iter().map(|source| source.constants).sum();
+    assert!(constants <= 200, "there are {constants}");
+}
