@@ -155,3 +155,18 @@ fn the_constants_do_not_grow_in_number() {
     let constants: usize = sources().iter().map(|source| source.constants).sum();
     assert!(constants <= 200, "there are {constants}");
 }
+
+#[test]
+fn every_file_and_function_that_the_architecture_names_exists() {
+    let page = fs::read_to_string("../../ARCHITECTURE.md").unwrap();
+    let quoted = page.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
+    for name in quoted.filter(|name| name.contains(".rs") && !name.starts_with("name")) {
+        let (file, function) = name.split_once("::").unwrap_or((name, ""));
+        let read = |folder| fs::read_to_string(Path::new(folder).join(file)).ok();
+        let source = read("src").or_else(|| read("../..")).unwrap_or_default();
+        let defines = |end| source.contains(&format!("fn {function}{end}"));
+        let exists =
+            if function.is_empty() { !source.is_empty() } else { defines('(') || defines('<') };
+        assert!(exists, "{name}");
+    }
+}
