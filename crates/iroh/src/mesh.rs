@@ -9,7 +9,7 @@ use iroh::endpoint::Connection;
 use iroh::{Endpoint, EndpointAddr, EndpointId};
 use skidline_net::{Arrival, Transport, now};
 use skidline_sync::{Roster, Seat, Wake};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -32,14 +32,13 @@ pub struct Mesh {
 impl Mesh {
     /// Starts connecting to the seats of `roster`, at the [`Node::address`] of each.
     ///
-    /// Fails if the node's key is not in the roster, or it has had a mesh before.
-    pub fn new(node: &mut Node, roster: &Roster, addresses: &[EndpointAddr]) -> io::Result<Mesh> {
+    /// Fails if the node's key is not in the roster. A node serves one mesh at a time: drop one
+    /// before making the next.
+    pub fn new(node: &Node, roster: &Roster, addresses: &[EndpointAddr]) -> io::Result<Mesh> {
         let me = seat_of(roster, node.endpoint.id());
         let me = me.ok_or_else(|| io::Error::other("the node's key is not in the roster"))?;
-        let racers =
-            node.racers.take().ok_or_else(|| io::Error::other("the node has raced before"))?;
         let (links, mut tasks) = (Arc::<Links>::default(), JoinSet::new());
-        tasks.spawn_on(answer(links.clone(), roster.clone(), racers), node.runtime());
+        tasks.spawn_on(answer(links.clone(), roster.clone(), node.racers.clone()), node.runtime());
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
                 let dial =
@@ -60,7 +59,8 @@ fn seat_of(roster: &Roster, id: EndpointId) -> Option<Seat> {
     roster.seat_of(&skidline_sync::Bytes(*id.as_bytes()))
 }
 
-async fn answer(links: Arc<Links>, roster: Roster, mut racers: mpsc::Receiver<Connection>) {
+async fn answer(links: Arc<Links>, roster: Roster, racers: Arc<Mutex<mpsc::Receiver<Connection>>>) {
+    let mut racers = racers.lock().await;
     let mut carriers = JoinSet::new();
     while let Some(connection) = racers.recv().await {
         while carriers.try_join_next().is_some() {}

@@ -1,6 +1,7 @@
 //! One player's iroh endpoint, and the thread that runs it.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use iroh::endpoint::{Connection, presets};
@@ -8,7 +9,7 @@ use iroh::tls::CaTlsConfig;
 use iroh::{Endpoint, EndpointAddr, RelayMode, RelayUrl};
 use skidline_sync::SecretKey;
 use tokio::runtime::{self, Handle, Runtime};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
 use crate::quic;
@@ -40,7 +41,8 @@ pub enum Relay {
 /// An endpoint whose identity is the player's key. It must outlive its [`Mesh`](crate::Mesh).
 pub struct Node {
     pub(crate) endpoint: Endpoint,
-    pub(crate) racers: Option<mpsc::Receiver<Connection>>,
+    /// Locked by the mesh of the current race.
+    pub(crate) racers: Arc<Mutex<mpsc::Receiver<Connection>>>,
     guests: Option<mpsc::Receiver<Connection>>,
     relay: Relay,
     runtime: Runtime,
@@ -68,7 +70,7 @@ impl Node {
         runtime.spawn(accept(endpoint.clone(), to_race, to_lobby));
         Ok(Node {
             endpoint,
-            racers: Some(racers),
+            racers: Arc::new(Mutex::new(racers)),
             guests: Some(guests),
             relay: relay.clone(),
             runtime,

@@ -34,6 +34,7 @@ impl Report {
     pub fn of(record: &Record) -> Result<Report, ScenarioError> {
         let scenario = record.scenario.as_deref().map(Scenario::parse).transpose()?;
         let mut race = Evidence::new(record, scenario.as_ref());
+        let figures = Figures::of(&race);
         // It still knows the liars and the faulty, but no longer all that was done to the race.
         race.scenario.take_if(|_| record.played);
         let name = scenario.as_ref().map(|s| s.name.as_str()).filter(|name| !name.is_empty());
@@ -42,7 +43,7 @@ impl Report {
             scenario: format!("{}{note}", name.unwrap_or("unnamed")),
             statement: race.statement().cloned(),
             verdict: Verdict::of(&race),
-            figures: Figures::of(&race),
+            figures,
         })
     }
 

@@ -31,6 +31,8 @@ impl Player {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     pub race: String,
+    /// Which race of the ticket it is, from 1.
+    pub heat: u32,
     pub seconds: u32,
     /// In seat order.
     pub players: Vec<Player>,

@@ -2,6 +2,7 @@
 //!
 //! A guest says [`Hello`], and the host sends it a [`Notice`] whenever things change. At the start
 //! each machine is told how many bots to run, they join as guests do, and everyone gets the card.
+//! For the next race the host opens the same lobby again.
 
 mod guest;
 mod host;
@@ -28,6 +29,8 @@ const LONGEST_NOTICE: usize = 10 * LONGEST_HELLO;
 struct Hello {
     secret: Secret,
     player: Player,
+    /// The last heat that this player was in, or 0.
+    after: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +41,8 @@ pub enum Notice {
     Filling(u8),
     Start(Card),
     Refused(Refusal),
+    /// The host has not left the last race yet.
+    Closed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,9 +68,11 @@ pub fn wait<L: Lobby>(
     data: &Path,
 ) -> Result<Option<Card>> {
     let (mut key, mut bots_started) = (None, false);
+    screen.forget_enter();
     while key != Some(Key::Quit) {
         let text = match lobby.poll(key == Some(Key::Start))? {
             None => "Looking for the host".into(),
+            Some(Notice::Closed) => "Waiting for the host to open the next race".into(),
             Some(Notice::Gathering(people)) => {
                 let names: Vec<_> = people.iter().map(Player::label).collect();
                 format!("In the lobby: {}", names.join(", "))

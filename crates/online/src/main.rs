@@ -83,6 +83,9 @@ struct PlayerArgs {
     /// No window: a bot drives your kart, and the race is told in lines of text.
     #[arg(long)]
     headless: bool,
+    /// Leave after this many races with the ticket [default: when you quit, or 1 if headless]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    races: Option<u32>,
     /// Where keys, rosters and results are kept [default: ~/.skidline]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -92,6 +95,10 @@ impl PlayerArgs {
     fn data(&self) -> Result<PathBuf> {
         let default = || Some(std::env::home_dir()?.join(".skidline"));
         self.data.clone().or_else(default).context("you have no home folder, so give --data")
+    }
+
+    fn races(&self) -> u32 {
+        self.races.unwrap_or(if self.headless { 1 } else { u32::MAX })
     }
 
     fn at(&self, node: &Node, bot: bool, life: Life) -> Player {
@@ -140,13 +147,20 @@ fn host(args: HostArgs) -> Result<()> {
     say!("Friends join with:\n\n    skidline join {ticket}\n");
     say!("Press Enter to start. Bots take the empty seats.");
 
-    let life = fresh_life();
-    let me = args.player.at(&node, false, life);
-    let mut lobby = Host::open(&mut node, secret, me, args.players.into(), args.seconds)?;
+    let mut me = args.player.at(&node, false, fresh_life());
+    let mut lobby = Host::open(&mut node, secret, me.clone(), args.players.into(), args.seconds)?;
     screen.listen_for_enter();
-    let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { return Ok(()) };
-    locker.keep(&card)?;
-    race::run(&mut node, &locker, &card, life, &mut screen)
+    for race in 0..args.player.races() {
+        if race > 0 {
+            me = args.player.at(&node, false, fresh_life());
+            lobby.reopen(me.clone());
+        }
+        let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { break };
+        if !race::run(&node, &locker.key, &locker.keep(card)?, me.life, &mut screen)? {
+            break;
+        }
+    }
+    Ok(())
 }
 
 fn join(args: JoinArgs) -> Result<()> {
@@ -154,14 +168,29 @@ fn join(args: JoinArgs) -> Result<()> {
     let mut screen = Screen::open(args.player.headless)?;
     let locker =
         Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest })?;
-    let mut node = Node::bind(&locker.key, &ticket.relay())?;
-    let life = fresh_life();
-    // With the card from an earlier process, the host is not needed.
-    if let Some(card) = locker.card()? {
-        return race::run(&mut node, &locker, &card, life, &mut screen);
+    let node = Node::bind(&locker.key, &ticket.relay())?;
+    for _ in 0..args.player.races() {
+        let life = fresh_life();
+        let heat = match locker.last_heat()? {
+            // With the card from an earlier process, the host is not needed.
+            Some(heat) if !heat.is_over() => heat,
+            _ if locker.is_the_hosts() => {
+                say!("The lobby ended with the host's first process: host anew to race again.");
+                break;
+            }
+            last => {
+                let (me, after) =
+                    (args.player.at(&node, args.bot, life), last.map_or(0, |it| it.card.heat));
+                let mut lobby = Guest::knock(&node, &ticket, me, after);
+                let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else {
+                    break;
+                };
+                locker.keep(card)?
+            }
+        };
+        if !race::run(&node, &locker.key, &heat, life, &mut screen)? {
+            break;
+        }
     }
-    let mut lobby = Guest::knock(&node, &ticket, args.player.at(&node, args.bot, life));
-    let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { return Ok(()) };
-    locker.keep(&card)?;
-    race::run(&mut node, &locker, &card, life, &mut screen)
+    Ok(())
 }

@@ -8,12 +8,11 @@ use anyhow::{Context, Result};
 use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
 use skidline_net::{DataFolder, Peer, now};
-use skidline_sync::{Config, Life, RaceResult, Roster, Seats, Session, Setup};
+use skidline_sync::{Config, Life, RaceResult, Roster, Seats, SecretKey, Session, Setup};
 use skidline_terminal::say;
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
-use crate::card::Card;
-use crate::locker::Locker;
+use crate::locker::Heat;
 use crate::screen::Screen;
 
 /// Longer than usual, because connections are still being made.
@@ -21,30 +20,36 @@ const LOBBY_WAIT: Duration = Duration::from_secs(8);
 const PRESSES_PER_S: f64 = 3.0;
 
 /// `life` is this process's own. It is the card's only if this process was in the lobby.
+///
+/// Returns whether the player is still there for another race.
 pub fn run(
-    node: &mut Node,
-    locker: &Locker,
-    card: &Card,
+    node: &Node,
+    key: &SecretKey,
+    heat: &Heat,
     life: Life,
     screen: &mut Screen,
-) -> Result<()> {
-    let (roster, data) = (card.roster()?, DataFolder::open(&locker.folder)?);
-    let seat = roster.seat_of(&locker.key.public()).context("the host gave you no seat")?;
+) -> Result<bool> {
+    let Heat { card, folder } = heat;
+    let (roster, data) = (card.roster()?, DataFolder::open(folder)?);
+    let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), ..Scene::new(card.game(), seat) };
     if let Some(verdict) = saved_verdict(&data, &roster, &scene) {
         say!("{}", verdict.to_text(&scene.names));
-        return Ok(());
+        return heat.close().map(|()| true);
     }
-    say!("You have seat {seat}. The roster and the result are kept in {}", locker.folder.display());
+    say!("You have seat {seat}. The roster and the result are kept in {}", folder.display());
 
     let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
     let mesh = Mesh::new(node, &roster, &addresses)?;
     let links = mesh.links();
     let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
-    let setup = Setup { config, ..Setup::new(roster, locker.key.clone(), life) };
+    let setup = Setup { config, ..Setup::new(roster, key.clone(), life) };
     let peer = Peer::new(Session::new(Watched::new(card.game()), setup, now())?, mesh, data);
     match &mut screen.window {
-        Some(window) => drop(window.race(peer, &mut scene)?),
+        Some(window) => {
+            scene.prompt = "ENTER  race again          ESC  quit".into();
+            window.race(peer, &mut scene)?;
+        }
         None => {
             let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
             let mut driver = Headless {
@@ -63,7 +68,8 @@ pub fn run(
     if let Stage::Over(verdict) = &scene.stage {
         say!("{}", verdict.to_text(&scene.names));
     }
-    Ok(())
+    heat.close()?;
+    Ok(!screen.quit.load(Ordering::Relaxed))
 }
 
 fn saved_verdict(data: &DataFolder, roster: &Roster, scene: &Scene) -> Option<Verdict> {

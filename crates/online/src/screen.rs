@@ -42,8 +42,13 @@ impl Screen {
         }
         let enter = self.enter.clone();
         std::thread::spawn(move || {
-            enter.store(std::io::stdin().lines().next().is_some_and(|line| line.is_ok()), Relaxed);
+            std::io::stdin().lines().map_while(Result::ok).for_each(|_| enter.store(true, Relaxed));
         });
+    }
+
+    /// One that was pressed in the last race must not start the next.
+    pub fn forget_enter(&self) {
+        self.enter.store(false, Relaxed);
     }
 
     /// Shows the lobby for a moment.

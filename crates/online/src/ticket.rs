@@ -24,8 +24,8 @@ impl Secret {
         Ok(Secret(bytes))
     }
 
-    /// The name of the race, which is public and gives the secret away to nobody.
-    pub fn race(&self) -> String {
+    /// How the names of the ticket's races begin. It is public, and gives the secret away to nobody.
+    pub fn name(&self) -> String {
         format!("race-{}", &Hash::of(&self.0).to_string()[..24])
     }
 }

@@ -19,9 +19,9 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub fn knock(node: &Node, ticket: &Ticket, player: Player) -> Guest {
+    pub fn knock(node: &Node, ticket: &Ticket, player: Player, after: u32) -> Guest {
         let (visit, hello) =
-            (node.visit(ticket.host.clone()), Hello { secret: ticket.secret, player });
+            (node.visit(ticket.host.clone()), Hello { secret: ticket.secret, player, after });
         let (sender, notices) = mpsc::sync_channel(64);
         node.runtime().spawn(async move {
             let stay = async {

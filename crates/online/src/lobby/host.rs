@@ -27,7 +27,9 @@ pub struct Host {
 }
 
 struct Room {
-    race: String,
+    secret: Secret,
+    /// Which race of the ticket this is, from 1.
+    heat: u32,
     /// The host first.
     members: Vec<Member>,
     phase: Phase,
@@ -57,8 +59,7 @@ impl Host {
     ) -> Result<Host> {
         let id = me.address.id;
         let members = vec![Member { player: me, connection: None, bots: 0 }];
-        let room =
-            watch::Sender::new(Room { race: secret.race(), members, phase: Phase::Gathering });
+        let room = watch::Sender::new(Room { secret, heat: 1, members, phase: Phase::Gathering });
         let (mut guests, shared) =
             (node.guests().context("the node has a lobby already")?, room.clone());
         node.runtime().spawn(async move {
@@ -67,6 +68,15 @@ impl Host {
             }
         });
         Ok(Host { room, id, expected, seconds })
+    }
+
+    /// Gathers for another race, which starts by itself once as many people are in as last time.
+    pub fn reopen(&mut self, me: Player) {
+        self.room.send_modify(|room| {
+            self.expected = room.members.iter().filter(|member| !member.player.bot).count();
+            room.members = vec![Member { player: me, connection: None, bots: 0 }];
+            (room.heat, room.phase) = (room.heat + 1, Phase::Gathering);
+        });
     }
 }
 
@@ -83,7 +93,8 @@ impl Lobby for Host {
                 }
                 Phase::Filling { since } if present == MAX_SEATS || since.elapsed() > PATIENCE => {
                     Phase::Started(Card {
-                        race: room.race.clone(),
+                        race: format!("{}-{}", room.secret.name(), room.heat),
+                        heat: room.heat,
                         seconds: self.seconds,
                         players: room.players(),
                     })
@@ -98,7 +109,7 @@ impl Lobby for Host {
 
 impl Room {
     fn admit(&mut self, hello: Hello, connection: usize) -> Result<(), Refusal> {
-        if hello.secret.race() != self.race {
+        if hello.secret.name() != self.secret.name() {
             return Err(Refusal::WrongTicket);
         }
         let Hello { player, .. } = hello;
@@ -159,6 +170,15 @@ async fn attend(room: watch::Sender<Room>, connection: Connection) {
 async fn inform(room: &watch::Sender<Room>, connection: &Connection) -> Result<()> {
     let hello: Hello = timeout(PATIENCE, receive(connection, LONGEST_HELLO)).await??;
     ensure!(hello.player.address.id == connection.remote_id(), "it claims another's key");
+    let mut changes = room.subscribe();
+    let is_open = |room: &Room| room.heat > hello.after;
+    if !is_open(&changes.borrow()) {
+        send(connection, &Notice::Closed).await?;
+        tokio::select! {
+            open = changes.wait_for(is_open) => drop(open?),
+            _ = connection.closed() => return Ok(()),
+        }
+    }
     let mut admitted = Ok(());
     room.send_if_modified(|room| {
         admitted = room.admit(hello, connection.stable_id());
@@ -169,7 +189,6 @@ async fn inform(room: &watch::Sender<Room>, connection: &Connection) -> Result<(
         timeout(PATIENCE, connection.closed()).await?;
         return Ok(());
     }
-    let mut changes = room.subscribe();
     loop {
         let notice = changes.borrow_and_update().notice(connection.remote_id());
         send(connection, &notice).await?;
