@@ -9,8 +9,8 @@ exists. A builder was the other option; `join`'s six arguments all have differen
 `Peer::new` stays for other transports.
 
 Writing the guide showed that a `Peer` could not be moved to another thread, because the batched socket calls keep raw pointers.
-Headers kept in a thread-local would avoid `unsafe`, but would panic if a transport were called from within another. It has one
-`unsafe impl Send` instead, checked against what `nix` keeps between calls.
+Headers kept in a thread-local would avoid `unsafe`, but would panic if a transport were called from within another. It had one
+`unsafe impl Send` instead, until [another library](ports.md) made that needless.
 
 ## Loss
 

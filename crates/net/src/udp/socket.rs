@@ -23,7 +23,7 @@ const POLL_ERROR: Duration = Duration::from_millis(if cfg!(target_os = "linux") 
 
 pub(super) struct Socket {
     socket: UdpSocket,
-    /// `None` on a system that lacks one of the options that it wants.
+    /// `None` where there are no batches, or an option is missing that `quinn_udp` insists on.
     batches: Option<UdpSocketState>,
     buffers: Box<[[u8; BUFFER]; BATCH]>,
     /// Whether the last datagram came with its time of arrival.
@@ -35,7 +35,7 @@ pub(super) struct Socket {
 impl Socket {
     /// Every option is a help, and none is needed.
     pub(super) fn new(socket: UdpSocket) -> Socket {
-        let batches = UdpSocketState::new((&socket).into()).ok();
+        let batches = (BATCH > 1).then(|| UdpSocketState::new((&socket).into()).ok()).flatten();
         let _ = rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_QUEUE_BYTES);
         // `quinn_udp` has the kernel join datagrams, which would take buffers of 64 KiB.
         #[cfg(any(target_os = "linux", target_os = "android"))]
