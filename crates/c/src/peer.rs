@@ -68,7 +68,7 @@ impl Status {
             (Some(sync::Ending::Void(_)), _) => Status::Void,
             (Some(sync::Ending::Removed(_)), _) => Status::Removed,
             (Some(sync::Ending::Left), _) => Status::Left,
-            (Some(sync::Ending::NoQuorum), _) => Status::NoQuorum,
+            (Some(sync::Ending::NoQuorum(_)), _) => Status::NoQuorum,
             (None, sync::Status::Lobby) => Status::Lobby,
             (None, sync::Status::Countdown) => Status::Countdown,
             (None, sync::Status::Racing) => Status::Racing,

@@ -13,7 +13,7 @@ use std::thread;
 use anyhow::{Context, Result};
 use skidline_lab::trace::Outcome;
 use skidline_net::{Peer, Transport, now};
-use skidline_sync::Tick;
+use skidline_sync::{Ending, Tick};
 use skidline_terminal::Flag;
 
 use crate::system::watch_pauses;
@@ -32,7 +32,7 @@ trait Hooks<T> {
         Ok(())
     }
     /// The race is over for this seat, and any result is on disk.
-    fn ended(&mut self, _outcome: Outcome) {}
+    fn ended(&mut self, _outcome: Outcome, _ending: &Ending) {}
 }
 
 /// Races and lingers, leaving politely when `quit` is raised.
@@ -74,9 +74,9 @@ fn talk<T: Transport>(
         hooks.before_tick(&mut peer)?;
         let tick = peer.tick(()).context("the socket or the data folder failed")?;
         hooks.after_tick(peer.session(), &tick)?;
-        if !ended && peer.ending().is_some() {
+        if !ended && let Some(ending) = peer.ending().cloned() {
             ended = true;
-            peer.session_mut().end(&lateness).into_iter().for_each(|outcome| hooks.ended(outcome));
+            peer.session_mut().end(&lateness).inspect(|&outcome| hooks.ended(outcome, &ending));
         }
         peer.session_mut().trace.check()?;
         let Some(wake) = tick.wake else { return Ok(()) };

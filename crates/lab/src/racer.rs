@@ -222,6 +222,11 @@ impl<M: Machine> Racer<M> {
         self.node.last_divergence()
     }
 
+    /// As [`Node::obstacle`].
+    pub fn obstacle(&self) -> Option<skidline_sync::Obstacle> {
+        self.node.obstacle()
+    }
+
     /// As [`Session::ending`].
     pub fn ending(&self) -> Option<&Ending> {
         self.node.ending()
@@ -235,7 +240,7 @@ impl<M: Machine> Racer<M> {
             Ending::Void(_) => Outcome::Void,
             Ending::Removed(_) => Outcome::Removed,
             Ending::Left => Outcome::Left,
-            Ending::NoQuorum => Outcome::NoQuorum,
+            Ending::NoQuorum(_) => Outcome::NoQuorum,
         };
         let (sent_bytes, cpu_us) = (self.sent_bytes, self.work.total.as_micros() as u64);
         Some(End { outcome, sent_bytes, cpu_us, wake_late_us: None, rss_kb: None })

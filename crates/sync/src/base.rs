@@ -5,6 +5,7 @@ pub mod config;
 pub mod divergence;
 pub mod game;
 pub mod least;
+pub mod obstacle;
 pub mod roster;
 pub mod seat;
 pub mod stats;

@@ -165,6 +165,19 @@ impl Checkpoints {
             && Seats::ALL.iter().flat_map(|seat| self.votes_at(seat, own.frame)).any(backed)
     }
 
+    /// The first open checkpoint at which no state can have a quorum, and who differs from `me` there.
+    pub fn split(&self, me: Seat, lineup: &Lineup) -> Option<(Frame, Seats)> {
+        let (members, certified) = (lineup.members(), self.newest().map(|it| it.body.frame));
+        let is_split = |own: &&Checkpoint| {
+            let silent = members - self.voters_at(own.frame);
+            let mut states = members.iter().flat_map(|seat| self.votes_at(seat, own.frame));
+            states.all(|it| (self.voters_for(it) & members | silent).len() < lineup.quorum())
+        };
+        let own = self.votes[me].iter().map(|vote| &vote.body.checkpoint);
+        let own = own.filter(|it| Some(it.frame) > certified).find(is_split)?;
+        Some((own.frame, (self.voters_at(own.frame) & members) - self.voters_for(own)))
+    }
+
     /// Whether `tally` is that of one of the last two certified checkpoints. Peers that have stopped
     /// racing can differ for good on which was the last.
     pub fn backs(&self, tally: &Tally) -> bool {

@@ -9,7 +9,7 @@ use crate::protocol::message::Message;
 use crate::protocol::ruling::Ruling;
 use crate::protocol::seals::{Complaint, Seals};
 use crate::protocol::signing::{Certificate, Signed};
-use crate::{Frame, Life, Roster, Seat, Signature, Time};
+use crate::{Frame, Hash, Life, Roster, Seat, Signature, Time};
 use instance::Instance;
 use join_requests::JoinRequests;
 use standstill::Standstill;
@@ -125,6 +125,10 @@ impl Consensus {
         if self.seals.condemned().next().is_some() {
             self.standstill.handle_cutting();
         }
+    }
+
+    pub fn handle_other_setup(&mut self, seat: Seat, setup: Hash) {
+        self.join_requests.handle_other_setup(seat, setup);
     }
 
     pub fn handle_load(&mut self) {

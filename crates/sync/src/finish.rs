@@ -1,11 +1,12 @@
 //! The finish: signatures on the result, the timers that end a race, and lingering afterwards.
 
+use std::fmt;
 use std::time::Duration;
 
 use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
 use crate::protocol::ruling::Ruling;
-use crate::{Change, PerSeat, RaceResult, Seat, Signature, Statement, Time, Why};
+use crate::{Change, Obstacle, PerSeat, RaceResult, Seat, Signature, Statement, Time, Why};
 
 /// How the race ended for this peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,8 +19,8 @@ pub enum Ending {
     Removed(Why),
     /// This player left.
     Left,
-    /// Too few peers were in touch, or agreed on the state, for too long.
-    NoQuorum,
+    /// Too few peers were set up alike, were in touch, or agreed on the state.
+    NoQuorum(Obstacle),
 }
 
 impl Ending {
@@ -29,6 +30,19 @@ impl Ending {
             Ending::Finished(result) | Ending::Void(result) => Some(result),
             _ => None,
         }
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Ending::Finished(_) => "the race was finished",
+            Ending::Void(_) => "a player cheated, and the result proves it",
+            Ending::Removed(Why::Divergent) => "this seat's state differed from a quorum's twice",
+            Ending::Removed(_) => "this seat stayed away for too long",
+            Ending::Left => "this player left",
+            Ending::NoQuorum(obstacle) => return obstacle.fmt(f),
+        })
     }
 }
 
@@ -57,6 +71,7 @@ pub struct Finish {
     last_beat: Time,
     out_of_touch: Duration,
     fruitless: Duration,
+    obstacle: Option<Obstacle>,
 }
 
 impl Finish {
@@ -69,6 +84,7 @@ impl Finish {
             last_beat: now,
             out_of_touch: Duration::ZERO,
             fruitless: Duration::ZERO,
+            obstacle: None,
         }
     }
 
@@ -119,6 +135,18 @@ impl Finish {
         } else {
             self.out_of_touch += elapsed;
         }
+    }
+
+    /// What the game was last told is holding up the race.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.obstacle
+    }
+
+    /// Says whether it is news. Of a divergence only the first checkpoint is.
+    pub fn handle_obstacle(&mut self, obstacle: Option<Obstacle>) -> bool {
+        let is_divergence = |it| matches!(it, Some(Obstacle::Diverged { .. }));
+        !(is_divergence(self.obstacle) && is_divergence(obstacle))
+            && std::mem::replace(&mut self.obstacle, obstacle) != obstacle
     }
 
     /// Something has been certified or ruled.

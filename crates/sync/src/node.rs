@@ -24,7 +24,9 @@ use crate::policy::{Facts, ending, pacing, permits};
 use crate::protocol::snapshot::Snapshot;
 use crate::recovery::Recovery;
 use crate::replay::Conditions;
-use crate::{Divergence, Frame, Roster, Seat, Seats, Setup, SetupError, Stats, Status, Time, Wake};
+use crate::{
+    Divergence, Frame, Obstacle, Roster, Seat, Seats, Setup, SetupError, Stats, Status, Time, Wake,
+};
 
 /// The half of a [`Session`](crate::Session) that signs, sends, relays and votes.
 ///
@@ -117,6 +119,11 @@ impl Node {
     /// If the screen is [stalled](Status::Stalled) and there are none, it is waiting for a ruling.
     pub fn waiting_for(&self) -> (Frame, Seats) {
         pacing::waiting_for(&self.facts())
+    }
+
+    /// What the latest [`Event::Blocked`](crate::Event::Blocked) carried.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.finish.obstacle()
     }
 
     /// What the latest [`Event::Diverged`](crate::Event::Diverged) carried.

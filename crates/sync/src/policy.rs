@@ -6,6 +6,7 @@ pub mod complaints;
 pub mod diagnosis;
 pub mod ending;
 pub mod intake;
+pub mod obstacles;
 pub mod pacing;
 pub mod permits;
 pub mod proposals;

@@ -14,7 +14,7 @@ use crate::protocol::roll::Rules;
 use crate::protocol::ruling::Ruling;
 use crate::protocol::run::Claim;
 use crate::protocol::signing::encode;
-use crate::{Config, Hash};
+use crate::{Config, Hash, Setting};
 pub use check::{InvalidReplay, Replayed};
 
 /// What every peer must have the same. The start ruling carries its hash.
@@ -47,8 +47,27 @@ impl Conditions {
         Rules::new(self.checkpoint_interval, self.rejoin_window_ms)
     }
 
+    /// The hash begins with the settings and a short hash of the rules, so that a peer with other
+    /// conditions can tell from it what differs.
     pub fn hash(&self) -> Hash {
-        Hash::of(&encode(self))
+        let mut hash = Hash::of(&encode(self));
+        hash.0[..2].copy_from_slice(&[self.input_delay, self.max_rollback]);
+        hash.0[2..4].copy_from_slice(&self.checkpoint_interval.to_le_bytes());
+        hash.0[4..6].copy_from_slice(&self.rejoin_window_ms.to_le_bytes()[..2]);
+        hash.0[6..10].copy_from_slice(&Hash::of(self.rules.as_bytes()).0[..4]);
+        hash
+    }
+
+    /// The first thing that differs between the conditions with these hashes.
+    pub fn difference(one: Hash, other: Hash) -> Option<Setting> {
+        Some(match (0..one.0.len()).find(|&at| one.0[at] != other.0[at])? {
+            0 => Setting::InputDelay,
+            1 => Setting::MaxRollback,
+            2..4 => Setting::CheckpointInterval,
+            4..6 => Setting::RejoinWindow,
+            6..10 => Setting::Rules,
+            _ => Setting::StartingState,
+        })
     }
 }
 

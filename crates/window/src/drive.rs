@@ -76,6 +76,7 @@ fn update(scene: &mut Scene, session: &mut Session<Watched>, tick: &Tick, pulse:
         match event {
             Event::Ruled { seat, change, why, .. } => scene.rule(seat, change, why),
             Event::Dropped { seats, .. } => scene.lag(seats),
+            Event::Blocked(Some(obstacle)) => scene.block(obstacle),
             _ => {}
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use skidline_kart::{Race, Skidline};
 use skidline_sync::{
-    Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Outcome, PerSeat, RaceResult,
-    Roster, Seat, Seats, Why,
+    Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Obstacle, Outcome, PerSeat,
+    RaceResult, Roster, Seat, Seats, Why,
 };
 
 /// What to call the bot in each seat.
@@ -145,6 +145,25 @@ impl Scene {
         self.presence[seat] = presence;
         self.news.push((self.race.frame(), format!("{} {what}", self.names[seat])));
     }
+
+    /// Takes note of what is holding up the race.
+    pub fn block(&mut self, obstacle: Obstacle) {
+        self.news.push((self.race.frame(), in_words(obstacle, &self.names)));
+    }
+}
+
+fn in_words(obstacle: Obstacle, names: &PerSeat<String>) -> String {
+    let who = |seats: Seats| match Vec::from_iter(seats.iter().map(|seat| &names[seat]))[..] {
+        [one] => one.clone(),
+        [one, other] => format!("{one} and {other}"),
+        ref many => format!("{} players", many.len()),
+    };
+    match obstacle {
+        Obstacle::Settings { setting, seats } => format!("For {}, {setting} differs", who(seats)),
+        Obstacle::Absent(seats) => format!("Too few in touch without {}", who(seats)),
+        Obstacle::Diverged { seats, .. } => format!("Out of sync with {}", who(seats)),
+        _ => "The players could not agree".into(),
+    }
 }
 
 fn removal(why: Why) -> &'static str {
@@ -179,7 +198,9 @@ impl Verdict {
                 Verdict::unproved(format!("You {}", removal(*why).replace("was", "were")))
             }
             Ending::Left => Verdict::unproved("You left the race".into()),
-            Ending::NoQuorum => Verdict::unproved("No result: too few players in touch".into()),
+            Ending::NoQuorum(obstacle) => {
+                Verdict::unproved(format!("No result. {}", in_words(*obstacle, names)))
+            }
         }
     }
 

@@ -330,7 +330,10 @@ def replays_prove_the_inputs(race):
     yield from (f"a claim does not hold: {claim}" for claim, holds in race.claims if not holds)
     for header in race.headers if race.log else []:
         names = ("input_delay", "max_rollback", "checkpoint_interval", "rejoin_window_ms", "rules", "state")
-        setup = digest(codec.SETUP.write([header["conditions"][name] for name in names]))
+        conditions = [header["conditions"][name] for name in names]
+        delay, rollback, interval, window, rules, _ = conditions
+        legible = bytes([delay, rollback]) + interval.to_bytes(2, "little") + window.to_bytes(8, "little")[:2]
+        setup = legible + digest(rules.encode())[:4] + digest(codec.SETUP.write(conditions))[10:]
         if (header["start"], setup.hex()) != (race.log.binding.start.hex(), race.log.rulings[0]["start"]["setup"]):
             yield "a replay is of another start"
     if race.finished and race.statement["frame"] not in race.roll.frames:

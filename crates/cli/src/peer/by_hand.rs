@@ -10,8 +10,8 @@ use skidline_lab::plan::Plan;
 use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, fresh_life, read_key};
-use skidline_sync::{Roster, Seat, SecretKey};
-use skidline_terminal::{Flag, SIGINT, say};
+use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Tick};
+use skidline_terminal::{Flag, SIGINT, say, warn};
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, Settings, drive};
@@ -76,7 +76,7 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     } else {
         let udp = Udp::new(socket, file.routes(&pinned))?;
         let peer = Peer::new(Traced::new(&plan, seat, 0, fresh_life(), trace)?, udp, data.clone());
-        drive(peer, &quit, &mut Announcer { data, roster })?;
+        drive(peer, &quit, &mut Announcer { data, roster, told: None })?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -90,17 +90,26 @@ fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<
     Ok(plan)
 }
 
-/// Prints how the race ended, as the disk has it.
+/// Prints what holds up the race, and how it ended, as the disk has it.
 struct Announcer<'a> {
     data: DataFolder,
     roster: &'a Roster,
+    told: Option<Obstacle>,
 }
 
 impl Hooks<Udp> for Announcer<'_> {
-    fn ended(&mut self, outcome: Outcome) {
+    fn after_tick(&mut self, traced: &Traced, _: &Tick) -> Result<()> {
+        let obstacle = traced.racer.obstacle();
+        if std::mem::replace(&mut self.told, obstacle) != obstacle {
+            obstacle.inspect(|obstacle| warn!("waiting: {obstacle}"));
+        }
+        Ok(())
+    }
+
+    fn ended(&mut self, outcome: Outcome, ending: &Ending) {
         match self.data.saved_result(self.roster) {
             Some(statement) => say!("{}", describe(&statement)),
-            None => say!("{outcome}; no result"),
+            None => say!("{outcome}; no result: {ending}"),
         }
     }
 }

@@ -65,7 +65,16 @@ fn a_race_that_has_begun_is_not_run_again_from_the_same_disks() {
     wait_until("both race", || (0..2).all(|seat| checkpoints(seat) > 0 && noted(seat)));
     drop(peers);
     let said = [0, 1].map(|seat| peer(&bench, seat, "--seconds 60")).map(Running::ok);
-    assert_eq!(said, ["no_quorum; no result\n"; 2]);
+    assert!(said.iter().all(|text| text.starts_with("no_quorum; no result")), "{said:?}");
+}
+
+#[test]
+fn peers_that_are_set_up_differently_say_how_and_who() {
+    let bench = enrol(&[7051, 7052]);
+    let said = [0, 1].map(|seat| peer(&bench, seat, &format!("--seconds {}", 3 + seat)));
+    let why = "no_quorum; no result: the text of the game's rules differs from that of seat";
+    assert_eq!(said.map(Running::ok), [1, 0].map(|other| format!("{why} {other}\n")));
+    assert_eq!(bench.events("seat-0.jsonl", "end")[0]["outcome"], "no_quorum");
 }
 
 #[test]

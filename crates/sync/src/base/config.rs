@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-/// How a race is run. Every peer must use the same first four values, or it counts as a no-show.
+/// How a race is run. Every peer must use the same first four values, or it is
+/// [refused](crate::Obstacle::Settings).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
     /// Frames from reading the controls to the frame they count in. At most 12.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::Frame;
 
-/// This peer's state at a checkpoint was not the one that a quorum signed.
+/// This peer's state at a checkpoint was not the one that a quorum signed, or was like nobody else's.
 ///
 /// Both are as [`Game::save`](crate::Game::save) wrote them, so [`load`](crate::Game::load) reads them.
 #[derive(Clone, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Divergence, Frame, Hash, Seat, Seats, Time};
+use crate::{Divergence, Frame, Hash, Obstacle, Seat, Seats, Time};
 
 /// What one player does in one frame: anything that fits 64 bits.
 ///
@@ -148,6 +148,9 @@ pub enum Event<I> {
     },
     /// This peer's physics went wrong. It repairs itself; this is the evidence, to find the bug with.
     Diverged(Divergence),
+    /// This is holding up the race, or with `None`, nothing is any longer. Show it: unless it
+    /// passes, the race ends with [`NoQuorum`](crate::Ending::NoQuorum).
+    Blocked(Option<Obstacle>),
 }
 
 impl<I> Event<I> {
@@ -163,6 +166,7 @@ impl<I> Event<I> {
             Event::Ruled { seat, change, frame, why } => Event::Ruled { seat, change, frame, why },
             Event::Loaded { snapshot, why } => Event::Loaded { snapshot, why },
             Event::Diverged(divergence) => Event::Diverged(divergence),
+            Event::Blocked(obstacle) => Event::Blocked(obstacle),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::protocol::join_request::JoinRequest;
 use crate::protocol::mark::Term;
 use crate::protocol::signing::Signed;
-use crate::{Life, PerSeat, Seat, Time};
+use crate::{Hash, Life, PerSeat, Seat, Time};
 
 /// Each seat's join requests for its next term.
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub struct JoinRequests {
     requests: PerSeat<Vec<Signed<JoinRequest>>>,
     /// When it may next be admitted. Every admission is an entry that all must keep and check.
     opens: PerSeat<Time>,
+    /// What it last said over its own link that it has, if that is not this peer's setup.
+    other_setups: PerSeat<Option<Hash>>,
 }
 
 impl JoinRequests {
@@ -35,6 +37,15 @@ impl JoinRequests {
             "a seat has a fixed number of places for requests"
         );
         self.requests[request.seat].push(request);
+    }
+
+    pub fn handle_other_setup(&mut self, seat: Seat, setup: Hash) {
+        self.other_setups[seat] = Some(setup);
+    }
+
+    /// The setup that keeps the seat out, unless a process of it has also asked with the right one.
+    pub fn other_setup(&self, seat: Seat) -> Option<Hash> {
+        self.other_setups[seat].filter(|_| self.requests[seat].is_empty())
     }
 
     /// The seat has been given `term`.

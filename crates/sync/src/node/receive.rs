@@ -144,6 +144,13 @@ impl Node {
     }
 
     fn take_message(&mut self, from: Seat, message: Message) {
+        // The link's key vouches for a seat's word on itself, so no signature needs checking.
+        if let Message::JoinRequest(request) = &message
+            && request.seat == from
+            && request.body.setup != self.identity.setup()
+        {
+            self.consensus.handle_other_setup(from, request.body.setup);
+        }
         let (id, context) = (message.id(), self.identity.context());
         let slot = match self.network.gossip().has(&id) {
             true => Err(Declined::Stale),

@@ -124,6 +124,7 @@ impl Rig {
     pub fn keep_time(&mut self) {
         let has_quorum = self.node.facts().in_touch().len() >= self.field.log.quorum();
         self.node.finish.handle_beat(self.now(), has_quorum);
+        self.node.report_obstacle();
     }
 
     /// Fills these seats' streams with inputs of 1, up to `frame` or their cuts.

@@ -6,12 +6,14 @@ use crate::finish::Ending;
 use crate::network::gossip::Topic;
 use crate::network::{Network, Supply};
 use crate::policy::diagnosis::{Diagnosis, Remedy};
-use crate::policy::{complaints, diagnosis, ending, pacing, permits, proposals, sending, signing};
+use crate::policy::{
+    complaints, diagnosis, ending, obstacles, pacing, permits, proposals, sending, signing,
+};
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::message::Message;
 use crate::protocol::run::MIN_RUN;
 use crate::protocol::seals::Complaint;
-use crate::{Event, Frame, LoadReason, Seat, Time};
+use crate::{Event, Frame, LoadReason, Obstacle, Seat, Time};
 
 impl Node {
     /// Does whatever is due. Datagrams go to `send` in the order they should be sent.
@@ -57,6 +59,7 @@ impl Node {
         if ending::has_game_hung(&self.facts()) {
             self.leave();
         }
+        self.report_obstacle();
         true
     }
 
@@ -175,7 +178,7 @@ impl Node {
             self.publish(Message::Endorsement(self.seat(), self.identity.endorse(statement)));
         }
         let Some(ending) = ending::ending(&self.facts()) else { return };
-        if ending == Ending::NoQuorum && !ending::others_can_rule(&self.facts()) {
+        if matches!(ending, Ending::NoQuorum(_)) && !ending::others_can_rule(&self.facts()) {
             self.announce(&proposals::unrecorded_decisions(&self.facts()));
         }
         self.finish.handle_ending(ending, now);
@@ -208,6 +211,21 @@ impl Node {
         let (down, up) = self.network.poll_link_changes();
         let events = down.iter().map(Event::LinkDown).chain(up.iter().map(Event::LinkUp));
         events.for_each(|event| self.notice_until_ended(event));
+    }
+
+    /// Tells the game what is holding up the race, whenever that changes.
+    pub(super) fn report_obstacle(&mut self) {
+        let obstacle = obstacles::obstacle(&self.facts());
+        if self.ending().is_some() || !self.finish.handle_obstacle(obstacle) {
+            return;
+        }
+        // Nobody can say which side of a duel is wrong, so each keeps its state for the game's makers.
+        if let Some(Obstacle::Diverged { frame, seats }) = obstacle
+            && seats.with(self.seat()) == self.consensus.log().lineup().members()
+        {
+            self.keep_wrong_state(frame);
+        }
+        self.follower.notice(Event::Blocked(obstacle));
     }
 
     /// Tells the game of a wrong state once the certified one is here, or never will be.

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use super::Facts;
+use super::{Facts, obstacles};
 use crate::finish::Ending;
 use crate::network::link::Link;
 use crate::protocol::packet::Need;
 use crate::tuning::{CATCH_UP, GOODBYE, LEAVING, WINDOW_SLACK};
-use crate::{Outcome, RaceResult, Why};
+use crate::{Obstacle, Outcome, RaceResult, Why};
 
 /// The statement that this peer has yet to sign, once it has seen the outcome for itself.
 pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
@@ -22,12 +22,13 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
     // At the finish, nothing is certified or ruled while a window runs.
     let patience = config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK);
     let hopeless = finish.out_of_touch() >= config.quorum_wait || finish.fruitless() >= patience;
+    let waited_out = hopeless.then(|| finish.obstacle().unwrap_or(Obstacle::Undecided));
     match finish.removed() {
         Some(Why::Left) => Some(Ending::Left),
         Some(why) => Some(Ending::Removed(why)),
         None => result(facts)
             .or(finish.leaving_since().is_some_and(has_stayed).then_some(Ending::Left))
-            .or(hopeless.then_some(Ending::NoQuorum)),
+            .or(obstacles::hopeless_settings(facts).or(waited_out).map(Ending::NoQuorum)),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The session on its own, with a tiny game and a plain network, in virtual time.
 
 mod divergence;
+mod obstacles;
 mod protocol;
 mod stats;
 mod table;
@@ -8,7 +9,7 @@ mod tally;
 
 use std::time::Duration;
 
-use skidline_sync::{Change, Config, Ending, Event, Frame, Seats, Status, Why};
+use skidline_sync::{Change, Config, Ending, Event, Frame, Obstacle, Seats, Status, Why};
 
 use table::Table;
 
@@ -52,7 +53,10 @@ fn one_of_two_seats_is_no_quorum() {
     table.run_until(|table| table.settled(0) >= Frame(60));
     table.peers[1].paused = true;
     table.run_for(5 * SECOND);
-    assert_eq!(table.peers[0].session.ending(), Some(&Ending::NoQuorum));
+    assert_eq!(
+        table.peers[0].session.ending(),
+        Some(&Ending::NoQuorum(Obstacle::Absent(table.seat(1).into())))
+    );
 }
 
 #[test]

@@ -39,15 +39,19 @@ impl Table {
     }
 
     pub fn with(seats: usize, config: impl Fn(usize) -> Config) -> Table {
+        Table::of(seats, |index| (config(index), Tally { seats, ..Tally::default() }))
+    }
+
+    pub fn of(seats: usize, player: impl Fn(usize) -> (Config, Tally)) -> Table {
         let keys: Vec<_> =
             (0..seats).map(|index| SecretKey::from_seed([index as u8; 32])).collect();
         let roster =
             Roster::new("table", &Vec::from_iter(keys.iter().map(SecretKey::public))).unwrap();
         let peer = |(index, key)| {
             let (roster, life) = (roster.clone(), Bytes([index as u8; _]));
-            let setup = Setup { roster, key, life, config: config(index) };
-            let session =
-                Session::new(Tally { seats, ..Tally::default() }, setup, Time(0)).unwrap();
+            let (config, game) = player(index);
+            let setup = Setup { roster, key, life, config };
+            let session = Session::new(game, setup, Time(0)).unwrap();
             let wake = Some(Wake { at: Time(0), on_datagram: false });
             Peer { session, status: Status::Lobby, paused: false, holding: None, wake }
         };

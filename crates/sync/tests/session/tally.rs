@@ -10,6 +10,7 @@ const LAST_FRAME: i32 = 420;
 #[derive(Default)]
 pub struct Tally {
     pub seats: usize,
+    pub rules: String,
     pub settled: BTreeMap<Frame, Vec<Option<u64>>>,
     pub events: Vec<Event<u64>>,
     /// The furthest that a simulated frame was beyond the settled ones, when it was shown.
@@ -34,6 +35,10 @@ impl Game for Tally {
     /// The last frame simulated, and each seat's number.
     type State = (i32, Vec<u64>);
     type Input = u64;
+
+    fn rules(&self) -> String {
+        self.rules.clone()
+    }
 
     fn start(&mut self) -> Self::State {
         (-1, vec![0; self.seats])

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::Ending;
+use crate::Obstacle;
 
 impl Rig {
     fn endorsed_by(&mut self, by: &str) -> &mut Rig {
@@ -83,11 +84,12 @@ fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_two_seconds() {
 
 #[test]
 fn thirty_seconds_without_a_quorum_or_without_progress_end_the_race() {
-    for in_touch in ["123", "1234"] {
+    for (in_touch, why) in [("123", Obstacle::Absent(seats("4567"))), ("1234", Obstacle::Undecided)]
+    {
         let mut rig = Rig::racing(100);
         rig.pass(ms(20_000)).report(in_touch, |_| {}).keep_time();
         rig.rule(suspend("7", 100));
-        for (wait, ending) in [(29_999, None), (1, Some(Ending::NoQuorum))] {
+        for (wait, ending) in [(29_999, None), (1, Some(Ending::NoQuorum(why)))] {
             rig.pass(ms(wait)).report(in_touch, |_| {}).keep_time();
             assert_eq!(rig.ending_in(0), ending);
         }
@@ -114,5 +116,5 @@ fn admissions_are_no_progress() {
     for _ in 0..3 {
         rig.admit(7, REBORN).pass(ms(10_000)).report("1234", |_| {}).keep_time();
     }
-    assert_eq!(rig.ending_in(0), Some(Ending::NoQuorum));
+    assert_eq!(rig.ending_in(0), Some(Ending::NoQuorum(Obstacle::Undecided)));
 }

@@ -126,7 +126,7 @@ fn a_race_that_ends_without_a_quorum_tells_of_an_unrecorded_change_only_if_no_ot
         rig.rule(cut("7", 99)).race_to(130);
         rig.pass(ms(31_000)).report(in_touch, |its| its.heard = seats(hears)).keep_time();
         rig.node.conclude();
-        assert_eq!(rig.node.ending(), Some(&crate::Ending::NoQuorum));
+        assert!(matches!(rig.node.ending(), Some(crate::Ending::NoQuorum(_))));
         ruled(&rig)
     };
     let told = [("123", "0"), ("12", "0"), ("123", "")].map(told);

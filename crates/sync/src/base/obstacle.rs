@@ -1,0 +1,76 @@
+//! What can keep a race from a result, in terms that a game can show.
+
+use std::fmt;
+
+use crate::{Frame, Seats};
+
+/// What is holding up the race.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Obstacle {
+    /// These seats were set up differently from this one, so neither can admit the other.
+    Settings {
+        /// The first thing that differs.
+        setting: Setting,
+        /// Whose it is.
+        seats: Seats,
+    },
+    /// These seats are out of touch, and the rest are no quorum.
+    Absent(Seats),
+    /// The game is not deterministic, and no state has a quorum for the others to repair theirs by.
+    Diverged {
+        /// The checkpoint. The states parted after the one before it.
+        frame: Frame,
+        /// The seats whose state there is not this peer's.
+        seats: Seats,
+    },
+    /// A quorum was in touch, but certified and ruled nothing. Only an ending says this.
+    Undecided,
+}
+
+/// Something that every peer must have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Setting {
+    /// [`Config::input_delay`](crate::Config::input_delay).
+    InputDelay,
+    /// [`Config::max_rollback`](crate::Config::max_rollback).
+    MaxRollback,
+    /// [`Config::checkpoint_interval`](crate::Config::checkpoint_interval).
+    CheckpointInterval,
+    /// [`Config::rejoin_window`](crate::Config::rejoin_window).
+    RejoinWindow,
+    /// [`Game::rules`](crate::Game::rules).
+    Rules,
+    /// What [`Game::start`](crate::Game::start) gives.
+    StartingState,
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seats = match *self {
+            Obstacle::Settings { setting, seats } => {
+                write!(f, "{setting} differs from that of").map(|()| seats)
+            }
+            Obstacle::Absent(seats) => write!(f, "no quorum without").map(|()| seats),
+            Obstacle::Diverged { frame, seats } => {
+                write!(f, "the state at frame {frame} differs from that of").map(|()| seats)
+            }
+            Obstacle::Undecided => return write!(f, "the players agreed on nothing for too long"),
+        }?;
+        let numbers = Vec::from_iter(seats.iter().map(|seat| seat.to_string())).join(", ");
+        write!(f, " {} {numbers}", if seats.len() == 1 { "seat" } else { "seats" })
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Setting::InputDelay => "the input delay",
+            Setting::MaxRollback => "the rollback limit",
+            Setting::CheckpointInterval => "the checkpoint interval",
+            Setting::RejoinWindow => "the rejoin window",
+            Setting::Rules => "the text of the game's rules",
+            Setting::StartingState => "the starting state",
+        })
+    }
+}

@@ -1,0 +1,49 @@
+//! What is holding up the race, for the game to be told.
+
+use super::Facts;
+use crate::protocol::ruling::Ruling;
+use crate::replay::Conditions;
+use crate::{Obstacle, PerSeat, Seats, Setting};
+
+pub fn obstacle(facts: &Facts) -> Option<Obstacle> {
+    other_settings(facts).or_else(|| absence(facts)).or_else(|| divergence(facts))
+}
+
+/// The settings that differ, if the race has begun with them or those that are set up as this peer
+/// is are no quorum. As many liars as it takes to feign that could end the race by staying away.
+pub fn hopeless_settings(facts: &Facts) -> Option<Obstacle> {
+    let obstacle = facts.finish.obstacle().and_then(|_| other_settings(facts))?;
+    let alike = facts.lineup().members() - differences(facts).present();
+    (facts.log().started() || alike.len() < facts.lineup().quorum()).then_some(obstacle)
+}
+
+fn other_settings(facts: &Facts) -> Option<Obstacle> {
+    let differences = differences(facts);
+    let setting = differences.0.into_iter().flatten().next()?;
+    let seats = Seats::ALL.filter(|seat| differences[seat] == Some(setting));
+    Some(Obstacle::Settings { setting, seats })
+}
+
+/// How each seat differs: by the start ruling, or until there is one by its own word.
+fn differences(facts: &Facts) -> PerSeat<Option<Setting>> {
+    let requests = facts.consensus.join_requests();
+    PerSeat::from_fn(|seat| {
+        let setup = match facts.log().ruling(0) {
+            Some(Ruling::Start { lives, setup }) => lives[seat].map(|_| *setup),
+            _ => requests.other_setup(seat),
+        };
+        Conditions::difference(facts.identity.setup(), setup.filter(|_| seat != facts.me)?)
+    })
+}
+
+fn absence(facts: &Facts) -> Option<Obstacle> {
+    // Peers start a little apart, and a link can be down for a moment.
+    let lasts = facts.finish.out_of_touch().as_secs() >= 1;
+    let absent = lasts.then(|| (facts.lineup().members() - facts.in_touch()).without(facts.me))?;
+    (!absent.is_empty()).then_some(Obstacle::Absent(absent))
+}
+
+fn divergence(facts: &Facts) -> Option<Obstacle> {
+    let (frame, seats) = facts.checkpoints.split(facts.me, facts.lineup())?;
+    Some(Obstacle::Diverged { frame, seats })
+}
