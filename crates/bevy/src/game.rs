@@ -1,0 +1,175 @@
+//! An app's rollback schedules and registered types, as a [`Game`].
+
+use std::ops::Index;
+use std::sync::Arc;
+
+use bevy_ecs::prelude::*;
+use skidline_sync::{Event, Frame, Game, Input, Seat, Seats};
+
+use crate::simulation::{Scoreboard, SharedSimulation};
+use crate::snapshot::Snapshot;
+
+/// An [`Input`] that a resource can hold. Its default should mean "hands off".
+pub trait RollbackInput: Input + Default + Send + Sync + 'static {}
+impl<I: Input + Default + Send + Sync + 'static> RollbackInput for I {}
+
+/// In the rollback schedules, the seats of the race.
+#[derive(Resource, Clone, Copy, Debug)]
+pub struct Players(pub Seats);
+
+/// In the rollback schedule, each seat's input for this frame: `None` while the seat is away.
+#[derive(Resource)]
+pub struct PlayerInputs<I: RollbackInput>(Vec<Option<I>>);
+
+impl<I: RollbackInput> Index<Seat> for PlayerInputs<I> {
+    type Output = Option<I>;
+    fn index(&self, seat: Seat) -> &Option<I> {
+        &self.0[seat.index()]
+    }
+}
+
+/// News from the session, as a message for the app's systems.
+#[derive(Message, Debug)]
+pub struct SessionEvent<I: RollbackInput>(pub Event<I>);
+
+/// The game that an app describes. Give it to a session, to `check_determinism`, or to a replay.
+pub struct RollbackGame<I: RollbackInput> {
+    simulation: SharedSimulation,
+    seats: Seats,
+    rules: String,
+    /// The last frame whose messages were taken. After a load, frames may be settled again.
+    announced: Frame,
+    news: Vec<News<I>>,
+}
+
+/// What the app has yet to be told.
+pub enum News<I> {
+    Event(Event<I>),
+    Settled(Arc<Snapshot>),
+}
+
+impl<I: RollbackInput> News<I> {
+    pub fn announce(self, world: &mut World) {
+        match self {
+            News::Event(event) => drop(world.write_message(SessionEvent(event))),
+            News::Settled(state) => state.announcements.iter().for_each(|write| write(world)),
+        }
+    }
+}
+
+impl<I: RollbackInput> RollbackGame<I> {
+    /// The game of the app that owns `world`, for so many seats. Add every rollback system first.
+    pub fn new(world: &mut World, seats: usize) -> Self {
+        let simulation = world.get_resource_or_init::<SharedSimulation>().clone();
+        simulation.lock().adopt_schedules(world);
+        let (seats, rules) = (Seats::first(seats), String::new());
+        RollbackGame { simulation, seats, rules, announced: Frame::START, news: Vec::new() }
+    }
+
+    /// Gives the rollback schedules a resource that never changes, such as the choice of a level.
+    pub fn with_constant(self, resource: impl Resource) -> Self {
+        self.simulation.lock().world.insert_resource(resource);
+        self
+    }
+
+    /// Says what the game was made from. Peers start together only if they say the same.
+    pub fn with_rules(self, rules: impl Into<String>) -> Self {
+        RollbackGame { rules: rules.into(), ..self }
+    }
+
+    pub(crate) fn take_news(&mut self) -> Vec<News<I>> {
+        std::mem::take(&mut self.news)
+    }
+}
+
+fn scoreboard(state: &Snapshot) -> &Scoreboard {
+    state.resource().expect("a rollback system removed the scoreboard")
+}
+
+impl<I: RollbackInput> Game for RollbackGame<I> {
+    type State = Arc<Snapshot>;
+    type Input = I;
+
+    fn rules(&self) -> String {
+        self.rules.clone()
+    }
+
+    fn start(&mut self) -> Arc<Snapshot> {
+        let mut simulation = self.simulation.lock();
+        simulation.world.insert_resource(Players(self.seats));
+        simulation.start()
+    }
+
+    fn step(&mut self, state: &mut Arc<Snapshot>, frame: Frame, inputs: &[Option<I>]) {
+        assert_eq!(inputs.len(), self.seats.len(), "the roster and the game differ in seats");
+        let mut simulation = self.simulation.lock();
+        simulation.world.insert_resource(PlayerInputs(inputs.to_vec()));
+        *state = simulation.step(state, frame);
+    }
+
+    fn save(&self, state: &Arc<Snapshot>, out: &mut Vec<u8>) {
+        state.save(out);
+    }
+
+    fn load(&self, bytes: &[u8]) -> Option<Arc<Snapshot>> {
+        self.simulation.lock().load(bytes).map(Arc::new)
+    }
+
+    fn ranking(&self, state: &Arc<Snapshot>) -> Option<Vec<Seat>> {
+        scoreboard(state).over.then(|| self.standings(state))
+    }
+
+    fn standings(&self, state: &Arc<Snapshot>) -> Vec<Seat> {
+        let Scoreboard { standings, over, .. } = scoreboard(state);
+        let named = Seats::from_iter(standings.iter().copied());
+        let whole = named == self.seats && standings.len() == named.len();
+        assert!(whole || standings.is_empty() && !over, "the standings must name each seat once");
+        standings.clone()
+    }
+
+    fn finished_at(&self, state: &Arc<Snapshot>, seat: Seat) -> Option<Frame> {
+        scoreboard(state).finished_at[seat.index()]
+    }
+
+    fn settled(&mut self, frame: Frame, _: &[Option<I>], state: &Arc<Snapshot>) {
+        if frame > self.announced && !state.announcements.is_empty() {
+            self.announced = frame;
+            self.news.push(News::Settled(state.clone()));
+        }
+    }
+
+    fn notice(&mut self, event: Event<I>) {
+        self.news.push(News::Event(event));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bevy_app::App;
+
+    use super::*;
+    use crate::{RollbackApp, RollbackFrame, RollbackSchedule};
+
+    #[derive(Message, Clone, Debug, PartialEq)]
+    struct Bang(i32);
+
+    #[test]
+    fn a_message_reaches_the_app_once_and_only_from_a_final_frame() {
+        let bang = |frame: Res<RollbackFrame>, mut bangs: MessageWriter<Bang>| {
+            bangs.write(Bang(frame.0.0));
+        };
+        let mut app = App::new();
+        app.rollback_message::<Bang>().add_systems(RollbackSchedule, bang);
+        let mut game = RollbackGame::<bool>::new(app.world_mut(), 2);
+        let mut state = game.start();
+        game.step(&mut state.clone(), Frame(7), &[None; 2]);
+        // Frame 1 comes twice, as it may after a load.
+        for frame in [0, 1, 1, 2].map(Frame) {
+            game.step(&mut state, frame, &[None; 2]);
+            game.settled(frame, &[None; 2], &state);
+        }
+        game.take_news().into_iter().for_each(|news| news.announce(app.world_mut()));
+        let heard = Vec::from_iter(app.world_mut().resource_mut::<Messages<Bang>>().drain());
+        assert_eq!(heard, [Bang(0), Bang(1), Bang(2)]);
+    }
+}

@@ -1,0 +1,34 @@
+#![doc = include_str!("../README.md")]
+#![deny(missing_docs)]
+
+mod game;
+mod register;
+mod session;
+mod simulation;
+mod snapshot;
+
+use std::marker::PhantomData;
+
+use bevy_app::{App, Plugin, RunFixedMainLoop, RunFixedMainLoopSystems};
+use bevy_ecs::prelude::*;
+
+pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent};
+pub use register::RollbackApp;
+pub use session::{LocalInput, ReadInputs, Session};
+pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup, Scoreboard};
+pub use snapshot::{RollbackId, Saved, Snapshot};
+
+/// Refreshes the [`Session`] resource, if there is one, once in each update of the app.
+#[derive(Default)]
+pub struct SkidlinePlugin<I>(PhantomData<I>);
+
+impl<I: RollbackInput> Plugin for SkidlinePlugin<I> {
+    fn build(&self, app: &mut App) {
+        // Where Bevy's own fixed steps run: after all that reads devices, and before `Update`.
+        let refresh = session::refresh::<I>.in_set(RunFixedMainLoopSystems::FixedMainLoop);
+        app.init_schedule(ReadInputs)
+            .init_resource::<LocalInput<I>>()
+            .add_message::<SessionEvent<I>>()
+            .add_systems(RunFixedMainLoop, refresh);
+    }
+}

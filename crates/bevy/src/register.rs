@@ -1,0 +1,42 @@
+//! Saying what the state is made of.
+
+use bevy_app::App;
+use bevy_ecs::prelude::*;
+
+use crate::simulation::SharedSimulation;
+use crate::snapshot::Saved;
+
+/// Registers the types of a game. Every peer must register the same ones, in the same order, before
+/// it makes its first [`RollbackGame`](crate::RollbackGame).
+pub trait RollbackApp {
+    /// Makes `C`, and every entity that has it, part of the state.
+    fn rollback_component<C: Component + Saved>(&mut self) -> &mut Self;
+
+    /// Makes `R` part of the state. Give it its first value in
+    /// [`RollbackStartup`](crate::RollbackStartup).
+    fn rollback_resource<R: Resource + Saved>(&mut self) -> &mut Self;
+
+    /// Lets rollback systems write `M`, and later ones of the same frame read it. The app's systems
+    /// get it once, when that frame is final: the way to play a sound.
+    fn rollback_message<M: Message + Clone>(&mut self) -> &mut Self;
+}
+
+impl RollbackApp for App {
+    fn rollback_component<C: Component + Saved>(&mut self) -> &mut App {
+        self.world_mut()
+            .get_resource_or_init::<SharedSimulation>()
+            .lock()
+            .register_component::<C>();
+        self
+    }
+
+    fn rollback_resource<R: Resource + Saved>(&mut self) -> &mut App {
+        self.world_mut().get_resource_or_init::<SharedSimulation>().lock().register_resource::<R>();
+        self
+    }
+
+    fn rollback_message<M: Message + Clone>(&mut self) -> &mut App {
+        self.world_mut().get_resource_or_init::<SharedSimulation>().lock().register_message::<M>();
+        self.add_message::<M>()
+    }
+}

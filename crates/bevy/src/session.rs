@@ -1,0 +1,59 @@
+//! The system that advances a race at each refresh, and shows its state in the app's world.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use bevy_ecs::prelude::*;
+use bevy_ecs::schedule::ScheduleLabel;
+use skidline_net::Player;
+
+use crate::snapshot::despawn_all_but;
+use crate::{RollbackGame, RollbackInput, Snapshot};
+
+/// Runs before each refresh of the session, to set [`LocalInput`].
+#[derive(ScheduleLabel, Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ReadInputs;
+
+/// This player's controls as they are now.
+#[derive(Resource, Default)]
+pub struct LocalInput<I: RollbackInput>(pub I);
+
+/// Insert it to race. Remove it once it [is done](Player::is_done), and its entities go too.
+#[derive(Resource)]
+pub struct Session<I: RollbackInput>(pub Player<RollbackGame<I>>);
+
+impl<I: RollbackInput> Deref for Session<I> {
+    type Target = Player<RollbackGame<I>>;
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<I: RollbackInput> DerefMut for Session<I> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
+
+pub fn refresh<I: RollbackInput>(
+    world: &mut World,
+    mut shown: Local<Option<Arc<Snapshot>>>,
+) -> Result {
+    if world.contains_resource::<Session<I>>() {
+        world.run_schedule(ReadInputs);
+    }
+    let input = world.resource::<LocalInput<I>>().0;
+    let Some(mut session) = world.get_resource_mut::<Session<I>>() else {
+        if shown.take().is_some() {
+            despawn_all_but(&[], world);
+        }
+        return Ok(());
+    };
+    let state = session.refresh(input)?.state.clone();
+    let news = session.game_mut().take_news();
+    if !shown.replace(state.clone()).is_some_and(|shown| Arc::ptr_eq(&shown, &state)) {
+        state.restore(world);
+    }
+    news.into_iter().for_each(|news| news.announce(world));
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! The state of a game: copies of its registered components and resources, out of a world and back.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+
+use bevy_ecs::prelude::*;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use skidline_sync::Frame;
+
+/// An entity's name on every peer, in both worlds and through rollbacks, as an `Entity` is not.
+///
+/// An entity gets one with its first registered component. They sort oldest first.
+#[derive(
+    Component, Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RollbackId {
+    pub(crate) born: Frame,
+    pub(crate) nth: u32,
+}
+
+/// What can be part of the state: it is copied for rollbacks, and encoded to be hashed and sent.
+pub trait Saved: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Saved for T {}
+
+type Entities = [(RollbackId, Entity)];
+
+/// The values of one registered type.
+trait Part: Any + Send + Sync {
+    fn insert(&self, _world: &mut World, _entities: &Entities) {}
+    /// Comes after every insertion, whose hooks and required components may have done too much.
+    fn correct(&self, world: &mut World, entities: &Entities);
+    fn save(&self, out: &mut Vec<u8>);
+}
+
+#[derive(Serialize, Deserialize)]
+struct ComponentPart<C>(BTreeMap<RollbackId, C>);
+
+impl<C: Component + Saved> Part for ComponentPart<C> {
+    fn insert(&self, world: &mut World, entities: &Entities) {
+        for (id, entity) in entities {
+            if let Some(component) = self.0.get(id) {
+                world.entity_mut(*entity).insert(component.clone());
+            }
+        }
+    }
+
+    fn correct(&self, world: &mut World, entities: &Entities) {
+        for &(_, entity) in entities.iter().filter(|(id, _)| !self.0.contains_key(id)) {
+            world.entity_mut(entity).remove::<C>();
+        }
+    }
+
+    fn save(&self, out: &mut Vec<u8>) {
+        encode(self, out);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ResourcePart<R>(Option<R>);
+
+impl<R: Resource + Saved> Part for ResourcePart<R> {
+    fn correct(&self, world: &mut World, _: &Entities) {
+        match &self.0 {
+            Some(resource) => world.insert_resource(resource.clone()),
+            None => drop(world.remove_resource::<R>()),
+        }
+    }
+
+    fn save(&self, out: &mut Vec<u8>) {
+        encode(self, out);
+    }
+}
+
+fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("a registered type must be one that postcard can encode");
+}
+
+fn decode<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// One registered type.
+#[derive(Clone, Copy)]
+pub struct Kind {
+    capture: fn(&mut World) -> Box<dyn Part>,
+    load: fn(&mut &[u8]) -> Option<Box<dyn Part>>,
+    /// Takes it out of a world, where despawning every entity would not.
+    pub clear: fn(&mut World),
+}
+
+impl Kind {
+    pub fn component<C: Component + Saved>() -> Kind {
+        Kind {
+            capture: |world| {
+                let mut all = world.query::<(&RollbackId, &C)>();
+                Box::new(ComponentPart(all.iter(world).map(|(&id, it)| (id, it.clone())).collect()))
+            },
+            load: |bytes| Some(Box::new(decode::<ComponentPart<C>>(bytes)?)),
+            clear: |_| {},
+        }
+    }
+
+    pub fn resource<R: Resource + Saved>() -> Kind {
+        Kind {
+            capture: |world| Box::new(ResourcePart(world.get_resource::<R>().cloned())),
+            load: |bytes| Some(Box::new(decode::<ResourcePart<R>>(bytes)?)),
+            clear: |world| drop(world.remove_resource::<R>()),
+        }
+    }
+}
+
+/// Writes the messages of one type and one frame to a world.
+pub type Announcement = Box<dyn Fn(&mut World) + Send + Sync>;
+
+/// The state of a [`RollbackGame`](crate::RollbackGame) after one frame.
+pub struct Snapshot {
+    ids: Vec<RollbackId>,
+    parts: Vec<Box<dyn Part>>,
+    /// It came from bytes, and not from this process's world.
+    pub(crate) loaded: bool,
+    /// What the frame wrote, kept until it is final. No later frame depends on it, so it isn't saved.
+    pub(crate) announcements: Vec<Announcement>,
+}
+
+impl Snapshot {
+    /// The component of that entity, if it had one.
+    pub fn component<C: Component>(&self, id: RollbackId) -> Option<&C> {
+        self.part::<ComponentPart<C>>()?.0.get(&id)
+    }
+
+    /// The resource, if there was one.
+    pub fn resource<R: Resource>(&self) -> Option<&R> {
+        self.part::<ResourcePart<R>>()?.0.as_ref()
+    }
+
+    fn part<P: Any>(&self) -> Option<&P> {
+        self.parts.iter().find_map(|part| (&**part as &dyn Any).downcast_ref())
+    }
+
+    pub(crate) fn capture(world: &mut World, kinds: &[Kind]) -> Snapshot {
+        let ids = entities(world).into_keys().collect();
+        let parts = kinds.iter().map(|kind| (kind.capture)(world)).collect();
+        Snapshot { ids, parts, loaded: false, announcements: Vec::new() }
+    }
+
+    /// Makes `world` agree. An entity that is in both keeps its `Entity`, and all that isn't registered.
+    pub(crate) fn restore(&self, world: &mut World) {
+        despawn_all_but(&self.ids, world);
+        self.fill(world, self.ids.iter());
+    }
+
+    /// The same, but with every entity made anew.
+    pub(crate) fn rebuild(&self, world: &mut World, newest_first: bool) {
+        despawn_all_but(&[], world);
+        match newest_first {
+            true => self.fill(world, self.ids.iter().rev()),
+            false => self.fill(world, self.ids.iter()),
+        }
+    }
+
+    fn fill<'a>(&self, world: &mut World, ids: impl Iterator<Item = &'a RollbackId>) {
+        let known = entities(world);
+        let mut find = |id| known.get(&id).copied().unwrap_or_else(|| world.spawn(id).id());
+        let entities = Vec::from_iter(ids.map(|&id| (id, find(id))));
+        self.parts.iter().for_each(|part| part.insert(world, &entities));
+        self.parts.iter().for_each(|part| part.correct(world, &entities));
+    }
+
+    pub(crate) fn save(&self, out: &mut Vec<u8>) {
+        encode(&self.ids, out);
+        self.parts.iter().for_each(|part| part.save(out));
+    }
+
+    pub(crate) fn load(mut bytes: &[u8], kinds: &[Kind]) -> Option<Snapshot> {
+        let ids = decode(&mut bytes)?;
+        let parts = kinds.iter().map(|kind| (kind.load)(&mut bytes)).collect::<Option<_>>()?;
+        bytes.is_empty().then_some(Snapshot { ids, parts, loaded: true, announcements: Vec::new() })
+    }
+}
+
+fn entities(world: &mut World) -> BTreeMap<RollbackId, Entity> {
+    let mut all = world.query::<(&RollbackId, Entity)>();
+    all.iter(world).map(|(&id, entity)| (id, entity)).collect()
+}
+
+/// Despawns every entity of the state that is not in `kept`, which is sorted.
+pub fn despawn_all_but(kept: &[RollbackId], world: &mut World) {
+    for (_, entity) in entities(world).into_iter().filter(|(id, _)| kept.binary_search(id).is_err())
+    {
+        // It may have gone with its parent.
+        let _ = world.try_despawn(entity);
+    }
+}

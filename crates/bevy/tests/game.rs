@@ -1,0 +1,110 @@
+//! An app as a `Game`, with no network: its state comes back whole, and the usual mistakes are found.
+
+use bevy_app::App;
+use bevy_ecs::prelude::*;
+use bevy_time::Time;
+use serde::{Deserialize, Serialize};
+use skidline_bevy::*;
+use skidline_sync::{Frame, Game, Nondeterminism, Seat, check_determinism};
+
+#[derive(Component, Clone, Serialize, Deserialize)]
+struct Age(u32);
+#[derive(Component, Clone, Serialize, Deserialize)]
+struct Follows(RollbackId);
+#[derive(Resource, Clone, Default, Serialize, Deserialize)]
+struct Sum(u32);
+#[derive(Resource, Clone, Serialize, Deserialize)]
+struct Pressed;
+
+fn app() -> App {
+    let mut app = App::new();
+    app.rollback_component::<Age>().rollback_resource::<Sum>();
+    app.add_systems(RollbackStartup, |mut commands: Commands| {
+        commands.init_resource::<Sum>();
+        commands.spawn_batch([Age(1), Age(2), Age(3)]);
+    });
+    app
+}
+
+fn check(app: &mut App) -> Result<Frame, Nondeterminism> {
+    let mut game = RollbackGame::<bool>::new(app.world_mut(), 2);
+    check_determinism(&mut game, 2, 100, |frame, _| Some(frame.0 % 3 == 0))
+}
+
+/// Spawns, despawns, inserts and removes, as the first seat's button says.
+fn churn(
+    mut commands: Commands,
+    (inputs, time, pressed): (Res<PlayerInputs<bool>>, Res<Time>, Option<Res<Pressed>>),
+    mut all: Query<(&RollbackId, Entity, &mut Age, Has<Follows>)>,
+    mut sum: ResMut<Sum>,
+) {
+    let pressing = inputs[Seat::new(0).unwrap()] == Some(true);
+    sum.0 += time.elapsed().as_millis() as u32 + u32::from(pressed.is_some());
+    for (&id, entity, mut age, follows) in all.iter_mut().sort::<&RollbackId>() {
+        age.0 += 1 + u32::from(follows);
+        sum.0 = (sum.0 * 31 + age.0) % 1009;
+        match (age.0 > 12, pressing) {
+            (true, _) => commands.entity(entity).despawn(),
+            (false, true) => drop(commands.entity(entity).insert(Follows(id))),
+            (false, false) => drop(commands.entity(entity).remove::<Follows>()),
+        }
+    }
+    if pressing {
+        commands.insert_resource(Pressed);
+        commands.spawn_batch([Age(0), Age(5)]);
+    } else {
+        commands.remove_resource::<Pressed>();
+    }
+}
+
+#[test]
+fn spawning_and_removing_are_rolled_back_and_loaded_in_one_race_after_another() {
+    let mut app = app();
+    app.rollback_component::<Follows>().rollback_resource::<Pressed>();
+    app.add_systems(RollbackSchedule, churn);
+    let mut ends = Vec::new();
+    for _ in 0..2 {
+        assert_eq!(check(&mut app), Ok(Frame(99)));
+        let mut game = RollbackGame::<bool>::new(app.world_mut(), 2);
+        let (mut state, mut saved) = (game.start(), Vec::new());
+        game.step(&mut state, Frame(0), &[Some(true), None]);
+        assert!(state.resource::<Pressed>().is_some());
+        game.save(&state, &mut saved);
+        assert!(game.load(&saved[1..]).is_none());
+        ends.push(saved);
+    }
+    assert_eq!(ends[0], ends[1]);
+}
+
+#[test]
+fn a_component_that_is_not_registered_is_found() {
+    assert!(
+        check(app().rollback_resource::<Pressed>().add_systems(RollbackSchedule, churn)).is_err()
+    );
+}
+
+#[test]
+fn a_resource_that_is_not_registered_is_found() {
+    assert!(
+        check(app().rollback_component::<Follows>().add_systems(RollbackSchedule, churn)).is_err()
+    );
+}
+
+#[test]
+fn a_query_whose_order_matters_is_found() {
+    let first = |all: Query<&Age>, mut sum: ResMut<Sum>| sum.0 = all.iter().next().unwrap().0;
+    assert!(check(app().add_systems(RollbackSchedule, first)).is_err());
+}
+
+#[test]
+fn a_local_is_found() {
+    let count = |mut runs: Local<u32>, mut sum: ResMut<Sum>| (*runs, sum.0) = (*runs + 1, *runs);
+    assert!(check(app().add_systems(RollbackSchedule, count)).is_err());
+}
+
+#[test]
+#[should_panic = "indeterminate execution order"]
+fn systems_that_conflict_need_an_order() {
+    let (add, double) = (|mut sum: ResMut<Sum>| sum.0 += 1, |mut sum: ResMut<Sum>| sum.0 *= 2);
+    let _ = check(app().add_systems(RollbackSchedule, (add, double)));
+}

@@ -1,0 +1,129 @@
+//! Two apps race over a link so slow that they guess, and are rolled back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bevy_app::App;
+use bevy_ecs::prelude::*;
+use serde::{Deserialize, Serialize};
+use skidline_bevy::*;
+use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, fresh_life, now};
+use skidline_sync::{Config, Roster, Seat, SecretKey, Setup, Time, Wake};
+
+type Queue = Arc<Mutex<VecDeque<(Time, Vec<u8>)>>>;
+
+struct Slow {
+    from: Queue,
+    to: Queue,
+}
+
+impl Transport for Slow {
+    type Source = ();
+
+    fn send(&mut self, _: Seat, datagram: &[u8]) {
+        self.to.lock().unwrap().push_back((now() + Duration::from_millis(60), datagram.into()));
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(Arrival<()>)) -> io::Result<bool> {
+        let due = self.from.lock().unwrap().pop_front_if(|(at, _)| *at <= now());
+        Ok(due.map(|(at, bytes)| deliver(Arrival { bytes: &bytes, at, source: () })).is_some())
+    }
+
+    fn flush(&mut self) {}
+
+    fn follow(&mut self, _: Seat, (): ()) {}
+
+    fn wait(&mut self, _: Wake) -> io::Result<()> {
+        unreachable!("there is only one thread")
+    }
+}
+
+/// A held button spawns one in each frame, and it lives for ten.
+#[derive(Component, Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Spark(u8);
+
+#[derive(Message, Clone, Debug, PartialEq)]
+struct Lit(i32, Seat);
+
+#[derive(Resource, Default)]
+struct Heard(Vec<Lit>);
+
+fn burn(
+    mut commands: Commands,
+    (frame, players, inputs): (Res<RollbackFrame>, Res<Players>, Res<PlayerInputs<bool>>),
+    (mut lit, mut scoreboard): (MessageWriter<Lit>, ResMut<Scoreboard>),
+    sparks: Query<(Entity, &mut Spark)>,
+) {
+    for (entity, mut spark) in sparks {
+        spark.0 += 1;
+        if spark.0 == 10 {
+            commands.entity(entity).despawn();
+        }
+    }
+    for seat in players.0.iter().filter(|&seat| inputs[seat] == Some(true)) {
+        commands.spawn(Spark(0));
+        lit.write(Lit(frame.0.0, seat));
+    }
+    (scoreboard.standings, scoreboard.over) = (players.0.iter().collect(), frame.0.0 == 150);
+}
+
+fn press(session: Res<Session<bool>>, mut input: ResMut<LocalInput<bool>>) {
+    input.0 = session.view().frame.0 % 14 < 7;
+}
+
+/// The app's world shows the view, in the same entities as before.
+fn watch(
+    session: If<Res<Session<bool>>>,
+    sparks: Query<(&RollbackId, Entity, &Spark)>,
+    mut before: Local<BTreeMap<RollbackId, Entity>>,
+    (mut lit, mut heard): (MessageReader<Lit>, ResMut<Heard>),
+) {
+    let view = session.view();
+    for (&id, entity, spark) in sparks {
+        assert_eq!(view.state.component(id), Some(spark));
+        assert_eq!(*before.get(&id).unwrap_or(&entity), entity);
+        assert!(spark.0 == 0 || view.previous.component(id) == Some(&Spark(spark.0 - 1)));
+    }
+    *before = sparks.iter().map(|(&id, entity, _)| (id, entity)).collect();
+    heard.0.extend(lit.read().cloned());
+}
+
+#[test]
+fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
+    let (folder, keys) = (tempfile::tempdir().unwrap(), [fresh_key(), fresh_key()]);
+    let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let queues = [Queue::default(), Queue::default()];
+    let mut apps = [0, 1].map(|seat| {
+        let mut app = App::new();
+        app.add_plugins(SkidlinePlugin::<bool>::default()).init_resource::<Heard>();
+        app.rollback_component::<Spark>().rollback_message::<Lit>();
+        app.add_systems(RollbackSchedule, burn).add_systems(ReadInputs, press);
+        app.add_systems(bevy_app::Update, watch);
+        let game = RollbackGame::<bool>::new(app.world_mut(), 2);
+        let config = Config { input_delay: 1, max_rollback: 8, ..Config::default() };
+        let setup =
+            Setup { config, ..Setup::new(roster.clone(), keys[seat].clone(), fresh_life()) };
+        let link = Slow { from: queues[seat].clone(), to: queues[1 - seat].clone() };
+        let data = DataFolder::open(&folder.path().join(seat.to_string())).unwrap();
+        app.insert_resource(Session(Player::start(game, setup, link, data, Threads::One).unwrap()));
+        app
+    });
+    while !apps.iter().all(|app| app.world().resource::<Session<bool>>().is_done()) {
+        apps.iter_mut().for_each(App::update);
+        std::thread::sleep(Duration::from_millis(7));
+    }
+
+    let sparks = |app: &mut App| app.world_mut().query::<&Spark>().iter(app.world()).count();
+    let [first, second] = apps.map(|mut app| {
+        let session = app.world_mut().remove_resource::<Session<bool>>().unwrap();
+        assert!(session.ending().unwrap().result().is_some() && session.stats().rollbacks > 0);
+        let Heard(heard) = app.world_mut().remove_resource().unwrap();
+        assert_eq!(sparks(&mut app), heard.iter().filter(|lit| lit.0 > 140).count());
+        app.update();
+        assert_eq!(sparks(&mut app), 0);
+        heard
+    });
+    assert!(first.len() > 10 && first == second);
+}
