@@ -123,7 +123,7 @@ impl Finish {
         self.out_of_touch
     }
 
-    /// How long it has been in touch with one, but with nothing certified or ruled.
+    /// How long it has been in touch with one, but with nothing certified and nobody removed.
     pub fn fruitless(&self) -> Duration {
         self.fruitless
     }
@@ -149,14 +149,15 @@ impl Finish {
             && std::mem::replace(&mut self.obstacle, obstacle) != obstacle
     }
 
-    /// Something has been certified or ruled.
+    /// The race has come a step nearer to its end.
     pub fn handle_progress(&mut self) {
         (self.out_of_touch, self.fruitless) = (Duration::ZERO, Duration::ZERO);
     }
 
     pub fn handle_ruling(&mut self, enacted: &Enacted, log: &Log, identity: &Identity, now: Time) {
-        // Any one seat can bring about an admission, so that is no sign that the race is going anywhere.
-        if !matches!(enacted.ruling, Ruling::Admit(_)) {
+        // Seats can be cut and brought back without end, in a race that hardly moves.
+        let removes = enacted.decisions.iter().any(|it| it.change == Change::Remove);
+        if removes || matches!(enacted.ruling, Ruling::Start { .. } | Ruling::End(..)) {
             self.handle_progress();
         }
         for decision in &enacted.decisions {

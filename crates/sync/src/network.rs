@@ -2,6 +2,7 @@
 //!
 //! It knows nothing of what a message means. What there is to send is lent to it as a [`Supply`].
 
+pub mod bloat;
 pub mod downlink;
 pub mod gossip;
 pub mod link;
@@ -24,7 +25,8 @@ use crate::protocol::packet::{Care, Need, Parts, Report, claimed_sender};
 use crate::protocol::run::MAX_RUN;
 use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
 use crate::{Bytes, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
-use downlink::Downlink;
+use bloat::Bloat;
+use downlink::{Downlink, FULL};
 use gossip::{Gossip, Slot};
 use link::{Arrival, Link, Links};
 use routes::Routes;
@@ -47,6 +49,7 @@ pub struct Network {
     routes: Routes,
     uplink: Uplink,
     downlink: Downlink,
+    bloat: Bloat,
     gossip: Gossip,
     /// The links that the game was last told are up.
     up: Seats,
@@ -73,6 +76,7 @@ impl Network {
             routes: Routes::default(),
             uplink: Uplink::new(identity.config().uplink_kbit, now.session),
             downlink: Downlink::new(now.session),
+            bloat: Bloat::default(),
             gossip: Gossip::default(),
             up: Seats::NONE,
             meter: Meter::default(),
@@ -86,6 +90,8 @@ impl Network {
     pub fn handle_beat(&mut self, racing: Seats) {
         let now = self.now.session;
         self.downlink.handle_time(now);
+        let in_touch = self.links.iter().filter(|link| link.in_touch(now));
+        self.bloat.handle_beat(in_touch.filter_map(Link::excess).collect());
         // A link is judged only while there is something to send over it.
         let judged = racing & self.flowing() & self.links.seats(|it| it.silence(now) < 4 * FRAME);
         for link in self.links.iter_mut().filter(|link| judged.contains(link.seat())) {
@@ -265,6 +271,11 @@ impl Network {
     /// Whether datagrams are queueing on their way in, which makes every other peer look late.
     pub fn is_downlink_full(&self) -> bool {
         self.downlink.is_full()
+    }
+
+    /// Whether they are queueing on their way out, which makes this peer look late to every other.
+    pub fn is_uplink_full(&self) -> bool {
+        self.bloat.queue() >= FULL && !self.downlink.is_full()
     }
 
     /// Whether the next beat's inputs will have to wait on the line.

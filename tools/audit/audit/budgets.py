@@ -38,9 +38,10 @@ class Budgets:
 
     def judge(self, seat, frame, members, quorum):
         owed, excused = self.owed[seat], [self.excused(by, members) for by in range(8)]
-        if suffered_by(quorum, [owed[by] - excused[by] for by in range(8)]) > BUDGET:
+        serving = seat in self.sitting_out(frame)
+        if serving or suffered_by(quorum, [owed[by] - excused[by] for by in range(8)]) > BUDGET:
             for by in members:
                 owed[by] = min(owed[by], excused[by] + PROBATION)
-            if seat not in self.sitting_out(frame):
+            if not serving:
                 self.out_until[seat] = frame + PENALTIES[min(self.offences[seat], 2)]
                 self.offences[seat] += 1

@@ -63,6 +63,8 @@ pub struct Observation {
     pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
     pub busy: bool,
+    /// Its own downlink is full, so the ages of streams say nothing of their seats.
+    pub queued: bool,
 }
 
 #[derive(Debug)]
@@ -158,7 +160,7 @@ impl Witness {
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
-            if moved && age <= Deadlines::LONGEST {
+            if moved && !seen.queued && age <= Deadlines::LONGEST {
                 watch.sample(age, self.beat.is_every(JUDGE_EVERY));
             }
         }

@@ -25,6 +25,8 @@ pub struct Standstill {
     /// Beats in touch with a quorum without a break, and those of them at this frame.
     in_touch: i32,
     stuck: i32,
+    /// Beats without a break in which a quorum's streams were in good time.
+    in_company: i32,
     sealed: Time,
     /// Beats until the last cut has blown over.
     aftermath: i32,
@@ -32,10 +34,11 @@ pub struct Standstill {
 
 impl Standstill {
     /// Takes a beat at which the history has come to `frame`.
-    pub fn handle_beat(&mut self, frame: Frame, has_quorum: bool) {
+    pub fn handle_beat(&mut self, frame: Frame, has_quorum: bool, has_company: bool) {
         let count = |beats: i32, on: bool| if on { beats.saturating_add(1) } else { 0 };
         self.in_touch = count(self.in_touch, has_quorum);
         self.stuck = count(self.stuck, has_quorum && frame == self.frame);
+        self.in_company = count(self.in_company, has_company);
         self.frame = frame;
         self.aftermath = (self.aftermath - 1).max(0);
     }
@@ -62,6 +65,10 @@ impl Standstill {
     /// Whether it has been in touch long enough to know who is missing.
     pub fn is_informed(&self) -> bool {
         self.in_touch >= RECONNECTING
+    }
+
+    pub fn has_had_company(&self, beats: i32) -> bool {
+        self.in_company > beats
     }
 
     pub fn is_hopeless(&self) -> bool {

@@ -11,7 +11,7 @@ use crate::protocol::packet::STAMP_US;
 use crate::{PerSeat, Seat, Seats, Time};
 
 /// When nearly all links are this much slower than they can be, the queue is on this side.
-const QUEUEING: Duration = Duration::from_millis(35);
+pub const FULL: Duration = Duration::from_millis(35);
 /// The most extra copies of streams that are ever asked for: two of each, and a few for an emergency.
 const MOST_EXTRAS: u32 = 20;
 /// How long the senders take to react, and how long a calm earns one more extra.
@@ -86,7 +86,7 @@ impl Downlink {
     }
 
     pub fn is_full(&self) -> bool {
-        self.queue >= QUEUEING
+        self.queue >= FULL
     }
 
     /// How many copies of streams may be asked for, beyond one of each.

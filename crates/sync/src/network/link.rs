@@ -13,14 +13,12 @@ use crate::protocol::packet::{Header, LinkKey, Need, Packet, Parts, Report, STAM
 use crate::protocol::ruling::Height;
 use crate::protocol::snapshot::{PieceId, Snapshot};
 use crate::tuning::LONGEST_ROUND_TRIP;
-use crate::{Bytes, Frame, Life, MAX_SEATS, PerSeat, Seat, Seats, Time};
+use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
 
 /// A peer not heard for this long is out of touch.
 const IN_TOUCH: Duration = Duration::from_millis(500);
 /// A datagram this many stamps behind the newest is dropped unread: half a second.
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
-/// More than jitter alone adds to most links at once.
-const UNMISTAKABLE: Duration = Duration::from_millis(12);
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
 const STAMPS_KEPT: usize = 128;
@@ -82,8 +80,6 @@ struct FarEnd {
     round_trip: Option<Duration>,
     /// The round trip with no queue: the least so far, creeping up in case the route has changed.
     unloaded: Duration,
-    /// How far above the least its datagrams' transit usually is, in stamps.
-    jitter: f32,
 }
 
 /// The bulky things that the far end is being sent, a little at a time.
@@ -157,7 +153,7 @@ impl Link {
         }
         far.stamps.truncate(STAMPS_KEPT - 1);
         far.stamps.push_front(stamp);
-        far.note_transit(self::lead(transit, far.first_transit).into(), now);
+        far.transit.sample(now, self::lead(transit, far.first_transit).into());
         if lead >= 0 {
             (far.newest, far.heard) = (stamp, now);
         }
@@ -185,7 +181,6 @@ impl Link {
             transit: Least::default(),
             round_trip: None,
             unloaded: Duration::MAX,
-            jitter: 0.0,
         };
         if let Some(old) = self.far.replace(fresh) {
             self.past_lives.truncate(LIVES_KEPT - 1);
@@ -253,6 +248,11 @@ impl Link {
         self.far.as_ref()?.round_trip
     }
 
+    /// How far the round trip is above its unloaded one.
+    pub fn excess(&self) -> Option<Duration> {
+        Some(self.round_trip()?.saturating_sub(self.far.as_ref()?.unloaded))
+    }
+
     pub fn round_trip_or_guess(&self) -> Duration {
         self.round_trip().unwrap_or(Duration::from_millis(150))
     }
@@ -289,18 +289,6 @@ impl Link {
 }
 
 impl FarEnd {
-    fn note_transit(&mut self, transit: i64, now: Time) {
-        self.transit.sample(now, transit);
-        let above = transit - self.transit.get(now).unwrap_or(transit);
-        self.jitter += (above.min(TOO_OLD.into()) as f32 - self.jitter) / 64.0;
-    }
-
-    /// How far the round trip is above its unloaded one, less what jitter alone could explain.
-    fn queueing(&self) -> Option<Duration> {
-        let noise = Duration::from_micros(self.jitter as u64 * STAMP_US / 5);
-        Some(self.round_trip?.saturating_sub(self.unloaded).saturating_sub(noise))
-    }
-
     fn least_transit(&self, now: Time) -> Option<u16> {
         Some(self.first_transit.wrapping_add(self.transit.get(now)? as u32) as u16)
     }
@@ -332,32 +320,6 @@ impl Links {
 
     pub fn seats(&self, mut keep: impl FnMut(&Link) -> bool) -> Seats {
         self.iter().filter(|link| keep(link)).map(|link| link.seat).collect()
-    }
-
-    /// How far every link's round trip is above its unloaded one. A long queue needs only two thirds
-    /// of them: a liar can fake its own, and a link first measured on a full line has no unloaded one.
-    pub fn queueing(&self, now: Time) -> Duration {
-        let heard =
-            self.iter().filter(|link| link.in_touch(now)).filter_map(|link| link.far.as_ref());
-        let mut excess = [Duration::MAX; MAX_SEATS];
-        let known = excess
-            .iter_mut()
-            .zip(heard.filter_map(FarEnd::queueing))
-            .map(|(slot, it)| *slot = it)
-            .count();
-        excess.sort_unstable();
-        if known == 0 {
-            Duration::ZERO
-        } else {
-            excess[0].max(excess[(known - 1) / 3].saturating_sub(UNMISTAKABLE))
-        }
-    }
-
-    /// Takes the present round trips for the unloaded ones.
-    pub fn rebase(&mut self) {
-        for far in self.iter_mut().filter_map(|link| link.far.as_mut()) {
-            far.unloaded = far.round_trip.unwrap_or(Duration::MAX);
-        }
     }
 
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.

@@ -83,10 +83,7 @@ impl Network {
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
         let now = self.now.session;
-        self.uplink.refill(now, self.links.queueing(now).saturating_sub(self.downlink.queue()));
-        if self.uplink.acquit() {
-            self.links.rebase();
-        }
+        self.uplink.refill(now, self.bloat.queue(), self.downlink.queue());
         // Each datagram waits on the line for those before it, so the farthest peers go first.
         let worth_sending = self.links.iter().filter(|link| self.is_worth_sending(supply, link));
         let mut order: Vec<Seat> = worth_sending.map(|link| link.seat).collect();

@@ -14,7 +14,7 @@ impl Rig {
     pub fn line(&mut self, left: i32) -> &mut Rig {
         let Network { uplink, now, .. } = self.network();
         *uplink = Uplink::new(480, Time(0));
-        uplink.refill(now.session, Duration::ZERO);
+        uplink.refill(now.session, Duration::ZERO, Duration::ZERO);
         uplink.spend((1000 - 28 - left) as usize, true);
         uplink.served_bulk();
         self

@@ -31,6 +31,11 @@ const RECOVERY: f64 = 500.0;
 /// The same for a line that has yet to carry a race. It is probed until a queue first shows.
 const UNTRIED: f64 = 56_000.0;
 const PROBING: f64 = 30_000.0;
+/// Recovery is too slow to make a queue this long. On a proven line it is some transfer's, so
+/// afterwards the line is probed again.
+const SUDDEN: Duration = Duration::from_millis(25);
+/// In quarters: what is allowed for a foreign queue, since it is never quite steady.
+const SLACK: u32 = 5;
 /// A queue this long makes inputs late by itself. Next to nothing is sent until it has gone.
 const DEEP: Duration = Duration::from_millis(80);
 const DRAINING: f64 = 32_000.0;
@@ -51,8 +56,11 @@ pub struct Uplink {
     /// What a second of calm adds to the rate.
     growth: f64,
     draining: bool,
-    /// The rate when there last was no queue.
-    calm_rate: f64,
+    /// When probing last raised the rate, and whether that was long before the last calm ended.
+    probed: Time,
+    proven: bool,
+    /// The part of the bloat that is not of this peer's making.
+    foreign: Duration,
     /// How often in a row a queue has been seen although this peer was sending next to nothing.
     in_vain: u32,
     /// In bytes. Either can be overdrawn.
@@ -74,7 +82,9 @@ impl Uplink {
             used: 0.0,
             growth: RECOVERY,
             draining: false,
-            calm_rate: limit,
+            probed: now,
+            proven: false,
+            foreign: Duration::ZERO,
             in_vain: 0,
             line: 0.0,
             steady: 0.0,
@@ -91,17 +101,19 @@ impl Uplink {
         (self.rate, self.growth) = (self.rate.min(UNTRIED), PROBING);
     }
 
-    /// Lets time pass. `queueing` is how far the links' round trips are above their usual.
-    pub fn refill(&mut self, now: Time, queueing: Duration) {
+    /// Lets time pass. `bloat` is how far the round trips are above their usual, `inbound` of it in the downlink.
+    pub fn refill(&mut self, now: Time, bloat: Duration, inbound: Duration) {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
+        let fading = self.foreign.saturating_sub(bloat * SLACK / 4).mul_f64(elapsed.min(1.0));
+        self.foreign = (self.foreign - fading).max(inbound * SLACK / 4);
+        let queueing = bloat.saturating_sub(self.foreign);
         if queueing < QUEUEING {
-            self.rate = (self.rate + self.growth * elapsed).min(self.limit);
-            (self.calm_rate, self.in_vain) = (self.rate, 0);
+            self.speed_up(elapsed);
         } else if now - self.slowed >= REACTION {
-            self.growth = RECOVERY;
-            let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
-            self.in_vain = if least { self.in_vain + 1 } else { 0 };
-            (self.rate, self.slowed) = ((self.rate * 0.85).min(self.used * 0.92).max(SLOWEST), now);
+            self.slow_down(bloat);
+        }
+        if self.proven && queueing >= SUDDEN {
+            self.growth = PROBING;
         }
         self.draining = queueing >= DEEP;
         self.used *= 1.0 - elapsed.min(1.0);
@@ -113,14 +125,28 @@ impl Uplink {
         self.returning = (self.returning + earned * RETURNING_SHARE).clamp(-RESERVE, RESERVE / 2.0);
     }
 
-    /// If slowing right down has not shortened the round trips, goes back to the old rate and says
-    /// so. They are then no queue of this peer's making: its route has become longer.
-    pub fn acquit(&mut self) -> bool {
-        let acquitted = self.in_vain >= 2;
-        if acquitted {
-            (self.rate, self.in_vain) = (self.calm_rate, 0);
+    fn speed_up(&mut self, elapsed: f64) {
+        if self.growth == PROBING && self.rate < self.limit {
+            self.probed = self.updated;
         }
-        acquitted
+        self.rate = (self.rate + self.growth * elapsed).min(self.limit);
+        (self.proven, self.in_vain) = (self.updated - self.probed >= 2 * REACTION, 0);
+        if self.proven {
+            self.growth = RECOVERY;
+        }
+    }
+
+    fn slow_down(&mut self, bloat: Duration) {
+        let least = self.rate <= SLOWEST && self.used <= SLOWEST * 1.05;
+        self.in_vain = if least { self.in_vain + 1 } else { 0 };
+        self.rate = (self.rate * 0.85).min(self.used * 0.92).max(SLOWEST);
+        self.slowed = self.updated;
+        if self.in_vain >= 2 {
+            // The queue is another program's, or no queue at all but a longer route.
+            (self.foreign, self.growth) = (bloat * SLACK / 4, PROBING);
+        } else if !self.proven {
+            self.growth = RECOVERY;
+        }
     }
 
     /// Pays for a datagram. A `burst` is not part of the steady flow of inputs.
@@ -212,19 +238,29 @@ impl Uplink {
 mod tests {
     use super::*;
 
-    /// The beat at which an uplink that sends `kbit`, and always sees a queue, finds it not its own.
-    fn acquitted_at(kbit: usize) -> Option<(u32, f64)> {
-        let mut uplink = Uplink::new(950, Time(0));
-        (1..1200).find_map(|beat| {
-            uplink.refill(Time(0) + FRAME * beat, QUEUEING);
-            uplink.spend(kbit * 125 / 60 - HEADERS, false);
-            uplink.acquit().then_some((beat, uplink.rate))
-        })
+    /// An uplink that sends as much as it may, up to `kbit`, and sees queues of some length in turn.
+    fn rate_after(kbit: f64, spells: &[(u32, u64)]) -> f64 {
+        let (mut uplink, mut now) = (Uplink::new(950, Time(0)), Time(0));
+        uplink.handle_start();
+        for &(seconds, queue_ms) in spells {
+            for _ in 0..60 * seconds {
+                now += FRAME;
+                uplink.refill(now, Duration::from_millis(queue_ms), Duration::ZERO);
+                uplink.spend((uplink.pace().min(kbit * 125.0) / 60.0) as usize - HEADERS, false);
+            }
+        }
+        uplink.rate / 125.0
     }
 
     #[test]
-    fn a_queue_that_stays_however_little_is_sent_is_a_longer_route() {
-        assert_eq!([350, 420].map(acquitted_at), [Some((216, 950.0 * 125.0)), None]);
-        assert!(acquitted_at(365).is_some(), "a little over the slowest line is still that line");
+    fn a_queue_that_stays_however_little_is_sent_is_not_this_peers() {
+        assert!(rate_after(600.0, &[(6, 0), (4, 10)]) < 500.0);
+        assert_eq!(rate_after(600.0, &[(6, 0), (15, 10)]), 950.0);
+    }
+
+    #[test]
+    fn a_line_is_probed_again_after_a_transfer_but_not_after_probing_has_filled_it() {
+        assert_eq!(rate_after(600.0, &[(6, 0), (2, 200), (3, 0)]), 950.0);
+        assert!(rate_after(600.0, &[(1, 0), (2, 200), (3, 0)]) < 500.0);
     }
 }

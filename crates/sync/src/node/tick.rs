@@ -47,7 +47,8 @@ impl Node {
             self.attendance.handle_beat(&signing::observation(&self.facts()), moved);
         }
         let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
-        self.consensus.handle_beat(self.attendance.history().frame(), has_quorum);
+        let has_company = complaints::has_company(&self.facts());
+        self.consensus.handle_beat(self.attendance.history().frame(), has_quorum, has_company);
         self.finish.handle_beat(self.pacer.now(), has_quorum);
         self.network.handle_beat(self.facts().racing());
         if let Some(steering) = pacing::steering(&self.facts()) {

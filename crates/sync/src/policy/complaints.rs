@@ -73,6 +73,12 @@ pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
     View { awaited, held: |seat, term| signed(facts, seat, term), passed: facts.history().frame() }
 }
 
+/// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.
+pub fn has_company(facts: &Facts) -> bool {
+    let punctual = facts.in_touch() - facts.older_than(allowance(facts) + PUNCTUAL);
+    punctual.len() >= facts.log().quorum()
+}
+
 fn signed(facts: &Facts, seat: Seat, term: Term) -> Frame {
     facts.streams().get(seat, term).map_or(Stream::NOTHING, Stream::signed)
 }
@@ -102,8 +108,7 @@ fn lost(facts: &Facts, frame: Frame, mut streams: Vec<(Seat, Term)>) -> Vec<(Sea
     }
     let crossing = facts.attendance.witness().farthest(facts.history().roll()).min(allowance);
     let ripe = due - frame >= allowance + OVERDUE + crossing;
-    // With fewer than a quorum in good time, the fault may well be on this peer's own line.
-    let punctual = facts.in_touch() - facts.older_than(allowance + PUNCTUAL);
-    let sure = punctual.len() >= facts.log().quorum();
+    // After an outage on this side, far streams come back later than near ones.
+    let sure = has_company(facts) && standstill.has_had_company(crossing);
     if ripe && (sure || standstill.is_hopeless()) { streams } else { Vec::new() }
 }

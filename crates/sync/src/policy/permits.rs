@@ -1,6 +1,7 @@
 //! Where this peer stands, and so whether it may sign, vote and simulate.
 
 use super::Facts;
+use crate::base::time::FRAME;
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Report;
 use crate::protocol::run::MIN_RUN;
@@ -72,7 +73,7 @@ pub fn signing_term(facts: &Facts) -> Option<Term> {
     let (me, term) = (facts.me, facts.inputs.own()?.term);
     let may_sign = match (phase(facts), role(facts)) {
         (Phase::Running | Phase::Over, Role::Active) => true,
-        (Phase::Running | Phase::Over, Role::Suspended) => keeps_up(facts),
+        (Phase::Running | Phase::Over, Role::Suspended) => keeps_up(facts) && !is_held_up(facts),
         _ => false,
     };
     (may_sign && facts.streams().followed_term(me) == term && facts.is_open(me, term))
@@ -102,6 +103,16 @@ fn keeps_up(facts: &Facts) -> bool {
     (facts.follower.is_over() || unplayed <= MIN_RUN)
         && !facts.recovery.is_needed()
         && (facts.reported_frame().is_none_or(near) || facts.consensus.standstill().is_hopeless())
+}
+
+/// Whether a queue on this peer's line keeps its inputs from coming in time, in a race that can go
+/// on without it. It could pass for ready now and then, only to be charged and sit out for longer.
+fn is_held_up(facts: &Facts) -> bool {
+    let allowed = FRAME * 2 * (facts.pacer.allowance() - 1) as u32;
+    let far = facts.network.links().seats(|link| link.round_trip() > Some(allowed));
+    facts.network.is_uplink_full()
+        && (far & facts.racing()).len() >= 2
+        && facts.racing().len() >= facts.log().quorum()
 }
 
 /// Whether a new process has a state, and holds what a quorum of the others held when it came.

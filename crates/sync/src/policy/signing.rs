@@ -54,5 +54,6 @@ pub fn observation(facts: &Facts) -> Observation {
         aftermath: facts.consensus.standstill().is_aftermath(),
         acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
         busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),
+        queued: network.is_downlink_full(),
     }
 }

@@ -21,6 +21,7 @@ struct Stand {
     has_quorum: bool,
     /// How old this peer's own stream is by the time a juror acknowledges it.
     own_age: i32,
+    queued: bool,
     /// The last frame of its stream, and the newest of each seat that a mark in it has judged.
     marked: Frame,
     judged: PerSeat<Frame>,
@@ -41,6 +42,7 @@ impl Stand {
             unheard: Seats::NONE,
             has_quorum: true,
             own_age: 2 * USUAL,
+            queued: false,
             marked: FIRST_FRAME,
             judged: PerSeat([FIRST_FRAME; _]),
             lacked: BTreeMap::new(),
@@ -69,6 +71,7 @@ impl Stand {
                 acknowledged,
                 aftermath: false,
                 busy: false,
+                queued: self.queued,
             },
         )
     }
@@ -279,4 +282,20 @@ fn a_window_runs_on_while_frames_stand_still_but_not_without_a_quorum() {
     assert_eq!(expired_after(999, "67", false), seats(""));
     assert_eq!(expired_after(1, "7", true), seats("7"));
     assert_eq!(expired_after(612, "67", true), seats("7"), "a word from it starts a new window");
+}
+
+#[test]
+fn behind_its_own_full_downlink_a_juror_never_gets_used_to_the_delay() {
+    let mut stand = Stand { queued: true, ..Stand::usual() };
+    let mut marks = Vec::new();
+    for beat in 0..600 {
+        // As if every stream came in every other beat only, half a second late.
+        let frame = stand.due - 28 - beat % 2;
+        seats("1234567").iter().for_each(|it| stand.signed[it] = stand.signed[it].max(frame));
+        stand.signed[seat(7)] = stand.signed[seat(7)].min(frame - 2).max(Frame(500));
+        stand.beat(true);
+        marks.extend(stand.sign());
+    }
+    marks.dedup();
+    assert!(marks.len() < 10, "each of {} changes costs a signature", marks.len());
 }

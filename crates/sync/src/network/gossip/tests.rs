@@ -33,7 +33,7 @@ fn a_returning_seat_has_a_share_of_a_full_line_but_none_of_a_swamped_one() {
     // 1,000 bytes a beat.
     let mut uplink = Uplink::new(480, at(0));
     let mut share = |now, spent| {
-        uplink.refill(at(now), Duration::ZERO);
+        uplink.refill(at(now), Duration::ZERO, Duration::ZERO);
         uplink.spend(spent, true);
         uplink.for_returning()
     };

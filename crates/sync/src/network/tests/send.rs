@@ -215,15 +215,3 @@ fn a_second_path_is_asked_for_where_inputs_come_only_just_in_time() {
     };
     assert_eq!([11, 20].map(standby), ["7", ""].map(seats));
 }
-
-#[test]
-fn a_round_trip_that_stays_longer_however_little_is_sent_stops_counting_as_a_queue() {
-    let mut rig = Rig::racing(10);
-    rig.measure("1", ms(20));
-    let queued = pattern(3, || {
-        rig.pass(ms(1200)).measure("1", ms(200)).sends();
-        let now = rig.now();
-        !rig.network().links.queueing(now).is_zero()
-    });
-    assert_eq!(queued, "xx.");
-}

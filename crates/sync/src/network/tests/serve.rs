@@ -18,7 +18,7 @@ impl Rig {
     fn served(&mut self, change: impl Fn(&mut Report)) -> Vec<Part> {
         self.pass(ms(200)).report("1", change);
         let now = self.now();
-        self.network().uplink.refill(now, Duration::ZERO);
+        self.network().uplink.refill(now, Duration::ZERO, Duration::ZERO);
         self.bulk()
     }
 
@@ -146,7 +146,7 @@ fn bulk_uses_up_its_turn_on_a_full_line_only_if_some_is_sent() {
         let mut rig = Rig::racing(10);
         rig.line(0).pass(ms(500)).report("1", |its| its.need = need);
         let now = rig.now();
-        rig.network().uplink.refill(now, Duration::ZERO);
+        rig.network().uplink.refill(now, Duration::ZERO, Duration::ZERO);
         rig.network().uplink.spend(2000, true);
         rig.bulk();
         assert_eq!(rig.network().uplink.for_bulk() > 0, turn_left);

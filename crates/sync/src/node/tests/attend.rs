@@ -78,7 +78,7 @@ fn a_seat_that_says_it_has_left_is_unheard_from_then_on() {
 fn one_liars_report_does_not_keep_a_seat_from_ending_a_standstill() {
     let mut rig = Rig::without("012345", 100);
     rig.admit(0, life(seat(0))).report("123456", |_| {}).report("7", holding(9999));
-    (0..999).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true));
+    (0..999).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true, true));
     assert!(rig.node.sign_inputs(), "it signs nothing, so the log can't name it");
 }
 

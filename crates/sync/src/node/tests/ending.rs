@@ -84,11 +84,11 @@ fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_two_seconds() {
 
 #[test]
 fn thirty_seconds_without_a_quorum_or_without_progress_end_the_race() {
-    for (in_touch, why) in [("123", Obstacle::Absent(seats("4567"))), ("1234", Obstacle::Undecided)]
+    for (in_touch, why) in [("123", Obstacle::Absent(seats("456"))), ("1234", Obstacle::Undecided)]
     {
         let mut rig = Rig::racing(100);
         rig.pass(ms(20_000)).report(in_touch, |_| {}).keep_time();
-        rig.rule(suspend("7", 100));
+        rig.rule(remove(7, 100));
         for (wait, ending) in [(29_999, None), (1, Some(Ending::NoQuorum(why)))] {
             rig.pass(ms(wait)).report(in_touch, |_| {}).keep_time();
             assert_eq!(rig.ending_in(0), ending);
@@ -108,6 +108,19 @@ fn a_peer_lingers_only_with_a_result_and_only_while_someone_may_come_for_it() {
     let void = |done| lingers(Rig::racing(10).expose(2).rule(void(2)).endorsed_by("1345"), done);
     assert_eq!([void("1234567"), void("123456")], [Some(400), Some(11_400)]);
     assert_eq!(lingers(Rig::racing(10).rule(remove(0, 50)), ""), Some(400));
+}
+
+#[test]
+fn cuts_are_no_progress_but_removals_are() {
+    let ending = |ruling: fn(usize) -> Ruling| {
+        let mut rig = Rig::racing(100);
+        for of in 5..8 {
+            rig.rule(ruling(of)).pass(ms(10_000)).report("1234", |_| {}).keep_time();
+        }
+        rig.ending_in(0)
+    };
+    assert_eq!(ending(|of| cut(&of.to_string(), 100)), Some(Ending::NoQuorum(Obstacle::Undecided)));
+    assert_eq!(ending(|of| remove(of, 100)), None);
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn a_peer_complains_only_when_long_stuck_and_sure_that_the_fault_is_not_its_own(
         let mut rig = Rig::racing(100);
         rig.hold(coming, 160).clock_at(clock).report(in_touch, |_| {});
         let has_quorum = rig.node.facts().in_touch().len() >= 5;
-        (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), has_quorum));
+        (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), has_quorum, true));
         let seals = &rig.deliberate().node.consensus.seals();
         Seats::ALL.filter(|of| !seals.is_news(seat(0), &complaint(of.index(), 0)))
     };
@@ -68,6 +68,19 @@ fn a_peer_complains_only_when_long_stuck_and_sure_that_the_fault_is_not_its_own(
         [60, 130].map(|beats| complains("0123", "1234", beats, 150)),
         ["", "4567"].map(seats)
     );
+}
+
+#[test]
+fn after_an_outage_of_its_own_a_peer_gives_far_streams_time_to_come_back() {
+    let complains = |beats_since| {
+        let mut rig = Rig::racing(100);
+        rig.hold("012345", 160).clock_at(150).report("1234", |_| {});
+        for beat in 0..60 {
+            rig.node.consensus.handle_beat(Frame(100), true, beat >= 60 - beats_since);
+        }
+        !rig.deliberate().node.consensus.seals().is_news(seat(0), &complaint(7, 0))
+    };
+    assert_eq!([1, 9].map(complains), [false, true]);
 }
 
 #[test]

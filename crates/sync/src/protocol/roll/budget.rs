@@ -75,10 +75,11 @@ impl Budgets {
     fn judge(&mut self, seat: Seat, frame: Frame, members: Seats) {
         let excused = PerSeat::from_fn(|by| self.excused_by(by, members));
         let excess = PerSeat::from_fn(|by| i32::from(self.0[seat].owed[by]) - excused[by]);
-        if suffered_by(quorum(members.len()), excess.0) <= BUDGET {
+        // Blame that is still on its way when a seat is benched belongs to the same offence.
+        let serving = self.sits_out(seat, frame);
+        if !serving && suffered_by(quorum(members.len()), excess.0) <= BUDGET {
             return;
         }
-        let serving = self.sits_out(seat, frame);
         let account = &mut self.0[seat];
         for by in members {
             account.owed[by] = i32::from(account.owed[by]).min(excused[by] + PROBATION) as u16;

@@ -111,7 +111,7 @@ fn streams_that_are_condemned_together_are_cut_together() {
 fn only_unbroken_time_with_a_quorum_makes_a_peer_informed_or_hopeless() {
     let mut standstill = Standstill::default();
     let mut after = |beats, frame, has_quorum| {
-        (0..beats).for_each(|_| standstill.handle_beat(Frame(frame), has_quorum));
+        (0..beats).for_each(|_| standstill.handle_beat(Frame(frame), has_quorum, true));
         (standstill.is_informed(), standstill.is_hopeless())
     };
     assert_eq!([after(999, 5, false), after(10, 5, true)], [(false, false); 2]);
@@ -124,7 +124,7 @@ fn seals_get_two_round_trips_and_more_from_this_peers_own() {
     let mut standstill = Standstill::default();
     standstill.handle_seal(at(1000));
     assert!(!standstill.are_seals_overdue(at(9000), ms(100)), "it has only just come into touch");
-    (0..60).for_each(|_| standstill.handle_beat(Frame(5), true));
+    (0..60).for_each(|_| standstill.handle_beat(Frame(5), true, true));
     assert_eq!(
         [1899, 1900].map(|now| standstill.are_seals_overdue(at(now), ms(100))),
         [false, true]

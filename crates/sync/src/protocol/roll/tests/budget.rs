@@ -60,6 +60,16 @@ fn a_seat_that_has_spent_its_budget_sits_out_for_longer_each_time() {
 }
 
 #[test]
+fn blame_that_comes_while_a_seat_sits_out_does_not_shorten_its_probation() {
+    let left = |late_blames| {
+        let mut race = Race::full();
+        race.blame("01234", "7").frames_until(false);
+        race.run(late_blames).roll.budget_left(seat(7))
+    };
+    assert_eq!([1, 2, 3].map(left), [left(0); 3]);
+}
+
+#[test]
 fn a_seat_that_the_quorum_needs_is_charged_but_races_on() {
     let mut race = Race::of("012367");
     race.blame("0123", "67").blame("6", "7").blame("7", "6").run(99);
