@@ -2,6 +2,7 @@
 
 pub mod bytes;
 pub mod config;
+pub mod debt;
 pub mod divergence;
 pub mod game;
 pub mod least;

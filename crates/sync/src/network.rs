@@ -3,11 +3,14 @@
 //! It knows nothing of what a message means. What there is to send is lent to it as a [`Supply`].
 
 pub mod bloat;
+mod cursor;
 pub mod downlink;
 pub mod gossip;
 pub mod link;
 pub mod margin;
+pub mod resend;
 pub mod routes;
+pub mod scheduler;
 mod send;
 mod serve;
 #[cfg(test)]
@@ -29,7 +32,9 @@ use bloat::Bloat;
 use downlink::{Downlink, FULL};
 use gossip::{Gossip, Slot};
 use link::{Arrival, Link, Links};
+use resend::Resend;
 use routes::Routes;
+use scheduler::Scheduler;
 pub use send::{Demand, Situation, Supply};
 use uplink::Uplink;
 
@@ -48,6 +53,7 @@ pub struct Network {
     links: Links,
     routes: Routes,
     uplink: Uplink,
+    scheduler: Scheduler,
     downlink: Downlink,
     bloat: Bloat,
     gossip: Gossip,
@@ -76,6 +82,7 @@ impl Network {
             routes: Routes::default(),
             uplink: Uplink::new(identity.config().uplink_kbit, now.session),
             downlink: Downlink::new(now.session),
+            scheduler: Scheduler::default(),
             bloat: Bloat::default(),
             gossip: Gossip::default(),
             up: Seats::NONE,
@@ -203,7 +210,7 @@ impl Network {
         // A peer that was level will most likely reach this ruling by itself.
         let was_level = |link: &&mut Link| link.report().is_some_and(|its| its.height >= height);
         for link in self.links.iter_mut().filter(was_level) {
-            link.owed.ruling = (height + 1, self.now.session);
+            link.owed.ruling = (height + 1, Resend { sends: 1, since: self.now.session });
         }
     }
 
@@ -280,7 +287,7 @@ impl Network {
 
     /// Whether the next beat's inputs will have to wait on the line.
     pub fn is_uplink_behind(&self) -> bool {
-        self.uplink.is_a_beat_behind()
+        self.scheduler.depth(0) > 2.0
     }
 
     pub fn stats(&self) -> Stats {

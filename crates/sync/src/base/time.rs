@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Seat;
-
 /// Frames in one second of racing.
 pub const FRAMES_PER_SECOND: i32 = 60;
 
@@ -150,11 +148,6 @@ pub struct Beat(u32);
 impl Beat {
     pub fn next(self) -> Beat {
         Beat(self.0.wrapping_add(1))
-    }
-
-    /// The same count as seen by the link to `seat`, so that links don't all do a thing at once.
-    pub fn staggered(self, seat: Seat) -> Beat {
-        Beat(self.0.wrapping_add(seat.index() as u32))
     }
 
     /// Whether this is the one beat in each so many.

@@ -8,6 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::link::Link;
+use super::resend::Resend;
+use super::scheduler::{Class, Scheduler};
 use crate::base::time::FRAME;
 use crate::protocol::log::Enacted;
 use crate::protocol::mark::Term;
@@ -73,9 +75,7 @@ struct Post {
 #[derive(Clone, Copy, Debug, Default)]
 struct Delivery {
     receipt: Bytes<4>,
-    sends: u32,
-    /// When it was last sent, or when the wait before passing it on began.
-    since: Time,
+    resend: Resend,
 }
 
 #[derive(Debug, Default)]
@@ -117,7 +117,7 @@ impl Gossip {
         let (mut lacking, mut deliveries) = (Seats::NONE, PerSeat::<Delivery>::default());
         for link in links {
             let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
-            deliveries[link.seat] = Delivery { receipt, sends: 0, since: now };
+            deliveries[link.seat] = Delivery { receipt, resend: Resend { sends: 0, since: now } };
             if !receipts.early.contains(&receipt) {
                 lacking.insert(link.seat);
             }
@@ -196,10 +196,10 @@ impl Gossip {
         for post in &mut self.posts {
             post.lacking.insert(seat);
             // A first sending ignores the uplink, so a stream of new lives must not earn one each.
-            let delivery = &mut post.deliveries[seat];
-            delivery.sends = delivery.sends.min(1);
-            if now - delivery.since >= RESTART {
-                (delivery.sends, delivery.since) = (0, now);
+            let resend = &mut post.deliveries[seat].resend;
+            resend.sends = resend.sends.min(1);
+            if now - resend.since >= RESTART {
+                *resend = Resend { sends: 0, since: now };
             }
         }
     }
@@ -216,28 +216,30 @@ impl Gossip {
         self.posts.iter().any(|post| !(post.lacking & seats).is_empty())
     }
 
-    /// Adds what is due on `link`, this peer's own messages first, until the packet has `limit` bytes.
+    /// Adds what is due on `link`, this peer's own messages first, as far as the line has room.
     ///
     /// Seals and votes go again in each of the next `repeats` beats.
     pub fn write(
         &mut self,
         link: &Link,
         packet: &mut Packet,
-        limit: usize,
+        scheduler: &mut Scheduler,
         repeats: u32,
         now: Time,
     ) {
         for own in [true, false] {
             for post in self.posts.iter_mut().filter(|post| post.own == own) {
                 // A quorum may need this peer's word, so a full line can't stop that.
-                let affordable =
-                    packet.len() < limit || own && post.deliveries[link.seat].sends == 0;
-                if affordable
-                    && post.is_due(link, repeats, now)
-                    && packet.push_encoded(&post.encoded)
+                let sends = post.deliveries[link.seat].resend.sends;
+                let (is_first, class) = (
+                    own && sends == 0,
+                    Class::of_sending(sends.saturating_sub(repeats), link.seat),
+                );
+                if post.is_due(link, repeats, now)
+                    && (is_first || scheduler.allows(class, packet))
+                    && scheduler.push_encoded(class, packet, &post.encoded)
                 {
-                    let delivery = &mut post.deliveries[link.seat];
-                    (delivery.sends, delivery.since) = (delivery.sends.saturating_add(1), now);
+                    post.deliveries[link.seat].resend.handle_send(now);
                 }
             }
         }
@@ -249,7 +251,7 @@ impl Post {
         if !self.lacking.contains(link.seat) {
             return false;
         }
-        let Delivery { sends, since, .. } = self.deliveries[link.seat];
+        let resend = self.deliveries[link.seat].resend;
         let answer_due = link.answer_due();
         let first_hand =
             self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
@@ -257,16 +259,16 @@ impl Post {
         let regular = matches!(self.topic, Topic::Checkpoint { regular: true, .. });
         let stagger = if regular { FRAME } else { Duration::ZERO };
         let turn = (link.seat.index() + MAX_SEATS - self.seat.index() - 1) % MAX_SEATS;
-        let wait = match sends {
+        let wait = match resend.sends {
             0 if first_hand => stagger * turn as u32,
             0 => answer_due + 3 * FRAME + stagger * MAX_SEATS as u32,
             // One loss shouldn't cost a round trip.
             sends if sends <= repeats && first_hand && self.topic.is_pressing() => FRAME * 3 / 4,
             // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.
             ..12 if self.own && matches!(self.topic, Topic::Seal(..)) => answer_due / 2,
-            sends => answer_due * (1 + sends.min(12) / 4),
+            _ => return resend.is_due(answer_due, now),
         };
-        now - since >= wait
+        now - resend.since >= wait
     }
 }
 

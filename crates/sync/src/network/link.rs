@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::cursor::Cursor;
 use super::margin::Margin;
+use super::resend::Resend;
+use crate::base::debt::Debt;
 use crate::base::least::Least;
 use crate::base::time::{FRAME, Now};
 use crate::protocol::mark::Term;
@@ -46,23 +49,12 @@ pub struct Link {
     sent_any: bool,
     /// The newest stamp from each earlier life, so that a replay can't bring one back.
     past_lives: VecDeque<(Bytes<4>, u32)>,
-    distrusted_until: Time,
+    distrust: Debt,
     far: Option<FarEnd>,
     pub(super) owed: Owed,
-    /// When the old inputs sent so far will have been paid for. A new life doesn't clear the debt.
-    pub(super) backlog_paid: Time,
+    /// For the old inputs that it has been sent. A new life doesn't clear it.
+    pub(super) backlog: Debt,
     pub(super) margin: Margin,
-    pub(super) passed: PerSeat<Passed>,
-    /// For each stream with a gap at the far end, the frame to send next.
-    pub(super) refill: PerSeat<Frame>,
-}
-
-/// How much of one stream has been sent over a link.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Passed {
-    /// The last frame of the newest run, and the datagrams since it was first sent.
-    pub run: Frame,
-    pub repeats: u32,
 }
 
 /// What is known of the present process at the far end.
@@ -82,14 +74,17 @@ struct FarEnd {
     unloaded: Duration,
 }
 
-/// The bulky things that the far end is being sent, a little at a time.
+/// What the far end is being sent, and how far that has got.
 #[derive(Default)]
 pub struct Owed {
-    /// The next ruling to send, and when the last one went.
-    pub ruling: (Height, Time),
-    /// The offers made since it began to need a snapshot, and when the last one went.
-    pub offered: (u32, Time),
-    pub backlog_sent: Time,
+    /// The beats in which it was sent a datagram, and those since the last of them.
+    pub beats: u32,
+    pub skipped: u32,
+    pub cursors: PerSeat<Cursor>,
+    /// The next ruling to send.
+    pub ruling: (Height, Resend),
+    /// Of the newest certificate, since it began to need a snapshot.
+    pub offer: Resend,
     /// Kept while it is being served, with when a piece was last asked for or sent.
     pub snapshot: Option<(Arc<Snapshot>, Time)>,
     pub pieces: VecDeque<PieceId>,
@@ -119,13 +114,11 @@ impl Link {
             header: Header { from: me, life: life.prefix(), stamp: 0 },
             sent_any: false,
             past_lives: VecDeque::new(),
-            distrusted_until: Time::default(),
+            distrust: Debt::default(),
             far: None,
             owed: Owed::default(),
-            backlog_paid: Time::default(),
+            backlog: Debt::default(),
             margin: Margin::default(),
-            passed: PerSeat::default(),
-            refill: PerSeat::default(),
         }
     }
 
@@ -228,6 +221,11 @@ impl Link {
             far.round_trip = Some(far.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
             far.unloaded = far.unloaded.saturating_add(CREEP).min(far.round_trip.unwrap_or(sample));
         }
+        let answer_due = self.answer_due();
+        for seat in Seats::ALL {
+            let held = (report.term(seat), report.held.of(seat));
+            self.owed.cursors[seat].handle_report(held, answer_due, now);
+        }
     }
 
     pub fn report(&self) -> Option<&Report> {
@@ -275,16 +273,16 @@ impl Link {
     }
 
     pub fn trusted(&self, now: Time) -> bool {
-        self.distrusted_until - now < DISTRUST * BAD_SIGNATURES
+        self.distrust.left(now) < DISTRUST * BAD_SIGNATURES
     }
 
     /// Whether it may soon get no checks, so that its inputs had better come another way too.
     pub fn is_suspect(&self, now: Time) -> bool {
-        self.distrusted_until - now > DISTRUST
+        self.distrust.left(now) > DISTRUST
     }
 
     pub fn distrust(&mut self, now: Time) {
-        self.distrusted_until = self.distrusted_until.max(now) + DISTRUST;
+        self.distrust.charge(DISTRUST, now);
     }
 }
 

@@ -4,19 +4,23 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::Network;
-use super::link::{Link, Passed};
+use super::link::Link;
 use super::routes::Wants;
+use super::scheduler::Class;
 use crate::base::time::Beat;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Terms;
 use crate::protocol::packet::{Care, Held, Need, Packet, Part, Relays, Report};
 use crate::protocol::roll::history::History;
-use crate::protocol::seals::Seals;
+use crate::protocol::signing::encode;
+use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
-use crate::{Frame, MAX_SEATS, PerSeat, Seat, Seats, Signature};
+use crate::{Frame, PerSeat, Seat, Seats};
 
-/// A peer that is silent and not racing gets a datagram in one beat of this many.
+/// What IP and UDP add to each datagram.
+const HEADERS: usize = 28;
+/// Every member gets a datagram in one beat of this many, however full the line is.
 const IDLE_BEATS: u32 = 4;
 /// A link with a shorter round trip has a beat to spare.
 const NEAR: Duration = Duration::from_millis(150);
@@ -30,7 +34,6 @@ const DIGEST_BEATS: u32 = 20;
 /// All that this peer has to give the others.
 pub struct Supply<'a> {
     pub log: &'a Log,
-    pub seals: &'a Seals<Signature>,
     pub streams: &'a Streams,
     pub history: &'a History,
     /// The newest certified checkpoint.
@@ -62,17 +65,6 @@ pub struct Demand {
     pub late: Seats,
 }
 
-/// Whether a run that has gone over a link `sent` times, with no acknowledgement yet, goes again.
-///
-/// It is most of a datagram, and has nearly always arrived: an acknowledgement takes many frames.
-fn repeats_run(sent: u32, care: Care, line_is_full: bool) -> bool {
-    match care {
-        _ if line_is_full => sent < 2 || sent.is_multiple_of(4),
-        Care::Sparse | Care::Light => sent < 2 || sent.is_multiple_of(3),
-        Care::Plain | Care::Double => sent < 3 || sent.is_multiple_of(5),
-    }
-}
-
 impl Network {
     /// Sends what is due: the newest inputs and a report if there is a `demand`, and `asks` for pieces.
     pub fn transmit(
@@ -83,7 +75,8 @@ impl Network {
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
         let now = self.now.session;
-        self.uplink.refill(now, self.bloat.queue(), self.downlink.queue());
+        self.uplink.handle_time(now, self.bloat.queue(), self.downlink.queue());
+        self.scheduler.handle_time(now, self.uplink.pace());
         // Each datagram waits on the line for those before it, so the farthest peers go first.
         let worth_sending = self.links.iter().filter(|link| self.is_worth_sending(supply, link));
         let mut order: Vec<Seat> = worth_sending.map(|link| link.seat).collect();
@@ -95,7 +88,7 @@ impl Network {
         let members = supply.log.lineup().members();
         if self.gossip.is_pending(members) {
             for &to in order.iter().filter(|&&to| members.contains(to)) {
-                self.write_gossip(supply, to, &mut packet, self.uplink.for_urgent());
+                self.write_gossip(supply, to, &mut packet);
                 self.flush(to, &mut packet, true, send);
             }
         }
@@ -127,49 +120,56 @@ impl Network {
         let doubled = Seats::ALL.filter(|to| self.asked_care(to) == Care::Double);
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
         let (far, near) = order.split_at(split);
-        let send_first = |network: &mut Self, to: Seat, packet: &mut Packet, send: &mut _| {
-            if network.can_wait_a_beat(supply, to) {
-                return;
+        let mut sent = Seats::NONE;
+        for group in [far, near] {
+            for &to in group {
+                if self.poll_turn(supply, to) {
+                    let report = Report { relays: relays[to], care: cares[to], ..report };
+                    self.write_first(supply, to, report, packet);
+                    if !doubled.contains(to) {
+                        self.write_standby(supply, to, packet);
+                    }
+                    self.flush(to, packet, false, send);
+                    sent.insert(to);
+                }
             }
-            network.write_first(
-                supply,
-                to,
-                Report { relays: relays[to], care: cares[to], ..report },
-                packet,
-            );
-            if !doubled.contains(to) {
-                network.write_standby(supply, to, packet);
-            }
-            network.flush(to, packet, false, send);
-        };
-        far.iter().for_each(|&to| send_first(self, to, packet, send));
-        for &to in far.iter().filter(|&&to| doubled.contains(to)) {
-            if self.uplink.allows_doubling()
-                && !self.can_wait_a_beat(supply, to)
-                && let Some(part) = self.newest_input(supply, self.me, to, false)
-            {
-                packet.push(&Part::Extra);
-                packet.push(&part);
-                self.write_standby(supply, to, packet);
-                self.flush(to, packet, false, send);
+            for &to in group.iter().filter(|&&to| (doubled & sent).contains(to)) {
+                if self.scheduler.allows(Class::Double, packet)
+                    && let Some((stream, theirs)) = self.lacked_by(supply, self.me, to)
+                    && let Some(claim) = stream.newest()
+                {
+                    packet.push(&Part::Extra);
+                    packet.push(&Part::of(
+                        claim,
+                        theirs.is_none_or(|it| it.unanchored.contains(self.me)),
+                    ));
+                    self.write_standby(supply, to, packet);
+                    self.flush(to, packet, false, send);
+                }
             }
         }
-        near.iter().for_each(|&to| send_first(self, to, packet, send));
     }
 
-    /// On a full line, a near peer gets every other beat, so that the far ones don't queue behind it.
-    /// If that isn't enough they all do, which is still better than a standing queue.
-    fn can_wait_a_beat(&self, supply: &Supply, to: Seat) -> bool {
-        let beat = supply.situation.beat.staggered(to);
+    /// Whether `to` gets a datagram in this beat. Skipping some is better than a standing queue.
+    fn poll_turn(&mut self, supply: &Supply, to: Seat) -> bool {
+        let (is_sparse, is_tight) = (self.asked_care(to) == Care::Sparse, self.is_tight());
+        let Some(link) = self.links.get_mut(to) else { return false };
+        // On a thin line a near peer can wait a beat, so that the far ones don't queue behind it.
+        let can_wait = is_sparse || is_tight && link.round_trip().is_some_and(|time| time < NEAR);
+        let (skipped, owed) = (link.owed.skipped, &mut link.owed);
         // A peer that is being sent a snapshot has no screen to feed, and is better off with pieces.
-        let link = self.links.get(to);
-        let loading = link.is_some_and(|link| !link.owed.pieces.is_empty());
-        if loading && !supply.situation.racing.contains(to) || self.uplink.is_drowning() {
-            return !beat.is_every(IDLE_BEATS);
-        }
-        let near = link.and_then(Link::round_trip).is_some_and(|time| time < NEAR);
-        let full = near && self.uplink.is_overdrawn() || self.uplink.is_swamped();
-        (full || self.asked_care(to) == Care::Sparse) && !beat.is_every(2)
+        let is_loading = !owed.pieces.is_empty() && !supply.situation.racing.contains(to);
+        let has_room = self.scheduler.allows(Class::Inputs { skipped }, &Packet::default());
+        let goes =
+            skipped + 1 >= IDLE_BEATS || has_room && !is_loading && !(can_wait && skipped == 0);
+        owed.skipped = if goes { 0 } else { skipped + 1 };
+        owed.beats = owed.beats.wrapping_add(goes.into());
+        goes
+    }
+
+    /// Whether the line is thin, and a few more runs would spill into the next beat.
+    fn is_tight(&self) -> bool {
+        self.uplink.is_thin() && self.scheduler.depth(450) > 1.0
     }
 
     fn is_worth_sending(&self, supply: &Supply, link: &Link) -> bool {
@@ -192,7 +192,8 @@ impl Network {
     ) {
         if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
             let datagram = link.seal(packet, self.now);
-            self.uplink.spend(datagram.len(), burst);
+            self.uplink.handle_datagram(datagram.len() + HEADERS);
+            self.scheduler.handle_datagram(datagram.len() + HEADERS, burst);
             self.meter.sent_bytes += datagram.len() as u64;
             send(to, datagram);
         }
@@ -249,124 +250,99 @@ impl Network {
         let unanchored = report.unanchored | self.routes.unanchored[to];
         let report = Report { transit: link.transit(now), unanchored, ..report };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
-        let own = self.newest_input(supply, self.me, to, true);
-        let late = report.late;
+        let (turn, late) = (link.owed.beats.wrapping_add(to.index() as u32), report.late);
         let calm =
             asked == Care::Light && (late | report.relays.needed | report.unanchored).is_empty();
-        let beat = supply.situation.beat.staggered(to);
-        if own.is_none() || !calm || beat.is_every(2) {
+        if !calm || turn.is_multiple_of(2) || self.lacked_by(supply, self.me, to).is_none() {
             packet.push(&Part::Report(report));
         }
         if !supply.log.lineup().members().contains(to) {
             return;
         }
-        own.map(|part| packet.push(&part));
+        self.write_stream(supply, (self.me, to), None, packet);
         let relayed = relayed.without(self.me);
-        // A full line sends in every other beat, and each stream must still get to go first.
-        let first = beat.turn(relayed.len(), 2);
-        let in_turn = relayed.iter().cycle().skip(first).take(relayed.len());
-        let mut may_overdraw = true;
-        for (count, seat) in in_turn.enumerate() {
-            let affordable = count < RELAY_SHARE || self.uplink.allows_standby();
-            // Without the inputs that this peer's seal names, the ruling would leave it out. But only
-            // one stream at a time may overdraw the line: liars can accuse every seat.
-            let sealed_on = self.fresh_report(to).is_some_and(|its| {
-                supply.seals.seal(self.me, seat, its.term(seat)) > Some(its.held.of(seat))
-            });
-            let paid_for = affordable && packet.len() < self.uplink.for_relaying();
-            if (paid_for || sealed_on && std::mem::take(&mut may_overdraw))
-                && let Some(part) = self.newest_input(supply, seat, to, true)
-            {
-                packet.push(&part);
-            }
+        // On a full line, each stream must still get to go first.
+        let in_turn = relayed.iter().cycle().skip(turn as usize % relayed.len().max(1));
+        for (count, seat) in in_turn.take(relayed.len()).enumerate() {
+            let class = if count < RELAY_SHARE { Class::Relay(to) } else { Class::Standby };
+            self.write_stream(supply, (seat, to), Some(class), packet);
         }
-        if beat.is_every(DIGEST_BEATS) && supply.log.started() && supply.situation.has_state {
-            packet.push(&Part::Digest(
-                supply.history.frame(),
-                supply.history.roll().digest().prefix(),
-            ));
-        }
-        // Restarted peers that this one can't hear must still learn that the race has begun.
-        if supply.situation.beat.turn(MAX_SEATS * IDLE_BEATS as usize / 2, 2)
-            == IDLE_BEATS as usize / 2 * to.index()
-            && supply.situation.is_out_of_touch
-            && self.fresh_report(to).is_none()
-            && let Some(start) = supply.log.entries().first()
-        {
-            packet.push(&Part::Ruled(Box::new(start.clone())));
+        if turn.is_multiple_of(DIGEST_BEATS) && supply.log.started() && supply.situation.has_state {
+            let digest = supply.history.roll().digest().prefix();
+            packet.push(&Part::Digest(supply.history.frame(), digest));
         }
         self.gossip.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.
         if asked <= Care::Light || !late.is_empty() {
-            self.write_gossip(supply, to, packet, self.uplink.for_riding_along());
+            self.write_gossip(supply, to, packet);
         }
     }
 
-    /// Adds the streams that `to` gets from here as a second path, if the uplink has room to spare.
+    /// Adds the streams that `to` gets from here as a second path.
     fn write_standby(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
-        for seat in
-            self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.standby - its.relays.needed)
-        {
-            if seat != self.me
-                && self.uplink.allows_standby()
-                && let Some(part) = self.newest_input(supply, seat, to, true)
-            {
-                packet.push(&part);
-            }
+        let relays = self.fresh_report(to).map(|its| its.relays).unwrap_or_default();
+        for seat in (relays.standby - relays.needed).without(self.me) {
+            self.write_stream(supply, (seat, to), Some(Class::Standby), packet);
         }
     }
 
-    /// The least that takes `to` to the end of `seat`'s stream, if it isn't there.
-    fn newest_input(&mut self, supply: &Supply, seat: Seat, to: Seat, first: bool) -> Option<Part> {
-        let theirs = self.fresh_report(to).copied();
+    /// The stream of `seat` of which `to` lacks some, with its report if that is about this stream.
+    fn lacked_by<'a>(
+        &self,
+        supply: &Supply<'a>,
+        seat: Seat,
+        to: Seat,
+    ) -> Option<(&'a Stream, Option<Report>)> {
         let followed = supply.streams.followed_term(seat);
-        let lacks = |its: &Report| {
-            supply
-                .streams
-                .get(seat, its.term(seat))
-                .is_some_and(|it| it.signed() > its.held.of(seat))
-        };
-        let (term, theirs) = match theirs {
-            Some(its) if its.need == Need::Nothing => return None,
-            Some(its) if lacks(&its) => (its.term(seat), theirs),
-            // It will follow a seat's new term a moment before its reports say so.
-            Some(its) if seat != self.me || its.term(seat) >= followed => return None,
-            _ => (followed, None),
-        };
-        let racing = supply.situation.racing;
-        let (link, stream) = (self.links.get_mut(to)?, supply.streams.get(seat, term)?);
-        let claim = stream.newest()?;
-        // To a peer that is stalled on a gap, the newest is no use, and its backlog may wait long on a
-        // full line. So it gets the claims from there on in turn, at the same cost.
-        let stalled_at = theirs
-            .filter(|its| its.late.contains(seat) && racing.contains(to))
-            .map(|its| its.held.of(seat) + 1);
-        if let Some(gap) = stalled_at.filter(|&gap| gap < claim.first()) {
-            let next = Some(link.refill[seat]).filter(|next| (gap..=stream.held()).contains(next));
-            if let Some(older) = stream.claim_for(next.unwrap_or(gap)) {
-                link.refill[seat] = older.last() + 1;
-                return Some(Part::Inputs(older.clone()));
+        if let Some(&its) = self.fresh_report(to) {
+            let stream = supply.streams.get(seat, its.term(seat));
+            match stream.filter(|it| it.signed() > its.held.of(seat)) {
+                _ if its.need == Need::Nothing => return None,
+                Some(stream) => return Some((stream, Some(its))),
+                // It will follow a seat's new term a moment before its reports say so.
+                None if seat != self.me || its.term(seat) >= followed => return None,
+                None => {}
             }
         }
-        let (signed, passed) = (claim.run.body.last, &mut link.passed[seat]);
-        let sent = if passed.run == signed { passed.repeats } else { 0 };
-        *passed = Passed { run: signed, repeats: sent + u32::from(first) };
-        let whole = theirs.is_none_or(|its| {
-            let lacks = its.held.of(seat) < signed
-                && first
-                && repeats_run(sent, its.care, self.uplink.is_overdrawn());
-            lacks || its.unanchored.contains(seat)
-        });
-        Some(match claim.same.filter(|_| !whole) {
-            Some((_, link)) => Part::Same(seat, claim.last(), link),
-            None => Part::Inputs(claim.clone()),
-        })
+        Some((supply.streams.get(seat, followed)?, None))
     }
 
-    fn write_gossip(&mut self, supply: &Supply, to: Seat, packet: &mut Packet, limit: usize) {
+    /// Adds what comes next of the stream of `seat`. With no `class` it goes however full the line is.
+    fn write_stream(
+        &mut self,
+        supply: &Supply,
+        (seat, to): (Seat, Seat),
+        class: Option<Class>,
+        packet: &mut Packet,
+    ) -> Option<()> {
+        if class.is_some_and(|class| !self.scheduler.allows(class, packet)) {
+            return None;
+        }
+        let (stream, theirs) = self.lacked_by(supply, seat, to)?;
+        let (now, newest, is_tight) = (self.now.session, stream.newest()?, self.is_tight());
+        let (link, scheduler) = (self.links.get_mut(to)?, &mut self.scheduler);
+        let mut push = |packet: &mut Packet, part: Part| match class {
+            Some(class) => scheduler.push_encoded(class, packet, &encode(&part)),
+            None => packet.push(&part),
+        };
+        let Some(its) = theirs else { return push(packet, Part::of(newest, true)).then_some(()) };
+        let cursor = &mut link.owed.cursors[seat];
+        // A racing peer can use nothing beyond a gap, so closing it is as pressing as the stream itself.
+        let is_waiting = supply.situation.racing.contains(to) && class != Some(Class::Standby);
+        if let Some(older) = cursor.older(stream).filter(|_| is_waiting) {
+            push(packet, Part::of(older, true)).then(|| cursor.handle_older(older, now))?;
+            if cursor.older(stream).is_some() {
+                return None;
+            }
+        }
+        let care = if is_tight { Care::Sparse } else { its.care };
+        push(packet, cursor.poll_newest(newest, care, its.unanchored.contains(seat))).then_some(())
+    }
+
+    fn write_gossip(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
         if let Some(link) = self.links.get(to) {
             let repeats = if supply.situation.is_frozen { FROZEN_REPEATS } else { 1 };
-            self.gossip.write(link, packet, limit, repeats, self.now.session);
+            self.gossip.write(link, packet, &mut self.scheduler, repeats, self.now.session);
         }
     }
 }

@@ -1,13 +1,17 @@
 //! What a peer that is behind, away or misled is sent: rulings, snapshots and old inputs.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::resend::Resend;
+use super::scheduler::Class;
 use super::{Network, Supply};
 use crate::protocol::mark::Deadlines;
-use crate::protocol::packet::{MAX_DATAGRAM, Need, Packet, Part};
+use crate::protocol::packet::{Need, Packet, Part, Report};
+use crate::protocol::ruling::Height;
 use crate::protocol::run::MIN_RUN;
-use crate::protocol::snapshot::{PIECE, PieceId, Snapshot};
+use crate::protocol::snapshot::{PieceId, Snapshot};
 use crate::protocol::stream::Stream;
 use crate::tuning::{PIECES_IN_FLIGHT, SERVING};
 use crate::{Bytes, Frame, Seat, Time};
@@ -16,8 +20,6 @@ use crate::{Bytes, Frame, Seat, Time};
 /// pretends to be behind gets 32 kbit/s.
 const BACKLOG_BYTE: Duration = Duration::from_micros(250);
 const BACKLOG_CREDIT: Duration = Duration::from_secs(4);
-/// With less room than this, a piece would keep the next beat's inputs waiting on the line.
-const LEAST_BULK: usize = PIECE / 4;
 
 impl Network {
     /// Takes a request for pieces of the snapshot of `frame`, which this peer may have `kept`.
@@ -59,100 +61,120 @@ impl Network {
 
     /// What a peer that is behind, away or misled needs, as far as the uplink has room.
     pub(super) fn write_bulk(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
-        let now = self.now.session;
-        let returning = !supply.situation.racing.contains(to);
-        let Some(link) = self.links.get_mut(to).filter(|link| link.in_touch(now)) else { return };
-        let Some(&report) = link.report().filter(|its| its.need != Need::Nothing) else { return };
-        let (lineup, answer_due) = (supply.log.lineup(), link.answer_due());
-        let (owed, paid) = (&mut link.owed, &mut link.backlog_paid);
-        if report.height < supply.log.height() && self.uplink.for_urgent() > 0 {
-            let (next, sent) = &mut owed.ruling;
-            if *next <= report.height || now - *sent >= answer_due {
-                *next = report.height;
+        let is_member = supply.log.lineup().members().contains(to);
+        let Some(&report) = self.fresh_report(to) else {
+            // Restarted peers that this one can't hear must still learn that the race has begun.
+            if supply.situation.is_out_of_touch && is_member {
+                self.write_rulings(supply, to, 0..supply.log.height().min(1), packet);
             }
-            for entry in supply.log.entries().iter().skip(*next as usize) {
-                if !packet.push(&Part::Ruled(Box::new(entry.clone()))) {
-                    break;
-                }
-                (*next, *sent) = (*next + 1, now);
-            }
-        }
-        let room = if returning { self.uplink.for_returning() } else { self.uplink.for_bulk() };
-        if !lineup.members().contains(to) {
+            return;
+        };
+        if report.need == Need::Nothing {
             return;
         }
-        if room < LEAST_BULK {
-            return self.write_audit_on_credit(supply, to, packet);
+        self.write_rulings(supply, to, report.height..supply.log.height(), packet);
+        if is_member {
+            let is_racing = supply.situation.racing.contains(to);
+            let class = if is_racing { Class::Bulk(to) } else { Class::Returning };
+            // A fork must come to light first, or its victims would be removed as divergent.
+            self.write_audit(supply, to, class, packet);
+            self.write_backlog(supply, (to, &report), class, packet);
+            self.write_snapshot(supply, (to, &report), class, packet);
         }
-        let rulings_end = packet.len();
-        // An offer is as long as a piece, and must not take the turns of pieces on a full line.
-        let (offers, offered) = &mut owed.offered;
-        if report.need != Need::Snapshot {
-            *offers = 0;
-        } else if now - *offered >= answer_due * (*offers * *offers).max(1) {
-            let newest = supply.certificate.cloned().map(Box::new);
-            if supply.situation.has_state && packet.push(&Part::Offer(newest)) {
-                (*offers, *offered) = ((*offers + 1).min(3), now);
+    }
+
+    fn write_rulings(
+        &mut self,
+        supply: &Supply,
+        to: Seat,
+        lacked: Range<Height>,
+        packet: &mut Packet,
+    ) {
+        let Some(link) = self.links.get_mut(to) else { return };
+        let (now, answer_due) = (self.now.session, link.answer_due());
+        let (next, resend) = &mut link.owed.ruling;
+        if *next <= lacked.start {
+            *resend = Resend::default();
+        }
+        let (class, is_due) = (Class::of_sending(resend.sends, to), resend.is_due(answer_due, now));
+        for height in if is_due { lacked.start } else { *next }..lacked.end {
+            let entry = Box::new(supply.log.entries()[height as usize].clone());
+            if !self.scheduler.push(class, packet, &Part::Ruled(entry)) {
+                return;
             }
+            resend.sends += u32::from(height == lacked.start);
+            (*next, resend.since) = (height + 1, now);
         }
-        if now - owed.backlog_sent >= answer_due / 2 && *paid - now < BACKLOG_CREDIT {
-            let before = packet.len();
-            // A peer that is about to load a snapshot has no use for what came before it.
-            let floor = if report.need == Need::Snapshot {
-                supply.situation.horizon - (MIN_RUN + 1)
-            } else {
-                Frame(i32::MIN)
-            };
-            for seat in
-                report.relays.needed.with(self.me).filter(|seat| report.held.of(seat) >= floor - 1)
+    }
+
+    /// The claims that the cursors have yet to pass, but for the newest. That one goes with every beat.
+    fn write_backlog(
+        &mut self,
+        supply: &Supply,
+        (to, its): (Seat, &Report),
+        class: Class,
+        packet: &mut Packet,
+    ) {
+        let (now, Some(link)) = (self.now.session, self.links.get_mut(to)) else { return };
+        // A peer that is about to load a snapshot has no use for what came before it.
+        let floor = supply.situation.horizon - (MIN_RUN + 2);
+        let is_of_use = |seat| its.need != Need::Snapshot || its.held.of(seat) >= floor;
+        for seat in its.relays.needed.with(self.me).filter(is_of_use) {
+            let Some(stream) = supply.streams.get(seat, its.term(seat)) else { continue };
+            let cursor = &mut link.owed.cursors[seat];
+            while let Some(claim) = cursor.older(stream)
+                && link.backlog.left(now) < BACKLOG_CREDIT
+                && let before = packet.len()
+                && self.scheduler.push(class, packet, &Part::of(claim, true))
             {
-                if let Some(stream) = supply.streams.get(seat, report.term(seat)) {
-                    write_backlog(stream, report.held.of(seat) + 1, packet);
-                }
+                cursor.handle_older(claim, now);
+                link.backlog.charge(BACKLOG_BYTE * (packet.len() - before) as u32, now);
             }
-            if packet.len() > before {
-                owed.backlog_sent = now;
-                *paid = now.max(*paid) + BACKLOG_BYTE * (packet.len() - before) as u32;
-            }
+        }
+    }
+
+    /// An offer of the newest snapshot, and the pieces that were asked for.
+    fn write_snapshot(
+        &mut self,
+        supply: &Supply,
+        (to, its): (Seat, &Report),
+        class: Class,
+        packet: &mut Packet,
+    ) {
+        let (now, Some(link)) = (self.now.session, self.links.get_mut(to)) else { return };
+        let (answer_due, owed) = (link.answer_due(), &mut link.owed);
+        // An offer is as long as a piece, and must not take the turns of pieces on a full line.
+        let wait = if owed.pieces.is_empty() { answer_due } else { 2 * answer_due };
+        if its.need != Need::Snapshot {
+            owed.offer = Resend::default();
+        } else if supply.situation.has_state
+            && owed.offer.is_due(wait, now)
+            && self.scheduler.push(
+                class,
+                packet,
+                &Part::Offer(supply.certificate.cloned().map(Box::new)),
+            )
+        {
+            owed.offer.handle_send(now);
         }
         if owed.snapshot.take_if(|(_, busy)| now - *busy > SERVING).is_some() {
             owed.pieces.clear();
         }
         while let Some((snapshot, busy)) = &mut owed.snapshot
             && let Some(&id) = owed.pieces.front()
-            && packet.len() + LEAST_BULK / 2 < room
         {
-            let piece = snapshot
-                .piece(id)
-                .map(|bytes| Part::Piece(snapshot.checkpoint.frame, id, bytes.to_vec()));
-            if piece.is_some_and(|piece| !packet.push(&piece)) {
+            let piece = |bytes: &[u8]| Part::Piece(snapshot.checkpoint.frame, id, bytes.to_vec());
+            if snapshot.piece(id).is_some_and(|it| !self.scheduler.push(class, packet, &piece(it)))
+            {
                 break;
             }
             owed.pieces.pop_front();
             *busy = now;
         }
-        self.write_audit(supply, to, packet);
-        if packet.len() > rulings_end {
-            self.uplink.served_bulk();
-        }
-        if returning {
-            self.uplink.served_returning(packet.len() - rulings_end);
-        }
-    }
-
-    /// A fork must come to light on a full line too, or its victims would be removed as divergent.
-    fn write_audit_on_credit(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
-        let (now, before) = (self.now.session, packet.len());
-        if self.links.get(to).is_some_and(|link| link.backlog_paid <= now) {
-            self.write_audit(supply, to, packet);
-        }
-        if let Some(link) = self.links.get_mut(to).filter(|_| packet.len() > before) {
-            link.backlog_paid = now + BACKLOG_BYTE * (packet.len() - before) as u32;
-        }
     }
 
     /// If `to` has settled other inputs, sends it the signed originals. Two of them will make a proof.
-    fn write_audit(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
+    fn write_audit(&mut self, supply: &Supply, to: Seat, class: Class, packet: &mut Packet) {
         let Some(link) = self.links.get_mut(to) else { return };
         let (owed, decided) = (&mut link.owed, supply.history.frame());
         if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= decided) {
@@ -177,20 +199,11 @@ impl Network {
             for claim in
                 stream.claims_from(from).take_while(|it| it.first() <= decided + Deadlines::LONGEST)
             {
-                if packet.len() >= MAX_DATAGRAM / 2 || !packet.push(&Part::Inputs(claim.clone())) {
+                if !self.scheduler.push(class, packet, &Part::of(claim, true)) {
                     return owed.audit = Some((seat, term, next));
                 }
                 next = claim.last() + 1;
             }
-        }
-    }
-}
-
-/// The claims from `frame` up to where the newest begins. That one goes with every beat.
-fn write_backlog(stream: &Stream, frame: Frame, packet: &mut Packet) {
-    for claim in stream.claims_from(frame).take_while(|&claim| Some(claim) != stream.newest()) {
-        if !packet.push(&Part::Inputs(claim.clone())) {
-            return;
         }
     }
 }

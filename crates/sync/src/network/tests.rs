@@ -4,19 +4,28 @@ mod receive;
 mod send;
 mod serve;
 
+use super::scheduler::Class;
 use super::*;
-use crate::Time;
 use crate::fixture::*;
 use crate::node::tests::*;
 
 impl Rig {
-    /// Gives it a thin line of 1,000 bytes a beat, with this many `left`. Bulk has just had its turn.
+    /// Gives it a thin line of 1,000 bytes a beat, with this many `left`. Every least share is used up.
     pub fn line(&mut self, left: i32) -> &mut Rig {
-        let Network { uplink, now, .. } = self.network();
-        *uplink = Uplink::new(480, Time(0));
-        uplink.refill(now.session, Duration::ZERO, Duration::ZERO);
-        uplink.spend((1000 - 28 - left) as usize, true);
-        uplink.served_bulk();
+        let scheduler = &mut self.line_with_shares(-9000).network().scheduler;
+        for class in [Class::Gossip, Class::Returning, Class::Bulk(seat(1))] {
+            scheduler.push_encoded(class, &mut Packet::default(), &[0; 500]);
+        }
+        scheduler.clear_line();
+        scheduler.handle_datagram((1000 - left) as usize, true);
+        self
+    }
+
+    fn line_with_shares(&mut self, left: i32) -> &mut Rig {
+        let Network { uplink, scheduler, now, .. } = self.network();
+        (*uplink, *scheduler) = (Uplink::new(480, now.session), Scheduler::default());
+        scheduler.handle_time(now.session, uplink.pace());
+        scheduler.handle_datagram((1000 - left) as usize, true);
         self
     }
 }

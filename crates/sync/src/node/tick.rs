@@ -198,7 +198,6 @@ impl Node {
     pub(crate) fn supply(&mut self) -> (&mut Network, Supply<'_>) {
         let supply = Supply {
             log: self.consensus.log(),
-            seals: self.consensus.seals(),
             streams: self.inputs.streams(),
             history: self.attendance.history(),
             certificate: self.checkpoints.newest(),

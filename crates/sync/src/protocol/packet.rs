@@ -53,6 +53,14 @@ pub enum Part {
 }
 
 impl Part {
+    /// The `whole` of a claim, or else only its newest link, if it has one.
+    pub(crate) fn of(claim: &Claim, whole: bool) -> Part {
+        match claim.same.filter(|_| !whole) {
+            Some((_, link)) => Part::Same(claim.seat(), claim.last(), link),
+            None => Part::Inputs(claim.clone()),
+        }
+    }
+
     /// The newest frame of `seat`'s stream that it carries.
     pub(crate) fn input_of(&self, seat: Seat) -> Option<Frame> {
         match self {

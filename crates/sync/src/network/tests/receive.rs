@@ -63,8 +63,8 @@ fn a_proof_is_passed_on_at_once_and_other_gossip_is_left_to_its_author() {
     for (message, at_once) in [(Message::Proof(field.equivocation(2)), true), (complaint, false)] {
         let (mut rig, mut packet) = (Rig::racing(10), Packet::default());
         assert!(rig.takes(message));
-        let Network { gossip, links, now, .. } = rig.network();
-        gossip.write(links.get(seat(3)).unwrap(), &mut packet, 1000, 0, now.session);
+        let Network { gossip, links, scheduler, now, .. } = rig.line(ROOMY).network();
+        gossip.write(links.get(seat(3)).unwrap(), &mut packet, scheduler, 0, now.session);
         assert_eq!(!packet.is_empty(), at_once);
     }
 }

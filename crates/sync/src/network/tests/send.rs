@@ -91,11 +91,13 @@ fn a_second_datagram_has_only_the_link_of_the_chain() {
 }
 
 #[test]
-fn a_racing_peer_that_is_stalled_on_a_gap_gets_the_claims_from_there_in_turn() {
-    let lasts = |rig: &mut Rig| [(); 5].map(|()| claims(&rig.sends_1(ROOMY)[0])[0].1);
-    assert_eq!(lasts(Rig::racing(300).stalled_on_0(93)), [157, 221, 285, 306, 157]);
-    assert_eq!(lasts(Rig::racing(300).report("1", holding(93))), [306; 5]);
-    assert_eq!(lasts(Rig::without("1", 300).stalled_on_0(93)), [306; 5]);
+fn a_racing_peer_gets_this_ones_stream_with_no_gap_however_full_the_line() {
+    let lasts = |rig: &mut Rig| -> Vec<_> {
+        let sent = (0..5).flat_map(|_| claims(&rig.sends_1(0).concat()));
+        sent.map(|(_, last)| last).collect()
+    };
+    assert_eq!(lasts(Rig::racing(300).report("1", holding(93)))[..4], [157, 221, 285, 306]);
+    assert_eq!(lasts(Rig::without("1", 300).report("1", holding(93))), [306; 5]);
 }
 
 #[test]
@@ -106,7 +108,7 @@ fn a_near_peer_gets_every_other_beat_on_a_full_line_and_any_peer_on_a_swamped_on
         pattern(4, || rig.reports(left).is_some())
     };
     assert_eq!([beats(149, ROOMY), beats(151, FULL)], ["xxxx"; 2]);
-    assert_eq!([beats(149, FULL), beats(151, SWAMPED)], ["x.x."; 2]);
+    assert_eq!([beats(149, FULL), beats(151, SWAMPED)], [".x.x"; 2]);
 }
 
 #[test]
@@ -116,7 +118,7 @@ fn a_suspended_peer_that_is_owed_pieces_gets_one_beat_in_four() {
         let ask = Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }; asks]);
         pattern(4, || rig.send(1, ask.clone()).reports(ROOMY).is_some())
     };
-    assert_eq!([beats("1", 1), beats("1", 0), beats("2", 1)], ["..x.", "xxxx", "xxxx"]);
+    assert_eq!([beats("1", 1), beats("1", 0), beats("2", 1)], ["...x", "xxxx", "xxxx"]);
 }
 
 #[test]
@@ -190,19 +192,18 @@ fn a_peer_whose_queue_is_full_asks_for_less_and_gets_every_other_beat() {
 
     let mut sender = Rig::racing(10);
     sender.asked_for(Care::Sparse, 10);
-    assert_eq!(pattern(4, || sender.reports(ROOMY).is_some()), "x.x.");
+    assert_eq!(pattern(4, || sender.reports(ROOMY).is_some()), ".x.x");
 }
 
 #[test]
-fn a_line_too_full_for_relaying_still_carries_the_inputs_that_this_peers_seal_names() {
-    let relayed = |held| {
-        let mut rig = Rig::racing(100);
-        rig.condemn(7).seal("0", 7, 100).hold("67", 104).report("1", |its| {
-            (its.held, its.relays.needed) = (Held::new(&held_but(106, "67", held)), seats("67"));
-        });
-        claims(&rig.sends_1(-600)[0])
-    };
-    assert_eq!([99, 100].map(relayed), [vec![(7, 104)], vec![]]);
+fn a_line_too_full_for_relaying_still_gives_each_peer_its_share() {
+    let mut rig = Rig::racing(100);
+    rig.hold("67", 104).report("1", |its| {
+        (its.held, its.relays.needed) = (Held::new(&held_but(106, "67", 99)), seats("67"));
+    });
+    assert_eq!(claims(&rig.sends_1(-600)[0]), []);
+    let sent = rig.line_with_shares(-600).sends().into_iter().find(|(to, _)| *to == seat(1));
+    assert_eq!(claims(&sent.unwrap().1).len(), 1);
 }
 
 #[test]

@@ -1,0 +1,26 @@
+//! A debt that time pays off: the one way in which anything here is held to a rate.
+
+use std::time::Duration;
+
+use crate::Time;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Debt {
+    paid: Time,
+}
+
+impl Debt {
+    /// How long it will take to pay off.
+    pub fn left(&self, now: Time) -> Duration {
+        self.paid - now
+    }
+
+    pub fn charge(&mut self, price: Duration, now: Time) {
+        self.paid = self.paid.max(now) + price;
+    }
+
+    /// Forgives whatever is beyond `most`.
+    pub fn cap(&mut self, most: Duration, now: Time) {
+        self.paid = self.paid.min(now + most);
+    }
+}

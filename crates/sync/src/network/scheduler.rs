@@ -1,0 +1,130 @@
+//! The scheduler: whether the uplink has room for one more part.
+//!
+//! It keeps track of how long the line will be busy with what has been sent. Each class of traffic
+//! may add to that only up to its own depth, so the deeper comes first. Some classes also have a least
+//! share of the line, which they get however busy it is. Inputs then make way, by skipping beats.
+
+use std::time::Duration;
+
+use crate::base::debt::Debt;
+use crate::base::time::FRAME;
+use crate::protocol::packet::{Packet, Part};
+use crate::protocol::signing::encode;
+use crate::{MAX_SEATS, Seat, Time};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// A beat's first datagram, on a link that has skipped so many beats.
+    Inputs { skipped: u32 },
+    /// Signed messages and rulings, which someone is waiting for.
+    Gossip,
+    /// Inputs that this peer has no other way to get.
+    Relay(Seat),
+    /// A beat's second datagram.
+    Double,
+    /// What a seat needs in order to come back.
+    Returning,
+    /// Old inputs and snapshots for this peer, while it races.
+    Bulk(Seat),
+    /// Inputs that are only at risk on another link.
+    Standby,
+}
+
+struct Rule {
+    /// In beats: how busy the line may be, and how far ahead of its share the steady flow may be.
+    depth: f64,
+    steady_depth: f64,
+    /// The account that pays for going deeper, and the share of the line that this earns.
+    share: Option<(usize, f64)>,
+}
+
+impl Class {
+    /// For a message or ruling that has gone to a peer this often. One that never answers pays for it.
+    pub fn of_sending(sends: u32, to: Seat) -> Class {
+        if sends <= 1 { Class::Gossip } else { Class::Bulk(to) }
+    }
+
+    fn rule(self) -> Rule {
+        // Each peer has an account of its own, so that liars who ask for everything starve nobody.
+        let own = |seat: Seat| Some((seat.index(), 0.035));
+        let (depth, steady_depth, share) = match self {
+            Class::Inputs { skipped } => (2.0 + f64::from(skipped) / 2.0, f64::MAX, None),
+            Class::Gossip => (2.0, f64::MAX, Some((MAX_SEATS, 0.1))),
+            Class::Relay(to) => (1.5, f64::MAX, own(to)),
+            Class::Double => (1.5, 2.7, None),
+            Class::Returning => (0.9, f64::MAX, Some((MAX_SEATS + 1, 0.15))),
+            Class::Bulk(to) => (0.9, 3.2, own(to)),
+            Class::Standby => (1.0, 1.3, None),
+        };
+        Rule { depth, steady_depth, share }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    now: Time,
+    /// In bytes a second.
+    pace: f64,
+    line: Debt,
+    /// The same for what goes in every beat, which leaves a quarter of the line to bursts.
+    steady: Debt,
+    accounts: [Debt; MAX_SEATS + 2],
+}
+
+impl Scheduler {
+    pub fn handle_time(&mut self, now: Time, pace: f64) {
+        (self.now, self.pace) = (now, pace);
+        // What a real line has no room for is dropped, and not sent late.
+        self.line.cap(8 * FRAME, now);
+        self.steady.cap(4 * FRAME, now);
+    }
+
+    /// Pays for a datagram that is this long on the wire. A `burst` is no part of the steady flow.
+    pub fn handle_datagram(&mut self, bytes: usize, burst: bool) {
+        self.line.charge(self.price(bytes, 1.0), self.now);
+        if !burst {
+            self.steady.charge(self.price(bytes, 0.75), self.now);
+        }
+    }
+
+    /// Whether a part of this class may be added to `packet`.
+    pub fn allows(&self, class: Class, packet: &Packet) -> bool {
+        let in_credit = |(account, _): (usize, f64)| self.accounts[account].left(self.now) < FRAME;
+        self.fits(class, packet) || class.rule().share.is_some_and(in_credit)
+    }
+
+    /// Adds `part` if that is allowed and there is space.
+    pub fn push(&mut self, class: Class, packet: &mut Packet, part: &Part) -> bool {
+        self.allows(class, packet) && self.push_encoded(class, packet, &encode(part))
+    }
+
+    /// Adds a part whether or not that is allowed, and charges for it if it goes too deep.
+    pub fn push_encoded(&mut self, class: Class, packet: &mut Packet, part: &[u8]) -> bool {
+        let payer = class.rule().share.filter(|_| !self.fits(class, packet));
+        let pushed = packet.push_encoded(part);
+        if let Some((account, share)) = payer.filter(|_| pushed) {
+            let price = self.price(part.len(), share);
+            self.accounts[account].charge(price, self.now);
+            self.accounts[account].cap(Duration::from_millis(500), self.now);
+        }
+        pushed
+    }
+
+    /// The beats for which the line would be busy with this many bytes more.
+    pub fn depth(&self, bytes: usize) -> f64 {
+        (self.line.left(self.now) + self.price(bytes, 1.0)).div_duration_f64(FRAME)
+    }
+
+    fn fits(&self, class: Class, packet: &Packet) -> bool {
+        let Rule { depth, steady_depth, .. } = class.rule();
+        self.depth(packet.len()) < depth
+            && self.steady.left(self.now).div_duration_f64(FRAME) < steady_depth
+    }
+
+    fn price(&self, bytes: usize, share: f64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / (self.pace * share).max(1.0))
+    }
+}
+
+#[cfg(test)]
+mod tests;
