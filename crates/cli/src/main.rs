@@ -31,6 +31,9 @@ use std::process::ExitCode;
 use clap::Parser;
 
 /// Peer-to-peer kart races with no server, and the tools to prove that they are fair.
+///
+/// With SKIDLINE_LOG=info or debug in the environment, every peer says on standard error why a seat
+/// was dropped, suspended or refused.
 #[derive(Parser)]
 #[command(name = "skidline", version)]
 enum Command {
@@ -73,6 +76,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    skidline_terminal::log_if_asked();
     skidline_terminal::exit_status(match Command::parse() {
         Command::Play(args) => play::play(args),
         Command::Host(args) => online::hand_over("host", args),

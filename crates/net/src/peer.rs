@@ -209,7 +209,9 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
             && self.diverged.replace(divergence.frame) != Some(divergence.frame)
         {
             // These files are for debugging, and not worth ending a race for.
-            let _ = self.data.save_divergence(divergence);
+            if let Err(error) = self.data.save_divergence(divergence) {
+                tracing::warn!(target: "skidline", %error, "the diverged states were not saved");
+            }
         }
         if let Some(ending) = self.session.ending().filter(|_| !self.saved) {
             // First, because a process that finds the result does not race again.

@@ -123,6 +123,7 @@ impl HostArgs {
 }
 
 fn main() -> ExitCode {
+    skidline_terminal::log_if_asked();
     let done = match Command::parse() {
         Command::Host(args) => host(args),
         Command::Join(args) => join(args),

@@ -171,6 +171,8 @@ impl Network {
         };
         let good = check();
         if !good {
+            let me = self.me.index();
+            tracing::debug!(target: "skidline", me, "seat {from} refused: it sent a bad signature");
             link.distrust(now);
         }
         good

@@ -5,6 +5,7 @@
 pub mod complaints;
 pub mod diagnosis;
 pub mod ending;
+pub mod explain;
 pub mod intake;
 pub mod obstacles;
 pub mod pacing;

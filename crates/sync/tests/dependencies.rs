@@ -7,10 +7,11 @@ const ALLOWED: &str = "
     allocator-api2 arrayvec blake3 block-buffer cfg-if cobs const-oid constant_time_eq cpufeatures
     crypto-common curve25519-dalek digest ed25519 ed25519-zebra equivalent foldhash hashbrown hex
     hybrid-array itoa libc memchr postcard rand_core serde serde_core serde_json sha2 signature
-    subtle thiserror typenum zeroize zmij";
+    subtle thiserror typenum zeroize zmij
+    once_cell pin-project-lite tracing tracing-core";
 
 #[test]
-fn it_links_only_cryptography_and_encodings() {
+fn it_links_only_cryptography_encodings_and_the_log() {
     let mut tree = Command::new(env!("CARGO"));
     tree.args(["tree", "--all-features", "--package", env!("CARGO_PKG_NAME")]);
     let output =

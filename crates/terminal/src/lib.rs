@@ -7,6 +7,7 @@
 #![deny(missing_docs)]
 
 mod flag;
+mod log;
 
 use std::fmt::{Arguments, Display};
 use std::io::{self, ErrorKind, Write};
@@ -14,6 +15,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 pub use flag::Flag;
+pub use log::log_if_asked;
 pub use signal_hook::consts::SIGINT;
 
 /// Why standard output takes no more.

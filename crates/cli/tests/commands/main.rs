@@ -6,6 +6,7 @@ mod bad_input;
 mod by_hand;
 mod closed_pipe;
 mod fleet;
+mod log;
 mod orphans;
 mod race;
 mod records;

@@ -47,7 +47,9 @@ impl Socket {
 
     pub(super) fn send<'a>(&self, datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])>) {
         for (to, bytes) in datagrams {
-            let _lost_if_refused = self.socket.send_to(bytes, to);
+            if let Err(error) = self.socket.send_to(bytes, to) {
+                tracing::debug!(target: "skidline", %error, %to, "a datagram was not sent");
+            }
         }
     }
 

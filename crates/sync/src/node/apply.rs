@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::network::gossip::{Slot, Topic};
-use crate::policy::{complaints, intake, pacing, permits, proposals, sending};
+use crate::policy::{complaints, explain, intake, pacing, permits, proposals, sending};
 use crate::protocol::checkpoint::{CheckpointCertificate, CheckpointVote};
 use crate::protocol::log::Entry;
 use crate::protocol::message::Message;
@@ -43,6 +43,7 @@ impl Node {
         }
         let now = self.pacer.now();
         let Some(enacted) = self.consensus.handle_entry(entry, now) else { return };
+        explain::ruling(&self.facts(), &enacted);
         let log = self.consensus.log();
         self.identity.handle_ruling(&enacted);
         self.network.handle_ruling(&enacted);

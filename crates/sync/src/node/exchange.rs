@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::feed::{Decided, Feed, Feedback, Load, News, Outlook};
-use crate::policy::{permits, signing};
+use crate::policy::{explain, permits, signing};
 use crate::protocol::snapshot::Snapshot;
 use crate::{Frame, LoadReason, Seat};
 
@@ -11,6 +11,7 @@ impl Node {
     pub fn poll_feed(&mut self) -> Feed {
         let (halted, history) = (!permits::may_simulate(&self.facts()), self.attendance.history());
         let (clock, mut guesses) = (self.pacer.frame(), Vec::new());
+        let before = self.follower.released();
         if !halted && !self.follower.is_over() {
             // What is released can't be taken back, so nothing is before the screen can want it.
             while self.follower.released() < clock
@@ -22,7 +23,10 @@ impl Node {
             let ahead = 1..=i32::from(self.identity.config().max_rollback);
             guesses.extend(ahead.map(|ahead| history.inputs(released + ahead, &evidence)));
         }
-        self.follower.poll_feed(Outlook { guesses, clock, halted, status: self.status() })
+        let feed =
+            self.follower.poll_feed(Outlook { guesses, clock, halted, status: self.status() });
+        explain::feed(&self.facts(), before, &feed);
+        feed
     }
 
     /// Takes the simulation's news.

@@ -5,6 +5,7 @@ use crate::base::time::Now;
 use crate::feed::Cue;
 use crate::network::Datagram;
 use crate::network::gossip::Topic;
+use crate::policy::explain;
 use crate::policy::intake::{self, Declined, Worth};
 use crate::protocol::chain::ChainLink;
 use crate::protocol::checkpoint::CheckpointCertificate;
@@ -32,8 +33,12 @@ impl Node {
     pub fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
         self.set_time(now);
         let arrived = Now { session: self.pacer.to_session_time(arrived), caller: arrived };
-        let Datagram { from, stamp, is_newest, parts } =
-            self.network.handle_datagram(datagram, arrived)?;
+        let Some(Datagram { from, stamp, is_newest, parts }) =
+            self.network.handle_datagram(datagram, arrived)
+        else {
+            explain::unopened(&self.facts(), datagram);
+            return None;
+        };
         let source = Source { from, arrived: arrived.session };
         let mut first_of_beat = true;
         for part in parts.take(MOST_PARTS) {
@@ -147,9 +152,11 @@ impl Node {
         // The link's key vouches for a seat's word on itself, so no signature needs checking.
         if let Message::JoinRequest(request) = &message
             && request.seat == from
-            && request.body.setup != self.identity.setup()
         {
-            self.consensus.handle_other_setup(from, request.body.setup);
+            explain::join_request(&self.facts(), from, &request.body);
+            if request.body.setup != self.identity.setup() {
+                self.consensus.handle_other_setup(from, request.body.setup);
+            }
         }
         let (id, context) = (message.id(), self.identity.context());
         let slot = match self.network.gossip().has(&id) {

@@ -7,7 +7,7 @@ use crate::network::gossip::Topic;
 use crate::network::{Network, Supply};
 use crate::policy::diagnosis::{Diagnosis, Remedy};
 use crate::policy::{
-    complaints, diagnosis, ending, obstacles, pacing, permits, proposals, sending, signing,
+    complaints, diagnosis, ending, explain, obstacles, pacing, permits, proposals, sending, signing,
 };
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::message::Message;
@@ -124,6 +124,7 @@ impl Node {
     fn complain(&mut self, complaints: Vec<Complaint>) {
         for complaint in complaints {
             if complaints::is_worth_signing(&self.facts(), &complaint) {
+                explain::complaint(&self.facts(), &complaint);
                 self.publish(Message::Complaint(self.sign_as_voter(complaint)));
             }
         }
@@ -182,6 +183,7 @@ impl Node {
         if matches!(ending, Ending::NoQuorum(_)) && !ending::others_can_rule(&self.facts()) {
             self.announce(&proposals::unrecorded_decisions(&self.facts()));
         }
+        explain::ending(&self.facts(), &ending);
         self.finish.handle_ending(ending, now);
     }
 
