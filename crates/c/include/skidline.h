@@ -60,6 +60,14 @@ typedef enum {
   // The seat's input for the frame came too late, and plays as its last that counted. The seat
   // races on. It comes just before that frame is settled.
   SKIDLINE_EVENT_KIND_DROPPED,
+  // The seat is set up differently, and can't race with this one. See skidline_peer_reason.
+  SKIDLINE_EVENT_KIND_OTHER_SETTINGS,
+  // The seat is among those out of touch, without whom there is no quorum.
+  SKIDLINE_EVENT_KIND_ABSENT,
+  // The seat's state at the frame is not this one's, and no state has a quorum.
+  SKIDLINE_EVENT_KIND_OUT_OF_SYNC,
+  // None of those three holds any longer.
+  SKIDLINE_EVENT_KIND_UNBLOCKED,
 } SkidlineEventKind;
 
 // Where the race stands for this peer.
@@ -82,7 +90,7 @@ typedef enum {
   // A quorum ruled this seat out. There is no result, as for the two below.
   SKIDLINE_STATUS_REMOVED,
   SKIDLINE_STATUS_LEFT,
-  // Too few peers were in touch, or agreed, for too long.
+  // Too few peers were set up alike, were in touch, or agreed. See skidline_peer_reason.
   SKIDLINE_STATUS_NO_QUORUM,
 } SkidlineStatus;
 
@@ -300,6 +308,11 @@ SkidlineCode skidline_peer_refresh(SkidlinePeer peer,
 
 // Takes the controls between two refreshes, so that a press that is over by the next is not lost.
 SkidlineCode skidline_peer_read_controls(SkidlinePeer peer, uint64_t input);
+
+// Says in a sentence how the race ended, or else what is holding it up. Empty if all is well.
+//
+// `text` gets at most `size` bytes, with a zero at the end. 128 are enough.
+SkidlineCode skidline_peer_reason(SkidlinePeer peer, char *text, size_t size);
 
 // Leaves the race so that nobody has to wait. Keep refreshing until done.
 SkidlineCode skidline_peer_leave(SkidlinePeer peer);

@@ -1,11 +1,12 @@
 //! The session's events, flattened for C.
 
-use skidline_sync::{self as sync, Change, Frame, Seat};
+use skidline_sync::{self as sync, Change, Frame, Obstacle, Seat};
 
 use crate::game::NO_FRAME;
 
 /// What happened. Later versions may add kinds.
 #[repr(C)]
+#[derive(Clone, Copy)]
 pub enum EventKind {
     /// Datagrams have begun to come straight from the seat, for the first time or again.
     LinkUp,
@@ -26,6 +27,14 @@ pub enum EventKind {
     /// The seat's input for the frame came too late, and plays as its last that counted. The seat
     /// races on. It comes just before that frame is settled.
     Dropped,
+    /// The seat is set up differently, and can't race with this one. See skidline_peer_reason.
+    OtherSettings,
+    /// The seat is among those out of touch, without whom there is no quorum.
+    Absent,
+    /// The seat's state at the frame is not this one's, and no state has a quorum.
+    OutOfSync,
+    /// None of those three holds any longer.
+    Unblocked,
 }
 
 /// News from the session.
@@ -41,10 +50,19 @@ pub struct Event {
 impl Event {
     /// What C is told of `event`: one for each seat that it names.
     pub fn all_of(event: &sync::Event<u64>) -> Vec<Event> {
-        let sync::Event::Dropped { frame, seats } = *event else {
-            return Vec::from_iter(Event::of(event));
+        use sync::Event::{Blocked, Dropped};
+        let (kind, seats, frame) = match *event {
+            Dropped { frame, seats } => (EventKind::Dropped, seats, frame.0),
+            Blocked(Some(Obstacle::Settings { seats, .. })) => {
+                (EventKind::OtherSettings, seats, NO_FRAME)
+            }
+            Blocked(Some(Obstacle::Absent(seats))) => (EventKind::Absent, seats, NO_FRAME),
+            Blocked(Some(Obstacle::Diverged { frame, seats })) => {
+                (EventKind::OutOfSync, seats, frame.0)
+            }
+            _ => return Vec::from_iter(Event::of(event)),
         };
-        let of = |seat: Seat| Event { kind: EventKind::Dropped, seat: seat.into(), frame: frame.0 };
+        let of = |seat: Seat| Event { kind, seat: seat.into(), frame };
         seats.iter().map(of).collect()
     }
 
@@ -63,6 +81,7 @@ impl Event {
             sync::Event::Certified(certified) => (EventKind::Certified, None, certified.frame),
             sync::Event::Loaded { snapshot, .. } => (EventKind::Loaded, None, snapshot.frame),
             sync::Event::Diverged(ref divergence) => (EventKind::Diverged, None, divergence.frame),
+            sync::Event::Blocked(None) => (EventKind::Unblocked, None, Frame(NO_FRAME)),
             _ => return None,
         };
         Some(Event { kind, seat: seat.map_or(0, u8::from), frame: frame.0 })

@@ -57,7 +57,7 @@ pub enum Status {
     /// A quorum ruled this seat out. There is no result, as for the two below.
     Removed,
     Left,
-    /// Too few peers were in touch, or agreed, for too long.
+    /// Too few peers were set up alike, were in touch, or agreed. See skidline_peer_reason.
     NoQuorum,
 }
 
@@ -196,6 +196,24 @@ pub unsafe extern "C" fn skidline_peer_refresh(
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_read_controls(peer: Peer, input: u64) -> Code {
     handles::tell(peer, |player| player.read_controls(input))
+}
+
+/// Says in a sentence how the race ended, or else what is holding it up. Empty if all is well.
+///
+/// `text` gets at most `size` bytes, with a zero at the end. 128 are enough.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn skidline_peer_reason(peer: Peer, text: *mut c_char, size: usize) -> Code {
+    let explain = |player: &mut Player<Game>| {
+        usable(text, "text")?;
+        let room = size.checked_sub(1).ok_or_else(|| Code::BadArgument.of("size is 0"))?;
+        let ending = player.ending().map(ToString::to_string);
+        let reason = ending.or(player.obstacle().map(|it| it.to_string())).unwrap_or_default();
+        for (at, byte) in reason.bytes().take(room).chain([0]).enumerate() {
+            unsafe { text.add(at).write(byte as c_char) };
+        }
+        Ok(())
+    };
+    guard(|| handles::with(peer, explain))
 }
 
 /// Leaves the race so that nobody has to wait. Keep refreshing until done.

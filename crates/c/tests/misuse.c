@@ -145,12 +145,50 @@ static void bad_calls(void) {
     all_refuse(SKIDLINE_CODE_BAD_HANDLE, 0);
 }
 
+static int refused = -1;
+
+static void note_refusal(void *user, const SkidlineEvent *event) {
+    (void)user;
+    if (event->kind == SKIDLINE_EVENT_KIND_OTHER_SETTINGS) refused = event->seat;
+}
+
+static void other_settings(void) {
+    SkidlineGame game = GAME;
+    game.notice = note_refusal;
+    SkidlineConfig config;
+    EXPECT(OK, skidline_default_config(&config));
+    config.input_delay++;
+    SkidlineOptions options = {
+        .key_path = "1.key", .roster_path = "roster.json", .data_path = "odd", .listen = "127.0.0.1:0", .config = &config};
+    SkidlineOptions usual = OPTIONS;
+    usual.data_path = "usual";
+    SkidlinePeer other;
+    EXPECT(OK, skidline_peer_join(&game, &usual, &peer));
+    EXPECT(OK, skidline_peer_join(&GAME, &options, &other));
+    do {
+        refresh(other);
+        nanosleep(&(struct timespec){.tv_nsec = 5000000}, NULL);
+        EXPECT(OK, refresh(peer));
+    } while (!refreshed.done);
+    expect(refreshed.status == SKIDLINE_STATUS_NO_QUORUM && refused == 1, "a refusal of seat 1");
+    char text[128];
+    EXPECT(BAD_ARGUMENT, skidline_peer_reason(peer, NULL, sizeof text));
+    EXPECT(BAD_ARGUMENT, skidline_peer_reason(peer, text, 0));
+    EXPECT(OK, skidline_peer_reason(peer, text, sizeof text));
+    expect(strcmp(text, "the input delay differs from that of seat 1") == 0, text);
+    EXPECT(OK, skidline_peer_reason(peer, text, 4));
+    expect(strcmp(text, "the") == 0, text);
+    EXPECT(OK, skidline_peer_free(peer));
+    EXPECT(OK, skidline_peer_free(other));
+}
+
 int main(int argc, char **argv) {
     expect(argc == 2, "usage: misuse IP:PORT");
     expect(*skidline_last_error() == 0, "no error yet");
     write_roster(argv[1]);
     bad_joins();
     bad_calls();
+    other_settings();
 
     SkidlineStatement statement;
     EXPECT(BAD_ARGUMENT, skidline_verify(NULL, "roster.json", &statement));

@@ -6,8 +6,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use skidline_sync::{
-    Ending, Feed, Feedback, Frame, Game, Node, Roster, Schedule, Seat, Seats, Session, Setup,
-    Simulation, Stats, View, Wake,
+    Ending, Feed, Feedback, Frame, Game, Node, Obstacle, Roster, Schedule, Seat, Seats, Session,
+    Setup, Simulation, Stats, View, Wake,
 };
 use sync_wrapper::SyncWrapper;
 
@@ -44,6 +44,7 @@ pub struct Player<G: Game> {
 struct Standing {
     stats: Stats,
     waiting_for: (Frame, Seats),
+    obstacle: Option<Obstacle>,
     ending: Option<Ending>,
     done: bool,
 }
@@ -160,6 +161,11 @@ impl<G: Game> Player<G> {
         self.simulation.stats(self.standing.stats)
     }
 
+    /// What is holding up the race, as [`Node::obstacle`].
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.standing.obstacle
+    }
+
     /// As [`Node::waiting_for`].
     pub fn waiting_for(&self) -> (Frame, Seats) {
         self.standing.waiting_for
@@ -232,8 +238,8 @@ impl<T: Transport> Talker<T> {
         let ending = self.peer.ending().filter(|_| !self.told_ending).cloned();
         self.told_ending |= ending.is_some();
         let node = self.peer.session_mut();
-        let (stats, waiting_for) = (node.stats(), node.waiting_for());
-        let standing = Standing { stats, waiting_for, ending, done: wake.is_none() };
+        let (stats, waiting_for, obstacle) = (node.stats(), node.waiting_for(), node.obstacle());
+        let standing = Standing { stats, waiting_for, obstacle, ending, done: wake.is_none() };
         let heard = self.bulletins.send((node.poll_feed(), standing)).is_ok();
         Ok(wake.filter(|_| heard))
     }

@@ -78,6 +78,7 @@ namespace Skidline
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_read_controls(ulong peer, ulong input);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_seat(ulong peer, out byte seat);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_leave(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);
     }

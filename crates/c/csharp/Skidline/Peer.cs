@@ -68,6 +68,14 @@ namespace Skidline
             return stats;
         }
 
+        /// <summary>How the race ended, or else what is holding it up. Empty if all is well.</summary>
+        public string Reason()
+        {
+            var text = stackalloc byte[128];
+            Native.Check(Native.skidline_peer_reason(handle, text, (UIntPtr)128));
+            return Native.Text(text);
+        }
+
         /// <summary>Leaves the race so that nobody has to wait. Keep refreshing until Done.</summary>
         public void Leave() => Native.Check(Native.skidline_peer_leave(handle));
 

@@ -14,7 +14,8 @@ namespace Skidline
 
     public enum EventKind
     {
-        LinkUp, LinkDown, Suspended, Readmitted, Removed, Certified, Loaded, Diverged, Dropped
+        LinkUp, LinkDown, Suspended, Readmitted, Removed, Certified, Loaded, Diverged, Dropped,
+        OtherSettings, Absent, OutOfSync, Unblocked
     }
 
     public struct SeatInput
