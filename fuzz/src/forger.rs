@@ -101,7 +101,7 @@ impl Liar {
         let stamp = (table.now.0 / STAMP_US) as u32 - 230 + self.sent % 220;
         let stamp = stamp.wrapping_add(self.stamp_shift);
         let header = Header { from: self.seat, life: self.life, stamp };
-        table.deliver(to, packet.seal(&header, &self.links[to.index()][0]));
+        table.deliver(to, packet.authenticate(&header, &self.links[to.index()][0]));
     }
 
     pub fn tell_everyone(&mut self, table: &mut Table, part: &Part) {

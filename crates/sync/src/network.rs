@@ -24,7 +24,7 @@ use crate::base::time::{FRAME, Micros, Now};
 use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
 use crate::protocol::message::{Message, MessageId};
-use crate::protocol::packet::{Care, Need, Parts, Report, claimed_sender};
+use crate::protocol::packet::{Need, Parts, Redundancy, Report, claimed_sender};
 use crate::protocol::run::MAX_RUN;
 use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
 use crate::{Bytes, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
@@ -299,7 +299,7 @@ impl Network {
                 round_trip: link.round_trip(),
                 loss: loss[seat].share(),
                 in_touch: link.in_touch(self.now.session),
-                doubled: link.margin.care() == Care::Double,
+                doubled: link.margin.redundancy() == Redundancy::Double,
                 relayed: relayed.contains(seat),
             })
         });

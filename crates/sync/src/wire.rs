@@ -11,7 +11,7 @@ pub use crate::protocol::log::{Entry, Log, Vote};
 pub use crate::protocol::mark::{Cell, Deadlines, Mark, Stance, Term, Terms};
 pub use crate::protocol::message::Message;
 pub use crate::protocol::packet::{
-    Care, Header, Held, LinkKey, Need, Packet, Part, Relays, Report, STAMP_US, claimed_sender,
+    Header, Held, LinkKey, Need, Packet, Part, Redundancy, Relays, Report, STAMP_US, claimed_sender,
 };
 pub use crate::protocol::proof::Proof;
 pub use crate::protocol::roll::history::History;

@@ -174,7 +174,12 @@ impl Draw<'_, '_> {
             transit: [self.byte(), self.byte()],
             height: self.height(),
             need: [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave][self.below(4)],
-            care: [Care::Light, Care::Plain, Care::Double, Care::Sparse][self.below(4)],
+            redundancy: [
+                Redundancy::Light,
+                Redundancy::Plain,
+                Redundancy::Double,
+                Redundancy::Sparse,
+            ][self.below(4)],
             late: self.seats(),
             relays: Relays { needed: self.seats(), standby: self.seats() },
             unanchored: self.seats(),

@@ -1,6 +1,6 @@
 //! `beg`: every unsigned way of asking a peer to spend its uplink, all at once.
 
-use skidline_sync::wire::{Care, FIRST_FRAME, Held, Need, Part, PieceId, Relays};
+use skidline_sync::wire::{FIRST_FRAME, Held, Need, Part, PieceId, Redundancy, Relays};
 use skidline_sync::{PerSeat, Seats};
 
 use super::{Cheat, Letter, Turn};
@@ -21,7 +21,8 @@ impl Cheat for Beg {
             report.height = 0;
         }
         let held = PerSeat::from_fn(|seat| (turn.forger.held[seat] - DENIED).max(FIRST_FRAME));
-        (report.held, report.need, report.care) = (Held::new(&held), Need::Snapshot, Care::Double);
+        (report.held, report.need, report.redundancy) =
+            (Held::new(&held), Need::Snapshot, Redundancy::Double);
         report.relays = Relays { needed: Seats::ALL, standby: Seats::ALL };
         (report.unanchored, report.heard) = (Seats::ALL, Seats::ALL);
         letter.parts.push(Part::Digest(held[letter.to], Default::default()));

@@ -69,7 +69,7 @@ impl Mail {
     pub fn reseal_incoming(&self, header: &Header, parts: &[Part]) -> Option<Vec<u8>> {
         let mut packet = Packet::default();
         parts.iter().for_each(|part| _ = packet.push(part));
-        Some(packet.seal(header, &self.links[header.from].as_ref()?.incoming).to_vec())
+        Some(packet.authenticate(header, &self.links[header.from].as_ref()?.incoming).to_vec())
     }
 
     pub fn note_incoming(&mut self, header: Header) {
@@ -101,11 +101,11 @@ impl Mail {
         let mut packet = Packet::default();
         for part in &parts {
             if !packet.push(part) {
-                datagrams.extend(link.seal(now, &mut packet));
+                datagrams.extend(link.authenticate(now, &mut packet));
                 packet.push(part);
             }
         }
-        datagrams.extend(link.seal(now, &mut packet));
+        datagrams.extend(link.authenticate(now, &mut packet));
         for datagram in datagrams {
             match hold_until {
                 Some(until) => self.held.push((until, lane, to, datagram)),
@@ -127,11 +127,11 @@ impl Mail {
 
 impl Link {
     /// Stamps as the session does, so that made-up datagrams and its own form one sequence.
-    fn seal(&mut self, now: Time, packet: &mut Packet) -> Option<Vec<u8>> {
+    fn authenticate(&mut self, now: Time, packet: &mut Packet) -> Option<Vec<u8>> {
         let header = self.header.as_mut().filter(|_| !packet.is_empty())?;
         let lead = ((now.0 / STAMP_US) as u32).wrapping_sub(header.stamp) as i32;
         header.stamp = header.stamp.wrapping_add_signed(lead.max(1));
-        self.last_sent = packet.seal(header, &self.outgoing).to_vec();
+        self.last_sent = packet.authenticate(header, &self.outgoing).to_vec();
         Some(self.last_sent.clone())
     }
 }

@@ -108,7 +108,7 @@ fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
         let header = Header { stamp: header.stamp.wrapping_sub(1), ..header };
         match extra.is_empty() {
             true => Passage::Pass,
-            false => Passage::PassWith(extra.seal(&header, key).to_vec()),
+            false => Passage::PassWith(extra.authenticate(&header, key).to_vec()),
         }
     });
     let finished = sim.finish();

@@ -183,12 +183,12 @@ impl Link {
         Some(())
     }
 
-    pub fn seal<'a>(&mut self, packet: &'a mut Packet, now: Now) -> &'a [u8] {
+    pub fn authenticate<'a>(&mut self, packet: &'a mut Packet, now: Now) -> &'a [u8] {
         let stamp = stamp_of(now.caller);
         let ahead =
             !std::mem::replace(&mut self.sent_any, true) || lead(stamp, self.header.stamp) > 0;
         self.header.stamp = if ahead { stamp } else { self.header.stamp.wrapping_add(1) };
-        packet.seal(&self.header, &self.outgoing)
+        packet.authenticate(&self.header, &self.outgoing)
     }
 
     /// Both ends use the key of the direction that leaves the lower seat.

@@ -1,15 +1,15 @@
-//! A link's margin: how likely an input is to come too late over it, and so how much care it needs.
+//! A link's margin: how likely an input is to come too late over it, and so how much redundancy it needs.
 
 use std::time::Duration;
 
 use crate::base::time::FRAME;
-use crate::protocol::packet::Care;
+use crate::protocol::packet::Redundancy;
 
 /// The share of the past that is forgotten in each beat: about four seconds are remembered.
 const FORGET: f32 = 1.0 / 256.0;
 /// Even a datagram that has never been lost might be.
 const LEAST_LOSS: f32 = 0.01;
-/// The risk for each frame above which a link gets more care, and below which it gets less again.
+/// The risk for each frame above which a link gets more redundancy, and below which it gets less again.
 const NEEDS_PLAIN: (f32, f32) = (3e-7, 1e-7);
 const NEEDS_DOUBLE: (f32, f32) = (2e-5, 1e-5);
 
@@ -20,7 +20,7 @@ pub struct Margin {
     beats: f32,
     /// How many of those beats' datagrams came with at least 0, 1, 2… frames to spare.
     in_time: [f32; 8],
-    care: Care,
+    redundancy: Redundancy,
 }
 
 impl Margin {
@@ -35,16 +35,17 @@ impl Margin {
         self.beats += 1.0;
         let missed = |count: &f32| (1.0 - count / self.beats).max(0.0) + LEAST_LOSS;
         let risk: f32 = self.in_time.iter().map(missed).product();
-        let exceeds = |(up, down), care| risk > if self.care >= care { down } else { up };
-        self.care = match () {
-            () if exceeds(NEEDS_DOUBLE, Care::Double) => Care::Double,
-            () if exceeds(NEEDS_PLAIN, Care::Plain) => Care::Plain,
-            () => Care::Light,
+        let exceeds =
+            |(up, down), redundancy| risk > if self.redundancy >= redundancy { down } else { up };
+        self.redundancy = match () {
+            () if exceeds(NEEDS_DOUBLE, Redundancy::Double) => Redundancy::Double,
+            () if exceeds(NEEDS_PLAIN, Redundancy::Plain) => Redundancy::Plain,
+            () => Redundancy::Light,
         };
         self.in_time.iter_mut().chain([&mut self.beats]).for_each(|count| *count *= 1.0 - FORGET);
     }
 
-    pub fn care(&self) -> Care {
-        self.care
+    pub fn redundancy(&self) -> Redundancy {
+        self.redundancy
     }
 }

@@ -11,7 +11,7 @@ use crate::base::time::Beat;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Terms;
-use crate::protocol::packet::{Care, Held, Need, Packet, Part, Relays, Report};
+use crate::protocol::packet::{Held, Need, Packet, Part, Redundancy, Relays, Report};
 use crate::protocol::roll::history::History;
 use crate::protocol::signing::encode;
 use crate::protocol::stream::Stream;
@@ -115,16 +115,17 @@ impl Network {
     ) {
         let (report, relays) =
             (self.report(supply, demand.late), self.relay_requests(supply, demand));
-        let cares = self.cares(&relays);
+        let redundancies = self.redundancies(&relays);
         self.meter.relayed = relays.0.iter().flat_map(|it| it.needed | it.standby).collect();
-        let doubled = Seats::ALL.filter(|to| self.asked_care(to) == Care::Double);
+        let doubled = Seats::ALL.filter(|to| self.asked_redundancy(to) == Redundancy::Double);
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
         let (far, near) = order.split_at(split);
         let mut sent = Seats::NONE;
         for group in [far, near] {
             for &to in group {
                 if self.poll_turn(supply, to) {
-                    let report = Report { relays: relays[to], care: cares[to], ..report };
+                    let report =
+                        Report { relays: relays[to], redundancy: redundancies[to], ..report };
                     self.write_first(supply, to, report, packet);
                     if !doubled.contains(to) {
                         self.write_standby(supply, to, packet);
@@ -152,7 +153,8 @@ impl Network {
 
     /// Whether `to` gets a datagram in this beat. Skipping some is better than a standing queue.
     fn poll_turn(&mut self, supply: &Supply, to: Seat) -> bool {
-        let (is_sparse, is_tight) = (self.asked_care(to) == Care::Sparse, self.is_tight());
+        let (is_sparse, is_tight) =
+            (self.asked_redundancy(to) == Redundancy::Sparse, self.is_tight());
         let Some(link) = self.links.get_mut(to) else { return false };
         // On a thin line a near peer can wait a beat, so that the far ones don't queue behind it.
         let can_wait = is_sparse || is_tight && link.round_trip().is_some_and(|time| time < NEAR);
@@ -179,8 +181,8 @@ impl Network {
             || lineup.members().contains(link.seat) && supply.situation.beat.is_every(IDLE_BEATS)
     }
 
-    fn asked_care(&self, seat: Seat) -> Care {
-        self.fresh_report(seat).map_or(Care::Plain, |its| its.care)
+    fn asked_redundancy(&self, seat: Seat) -> Redundancy {
+        self.fresh_report(seat).map_or(Redundancy::Plain, |its| its.redundancy)
     }
 
     fn flush(
@@ -191,7 +193,7 @@ impl Network {
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
         if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
-            let datagram = link.seal(packet, self.now);
+            let datagram = link.authenticate(packet, self.now);
             self.uplink.handle_datagram(datagram.len() + HEADERS);
             self.scheduler.handle_datagram(datagram.len() + HEADERS, burst);
             self.meter.sent_bytes += datagram.len() as u64;
@@ -204,7 +206,7 @@ impl Network {
         let signed = supply.streams.signed();
         Report {
             transit: [0; 2],
-            care: Care::Plain,
+            redundancy: Redundancy::Plain,
             height,
             need: supply.situation.need,
             late,
@@ -219,15 +221,15 @@ impl Network {
     }
 
     /// What each sender is asked to spend: what its link needs, as far as the downlink has room.
-    fn cares(&self, relays: &PerSeat<Relays>) -> PerSeat<Care> {
+    fn redundancies(&self, relays: &PerSeat<Relays>) -> PerSeat<Redundancy> {
         let needed = relays.0.iter().map(|it| it.needed.len()).sum();
         let mut extras = self.downlink.extras().saturating_sub(needed);
-        PerSeat::from_fn(|seat| match self.links.get(seat).map(|link| link.margin.care()) {
-            _ if self.downlink.is_full() => Care::Sparse,
-            Some(Care::Double) if extras == 0 => Care::Plain,
-            care => {
-                extras -= usize::from(care == Some(Care::Double));
-                care.unwrap_or_default()
+        PerSeat::from_fn(|seat| match self.links.get(seat).map(|link| link.margin.redundancy()) {
+            _ if self.downlink.is_full() => Redundancy::Sparse,
+            Some(Redundancy::Double) if extras == 0 => Redundancy::Plain,
+            redundancy => {
+                extras -= usize::from(redundancy == Some(Redundancy::Double));
+                redundancy.unwrap_or_default()
             }
         })
     }
@@ -246,13 +248,13 @@ impl Network {
     /// A beat's first datagram: the newest inputs of each stream that `to` gets from here, and the report.
     fn write_first(&mut self, supply: &Supply, to: Seat, report: Report, packet: &mut Packet) {
         let Some(link) = self.links.get(to) else { return };
-        let (now, asked) = (self.now.session, self.asked_care(to));
+        let (now, asked) = (self.now.session, self.asked_redundancy(to));
         let unanchored = report.unanchored | self.routes.unanchored[to];
         let report = Report { transit: link.transit(now), unanchored, ..report };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
         let (turn, late) = (link.owed.beats.wrapping_add(to.index() as u32), report.late);
-        let calm =
-            asked == Care::Light && (late | report.relays.needed | report.unanchored).is_empty();
+        let calm = asked == Redundancy::Light
+            && (late | report.relays.needed | report.unanchored).is_empty();
         if !calm || turn.is_multiple_of(2) || self.lacked_by(supply, self.me, to).is_none() {
             packet.push(&Part::Report(report));
         }
@@ -273,7 +275,7 @@ impl Network {
         }
         self.gossip.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.
-        if asked <= Care::Light || !late.is_empty() {
+        if asked <= Redundancy::Light || !late.is_empty() {
             self.write_gossip(supply, to, packet);
         }
     }
@@ -335,8 +337,9 @@ impl Network {
                 return None;
             }
         }
-        let care = if is_tight { Care::Sparse } else { its.care };
-        push(packet, cursor.poll_newest(newest, care, its.unanchored.contains(seat))).then_some(())
+        let redundancy = if is_tight { Redundancy::Sparse } else { its.redundancy };
+        push(packet, cursor.poll_newest(newest, redundancy, its.unanchored.contains(seat)))
+            .then_some(())
     }
 
     fn write_gossip(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {

@@ -203,7 +203,7 @@ impl Rig {
         let [key, _] = LinkKey::pair(&self.field.context, &key(from), from, seat(0)).unwrap();
         assert!(parts.iter().all(|part| packet.push(part)));
         self.stamp += 1;
-        packet.seal(&Header { from, life: life.prefix(), stamp: self.stamp }, &key).to_vec()
+        packet.authenticate(&Header { from, life: life.prefix(), stamp: self.stamp }, &key).to_vec()
     }
 
     pub fn send(&mut self, from: usize, part: Part) -> &mut Rig {
@@ -218,7 +218,7 @@ impl Rig {
             transit: [0; 2],
             height: self.field.log.height(),
             need: Need::Inputs,
-            care: Care::Plain,
+            redundancy: Redundancy::Plain,
             late: Seats::NONE,
             relays: Relays::default(),
             unanchored: Seats::NONE,

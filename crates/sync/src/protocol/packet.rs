@@ -80,7 +80,7 @@ pub struct Report {
     pub height: Height,
     pub need: Need,
     /// What it asks the receiver to spend on this link.
-    pub care: Care,
+    pub redundancy: Redundancy,
     /// The seats whose streams it is stalled for.
     pub late: Seats,
     pub relays: Relays,
@@ -107,7 +107,7 @@ impl Report {
 
 /// What the receiver asks the sender to spend on a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Care {
+pub enum Redundancy {
     /// The receiver's queue is full: send in every other beat only.
     Sparse,
     /// There is time to spare: signatures and reports needn't be in every datagram.
@@ -248,7 +248,7 @@ impl Packet {
     }
 
     /// The finished datagram. The packet is empty again afterwards.
-    pub fn seal(&mut self, header: &Header, key: &LinkKey) -> &[u8] {
+    pub fn authenticate(&mut self, header: &Header, key: &LinkKey) -> &[u8] {
         postcard::to_slice(header, &mut self.bytes[..Self::HEADER]).expect("headers have one size");
         let len = std::mem::replace(&mut self.len, Self::HEADER);
         let tag = key.tag(&self.bytes[..len]);

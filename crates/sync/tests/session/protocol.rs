@@ -100,7 +100,7 @@ fn a_datagram_is_as_documented() {
         transit: 312u16.to_le_bytes(),
         height: 1,
         need: Need::Inputs,
-        care: Care::Plain,
+        redundancy: Redundancy::Plain,
         late: seat(1).into(),
         relays: Relays::default(),
         unanchored: Seats::NONE,
@@ -112,7 +112,7 @@ fn a_datagram_is_as_documented() {
     let vote = Message::Vote(example.sign(0, example.void()));
     packet.push(&Part::Have(vec![key.receipt(&vote.id())]));
     let header = Header { from: seat(0), life: Bytes([0; _]), stamp: 1000 };
-    assert_documented(&[("datagram", hex::encode(packet.seal(&header, &key)))]);
+    assert_documented(&[("datagram", hex::encode(packet.authenticate(&header, &key)))]);
 }
 
 #[test]

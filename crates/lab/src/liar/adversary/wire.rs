@@ -88,7 +88,7 @@ const REPORT: &[&str] = &[
     "transit.1",
     "height",
     "need",
-    "care",
+    "redundancy",
     "late",
     "needed",
     "standby",

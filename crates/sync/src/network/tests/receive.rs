@@ -9,7 +9,7 @@ fn a_link_is_judged_only_while_its_seat_races_signs_and_is_heard() {
         let now = rig.now();
         rig.network().routes.progressed(seat(flowing), now);
         rig.report("1", |_| {}).pass(silence).beat();
-        rig.network().links.get(seat(1)).unwrap().margin.care() == Care::Double
+        rig.network().links.get(seat(1)).unwrap().margin.redundancy() == Redundancy::Double
     };
     assert!(judged("7", 1, 4 * FRAME - MICROSECOND) && !judged("7", 1, 4 * FRAME));
     assert!(!judged("1", 1, FRAME) && !judged("7", 2, FRAME));
@@ -30,15 +30,18 @@ fn a_link_prolongs_its_own_run_with_no_signature_check() {
 }
 
 #[test]
-fn a_link_needs_less_care_the_earlier_its_inputs_come() {
-    let care = |frame| {
+fn a_link_needs_less_redundancy_the_earlier_its_inputs_come() {
+    let redundancy = |frame| {
         let mut rig = Rig::racing(10);
         rig.send(1, Part::Inputs(rig.field.claim(1, frame, &[(1, 20)])));
         let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
         margin.beat();
-        margin.care()
+        margin.redundancy()
     };
-    assert_eq!([10, 11, 12].map(care), [Care::Double, Care::Plain, Care::Light]);
+    assert_eq!(
+        [10, 11, 12].map(redundancy),
+        [Redundancy::Double, Redundancy::Plain, Redundancy::Light]
+    );
 }
 
 #[test]

@@ -17,10 +17,10 @@ impl Rig {
         report_in(&self.sends_1(left).concat())
     }
 
-    /// Has heard seat 1 ask for this much care, with the streams held up to `held`.
-    fn asked_for(&mut self, care: Care, held: i32) -> &mut Rig {
+    /// Has heard seat 1 ask for this much redundancy, with the streams held up to `held`.
+    fn asked_for(&mut self, redundancy: Redundancy, held: i32) -> &mut Rig {
         self.report("1", |its| {
-            its.care = care;
+            its.redundancy = redundancy;
             holding(held)(its);
         })
     }
@@ -72,22 +72,25 @@ fn awaiting_7(direct: bool) -> Rig {
 #[test]
 fn an_unacknowledged_run_is_repeated_less_often_on_an_easy_link_or_a_full_line() {
     let whole = |rig: &mut Rig, left| pattern(13, || claims(&rig.sends_1(left)[0]) == [(0, 18)]);
-    let plain = whole(prolonged().asked_for(Care::Plain, 15), ROOMY);
+    let plain = whole(prolonged().asked_for(Redundancy::Plain, 15), ROOMY);
     let at_first = |pattern: &str| pattern[..3].matches('x').count();
     assert!(plain.starts_with("xx") && plain[6..].contains('x') && plain.contains('.'), "{plain}");
-    for (care, left) in [(Care::Light, ROOMY), (Care::Plain, FULL)] {
-        let sparing = whole(prolonged().asked_for(care, 15), left);
+    for (redundancy, left) in [(Redundancy::Light, ROOMY), (Redundancy::Plain, FULL)] {
+        let sparing = whole(prolonged().asked_for(redundancy, 15), left);
         assert!(sparing.starts_with("xx") && sparing[6..].contains('x'), "{sparing}");
         assert!(at_first(&sparing) < at_first(&plain), "{sparing}");
     }
-    assert!(!whole(prolonged().asked_for(Care::Plain, 16), ROOMY).contains('x'));
+    assert!(!whole(prolonged().asked_for(Redundancy::Plain, 16), ROOMY).contains('x'));
     assert_eq!(whole(prolonged().stalled_on_0(-48), ROOMY), plain, "that is no gap");
 }
 
 #[test]
 fn a_second_datagram_has_only_the_link_of_the_chain() {
     let link = Part::Same(seat(0), Frame(18), chain(0, 16).link(Frame(18)).unwrap());
-    assert_eq!(prolonged().asked_for(Care::Double, 15).sends_1(ROOMY)[1], [Part::Extra, link]);
+    assert_eq!(
+        prolonged().asked_for(Redundancy::Double, 15).sends_1(ROOMY)[1],
+        [Part::Extra, link]
+    );
 }
 
 #[test]
@@ -131,35 +134,42 @@ fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
     link.margin.beat();
     let transit = link.transit(now);
     let report = rig.reports(ROOMY).unwrap();
-    assert_eq!((report.transit, report.care), (transit, Care::Double));
+    assert_eq!((report.transit, report.redundancy), (transit, Redundancy::Double));
     assert_eq!((report.unanchored, report.terms), (seats("2"), vec![(seat(7), 1)].into()));
 }
 
 #[test]
 fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
-    let reports = |care, direct| {
+    let reports = |redundancy, direct| {
         let mut rig = Rig::racing(10);
         let Network { routes, now, .. } = rig.network();
         seats(direct).iter().for_each(|seat| _ = routes.came_direct(seat, Frame(10), now.session));
-        rig.asked_for(care, 10);
+        rig.asked_for(redundancy, 10);
         pattern(2, || rig.reports(ROOMY).is_some())
     };
-    assert_eq!(reports(Care::Light, "1234567"), "x.");
-    assert_eq!([reports(Care::Plain, "1234567"), reports(Care::Light, "123456")], ["xx"; 2]);
+    assert_eq!(reports(Redundancy::Light, "1234567"), "x.");
+    assert_eq!(
+        [reports(Redundancy::Plain, "1234567"), reports(Redundancy::Light, "123456")],
+        ["xx"; 2]
+    );
 }
 
 #[test]
 fn gossip_rides_with_the_inputs_only_on_an_easy_link_or_in_a_stall() {
-    let rides = |care, clock| {
+    let rides = |redundancy, clock| {
         let mut rig = Rig::racing(10);
         let sent = rig
             .clock_at(clock)
             .hear("0", Message::Complaint, complaint(7, 0))
-            .asked_for(care, 10)
+            .asked_for(redundancy, 10)
             .sends_1(ROOMY);
         sent[0].iter().any(|part| matches!(part, Part::Gossip(_)))
     };
-    assert!(rides(Care::Light, 10) && rides(Care::Plain, 30) && !rides(Care::Plain, 10));
+    assert!(
+        rides(Redundancy::Light, 10)
+            && rides(Redundancy::Plain, 30)
+            && !rides(Redundancy::Plain, 10)
+    );
 }
 
 #[test]
@@ -188,10 +198,10 @@ fn a_peer_whose_queue_is_full_asks_for_less_and_gets_every_other_beat() {
     }
     assert_eq!(rig.clock_at(130).relays_of_7().len(), 1);
     let report = rig.reports(ROOMY).unwrap();
-    assert_eq!((report.care, report.late), (Care::Sparse, Seats::NONE));
+    assert_eq!((report.redundancy, report.late), (Redundancy::Sparse, Seats::NONE));
 
     let mut sender = Rig::racing(10);
-    sender.asked_for(Care::Sparse, 10);
+    sender.asked_for(Redundancy::Sparse, 10);
     assert_eq!(pattern(4, || sender.reports(ROOMY).is_some()), ".x.x");
 }
 

@@ -10,7 +10,8 @@ impl Rig {
     fn bulk(&mut self) -> Vec<Part> {
         let (mut packet, (network, supply)) = (Packet::default(), self.node.supply());
         network.write_bulk(&supply, seat(1), &mut packet);
-        let datagram = network.links.get_mut(seat(1)).unwrap().seal(&mut packet, network.now);
+        let datagram =
+            network.links.get_mut(seat(1)).unwrap().authenticate(&mut packet, network.now);
         self.open(seat(1), datagram)
     }
 

@@ -11,15 +11,15 @@ fn header() -> Header {
     Header { from: seat(1), life: Bytes([3; _]), stamp: 4 }
 }
 
-fn sealed(packet: &mut Packet) -> Vec<u8> {
-    packet.seal(&header(), &keys("field", 1, 2)[0]).to_vec()
+fn finished(packet: &mut Packet) -> Vec<u8> {
+    packet.authenticate(&header(), &keys("field", 1, 2)[0]).to_vec()
 }
 
 #[test]
 fn a_datagram_opens_only_whole_and_only_on_its_own_link() {
     let (mut packet, part) = (Packet::default(), Part::Digest(Frame(5), Bytes([6; _])));
     assert!(packet.push(&part) && packet.push_encoded(&encode(&Part::Extra)) && !packet.is_empty());
-    let (len, datagram) = (packet.len(), sealed(&mut packet));
+    let (len, datagram) = (packet.len(), finished(&mut packet));
     assert!(packet.is_empty());
     assert_eq!((datagram.len(), claimed_sender(&datagram)), (len, Some(seat(1))));
 
@@ -45,7 +45,7 @@ fn a_packet_fills_to_the_longest_datagram_and_no_further() {
         let mut packet = Packet::default();
         (0..MAX_DATAGRAM).for_each(|_| _ = fill(&mut packet));
         assert!(!fill(&mut packet));
-        let datagram = sealed(&mut packet);
+        let datagram = finished(&mut packet);
         assert_eq!(datagram.len(), MAX_DATAGRAM);
         assert!(keys("field", 2, 1)[1].open(&datagram).is_some());
     }
