@@ -2,6 +2,7 @@
 
 mod attend;
 mod ending;
+mod found;
 mod messages;
 mod proposals;
 mod race;

@@ -299,3 +299,14 @@ fn behind_its_own_full_downlink_a_juror_never_gets_used_to_the_delay() {
     marks.dedup();
     assert!(marks.len() < 10, "each of {} changes costs a signature", marks.len());
 }
+
+#[test]
+fn a_returning_seat_that_is_no_later_than_most_is_in_time_however_far_they_all_are() {
+    let mut stand = Stand::usual();
+    stand.returning[seat(7)] = Some(3);
+    for _ in 0..600 {
+        stand.signed = PerSeat(stand.signed.0.map(|signed| signed.max(stand.due - 13)));
+        stand.pass(1, "1234567");
+    }
+    assert_eq!(stand.pass(1, "1234567")[0].ready.0[seat(7)], Some(3));
+}

@@ -226,3 +226,16 @@ fn a_second_path_is_asked_for_where_inputs_come_only_just_in_time() {
     };
     assert_eq!([11, 20].map(standby), ["7", ""].map(seats));
 }
+
+#[test]
+fn relayed_streams_take_turns_to_go_first() {
+    let mut rig = Rig::racing(100);
+    rig.hold("567", 104).report("1", |its| {
+        (its.held, its.relays.needed) = (Held::new(&held_but(106, "567", 100)), seats("567"));
+    });
+    let first = |_| {
+        let parts = rig.sends_1(ROOMY).concat();
+        parts.iter().find_map(|part| seats("567").iter().find(|&it| part.input_of(it).is_some()))
+    };
+    assert_eq!((0..3).filter_map(first).collect::<Seats>(), seats("567"));
+}

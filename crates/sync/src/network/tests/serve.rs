@@ -196,3 +196,20 @@ fn a_peer_that_was_level_is_given_time_to_reach_a_ruling_by_itself() {
     let next_sent = |to| rig.network().links.get(seat(to)).unwrap().owed.ruling.0;
     assert_eq!([1, 2].map(next_sent), [2, 0]);
 }
+
+#[test]
+fn a_peer_that_has_lost_touch_sends_the_start_to_those_that_it_cannot_hear() {
+    let sends_start = |in_touch| {
+        let mut rig = Rig::racing(10);
+        rig.pass(ms(100)).report(in_touch, |_| {}).keep_time();
+        matches!(&rig.line(ROOMY).bulk()[..], [Part::Ruled(entry)] if entry.body.height == 0)
+    };
+    assert_eq!(["234", "2345"].map(sends_start), [true, false]);
+}
+
+#[test]
+fn a_fork_is_audited_however_full_the_line_is() {
+    let mut rig = Rig::racing(10);
+    rig.send(1, Part::Digest(Frame(10), Bytes::default())).report("1", |_| {});
+    assert!(!claims(&rig.line_with_shares(-5000).bulk()).is_empty());
+}

@@ -73,3 +73,8 @@ fn a_jump_allows_for_half_the_round_trip_and_for_the_inputs_still_in_flight() {
     }
     assert_eq!(clock.phases[seat].samples, 1);
 }
+
+#[test]
+fn no_clock_is_set_back_so_far_that_its_peer_falls_silent() {
+    assert_eq!(moved_by(&[11_000; 7]), LONGEST_SETBACK.0);
+}

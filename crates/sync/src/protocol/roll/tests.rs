@@ -269,3 +269,20 @@ fn frames_stand_still_below_a_quorum_until_the_log_names_who_goes_on() {
     assert_eq!([0, 5].map(|of| race.roll.term(seat(of))), [Some(0), Some(1)]);
     assert!(!race.roll.is_halted());
 }
+
+#[test]
+fn a_seat_is_not_held_to_a_state_while_it_is_suspended_or_has_yet_to_count_again() {
+    let mut race = Race::of("0123456");
+    assert_eq!(race.say("0123456", state(1)).run_to(476).decided(), []);
+    race.say("0123", ready(7, 0)).run(1).drop("7", 2);
+    assert_eq!(race.decided(), [(7, 478, Why::Returned)]);
+    assert!(!race.roll.places[seat(7)].differed);
+}
+
+#[test]
+fn dropping_out_and_coming_back_does_not_clear_a_seat_that_differed() {
+    let mut race = Race::full();
+    race.say("7", state(9)).run_to(239).drop("7", MOST_DROPS).say("0123", ready(7, 0)).run(1);
+    assert_eq!(race.decided(), [(7, 270, Why::Late), (7, 271, Why::Returned)]);
+    assert_eq!(race.run_to(359).decided(), [(7, 360, Why::Divergent)]);
+}

@@ -1,0 +1,104 @@
+//! Bugs that the fault search once found in whole races, each brought about directly.
+//!
+//! `journal/found-races.md` says which test stands for which race.
+
+use super::*;
+use crate::tuning::{CLOCK_LEAD, LONG_REPLAY};
+
+impl Rig {
+    /// Beats in touch with a quorum, in which no frame is decided.
+    fn stand_still(&mut self, beats: i32) -> &mut Rig {
+        let frame = self.node.attendance.history().frame();
+        (0..beats).for_each(|_| self.node.consensus.handle_beat(frame, true, true));
+        self
+    }
+
+    fn has_voted_at(&self, frame: i32) -> bool {
+        self.node.checkpoints.voters_at(Frame(frame)).contains(seat(0))
+    }
+}
+
+#[test]
+fn nothing_but_the_start_is_voted_for_in_the_lobby() {
+    let rig = Rig::lobby(life(seat(0)));
+    assert!(!rig.accepts(rig.field.admission(7, life(seat(7)), rig.node.identity.setup())));
+}
+
+#[test]
+fn a_seat_that_only_another_peer_hears_is_in_touch_though_no_inputs_flow() {
+    let mut rig = Rig::racing(10);
+    rig.report("1", |its| its.heard = seats("234"));
+    assert_eq!(rig.node.facts().in_touch(), seats("01234"));
+}
+
+#[test]
+fn every_checkpoint_that_had_to_wait_for_a_ruling_is_voted_on() {
+    let mut rig = Rig::started(REBORN);
+    rig.node.recovery = Default::default();
+    assert!(!rig.race_to(245).has_voted_at(120));
+    assert!(rig.admit(0, REBORN).has_voted_at(120) && rig.has_voted_at(240));
+}
+
+#[test]
+fn a_peer_that_is_repairing_does_not_vote_on_a_state_that_it_knows_is_wrong() {
+    let mut rig = Rig::racing(130);
+    let rival = Checkpoint { state: Bytes([9; _]), ..rig.own(120) };
+    rig.vouch("12345", rival).node.recover();
+    assert!(!rig.race_to(240).has_voted_at(240));
+}
+
+#[test]
+fn a_void_tells_the_game_of_a_suspension_that_was_not_yet_recorded() {
+    let mut rig = Rig::racing(99);
+    rig.rule(cut("7", 99)).race_to(130).rule(void(2));
+    let (seat, frame) = (seat(7), Frame(101));
+    let told = Event::Ruled { seat, change: Change::Suspend, frame, why: Why::Late };
+    assert_eq!(rig.events(|event| (*event == told).then_some(())).len(), 1);
+}
+
+#[test]
+fn a_peer_that_is_stuck_far_behind_asks_for_a_snapshot_with_no_certificate_in_sight() {
+    let rejoins = |gap| {
+        let mut rig = Rig::racing(100);
+        rig.rule(suspend("0", 100)).report("1234", holding(100 + gap)).stand_still(999);
+        rig.node.recover();
+        rig.node.recovery.is_rejoining()
+    };
+    assert_eq!([LONG_REPLAY, LONG_REPLAY + 1].map(rejoins), [false, true]);
+}
+
+#[test]
+fn frames_of_a_stream_that_were_skipped_are_asked_for_again_once_it_is_sealed() {
+    let mut rig = Rig::racing(100);
+    rig.hold("1234567", 104).say("0123456", 140, Mark { lacked: seats("7"), ..firm() });
+    assert!(rig.held(7) > 104, "a suspended seat's stream is followed from the present");
+    assert_eq!(rig.condemn(7).deliberate().own_seal(7), Some(104));
+    rig.node.decide_frames();
+    assert_eq!(rig.held(7), 104);
+}
+
+#[test]
+fn a_peer_that_has_to_rejoin_still_seals_its_own_stream() {
+    let mut rig = Rig::racing(100);
+    assert!(rig.rule(cut("7", 90)).node.recovery.is_rejoining());
+    assert_eq!(rig.condemn(0).deliberate().own_seal(0), Some(106));
+}
+
+#[test]
+fn a_record_waits_for_a_cut_only_until_it_is_overdue() {
+    let proposal = |frames| {
+        let mut rig = Rig::racing(100);
+        rig.rule(cut("7", 100)).race_to(101 + frames).condemn(6).proposal()
+    };
+    assert_eq!([2 * CLOCK_LEAD, 2 * CLOCK_LEAD + 1].map(proposal), [None, Some(suspend("7", 101))]);
+}
+
+#[test]
+fn a_cut_goes_on_without_a_seal_that_is_overdue() {
+    let proposal = |wait| {
+        let mut rig = Rig::racing(100);
+        rig.condemn(7).stand_still(60).deliberate().seal("12345", 7, 100);
+        rig.pass(ms(wait)).report("123456", |_| {}).proposal()
+    };
+    assert_eq!([100, 3000].map(proposal), [None, Some(cut("7", 100))]);
+}
