@@ -3,13 +3,14 @@
 //! A [`scenario`] and a [`seed`] make a [`plan`]. The [`sim`]ulator, or the command's launcher, runs a
 //! [`racer`] in each seat, through the [`network`] and by the [`timetable`]. That leaves a [`record`] with a
 //! [`trace`] for each seat. Its [`check`] and its [`figures`] are its [`report`], which [`page`] draws.
-//! The [`search`] draws scenarios at random.
+//! The [`search`] draws scenarios at random. The [`game`] is the karts, unless the plan is given another.
 
 pub mod check;
 mod evidence;
 pub mod figures;
 #[cfg(test)]
 mod fixture;
+pub mod game;
 mod liar;
 pub mod network;
 pub mod page;

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_kart::Rules;
-use skidline_sync::{Bytes, Config, Life, PerSeat, Roster, Seat, SecretKey, Time};
+use skidline_kart::{Rules, Skidline};
+use skidline_sync::{
+    Bytes, Config, FRAMES_PER_SECOND, Life, PerSeat, Roster, Seat, SecretKey, Time,
+};
 
+use crate::game::{Maker, Playable};
 use crate::scenario::Scenario;
 use crate::seed::Seed;
 
@@ -24,6 +27,7 @@ pub struct Plan {
     pub roster: Roster,
     pub keys: PerSeat<SecretKey>,
     pub config: Config,
+    pub game: Maker,
 }
 
 impl Plan {
@@ -49,7 +53,38 @@ impl Plan {
                 .and_then(|roster| roster.with_first_lives(&lives))
                 .expect("keys made from different seeds are good and distinct");
         let config = scenario.config.to_config();
-        Plan { scenario: scenario.seated(), seed, lives: seed, roster, keys, config }
+        Plan {
+            scenario: scenario.seated(),
+            seed,
+            lives: seed,
+            roster,
+            keys,
+            config,
+            game: Maker::of::<Skidline>(),
+        }
+    }
+
+    /// The same race, of another game than the karts.
+    pub fn playing<G: Playable>(mut self) -> Plan {
+        let (mut game, mut saved) = (G::for_plan(&self), Vec::new());
+        let start = game.start();
+        game.save(&start, &mut saved);
+        // The checker allows a download the time that this many bytes take, and few games heed it.
+        let stated = &mut self.scenario.game.state_bytes;
+        if saved.len().abs_diff(*stated) > 1024 {
+            *stated = saved.len().min(1 << 20);
+        }
+        Plan { game: Maker::of::<G>(), ..self }
+    }
+
+    /// How many seats the race has.
+    pub fn seats(&self) -> usize {
+        self.roster.seats().len()
+    }
+
+    /// About how many frames it should last.
+    pub fn frames(&self) -> i32 {
+        (self.scenario.seconds * f64::from(FRAMES_PER_SECOND)).round() as i32
     }
 
     /// The life that the roster names, for a seat's first process and no other.
@@ -79,10 +114,10 @@ impl Plan {
         self.seed.derive("bot", seat.index()).0
     }
 
-    /// The game, which all seats share.
+    /// The kart game, which all seats share.
     pub fn rules(&self) -> Rules {
         Rules {
-            seats: self.roster.seats().len(),
+            seats: self.seats(),
             seconds: self.scenario.seconds.round() as u32,
             state_bytes: self.scenario.game.state_bytes,
             seed: self.seed.derive("game", 0).0,

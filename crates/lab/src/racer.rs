@@ -1,4 +1,4 @@
-//! One seat's process without its I/O: a session, the kart game, a bot and the seat's own faults.
+//! One seat's process without its I/O: a session, the game, a bot and the seat's own faults.
 //!
 //! The simulator and real processes both run this, unchanged. Every time that goes in or comes out
 //! is on the machine's clock; only the session sees the seat's skewed one. The host writes the
@@ -146,9 +146,9 @@ impl<M: Machine> Racer<M> {
     pub fn tick(&mut self, send: impl FnMut(Lane, Seat, &[u8])) -> Tick {
         let began = self.machine.now();
         let (now, woken) = (self.clock.read(began), self.work.woken.take().unwrap_or(began));
-        let button = self.driver.as_mut().is_some_and(|driver| driver.read_controls(began));
+        let input = self.driver.as_mut().map_or(0, |driver| driver.read_controls(began));
         self.hear_driver();
-        self.talk(now, button, send);
+        self.talk(now, input, send);
         self.account(began);
         self.feed_driver();
         if let Some(driver) = &mut self.driver {
@@ -246,7 +246,7 @@ impl<M: Machine> Racer<M> {
         Some(End { outcome, sent_bytes, cpu_us, wake_late_us: None, rss_kb: None })
     }
 
-    fn talk(&mut self, now: Time, button: bool, mut send: impl FnMut(Lane, Seat, &[u8])) {
+    fn talk(&mut self, now: Time, input: u64, mut send: impl FnMut(Lane, Seat, &[u8])) {
         let Racer { node, sent_bytes, liar, .. } = self;
         let mut wire = move |lane, to, datagram: &[u8]| {
             *sent_bytes += (datagram.len() + HEADER_BYTES) as u64;
@@ -254,7 +254,7 @@ impl<M: Machine> Racer<M> {
         };
         if let Some(liar) = liar {
             liar.tick(now, node.insight(), &mut wire);
-            if let Some(own) = liar.dictate(now, button.into(), node.insight()) {
+            if let Some(own) = liar.dictate(now, input, node.insight()) {
                 node.receive(now, now, &own);
             }
         }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use skidline_kart::Bot;
 use skidline_sync::{Feed, Feedback, Frame, Seat, Seats, Simulation, Status, Time, Wake};
 
 use super::Machine;
@@ -10,6 +9,7 @@ use super::clock::SeatClock;
 use super::display::Display;
 use super::pipe::Pipe;
 use super::recorder::Recorder;
+use crate::game::AnyBot;
 use crate::plan::Plan;
 use crate::scenario::FaultKind;
 use crate::trace::{Entry, Line};
@@ -41,7 +41,7 @@ pub(super) struct Debrief {
 /// It runs inside its [`Racer`](super::Racer), or on a thread of its own.
 pub struct Driver<M: Machine> {
     simulation: Simulation<Recorder<M>>,
-    bot: Bot,
+    bot: AnyBot,
     clock: SeatClock,
     started: Time,
     display: Option<Display>,
@@ -67,7 +67,7 @@ impl<M: Machine> Driver<M> {
         let started = simulation.game().machine.now();
         Driver {
             simulation,
-            bot: Bot::new(plan.bot_seed(seat), plan.scenario.game.presses_per_s),
+            bot: (plan.game.bot)(plan, seat),
             clock,
             started,
             display: Display::new(plan, seat, started),
@@ -96,15 +96,15 @@ impl<M: Machine> Driver<M> {
         self.simulation.game_mut().machine = machine;
     }
 
-    /// Gives the button as it is at `now`. It is read unless the game is in a hitch.
-    pub(super) fn read_controls(&mut self, now: Time) -> bool {
+    /// Gives the controls as they are at `now`. They are read unless the game is in a hitch.
+    pub(super) fn read_controls(&mut self, now: Time) -> u64 {
         self.listen();
-        let button = self.bot.button(Time(0) + (now - self.started));
+        let input = (self.bot)(Time(0) + (now - self.started), self.simulation.view().state);
         if self.hitches == 0 {
-            self.simulation.handle_input(self.clock.read(now), button);
+            self.simulation.handle_input(self.clock.read(now), input);
             self.report(None, Duration::ZERO);
         }
-        button
+        input
     }
 
     /// The rest of a call that `began` then. The session has held the game up since it was `woken`.

@@ -1,17 +1,17 @@
-//! The kart game with a witness: it writes the trace from what the session really asks of it.
+//! The game with a witness: it writes the trace from what the session really asks of it.
 //!
 //! It is also where physics is made slow or wrong.
 
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_kart::{Race, Skidline};
 use skidline_sync::{Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats, Time};
 
 use super::Machine;
+use crate::game::{AnyGame, AnyState, Spoilage};
 use crate::plan::Plan;
 use crate::seed::Dice;
-use crate::trace::{Entry, Line};
+use crate::trace::{Entry, Line, button};
 
 pub(super) struct Recorder<M> {
     pub machine: M,
@@ -21,7 +21,7 @@ pub(super) struct Recorder<M> {
     /// Whether to keep the newest `checkpoint`'s saved state, for a liar to peddle.
     pub keeps_checkpoints: bool,
     pub checkpoint: Option<(Frame, Vec<u8>)>,
-    game: Skidline,
+    game: Box<dyn AnyGame>,
     checkpoint_interval: i32,
     step_cost: Duration,
     /// The newest frame simulated since the last load.
@@ -52,7 +52,7 @@ impl<M: Machine> Recorder<M> {
             finished: false,
             keeps_checkpoints: false,
             checkpoint: None,
-            game: Skidline::new(plan.rules()),
+            game: (plan.game.game)(plan),
             checkpoint_interval: plan.config.checkpoint_interval.into(),
             step_cost: plan.scenario.step_cost(seat),
             newest: Frame::START,
@@ -83,33 +83,37 @@ impl<M: Machine> Recorder<M> {
         self.lines.push(Line { t: self.machine.now().0, entry });
     }
 
-    fn spoil(&mut self, race: &mut Race, frame: Frame) {
+    fn spoil(&mut self, state: &mut AnyState, frame: Frame) {
         for glitch in &mut self.glitches {
             if *glitch.frame.get_or_insert(self.newest + 1) == frame {
-                race.flip_bit(glitch.bit);
+                self.game.spoil(state, Spoilage::Flip(glitch.bit));
             }
         }
         if self.divergences > 0 {
-            race.nudge();
+            self.game.spoil(state, Spoilage::Drift);
         }
     }
 }
 
 impl<M: Machine> Game for Recorder<M> {
-    type State = Race;
-    type Input = bool;
+    type State = AnyState;
+    type Input = u64;
 
     fn rules(&self) -> String {
         self.game.rules()
     }
 
-    fn start(&mut self) -> Race {
+    fn buttons(&self) -> u64 {
+        self.game.buttons()
+    }
+
+    fn start(&mut self) -> AnyState {
         self.game.start()
     }
 
-    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
-        self.game.step(race, frame, inputs);
-        self.spoil(race, frame);
+    fn step(&mut self, state: &mut AnyState, frame: Frame, inputs: &[Option<u64>]) {
+        self.game.step(state, frame, inputs);
+        self.spoil(state, frame);
         if !self.step_cost.is_zero() {
             self.machine.burn(self.step_cost);
         }
@@ -118,41 +122,43 @@ impl<M: Machine> Game for Recorder<M> {
         self.newest = self.newest.max(frame);
     }
 
-    fn save(&self, race: &Race, out: &mut Vec<u8>) {
-        self.game.save(race, out);
+    fn save(&self, state: &AnyState, out: &mut Vec<u8>) {
+        self.game.save(state, out);
     }
 
-    fn load(&self, bytes: &[u8]) -> Option<Race> {
+    fn load(&self, bytes: &[u8]) -> Option<AnyState> {
         self.game.load(bytes)
     }
 
-    fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
-        self.game.ranking(race)
+    fn ranking(&self, state: &AnyState) -> Option<Vec<Seat>> {
+        self.game.ranking(state)
     }
 
-    fn standings(&self, race: &Race) -> Vec<Seat> {
-        self.game.standings(race)
+    fn standings(&self, state: &AnyState) -> Vec<Seat> {
+        self.game.standings(state)
     }
 
-    fn finished_at(&self, race: &Race, seat: Seat) -> Option<Frame> {
-        self.game.finished_at(race, seat)
+    fn finished_at(&self, state: &AnyState, seat: Seat) -> Option<Frame> {
+        self.game.finished_at(state, seat)
     }
 
-    fn settled(&mut self, frame: Frame, inputs: &[Option<bool>], race: &Race) {
+    fn settled(&mut self, frame: Frame, inputs: &[Option<u64>], state: &AnyState) {
         self.saved.clear();
-        self.game.save(race, &mut self.saved);
+        self.game.save(state, &mut self.saved);
         let (mut counted, dropped) = ([None; MAX_SEATS], std::mem::take(&mut self.dropped));
-        counted[..inputs.len()].copy_from_slice(inputs);
+        for (counted, input) in counted.iter_mut().zip(inputs) {
+            *counted = input.map(|bits| button(self.game.as_read(bits)));
+        }
         dropped.iter().for_each(|seat| counted[seat.index()] = None);
         self.record(Entry::settle(frame, &counted, Hash::of(&self.saved)));
         if self.keeps_checkpoints && frame.0 > 0 && frame.0 % self.checkpoint_interval == 0 {
             self.checkpoint = Some((frame, self.saved.clone()));
         }
         self.glitches.retain(|glitch| glitch.frame != Some(frame));
-        self.finished |= self.game.ranking(race).is_some();
+        self.finished |= self.game.ranking(state).is_some();
     }
 
-    fn notice(&mut self, event: Event<bool>) {
+    fn notice(&mut self, event: Event<u64>) {
         if let Event::Loaded { snapshot, why } = event {
             self.record(Entry::Load { snapshot, why });
             self.newest = snapshot.frame;
@@ -174,25 +180,29 @@ mod tests {
     use crate::seed::Seed;
     use crate::sim::VirtualMachine;
 
-    const INPUTS: [Option<bool>; 8] = [Some(false); 8];
+    const INPUTS: [Option<u64>; 8] = [Some(0); 8];
 
     fn recorder() -> Recorder<VirtualMachine> {
         let plan = Plan::new(Scenario::built_in(), Seed(1));
         Recorder::new(&plan, Seat::new(0).unwrap(), VirtualMachine::default())
     }
 
-    fn stepped(recorder: &mut Recorder<VirtualMachine>, race: &Race, frames: &[i32]) -> Race {
-        let mut race = race.clone();
-        frames.iter().for_each(|&frame| recorder.step(&mut race, Frame(frame), &INPUTS));
-        race
+    fn stepped(
+        recorder: &mut Recorder<VirtualMachine>,
+        state: &AnyState,
+        frames: &[i32],
+    ) -> AnyState {
+        let mut state = state.clone();
+        frames.iter().for_each(|&frame| recorder.step(&mut state, Frame(frame), &INPUTS));
+        state
     }
 
     #[test]
     fn rollback_is_the_deepest_rewind_since_the_last_show_and_a_load_is_none() {
         let mut recorder = recorder();
-        let race = recorder.start();
+        let state = recorder.start();
         let depth = |recorder: &mut Recorder<_>, frames: &[i32]| {
-            stepped(recorder, &race, frames);
+            stepped(recorder, &state, frames);
             recorder.show(Time(0), Frame(0), Duration::ZERO);
             let Entry::Show { rollback, .. } = recorder.lines.pop().unwrap().entry else {
                 panic!()
@@ -211,13 +221,19 @@ mod tests {
     fn a_glitch_survives_a_rollback_and_is_over_once_settled() {
         let mut recorder = recorder();
         let start = recorder.start();
-        let sound = stepped(&mut self::recorder(), &start, &[0, 1]);
+        let game = self::recorder();
+        let bytes = |state: &AnyState| {
+            let mut saved = Vec::new();
+            game.save(state, &mut saved);
+            saved
+        };
+        let sound = bytes(&stepped(&mut self::recorder(), &start, &[0, 1]));
         stepped(&mut recorder, &start, &[0]);
         recorder.glitch();
         let spoiled = stepped(&mut recorder, &start, &[0, 1]);
-        assert_ne!(spoiled, sound);
-        assert_eq!(stepped(&mut recorder, &start, &[0, 1]), spoiled);
+        assert_ne!(bytes(&spoiled), sound);
+        assert_eq!(bytes(&stepped(&mut recorder, &start, &[0, 1])), bytes(&spoiled));
         recorder.settled(Frame(1), &INPUTS, &spoiled);
-        assert_eq!(stepped(&mut recorder, &start, &[0, 1]), sound);
+        assert_eq!(bytes(&stepped(&mut recorder, &start, &[0, 1])), sound);
     }
 }

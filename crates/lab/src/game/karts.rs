@@ -1,0 +1,31 @@
+//! The game of every race that names no other.
+
+use skidline_kart::{Race, Rules, Skidline};
+use skidline_sync::Seat;
+
+use super::{Bot, Playable, Spoilage};
+use crate::plan::Plan;
+
+impl Playable for Skidline {
+    fn for_plan(plan: &Plan) -> Skidline {
+        Skidline::new(plan.rules())
+    }
+
+    fn from_rules(rules: &str) -> Option<Skidline> {
+        Rules::from_text(rules).map(Skidline::new)
+    }
+
+    fn bot(plan: &Plan, seat: Seat) -> Bot<Skidline> {
+        let mut bot =
+            skidline_kart::Bot::new(plan.bot_seed(seat), plan.scenario.game.presses_per_s);
+        Box::new(move |now, _| bot.button(now))
+    }
+
+    fn spoil(race: &mut Race, how: Spoilage) -> bool {
+        match how {
+            Spoilage::Flip(bit) => race.flip_bit(bit),
+            Spoilage::Drift => race.nudge(),
+        }
+        true
+    }
+}
