@@ -113,7 +113,8 @@ impl<G: Game> Player<G> {
     /// [`rejoin_window`](skidline_sync::Config::rejoin_window) leaves. It fails as [`Peer::tick`] does.
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
         let began = now();
-        self.read_controls(input);
+        self.simulation.handle_refresh(began, input);
+        self.send_feedback();
         if let Some(Place::Here(turn)) = &mut self.line.get_mut().node
             && turn()?.is_none()
         {
@@ -126,14 +127,14 @@ impl<G: Game> Player<G> {
         }
         let deadline = now() + CATCH_UP;
         self.simulation.tick(began, || now() < deadline);
-        self.line.get_mut().send(Order::Feedback(self.simulation.poll_feedback()));
+        self.send_feedback();
         Ok(self.view())
     }
 
     /// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
     pub fn read_controls(&mut self, input: G::Input) {
         self.simulation.handle_input(now(), input);
-        self.line.get_mut().send(Order::Feedback(self.simulation.poll_feedback()));
+        self.send_feedback();
     }
 
     /// What the last [`refresh`](Player::refresh) gave.
@@ -189,6 +190,10 @@ impl<G: Game> Player<G> {
     /// The same, to change. Nothing that affects its physics may change.
     pub fn game_mut(&mut self) -> &mut G {
         self.simulation.game_mut()
+    }
+
+    fn send_feedback(&mut self) {
+        self.line.get_mut().send(Order::Feedback(self.simulation.poll_feedback()));
     }
 }
 

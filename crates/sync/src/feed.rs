@@ -67,13 +67,16 @@ pub struct Feedback {
     pub(crate) news: Vec<News>,
     pub(crate) settled: Frame,
     pub(crate) shown: Frame,
-    /// How early the node should take a beat, since it won't run again for twice as long.
-    pub(crate) slack: Duration,
 }
 
 #[derive(Debug)]
 pub(crate) enum News {
     Controls(Reading),
+    /// The display has refreshed, as it usually does once in each `period`.
+    Refreshed {
+        at: Time,
+        period: Duration,
+    },
     /// The settled state at a checkpoint, or at the last frame.
     Saved {
         frame: Frame,

@@ -14,7 +14,6 @@ pub struct Follower {
     controls: Controls,
     /// The beats in which the race has moved on since it was last heard from.
     missed: u32,
-    slack: Duration,
     released: Frame,
     settled: Frame,
     shown: Frame,
@@ -30,7 +29,6 @@ impl Follower {
             cues: Vec::new(),
             controls: Controls::new(buttons),
             missed: 0,
-            slack: Duration::ZERO,
             released: Frame::START,
             settled: Frame::START,
             shown: Frame::START,
@@ -52,11 +50,6 @@ impl Follower {
     pub fn handle_beat(&mut self, frame: Frame, at: Time, moved: bool) {
         self.missed += u32::from(moved);
         self.cue(Cue::Beat(frame, at));
-    }
-
-    /// How early to take a beat.
-    pub fn slack(&self) -> Duration {
-        self.slack
     }
 
     /// The controls to sign for `frame`. The game is told.
@@ -144,8 +137,8 @@ impl Follower {
         self.finish = Some(finish);
     }
 
-    pub fn handle_progress(&mut self, settled: Frame, shown: Frame, slack: Duration) {
-        (self.missed, self.settled, self.shown, self.slack) = (0, settled, shown, slack);
+    pub fn handle_progress(&mut self, settled: Frame, shown: Frame) {
+        (self.missed, self.settled, self.shown) = (0, settled, shown);
     }
 
     /// The notices that have yet to be sent.

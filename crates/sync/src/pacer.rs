@@ -1,5 +1,6 @@
 //! The pacer: what time it is, and which frame is due.
 
+mod cadence;
 pub mod clock;
 mod stopwatch;
 
@@ -8,6 +9,7 @@ use std::time::Duration;
 use crate::base::time::{Beat, Micros, Now};
 use crate::protocol::FIRST_FRAME;
 use crate::{Config, Frame, PerSeat, Seat, Seats, Time};
+use cadence::Cadence;
 use clock::Clock;
 use stopwatch::Stopwatch;
 
@@ -29,6 +31,7 @@ pub struct Pacer {
     created: Time,
     now: Now,
     clock: Clock,
+    cadence: Cadence,
     beat: Beat,
 }
 
@@ -39,7 +42,16 @@ impl Pacer {
         let (input_delay, max_rollback) = (config.input_delay.into(), config.max_rollback.into());
         let clock = Clock::new(now.session, FIRST_FRAME - (input_delay + 1));
         let (created, beat) = (now.session, Beat::default());
-        Pacer { input_delay, max_rollback, stopwatch, created, now, clock, beat }
+        Pacer {
+            input_delay,
+            max_rollback,
+            stopwatch,
+            created,
+            now,
+            clock,
+            cadence: Cadence::default(),
+            beat,
+        }
     }
 
     /// Takes the caller's present time.
@@ -50,11 +62,17 @@ impl Pacer {
 
     /// Takes the beat that [is due](Self::is_beat_due), keeping the clock within `floor..=ceiling`.
     /// Says whether the clock has moved.
-    pub fn handle_beat(&mut self, slack: Duration, (floor, ceiling): (Frame, Frame)) -> bool {
+    pub fn handle_beat(&mut self, (floor, ceiling): (Frame, Frame)) -> bool {
         let before = self.clock.frame();
-        self.clock.beat(self.now() + slack, floor, ceiling);
+        self.clock.beat(self.beats_until().unwrap_or(self.now()), floor, ceiling);
+        self.cadence.handle_beat(self.now());
         self.beat = self.beat.next();
         self.clock.frame() > before
+    }
+
+    /// Takes a refresh of the game's display, `at` the caller's time, and the usual span between two.
+    pub fn handle_refresh(&mut self, at: Time, period: Duration) {
+        self.cadence.handle_refresh(self.to_session_time(at), period);
     }
 
     pub fn handle_steering(&mut self, steering: &Steering) {
@@ -73,7 +91,7 @@ impl Pacer {
 
     /// When the next beat is due by the caller's clock. A much later call counts as a pause.
     pub fn poll_wake(&mut self) -> Time {
-        self.stopwatch.expect(self.clock.next_beat())
+        self.stopwatch.expect(self.cadence.wake(self.now(), self.clock.next_beat()))
     }
 
     /// The session's own time, which leaves pauses out.
@@ -93,9 +111,17 @@ impl Pacer {
         self.beat
     }
 
-    /// Whether a beat is due within `slack` of now.
-    pub fn is_beat_due(&self, slack: Duration) -> bool {
-        self.now() + slack >= self.clock.next_beat()
+    pub fn is_beat_due(&self) -> bool {
+        self.beats_until().is_some()
+    }
+
+    /// The newest frame that the screen may want before the next tick. A refresh comes just before its beat.
+    pub fn wanted(&self) -> Frame {
+        self.frame() + i32::from(self.cadence.is_live(self.now()))
+    }
+
+    fn beats_until(&self) -> Option<Time> {
+        self.cadence.beats_until(self.now(), self.clock.next_beat())
     }
 
     /// When the latest beat was due, by the caller's clock.

@@ -89,6 +89,15 @@ impl<G: Game> Simulation<G> {
         }
     }
 
+    /// Begins a refresh of the display, with the controls as they are. Give the node its feedback
+    /// straight away, so that they are sent while the physics runs.
+    pub fn handle_refresh(&mut self, now: Time, input: G::Input) {
+        self.handle_input(now, input);
+        self.news.extend(
+            self.screen.handle_refresh(now).map(|period| News::Refreshed { at: now, period }),
+        );
+    }
+
     /// Takes the state of the controls. Every press that it is shown is signed, however short.
     pub fn handle_input(&mut self, now: Time, input: G::Input) {
         self.news.push(News::Controls(Reading { bits: input.to_bits(), at: now }));
@@ -144,12 +153,7 @@ impl<G: Game> Simulation<G> {
     /// What the node must be told.
     pub fn poll_feedback(&mut self) -> Feedback {
         let (settled, shown) = (self.timeline.settled(), self.screen.shown());
-        Feedback {
-            news: std::mem::take(&mut self.news),
-            settled,
-            shown,
-            slack: self.screen.slack(),
-        }
+        Feedback { news: std::mem::take(&mut self.news), settled, shown }
     }
 
     /// What to draw, as of the last [`tick`](Self::tick).

@@ -101,7 +101,7 @@ impl<M: Machine> Driver<M> {
         self.listen();
         let input = (self.bot)(Time(0) + (now - self.started), self.simulation.view().state);
         if self.hitches == 0 {
-            self.simulation.handle_input(self.clock.read(now), input);
+            self.simulation.handle_refresh(self.clock.read(now), input);
             self.report(None, Duration::ZERO);
         }
         input

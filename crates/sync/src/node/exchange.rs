@@ -30,11 +30,12 @@ impl Node {
     }
 
     /// Takes the simulation's news.
-    pub fn handle_feedback(&mut self, Feedback { news, settled, shown, slack }: Feedback) {
+    pub fn handle_feedback(&mut self, Feedback { news, settled, shown }: Feedback) {
         let mut stalled = false;
         for news in news {
             match news {
                 News::Controls(reading) => self.follower.handle_controls(reading),
+                News::Refreshed { at, period } => self.pacer.handle_refresh(at, period),
                 News::Saved { frame, state, standings } => {
                     self.keep_state(frame, state, &standings)
                 }
@@ -43,7 +44,7 @@ impl Node {
                 News::Stalled => stalled = true,
             }
         }
-        self.follower.handle_progress(settled, shown, slack);
+        self.follower.handle_progress(settled, shown);
         self.attendance.handle_settled(settled);
         if stalled {
             self.attendance

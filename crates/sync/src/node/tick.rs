@@ -37,11 +37,10 @@ impl Node {
 
     /// Moves the race clock, and does what is done sixty times a second. Says whether a beat has come.
     pub(super) fn beat(&mut self) -> bool {
-        let slack = self.follower.slack();
-        if !self.pacer.is_beat_due(slack) {
+        if !self.pacer.is_beat_due() {
             return false;
         }
-        let moved = self.pacer.handle_beat(slack, pacing::clock_bounds(&self.facts()));
+        let moved = self.pacer.handle_beat(pacing::clock_bounds(&self.facts()));
         self.follower.handle_beat(self.pacer.frame(), self.pacer.last_beat(), moved);
         if self.consensus.log().started() {
             self.attendance.handle_beat(&signing::observation(&self.facts()), moved);

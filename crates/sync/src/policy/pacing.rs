@@ -57,7 +57,7 @@ pub fn waiting_for(facts: &Facts) -> (Frame, Seats) {
 pub fn is_urgent(facts: &Facts) -> bool {
     let sealing = facts.seals().condemned().next().is_some();
     let agreeing = facts.consensus.instance().is_under_way() || sealing || facts.follower.is_over();
-    let starved =
-        facts.pacer.frame() - facts.history().frame() > facts.identity.config().max_rollback.into();
+    let starved = facts.pacer.wanted() - facts.history().frame()
+        > facts.identity.config().max_rollback.into();
     (starved || agreeing || facts.recovery.is_needed()) && facts.finish.ending().is_none()
 }

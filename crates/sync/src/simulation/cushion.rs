@@ -1,4 +1,4 @@
-//! The cushion: how long after its beat a frame is shown. It is nothing unless inputs only just make it.
+//! The cushion: how long after its beat a frame is shown. It is little or nothing unless inputs only just make it.
 
 use std::collections::VecDeque;
 
@@ -20,11 +20,20 @@ const EASE: i64 = 250;
 const SAMPLES: usize = 120;
 const JUDGE_EVERY: u32 = 15;
 
+/// What a screen can afford in lag, in microseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// The cushion while inputs have time to spare, and on a network with little margin.
+    pub least: i64,
+    pub small: i64,
+}
+
 /// All its times are in microseconds.
 #[derive(Debug, Default)]
 pub struct Cushion {
     micros: i64,
     wanted: i64,
+    is_tight: bool,
     /// For recent frames, how long after their beat the last input that they needed came.
     waits: VecDeque<i64>,
     sampled: u32,
@@ -34,13 +43,15 @@ pub struct Cushion {
 
 impl Cushion {
     /// Notes that the inputs up to `frame` were all here `wait` after they were needed.
-    ///
-    /// `small` is the cushion for a network with little margin: what the screen can afford in lag.
-    pub fn handle_inputs(&mut self, frame: Frame, wait: i64, small: i64) {
+    pub fn handle_inputs(&mut self, frame: Frame, wait: i64, sizes: Sizes) {
         let frames = self.complete.replace(frame).map_or(1, |last| (frame - last).min(8));
         for earlier in 0..i64::from(frames) {
-            self.sample(wait + earlier * FRAME.as_micros() as i64, small);
+            self.sample(wait + earlier * FRAME.as_micros() as i64, sizes);
         }
+    }
+
+    pub fn has_spare_time(&self) -> bool {
+        !self.is_tight
     }
 
     /// Takes one beat's step toward the cushion that is wanted, or goes there `at_once`.
@@ -50,7 +61,7 @@ impl Cushion {
         self.micros
     }
 
-    fn sample(&mut self, wait: i64, small: i64) {
+    fn sample(&mut self, wait: i64, Sizes { least, small }: Sizes) {
         self.waits.truncate(SAMPLES - 1);
         self.waits.push_front(wait);
         self.sampled = self.sampled.wrapping_add(1);
@@ -59,12 +70,12 @@ impl Cushion {
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
             let far = LARGEST + if self.wanted > LARGEST { 0 } else { STICKY };
-            let ample = AMPLE + if self.wanted > 0 { 3 * STICKY } else { 0 };
+            self.is_tight = long > -(AMPLE + if self.is_tight { 3 * STICKY } else { 0 });
             self.wanted = match () {
                 () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
                 () if usual > small => long.min(LARGEST),
-                () if long > -ample => small,
-                () => 0,
+                () if self.is_tight => small,
+                () => least,
             };
         }
     }

@@ -4,21 +4,36 @@
 
 use std::time::Duration;
 
+use super::cushion::Sizes;
 use crate::base::time::FRAME;
 use crate::{Frame, Time};
 
 /// How far the race may be past the edge of a frame before a steady cadence gives way to it.
-const HYSTERESIS: f64 = 0.12;
+const HYSTERESIS: f64 = 0.1;
+/// While inputs have time to spare: the cushion, and how far ahead of it a steady cadence may get.
+/// A display that drifts past that must show a frame twice.
+const LEAST_CUSHION: f64 = 0.4;
+const HEADROOM: f64 = 0.6;
+/// The most that the picture is sped up or slowed down to stay with the race, too little to see.
+const BEND: f64 = 0.02;
 /// A span this close below a whole number of frames counts as it, and one this close may.
 const ON_TIME: f64 = 0.1;
 const NEARLY: f64 = 0.3;
+/// How far from such a whole number a display may be and still be in step.
+const IN_STEP: f64 = 0.025;
+/// No display is taken to refresh more often than this.
+const SHORTEST: f64 = 0.05;
 /// The lag beyond the input delay, all told, that a network with little margin may cost on average.
-const LAG: f64 = 1.55;
+const LAG: f64 = 1.46;
 /// The same for a game with one thread, whose inputs are signed up to half a refresh off the beat.
-const LAG_ON_ONE_THREAD: f64 = 1.85;
+const LAG_ON_ONE_THREAD: f64 = 1.75;
 
 pub fn frames(span: Duration) -> f64 {
     span.as_secs_f64() / FRAME.as_secs_f64()
+}
+
+fn micros(frames: f64) -> i64 {
+    FRAME.mul_f64(frames).as_micros() as i64
 }
 
 /// How many whole frames a span is, allowing for a caller that is a little unsteady.
@@ -34,45 +49,84 @@ pub struct Display {
     period: f64,
     /// The frame that was last chosen, and the refresh at which it first was.
     chosen: Option<(Frame, Time)>,
+    /// The position that was last drawn, and when.
+    drawn: Option<(f64, Time)>,
 }
 
 impl Display {
     pub fn new(one_thread: bool) -> Display {
-        Display { one_thread, refreshed: None, period: 1.0, chosen: None }
+        Display { one_thread, refreshed: None, period: 1.0, chosen: None, drawn: None }
     }
 
-    /// The cushion, in microseconds, that this display can afford on a network with little margin.
-    pub fn small_cushion(&self) -> i64 {
-        // Controls wait for a beat, unless the node runs at the refresh, and a frame for a refresh.
-        let spare =
-            if self.one_thread { LAG_ON_ONE_THREAD - self.period / 2.0 } else { LAG - self.period };
-        (spare.max(0.0) * FRAME.as_micros() as f64) as i64
+    /// The cushions that this display can afford.
+    pub fn cushions(&self) -> Sizes {
+        let lag = if self.one_thread { LAG_ON_ONE_THREAD } else { LAG };
+        // On average a frame that is due waits half a period for a refresh. Out of step, the
+        // controls wait a little longer than that for a beat, or on one thread the beat for a refresh.
+        let waits = match (self.is_in_step(), self.one_thread) {
+            (true, _) => self.period / 2.0,
+            (false, false) => self.period * 1.2,
+            (false, true) => 0.0,
+        };
+        let small = (lag - waits).max(0.0);
+        Sizes { least: micros(LEAST_CUSHION.min(small)), small: micros(small) }
     }
 
-    /// How early a node that runs only at refreshes should take a beat, to be on time on average.
-    pub fn slack(&self) -> Duration {
-        if self.one_thread { FRAME.mul_f64(self.period / 2.0) } else { Duration::ZERO }
+    /// Takes a refresh. Gives the usual span between two, if the node should take its beats at them.
+    pub fn handle_refresh(&mut self, now: Time) -> Option<Duration> {
+        if let Some(last) = self.refreshed.replace(now) {
+            // A missed refresh or a hitch says little of the display.
+            let change = (frames(now - last) / self.period - 1.0).clamp(-0.15, 0.15);
+            self.period = (self.period * (1.0 + change / 16.0)).max(SHORTEST);
+        }
+        self.is_in_step().then(|| FRAME.mul_f64(self.period))
+    }
+
+    /// Whether there is a whole number of refreshes in a frame, or on one thread of frames in a refresh.
+    ///
+    /// Otherwise beats at the nearest refresh would be early and late by turns. Peers set their clocks
+    /// by the earliest inputs, so they would keep speeding up.
+    fn is_in_step(&self) -> bool {
+        let ratio =
+            if self.one_thread { self.period.max(1.0 / self.period) } else { 1.0 / self.period };
+        (ratio / ratio.round() - 1.0).abs() < IN_STEP
     }
 
     /// The frame for a refresh at `now`, when the race is at `position`.
     ///
     /// That is the frame in which the position lies, unless it is at the very edge. There the cadence
     /// is kept, or a display in phase with the race would keep repeating one frame and skipping the next.
-    pub fn choose(&mut self, now: Time, position: f64) -> Frame {
-        if let Some(last) = self.refreshed.replace(now) {
-            // A hitch says nothing of the display.
-            self.period +=
-                (frames(now - last).min(2.0 * self.period).min(4.0) - self.period) / 16.0;
-        }
+    pub fn choose(&mut self, now: Time, position: f64, has_spare_time: bool) -> Frame {
+        let ahead = if has_spare_time { HEADROOM } else { HYSTERESIS };
         let at = |position: f64| Frame(position.floor() as i32);
         let frame = self.chosen.map_or(at(position), |(last, since)| {
             let (least, most) = (whole_frames(now - since), frames(now - since) + NEARLY);
             let in_cadence = at(position).clamp(last + least as i32, last + most as i32);
-            in_cadence.clamp(at(position - HYSTERESIS), at(position + HYSTERESIS))
+            in_cadence.clamp(at(position - HYSTERESIS), at(position + ahead))
         });
         if self.chosen.is_none_or(|(last, _)| last != frame) {
             self.chosen = Some((frame, now));
         }
         frame
+    }
+
+    /// How far to blend from the frame before `head` to `head`, when the race is at `position`.
+    ///
+    /// The picture moves on at the speed of time, so a cadence that gives way doesn't jolt it.
+    pub fn blend(&mut self, now: Time, position: f64, head: Frame) -> f32 {
+        let steady = self.drawn.map_or(position, |(last, then)| {
+            let span = frames(now - then);
+            position.clamp(last + span * (1.0 - BEND), last + span * (1.0 + BEND))
+        });
+        let fraction = (steady - f64::from(head.0)).clamp(0.0, 1.0);
+        self.drawn = Some((f64::from(head.0) + fraction, now));
+        fraction as f32
+    }
+
+    /// The cushion that inputs need which were seen `wait` microseconds late.
+    pub fn needed(&self, wait: i64) -> i64 {
+        // With one thread they are only seen at a refresh, and a frame that is due waits for one anyway.
+        let unseen = if self.one_thread { micros(self.period) } else { 0 };
+        wait - unseen.min(wait.max(0))
     }
 }

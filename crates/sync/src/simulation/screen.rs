@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::cushion::Cushion;
+use super::cushion::{Cushion, Sizes};
 use super::display::{Display, frames};
 use super::stalls::Stalls;
 use crate::{Frame, Time, Wake};
@@ -59,15 +59,17 @@ impl Screen {
         &self.stalls
     }
 
-    /// See [`Display::slack`].
-    pub fn slack(&self) -> Duration {
-        self.display.as_ref().map_or(Duration::ZERO, Display::slack)
+    /// See [`Display::handle_refresh`].
+    pub fn handle_refresh(&mut self, now: Time) -> Option<Duration> {
+        self.display.as_mut()?.handle_refresh(now)
     }
 
     /// Notes that the inputs up to `frame` were all here `wait` microseconds after they were needed.
     pub fn handle_inputs(&mut self, frame: Frame, wait: i64) {
-        let small = self.display.as_ref().map_or(SMALL, Display::small_cushion);
-        self.cushion.handle_inputs(frame, wait, small);
+        let sizes =
+            self.display.as_ref().map_or(Sizes { least: 0, small: SMALL }, Display::cushions);
+        let wait = self.display.as_ref().map_or(wait, |display| display.needed(wait));
+        self.cushion.handle_inputs(frame, wait, sizes);
     }
 
     pub fn handle_beat(&mut self, frame: Frame, at: Time) {
@@ -84,7 +86,7 @@ impl Screen {
     /// The frame to get ready, if there is one.
     pub fn poll_target(&mut self, now: Time) -> Option<Frame> {
         if let Some((position, display)) = self.position(now).zip(self.display.as_mut()) {
-            return Some(display.choose(now, position));
+            return Some(display.choose(now, position, self.cushion.has_spare_time()));
         }
         while self.planned.get(1).is_some_and(|&(_, due)| due <= now) {
             self.planned.pop_front();
@@ -99,9 +101,8 @@ impl Screen {
                 return Showing::Same;
             }
             self.planned.pop_front();
-        } else if let Some(position) = self.position(now) {
-            let least = if head == self.shown { self.fraction } else { 0.0 };
-            self.fraction = ((position - f64::from(head.0)) as f32).clamp(least, 1.0);
+        } else if let Some((position, display)) = self.position(now).zip(self.display.as_mut()) {
+            self.fraction = display.blend(now, position, head);
         }
         if head > self.shown {
             self.shown = head;
