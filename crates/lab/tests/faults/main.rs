@@ -2,6 +2,7 @@
 //! the test is about.
 
 mod absence;
+mod displays;
 mod divergence;
 mod dropped_inputs;
 mod ending;

@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 
+use crate::Time;
+use crate::base::time::FRAME;
 use crate::feed::Reading;
 
-/// The most readings that wait. Each takes a frame, so this is also the most that a press is delayed.
-const LONGEST: usize = 32;
+/// The most readings that wait while frames are being signed, and through a stall. Each takes a frame.
+const ROOM: (usize, usize) = (4, 32);
 
 /// A queue of readings in which every press and release of a button gets a frame of its own.
 ///
@@ -16,18 +18,31 @@ pub struct Controls {
     buttons: u64,
     signed: Reading,
     waiting: VecDeque<Reading>,
+    /// When the newest reading was made, as a frame was last signed.
+    taken: Time,
+    room: usize,
 }
 
 impl Controls {
     pub fn new(buttons: u64) -> Controls {
-        Controls { buttons, signed: Reading::default(), waiting: VecDeque::new() }
+        Controls {
+            buttons,
+            signed: Reading::default(),
+            waiting: VecDeque::new(),
+            taken: Time(0),
+            room: 0,
+        }
     }
 
     pub fn read(&mut self, reading: Reading) {
+        // Buttons that never stop changing faster than the frames must not fall ever further behind.
+        let unsigned = ((reading.at - self.taken).as_micros() / FRAME.as_micros()) as usize;
+        self.room = self.room.max(ROOM.0 + unsigned).min(ROOM.1);
         if let Some(last) = self.waiting.pop_back() {
             let before = self.waiting.back().unwrap_or(&self.signed);
             let flicked = (before.bits ^ last.bits) & (last.bits ^ reading.bits) & self.buttons;
-            self.waiting.extend((flicked != 0 && self.waiting.len() + 1 < LONGEST).then_some(last));
+            self.waiting
+                .extend((flicked != 0 && self.waiting.len() + 1 < self.room).then_some(last));
         }
         self.waiting.push_back(reading);
     }
@@ -38,6 +53,10 @@ impl Controls {
         let newest = self.waiting.back().unwrap_or(&next);
         self.signed =
             Reading { bits: next.bits & self.buttons | newest.bits & !self.buttons, ..next };
+        self.taken = newest.at;
+        if self.waiting.is_empty() {
+            self.room = 0;
+        }
         self.signed
     }
 

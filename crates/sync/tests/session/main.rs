@@ -1,5 +1,6 @@
 //! The session on its own, with a tiny game and a plain network, in virtual time.
 
+mod display;
 mod divergence;
 mod obstacles;
 mod protocol;

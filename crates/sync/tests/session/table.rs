@@ -29,7 +29,7 @@ pub struct Table {
     /// Says whether to lose a datagram, given its sender, its receiver and some noise.
     pub loses: fn(usize, usize, u64) -> bool,
     roster: Roster,
-    now: Time,
+    pub now: Time,
     in_flight: VecDeque<(Time, Seat, Vec<u8>)>,
 }
 

@@ -11,6 +11,8 @@ const LAST_FRAME: i32 = 420;
 pub struct Tally {
     pub seats: usize,
     pub rules: String,
+    /// The bits of an input that are no buttons.
+    pub stick: u64,
     pub settled: BTreeMap<Frame, Vec<Option<u64>>>,
     pub events: Vec<Event<u64>>,
     /// The furthest that a simulated frame was beyond the settled ones, when it was shown.
@@ -38,6 +40,10 @@ impl Game for Tally {
 
     fn rules(&self) -> String {
         self.rules.clone()
+    }
+
+    fn buttons(&self) -> u64 {
+        !self.stick
     }
 
     fn start(&mut self) -> Self::State {

@@ -4,7 +4,7 @@ use super::*;
 fn signed<const N: usize>(groups: [&[u64]; N]) -> [u64; N] {
     let mut controls = Controls::new(0xf);
     groups.map(|group| {
-        group.iter().for_each(|&bits| controls.read(Reading { bits, ..Reading::default() }));
+        group.iter().for_each(|&bits| controls.read(Reading { bits, at: Time(1_000_000) }));
         controls.take().bits
     })
 }
@@ -25,10 +25,18 @@ fn a_release_or_a_second_button_is_not_held_over() {
 }
 
 #[test]
-fn the_queue_is_bounded_and_ends_with_the_newest_reading() {
+fn the_queue_is_short_unless_nothing_is_signed_and_ends_with_the_newest_reading() {
     let mut controls = Controls::new(1);
-    (0..1000).for_each(|n| controls.read(Reading { bits: n % 2, ..Reading::default() }));
-    assert_eq!((controls.waiting.len(), controls.waiting[LONGEST - 1].bits), (LONGEST, 1));
+    let mut mash = |readings: std::ops::Range<u64>, takes_every| {
+        for n in readings {
+            controls.read(Reading { bits: n % 2, at: Time(n * 5_000) });
+            if n % takes_every == 0 {
+                controls.take();
+            }
+        }
+        controls.waiting.len()
+    };
+    assert_eq!([mash(0..999, 3), mash(999..2000, u64::MAX)], [ROOM.0, ROOM.1]);
     controls.forget_presses();
     assert_eq!([controls.take().bits, controls.take().bits], [1, 1]);
 }
