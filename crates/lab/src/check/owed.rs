@@ -181,10 +181,10 @@ fn time_out(scenario: &Scenario, seat: Seat) -> Option<Duration> {
 
 /// When `seat` goes for good, if that is all that happens to it. At the finish doesn't count.
 fn departure(scenario: &Scenario, seat: Seat) -> Option<Duration> {
-    use FaultKind::{Absent, Hitch, Kill, Pause, Quit};
+    use FaultKind::{Absent, Kill, Quit};
     let [fault] = faults_of(scenario, seat).collect::<Vec<_>>()[..] else { return None };
-    let goes =
-        matches!(fault.kind, Absent | Kill | Pause | Hitch | Quit) && fault.lasts().is_none();
+    let goes = (matches!(fault.kind, Absent | Kill | Quit) || scenario.pauses(fault, seat))
+        && fault.lasts().is_none();
     match fault.onset() {
         Onset::Launch | Onset::Start => goes.then_some(Duration::ZERO),
         Onset::Racing(after) => goes.then_some(after),

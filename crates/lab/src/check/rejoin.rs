@@ -260,12 +260,14 @@ fn refused(
     let asleep =
         pauses.filter(|pause| befell.fault.kind == FaultKind::Quit && pause.covers(befell));
     let gone = gone + frames_in(asleep.filter_map(|pause| pause.lasted()).sum());
+    // The node of a hung game is heard until it leaves for it, and only then does a window open.
     let is_heard = befell.fault.kind == FaultKind::Hitch && !scenario.pauses(befell.fault, seat);
+    let silent = if is_heard { gone + frames_in(race.config.window() + GRACE) } else { gone };
     if !race.rulings.removed().contains(seat) {
         let span = race.config.window() + GRACE;
-        // The result need not wait for a kart that has crossed the line, nor for a seat that is heard.
-        if !is_heard && gone < nobody_finished_before(scenario, last)
-            || last - gone > frames_in(span + LOBBY)
+        // The result need not wait for a kart that has crossed the line.
+        if silent < nobody_finished_before(scenario, last)
+            || last - silent > frames_in(span + LOBBY)
         {
             let what = format!(
                 "was away for {} s or more from about here, yet not removed",

@@ -45,10 +45,10 @@ fn a_game_that_hangs_within_the_window_drops_out_and_races_on() {
 
 #[test]
 fn a_game_that_hangs_for_good_stops_racing_within_seconds_and_then_leaves() {
-    let race = on_display(hitch(20, ""), 60.0, false);
-    let after = |(at, _)| Duration::from_micros(at - race.switched(0, true)).as_secs_f64();
+    let race = on_display(hitch(26, ""), 60.0, false);
+    let after = |at: u64| Duration::from_micros(at - race.switched(0, true)).as_secs_f64();
     assert_eq!(race.changes(0, 3), [Change::Suspend, Change::Remove]);
-    assert!(after(race.rulings(0, 3)[0]) < 4.5 && after(race.rulings(0, 3)[1]) < 12.0);
+    assert!(after(race.rulings(0, 3)[0].0) < 4.5 && after(race.end(3).unwrap().0) < 14.0);
     assert_eq!((race.ended(Outcome::Left), race.ranked_last(1)), (seats(&[3]), vec![3]));
 }
 
