@@ -1,14 +1,19 @@
-//! Joins the guide's Rust blocks into one program, so that the page can't drift from the library.
+//! Joins each page's Rust blocks into a program, so that the pages can't drift from the library.
 
-use std::path::Path;
-use std::{env, fs};
+use std::path::PathBuf;
+use std::{env, fs, io};
 
-const GUIDE: &str = "../../docs/guide.md";
+fn main() -> io::Result<()> {
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
+    let guide = code("../../docs/guide.md")?;
+    // The lab has the guide's game, and a `main` of its own.
+    let lab = guide.replace("fn main(", "fn race_over_udp(") + &code("../../docs/lab.md")?;
+    fs::write(out.join("guide.rs"), guide)?;
+    fs::write(out.join("lab.rs"), lab)
+}
 
-fn main() -> std::io::Result<()> {
-    println!("cargo::rerun-if-changed={GUIDE}");
-    let page = fs::read_to_string(GUIDE)?.replace('\r', "");
-    let blocks = page.split("```").filter_map(|block| block.strip_prefix("rust\n"));
-    let out = env::var("OUT_DIR").expect("cargo sets OUT_DIR");
-    fs::write(Path::new(&out).join("guide.rs"), String::from_iter(blocks))
+fn code(page: &str) -> io::Result<String> {
+    println!("cargo::rerun-if-changed={page}");
+    let page = fs::read_to_string(page)?.replace('\r', "");
+    Ok(page.split("```").filter_map(|block| block.strip_prefix("rust\n")).collect())
 }

@@ -4,8 +4,7 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
-// A module for each command.
-mod check;
+// A module for each command that is not the workbench's.
 mod fleet;
 mod keys;
 mod online;
@@ -13,22 +12,18 @@ mod peer;
 mod play;
 mod race;
 mod replay;
-mod report;
-mod search;
-mod sim;
-mod verify;
 
 // What they share.
-mod findings;
 mod impaired;
 mod launcher;
 mod orders;
-mod run;
 mod system;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use skidline_kart::Skidline;
+use skidline_workbench::{check, report, run, search, sim, verify};
 
 /// Peer-to-peer kart races with no server, and the tools to prove that they are fair.
 ///
@@ -82,8 +77,8 @@ fn main() -> ExitCode {
         Command::Host(args) => online::hand_over("host", args),
         Command::Join(args) => online::hand_over("join", args),
         Command::Race(args) => race::race(args),
-        Command::Sim(args) => sim::sim(args),
-        Command::Search(args) => search::search(args),
+        Command::Sim(args) => sim::sim::<Skidline>(args),
+        Command::Search(args) => search::search::<Skidline>(args),
         Command::Peer(args) => peer::by_hand(args),
         Command::Fleet(step) => fleet::fleet(step),
         Command::Check(args) => check::check(args),

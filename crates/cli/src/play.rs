@@ -21,9 +21,9 @@ use skidline_net::{DataFolder, Peer, fresh_life, now};
 use skidline_sync::{PerSeat, Seat, Session, Setup};
 use skidline_terminal::{Flag, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
+use skidline_workbench::run::make_room;
 
 use crate::launcher::{Heat, Spawner};
-use crate::run::make_room;
 use line::Line;
 
 /// The length of a race when no scenario is given.

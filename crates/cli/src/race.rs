@@ -10,10 +10,10 @@ use skidline_lab::figures::Figure;
 use skidline_lab::record::race_name;
 use skidline_lab::report::Summary;
 use skidline_terminal::{Flag, say, warn};
+use skidline_workbench::findings::Findings;
+use skidline_workbench::run::{Run, RunArgs};
 
-use crate::findings::Findings;
 use crate::launcher;
-use crate::run::{Run, RunArgs};
 
 /// What a shell reports for a program ended by Ctrl-C.
 const INTERRUPTED: u8 = 130;

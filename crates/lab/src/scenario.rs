@@ -4,6 +4,7 @@
 
 mod config;
 mod fault;
+mod fewer;
 mod recording;
 mod rule;
 mod setting;

@@ -18,9 +18,15 @@ pub use shrink::shrink;
 
 /// Race `index` of the search with this seed.
 pub fn plan(search_seed: Seed, index: usize) -> Plan {
+    plan_among(None, search_seed, index)
+}
+
+/// The same, with this many seats unless that too is to be drawn.
+pub fn plan_among(seats: Option<usize>, search_seed: Seed, index: usize) -> Plan {
     let seed = search_seed.of_race(index);
     let draw = &mut Draw::new(seed);
     let players = if draw.chance(1.0 / 3.0) { draw.count(2, MAX_SEATS - 1) } else { MAX_SEATS };
+    let players = seats.unwrap_or(players);
     let mut scenario = Scenario {
         players,
         config: conditions::config(draw),

@@ -8,9 +8,9 @@ use skidline_lab::record::{
     ROSTER_FILE, SCENARIO_FILE, race_folders, replay_file, result_file, trace_file,
 };
 use skidline_lab::scenario::Scenario;
+use skidline_workbench::findings::Findings;
 
 use super::record::{copy, enter};
-use crate::findings::Findings;
 
 #[derive(clap::Args)]
 pub struct GatherArgs {

@@ -12,11 +12,11 @@ use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, fresh_life, read_key};
 use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Tick};
 use skidline_terminal::{Flag, SIGINT, say, warn};
+use skidline_workbench::verify::describe;
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, Settings, drive};
 use crate::system::{clock_name, die_with};
-use crate::verify::describe;
 
 #[derive(clap::Args)]
 pub struct PeerArgs {

@@ -11,6 +11,7 @@ use skidline_lab::seed::Seed;
 use skidline_terminal::say;
 
 use super::{SearchArgs, announce, save};
+use crate::{Plan, Playable};
 
 /// Of each harm, this many finds are cut down and shown.
 const MOST_SHOWN: usize = 10;
@@ -45,7 +46,7 @@ impl Finds {
     }
 }
 
-pub fn search(args: &SearchArgs) -> Result<ExitCode> {
+pub fn search<G: Playable>(args: &SearchArgs) -> Result<ExitCode> {
     let (races, liars) = (args.races.get(), usize::from(args.liars));
     let bases = match &args.bases[..] {
         [] => Search::usual_bases(liars),
@@ -57,12 +58,12 @@ pub fn search(args: &SearchArgs) -> Result<ExitCode> {
     let mut search = Search::new(Seed(args.seed), bases, liars);
     let (mut finds, mut left) = (Finds::default(), races);
     while left > 0 {
-        let trials = search.next_generation(left, |all| all.par_iter().map(Damage::of).collect());
+        let trials = search.next_generation(left, |all| all.par_iter().map(damage::<G>).collect());
         left -= trials.len();
         trials.into_iter().for_each(|trial| finds.add(trial));
     }
-    show_harms(args, &finds)?;
-    show_costs(args, &finds)?;
+    show_harms::<G>(args, &finds)?;
+    show_costs::<G>(args, &finds)?;
     say!("{races} races, {} void with a liar named", finds.voids);
     finds.harms.iter().for_each(|(harm, (count, _))| say!("{count} with {harm}"));
     if finds.harms.is_empty() {
@@ -72,20 +73,24 @@ pub fn search(args: &SearchArgs) -> Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-fn show_harms(args: &SearchArgs, finds: &Finds) -> Result<()> {
+fn damage<G: Playable>(plan: &Plan) -> Damage {
+    Damage::of(&plan.clone().playing::<G>())
+}
+
+fn show_harms<G: Playable>(args: &SearchArgs, finds: &Finds) -> Result<()> {
     let shown = finds.harms.iter().flat_map(|(harm, (_, all))| all.iter().map(|it| (*harm, it)));
     let cut_down = |(harm, trial): (Harm, &Trial)| {
-        let plan = shrink(trial.plan.clone(), |plan| Damage::of(plan).harm == Some(harm));
-        (trial.race, format!("{harm}\n{}", Damage::of(&plan).details), plan)
+        let plan = shrink(trial.plan.clone(), |plan| damage::<G>(plan).harm == Some(harm));
+        (trial.race, format!("{harm}\n{}", damage::<G>(&plan).details), plan)
     };
     let all: Vec<_> = Vec::from_iter(shown).into_par_iter().map(cut_down).collect();
     all.iter().try_for_each(|(race, what, plan)| announce(args.out.as_deref(), *race, plan, what))
 }
 
-fn show_costs(args: &SearchArgs, finds: &Finds) -> Result<()> {
+fn show_costs<G: Playable>(args: &SearchArgs, finds: &Finds) -> Result<()> {
     let cut_down = |((_, cost), trial): (&(String, Cost), &Trial)| {
         let enough = trial.damage[*cost] * NEARLY;
-        shrink(trial.plan.clone(), |plan| Damage::of(plan)[*cost] >= enough)
+        shrink(trial.plan.clone(), |plan| damage::<G>(plan)[*cost] >= enough)
     };
     let plans: Vec<_> = finds.worst.par_iter().map(cut_down).collect();
     for (((base, cost), trial), plan) in finds.worst.iter().zip(plans) {

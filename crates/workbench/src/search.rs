@@ -14,11 +14,13 @@ use skidline_lab::check::Verdict;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::{BadFile, race_name};
 use skidline_lab::report::Report;
-use skidline_lab::search::{plan, shrink};
+use skidline_lab::search::{plan_among, shrink};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{RunError, run_many, run_one};
 use skidline_lab::trace::Outcome;
 use skidline_terminal::{say, to_stdout};
+
+use crate::Playable;
 
 /// Shrinking takes dozens of runs, so further failures are printed as they were drawn.
 const MOST_SHRUNK: usize = 48;
@@ -31,6 +33,10 @@ pub struct SearchArgs {
     /// The seed of everything random.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
+    /// How many seats every race has [default: any number from 2 to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=8))]
+    #[arg(conflicts_with = "adversary")]
+    seats: Option<u8>,
     /// The folder to leave the scenario of each failure in, instead of printing it.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -49,9 +55,10 @@ pub struct SearchArgs {
     bases: Vec<PathBuf>,
 }
 
-pub fn search(args: SearchArgs) -> Result<ExitCode> {
+pub fn search<G: Playable>(args: SearchArgs) -> Result<ExitCode> {
     let (races, out) = (args.races.get(), args.out.as_deref());
-    let plan_of = |race| plan(Seed(args.seed), race);
+    let plan_of =
+        |race| plan_among(args.seats.map(usize::from), Seed(args.seed), race).playing::<G>();
     if let Some(out) = out {
         fs::create_dir_all(out).map_err(|error| BadFile::new(out, error))?;
         if args.draw_only {
@@ -60,7 +67,7 @@ pub fn search(args: SearchArgs) -> Result<ExitCode> {
         }
     }
     if args.adversary {
-        return adversary::search(&args);
+        return adversary::search::<G>(&args);
     }
     let (mut outcomes, mut failed) = (BTreeMap::<_, BTreeMap<Outcome, usize>>::new(), Vec::new());
     let note = |race, report: &Report| {
@@ -80,7 +87,7 @@ pub fn search(args: SearchArgs) -> Result<ExitCode> {
     }
 
     let explain =
-        |(nth, &race)| if nth < MOST_SHRUNK { smallest(plan_of(race)) } else { plan_of(race) };
+        |(nth, &race)| if nth < MOST_SHRUNK { smallest::<G>(plan_of(race)) } else { plan_of(race) };
     let explained = failed.par_iter().enumerate().map(explain).map(|plan| (verdict(&plan), plan));
     for (&race, (verdict, plan)) in failed.iter().zip(explained.collect::<Vec<_>>()) {
         let broken: String = verdict.violations.iter().map(|found| format!("{found}\n")).collect();
@@ -99,9 +106,12 @@ fn verdict(plan: &Plan) -> Verdict {
 }
 
 /// The least of the race that still breaks the first promise that it broke.
-fn smallest(plan: Plan) -> Plan {
+fn smallest<G: Playable>(plan: Plan) -> Plan {
     let first = verdict(&plan).violations.first().map(|found| found.promise);
-    shrink(plan, |smaller| first.is_some_and(|promise| !verdict(smaller).held(promise)))
+    let fails = |smaller: &Plan| {
+        first.is_some_and(|promise| !verdict(&smaller.clone().playing::<G>()).held(promise))
+    };
+    shrink(plan, fails).playing::<G>()
 }
 
 /// Prints what is `broken`, and how to see it again.
@@ -114,7 +124,9 @@ fn announce(out: Option<&Path>, race: usize, plan: &Plan, broken: &str) -> Resul
             "failure.toml".into()
         }
     };
-    say!("to see it again: skidline sim {} --seed {}\n", file.display(), plan.seed.0);
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    let program = program.file_stem().unwrap_or_default().display();
+    say!("to see it again: {program} sim {} --seed {}\n", file.display(), plan.seed.0);
     Ok(())
 }
 

@@ -25,6 +25,9 @@ pub struct RunArgs {
     /// Overrides a key in every scenario, such as network.loss=0.05 or fault[0].for_s=2.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<Setting>,
+    /// Has each race drawn among at most this many of its scenario's seats, with their lines and faults.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=8))]
+    seats: Option<u8>,
     /// The folder to leave traces, results and summary.json in. An earlier run there moves to
     /// DIR/earlier-1/, the next to DIR/earlier-2/, and so on.
     #[arg(long, value_name = "DIR")]
@@ -35,6 +38,7 @@ pub struct RunArgs {
 pub struct Run {
     scenarios: Vec<Scenario>,
     seed: Seed,
+    seats: Option<u8>,
     pub races: usize,
     pub out: Option<PathBuf>,
 }
@@ -44,11 +48,19 @@ impl Run {
     pub fn prepare(args: RunArgs) -> Result<Run> {
         let scenarios = Scenario::load_all_with(&args.scenarios, &args.settings)?;
         args.out.as_deref().map(make_room).transpose()?;
-        Ok(Run { scenarios, seed: Seed(args.seed), races: args.races.get(), out: args.out })
+        Ok(Run {
+            scenarios,
+            seed: Seed(args.seed),
+            seats: args.seats,
+            races: args.races.get(),
+            out: args.out,
+        })
     }
 
     pub fn plan(&self, race: usize) -> Plan {
-        Plan::draw(&self.scenarios, self.seed, race)
+        let plan = Plan::draw(&self.scenarios, self.seed, race);
+        let Some(seats) = self.seats else { return plan };
+        Plan::new(plan.scenario.among(seats.into(), plan.seed), plan.seed)
     }
 }
 

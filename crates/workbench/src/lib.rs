@@ -1,0 +1,52 @@
+//! The commands that need no real process, for any game. `skidline` runs them on the karts, and
+//! `docs/lab.md` shows how to run them on another.
+
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+// A module for each command.
+pub mod check;
+pub mod replay;
+pub mod report;
+pub mod search;
+pub mod sim;
+pub mod verify;
+
+// What they share.
+pub mod findings;
+pub mod run;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+pub use skidline_lab::game::{Bot, Playable};
+pub use skidline_lab::plan::Plan;
+
+/// Races a game through bad networks, faults and lies, and holds it to every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs races on a virtual clock and network, on all cores.
+    Sim(run::RunArgs),
+    /// Draws random networks, faults and lies, and holds each simulated race to every promise.
+    Search(search::SearchArgs),
+    /// Holds recorded traces against every promise.
+    Check(check::CheckArgs),
+    /// Draws recorded races as one HTML page: verdicts, figures, and why each player froze.
+    Report(report::ReportArgs),
+    /// Checks a result offline, trusting the roster alone.
+    Verify(verify::VerifyArgs),
+    /// Runs a race again from its signed inputs, and confirms its result.
+    Replay(replay::ReplayArgs),
+}
+
+/// The whole of a program that has these commands for `G`.
+pub fn main<G: Playable>() -> ExitCode {
+    skidline_terminal::log_if_asked();
+    skidline_terminal::exit_status(match Command::parse() {
+        Command::Sim(args) => sim::sim::<G>(args),
+        Command::Search(args) => search::search::<G>(args),
+        Command::Check(args) => check::check(args),
+        Command::Report(args) => report::report(args),
+        Command::Verify(args) => verify::verify(args),
+        Command::Replay(args) => replay::replay::<G>(args, |_| Ok(())),
+    })
+}

@@ -1,0 +1,114 @@
+//! `skidline replay`: runs a race again from its signed inputs, and confirms its result.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use skidline_lab::record::{ROSTER_FILE, race_folders};
+use skidline_net::{FileError, RosterFile};
+use skidline_sync::{Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed, Roster};
+use skidline_terminal::{say, warn};
+
+use crate::Playable;
+use crate::verify::{describe, read_result};
+
+#[derive(clap::Args)]
+pub struct ReplayArgs {
+    /// The folder of a race or of a peer's data, or replay files. All that they hold is merged.
+    #[arg(required = true, value_name = "DIR | FILE.replay")]
+    paths: Vec<PathBuf>,
+    /// The roster of the race, which alone is trusted [default: roster.json beside the first replay]
+    #[arg(long)]
+    roster: Option<PathBuf>,
+    /// The result to confirm [default: a valid one beside the first replay]
+    #[arg(long)]
+    result: Option<PathBuf>,
+}
+
+/// A race that its replays confirm.
+pub struct Confirmed<G> {
+    pub race: Replayed<G>,
+    pub result: RaceResult,
+    pub roster: Roster,
+}
+
+pub fn replay<G: Playable>(
+    args: ReplayArgs,
+    then: impl FnOnce(Confirmed<G>) -> Result<()>,
+) -> Result<ExitCode> {
+    let paths = args.paths.iter().map(|path| replay_paths(path));
+    let paths = paths.collect::<Result<Vec<_>>>()?.concat();
+    // First, because the roster is sought beside them.
+    let files = paths.iter().map(|path| read_replay(path)).collect::<Result<Vec<_>>>()?;
+    let folder = paths[0].parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+    let roster = RosterFile::read(&args.roster.unwrap_or(folder.join(ROSTER_FILE)))?.roster;
+    let result = args.result.map_or_else(|| find_result(folder, &roster), |it| read_result(&it))?;
+
+    let race = match Replayed::check(&roster, &result, &files, G::from_rules) {
+        Ok(race) => race,
+        Err(problem) => {
+            warn!("{}", complaint(&problem, &paths));
+            return Ok(ExitCode::FAILURE);
+        }
+    };
+    let (said, frames) = (describe(&race.statement), race.last - Frame::START);
+    say!("confirmed: {said}");
+    match race.statement.outcome {
+        Outcome::Finished { .. } => {
+            say!("{frames} frames of signed inputs lead to that frame, state and ranking");
+        }
+        Outcome::Void { .. } => say!("the first {frames} frames are signed and undisputed"),
+    }
+    then(Confirmed { race, result, roster })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn complaint(problem: &InvalidReplay, paths: &[PathBuf]) -> String {
+    match *problem {
+        InvalidReplay::Forged { file, .. } | InvalidReplay::OtherRace { file } => {
+            format!("rejected: {}: {problem}", paths[file].display())
+        }
+        InvalidReplay::Missing { .. } => {
+            format!("incomplete: {problem}; if this peer was away then, add another's replay")
+        }
+        _ => format!("rejected: {problem}"),
+    }
+}
+
+/// The replay files that `path` stands for: at least one.
+fn replay_paths(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.into()]);
+    }
+    let folder = match race_folders(path).as_deref() {
+        Ok([race]) => race.clone(),
+        Ok(races) => anyhow::bail!("{} holds {} races: name one", path.display(), races.len()),
+        Err(_) => path.into(),
+    };
+    let paths = files_ending(&folder, ".replay")?;
+    ensure!(!paths.is_empty(), "{} holds no .replay file", folder.display());
+    Ok(paths)
+}
+
+/// The first valid result in `folder`. If none is valid, the first of all, to be rejected.
+fn find_result(folder: &Path, roster: &Roster) -> Result<RaceResult> {
+    let paths = files_ending(folder, "result.json")?;
+    let mut results = paths.iter().filter_map(|path| read_result(path).ok());
+    results.find(|result| result.verify(roster).is_ok()).map(Ok).unwrap_or_else(|| {
+        read_result(paths.first().with_context(|| format!("{} holds no result", folder.display()))?)
+    })
+}
+
+fn files_ending(folder: &Path, suffix: &str) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(folder).map_err(FileError::about("folder", folder))?;
+    let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.to_string_lossy().ends_with(suffix));
+    paths.sort();
+    Ok(paths)
+}
+
+fn read_replay(path: &Path) -> Result<Replay> {
+    let bytes = fs::read(path).map_err(FileError::about("replay", path))?;
+    Ok(Replay::parse(&bytes).map_err(FileError::about("replay", path))?)
+}
