@@ -129,7 +129,9 @@ impl Simulation {
             let settings = schedule.get_build_settings();
             let ambiguity_detection = LogLevel::Error;
             schedule.set_build_settings(ScheduleBuildSettings { ambiguity_detection, ..settings });
-            self.world.add_schedule(schedule);
+            let earlier = self.world.resource_mut::<Schedules>().insert(schedule);
+            let late = earlier.is_some_and(|earlier| earlier.systems_len() > 0);
+            assert!(!late, "a system was added to {label:?} after the first game was made");
         }
     }
 

@@ -108,3 +108,11 @@ fn systems_that_conflict_need_an_order() {
     let (add, double) = (|mut sum: ResMut<Sum>| sum.0 += 1, |mut sum: ResMut<Sum>| sum.0 *= 2);
     let _ = check(app().add_systems(RollbackSchedule, (add, double)));
 }
+
+#[test]
+#[should_panic = "after the first game"]
+fn a_system_that_comes_late_does_not_replace_the_others() {
+    let mut app = app();
+    check(&mut app).unwrap();
+    let _ = check(app.add_systems(RollbackStartup, || {}));
+}
