@@ -13,7 +13,7 @@ static HEAP: PeakAlloc = PeakAlloc;
 const KIB: usize = 1024;
 /// Half a flood: a little longer than settled inputs are kept.
 const HALF: usize = 18 * 60;
-const MOST_MARKS: i32 = 15;
+const MOST_MARKS: i32 = 14;
 const DATAGRAMS_A_STEP: usize = 8;
 
 /// The most heap that four sessions use in each half of a flood of `attack` at one of them.

@@ -141,6 +141,10 @@ impl Transport for Holder {
         self.udp.follow(seat, source);
     }
 
+    fn relocate(&mut self, locate: impl FnMut(Seat, Option<SocketAddr>) -> Option<SocketAddr>) {
+        self.udp.relocate(locate);
+    }
+
     fn wait(&mut self, mut wake: Wake) -> io::Result<()> {
         if let Some(Reverse(next)) = self.held.peek().filter(|_| wake.on_datagram) {
             wake.at = wake.at.min(next.due);

@@ -37,6 +37,7 @@ pub const LONGEST_DATAGRAM: usize = 1200;
 pub struct Network {
     from: Seat,
     dice: Dice,
+    mtu: usize,
     duplicate: f64,
     corrupt: f64,
     jitter_us: u64,
@@ -112,6 +113,7 @@ impl Network {
         Network {
             from,
             dice: plan.seed.derive("packets", from.index()).dice("restart", restarts),
+            mtu: spec.mtu,
             duplicate: spec.duplicate,
             corrupt: spec.corrupt,
             jitter_us: millis(spec.jitter_ms).as_micros() as u64,
@@ -150,7 +152,7 @@ impl Network {
 
     /// When the datagram sets out on the link, unless it is lost by then or on it.
     fn leave(&mut self, now: Time, to: Seat, len: usize, lane: Lane) -> Option<Time> {
-        if len > LONGEST_DATAGRAM {
+        if len > LONGEST_DATAGRAM || len + HEADER_BYTES > self.mtu {
             return None;
         }
         let sent = match lane {

@@ -10,6 +10,7 @@ mod driver;
 mod pipe;
 mod recorder;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use skidline_sync::wire::CheckedSignatures;
@@ -140,6 +141,11 @@ impl<M: Machine> Racer<M> {
         let sender = self.node.receive(now, self.clock.read(arrived), datagram);
         self.account(began);
         sender
+    }
+
+    /// As [`Node::locate`].
+    pub fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
+        self.node.locate(seat, known)
     }
 
     /// As [`Session::tick`], with the bot at the controls. `send` is dropped before any physics.

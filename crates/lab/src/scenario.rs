@@ -102,6 +102,8 @@ pub struct NetworkSpec {
     pub downlink_kbit: f64,
     /// What each of a seat's two queues holds before it drops.
     pub queue_ms: f64,
+    /// The longest packet that gets through, with its IP and UDP headers.
+    pub mtu: usize,
 }
 
 /// A `[[seat]]` table: what is special about one seat.
@@ -408,6 +410,7 @@ impl Default for NetworkSpec {
             uplink_kbit: 1000.0,
             downlink_kbit: 0.0,
             queue_ms: 50.0,
+            mtu: 1228,
         }
     }
 }

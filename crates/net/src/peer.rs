@@ -1,6 +1,7 @@
 //! The loop around a session: datagrams in, a tick, datagrams out, the result to disk, sleep.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use skidline_sync::{
@@ -26,6 +27,8 @@ pub trait Endpoint {
     fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat>;
     /// As [`Session::tick`]. The datagrams hit the wire when `send` is dropped.
     fn tick(&mut self, now: Time, input: Self::Input, send: impl FnMut(Seat, &[u8])) -> Tick;
+    /// As [`Session::locate`].
+    fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr>;
     /// As [`Session::ending`].
     fn ending(&self) -> Option<&Ending>;
     /// As [`Session::last_divergence`].
@@ -53,6 +56,10 @@ impl<G: Game> Endpoint for Session<G> {
 
     fn tick(&mut self, now: Time, input: G::Input, send: impl FnMut(Seat, &[u8])) -> Tick {
         Session::tick(self, now, input, send)
+    }
+
+    fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
+        Session::locate(self, seat, known)
     }
 
     fn ending(&self) -> Option<&Ending> {
@@ -87,6 +94,10 @@ impl Endpoint for Node {
     fn tick(&mut self, now: Time, (): (), send: impl FnMut(Seat, &[u8])) -> Tick {
         Node::tick(self, now, send);
         Tick { show: None, status: self.status(), wake: self.wake() }
+    }
+
+    fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
+        Node::locate(self, seat, known)
     }
 
     fn ending(&self) -> Option<&Ending> {
@@ -139,6 +150,7 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         let backlog = self.drain()?;
         let mut outbox = Outbox(&mut self.transport);
         let mut tick = self.session.tick(now(), input, move |to, bytes| outbox.send(to, bytes));
+        self.transport.relocate(|seat, known| self.session.locate(seat, known));
         self.replay.append(&self.session.take_replay());
         self.start_by.take_if(|_| tick.status != Status::Lobby);
         self.start.follow(tick.status)?;

@@ -1,6 +1,7 @@
 //! What a peer needs from a network: unreliable datagrams to seats, and a way to sleep.
 
 use std::io;
+use std::net::SocketAddr;
 
 use skidline_sync::{Seat, Time, Wake};
 
@@ -33,6 +34,10 @@ pub trait Transport {
 
     /// The newest authentic datagram of `seat` came from `source`: send there from now on.
     fn follow(&mut self, seat: Seat, source: Self::Source);
+
+    /// Tells `locate` the address of each seat, and also sends to any other that it gives, until the
+    /// next call. A transport that finds seats by itself needn't.
+    fn relocate(&mut self, _locate: impl FnMut(Seat, Option<SocketAddr>) -> Option<SocketAddr>) {}
 
     /// Sleeps until `wake` says. It may return early, as it does on a signal.
     fn wait(&mut self, wake: Wake) -> io::Result<()>;

@@ -36,6 +36,8 @@ pub enum Route {
 pub struct Udp {
     socket: Socket,
     routes: PerSeat<Route>,
+    /// Where others hear a seat that this peer doesn't.
+    leads: PerSeat<Option<SocketAddr>>,
     /// The queued datagrams, end to end.
     outgoing: Vec<u8>,
     /// The destination and the end in `outgoing` of each.
@@ -51,6 +53,7 @@ impl Udp {
         Ok(Udp {
             socket: Socket::new(socket),
             routes,
+            leads: PerSeat::default(),
             outgoing: Vec::new(),
             queued: Vec::new(),
             received_since_sleep: 0,
@@ -63,7 +66,11 @@ impl Transport for Udp {
     type Source = SocketAddr;
 
     fn send(&mut self, to: Seat, datagram: &[u8]) {
-        if let Route::Roaming(address) | Route::Pinned(address) = self.routes[to] {
+        let known = match self.routes[to] {
+            Route::Unknown => None,
+            Route::Roaming(address) | Route::Pinned(address) => Some(address),
+        };
+        for address in known.into_iter().chain(self.leads[to]) {
             self.outgoing.extend_from_slice(datagram);
             self.queued.push((address, self.outgoing.len()));
         }
@@ -100,6 +107,14 @@ impl Transport for Udp {
         if !matches!(self.routes[seat], Route::Pinned(_)) {
             self.routes[seat] = Route::Roaming(source);
         }
+    }
+
+    fn relocate(&mut self, mut locate: impl FnMut(Seat, Option<SocketAddr>) -> Option<SocketAddr>) {
+        self.leads = PerSeat::from_fn(|seat| match self.routes[seat] {
+            Route::Unknown => locate(seat, None),
+            Route::Roaming(address) => locate(seat, Some(address)),
+            Route::Pinned(_) => None,
+        });
     }
 
     fn wait(&mut self, wake: Wake) -> io::Result<()> {

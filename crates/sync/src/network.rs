@@ -5,6 +5,7 @@
 pub mod bloat;
 mod cursor;
 pub mod downlink;
+mod fragments;
 pub mod gossip;
 pub mod link;
 pub mod margin;
@@ -16,7 +17,9 @@ mod serve;
 #[cfg(test)]
 mod tests;
 pub mod uplink;
+mod whereabouts;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::base::stats::Loss;
@@ -24,7 +27,7 @@ use crate::base::time::{FRAME, Micros, Now};
 use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
 use crate::protocol::message::{Message, MessageId};
-use crate::protocol::packet::{Need, Parts, Redundancy, Report, claimed_sender};
+use crate::protocol::packet::{Need, Part, Parts, Redundancy, Report, claimed_sender};
 use crate::protocol::run::MAX_RUN;
 use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
 use crate::{Bytes, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
@@ -37,6 +40,7 @@ use routes::Routes;
 use scheduler::Scheduler;
 pub use send::{Demand, Situation, Supply};
 use uplink::Uplink;
+use whereabouts::Whereabouts;
 
 /// An authentic datagram that has not come before.
 pub struct Datagram<'a> {
@@ -57,6 +61,7 @@ pub struct Network {
     downlink: Downlink,
     bloat: Bloat,
     gossip: Gossip,
+    whereabouts: Whereabouts,
     /// The links that the game was last told are up.
     up: Seats,
     meter: Meter,
@@ -85,6 +90,7 @@ impl Network {
             scheduler: Scheduler::default(),
             bloat: Bloat::default(),
             gossip: Gossip::default(),
+            whereabouts: Whereabouts::default(),
             up: Seats::NONE,
             meter: Meter::default(),
         }
@@ -144,6 +150,38 @@ impl Network {
         for seat in racing.without(from).without(self.me) {
             self.routes.timed(seat, from, lateness(report.held.of(seat)));
         }
+    }
+
+    /// Gives the part that a fragment completes.
+    pub fn handle_fragment(
+        &mut self,
+        from: Seat,
+        id: Bytes<4>,
+        index: u8,
+        bytes: Vec<u8>,
+    ) -> Option<Part> {
+        self.links.get_mut(from)?.fragments.handle_fragment(id, index, bytes)
+    }
+
+    /// `from` says that it hears `seat` at `address`.
+    pub fn handle_address(&mut self, from: Seat, seat: Seat, address: SocketAddr) {
+        self.whereabouts.handle_word(from, seat, address, self.now.session);
+    }
+
+    /// Takes the address that the transport has for `seat`. If it isn't heard there, gives another to try.
+    pub fn locate(
+        &mut self,
+        seat: Seat,
+        known: Option<SocketAddr>,
+        log: &Log,
+    ) -> Option<SocketAddr> {
+        let (now, members) = (self.now.session, log.lineup().members());
+        if self.links.get(seat)?.in_touch(now) {
+            self.whereabouts.handle_heard(seat, known);
+            return None;
+        }
+        let (witnesses, liars) = (self.connected() & members, members.len() - log.quorum());
+        self.whereabouts.vouched(seat, witnesses, liars, now).filter(|&it| Some(it) != known)
     }
 
     /// The stream of `seat` has grown, by whatever route.

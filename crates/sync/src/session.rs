@@ -1,5 +1,7 @@
 //! A session: both halves of one peer, on one thread.
 
+use std::net::SocketAddr;
+
 use crate::{Divergence, Ending, Frame, Game, Node, Roster, Seat, Seats, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
@@ -36,6 +38,11 @@ impl<G: Game> Session<G> {
     /// As [`Node::receive`].
     pub fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
         self.node.receive(now, arrived, datagram)
+    }
+
+    /// As [`Node::locate`].
+    pub fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
+        self.node.locate(seat, known)
     }
 
     /// Does whatever is due. `input` is the state of the controls right now.

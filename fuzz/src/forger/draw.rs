@@ -35,14 +35,17 @@ pub enum Kind {
     /// An honest peer's part, perhaps with one byte changed.
     Overheard,
     Junk,
+    Fragment,
+    Address,
 }
 
 impl Kind {
     #[rustfmt::skip]
-    pub const ALL: [Kind; 21] = {
+    pub const ALL: [Kind; 23] = {
         use Kind::*;
         [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
-         Condemnation, Seal, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk]
+         Condemnation, Seal, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk, Fragment,
+         Address]
     };
 }
 
@@ -73,6 +76,11 @@ impl Draw<'_, '_> {
             Kind::Piece => {
                 Part::Piece(self.checkpoint().frame, self.piece(), self.list(Self::byte))
             }
+            Kind::Fragment => {
+                let whole = self.part(Kind::Proof);
+                Part::Fragment(Bytes::of(&whole), self.below(4) as u8, whole)
+            }
+            Kind::Address => Part::Address(self.seat(), ([self.byte(); 4], 9).into()),
             Kind::JoinRequest => gossip(Message::JoinRequest(liar.sign(self.ask_to_join()))),
             Kind::Complaint => gossip(Message::Complaint(liar.sign(self.complaint()))),
             Kind::Condemnation => gossip(Message::Condemnation(self.certificate(Self::complaint))),

@@ -189,6 +189,8 @@ PART = enum(
     ask=row(FRAME, vec(PIECE_ID)),
     piece=row(FRAME, PIECE_ID, vec(U8)),
     extra=None,
+    fragment=row(raw(4), U8, vec(U8)),
+    address=row(SEAT, enum(v4=row(raw(4), U16), v6=row(raw(16), U16))),
 )
 SETUP = row(U8, U8, U16, U64, TEXT, HASH)
 

@@ -12,7 +12,7 @@ from . import codec
 from .log import Invalid, Log
 from .proxy import LINKS
 from .record import SEATS, SECOND, only
-from .signing import Binding, ed25519, streams, tag
+from .signing import Binding, digest, ed25519, streams, tag
 
 CHECKS = []
 
@@ -57,6 +57,16 @@ def signatures_in(part):
         yield kind, fields[0], None, fields[1]
 
 
+def joined(part, fragments):
+    """The part itself, or for a fragment the part that it completes, if any."""
+    if "fragment" not in part:
+        return part
+    name, index, piece = part["fragment"]
+    fragments[name][index] = bytes(piece)
+    whole = b"".join(piece for _, piece in sorted(fragments[name].items()))
+    return codec.PART.read(whole, 0)[0] if digest(whole, 4).hex() == name else None
+
+
 class Wire:
     def __init__(self, race, rig):
         self.race, self.datagrams, self.seeds = race, rig.proxy.seen, rig.seeds
@@ -73,7 +83,7 @@ class Wire:
         self.read()
 
     def read(self):
-        known = set()
+        known, fragments = set(), defaultdict(dict)
         for t, sender, _, data in self.datagrams:
             try:
                 parts = codec.parts(data)
@@ -81,7 +91,7 @@ class Wire:
                 parts = None
             if parts is None or len(parts) > 24:
                 self.malformed.append(f"seat {sender} sent {data.hex()}")
-            for part in parts or []:
+            for part in filter(None, (joined(part, fragments) for part in parts or [])):
                 for signed in signatures_in(part):
                     if (identity := repr(signed)) not in known:
                         known.add(identity)
@@ -136,7 +146,7 @@ def datagrams_are_well_formed(wire):
     yield from wire.malformed
     stamps = {}
     for _, sender, receiver, data in wire.datagrams:
-        if len(data) > 1200 or tag(wire.keys[sender, receiver], data[:-8]) != data[-8:]:
+        if len(data) > 548 or tag(wire.keys[sender, receiver], data[:-8]) != data[-8:]:
             yield f"seat {sender} sent {len(data)} bytes, or a bad tag"
         link, stamp = (sender, receiver, data[1:5]), int.from_bytes(data[5:9], "little")
         if not 0 < (stamp - stamps.get(link, stamp - 1)) % 2**32 < 2**31:

@@ -4,6 +4,7 @@
 //! this one is in its trace even after SIGKILL, for one write in each tick that sends.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -119,6 +120,10 @@ impl Endpoint for Traced {
         // Only now do the datagrams leave. Their due times were fixed before the physics.
         drop(send);
         tick
+    }
+
+    fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
+        self.racer.locate(seat, known)
     }
 
     fn ending(&self) -> Option<&Ending> {

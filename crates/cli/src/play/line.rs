@@ -62,6 +62,10 @@ impl Transport for Line {
         self.holder.follow(seat, source);
     }
 
+    fn relocate(&mut self, locate: impl FnMut(Seat, Option<SocketAddr>) -> Option<SocketAddr>) {
+        self.holder.relocate(locate);
+    }
+
     fn wait(&mut self, wake: Wake) -> io::Result<()> {
         self.holder.wait(wake)
     }

@@ -27,13 +27,6 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         (!in_doubt).then_some(admitted..ended)
     };
     let sound = owed.fit - race.rulings.removed() - race.unsound;
-    // Two seats that have both moved don't know where to find each other.
-    let moved: Seats = race
-        .faults()
-        .filter(|it| it.began.is_some() && it.fault.new_address)
-        .flat_map(|it| it.fault.seats)
-        .collect();
-    let strangers = |a, b| a != b && moved.contains(a) && moved.contains(b);
     sound.iter().filter_map(span).find_map(|first| {
         let (from, until) = (first.end.checked_sub(PEACE)?, first.end);
         let on = |befell: &Befell| {
@@ -52,9 +45,7 @@ pub fn gave_up_in_touch(race: &Evidence, owed: &Owed) -> Option<Seats> {
         let present =
             sound.filter(|seat| span(seat).is_some_and(|it| it.start <= from && it.end >= until));
         let present = present - hindered.flat_map(|fault| fault.seats).collect();
-        let linked = |a, b| {
-            !strangers(a, b) && faults.iter().all(|fault| !fault.cuts(a, b) && !fault.cuts(b, a))
-        };
+        let linked = |a, b| faults.iter().all(|fault| !fault.cuts(a, b) && !fault.cuts(b, a));
         let reaches = |a, b| present.iter().any(|relay| linked(a, relay) && linked(relay, b));
         let in_touch = present.filter(|a| present.iter().all(|b| reaches(a, b)));
         // Those who could have told them of a removal may all have left.

@@ -625,20 +625,12 @@ fn a_result_is_owed_to_a_quorum_that_is_in_touch_through_relays() {
 }
 
 #[test]
-fn seats_that_both_moved_are_in_touch_only_through_a_third() {
-    let in_touch = |both_move: bool, cut: &str| {
-        let faults = format!(
-            "kind='kill', seats=[1,5,6], at_s=5.0\n\
-             kind='kill', seats=[0], at_s=5.0, for_s=1.0, new_address=true\n\
-             kind='kill', seats=[3], at_s=5.0, for_s=1.0, new_address={both_move}\n{cut}"
-        );
-        let race = Fixture::new(&faults, &[(0, 306, Some(420)), (3, 306, Some(420))]);
-        no_result(race).verdict().to_string().contains("ended up in touch")
-    };
-    let no_third = "kind='cut', seats=[0], others=[2,4,7], at_s=5.0";
-    assert!(in_touch(true, ""));
-    assert!(in_touch(false, no_third));
-    assert!(!in_touch(true, no_third));
+fn moving_is_no_excuse_for_seats_that_were_admitted_again() {
+    let faults = "kind='kill', seats=[1,5,6], at_s=5.0\n\
+         kind='kill', seats=[0,3], at_s=5.0, for_s=1.0, new_address=true\n\
+         kind='cut', seats=[0], others=[2,4,7], at_s=5.0";
+    let race = Fixture::new(faults, &[(0, 306, Some(420)), (3, 306, Some(420))]);
+    breaks(no_result(race), "ended up in touch");
 }
 
 #[test]

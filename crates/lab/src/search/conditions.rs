@@ -60,6 +60,7 @@ pub fn network(draw: &mut Draw, players: usize) -> NetworkSpec {
         uplink_kbit: draw.one_of(&[500.0, 1000.0, 1000.0, 1000.0, 1000.0, 5000.0]),
         downlink_kbit: draw.one_of(&[0.0, 0.0, 0.0, 0.0, 2000.0, 10_000.0]),
         queue_ms: draw.one_of(&[50.0, 50.0, 50.0, 150.0, 300.0, 600.0]),
+        ..NetworkSpec::default()
     }
 }
 

@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BinaryHeap, VecDeque};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use skidline_sync::{PerSeat, Seat, Time};
@@ -47,6 +48,15 @@ pub(super) struct Address {
 impl Address {
     pub fn original(seat: Seat) -> Address {
         Address { seat, moves: 0 }
+    }
+
+    /// How the session is told of it.
+    pub fn socket(self) -> SocketAddr {
+        ([192, 0, 2, self.seat.index() as u8], self.moves as u16).into()
+    }
+
+    pub fn of(seat: Seat, socket: SocketAddr) -> Address {
+        Address { seat, moves: socket.port().into() }
     }
 }
 

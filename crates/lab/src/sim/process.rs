@@ -1,6 +1,7 @@
 //! One simulated process: the loop that a real one runs around its racer, and what its work costs.
 
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -74,6 +75,8 @@ pub(super) struct Process {
     network: Network,
     /// Where it believes each seat lives.
     routes: PerSeat<Address>,
+    /// Where others say that they hear one which it doesn't.
+    leads: PerSeat<Option<SocketAddr>>,
     wake: Wake,
     scheduler: Scheduler,
     outbox: Vec<Outgoing>,
@@ -118,6 +121,7 @@ impl Process {
             seat,
             network,
             routes: PerSeat::from_fn(Address::original),
+            leads: PerSeat::default(),
             wake: Wake { at: now, on_datagram: false },
             scheduler,
             outbox: Vec::new(),
@@ -170,9 +174,14 @@ impl Process {
         // from here, so they wait for all of it.
         let sent = self.busy_until() - self.machine.physics();
         for outgoing in self.outbox.drain(..) {
-            let route = self.routes[outgoing.to];
+            let (Outgoing { lane, to, .. }, route) = (&outgoing, self.routes[outgoing.to]);
+            if let Some(lead) = self.leads[*to] {
+                let copy = Outgoing { lane: *lane, to: *to, bytes: post.copy(&outgoing.bytes) };
+                post.send(now, sent, self.seat, Address::of(*to, lead), copy, &mut self.network);
+            }
             post.send(now, sent, self.seat, route, outgoing, &mut self.network);
         }
+        self.leads = PerSeat::from_fn(|it| self.racer.locate(it, Some(self.routes[it].socket())));
         self.wake = tick.wake.unwrap_or(self.wake);
         self.scheduler.delay = self.scheduler.draw();
         if backlog {

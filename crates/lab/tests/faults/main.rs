@@ -10,6 +10,7 @@ mod findings;
 mod late_inputs;
 mod overlaps;
 mod partitions;
+mod paths;
 mod race;
 mod regressions;
 mod rejoining;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::cursor::Cursor;
+use super::fragments::Fragments;
 use super::margin::Margin;
 use super::resend::Resend;
 use crate::base::debt::Debt;
@@ -55,6 +56,7 @@ pub struct Link {
     /// For the old inputs that it has been sent. A new life doesn't clear it.
     pub(super) backlog: Debt,
     pub(super) margin: Margin,
+    pub(super) fragments: Fragments,
 }
 
 /// What is known of the present process at the far end.
@@ -119,6 +121,7 @@ impl Link {
             owed: Owed::default(),
             backlog: Debt::default(),
             margin: Margin::default(),
+            fragments: Fragments::default(),
         }
     }
 

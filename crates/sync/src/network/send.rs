@@ -11,7 +11,9 @@ use crate::base::time::Beat;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Terms;
-use crate::protocol::packet::{Held, Need, Packet, Part, Redundancy, Relays, Report};
+use crate::protocol::packet::{
+    Held, Need, Packet, Part, Redundancy, Relays, Report, SAFE_DATAGRAM,
+};
 use crate::protocol::roll::history::History;
 use crate::protocol::signing::encode;
 use crate::protocol::stream::Stream;
@@ -28,7 +30,7 @@ const NEAR: Duration = Duration::from_millis(150);
 const RELAY_SHARE: usize = 2;
 /// Beats in which a frozen peer repeats its seal and votes: enough to outlast most outages.
 const FROZEN_REPEATS: u32 = 5;
-/// Beats between two digests of the settled inputs.
+/// Beats between two digests of the settled inputs, and two mentions of an address.
 const DIGEST_BEATS: u32 = 20;
 
 /// All that this peer has to give the others.
@@ -192,7 +194,9 @@ impl Network {
         burst: bool,
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
-        if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
+        if packet.len() > SAFE_DATAGRAM {
+            packet.split().iter_mut().for_each(|packet| self.flush(to, packet, burst, send));
+        } else if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
             let datagram = link.authenticate(packet, self.now);
             self.uplink.handle_datagram(datagram.len() + HEADERS);
             self.scheduler.handle_datagram(datagram.len() + HEADERS, burst);
@@ -272,6 +276,11 @@ impl Network {
         if turn.is_multiple_of(DIGEST_BEATS) && supply.log.started() && supply.situation.has_state {
             let digest = supply.history.roll().digest().prefix();
             packet.push(&Part::Digest(supply.history.frame(), digest));
+        }
+        if let Some(its) = self.fresh_report(to).filter(|_| turn.is_multiple_of(DIGEST_BEATS)) {
+            for seat in self.connected().without(to) - its.heard {
+                self.whereabouts.known(seat).map(|at| packet.push(&Part::Address(seat, at)));
+            }
         }
         self.gossip.write_receipts(to, packet);
         // Riding along saves a datagram, but holds up the inputs behind it on the line.

@@ -1,5 +1,7 @@
 //! What a node does with a datagram: each part is weighed, checked, and handed to its component.
 
+use std::net::SocketAddr;
+
 use super::Node;
 use crate::base::time::Now;
 use crate::feed::Cue;
@@ -59,10 +61,24 @@ impl Node {
         is_newest.then_some(from)
     }
 
+    /// Takes the address to which datagrams for `seat` are sent, for others that have lost it. If it is
+    /// this peer that has, gives where the others hear that seat: send its datagrams there as well.
+    ///
+    /// Call it for each seat after each tick, or never if the transport finds seats by itself.
+    pub fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
+        self.network.locate(seat, known, self.consensus.log())
+    }
+
     fn take_part(&mut self, source: Source, stamp: u32, part: Part) {
         let Source { from, arrived } = source;
         match part {
             Part::Extra => {}
+            Part::Fragment(id, index, bytes) => {
+                if let Some(part) = self.network.handle_fragment(from, id, index, bytes) {
+                    self.take_part(source, stamp, part);
+                }
+            }
+            Part::Address(seat, address) => self.network.handle_address(from, seat, address),
             Part::Report(report) => {
                 let lateness = |frame| self.pacer.lateness(frame, arrived);
                 self.network.handle_report((from, stamp), report, self.facts().racing(), lateness);

@@ -1,5 +1,7 @@
 //! Datagrams: a short header, any number of parts, and a tag that only the two ends can make.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::chain::ChainLink;
@@ -10,11 +12,13 @@ use crate::protocol::message::Message;
 use crate::protocol::ruling::Height;
 use crate::protocol::run::Claim;
 use crate::protocol::signing::{SigningContext, encode};
-use crate::protocol::snapshot::PieceId;
+use crate::protocol::snapshot::{PIECE, PieceId};
 use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, SecretKey};
 
 /// No datagram is longer.
 pub const MAX_DATAGRAM: usize = 1200;
+/// None that this library sends is: every path takes 576 bytes with their headers.
+pub const SAFE_DATAGRAM: usize = 548;
 const TAG: usize = 8;
 
 /// Sixty-four microseconds, the unit of [`Header::stamp`].
@@ -50,6 +54,10 @@ pub enum Part {
     Piece(Frame, PieceId, Vec<u8>),
     /// Begins a datagram that is not its beat's first, and so says nothing of the link's margin.
     Extra,
+    /// Some of a part that is too long for a safe datagram: the hash of all of it, and which this is.
+    Fragment(Bytes<4>, u8, Vec<u8>),
+    /// Where the sender hears a seat that the receiver doesn't.
+    Address(Seat, SocketAddr),
 }
 
 impl Part {
@@ -211,6 +219,16 @@ impl Iterator for Parts<'_> {
     }
 }
 
+/// An encoded part as it is, or in fragments if it is too long for a safe datagram.
+fn fragments(part: Vec<u8>) -> Vec<Vec<u8>> {
+    if Packet::HEADER + part.len() + TAG <= SAFE_DATAGRAM {
+        return vec![part];
+    }
+    let fragment =
+        |(index, bytes): (u8, &[u8])| Part::Fragment(Bytes::of(&part), index, bytes.into());
+    (0..).zip(part.chunks(PIECE)).map(|it| encode(&fragment(it))).collect()
+}
+
 /// A datagram being written.
 pub struct Packet {
     bytes: [u8; MAX_DATAGRAM],
@@ -245,6 +263,19 @@ impl Packet {
     pub fn push_encoded(&mut self, part: &[u8]) -> bool {
         let room = self.bytes[self.len..MAX_DATAGRAM - TAG].get_mut(..part.len());
         room.map(|room| room.copy_from_slice(part)).map(|()| self.len += part.len()).is_some()
+    }
+
+    /// Its parts in packets of [`SAFE_DATAGRAM`] bytes at most. It is empty again afterwards.
+    pub fn split(&mut self) -> Vec<Packet> {
+        let len = std::mem::replace(&mut self.len, Self::HEADER);
+        let mut packets: Vec<Packet> = Vec::new();
+        for part in Parts(&self.bytes[Self::HEADER..len]).flat_map(|it| fragments(encode(&it))) {
+            if packets.last().is_none_or(|last| last.len() + part.len() > SAFE_DATAGRAM) {
+                packets.push(Packet::default());
+            }
+            packets.last_mut().map(|last| last.push_encoded(&part));
+        }
+        packets
     }
 
     /// The finished datagram. The packet is empty again afterwards.

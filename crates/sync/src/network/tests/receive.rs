@@ -100,3 +100,24 @@ fn an_endorsement_is_a_members_signature_on_the_statement() {
         [(2, ""), (7, &text), (2, &text)].map(|(by, text)| rig.takes(endorsement(by, text)));
     assert_eq!(taken, [false, false, true]);
 }
+
+#[test]
+fn a_part_too_long_for_a_safe_datagram_arrives_in_fragments_in_any_order() {
+    let (mut packet, mut rig) = (Packet::default(), Rig::racing(10));
+    let cheat = |value: u64| {
+        let spans: Vec<_> = (0..39).map(|span| (value + span, 1)).collect();
+        rig.field.claim(2, 900, &spans)
+    };
+    let proof = Message::Proof(Proof::Inputs(cheat(1 << 63), cheat(3 << 62)));
+    assert!(packet.push(&Part::Gossip(Box::new(proof.clone()))));
+    let packets = packet.split();
+    assert_eq!(packets.len(), 3);
+    for mut packet in packets.into_iter().rev() {
+        assert!(packet.len() <= 548 && !rig.network().gossip.has(&proof.id()));
+        let Network { links, now, .. } = rig.network();
+        let datagram = links.get_mut(seat(1)).unwrap().authenticate(&mut packet, *now).to_vec();
+        let [fragment] = &rig.open(seat(1), &datagram)[..] else { panic!() };
+        rig.send(1, fragment.clone());
+    }
+    assert!(rig.network().gossip.has(&proof.id()));
+}
