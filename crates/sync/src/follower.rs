@@ -12,13 +12,13 @@ use controls::Controls;
 pub struct Follower {
     cues: Vec<Cue>,
     controls: Controls,
-    /// The beats in which the race has moved on since it was last heard from.
+    /// The beats in which the race has moved on since the simulation was last heard from.
     missed: u32,
     released: Frame,
     settled: Frame,
     shown: Frame,
     finish: Option<Placings>,
-    /// The snapshot that it has been told to load, until it answers.
+    /// The snapshot that the simulation has been told to load, until it answers.
     loading: Option<Load>,
 }
 
@@ -65,12 +65,12 @@ impl Follower {
         self.controls.read(reading);
     }
 
-    /// The last frame that it has said it has settled.
+    /// The last frame that the simulation has said it has settled.
     pub fn settled(&self) -> Frame {
         self.settled
     }
 
-    /// The last frame that it may have settled by now. No frame up to there can be taken back.
+    /// The last frame that the simulation may have settled by now. Only a load takes that back.
     pub fn released(&self) -> Frame {
         if self.is_over() { self.settled } else { self.released }
     }
@@ -100,7 +100,7 @@ impl Follower {
         self.cues.push(cue);
     }
 
-    /// Lets it settle the frame after the last that was [released](Self::released).
+    /// Lets the simulation settle the frame after the last that was [released](Self::released).
     pub fn release(&mut self, decided: Decided) {
         assert!(!self.is_loading(), "no frame is settled on a state that is being given up");
         self.released = self.released + 1;
@@ -125,7 +125,7 @@ impl Follower {
         Feed { cues: std::mem::take(&mut self.cues), outlook }
     }
 
-    /// Takes its answer to a [`load`](Self::load), and gives what it has loaded.
+    /// Takes the simulation's answer to a [`load`](Self::load), and gives what it has loaded.
     pub fn handle_loaded(&mut self, success: bool) -> Option<Load> {
         let load = self.loading.take().filter(|_| success)?;
         let frame = load.certified.frame;

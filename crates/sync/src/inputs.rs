@@ -91,7 +91,7 @@ impl Inputs {
     }
 
     /// Takes in a link of a hash chain. Says whether it prolongs the stream's newest run.
-    pub fn handle_link(
+    pub fn handle_chain_link(
         &mut self,
         (seat, term): (Seat, Term),
         frame: Frame,

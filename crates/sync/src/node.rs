@@ -128,7 +128,7 @@ impl Node {
 
     /// What the latest [`Event::Diverged`](crate::Event::Diverged) carried.
     pub fn last_divergence(&self) -> Option<&Divergence> {
-        self.recovery.report().last()
+        self.recovery.divergence().last()
     }
 
     /// The state of each link, and the bytes so far. [`Simulation::stats`](crate::Simulation::stats) adds the rest.

@@ -101,8 +101,8 @@ impl Facts<'_> {
 
     /// The seats whose inputs count. A peer that needs a snapshot has only the log to go by.
     pub fn racing(&self) -> Seats {
-        let rejoining = self.recovery.is_rejoining();
-        if rejoining { self.lineup().racing() } else { self.history().roll().active() }
+        let rejoining = self.recovery.has_lost_state();
+        if rejoining { self.lineup().recorded_active() } else { self.history().roll().active() }
     }
 
     /// The racing seats whose next cell was due to be signed at least this many frames ago.

@@ -36,13 +36,14 @@ pub struct Recovery {
     loaded: Frame,
     repaired: Frame,
     stale_by: i32,
-    report: DivergenceReport,
+    divergence: DivergenceReport,
 }
 
 impl Default for Recovery {
     fn default() -> Recovery {
-        let (loaded, repaired, report) = (Frame::START, Frame::START, DivergenceReport::default());
-        Recovery { state: State::Sound, loaded, repaired, stale_by: 0, report }
+        let (loaded, repaired, divergence) =
+            (Frame::START, Frame::START, DivergenceReport::default());
+        Recovery { state: State::Sound, loaded, repaired, stale_by: 0, divergence }
     }
 }
 
@@ -60,7 +61,7 @@ impl Recovery {
         self.need().is_some()
     }
 
-    pub fn is_rejoining(&self) -> bool {
+    pub fn has_lost_state(&self) -> bool {
         matches!(self.state, State::Rejoining(_))
     }
 
@@ -79,8 +80,8 @@ impl Recovery {
         self.stale_by
     }
 
-    pub fn report(&self) -> &DivergenceReport {
-        &self.report
+    pub fn divergence(&self) -> &DivergenceReport {
+        &self.divergence
     }
 
     /// The state has become useless. A search that began as a repair goes on.
@@ -124,12 +125,12 @@ impl Recovery {
 
     /// Keeps a wrong state of this peer's from the repair. Gives the report on any that it displaces.
     pub fn handle_wrong_state(&mut self, own: Arc<Snapshot>) -> Option<Divergence> {
-        self.report.keep(own)
+        self.divergence.keep(own)
     }
 
     /// Ends the report on the wrong state, with the `right` one if that has come.
     pub fn poll_divergence(&mut self, right: Option<&Snapshot>) -> Option<Divergence> {
-        self.report.close(right)
+        self.divergence.close(right)
     }
 
     /// What to ask now of the `servers`, given with their round trips. None has over `most` on their way.

@@ -91,7 +91,7 @@ impl Cheat for SlowSnapshot {
 
     /// Votes would add up to a newer certificate.
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
-        let racing = turn.forger.log.lineup().racing().contains(letter.to);
+        let racing = turn.forger.log.lineup().recorded_active().contains(letter.to);
         letter.parts.retain_mut(|part| match part {
             Part::Offer(offer) => {
                 *offer = Self::offer(turn);

@@ -12,7 +12,7 @@ use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
 
 /// The beats that a stream's usual age is judged on, and the beats between two judgements.
 const SAMPLES: usize = 240;
-const JUDGE_EVERY: u32 = 30;
+const RESAMPLE_EVERY: u32 = 30;
 /// A new mark costs a signature, so what isn't pressing waits this many frames for one that is due anyway.
 const LAZY: i32 = 60;
 /// Frames beyond the allowance that a screen can make up for, at under two frames of lag.
@@ -161,7 +161,7 @@ impl Witness {
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
             if moved && !seen.queued && age <= Deadlines::LONGEST {
-                watch.sample(age, self.beat.is_every(JUDGE_EVERY));
+                watch.sample(age, self.beat.is_every(RESAMPLE_EVERY));
             }
         }
         if seen.aftermath || self.is_crowded(roll, seen) {

@@ -13,7 +13,7 @@ impl Node {
         let (clock, mut guesses) = (self.pacer.frame(), Vec::new());
         let before = self.follower.released();
         if !halted && !self.follower.is_over() {
-            // What is released can't be taken back, so nothing is before the screen can want it.
+            // Taking back a released frame costs a rejoin, so release none until the screen needs it.
             while self.follower.released() < clock
                 && let Some(roll) = history.at(self.follower.released() + 1)
             {
@@ -55,14 +55,17 @@ impl Node {
     fn keep_state(&mut self, frame: Frame, state: Vec<u8>, standings: &[Seat]) {
         let history = self.attendance.history();
         // The frames that led to it may have been undone while it was on its way.
-        let roll = history.at(frame).filter(|_| !self.recovery.is_rejoining());
+        let roll = history.at(frame).filter(|_| !self.recovery.has_lost_state());
         let Some((roll, saved)) = roll.zip(history.save(frame)) else { return };
         self.checkpoints.handle_snapshot(Snapshot::new(roll, standings, state, &saved));
         self.vote_on_checkpoints();
         self.inputs.handle_checkpoint(frame, self.checkpoints.horizon());
     }
 
-    /// Goes on from the snapshot, once the simulation has it too.
+    /// Goes on from the snapshot, once the simulation has it too. Only then does it count as loaded.
+    ///
+    /// A quorum signed it, so the game or the roll can fail to read it only if they differ from that
+    /// quorum's. The need then stays, and the next tick tries again.
     fn finish_loading(&mut self, success: bool) {
         let Some(Load { snapshot, why, .. }) = self.follower.handle_loaded(success) else { return };
         let (checkpoint, frame) = (snapshot.checkpoint, snapshot.checkpoint.frame);

@@ -84,7 +84,7 @@ impl Node {
                 self.network.handle_report((from, stamp), report, self.facts().racing(), lateness);
             }
             Part::Inputs(claim) => self.take_claim(source, claim),
-            Part::Same(seat, frame, link) => self.take_link(
+            Part::Same(seat, frame, link) => self.take_chain_link(
                 source,
                 (seat, self.inputs.streams().followed_term(seat)),
                 frame,
@@ -108,10 +108,10 @@ impl Node {
         let (seat, last, context) = (claim.seat(), claim.last(), self.identity.context());
         match (intake::weigh_claim(&self.facts(), &claim), claim.same) {
             (Worth::Nothing, _) => {}
-            (Worth::Link, Some((_, link))) => {
-                self.take_link(source, (seat, claim.term()), last, link)
+            (Worth::ChainLink, Some((_, link))) => {
+                self.take_chain_link(source, (seat, claim.term()), last, link)
             }
-            (Worth::Link | Worth::Timing, _) => self.note_arrival(source, seat, last),
+            (Worth::ChainLink | Worth::Timing, _) => self.note_arrival(source, seat, last),
             (Worth::Cells, _) => {
                 if self.network.vet(source.from, || claim.verify(context)) {
                     self.inputs.handle_claim(claim);
@@ -127,7 +127,7 @@ impl Node {
         }
     }
 
-    fn take_link(
+    fn take_chain_link(
         &mut self,
         source: Source,
         (seat, term): (Seat, Term),
@@ -136,7 +136,7 @@ impl Node {
     ) {
         let Some(stream) = self.inputs.streams().get(seat, term) else { return };
         if frame > stream.held() {
-            if self.inputs.handle_link((seat, term), frame, link) {
+            if self.inputs.handle_chain_link((seat, term), frame, link) {
                 self.note_growth(source, seat);
             } else {
                 self.network.handle_unanchored(source.from, seat);

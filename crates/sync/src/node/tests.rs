@@ -1,4 +1,14 @@
-//! One session, seat 0 of eight, put into each situation by hand. The test plays the other seats.
+//! One node, seat 0 of eight, put into each situation by hand. The test plays the other seats.
+//!
+//! A string of digits is a set of seats. This races to frame 100, has a quorum condemn the stream of
+//! seat 7 and seats 0 to 5 seal it there, and asks what the node would then propose:
+//!
+//! ```ignore
+//! assert_eq!(Rig::racing(100).condemn(7).seal("012345", 7, 100).proposal(), Some(cut("7", 100)));
+//! ```
+//!
+//! Nothing happens by itself: a test calls the step of the tick that it is about. Helpers for one
+//! subject are at the top of its file, and can be used from any other.
 
 mod attend;
 mod ending;
@@ -125,10 +135,11 @@ impl Rig {
     pub fn keep_time(&mut self) {
         let has_quorum = self.node.facts().in_touch().len() >= self.field.log.quorum();
         self.node.finish.handle_beat(self.now(), has_quorum);
-        self.node.report_obstacle();
+        self.node.notice_obstacle();
     }
 
-    /// Fills these seats' streams with inputs of 1, up to `frame` or their cuts.
+    /// Fills these seats' streams with inputs of 1, up to `frame` or their cuts. The marks are firm,
+    /// so this peer takes its own inputs on trust. Use [`say`](Self::say) for any others.
     pub fn hold(&mut self, of: &str, frame: i32) -> &mut Rig {
         self.say(of, frame, firm())
     }

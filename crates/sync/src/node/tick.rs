@@ -31,8 +31,8 @@ impl Node {
         }
         self.conclude();
         self.transmit(is_beat || has_signed, &mut send);
-        self.report_links();
-        self.report_divergence();
+        self.notice_links();
+        self.notice_divergence();
     }
 
     /// Moves the race clock, and does what is done sixty times a second. Says whether a beat has come.
@@ -59,7 +59,7 @@ impl Node {
         if ending::has_game_hung(&self.facts()) {
             self.leave();
         }
-        self.report_obstacle();
+        self.notice_obstacle();
         true
     }
 
@@ -208,14 +208,14 @@ impl Node {
     }
 
     /// Tells the game of links that have come or gone. After the end, peers going away is no news.
-    fn report_links(&mut self) {
+    fn notice_links(&mut self) {
         let (down, up) = self.network.poll_link_changes();
         let events = down.iter().map(Event::LinkDown).chain(up.iter().map(Event::LinkUp));
         events.for_each(|event| self.notice_until_ended(event));
     }
 
     /// Tells the game what is holding up the race, whenever that changes.
-    pub(super) fn report_obstacle(&mut self) {
+    pub(super) fn notice_obstacle(&mut self) {
         let obstacle = obstacles::obstacle(&self.facts());
         if self.ending().is_some() || !self.finish.handle_obstacle(obstacle) {
             return;
@@ -230,7 +230,7 @@ impl Node {
     }
 
     /// Tells the game of a wrong state once the certified one is here, or never will be.
-    pub(super) fn report_divergence(&mut self) {
+    pub(super) fn notice_divergence(&mut self) {
         let right = diagnosis::right_state(&self.facts()).cloned();
         if (right.is_some() || self.ending().is_some())
             && let Some(divergence) = self.recovery.poll_divergence(right.as_deref())

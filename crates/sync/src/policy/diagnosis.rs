@@ -38,7 +38,7 @@ pub enum Remedy {
 }
 
 pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
-    if facts.recovery.is_rejoining() {
+    if facts.recovery.has_lost_state() {
         None
     } else if is_left_behind(facts) && has_dropped_out(facts) {
         Some(Diagnosis::LeftBehind)
@@ -61,14 +61,14 @@ pub fn remedy(facts: &Facts) -> Option<(LoadReason, Remedy)> {
 
 /// The certified state that goes with a wrong one of this peer's, once it has been loaded or reached.
 pub fn right_state<'a>(facts: &Facts<'a>) -> Option<&'a Arc<Snapshot>> {
-    let certificate = facts.checkpoints.certificate(facts.recovery.report().awaits()?)?;
+    let certificate = facts.checkpoints.certificate(facts.recovery.divergence().awaits()?)?;
     facts.checkpoints.snapshots().matching(&certificate.body)
 }
 
 /// Whether this peer's own roll, or the log, says that it is not racing.
 fn has_dropped_out(facts: &Facts) -> bool {
     !facts.is_active()
-        || !facts.lineup().racing().contains(facts.me)
+        || !facts.lineup().recorded_active().contains(facts.me)
         || facts.log().outcome().is_some()
 }
 
@@ -153,7 +153,7 @@ fn knows_the_newest(facts: &Facts, search: &Search) -> bool {
     // Any quorum has an honest peer in it, and so do this many.
     let members = lineup.members().len();
     let offers = (members - lineup.quorum() + 1).min(members.saturating_sub(1));
-    has_own && (current & lineup.racing()).len() >= lineup.quorum() - 1
+    has_own && (current & lineup.recorded_active()).len() >= lineup.quorum() - 1
         || search.offered_by.len() >= offers
         || search.first_offer.is_some_and(|first| facts.now - first >= FETCH_PATIENCE)
 }

@@ -65,7 +65,7 @@ fn agrees_with_outcome(facts: &Facts) -> bool {
         Some(&Outcome::Finished { frame, hash, .. }) => {
             let own = facts.checkpoints.snapshots().at(frame);
             facts.follower.settled() == frame
-                && !facts.recovery.is_rejoining()
+                && !facts.recovery.has_lost_state()
                 && own.is_some_and(|own| own.checkpoint.state == hash)
         }
         Some(&Outcome::Void { cheater }) => facts.inputs.proofs()[cheater].is_some(),

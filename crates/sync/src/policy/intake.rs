@@ -27,8 +27,8 @@ pub enum Worth {
     Nothing,
     /// It has no cell to add, but when it came may tell of its signer's clock.
     Timing,
-    /// Its run is the stream's newest, and has been checked. Only its link can be new.
-    Link,
+    /// Its run is the stream's newest, and has been checked. Only its chain link can be new.
+    ChainLink,
     Cells,
     Proof(Box<Proof>),
 }
@@ -49,7 +49,7 @@ pub fn weigh_claim(facts: &Facts, claim: &Claim) -> Worth {
         return Worth::Nothing;
     }
     if stream.newest().is_some_and(|newest| newest.run == claim.run) {
-        return Worth::Link;
+        return Worth::ChainLink;
     }
     // A mark that vouches for a term is early until the log has that term. So the roll never
     // waits for a stream that doesn't exist.

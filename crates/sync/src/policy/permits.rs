@@ -26,7 +26,7 @@ enum Role {
     /// It has a state, but its inputs don't count.
     Suspended,
     /// It has no state that is of any use.
-    Rejoining,
+    Stateless,
 }
 
 fn phase(facts: &Facts) -> Phase {
@@ -41,7 +41,7 @@ fn phase(facts: &Facts) -> Phase {
 
 fn role(facts: &Facts) -> Role {
     match () {
-        () if facts.recovery.is_rejoining() => Role::Rejoining,
+        () if facts.recovery.has_lost_state() => Role::Stateless,
         () if facts.is_active() => Role::Active,
         () => Role::Suspended,
     }
@@ -52,7 +52,7 @@ pub fn status(facts: &Facts) -> Status {
         (Phase::Lobby, _) => Status::Lobby,
         (Phase::Running, Role::Active) if facts.pacer.frame() < Frame(0) => Status::Countdown,
         (Phase::Running, Role::Active) => Status::Racing,
-        (Phase::Running, Role::Suspended | Role::Rejoining) => Status::Rejoining,
+        (Phase::Running, Role::Suspended | Role::Stateless) => Status::Rejoining,
         (Phase::Over | Phase::FailedClosed, _) => Status::Finishing,
         (Phase::Ended, _) => Status::Ended,
     }
@@ -60,7 +60,7 @@ pub fn status(facts: &Facts) -> Status {
 
 pub fn may_simulate(facts: &Facts) -> bool {
     match (phase(facts), role(facts)) {
-        (Phase::FailedClosed | Phase::Ended, _) | (_, Role::Rejoining) => false,
+        (Phase::FailedClosed | Phase::Ended, _) | (_, Role::Stateless) => false,
         _ => !facts.follower.is_loading(),
     }
 }
@@ -132,6 +132,6 @@ pub fn has_caught_up(facts: &Facts) -> bool {
     let covered = others & facts.network.links().seats(|it| it.first_report().is_some_and(covers));
     let knows = covered.len() >= facts.log().quorum().min(others.len());
     facts.log().started()
-        && !facts.recovery.is_rejoining()
+        && !facts.recovery.has_lost_state()
         && (knows || facts.consensus.standstill().is_hopeless())
 }

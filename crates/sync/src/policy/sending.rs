@@ -24,7 +24,7 @@ pub fn situation(facts: &Facts) -> Situation {
         need,
         racing: facts.racing(),
         horizon: facts.checkpoints.horizon(),
-        has_state: !facts.recovery.is_rejoining(),
+        has_state: !facts.recovery.has_lost_state(),
         is_frozen: facts.history().frame() + facts.pacer.allowance() + STALLED < facts.pacer.due(),
         is_out_of_touch: !facts.finish.out_of_touch().is_zero(),
     }
@@ -36,7 +36,7 @@ pub fn demand(facts: &Facts) -> Demand {
 
 /// The streams that have stalled the screen for this many frames, by no fault of this peer's line.
 fn overdue(facts: &Facts, frames: i32) -> Seats {
-    let excused = facts.network.is_downlink_full() || facts.recovery.is_rejoining();
+    let excused = facts.network.is_downlink_full() || facts.recovery.has_lost_state();
     if excused { Seats::NONE } else { facts.older_than(facts.pacer.allowance() + frames) }
 }
 
@@ -57,7 +57,7 @@ fn awaited(facts: &Facts) -> Seats {
     let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
     let returning =
         reports.flat_map(|its| its.heard).collect::<Seats>() - facts.network.connected();
-    let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.is_rejoining());
+    let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.has_lost_state());
     let racing = facts.racing() | confirmed.map_or(Seats::NONE, Roll::jurors);
     let racing = racing.filter(|seat| held[seat] <= facts.pacer.due() + Deadlines::LONGEST);
     let condemned: Seats = facts.seals().condemned().map(|(seat, _)| seat).collect();

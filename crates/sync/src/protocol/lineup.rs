@@ -17,9 +17,9 @@ pub struct TermRecord {
 pub struct Lineup {
     terms: PerSeat<Vec<TermRecord>>,
     members: Seats,
-    /// The seats that began the race, and those that are racing as far as the log has recorded.
+    /// The seats that began the race, and those that are active as far as the log has recorded.
     starters: Seats,
-    racing: Seats,
+    active: Seats,
     /// The frame whose decisions were recorded last.
     recorded: Option<Frame>,
     /// In the order of the log, each with the frame it is gone from.
@@ -29,8 +29,8 @@ pub struct Lineup {
 
 impl Lineup {
     pub fn new(members: Seats) -> Lineup {
-        let (terms, starters, racing, recorded, removals, resumptions) = Default::default();
-        Lineup { terms, members, starters, racing, recorded, removals, resumptions }
+        let (terms, starters, active, recorded, removals, resumptions) = Default::default();
+        Lineup { terms, members, starters, active, recorded, removals, resumptions }
     }
 
     /// Every seat whose removal has not been recorded.
@@ -47,8 +47,8 @@ impl Lineup {
     }
 
     /// Who was active at the last record. The roll may be further on.
-    pub fn racing(&self) -> Seats {
-        self.racing
+    pub fn recorded_active(&self) -> Seats {
+        self.active
     }
 
     pub fn recorded(&self) -> Option<Frame> {
@@ -114,7 +114,7 @@ impl Lineup {
         match ruling {
             Ruling::Start { lives, .. } => {
                 self.starters = lives.present() & self.members;
-                self.racing = self.starters;
+                self.active = self.starters;
                 self.starters
                     .iter()
                     .for_each(|seat| self.terms[seat].extend(lives[seat].map(open)));
@@ -142,8 +142,8 @@ impl Lineup {
 
     fn record(&mut self, seat: Seat, change: Change, frame: Frame) {
         match change {
-            Change::Readmit => self.racing.insert(seat),
-            Change::Suspend | Change::Remove => self.racing.remove(seat),
+            Change::Readmit => self.active.insert(seat),
+            Change::Suspend | Change::Remove => self.active.remove(seat),
         }
         if change == Change::Remove && self.members.contains(seat) {
             self.members.remove(seat);

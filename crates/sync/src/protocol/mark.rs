@@ -21,7 +21,7 @@ pub struct Cell {
 pub struct Mark {
     /// How many frames back each seat's input is that this mark gives a verdict on.
     pub deadlines: Deadlines,
-    /// The verdicts: it had the inputs of all other seats.
+    /// The verdicts: the seats whose inputs it lacked at their deadlines.
     pub lacked: Seats,
     /// A seat goes in or out of this set each time it has cost this one a few more refreshes.
     pub blamed: Seats,

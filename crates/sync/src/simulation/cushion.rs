@@ -18,7 +18,7 @@ const STICKY: i64 = 3_950;
 const EASE: i64 = 250;
 /// The frames that the cushion is judged on, and the frames between two judgements.
 const SAMPLES: usize = 120;
-const JUDGE_EVERY: u32 = 15;
+const RESAMPLE_EVERY: u32 = 15;
 
 /// What a screen can afford in lag, in microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +65,7 @@ impl Cushion {
         self.waits.truncate(SAMPLES - 1);
         self.waits.push_front(wait);
         self.sampled = self.sampled.wrapping_add(1);
-        if self.sampled.is_multiple_of(JUDGE_EVERY) {
+        if self.sampled.is_multiple_of(RESAMPLE_EVERY) {
             let mut waits = Vec::from(self.waits.clone());
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);

@@ -42,7 +42,7 @@ fn a_peer_whose_input_is_dropped_tells_the_game_and_races_on_with_no_snapshot() 
 #[test]
 fn a_firm_peer_whose_settled_input_is_dropped_has_to_rejoin() {
     let mut rig = Rig::racing(100);
-    assert!(rig.say("1234567", 102, lacking("0")).node.recovery.is_rejoining());
+    assert!(rig.say("1234567", 102, lacking("0")).node.recovery.has_lost_state());
 }
 
 #[test]

@@ -62,7 +62,7 @@ fn a_peer_that_is_stuck_far_behind_asks_for_a_snapshot_with_no_certificate_in_si
         let mut rig = Rig::racing(100);
         rig.rule(suspend("0", 100)).report("1234", holding(100 + gap)).stand_still(999);
         rig.node.recover();
-        rig.node.recovery.is_rejoining()
+        rig.node.recovery.has_lost_state()
     };
     assert_eq!([LONG_REPLAY, LONG_REPLAY + 1].map(rejoins), [false, true]);
 }
@@ -80,7 +80,7 @@ fn frames_of_a_stream_that_were_skipped_are_asked_for_again_once_it_is_sealed() 
 #[test]
 fn a_peer_that_has_to_rejoin_still_seals_its_own_stream() {
     let mut rig = Rig::racing(100);
-    assert!(rig.rule(cut("7", 90)).node.recovery.is_rejoining());
+    assert!(rig.rule(cut("7", 90)).node.recovery.has_lost_state());
     assert_eq!(rig.condemn(0).deliberate().own_seal(0), Some(106));
 }
 

@@ -25,43 +25,52 @@ fn snapshot_of(frame: i32, saved: Vec<u8>) -> Snapshot {
 
 impl Rig {
     /// A new process of a seat that has been suspended.
-    fn restarted() -> Rig {
+    pub fn restarted() -> Rig {
         let mut rig = Rig::started(REBORN);
         rig.rule(suspend("0", 50));
         rig
     }
 
-    /// Every snapshot loaded so far, after one more look at whether to.
-    fn loads(&mut self) -> Vec<(i32, LoadReason)> {
+    /// Takes the next step toward a snapshot, and lets the simulation load one.
+    pub fn recover(&mut self) -> &mut Rig {
         self.node.recover();
-        self.exchange();
-        self.events(|event| match *event {
+        self.exchange()
+    }
+
+    /// Every snapshot loaded so far, after one more such step.
+    pub fn loads(&mut self) -> Vec<(i32, LoadReason)> {
+        self.recover().events(|event| match *event {
             Event::Loaded { snapshot, why } => Some((snapshot.frame.0, why)),
             _ => None,
         })
     }
 
-    fn wants_snapshot(&mut self) -> bool {
+    pub fn wants_snapshot(&mut self) -> bool {
         let loads = self.events(|event| matches!(event, Event::Loaded { .. }).then_some(()));
         self.loads().len() > loads.len() || self.node.recovery.is_needed()
     }
 
-    fn offer(&mut self, from: &str, of: Option<&Snapshot>) -> &mut Rig {
+    pub fn offer(&mut self, from: &str, of: Option<&Snapshot>) -> &mut Rig {
         let offer = Part::Offer(of.map(|it| self.field.certificate("12345", it.checkpoint).into()));
         self.report(from, |_| {});
         seats(from).iter().for_each(|from| _ = self.send(from.index(), offer.clone()));
         self
     }
 
-    /// The frame of the snapshot being fetched.
-    fn fetching(&mut self) -> Option<i32> {
-        self.node.recover();
-        self.exchange();
-        self.node.recovery.need()?.1.fetch.as_ref().map(|(fetch, _)| fetch.checkpoint().frame.0)
+    /// The frame of the snapshot being fetched, after one more such step.
+    pub fn fetching(&mut self) -> Option<i32> {
+        self.recover()
+            .node
+            .recovery
+            .need()?
+            .1
+            .fetch
+            .as_ref()
+            .map(|(fetch, _)| fetch.checkpoint().frame.0)
     }
 
     /// Serves one level of a snapshot.
-    fn serve(&mut self, snapshot: &Snapshot, level: u8) -> &mut Rig {
+    pub fn serve(&mut self, snapshot: &Snapshot, level: u8) -> &mut Rig {
         let ids = (0..).map(|index| PieceId { level, index });
         for (id, bytes) in ids.map_while(|id| Some((id, snapshot.piece(id)?))) {
             self.send(1, Part::Piece(snapshot.checkpoint.frame, id, bytes.to_vec()));
@@ -69,19 +78,19 @@ impl Rig {
         self
     }
 
-    fn serve_all(&mut self, snapshot: &Snapshot) -> &mut Rig {
+    pub fn serve_all(&mut self, snapshot: &Snapshot) -> &mut Rig {
         self.serve(snapshot, 1).serve(snapshot, 0)
     }
 
     /// Races to a checkpoint, and has this peer's own state certified there.
-    fn agree_at(&mut self, frame: i32) -> &mut Rig {
+    pub fn agree_at(&mut self, frame: i32) -> &mut Rig {
         let own = self.race_to(frame).own(frame);
         assert!(!self.vouch("12345", own).wants_snapshot());
         self
     }
 
     /// The same inputs as this peer's at `frame`, and another state.
-    fn rival(&self, frame: i32) -> Checkpoint {
+    pub fn rival(&self, frame: i32) -> Checkpoint {
         Checkpoint { state: Bytes([9; _]), ..self.own(frame) }
     }
 }
@@ -107,7 +116,7 @@ fn a_snapshot_is_loaded_only_after_enough_offers_to_include_an_honest_one_or_a_w
     for snapshot in [None, Some(&snapshot(120, 121))] {
         let loads = |offers, wait| {
             let mut rig = Rig::restarted();
-            rig.offer(offers, snapshot).fetching();
+            rig.offer(offers, snapshot).recover();
             snapshot.inspect(|snapshot| _ = rig.serve_all(snapshot));
             rig.pass(ms(wait)).loads()
         };
@@ -128,7 +137,7 @@ fn nothing_is_loaded_by_a_seat_still_racing_or_from_a_start_with_other_settings(
     // A proof stops the loading, but the state is still of no use should the race finish after all.
     let mut halted = Rig::restarted();
     assert_eq!(halted.expose(2).offer("1234", None).loads(), []);
-    assert!(halted.node.recovery.is_rejoining());
+    assert!(halted.node.recovery.has_lost_state());
     assert_eq!(Rig::restarted().offer("1234", None).loads(), [(-1, Rejoin)]);
 }
 
@@ -161,7 +170,7 @@ fn a_fetch_starts_again_on_a_newer_snapshot_unless_it_is_well_under_way() {
 #[test]
 fn pieces_of_another_frame_are_not_held_against_their_server() {
     let (mut rig, wanted) = (Rig::restarted(), snapshot(120, 121));
-    rig.offer("1234", Some(&wanted)).fetching();
+    rig.offer("1234", Some(&wanted)).recover();
     assert_eq!(rig.serve_all(&snapshot(240, 121)).loads(), []);
     assert_eq!(rig.serve_all(&wanted).loads(), [(120, Rejoin)]);
 }
@@ -253,7 +262,7 @@ fn only_a_member_that_has_no_term_to_sign_in_asks_to_join() {
 /// A new process that has been admitted, and has loaded the snapshot of frame 120.
 fn reloaded() -> Rig {
     let (mut rig, snapshot) = (Rig::restarted(), snapshot(120, 121));
-    rig.admit(0, REBORN).offer("1234", Some(&snapshot)).fetching();
+    rig.admit(0, REBORN).offer("1234", Some(&snapshot)).recover();
     assert_eq!(rig.serve_all(&snapshot).loads(), [(120, Rejoin)]);
     rig
 }
@@ -286,14 +295,14 @@ fn a_repair_moves_on_to_a_newer_certificate_and_keeps_its_own_state_of_that_fram
     assert_eq!(rig.vouch("12345", right.checkpoint).fetching(), Some(240));
     assert_eq!(rig.serve_all(&right).loads(), [(240, Repair)]);
     assert_eq!(Frame(rig.oldest()), FIRST_FRAME);
-    rig.node.report_divergence();
+    rig.node.notice_divergence();
     assert_eq!(rig.node.last_divergence().map(|it| it.frame), Some(Frame(240)));
 }
 
 #[test]
 fn a_state_loaded_beyond_the_inputs_held_waits_for_no_older_ones() {
     let (mut rig, right) = (Rig::racing(FINISH), snapshot(2160, 99));
-    rig.clock_at(2160).vouch("12345", right.checkpoint).fetching();
+    rig.clock_at(2160).vouch("12345", right.checkpoint).recover();
     assert_eq!(
         (rig.serve_all(&right).loads(), rig.held(1)),
         (vec![(2160, Repair)], 2160 - MIN_RUN)
@@ -303,9 +312,9 @@ fn a_state_loaded_beyond_the_inputs_held_waits_for_no_older_ones() {
 #[test]
 fn a_state_given_up_to_rejoin_is_not_reported_as_divergent() {
     let (mut rig, right) = (Rig::racing(120), snapshot(120, 99));
-    rig.rule(cut("0", 100)).offer("1234", Some(&right)).fetching();
+    rig.rule(cut("0", 100)).offer("1234", Some(&right)).recover();
     assert_eq!(rig.serve_all(&right).loads(), [(120, Rejoin)]);
-    rig.node.report_divergence();
+    rig.node.notice_divergence();
     assert_eq!(rig.node.last_divergence(), None);
 }
 
@@ -358,7 +367,7 @@ fn an_outvoted_peer_repairs_though_some_seats_never_vote() {
 #[test]
 fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
     let mut rig = Rig::restarted();
-    rig.offer("1", Some(&snapshot(120, 99))).pass(ms(500)).fetching();
+    rig.offer("1", Some(&snapshot(120, 99))).pass(ms(500)).recover();
     rig.report("2", |its| its.need = Need::Snapshot).report("3", |_| {});
     let mut sent = rig.line(ROOMY).sends();
     sent.retain(|(_, parts)| matches!(parts[0], Part::Ask(..)));

@@ -23,10 +23,10 @@ fn only_the_admitted_life_of_a_member_votes() {
 
 #[test]
 fn a_ruling_that_undoes_a_settled_frame_sends_this_peer_to_rejoin() {
-    let rejoins = |mut rig: Rig, ruling| rig.rule(ruling).node.recovery.is_rejoining();
+    let rejoins = |mut rig: Rig, ruling| rig.rule(ruling).node.recovery.has_lost_state();
     assert_eq!([99, 100].map(|last| rejoins(Rig::racing(100), cut("7", last))), [true, false]);
     assert!(!rejoins(Rig::racing(-20), cut("7", -30)));
-    assert!(Rig::started(REBORN).node.recovery.is_rejoining());
+    assert!(Rig::started(REBORN).node.recovery.has_lost_state());
 }
 
 #[test]

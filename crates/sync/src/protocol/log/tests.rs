@@ -41,7 +41,7 @@ fn a_no_show_is_a_suspended_member_with_no_life() {
     let mut field = Field::lobby();
     field.rule(start("0123456", Hash::default()));
     let lineup = field.log.lineup();
-    assert_eq!((lineup.racing(), lineup.members()), (seats("0123456"), Seats::ALL));
+    assert_eq!((lineup.recorded_active(), lineup.members()), (seats("0123456"), Seats::ALL));
     assert!(lineup.admits(seat(1), life(seat(1))));
     assert!(!lineup.admits(seat(1), life(seat(2))) && !lineup.admits(seat(7), life(seat(7))));
     let no_show = Decision::new(seat(7), Change::Suspend, Frame(0), Why::NoShow);
@@ -94,6 +94,6 @@ fn records_say_who_races_and_who_went_when() {
     let field =
         Field::after(&[suspend("56", 10), back, remove(7, 50), remove(5, 11), remove(7, 9)]);
     let lineup = field.log.lineup();
-    assert_eq!((lineup.racing(), lineup.members()), (seats("012346"), seats("012346")));
+    assert_eq!((lineup.recorded_active(), lineup.members()), (seats("012346"), seats("012346")));
     assert_eq!(lineup.removals(), [(Frame(11), seat(5)), (Frame(50), seat(7))]);
 }

@@ -24,7 +24,7 @@ fn the_cushion_follows_the_inputs_and_past_the_largest_only_when_most_would_miss
 fn the_largest_cushion_is_left_only_for_inputs_well_beyond_it() {
     let wanted = |wait| {
         let mut cushion = Cushion::default();
-        (0..JUDGE_EVERY).for_each(|_| cushion.sample(wait, SMALL));
+        (0..RESAMPLE_EVERY).for_each(|_| cushion.sample(wait, SMALL));
         cushion.wanted
     };
     assert_eq!([35_450, 35_451].map(wanted), [LARGEST, 35_451]);

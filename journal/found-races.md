@@ -1,0 +1,59 @@
+# A direct test for each race that was found
+
+A race in `crates/lab/tests/faults/found/` reaches its bug only while its seed leads there, and any change of timing moves it.
+The files stay, since they are hard races, but they are no proof that a bug is still fixed.
+
+So we took each fix that still has a counterpart out of the code, one at a time, and ran the library's unit tests. Of 47 such
+changes, 15 in the first 34 went unnoticed. We wrote tests for those, and four more before trying the rest. Now each of the 47
+fails a test. A race that is added to the folder should get a row here.
+
+## Bugs that could come back
+
+Tests are under `crates/sync/src`, and are given by the first words of their names.
+
+| race | what we took out | the test that fails |
+|---|---|---|
+| `release-before-start`, `search-no-result` | no ruling comes before the start | `the_start_takes_six_of_eight`, `nothing_but_the_start_is_voted_for` |
+| `two-quit-at-once` | removals are ranked by their frames | `records_say_who_races_and_who_went_when` |
+| `late-certificate` | a forgotten checkpoint is no divergence | `a_peer_that_finished_too_soon_is_repaired` |
+| `outvoted-too-soon` | waiting for every racing seat's vote | `an_outvoted_peer_goes_back` |
+| `quorum-through-relays` | being heard at second hand | `a_seat_that_only_another_peer_hears` |
+| `clock-set-by-backlog` | old inputs are no reading, and the limit on a setback | `a_clock_is_learned_only_from`, `no_clock_is_set_back_so_far` |
+| `three-against-three-clocks` | falling back to laggards | `the_clock_falls_back_to_most_members` |
+| `vote-skipped-in-a-slow-ruling` | voting on every checkpoint that waited | `every_checkpoint_that_had_to_wait` |
+| `votes-that-were-undone` | voting again after an undo | `a_peer_whose_frames_were_undone` |
+| `signed-past-the-third-checkpoint`, `sealing-to-put-off-a-removal` | the limit on signing | `no_mark_is_signed_that_would_have_to_stand` |
+| `three-divergent-on-long-links` | removing all who differ in one step | `a_seat_that_differs_at_two_checkpoints` |
+| `misled-while-suspended`, `cut-before-two-checkpoints` | only racing seats are held to a state | `a_seat_is_not_held_to_a_state` |
+| `repair-too-slow` | no vote while repairing, and replaying when pressed | `a_peer_that_is_repairing_does_not_vote`, `a_repair_whose_fetch_takes_two_thirds` |
+| `settled-forgotten-inputs` | a proof does not end a rejoin | `nothing_is_loaded_by_a_seat_still_racing` |
+| `certificate-that-one-holds` | passing on an offered certificate's votes | `the_votes_of_an_offered_certificate` |
+| `behind-with-no-certificate-in-sight` | asking for a snapshot when stuck far behind | `a_peer_that_is_stuck_far_behind` |
+| `pieces-passed-between-silent-servers` | servers that failed least pick first | `pieces_that_a_server_sits_on` |
+| `frames-skipped-before-an-undo`, `gap-behind-a-seal` | going back for skipped frames, and from where | `frames_of_a_stream_that_were_skipped` |
+| `seal-that-only-the-passed-could-reach` | only a seal that is held raises the cut | `a_seal_that_this_peer_cannot_back` |
+| `undone-and-needed` | a peer with no state still seals | `a_peer_that_has_to_rejoin_still_seals` |
+| `foregone-and-no-quorum`, `foregone-and-cut-off`, `foregone-and-unheard` | telling of unrecorded changes, and only if no quorum is elsewhere | `a_race_that_ends_without_a_quorum_tells` |
+| `void-before-the-suspension` | the same in a void race | `a_void_tells_the_game_of_a_suspension` |
+| `nuisance-cascade` | no budget suspends a seat that the quorum needs | `a_seat_that_the_quorum_needs_is_charged` |
+| `far-but-steady`, `far-and-thin-is-no-nuisance` | being no later than most is in time, and is excused | `a_returning_seat_that_is_no_later_than_most`, `nobody_sits_out_when_everyone_waits` |
+| `begun-again` | sending the start when out of touch | `a_peer_that_has_lost_touch_sends_the_start` |
+| `starved-ruling`, `starved-rejoin`, `backlog-behind-votes` | the least shares of gossip, returning seats and bulk | `on_a_line_that_inputs_would_fill`, `a_peer_that_asks_for_everything` |
+| `only-relay-left-out`, `everyone-accused-on-a-thin-line` | a share for relays, and no more; closing a gap first | `a_line_too_full_for_relaying`, `a_racing_peer_gets_this_ones_stream_with_no_gap` |
+| `relays-never-in-turn` | relayed streams take turns | `relayed_streams_take_turns` |
+| `fork-on-full-lines` | an audit has a share of the line | `a_fork_is_audited_however_full` |
+| `queue-never-noticed` | two thirds of the links show a queue | `what_all_links_have_in_common` |
+| `offers-crowd-out-pieces` | offers back off | `offers_to_a_peer_that_goes_on_needing` |
+| `seal-lost-in-an-outage` | seals are resent sooner | `a_peers_own_seal_is_resent` |
+| none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
+
+## Bugs that can't
+
+| races | why not |
+|---|---|
+| `return-held-up-by-own-promise`, `promised-and-outvoted`, `rival-motions`, `lone-seals-in-turn`, `removed-before-its-return`, `never-in-step`, `search-never-readmitted` | There are no promises, motions, releases or offers to return. The roll readmits a seat. |
+| `voting-for-own-timeout`, `window-splits-the-voters`, `each-side-times-out-another`, `two-time-out-and-four-do-not`, `three-floods-at-the-finish`, `gone-just-before-the-finish`, `stale-knock-after-a-cut`, `stale-knock-at-the-finish`, `window-used-up-by-a-stall`, `loading-in-a-stall` | No voter times a seat out by itself. The roll does, from marks. |
+| `penalty-that-half-see`, `slow-ruling-makes-a-nuisance` | Nobody counts offences by itself. The roll does. |
+| `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
+| `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
