@@ -37,6 +37,7 @@ pub fn plan_among(seats: Option<usize>, search_seed: Seed, index: usize) -> Plan
     };
     trouble::add(draw, &mut scenario);
     conditions::narrow_downloads(draw, &mut scenario);
+    conditions::displays(&mut Draw::new(seed.derive("displays", 0)), &mut scenario);
     Plan::new(scenario, seed)
 }
 
@@ -65,8 +66,8 @@ mod tests {
             faults.iter().map(|f| format!("{:?}", (f.kind, f.lie, onset(f)))).collect();
         seen.sort();
         seen.dedup();
-        // Nine faults and thirteen lies with three onsets each, and `absent`.
-        assert_eq!(seen.len(), (9 + 13) * 3 + 1);
+        // Ten faults and thirteen lies with three onsets each, and `absent`.
+        assert_eq!(seen.len(), (10 + 13) * 3 + 1);
     }
 
     #[test]

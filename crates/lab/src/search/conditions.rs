@@ -3,7 +3,9 @@
 use skidline_sync::Seats;
 
 use super::draw::Draw;
-use crate::scenario::{ConfigSpec, Direction, GameSpec, NetworkSpec, Scenario, SeatSpec};
+use crate::scenario::{
+    ConfigSpec, Direction, FaultKind, GameSpec, NetworkSpec, Scenario, SeatSpec,
+};
 
 /// A quarter of the races have settings from anywhere in the range that the library accepts.
 pub fn config(draw: &mut Draw) -> ConfigSpec {
@@ -101,6 +103,20 @@ pub fn narrow_downloads(draw: &mut Draw, scenario: &mut Scenario) {
             scenario.seats.retain(|spec| spec.seat != seat);
             scenario.seats.push(own);
         }
+    }
+}
+
+/// Gives most races displays, a quarter of those one thread, and makes hitches of some pauses.
+pub fn displays(draw: &mut Draw, scenario: &mut Scenario) {
+    const RATES: [f64; 10] = [0.0, 0.0, 0.0, 60.0, 60.0, 60.0, 59.94, 75.0, 120.0, 144.0];
+    scenario.game.display_hz = draw.one_of(&RATES);
+    scenario.game.one_thread = draw.chance(0.25);
+    for spec in &mut scenario.seats {
+        spec.display_hz =
+            draw.chance(0.5).then(|| draw.one_of(&[0.0, 30.0, 50.0, 60.0, 144.0, 240.0]));
+    }
+    for fault in scenario.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Pause) {
+        fault.kind = draw.one_of(&[FaultKind::Pause, FaultKind::Pause, FaultKind::Hitch]);
     }
 }
 

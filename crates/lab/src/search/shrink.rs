@@ -23,6 +23,8 @@ fn simplifications(scenario: &Scenario) -> Vec<Scenario> {
         all.extend(Some(changed).filter(|changed| changed != scenario));
     };
     with(&|s| s.game = GameSpec::default());
+    with(&|s| (s.game.display_hz, s.game.one_thread) = (0.0, false));
+    with(&|s| (s.game.step_us, s.game.state_bytes) = (0, 0));
     with(&|s| s.config = ConfigSpec::default());
     with(&|s| s.seats.clear());
     with(&|s| s.network = NetworkSpec::default());
