@@ -1,6 +1,6 @@
 //! `skidline play`: a race as `race` runs it, with a person in one seat.
 //!
-//! The bots are the same processes, with the same faults. This one is the window, the player's peer
+//! The bots are the same processes, with the same faults. This one is the window, the player's node
 //! and the launcher, on a thread each.
 
 mod line;
@@ -17,8 +17,8 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_net::{DataFolder, Peer, fresh_life, now};
-use skidline_sync::{PerSeat, Seat, Session, Setup};
+use skidline_net::{DataFolder, Player, Threads, fresh_life, now};
+use skidline_sync::{PerSeat, Seat, Setup};
 use skidline_terminal::{Flag, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 use skidline_workbench::run::make_room;
@@ -96,14 +96,14 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
     let (roster, key) = (plan.roster.clone(), plan.keys[scene.seat].clone());
     let setup =
         Setup { config: plan.config.clone(), ..Setup::new(roster, key, plan.life(scene.seat, 0)) };
-    let session = Session::new(Watched::new(scene.game.clone()), setup, now())?;
     let data = DataFolder::open(&orders.data)?;
-    let peer = Peer::new(session, Line::new(plan, &orders, socket)?, data);
+    let (game, line) = (Watched::new(scene.game.clone()), Line::new(plan, &orders, socket)?);
+    let player = Player::start(game, setup, line, data, Threads::Two)?;
 
     let stop = AtomicBool::new(false);
     let key = thread::scope(|scope| {
         let bots = scope.spawn(|| launch_bots(heat, &stop));
-        let key = window.race(peer, scene);
+        let key = window.race(player, scene);
         stop.store(true, Ordering::Relaxed);
         bots.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         anyhow::Ok(key?)

@@ -57,6 +57,18 @@ impl Race {
         self.standings().iter().position(|&other| other == seat).map(|index| index + 1)
     }
 
+    /// Becomes a picture of the race between two frames, `share` 256ths of the way to `next`.
+    pub fn blend(&mut self, previous: &Race, next: &Race, share: u16) {
+        self.frame = next.frame;
+        self.karts.clone_from(&next.karts);
+        let mix = |from: i64, to: i64| from + (to - from) * i64::from(share) / 256;
+        for (kart, was) in self.karts.iter_mut().zip(&previous.karts) {
+            (kart.distance, kart.offset) =
+                (mix(was.distance, kart.distance), mix(was.offset, kart.offset));
+            (kart.speed, kart.slide) = (mix(was.speed, kart.speed), mix(was.slide, kart.slide));
+        }
+    }
+
     /// A glitch: flips a bit, chosen by `n`, of one kart's distance. It moves by up to 3 m.
     pub fn flip_bit(&mut self, n: u64) {
         let seats = self.karts.len() as u64;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
-use skidline_net::{DataFolder, Peer, now};
-use skidline_sync::{Config, Life, RaceResult, Roster, Seats, SecretKey, Session, Setup};
+use skidline_net::{DataFolder, Player, Threads, now};
+use skidline_sync::{Config, Life, RaceResult, Roster, Seats, SecretKey, Setup};
 use skidline_terminal::say;
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
@@ -44,11 +44,11 @@ pub fn run(
     let links = mesh.links();
     let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster, key.clone(), life) };
-    let peer = Peer::new(Session::new(Watched::new(card.game()), setup, now())?, mesh, data);
+    let player = Player::start(Watched::new(card.game()), setup, mesh, data, Threads::Two)?;
     match &mut screen.window {
         Some(window) => {
             scene.prompt = "ENTER  race again          ESC  quit".into();
-            window.race(peer, &mut scene)?;
+            window.race(player, &mut scene)?;
         }
         None => {
             let bot = Bot::new(u64::from_le_bytes(life.0), PRESSES_PER_S);
@@ -59,7 +59,7 @@ pub fn run(
                 news_told: 0,
                 status_told: String::new(),
             };
-            drive(peer, &mut scene, &mut driver)?;
+            drive(player, &mut scene, &mut driver)?;
         }
     }
     if let Some(readout) = scene.readout {
@@ -95,7 +95,7 @@ impl Driver for Headless<'_> {
         self.quit.load(Ordering::Relaxed)
     }
 
-    fn see(&mut self, scene: &Scene) {
+    fn see(&mut self, scene: &Scene) -> std::io::Result<()> {
         scene.news[self.news_told..].iter().for_each(|(_, news)| say!("{news}"));
         self.news_told = scene.news.len();
         let status = match &scene.stage {
@@ -106,11 +106,12 @@ impl Driver for Headless<'_> {
                 let direct = paths.iter().filter(|&&path| path == Path::Direct).count();
                 format!("Racing: {direct} links direct, {} relayed", paths.len() - direct)
             }
-            _ => return,
+            _ => return Ok(()),
         };
         if status != self.status_told {
             say!("{status}");
             self.status_told = status;
         }
+        Ok(())
     }
 }

@@ -1,10 +1,11 @@
-//! A live race: the loop round a peer, which keeps a [`Scene`] up to date.
+//! A live race: the loop round a [`Player`], which keeps a [`Scene`] up to date.
 
 use std::io;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
-use skidline_net::{Peer, Transport, now};
-use skidline_sync::{Event, PerSeat, Seats, Session, Status, Tick, Time};
+use skidline_net::{Player, now};
+use skidline_sync::{Event, FRAMES_PER_SECOND, PerSeat, Seats, Status, Time};
 
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
@@ -19,60 +20,71 @@ pub trait Driver {
     fn button(&mut self) -> bool;
     /// Whether they want to leave the race.
     fn quits(&mut self) -> bool;
-    /// There is something new to see.
-    fn see(&mut self, scene: &Scene);
+    /// Shows one refresh.
+    fn see(&mut self, scene: &Scene) -> io::Result<()>;
 }
 
-/// Runs `peer` until it has nothing left to do. `scene` ends at [`Stage::Over`].
-pub fn drive(
-    mut peer: Peer<Session<Watched>, impl Transport>,
-    scene: &mut Scene,
-    driver: &mut impl Driver,
-) -> io::Result<()> {
-    let mut pulse = Pulse::default();
-    loop {
-        if driver.quits() {
-            peer.session_mut().leave();
+/// Sixty refreshes a second, for a window or a terminal that has no display to wait for.
+pub(crate) struct Metronome(Instant);
+
+impl Metronome {
+    const PERIOD: Duration = Duration::from_nanos(1_000_000_000 / FRAMES_PER_SECOND as u64);
+
+    pub fn new() -> Metronome {
+        Metronome(Instant::now())
+    }
+
+    /// Sleeps until the next refresh. Like a display's, those that were missed are gone.
+    pub fn wait(&mut self) {
+        let now = Instant::now();
+        while self.0 <= now {
+            self.0 += Metronome::PERIOD;
         }
-        let tick = peer.tick(driver.button())?;
-        pulse.take(&tick, now());
-        let news = scene.news.len();
-        update(scene, peer.session_mut(), &tick, &pulse);
-        let stalled = tick.status == Status::Stalled;
-        let at_fault =
-            if stalled { scene.at_fault(peer.session().waiting_for().1) } else { Seats::NONE };
-        // A wait for word of this player's input may be a neighbour's fault. A drop settles that.
-        scene.lag(at_fault.without(scene.seat));
-        let roster = peer.session().roster();
-        let stage = match (&scene.stage, peer.ending()) {
-            (Stage::Over(_), _) => None,
-            (_, Some(end)) => Some(Stage::Over(Verdict::of_ending(end, roster, &scene.names))),
-            (_, None) => {
-                let stage = pulse.stage(tick.status, now(), || scene.waiting_for(at_fault));
-                Some(stage).filter(|new| *new != scene.stage)
-            }
-        };
-        let changed = tick.show.is_some() || stage.is_some() || scene.news.len() > news;
-        if let Some(stage) = stage {
-            scene.stage = stage;
-        }
-        if changed {
-            driver.see(scene);
-        }
-        let Some(wake) = tick.wake else { return Ok(()) };
-        peer.wait(wake)?;
+        thread::sleep(self.0 - now);
     }
 }
 
-fn update(scene: &mut Scene, session: &mut Session<Watched>, tick: &Tick, pulse: &Pulse) {
-    if let (Some(_), Some((_, race))) = (tick.show, session.screen()) {
-        scene.race.clone_from(race);
-        let stats = session.stats();
+/// Runs `player` until it has nothing left to do. `scene` ends at [`Stage::Over`].
+pub fn drive(
+    mut player: Player<Watched>,
+    scene: &mut Scene,
+    driver: &mut impl Driver,
+) -> io::Result<()> {
+    let (mut pulse, mut metronome) = (Pulse::default(), Metronome::new());
+    while !player.is_done() {
+        metronome.wait();
+        if driver.quits() {
+            player.leave();
+        }
+        let view = player.refresh(driver.button())?;
+        let status = view.status;
+        pulse.take(status, view.is_new, now());
+        scene.race.blend(view.previous, view.state, (view.fraction * 256.0) as u16);
+        update(scene, &mut player, &pulse);
+        let stalled = status == Status::Stalled;
+        let at_fault = if stalled { scene.at_fault(player.waiting_for().1) } else { Seats::NONE };
+        // A wait for word of this player's input may be a neighbour's fault. A drop settles that.
+        scene.lag(at_fault.without(scene.seat));
+        match (&scene.stage, player.ending()) {
+            (Stage::Over(_), _) => {}
+            (_, Some(end)) => {
+                scene.stage = Stage::Over(Verdict::of_ending(end, player.roster(), &scene.names))
+            }
+            (_, None) => scene.stage = pulse.stage(status, now(), || scene.waiting_for(at_fault)),
+        }
+        driver.see(scene)?;
+    }
+    Ok(())
+}
+
+fn update(scene: &mut Scene, player: &mut Player<Watched>, pulse: &Pulse) {
+    if player.view().is_new {
+        let stats = player.stats();
         let round_trips = PerSeat(stats.links.0.map(|link| link?.round_trip));
         let stall = stats.stalled_frames as f64 / (stats.stalled_frames + pulse.shown) as f64;
         scene.readout = Some(Readout { round_trips, rollbacks: stats.rollbacks, stall });
     }
-    for event in session.game_mut().events.drain(..) {
+    for event in player.game_mut().events.drain(..) {
         match event {
             Event::Ruled { seat, change, why, .. } => scene.rule(seat, change, why),
             Event::Dropped { seats, .. } => scene.lag(seats),
@@ -91,11 +103,11 @@ struct Pulse {
 }
 
 impl Pulse {
-    fn take(&mut self, tick: &Tick, now: Time) {
-        if tick.status == Status::Countdown {
+    fn take(&mut self, status: Status, is_new: bool, now: Time) {
+        if status == Status::Countdown {
             self.countdown_began.get_or_insert(now);
         }
-        if tick.show.is_some() {
+        if is_new {
             self.last_show = Some(now);
             self.shown += 1;
         }

@@ -1,19 +1,16 @@
 //! The window and the keyboard.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
-use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
-use skidline_net::{Peer, Transport};
-use skidline_sync::{FRAMES_PER_SECOND, Seat, Session};
+use skidline_net::Player;
+use skidline_sync::Seat;
 
+use crate::drive::Metronome;
 use crate::paint::{HEIGHT, Painter, WIDTH};
 use crate::{Driver, Scene, Stage, Verdict, Watched, drive};
-
-const FRAME: Duration = Duration::from_nanos(1_000_000_000 / FRAMES_PER_SECOND as u64);
 
 /// What a player can ask for, besides pressing the button.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +26,7 @@ pub struct Window {
     window: minifb::Window,
     painter: Painter,
     keys: Arc<Keyboard>,
+    metronome: Metronome,
 }
 
 /// The keys, taken from their events: polling misses a press and release between two frames.
@@ -69,18 +67,17 @@ impl Window {
             minifb::Window::new("Skidline", WIDTH, HEIGHT, options).map_err(|error| {
                 io::Error::other(format!("this needs a display, and found none ({error})"))
             })?;
-        // The race says when to draw. A second clock here would beat against it.
+        // Its own pacing counts from the last update, and so drifts.
         window.set_target_fps(0);
         let keys = Arc::new(Keyboard { quit, ..Keyboard::default() });
         window.set_input_callback(Box::new(Listener(keys.clone())));
-        Ok(Window { window, painter: Painter::new(), keys })
+        Ok(Window { window, painter: Painter::new(), keys, metronome: Metronome::new() })
     }
 
     /// Draws `scene` and lets a frame's time pass.
     pub fn show(&mut self, scene: &Scene) -> io::Result<Option<Key>> {
-        let due = Instant::now() + FRAME;
         let key = self.draw(scene)?;
-        thread::sleep(due.saturating_duration_since(Instant::now()));
+        self.metronome.wait();
         Ok(key)
     }
 
@@ -102,48 +99,24 @@ impl Window {
         mut advance: impl FnMut(&mut Scene) -> bool,
         verdict: Verdict,
     ) -> io::Result<()> {
-        let mut due = Instant::now();
         while advance(&mut scene) {
             if self.keys.space_hit.swap(false, Relaxed) {
                 let next = (scene.seat.index() + 1) % scene.race.karts().len();
                 scene.seat = Seat::new(next).unwrap_or(scene.seat);
             }
-            if self.draw(&scene)? == Some(Key::Quit) {
+            if self.show(&scene)? == Some(Key::Quit) {
                 return Ok(());
             }
-            due += FRAME;
-            thread::sleep(due.saturating_duration_since(Instant::now()));
         }
         scene.stage = Stage::Over(verdict);
         self.wait(&scene).map(drop)
     }
 
     /// As [`drive`], with the player at the controls. Returns the key that ended the result screen.
-    ///
-    /// The peer runs on a thread of its own, so neither slow drawing nor dragging the window can make
-    /// its inputs late.
-    pub fn race(
-        &mut self,
-        peer: Peer<Session<Watched>, impl Transport + Send>,
-        scene: &mut Scene,
-    ) -> io::Result<Key> {
-        let mut shown = scene.clone();
-        let newest = Mutex::default();
-        let mut player =
-            Player { keys: self.keys.clone(), newest: &newest, window: thread::current() };
-        let key = thread::scope(|scope| {
-            let racing = scope.spawn(|| drive(peer, scene, &mut player));
-            let mut key = Ok(None);
-            while key.is_ok() && !racing.is_finished() {
-                thread::park_timeout(2 * FRAME);
-                shown = newest.lock().ok().and_then(|mut scene| scene.take()).unwrap_or(shown);
-                let over = matches!(shown.stage, Stage::Over(_));
-                key = key.and_then(|key| Ok(self.draw(&shown)?.filter(|_| over).or(key)));
-            }
-            self.keys.quit.fetch_or(key.is_err(), Relaxed);
-            racing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(key)
-        })?;
-        key.map_or_else(|| self.wait(scene), Ok)
+    pub fn race(&mut self, player: Player<Watched>, scene: &mut Scene) -> io::Result<Key> {
+        let mut person = Person { window: self, key: None };
+        drive(player, scene, &mut person)?;
+        person.key.map_or_else(|| self.wait(scene), Ok)
     }
 
     fn draw(&mut self, scene: &Scene) -> io::Result<Option<Key>> {
@@ -155,26 +128,25 @@ impl Window {
     }
 }
 
-/// The window as the peer's thread sees it.
-struct Player<'a> {
-    keys: Arc<Keyboard>,
-    newest: &'a Mutex<Option<Scene>>,
-    window: Thread,
+/// Whoever is at the window, and the key that they have pressed since the race was over.
+struct Person<'a> {
+    window: &'a mut Window,
+    key: Option<Key>,
 }
 
-impl Driver for Player<'_> {
+impl Driver for Person<'_> {
     fn button(&mut self) -> bool {
-        self.keys.space_hit.swap(false, Relaxed) || self.keys.space_down.load(Relaxed)
+        let keys = &self.window.keys;
+        keys.space_hit.swap(false, Relaxed) || keys.space_down.load(Relaxed)
     }
 
     fn quits(&mut self) -> bool {
-        self.keys.quit.load(Relaxed)
+        self.window.keys.quit.load(Relaxed)
     }
 
-    fn see(&mut self, scene: &Scene) {
-        if let Ok(mut newest) = self.newest.lock() {
-            *newest = Some(scene.clone());
-        }
-        self.window.unpark();
+    fn see(&mut self, scene: &Scene) -> io::Result<()> {
+        let over = matches!(scene.stage, Stage::Over(_));
+        self.key = self.window.draw(scene)?.filter(|_| over).or(self.key);
+        Ok(())
     }
 }
