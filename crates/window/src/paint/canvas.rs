@@ -115,14 +115,23 @@ impl Canvas {
     }
 
     pub fn fill(&mut self, shape: Shape, colour: Colour) {
+        self.fill_with(shape, &paint(colour));
+    }
+
+    /// Several times faster, and as good for a shape that differs little from what is behind it.
+    pub fn fill_roughly(&mut self, shape: Shape, colour: Colour) {
+        self.fill_with(shape, &Paint { anti_alias: false, ..paint(colour) });
+    }
+
+    fn fill_with(&mut self, shape: Shape, paint: &Paint) {
         let Some(path) = shape.0.finish() else { return };
-        self.pixmap.fill_path(
-            &path,
-            &paint(colour),
-            FillRule::Winding,
-            Transform::identity(),
-            None,
-        );
+        self.pixmap.fill_path(&path, paint, FillRule::Winding, Transform::identity(), None);
+    }
+
+    pub fn rough_polygon(&mut self, corners: &[Spot], colour: Colour) {
+        let mut shape = Shape::default();
+        shape.add(corners);
+        self.fill_roughly(shape, colour);
     }
 
     pub fn polygon(&mut self, corners: &[Spot], colour: Colour) {
@@ -149,7 +158,7 @@ impl Canvas {
         let (lean, right, bottom) = (height / 10.0, x + width, y + height);
         let corners =
             [(x + lean, y), (right + lean, y), (right - lean, bottom), (x - lean, bottom)];
-        self.polygon(&corners, colour);
+        self.rough_polygon(&corners, colour);
     }
 
     pub fn width(&self, text: &str, size: u16) -> f32 {

@@ -40,7 +40,7 @@ pub fn sky(canvas: &mut Canvas, camera: &Camera) {
             let lift: f32 = peaks.zip([0.8, 0.4, 0.15]).map(|(peak, weight)| peak * weight).sum();
             (x as f32, HORIZON - height * (0.2 + lift))
         }));
-        canvas.polygon(&ridge, Colour::hex(colour));
+        canvas.rough_polygon(&ridge, Colour::hex(colour));
     }
 }
 
@@ -72,15 +72,20 @@ impl Decal<'_> {
     fn fill(&mut self, canvas: &mut Canvas, colour: Colour) {
         canvas.fill(std::mem::take(&mut self.shape), colour);
     }
+
+    fn fill_roughly(&mut self, canvas: &mut Canvas, colour: Colour) {
+        canvas.fill_roughly(std::mem::take(&mut self.shape), colour);
+    }
 }
 
 pub fn ground(canvas: &mut Canvas, camera: &Camera, track: &Track, marks: &SkidMarks) {
     let mut decal = Decal { camera, track, shape: Shape::default() };
     let kerb = EDGE + METRE * 7 / 10;
     decal.bands(EDGE, 2 * EDGE, |piece| piece % 6 < 3);
-    decal.fill(canvas, Colour::hex(0x52b25a));
+    decal.fill_roughly(canvas, Colour::hex(0x52b25a));
     (0..Track::LAP / PIECE).for_each(|piece| decal.patch(piece * PIECE, PIECE, -EDGE, EDGE));
-    decal.fill(canvas, TARMAC);
+    // The kerbs cover its edges.
+    decal.fill_roughly(canvas, TARMAC);
     decal.bands(EDGE - METRE / 20, kerb, |_| true);
     decal.fill(canvas, Colour::hex(0xf2efe6));
     // Red kerbs mark exactly where a skid charges.
@@ -95,7 +100,7 @@ pub fn ground(canvas: &mut Canvas, camera: &Camera, track: &Track, marks: &SkidM
     }
     decal.fill(canvas, Colour::hex(0xdfe2ea));
     marks.quads.iter().for_each(|quad| decal.shape.add(&camera.flat(quad)));
-    decal.fill(canvas, INK.faded(0.4));
+    decal.fill_roughly(canvas, INK.faded(0.4));
     pads(canvas, &mut decal);
 }
 
@@ -184,7 +189,7 @@ impl Prop {
         let mut cutout = |corners: &[(f32, f32)], size: f32, colour| {
             let place =
                 |&(right, up): &(f32, f32)| (x + right * size * scale, y - up * size * scale);
-            canvas.polygon(&corners.iter().map(place).collect::<Vec<_>>(), tint(colour));
+            canvas.rough_polygon(&corners.iter().map(place).collect::<Vec<_>>(), tint(colour));
         };
         let post = [(-0.1, 0.0), (0.1, 0.0), (0.1, 1.0), (-0.1, 1.0)];
         match *self {
