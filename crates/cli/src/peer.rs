@@ -72,7 +72,7 @@ fn talk<T: Transport>(
             peer.session_mut().racer.leave();
         }
         hooks.before_tick(&mut peer)?;
-        let tick = peer.tick(()).context("the socket or the data folder failed")?;
+        let tick = peer.tick().context("the socket or the data folder failed")?;
         hooks.after_tick(peer.session(), &tick)?;
         if !ended && let Some(ending) = peer.ending().cloned() {
             ended = true;

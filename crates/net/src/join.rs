@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::UdpSocket;
 
-use skidline_sync::{Config, Game, Life, Roster, SecretKey, Session, Setup, SetupError, Statement};
+use skidline_sync::{Config, Game, Roster, SecretKey, Setup, SetupError, Statement};
 
-use crate::{DataFolder, Peer, Player, RosterFile, Threads, Udp, fresh_life, now};
+use crate::{DataFolder, Player, RosterFile, Threads, Udp, fresh_life};
 
 /// Why [`Player::join`] gave no player.
 #[derive(Debug, thiserror::Error)]
@@ -50,43 +50,5 @@ impl<G: Game> Player<G> {
         let udp = Udp::new(socket, roster.routes(&BTreeMap::new()))?;
         let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, fresh_life()) };
         Player::start(game, setup, udp, data, Threads::Two)
-    }
-}
-
-impl<G: Game> Peer<Session<G>, Udp> {
-    /// Joins a race over plain UDP, or after a crash rejoins it: the call is the same.
-    ///
-    /// `socket` should be bound to this seat's address in `roster`. The wait for the other players
-    /// begins now, so load the game first and [`tick`](Peer::tick) straight away.
-    ///
-    /// If the roster names first lives, this only rejoins: see [`join_with_life`](Peer::join_with_life).
-    pub fn join(
-        game: G,
-        config: Config,
-        key: SecretKey,
-        roster: &RosterFile,
-        socket: UdpSocket,
-        data: DataFolder,
-    ) -> Result<Self, JoinError> {
-        Peer::join_with_life(game, config, key, fresh_life(), roster, socket, data)
-    }
-
-    /// The same, for a process that announced its `life` before the roster was made.
-    ///
-    /// Draw it with [`fresh_life`], keep it only in memory, and use it for one call. Never take it
-    /// from the roster or a disk: a restart would then pass for the process that it replaces.
-    pub fn join_with_life(
-        game: G,
-        config: Config,
-        key: SecretKey,
-        life: Life,
-        roster: &RosterFile,
-        socket: UdpSocket,
-        data: DataFolder,
-    ) -> Result<Self, JoinError> {
-        JoinError::unless_open(&data, &roster.roster)?;
-        let udp = Udp::new(socket, roster.routes(&BTreeMap::new()))?;
-        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
-        Ok(Peer::new(Session::new(game, setup, now())?, udp, data))
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use skidline_sync::{
-    Divergence, Ending, Frame, Game, Node, PerSeat, Roster, Seat, Session, Status, Tick, Time, Wake,
+    Divergence, Ending, Frame, Node, PerSeat, Roster, Seat, Status, Tick, Time, Wake,
 };
 
 use crate::replay_file::ReplayFile;
@@ -15,70 +15,30 @@ use crate::{DataFolder, Transport, now};
 /// How long one tick may spend reading datagrams before the game gets its turn.
 const DRAIN_BUDGET: Duration = Duration::from_millis(2);
 
-/// What a [`Peer`] drives: a [`Session`], its [`Node`] alone, or a wrapper that records or disturbs one.
+/// What a [`Peer`] drives: a [`Node`], or a wrapper that records or disturbs one.
 pub trait Endpoint {
-    /// The local controls.
-    type Input;
-    /// As [`Session::roster`].
+    /// As [`Node::roster`].
     fn roster(&self) -> &Roster;
-    /// As [`Session::recall_start`].
+    /// As [`Node::recall_start`].
     fn recall_start(&mut self);
-    /// As [`Session::receive`].
+    /// As [`Node::receive`].
     fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat>;
-    /// As [`Session::tick`]. The datagrams hit the wire when `send` is dropped.
-    fn tick(&mut self, now: Time, input: Self::Input, send: impl FnMut(Seat, &[u8])) -> Tick;
-    /// As [`Session::locate`].
+    /// As [`Node::tick`]. The datagrams hit the wire when `send` is dropped.
+    fn tick(&mut self, now: Time, send: impl FnMut(Seat, &[u8])) -> Tick;
+    /// As [`Node::locate`].
     fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr>;
-    /// As [`Session::ending`].
+    /// As [`Node::ending`].
     fn ending(&self) -> Option<&Ending>;
-    /// As [`Session::last_divergence`].
+    /// As [`Node::last_divergence`].
     fn last_divergence(&self) -> Option<&Divergence> {
         None
     }
-    /// As [`Session::take_replay`].
+    /// As [`Node::take_replay`].
     fn take_replay(&mut self) -> Vec<u8>;
-}
-
-impl<G: Game> Endpoint for Session<G> {
-    type Input = G::Input;
-
-    fn roster(&self) -> &Roster {
-        Session::roster(self)
-    }
-
-    fn recall_start(&mut self) {
-        Session::recall_start(self)
-    }
-
-    fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
-        Session::receive(self, now, arrived, datagram)
-    }
-
-    fn tick(&mut self, now: Time, input: G::Input, send: impl FnMut(Seat, &[u8])) -> Tick {
-        Session::tick(self, now, input, send)
-    }
-
-    fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
-        Session::locate(self, seat, known)
-    }
-
-    fn ending(&self) -> Option<&Ending> {
-        Session::ending(self)
-    }
-
-    fn last_divergence(&self) -> Option<&Divergence> {
-        Session::last_divergence(self)
-    }
-
-    fn take_replay(&mut self) -> Vec<u8> {
-        Session::take_replay(self)
-    }
 }
 
 /// Its caller passes the messages to and from the simulation.
 impl Endpoint for Node {
-    type Input = ();
-
     fn roster(&self) -> &Roster {
         Node::roster(self)
     }
@@ -91,7 +51,7 @@ impl Endpoint for Node {
         Node::receive(self, now, arrived, datagram)
     }
 
-    fn tick(&mut self, now: Time, (): (), send: impl FnMut(Seat, &[u8])) -> Tick {
+    fn tick(&mut self, now: Time, send: impl FnMut(Seat, &[u8])) -> Tick {
         Node::tick(self, now, send);
         Tick { show: None, status: self.status(), wake: self.wake() }
     }
@@ -140,16 +100,16 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         Peer { session, transport, data, replay, start, start_by, saved: false, diverged: None }
     }
 
-    /// Takes in what has arrived, advances the race with the controls as they are now, and sends.
+    /// Takes in what has arrived, advances the race, and sends.
     ///
     /// Go on until [`Tick::wake`] is `None`: after the end a peer lingers for stragglers.
     /// It fails only if the socket is broken or the disk can't take the result or the note
     /// of the start, or at the very last if the replay could not be written.
-    pub fn tick(&mut self, input: E::Input) -> io::Result<Tick> {
+    pub fn tick(&mut self) -> io::Result<Tick> {
         self.mind_the_deadline();
         let backlog = self.drain()?;
         let mut outbox = Outbox(&mut self.transport);
-        let mut tick = self.session.tick(now(), input, move |to, bytes| outbox.send(to, bytes));
+        let mut tick = self.session.tick(now(), move |to, bytes| outbox.send(to, bytes));
         self.transport.relocate(|seat, known| self.session.locate(seat, known));
         self.replay.append(&self.session.take_replay());
         self.start_by.take_if(|_| tick.status != Status::Lobby);

@@ -239,7 +239,7 @@ impl<T: Transport> Talker<T> {
                 Order::Stop => return Ok(None),
             }
         }
-        let wake = self.peer.tick(())?.wake;
+        let wake = self.peer.tick()?.wake;
         let ending = self.peer.ending().filter(|_| !self.told_ending).cloned();
         self.told_ending |= ending.is_some();
         let node = self.peer.session_mut();

@@ -90,8 +90,6 @@ impl Traced {
 
 /// The racer reads the clock for itself, and has a bot at the controls.
 impl Endpoint for Traced {
-    type Input = ();
-
     fn roster(&self) -> &Roster {
         self.racer.roster()
     }
@@ -104,7 +102,7 @@ impl Endpoint for Traced {
         self.racer.receive(arrived, datagram)
     }
 
-    fn tick(&mut self, _now: Time, (): (), mut send: impl FnMut(Seat, &[u8])) -> Tick {
+    fn tick(&mut self, _now: Time, mut send: impl FnMut(Seat, &[u8])) -> Tick {
         let mut sent = false;
         let tick = self.racer.tick(|lane, to, datagram| {
             sent = true;
