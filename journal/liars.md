@@ -29,7 +29,7 @@ An honest session keeps giving its liar away, so most of the work is in covering
 ## Bugs they found
 
 All in `sim`, in races of 14 s. Each has a test that failed without a fix, in
-`crates/lab/tests/liars.rs`; the clock also has one in `pacing.rs`.
+`crates/lab/tests/liars/main.rs`; the clock also has one in `pacing.rs`.
 
 | Seen with | What was wrong | Fix |
 |---|---|---|

@@ -4,8 +4,11 @@
 use std::sync::{Mutex, PoisonError, RwLock};
 
 #[allow(unused)]
-#[path = "../src/check/mod.rs"]
-mod check;
+#[path = "../src"]
+mod model {
+    pub mod check;
+}
+use model::check;
 
 #[allow(unused, clippy::all)]
 mod code {

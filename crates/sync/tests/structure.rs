@@ -78,6 +78,7 @@ fn first_names(tree: &syn::UseTree) -> Vec<String> {
 
 fn rust_files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| !path.ends_with("target"));
     let files = paths.flat_map(|path| if path.is_dir() { rust_files(&path) } else { vec![path] });
     files.filter(|path| path.extension().is_some_and(|it| it == "rs")).collect()
 }
@@ -168,5 +169,14 @@ fn every_file_and_function_that_the_architecture_names_exists() {
         let exists =
             if function.is_empty() { !source.is_empty() } else { defines('(') || defines('<') };
         assert!(exists, "{name}");
+    }
+}
+
+#[test]
+fn in_every_crate_a_module_is_named_by_its_file_and_its_tests_have_their_own() {
+    for file in rust_files(Path::new("..")) {
+        let has_tests = fs::read_to_string(&file).unwrap().contains("\nmod tests {");
+        assert!(!file.ends_with("mod.rs"), "name {file:?} after its folder");
+        assert!(!has_tests, "move the tests of {file:?} to tests.rs in a folder of its name");
     }
 }

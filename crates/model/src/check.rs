@@ -16,7 +16,7 @@ use std::fmt::Debug;
 
 use itertools::Itertools;
 
-use super::code;
+use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
 pub use search::search;

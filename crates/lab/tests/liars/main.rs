@@ -1,17 +1,11 @@
 //! Every lie, alone and three together. In each race the checker must hold, and the traces must
 //! show that every liar really tried.
 
-#[path = "liars/adversary.rs"]
 mod adversary;
-#[path = "liars/attacks.rs"]
 mod attacks;
-#[path = "liars/findings.rs"]
 mod findings;
-#[path = "liars/race.rs"]
 mod race;
-#[path = "liars/returns.rs"]
 mod returns;
-#[path = "liars/streams.rs"]
 mod streams;
 
 use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, removed_by, seat};
@@ -258,7 +252,7 @@ fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
 /// the liars' seals left too few to suspend it.
 #[test]
 fn a_seat_that_returns_to_a_frozen_race_gets_its_backlog_through() {
-    let world = include_str!("../../../scenarios/world.toml");
+    let world = include_str!("../../../../scenarios/world.toml");
     let network = &world[world.find("[network]").unwrap()..];
     for seed in 1..=5 {
         let dropout = "{ kind = 'cut', seats = [2], at_s = 4.5, for_s = 3 }";

@@ -1,0 +1,50 @@
+use super::*;
+use crate::scenario::{Fault, FaultKind, Lie, Onset};
+
+fn drawn() -> impl Iterator<Item = Scenario> {
+    (0..2000).map(|index| plan(Seed(1), index).scenario)
+}
+
+#[test]
+fn every_drawn_scenario_is_valid_and_comes_back_from_its_file() {
+    drawn().for_each(|scenario| assert_eq!(Scenario::parse(&scenario.to_toml()), Ok(scenario)));
+}
+
+#[test]
+fn every_fault_and_lie_is_drawn_at_the_start_in_the_race_and_at_the_finish() {
+    let faults: Vec<_> = drawn().flat_map(|scenario| scenario.faults).collect();
+    let onset = |fault: &Fault| match fault.onset() {
+        Onset::Racing(_) => None,
+        other => Some(other),
+    };
+    let mut seen: Vec<_> =
+        faults.iter().map(|f| format!("{:?}", (f.kind, f.lie, onset(f)))).collect();
+    seen.sort();
+    seen.dedup();
+    // Ten faults and thirteen lies with three onsets each, and `absent`.
+    assert_eq!(seen.len(), (10 + 13) * 3 + 1);
+}
+
+#[test]
+fn every_size_of_race_and_both_ends_of_each_setting_are_drawn() {
+    let all: Vec<_> = drawn().collect();
+    let range = |of: fn(&Scenario) -> usize| {
+        all.iter().map(of).min().unwrap()..=all.iter().map(of).max().unwrap()
+    };
+    assert_eq!(range(|it| it.players), 2..=8);
+    assert_eq!(range(|it| it.config.input_delay.into()), 0..=12);
+    assert_eq!(range(|it| it.config.max_rollback.into()), 0..=8);
+    assert_eq!(range(|it| it.config.checkpoint_interval.into()), 120..=600);
+    assert_eq!(range(|it| it.config.rejoin_window_s as usize), 2..=20);
+}
+
+#[test]
+fn liars_stay_within_what_can_be_survived() {
+    for scenario in drawn() {
+        let liars = scenario.named_by(|fault| fault.kind == FaultKind::Lie).len();
+        let two_faced = scenario.faults.iter().any(|fault| fault.lie == Some(Lie::DoubleVote));
+        assert!(liars <= 3 && (liars == 1 || !two_faced));
+        assert!(liars == 0 || scenario.players >= 4 && scenario.players > 2 * liars);
+        assert!(liars < 2 || scenario.steady().len() > liars);
+    }
+}
