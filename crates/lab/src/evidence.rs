@@ -48,8 +48,8 @@ pub struct Evidence<'a> {
     pub lives: PerSeat<Vec<Life<'a>>>,
     pub rulings: Rulings,
     pub history: History<'a>,
-    /// The seats whose inputs were dropped in the last frame, too late for a suspension to follow.
-    pub dropped_last: Seats,
+    /// The seats that a fault or their lines held up too near the last frame for a suspension to follow.
+    pub held_up: Seats,
     pub results: Results,
     /// Seats whose state may rightly differ from the rest for a while.
     pub unsound: Seats,
@@ -96,8 +96,12 @@ impl<'a> Evidence<'a> {
         let began = |index| record.faults.iter().any(|line| line.fault == index && line.on);
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
+        let limited = |seat| scenario.is_some_and(|it| it.downlink_kbit(seat).is_some());
+        let struck = |it: &Fault| {
+            if it.kind == FaultKind::Lie { it.others().filter(limited) } else { it.seats }
+        };
         let dropped_last = dropped_by_most(&lives, last_frame);
-        let held_up = dropped_last | holding.flat_map(|(_, fault)| fault.seats).collect();
+        let held_up = dropped_last | holding.flat_map(|(_, fault)| struck(fault)).collect();
         let ending = history::Ending { held_up, last_frame, finished: finish.is_some() };
         let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
         let history = History::new(&lives, &rulings, unsound, forkers, ending);
@@ -105,7 +109,7 @@ impl<'a> Evidence<'a> {
         Evidence {
             seats,
             scenario,
-            dropped_last,
+            held_up,
             config: scenario.map(|it| it.config).unwrap_or_default(),
             liars,
             lives,
@@ -217,7 +221,7 @@ fn last_frame(statement: &Statement) -> Option<Frame> {
     }
 }
 
-/// Whether `fault` can have kept its seats from the rest once they had signed up to `last_frame`.
+/// Whether `fault` can have kept its seats, or those that it floods, from the rest once they had signed up to `last_frame`.
 ///
 /// Stalls only make a frame come later, so a fault that is over before the frame is due can't have.
 fn holds_up(fault: &Fault, last_frame: Frame) -> bool {
@@ -228,7 +232,9 @@ fn holds_up(fault: &Fault, last_frame: Frame) -> bool {
         (Onset::Start, Some(span)) => span.as_secs_f64() < due,
         _ => false,
     };
-    matches!(fault.kind, Pause | Hitch | Kill | Quit | Cut | Delay | Transfer) && !over
+    (matches!(fault.kind, Pause | Hitch | Kill | Quit | Cut | Delay | Transfer)
+        || fault.lie == Some(Lie::Flood))
+        && !over
 }
 
 /// Most seats hold the same bytes, which are verified once.

@@ -131,6 +131,10 @@ impl Consensus {
         self.join_requests.handle_other_setup(seat, setup);
     }
 
+    pub fn handle_level(&mut self) {
+        self.standstill.handle_level();
+    }
+
     pub fn handle_load(&mut self) {
         self.standstill.handle_load();
     }

@@ -54,7 +54,16 @@ impl Follower {
 
     /// The controls to sign for `frame`. The game is told.
     pub fn poll_controls(&mut self, frame: Frame) -> u64 {
-        let Reading { bits, at } = self.controls.take();
+        let reading = self.controls.take();
+        self.signed(frame, reading)
+    }
+
+    /// The input for a frame that is decided already, and would swallow a press. It may yet be decided anew.
+    pub fn poll_idle(&mut self, frame: Frame) -> u64 {
+        self.signed(frame, self.controls.idle())
+    }
+
+    fn signed(&mut self, frame: Frame, Reading { bits, at }: Reading) -> u64 {
         if frame.0 >= 0 {
             self.notice(Event::Signed { frame, input: bits, read_at: at });
         }

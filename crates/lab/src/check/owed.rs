@@ -126,7 +126,9 @@ fn is_heard(scenario: &Scenario, seat: Seat) -> bool {
 pub fn within_reach(scenario: &Scenario, seat: Seat) -> Seats {
     let (network, config) = (&scenario.network, scenario.config);
     let budget_ms = f64::from(config.input_delay + config.max_rollback) * 1e3 / 60.0;
-    let slack_ms = network.jitter_ms / 2.0 + scenario.seat(seat).clump_ms;
+    // Some datagram soon draws less jitter, unless a link keeps its draw for longer than an input can wait.
+    let jitter_share = if network.jitter_hold_ms > budget_ms { 1.0 } else { 0.5 };
+    let slack_ms = network.jitter_ms * jitter_share + scenario.seat(seat).clump_ms;
     scenario.everyone().filter(|other| {
         let farther = network.delay(seat, other).max(network.delay(other, seat));
         other == seat || farther.as_secs_f64() * 1e3 + slack_ms <= budget_ms

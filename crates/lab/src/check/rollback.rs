@@ -57,7 +57,7 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
     let diverged = race.unsound.contains(seat) || race.history.split <= settled;
     // One that is held up after signing its last input is left behind without any ruling.
     let near_the_end = race.history.reach() <= settled + interval;
-    let held_up = !race.steady().contains(seat) || race.dropped_last.contains(seat);
+    let held_up = !race.steady().contains(seat) || race.held_up.contains(seat);
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);

@@ -19,6 +19,8 @@ const LAZY: i32 = 60;
 const CUSHION: i32 = 2;
 /// No deadline is shorter: votes and snapshots can hold up an honest seat's inputs on its own line.
 const SHORTEST: i32 = 5;
+/// The deadline for a stream that has missed one already. Then the drops that follow stall nobody.
+const HURRIED: i32 = 3;
 /// A stream that hovers at its deadline would cost a signature in every frame. Each crossing adds
 /// to its unrest, of which each frame takes one away. At too much, the deadline is put off.
 const CROSSING: i32 = 10;
@@ -84,6 +86,8 @@ struct Watch {
     excused: bool,
     /// It was past its deadline at the last mark. Its unrest, and the frames added to its deadline for that.
     late: bool,
+    /// The last mark lacked it.
+    lacked: bool,
     unrest: i32,
     put_off: i32,
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
@@ -124,6 +128,7 @@ impl Witness {
             beats_unheard: 0,
             excused: false,
             late: false,
+            lacked: false,
             unrest: 0,
             put_off: 0,
             judged: never,
@@ -235,15 +240,15 @@ impl Witness {
         self.refreshed = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
     }
 
-    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. And
-    /// no seat earns more time than is tolerated by being usually late.
+    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. One
+    /// poor link gets only the time that it needs, and no seat earns more than is tolerated.
     fn deadlines(&self, roll: &Roll) -> Deadlines {
         let shared = self.second_highest(roll, |watch| watch.ample);
         let (longest, farthest) = (self.tolerance(roll) + 1, self.farthest(roll));
+        let common = self.deadline(shared.min(longest), farthest);
         let mut deadlines = Deadlines::default();
         for seat in roll.members().without(self.me) {
-            let own = self.watches[seat].ample;
-            deadlines.set(seat, self.deadline(own.max(shared).min(longest), farthest));
+            deadlines.set(seat, common.max(self.watches[seat].ample.min(longest)));
         }
         deadlines
     }
@@ -255,7 +260,7 @@ impl Witness {
         // On jittery links a near miss is common, and each would cost such a wait.
         let slack = if ample > farthest + 1 { 1 } else { 2 };
         let soon = ample.max(free).max(SHORTEST);
-        if ample > free + slack { (ample + 1).max(self.allowance + CUSHION + 1) } else { soon }
+        if ample > free + slack { (ample + 1).max(self.allowance + CUSHION + 2) } else { soon }
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
@@ -263,6 +268,11 @@ impl Witness {
         let others = roll.jurors().without(self.me);
         let late = others.filter(|it| seen.due - seen.signed[it] > self.watches[it].ample + 1);
         late.len() >= 2 && 2 * late.len() >= others.len()
+    }
+
+    /// The seats whose inputs its last mark lacked.
+    pub fn lacked(&self) -> Seats {
+        Seats::ALL.filter(|seat| self.watches[seat].lacked)
     }
 
     /// The seats that have been late without a break for some time.
@@ -306,6 +316,7 @@ impl Witness {
         let patience = roll.budget_left(seat) - DROP;
         let last = match () {
             () if lenient => Deadlines::LONGEST,
+            () if watch.lacked => HURRIED,
             () if seen.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
             () => early,
         };
@@ -327,7 +338,7 @@ impl Witness {
             !denies || judges > watch.counted,
             "a juror never lacks an input that it has settled"
         );
-        watch.judged = watch.judged.max(judges);
+        (watch.judged, watch.lacked) = (watch.judged.max(judges), mark.lacked.contains(seat));
     }
 
     /// The age up to which a stream is in time: within the allowance, or no later than most.

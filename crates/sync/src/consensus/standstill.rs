@@ -28,6 +28,8 @@ pub struct Standstill {
     /// Beats without a break in which a quorum's streams were in good time.
     in_company: i32,
     sealed: Time,
+    /// The decided frame when the log was last as long as the others'.
+    level_at: Frame,
     /// Beats until the last cut has blown over.
     aftermath: i32,
 }
@@ -52,6 +54,15 @@ impl Standstill {
     /// liars choose, and one that is stopped early runs out of frames to sign.
     pub fn is_aftermath(&self) -> bool {
         self.aftermath > 0
+    }
+
+    /// Takes a beat at which the log is as long as the others'.
+    pub fn handle_level(&mut self) {
+        self.level_at = self.frame;
+    }
+
+    pub fn level_at(&self) -> Frame {
+        self.level_at
     }
 
     pub fn handle_load(&mut self) {

@@ -60,6 +60,11 @@ impl Controls {
         self.signed
     }
 
+    /// Nothing pressed, as of the newest reading.
+    pub fn idle(&self) -> Reading {
+        Reading { bits: 0, ..*self.waiting.back().unwrap_or(&self.signed) }
+    }
+
     /// Keeps only the newest reading, while the controls don't count.
     pub fn forget_presses(&mut self) {
         self.waiting.drain(..self.waiting.len().saturating_sub(1));

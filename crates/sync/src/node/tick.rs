@@ -48,6 +48,9 @@ impl Node {
         let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
         let has_company = complaints::has_company(&self.facts());
         self.consensus.handle_beat(self.attendance.history().frame(), has_quorum, has_company);
+        if !pacing::is_log_behind(&self.facts()) {
+            self.consensus.handle_level();
+        }
         self.finish.handle_beat(self.pacer.now(), has_quorum);
         self.network.handle_beat(self.facts().racing());
         if let Some(steering) = pacing::steering(&self.facts()) {
@@ -158,8 +161,11 @@ impl Node {
     }
 
     fn own_cell(&mut self, term: Term, frame: Frame) -> Cell {
-        let value = signing::fixed_input(&self.facts(), term, frame)
-            .unwrap_or_else(|| self.follower.poll_controls(frame));
+        let value = match signing::earlier_input(&self.facts(), term, frame) {
+            Some(value) => value,
+            None if frame <= self.attendance.history().frame() => self.follower.poll_idle(frame),
+            None => self.follower.poll_controls(frame),
+        };
         let before = self.inputs.streams().cell(self.seat(), term, frame - 1);
         let is_new = before.is_none_or(|cell| cell.value != value);
         Cell {

@@ -44,7 +44,16 @@ pub fn steering(facts: &Facts) -> Option<Steering> {
 pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     let follower = facts.follower;
     let limit = if follower.is_over() { Frame::NEVER } else { follower.settled() + MOST_UNPLAYED };
+    // A ruling that it lacks may cut a stream, and all that it decides from there would be undone.
+    let informed = facts.consensus.standstill().level_at() + CLOCK_LEAD;
+    let limit = if is_log_behind(facts) { limit.min(informed) } else { limit };
     (facts.log().started() && !facts.has_failed_closed()).then_some(limit)
+}
+
+/// Whether most of the peers that this one hears say that they have a longer log.
+pub fn is_log_behind(facts: &Facts) -> bool {
+    let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
+    reports.map(|its| if its.height > facts.log().height() { 1 } else { -1 }).sum::<i32>() > 0
 }
 
 /// The next frame to settle, and the seats whose inputs are undecided in it.

@@ -31,7 +31,13 @@ pub fn situation(facts: &Facts) -> Situation {
 }
 
 pub fn demand(facts: &Facts) -> Demand {
-    Demand { awaited: awaited(facts), urgent: overdue(facts, 1), late: overdue(facts, STALLED) }
+    // If any juror had such an input it counts, and this peer will have to wait for it.
+    let lacked = facts.attendance.witness().lacked();
+    Demand {
+        awaited: awaited(facts),
+        urgent: overdue(facts, 1) | lacked,
+        late: overdue(facts, STALLED),
+    }
 }
 
 /// The streams that have stalled the screen for this many frames, by no fault of this peer's line.

@@ -14,13 +14,12 @@ pub fn limit(facts: &Facts) -> Frame {
     if facts.follower.is_over() { Frame::NEVER } else { limit }
 }
 
-/// The input of `frame`, if it is too late for the controls to have a say.
-pub fn fixed_input(facts: &Facts, term: Term, frame: Frame) -> Option<u64> {
-    // What the player pressed for a frame stands, even if the stream that it was in has been cut.
+/// What the player pressed for `frame` in a stream that has been cut since. That stands.
+pub fn earlier_input(facts: &Facts, term: Term, frame: Frame) -> Option<u64> {
     let life = |term| facts.lineup().term(facts.me, term).map(|record| record.life);
     let mut earlier_terms = (0..term).filter(|&it| life(it) == Some(facts.identity.life()));
     let earlier = earlier_terms.find_map(|it| facts.streams().cell(facts.me, it, frame));
-    earlier.map(|cell| cell.value).or((frame <= facts.history().frame()).then_some(0))
+    earlier.map(|cell| cell.value)
 }
 
 /// The oldest frame that another peer lacks of this one's stream, which reaches `held`.

@@ -310,3 +310,21 @@ fn a_returning_seat_that_is_no_later_than_most_is_in_time_however_far_they_all_a
     }
     assert_eq!(stand.pass(1, "1234567")[0].ready.0[seat(7)], Some(3));
 }
+
+#[test]
+fn a_stream_that_has_missed_a_deadline_gets_a_short_one_until_it_is_back() {
+    let mut stand = Stand::usual();
+    let deadline = |marks: Vec<Mark>| marks.last().unwrap().deadlines.of(seat(7));
+    let usual = deadline(stand.pass(1, ""));
+    assert_eq!(deadline(stand.pass(12, "7")), HURRIED);
+    assert_eq!(stand.witness.lacked(), seats("7"));
+    assert_eq!(deadline(stand.pass(2, "")), usual);
+}
+
+#[test]
+fn one_poor_link_does_not_get_the_deadline_of_a_far_network() {
+    let mut stand = Stand::usual();
+    (stand.witness.watches[seat(7)].usual, stand.witness.watches[seat(7)].ample) = (6, 9);
+    let deadlines = stand.witness.deadlines(&stand.roll);
+    assert_eq!([6, 7].map(|of| deadlines.of(seat(of))), [6, 9]);
+}

@@ -96,3 +96,16 @@ fn a_seat_whose_relayed_stream_says_it_has_left_is_unheard_too() {
     assert_eq!(rig.held(7), 120);
     assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("7"));
 }
+
+#[test]
+fn a_peer_whose_log_is_behind_decides_only_a_second_more() {
+    let decided = |ahead| {
+        let mut rig = Rig::racing(100);
+        rig.node.consensus.handle_beat(Frame(100), true, true);
+        rig.node.consensus.handle_level();
+        rig.report("1234567", |_| {}).report(ahead, |its| its.height = 9);
+        rig.hold("01234567", 200).node.decide_frames();
+        rig.node.attendance.history().frame().0
+    };
+    assert_eq!(["123", "1234"].map(decided), [200, 160]);
+}
