@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 
 use crate::base::time::Beat;
+use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
-use crate::protocol::roll::{BLAME, Roll, Rules};
+use crate::protocol::roll::{BLAME, Roll, Rules, SeatState};
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
 
 /// The beats that a stream's usual age is judged on, and the beats between two judgements.
@@ -25,7 +26,7 @@ const HURRIED: i32 = 3;
 /// to its unrest, of which each frame takes one away. At too much, the deadline is put off.
 const CROSSING: i32 = 10;
 const LINGERING: i32 = 4;
-const TOO_RESTLESS: i32 = 40;
+const TOO_RESTLESS: i32 = 60;
 const PUT_OFF: i32 = 4;
 /// The most frames that a firm seat is waited for beyond the usual deadline.
 const PATIENCE: i32 = 12;
@@ -33,9 +34,8 @@ const PATIENCE: i32 = 12;
 const DROP: i32 = 12;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
 const READY: i32 = 6;
-/// One that has cost the others more than a dropout must keep in time for longer, up to this.
-const DROPOUT: i32 = 15;
-const WARY: i32 = 80;
+/// One that was put out again within the first number of frames must keep in time for the second.
+const RELAPSE: (i32, i32) = (180, 80);
 /// Frames for which nobody is judged after many were late at once, and after the clock stood still.
 const AFTER_CROWD: i32 = 8;
 const AFTER_STANDSTILL: i32 = 60;
@@ -93,6 +93,8 @@ struct Watch {
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
     judged: Frame,
     counted: Frame,
+    /// The frame of its last readmission.
+    returned: Frame,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,7 @@ impl Witness {
             put_off: 0,
             judged: never,
             counted: never,
+            returned: never,
         };
         Witness {
             me,
@@ -187,6 +190,11 @@ impl Witness {
         for seat in Seats::ALL {
             let watch = &mut self.watches[seat];
             watch.counted = watch.counted.max(roll.last_counted(seat).0);
+            if let SeatState::Active { since, .. } = roll.state(seat)
+                && since > FIRST_FRAME
+            {
+                watch.returned = since;
+            }
         }
     }
 
@@ -216,9 +224,7 @@ impl Witness {
             self.refresh(frame, roll);
         }
         let (_, lazy) = self.refreshed;
-        let charged = roll.charged();
-        let proof =
-            |seat| (3 * (charged[seat].min(WARY as u32) as i32 - DROPOUT)).clamp(READY, WARY);
+        let proof = |seat: Seat| if self.watches[seat].has_relapsed() { RELAPSE.1 } else { READY };
         let ready =
             |seat| seen.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
         let ready = Terms(PerSeat::from_fn(ready));
@@ -382,6 +388,10 @@ impl Witness {
 }
 
 impl Watch {
+    fn has_relapsed(&self) -> bool {
+        self.counted < self.returned + RELAPSE.0
+    }
+
     /// A stream `lingers` past its usual deadline, but still in time, when its route has become longer.
     fn note_lateness(&mut self, late: bool, lingers: bool) {
         self.unrest += match (std::mem::replace(&mut self.late, late) != late, lingers) {

@@ -108,7 +108,7 @@ fn lost(facts: &Facts, frame: Frame, mut streams: Vec<(Seat, Term)>) -> Vec<(Sea
     }
     let crossing = facts.attendance.witness().farthest(facts.history().roll()).min(allowance);
     let ripe = due - frame >= allowance + OVERDUE + crossing;
-    // After an outage on this side, far streams come back later than near ones.
-    let sure = has_company(facts) && standstill.has_had_company(crossing);
+    // After an outage on this side, far streams come back later than near ones, and later still with a gap.
+    let sure = has_company(facts) && standstill.has_had_company(OVERDUE);
     if ripe && (sure || standstill.is_hopeless()) { streams } else { Vec::new() }
 }

@@ -316,7 +316,7 @@ fn a_stream_that_has_missed_a_deadline_gets_a_short_one_until_it_is_back() {
     let mut stand = Stand::usual();
     let deadline = |marks: Vec<Mark>| marks.last().unwrap().deadlines.of(seat(7));
     let usual = deadline(stand.pass(1, ""));
-    assert_eq!(deadline(stand.pass(12, "7")), HURRIED);
+    assert_eq!(deadline(stand.pass(12, "7")), 3);
     assert_eq!(stand.witness.lacked(), seats("7"));
     assert_eq!(deadline(stand.pass(2, "")), usual);
 }
