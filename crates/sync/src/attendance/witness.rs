@@ -34,7 +34,8 @@ const PATIENCE: i32 = 12;
 const DROP: i32 = 12;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
 const READY: i32 = 6;
-/// One that was put out again within the first number of frames must keep in time for the second.
+/// One that was put out again within the first number of frames must keep in time for the second,
+/// and twice as long for each time running.
 const RELAPSE: (i32, i32) = (180, 80);
 /// Frames for which nobody is judged after many were late at once, and after the clock stood still.
 const AFTER_CROWD: i32 = 8;
@@ -93,8 +94,8 @@ struct Watch {
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
     judged: Frame,
     counted: Frame,
-    /// The frame of its last readmission.
-    returned: Frame,
+    /// The frame of its last readmission, and its relapses up to then.
+    returned: Option<(Frame, u32)>,
 }
 
 #[derive(Debug)]
@@ -135,7 +136,7 @@ impl Witness {
             put_off: 0,
             judged: never,
             counted: never,
-            returned: never,
+            returned: None,
         };
         Witness {
             me,
@@ -189,12 +190,12 @@ impl Witness {
     pub fn handle_roll(&mut self, roll: &Roll) {
         for seat in Seats::ALL {
             let watch = &mut self.watches[seat];
-            watch.counted = watch.counted.max(roll.last_counted(seat).0);
             if let SeatState::Active { since, .. } = roll.state(seat)
-                && since > FIRST_FRAME
+                && since > watch.returned.map_or(FIRST_FRAME, |(frame, _)| frame)
             {
-                watch.returned = since;
+                watch.returned = Some((since, watch.relapses()));
             }
+            watch.counted = watch.counted.max(roll.last_counted(seat).0);
         }
     }
 
@@ -224,7 +225,10 @@ impl Witness {
             self.refresh(frame, roll);
         }
         let (_, lazy) = self.refreshed;
-        let proof = |seat: Seat| if self.watches[seat].has_relapsed() { RELAPSE.1 } else { READY };
+        let proof = |seat: Seat| match self.watches[seat].relapses() {
+            0 => READY,
+            relapses => RELAPSE.1 << (relapses - 1).min(8),
+        };
         let ready =
             |seat| seen.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
         let ready = Terms(PerSeat::from_fn(ready));
@@ -388,8 +392,10 @@ impl Witness {
 }
 
 impl Watch {
-    fn has_relapsed(&self) -> bool {
-        self.counted < self.returned + RELAPSE.0
+    /// How many times running it has been put out soon after a return, if it is out now.
+    fn relapses(&self) -> u32 {
+        let relapse = self.returned.filter(|&(frame, _)| self.counted - frame < RELAPSE.0);
+        relapse.map_or(0, |(_, before)| before + 1)
     }
 
     /// A stream `lingers` past its usual deadline, but still in time, when its route has become longer.

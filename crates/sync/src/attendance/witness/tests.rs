@@ -328,3 +328,17 @@ fn one_poor_link_does_not_get_the_deadline_of_a_far_network() {
     let deadlines = stand.witness.deadlines(&stand.roll);
     assert_eq!([6, 7].map(|of| deadlines.of(seat(of))), [6, 9]);
 }
+
+#[test]
+fn a_seat_that_was_soon_put_out_again_must_keep_in_time_for_longer() {
+    let beats_to_prove = |(raced, relapses)| {
+        let mut stand = Stand::usual();
+        stand.roll = Roll::new(Seats::ALL, seats("0123456"));
+        stand.pass(20, "7");
+        let watch = &mut stand.witness.watches[seat(7)];
+        (watch.returned, watch.counted) = (Some((Frame(100), relapses)), Frame(100) + raced);
+        stand.returning[seat(7)] = Some(0);
+        stand.pass(999, "").iter().take_while(|mark| mark.ready.0[seat(7)].is_none()).count() + 1
+    };
+    assert_eq!([(179, 0), (179, 2), (180, 2)].map(beats_to_prove), [80, 320, 6]);
+}

@@ -80,7 +80,7 @@ fn after_an_outage_of_its_own_a_peer_gives_far_streams_time_to_come_back() {
         }
         !rig.deliberate().node.consensus.seals().is_news(seat(0), &complaint(7, 0))
     };
-    assert_eq!([1, 9].map(complains), [false, true]);
+    assert_eq!([16, 17].map(complains), [false, true]);
 }
 
 #[test]
