@@ -63,7 +63,7 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
     suspended
         || unrecorded
-        || race.rulings.out_during(seat, settled, last)
+        || race.rulings.out_during(seat, first, last)
         || diverged
         || straggler
         || outnumbered

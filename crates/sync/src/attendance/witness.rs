@@ -37,7 +37,7 @@ const READY: i32 = 6;
 /// One that was put out again within the first number of frames must keep in time for the second,
 /// and twice as long for each time running.
 const RELAPSE: (i32, i32) = (180, 80);
-/// Frames for which nobody is judged after many were late at once, and after the clock stood still.
+/// Frames for which nobody is judged after many were late at once, and after the clock stood still or jumped.
 const AFTER_CROWD: i32 = 8;
 const AFTER_STANDSTILL: i32 = 60;
 /// Clocks and links are not known well enough before this frame of the countdown.
@@ -106,6 +106,8 @@ pub struct Witness {
     rules: Rules,
     watches: PerSeat<Watch>,
     beat: Beat,
+    /// The frame that was due in the last beat.
+    due: Frame,
     /// Up to this frame of its own it drops and blames nobody.
     lenient_until: Frame,
     /// The last frame that was given a mark, and the last that was blamed on anyone.
@@ -144,6 +146,7 @@ impl Witness {
             rules,
             watches: PerSeat::from_fn(watch),
             beat: Beat::default(),
+            due: Frame::NEVER,
             lenient_until: FIRST_JUDGED,
             marked: never,
             // Before frame 0 is due on the screen, lateness costs nobody anything.
@@ -158,7 +161,8 @@ impl Witness {
     /// Takes a beat of the race clock, which may have `moved` or stood still.
     pub fn handle_beat(&mut self, roll: &Roll, seen: &Observation, moved: bool) {
         self.beat = self.beat.next();
-        if !moved {
+        let has_jumped = seen.due - std::mem::replace(&mut self.due, seen.due) > SHORTEST;
+        if !moved || has_jumped {
             // Clocks will start again at different times, and look late until they are back in step.
             self.lenient_until = seen.due + AFTER_STANDSTILL;
         }

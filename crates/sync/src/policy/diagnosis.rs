@@ -42,6 +42,9 @@ pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
         None
     } else if is_left_behind(facts) && has_dropped_out(facts) {
         Some(Diagnosis::LeftBehind)
+    } else if super::pacing::is_log_behind(facts) {
+        // A cut that it has yet to hear of explains another state better than a fault of the game.
+        None
     } else {
         let frame = outvoted_at(facts).or_else(|| contradicted_at(facts));
         frame.filter(|&frame| frame > facts.recovery.repaired()).map(Diagnosis::Diverged)

@@ -38,11 +38,14 @@ pub fn has_game_hung(facts: &Facts) -> bool {
     facts.follower.absence() > facts.identity.config().rejoin_window + Duration::from_secs(1)
 }
 
-/// Whether there is a quorum that this peer is cut off from, in either direction.
+/// Whether there is a quorum that this peer is cut off from, in either direction, or was one.
 pub fn others_can_rule(facts: &Facts) -> bool {
     let hear_me = facts.network.reporting(|_, its| its.heard.contains(facts.me));
     let near = (facts.network.heard(facts.log()) & hear_me).with(facts.me);
+    let has_ruled =
+        |link: &Link| link.report().is_some_and(|its| its.height > facts.log().height());
     (facts.lineup().members() - near).len() >= facts.log().quorum()
+        || !facts.network.links().seats(has_ruled).is_empty()
 }
 
 /// Whether some member may still come for the result.
