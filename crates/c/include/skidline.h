@@ -66,7 +66,9 @@ typedef enum {
   SKIDLINE_EVENT_KIND_ABSENT,
   // The seat's state at the frame is not this one's, and no state has a quorum.
   SKIDLINE_EVENT_KIND_OUT_OF_SYNC,
-  // None of those three holds any longer.
+  // This process restarted or came late, and too few others are in touch to admit it.
+  SKIDLINE_EVENT_KIND_NOT_ADMITTED,
+  // None of those four holds any longer.
   SKIDLINE_EVENT_KIND_UNBLOCKED,
 } SkidlineEventKind;
 

@@ -33,7 +33,9 @@ pub enum EventKind {
     Absent,
     /// The seat's state at the frame is not this one's, and no state has a quorum.
     OutOfSync,
-    /// None of those three holds any longer.
+    /// This process restarted or came late, and too few others are in touch to admit it.
+    NotAdmitted,
+    /// None of those four holds any longer.
     Unblocked,
 }
 
@@ -81,6 +83,9 @@ impl Event {
             sync::Event::Certified(certified) => (EventKind::Certified, None, certified.frame),
             sync::Event::Loaded { snapshot, .. } => (EventKind::Loaded, None, snapshot.frame),
             sync::Event::Diverged(ref divergence) => (EventKind::Diverged, None, divergence.frame),
+            sync::Event::Blocked(Some(Obstacle::NotAdmitted)) => {
+                (EventKind::NotAdmitted, None, Frame(NO_FRAME))
+            }
             sync::Event::Blocked(None) => (EventKind::Unblocked, None, Frame(NO_FRAME)),
             _ => return None,
         };

@@ -57,3 +57,6 @@ pub enum Spoilage {
     /// A `diverge` makes every step a little wrong.
     Drift,
 }
+
+#[cfg(test)]
+mod tests;

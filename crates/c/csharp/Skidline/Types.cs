@@ -15,7 +15,7 @@ namespace Skidline
     public enum EventKind
     {
         LinkUp, LinkDown, Suspended, Readmitted, Removed, Certified, Loaded, Diverged, Dropped,
-        OtherSettings, Absent, OutOfSync, Unblocked
+        OtherSettings, Absent, OutOfSync, NotAdmitted, Unblocked
     }
 
     public struct SeatInput

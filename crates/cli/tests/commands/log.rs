@@ -5,9 +5,12 @@ use std::fs::File;
 use crate::{Bench, Running};
 
 /// What a simulated race with this fault logs.
-fn log(level: &str, fault: &str) -> String {
+fn log(level: &str, players: usize, fault: &str) -> String {
     let bench = Bench::new();
-    bench.write("race.toml", &format!("seconds = 8\nfault = [{{ seats = [3], {fault} }}]"));
+    bench.write(
+        "race.toml",
+        &format!("seconds = 8\nplayers = {players}\nfault = [{{ seats = [1], {fault} }}]"),
+    );
     let mut sim = bench.command("sim race.toml");
     sim.env("SKIDLINE_LOG", level).stderr(File::create(bench.path("log")).unwrap());
     Running::spawn(&mut sim).ok();
@@ -17,17 +20,24 @@ fn log(level: &str, fault: &str) -> String {
 #[test]
 fn it_says_why_a_seat_was_dropped_and_suspended() {
     let fault = "kind = 'pause', at_s = 2, for_s = 2";
-    let said = log("info", fault);
-    for why in ["seat 3 dropped at", "no juror had it", "seat 3 suspended after", "Readmit seat 3"]
+    let said = log("info", 8, fault);
+    for why in ["seat 1 dropped at", "no juror had it", "seat 1 suspended after", "Readmit seat 1"]
     {
         assert!(said.lines().any(|line| line.contains(why) && line.contains("me=0")), "{said}");
     }
     assert!(!said.contains("DEBUG"), "{said}");
-    assert_eq!(log("", fault), "");
+    assert_eq!(log("", 8, fault), "");
 }
 
 #[test]
 fn it_says_why_a_seat_was_refused() {
-    let said = log("debug", "kind = 'lie', lie = 'flood', at_s = 1, for_s = 1");
-    assert!(said.contains("seat 3 refused: it sent a bad signature"), "{said}");
+    let said = log("debug", 8, "kind = 'lie', lie = 'flood', at_s = 1, for_s = 1");
+    assert!(said.contains("seat 1 refused: it sent a bad signature"), "{said}");
+}
+
+#[test]
+fn both_sides_of_a_duel_say_why_a_restart_ended_it() {
+    let said = log("info", 2, "kind = 'kill', at_s = 2, for_s = 1");
+    assert!(said.contains("ended: no quorum without seat 1 me=0"), "{said}");
+    assert!(said.contains("ended: no quorum is left to let this process in me=1"), "{said}");
 }

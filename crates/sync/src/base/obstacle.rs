@@ -17,6 +17,8 @@ pub enum Obstacle {
     },
     /// These seats are out of touch, and the rest are no quorum.
     Absent(Seats),
+    /// This process restarted or came late, and too few others are in touch to admit it.
+    NotAdmitted,
     /// The game is not deterministic, and no state has a quorum for the others to repair theirs by.
     Diverged {
         /// The checkpoint. The states parted after the one before it.
@@ -55,6 +57,7 @@ impl fmt::Display for Obstacle {
             Obstacle::Diverged { frame, seats } => {
                 write!(f, "the state at frame {frame} differs from that of").map(|()| seats)
             }
+            Obstacle::NotAdmitted => return write!(f, "no quorum is left to let this process in"),
             Obstacle::Undecided => return write!(f, "the players agreed on nothing for too long"),
         }?;
         let numbers = Vec::from_iter(seats.iter().map(|seat| seat.to_string())).join(", ");

@@ -5,8 +5,9 @@ use crate::protocol::ruling::Ruling;
 use crate::replay::Conditions;
 use crate::{Obstacle, PerSeat, Seats, Setting};
 
+/// Causes come before effects: a player who is told of either of the first two may well go away.
 pub fn obstacle(facts: &Facts) -> Option<Obstacle> {
-    other_settings(facts).or_else(|| absence(facts)).or_else(|| divergence(facts))
+    other_settings(facts).or_else(|| divergence(facts)).or_else(|| absence(facts))
 }
 
 /// The settings that differ, if the race has begun with them or those that are set up as this peer
@@ -40,7 +41,10 @@ fn absence(facts: &Facts) -> Option<Obstacle> {
     // Peers start a little apart, and a link can be down for a moment.
     let lasts = facts.finish.out_of_touch().as_secs() >= 1;
     let absent = lasts.then(|| (facts.lineup().members() - facts.in_touch()).without(facts.me))?;
-    (!absent.is_empty()).then_some(Obstacle::Absent(absent))
+    match facts.is_admitted() {
+        true => (!absent.is_empty()).then_some(Obstacle::Absent(absent)),
+        false => Some(Obstacle::NotAdmitted),
+    }
 }
 
 fn divergence(facts: &Facts) -> Option<Obstacle> {
