@@ -10,7 +10,6 @@ mod feed;
 mod finish;
 #[cfg(test)]
 mod fixture;
-mod follower;
 mod identity;
 mod inputs;
 mod network;
@@ -19,6 +18,7 @@ mod pacer;
 mod policy;
 #[allow(missing_docs)]
 mod protocol;
+mod proxy;
 mod recovery;
 mod replay;
 mod session;

@@ -15,13 +15,13 @@ use crate::attendance::Attendance;
 use crate::checkpoints::Checkpoints;
 use crate::consensus::Consensus;
 use crate::finish::{Ending, Finish};
-use crate::follower::Follower;
 use crate::identity::Identity;
 use crate::inputs::Inputs;
 use crate::network::Network;
 use crate::pacer::Pacer;
 use crate::policy::{Facts, ending, pacing, permits};
 use crate::protocol::snapshot::Snapshot;
+use crate::proxy::SimulationProxy;
 use crate::recovery::Recovery;
 use crate::replay::Conditions;
 use crate::{
@@ -41,7 +41,7 @@ pub struct Node {
     checkpoints: Checkpoints,
     recovery: Recovery,
     finish: Finish,
-    follower: Follower,
+    simulation: SimulationProxy,
 }
 
 impl Node {
@@ -68,7 +68,7 @@ impl Node {
             checkpoints: Checkpoints::new(config.checkpoint_interval, start),
             recovery: Recovery::default(),
             finish: Finish::new(now.session),
-            follower: Follower::new(buttons),
+            simulation: SimulationProxy::new(buttons),
             identity,
         })
     }
@@ -97,7 +97,8 @@ impl Node {
     /// The next lines of this peer's [replay](crate::Replay) file: some every two seconds, and the
     /// rest once it has its [ending](Node::ending). Call it after each tick, or never.
     pub fn take_replay(&mut self) -> Vec<u8> {
-        let settled = if self.ending().is_some() { Frame::NEVER } else { self.follower.settled() };
+        let settled =
+            if self.ending().is_some() { Frame::NEVER } else { self.simulation.settled() };
         self.inputs.poll_replay(settled, self.consensus.log())
     }
 
@@ -165,7 +166,7 @@ impl Node {
             checkpoints: &self.checkpoints,
             recovery: &self.recovery,
             finish: &self.finish,
-            follower: &self.follower,
+            simulation: &self.simulation,
         }
     }
 

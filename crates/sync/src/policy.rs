@@ -18,7 +18,6 @@ use crate::attendance::Attendance;
 use crate::checkpoints::Checkpoints;
 use crate::consensus::Consensus;
 use crate::finish::Finish;
-use crate::follower::Follower;
 use crate::identity::Identity;
 use crate::inputs::{AtHand, Inputs};
 use crate::network::Network;
@@ -29,6 +28,7 @@ use crate::protocol::mark::Term;
 use crate::protocol::roll::history::History;
 use crate::protocol::seals::Seals;
 use crate::protocol::streams::Streams;
+use crate::proxy::SimulationProxy;
 use crate::recovery::Recovery;
 use crate::{Frame, Outcome, Seat, Seats, Signature, Time};
 
@@ -45,7 +45,7 @@ pub struct Facts<'a> {
     pub checkpoints: &'a Checkpoints,
     pub recovery: &'a Recovery,
     pub finish: &'a Finish,
-    pub follower: &'a Follower,
+    pub simulation: &'a SimulationProxy,
 }
 
 /// Short ways to what most rules read.

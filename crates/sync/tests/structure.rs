@@ -12,7 +12,7 @@ const LAYERS: &[&str] = &[
     "protocol",
     "determinism setup tuning",
     "feed identity replay",
-    "attendance checkpoints consensus finish follower inputs network pacer recovery simulation",
+    "attendance checkpoints consensus finish inputs network pacer proxy recovery simulation",
     "policy",
     "node",
     "session",

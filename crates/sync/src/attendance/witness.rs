@@ -11,7 +11,7 @@ use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
 use crate::protocol::roll::{BLAME, Roll, Rules, SeatState};
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
 
-/// The beats that a stream's usual age is judged on, and the beats between two judgements.
+/// The beats that a stream's usual age is worked out from, and the beats between two workings.
 const SAMPLES: usize = 240;
 const RESAMPLE_EVERY: u32 = 30;
 /// A new mark costs a signature, so what isn't pressing waits this many frames for one that is due anyway.
@@ -114,7 +114,7 @@ pub struct Witness {
     marked: Frame,
     blamed: Frame,
     /// The frame at which what isn't pressing was last brought up to date, and what it came to.
-    refreshed: (Frame, Mark),
+    lazy: (Frame, Mark),
     unacknowledged: i32,
     stance: Stance,
     state: Bytes<4>,
@@ -151,7 +151,7 @@ impl Witness {
             marked: never,
             // Before frame 0 is due on the screen, lateness costs nobody anything.
             blamed: Frame(allowance),
-            refreshed: (never, Mark::default()),
+            lazy: (never, Mark::default()),
             unacknowledged: 0,
             stance: Stance::Droppable,
             state: Bytes::default(),
@@ -225,10 +225,10 @@ impl Witness {
             self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
         }
         let suffering = self.watches.0.iter().any(|watch| watch.unblamed >= 2 * BLAME);
-        if fresh || suffering || frame - self.refreshed.0 >= LAZY {
-            self.refresh(frame, roll);
+        if fresh || suffering || frame - self.lazy.0 >= LAZY {
+            self.update_lazy_fields(frame, roll);
         }
-        let (_, lazy) = self.refreshed;
+        let (_, lazy) = self.lazy;
         let proof = |seat: Seat| match self.watches[seat].relapses() {
             0 => READY,
             relapses => RELAPSE.1 << (relapses - 1).min(8),
@@ -246,12 +246,12 @@ impl Witness {
         mark
     }
 
-    fn refresh(&mut self, frame: Frame, roll: &Roll) {
+    fn update_lazy_fields(&mut self, frame: Frame, roll: &Roll) {
         let blamed = Seats::ALL.filter(|seat| self.watches[seat].unblamed >= BLAME);
         blamed.iter().for_each(|seat| self.watches[seat].unblamed -= BLAME);
-        let blamed = self.refreshed.1.blamed ^ blamed;
+        let blamed = self.lazy.1.blamed ^ blamed;
         let (deadlines, state) = (self.deadlines(roll), self.state);
-        self.refreshed = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
+        self.lazy = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
     }
 
     /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. One
@@ -316,43 +316,35 @@ impl Witness {
         seen: &Observation,
         mark: &mut Mark,
     ) {
-        let watch = &mut self.watches[seat];
-        let (held, lenient) = (seen.signed[seat].max(watch.counted), frame <= self.lenient_until);
+        let (watch, lenient) = (&mut self.watches[seat], frame <= self.lenient_until);
         if seen.busy && !watch.late {
             watch.unrest = watch.unrest.max(TOO_RESTLESS / 2);
             watch.put_off = watch.put_off.max(PUT_OFF);
         }
+        // Deadlines and ages are numbers of frames, counted back from `frame`.
         let usual = mark.deadlines.of(seat);
-        mark.deadlines.set(seat, usual + watch.put_off);
-        let early = mark.deadlines.of(seat);
-        // No verdict on a suspended seat counts, so none is worth a new mark.
-        let held = if roll.term(seat).is_some() { held } else { frame - early };
-        let patience = roll.budget_left(seat) - DROP;
-        let last = match () {
-            () if lenient => Deadlines::LONGEST,
-            () if watch.lacked => HURRIED,
-            () if seen.firm.contains(seat) => early + patience.clamp(0, PATIENCE),
-            () => early,
+        let deadline = Deadlines::round_up(usual + watch.put_off);
+        let held = match roll.term(seat) {
+            Some(_) => seen.signed[seat].max(watch.counted),
+            // No verdict on a suspended seat counts, so none is worth a new mark.
+            None => frame - deadline,
         };
+        let (age, late) = (frame - held, frame - held > deadline);
+        watch.note_lateness(late, age > usual && watch.beats_in_time > 0);
         // Going back and forth would cost a signature each time, on lines that may be full.
-        let late = frame - held > early;
-        watch.note_lateness(late, frame - held > usual && watch.beats_in_time > 0);
         watch.excused = lenient && (late || watch.excused);
-        mark.deadlines.set(seat, if late || watch.excused { last } else { early });
-        if held > watch.judged {
-            // One verdict must not cover frames that came together with one that didn't.
-            mark.deadlines.set(seat, mark.deadlines.of(seat).max(frame - held));
-        }
-        let judges = mark.judges(frame, seat);
-        if !lenient && late && held < judges.max(watch.judged + 1) {
+        let patience = (roll.budget_left(seat) - DROP).clamp(0, PATIENCE);
+        let deadline = match () {
+            () if watch.excused => Deadlines::LONGEST,
+            () if late && watch.lacked => HURRIED,
+            () if late && seen.firm.contains(seat) => deadline + patience,
+            () => deadline,
+        };
+        // One verdict must not cover frames that came together with one that didn't.
+        mark.deadlines.set(seat, if held > watch.judged { deadline.max(age) } else { deadline });
+        if watch.poll_verdict(mark.judges(frame, seat), held, late && !lenient) {
             mark.lacked.insert(seat);
         }
-        let denies = mark.lacked.contains(seat) && judges > watch.judged;
-        assert!(
-            !denies || judges > watch.counted,
-            "a juror never lacks an input that it has settled"
-        );
-        (watch.judged, watch.lacked) = (watch.judged.max(judges), mark.lacked.contains(seat));
     }
 
     /// The age up to which a stream is in time: within the allowance, or no later than most.
@@ -396,6 +388,18 @@ impl Witness {
 }
 
 impl Watch {
+    /// Whether the mark that judges the frames up to `judges` says "lacked", with the stream `held` so far.
+    fn poll_verdict(&mut self, judges: Frame, held: Frame, may_drop: bool) -> bool {
+        let lacked = may_drop && held < judges.max(self.judged + 1);
+        let denies = lacked && judges > self.judged;
+        assert!(
+            !denies || judges > self.counted,
+            "a juror never lacks an input that it has settled"
+        );
+        (self.judged, self.lacked) = (self.judged.max(judges), lacked);
+        lacked
+    }
+
     /// How many times running it has been put out soon after a return, if it is out now.
     fn relapses(&self) -> u32 {
         let relapse = self.returned.filter(|&(frame, _)| self.counted - frame < RELAPSE.0);
@@ -417,10 +421,10 @@ impl Watch {
         }
     }
 
-    fn sample(&mut self, age: i32, judge: bool) {
+    fn sample(&mut self, age: i32, resample: bool) {
         self.ages.truncate(SAMPLES - 1);
         self.ages.push_front(age.max(0) as u8);
-        if judge {
+        if resample {
             let mut ages = Vec::from(self.ages.clone());
             ages.sort_unstable();
             let [quick, usual] = [1, 4].map(|fifths| i32::from(ages[ages.len() * fifths / 5]));

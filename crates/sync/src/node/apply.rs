@@ -30,7 +30,7 @@ impl Node {
     /// Gives up the state, if the simulation may have settled a frame that has been decided anew.
     fn undo(&mut self, frame: Option<Frame>) {
         let frame = frame.map(|frame| frame.max(Frame(0)));
-        if let Some(frame) = frame.filter(|&frame| frame <= self.follower.released()) {
+        if let Some(frame) = frame.filter(|&frame| frame <= self.simulation.released()) {
             self.recovery.handle_lost_state();
             self.checkpoints.handle_undo(frame);
         }
@@ -134,7 +134,7 @@ impl Node {
     pub(super) fn keep_wrong_state(&mut self, frame: Frame) {
         let own = self.checkpoints.snapshots().at(frame).cloned();
         if let Some(displaced) = own.and_then(|own| self.recovery.handle_wrong_state(own)) {
-            self.follower.notice(Event::Diverged(displaced));
+            self.simulation.notice(Event::Diverged(displaced));
         }
     }
 
@@ -146,7 +146,7 @@ impl Node {
 
     pub(super) fn notice_until_ended(&mut self, event: Event<u64>) {
         if self.ending().is_none() {
-            self.follower.notice(event);
+            self.simulation.notice(event);
         }
     }
 }

@@ -11,20 +11,20 @@ impl Node {
     pub fn poll_feed(&mut self) -> Feed {
         let (halted, history) = (!permits::may_simulate(&self.facts()), self.attendance.history());
         let (clock, mut guesses) = (self.pacer.frame(), Vec::new());
-        let before = self.follower.released();
-        if !halted && !self.follower.is_over() {
+        let before = self.simulation.released();
+        if !halted && !self.simulation.is_over() {
             // Taking back a released frame costs a rejoin, so release none until the screen needs it.
-            while self.follower.released() < clock
-                && let Some(roll) = history.at(self.follower.released() + 1)
+            while self.simulation.released() < clock
+                && let Some(roll) = history.at(self.simulation.released() + 1)
             {
-                self.follower.release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });
+                self.simulation.release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });
             }
-            let (released, evidence) = (self.follower.released(), self.facts().evidence());
+            let (released, evidence) = (self.simulation.released(), self.facts().evidence());
             let ahead = 1..=i32::from(self.identity.config().max_rollback);
             guesses.extend(ahead.map(|ahead| history.inputs(released + ahead, &evidence)));
         }
         let feed =
-            self.follower.poll_feed(Outlook { guesses, clock, halted, status: self.status() });
+            self.simulation.poll_feed(Outlook { guesses, clock, halted, status: self.status() });
         explain::feed(&self.facts(), before, &feed);
         feed
     }
@@ -34,17 +34,17 @@ impl Node {
         let mut stalled = false;
         for news in news {
             match news {
-                News::Controls(reading) => self.follower.handle_controls(reading),
+                News::Controls(reading) => self.simulation.handle_controls(reading),
                 News::Refreshed { at, period } => self.pacer.handle_refresh(at, period),
                 News::Saved { frame, state, standings } => {
                     self.keep_state(frame, state, &standings)
                 }
-                News::Finished(finish) => self.follower.handle_finish(finish),
+                News::Finished(finish) => self.simulation.handle_finish(finish),
                 News::Loaded(success) => self.finish_loading(success),
                 News::Stalled => stalled = true,
             }
         }
-        self.follower.handle_progress(settled, shown);
+        self.simulation.handle_progress(settled, shown);
         self.attendance.handle_settled(settled);
         if stalled {
             self.attendance
@@ -67,7 +67,9 @@ impl Node {
     /// A quorum signed it, so the game or the roll can fail to read it only if they differ from that
     /// quorum's. The need then stays, and the next tick tries again.
     fn finish_loading(&mut self, success: bool) {
-        let Some(Load { snapshot, why, .. }) = self.follower.handle_loaded(success) else { return };
+        let Some(Load { snapshot, why, .. }) = self.simulation.handle_loaded(success) else {
+            return;
+        };
         let (checkpoint, frame) = (snapshot.checkpoint, snapshot.checkpoint.frame);
         if !self.attendance.handle_load(&snapshot) {
             return;

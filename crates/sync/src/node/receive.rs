@@ -150,7 +150,7 @@ impl Node {
         let held = self.inputs.streams().held();
         let jurors = self.attendance.history().roll().jurors().without(self.seat());
         if let Some(complete) = jurors.iter().map(|seat| held[seat]).min() {
-            self.follower
+            self.simulation
                 .cue(Cue::Complete(complete, self.pacer.lateness(complete, source.arrived)));
         }
     }

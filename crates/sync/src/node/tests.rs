@@ -178,10 +178,10 @@ impl Rig {
         loop {
             self.node.decide_frames();
             self.exchange();
-            let before = self.node.follower.settled();
+            let before = self.node.simulation.settled();
             self.simulation.advance(self.node.pacer.frame());
             self.exchange();
-            if self.node.follower.settled() == before {
+            if self.node.simulation.settled() == before {
                 return before.0;
             }
         }
@@ -354,7 +354,8 @@ impl Rig {
     }
 
     pub fn events<T>(&self, pick: impl Fn(&Event<u8>) -> Option<T>) -> Vec<T> {
-        let unsent = self.node.follower.notices().map(|it| it.clone().map_input(|bits| bits as u8));
+        let unsent =
+            self.node.simulation.notices().map(|it| it.clone().map_input(|bits| bits as u8));
         let events = self.simulation.game().events.iter().cloned().chain(unsent);
         events.filter_map(|event| pick(&event)).collect()
     }

@@ -41,7 +41,7 @@ impl Node {
             return false;
         }
         let moved = self.pacer.handle_beat(pacing::clock_bounds(&self.facts()));
-        self.follower.handle_beat(self.pacer.frame(), self.pacer.last_beat(), moved);
+        self.simulation.handle_beat(self.pacer.frame(), self.pacer.last_beat(), moved);
         if self.consensus.log().started() {
             self.attendance.handle_beat(&signing::observation(&self.facts()), moved);
         }
@@ -69,7 +69,7 @@ impl Node {
     /// Finds out whether this peer needs a snapshot, and takes the next step toward one.
     pub(super) fn recover(&mut self) {
         // The need stays: a proof that comes at the finish may yet lose to the result.
-        if self.facts().has_failed_closed() || self.follower.is_loading() {
+        if self.facts().has_failed_closed() || self.simulation.is_loading() {
             return;
         }
         self.checkpoints.trust_newest();
@@ -94,7 +94,7 @@ impl Node {
             }
         };
         if let Some((snapshot, certified)) = at_hand {
-            self.follower.load(Load { snapshot, certified, why });
+            self.simulation.load(Load { snapshot, certified, why });
         }
     }
 
@@ -163,8 +163,8 @@ impl Node {
     fn own_cell(&mut self, term: Term, frame: Frame) -> Cell {
         let value = match signing::earlier_input(&self.facts(), term, frame) {
             Some(value) => value,
-            None if frame <= self.attendance.history().frame() => self.follower.poll_idle(frame),
-            None => self.follower.poll_controls(frame),
+            None if frame <= self.attendance.history().frame() => self.simulation.poll_idle(frame),
+            None => self.simulation.poll_controls(frame),
         };
         let before = self.inputs.streams().cell(self.seat(), term, frame - 1);
         let is_new = before.is_none_or(|cell| cell.value != value);
@@ -177,7 +177,7 @@ impl Node {
     /// Does what the end of the race calls for, and notes the ending when it has come.
     pub(super) fn conclude(&mut self) {
         let now = self.pacer.now();
-        self.finish.handle_time(now, self.follower.is_over(), ending::is_needed(&self.facts()));
+        self.finish.handle_time(now, self.simulation.is_over(), ending::is_needed(&self.facts()));
         if self.ending().is_some() {
             return;
         }
@@ -232,7 +232,7 @@ impl Node {
         {
             self.keep_wrong_state(frame);
         }
-        self.follower.notice(Event::Blocked(obstacle));
+        self.simulation.notice(Event::Blocked(obstacle));
     }
 
     /// Tells the game of a wrong state once the certified one is here, or never will be.
@@ -241,7 +241,7 @@ impl Node {
         if (right.is_some() || self.ending().is_some())
             && let Some(divergence) = self.recovery.poll_divergence(right.as_deref())
         {
-            self.follower.notice(Event::Diverged(divergence));
+            self.simulation.notice(Event::Diverged(divergence));
         }
     }
 }

@@ -93,7 +93,7 @@ fn is_left_behind(facts: &Facts) -> bool {
     let far = if is_slow(newest) { LONG_REPLAY } else { LONG_REPLAY.min(2 * interval(facts)) };
     // Fetching again is no use while this peer is gaining on the race.
     let losing = far.max(facts.recovery.stale_by() + interval(facts));
-    newest.frame - facts.follower.settled() > losing
+    newest.frame - facts.simulation.settled() > losing
 }
 
 /// This peer's latest checkpoint, if a rival lacks only its vote and the certificate is overdue.
@@ -113,11 +113,11 @@ fn contradicted_at(facts: &Facts) -> Option<Frame> {
     let (checkpoints, snapshots) = (facts.checkpoints, facts.checkpoints.snapshots());
     let certified = &checkpoints.newest()?.body;
     let (own, passed) =
-        (snapshots.at(certified.frame), facts.follower.settled() >= certified.frame);
+        (snapshots.at(certified.frame), facts.simulation.settled() >= certified.frame);
     // After a long freeze, a peer can be several checkpoints on before the first is certified.
     let forgotten =
         passed && own.is_none() && facts.history().rules().is_checkpoint(certified.frame);
-    if !(passed || facts.follower.is_over())
+    if !(passed || facts.simulation.is_over())
         || forgotten
         || certified.frame <= facts.recovery.loaded()
         || snapshots.matching(certified).is_some()

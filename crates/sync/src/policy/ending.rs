@@ -35,7 +35,7 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
 /// A game that has hung can't race, and must not keep its seat.
 pub fn has_game_hung(facts: &Facts) -> bool {
     // One that is back just as its window closes must still be in time.
-    facts.follower.absence() > facts.identity.config().rejoin_window + Duration::from_secs(1)
+    facts.simulation.absence() > facts.identity.config().rejoin_window + Duration::from_secs(1)
 }
 
 /// Whether there is a quorum that this peer is cut off from, in either direction, or was one.
@@ -67,7 +67,7 @@ fn agrees_with_outcome(facts: &Facts) -> bool {
     match facts.log().outcome() {
         Some(&Outcome::Finished { frame, hash, .. }) => {
             let own = facts.checkpoints.snapshots().at(frame);
-            facts.follower.settled() == frame
+            facts.simulation.settled() == frame
                 && !facts.recovery.has_lost_state()
                 && own.is_some_and(|own| own.checkpoint.state == hash)
         }
@@ -92,7 +92,7 @@ fn result(facts: &Facts) -> Option<Ending> {
             Some(Ending::Void(result(Some(facts.inputs.proofs()[cheater].clone()?))))
         }
         Outcome::Finished { frame, .. } => {
-            let seen = agrees_with_outcome(facts) && facts.follower.shown() >= frame;
+            let seen = agrees_with_outcome(facts) && facts.simulation.shown() >= frame;
             (seen || facts.now - draft.ruled_at >= CATCH_UP).then(|| Ending::Finished(result(None)))
         }
     }

@@ -33,7 +33,7 @@ pub fn feed(facts: &Facts, before: Frame, feed: &Feed) {
     if tracing::level_filters::LevelFilter::current() < Level::WARN {
         return;
     }
-    (before.0 + 1..=facts.follower.released().0).for_each(|at| frame(facts, Frame(at)));
+    (before.0 + 1..=facts.simulation.released().0).for_each(|at| frame(facts, Frame(at)));
     for event in feed.events() {
         match event {
             Event::Signed { .. } | Event::Certified(_) => log!(TRACE, facts, ?event),

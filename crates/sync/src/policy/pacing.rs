@@ -42,8 +42,9 @@ pub fn steering(facts: &Facts) -> Option<Steering> {
 
 /// The last frame that the history may decide, if it may decide any.
 pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
-    let follower = facts.follower;
-    let limit = if follower.is_over() { Frame::NEVER } else { follower.settled() + MOST_UNPLAYED };
+    let simulation = facts.simulation;
+    let limit =
+        if simulation.is_over() { Frame::NEVER } else { simulation.settled() + MOST_UNPLAYED };
     // A ruling that it lacks may cut a stream, and all that it decides from there would be undone.
     let informed = facts.consensus.standstill().level_at() + CLOCK_LEAD;
     let limit = if is_log_behind(facts) { limit.min(informed) } else { limit };
@@ -58,14 +59,15 @@ pub fn is_log_behind(facts: &Facts) -> bool {
 
 /// The next frame to settle, and the seats whose inputs are undecided in it.
 pub fn waiting_for(facts: &Facts) -> (Frame, Seats) {
-    let (history, settled) = (facts.history(), facts.follower.settled());
+    let (history, settled) = (facts.history(), facts.simulation.settled());
     (settled + 1, if history.frame() <= settled { history.waiting().inputs } else { Seats::NONE })
 }
 
 /// Whether someone may be frozen until this peer answers, so that no datagram should wait for a beat.
 pub fn is_urgent(facts: &Facts) -> bool {
     let sealing = facts.seals().condemned().next().is_some();
-    let agreeing = facts.consensus.instance().is_under_way() || sealing || facts.follower.is_over();
+    let agreeing =
+        facts.consensus.instance().is_under_way() || sealing || facts.simulation.is_over();
     let starved = facts.pacer.wanted() - facts.history().frame()
         > facts.identity.config().max_rollback.into();
     (starved || agreeing || facts.recovery.is_needed()) && facts.finish.ending().is_none()

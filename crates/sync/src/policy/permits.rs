@@ -34,7 +34,7 @@ fn phase(facts: &Facts) -> Phase {
         () if facts.finish.ending().is_some() => Phase::Ended,
         () if !facts.log().started() => Phase::Lobby,
         () if facts.has_failed_closed() => Phase::FailedClosed,
-        () if facts.follower.is_over() => Phase::Over,
+        () if facts.simulation.is_over() => Phase::Over,
         () => Phase::Running,
     }
 }
@@ -61,7 +61,7 @@ pub fn status(facts: &Facts) -> Status {
 pub fn may_simulate(facts: &Facts) -> bool {
     match (phase(facts), role(facts)) {
         (Phase::FailedClosed | Phase::Ended, _) | (_, Role::Stateless) => false,
-        _ => !facts.follower.is_loading(),
+        _ => !facts.simulation.is_loading(),
     }
 }
 
@@ -98,9 +98,9 @@ pub fn may_vote_on_checkpoints(facts: &Facts) -> bool {
 /// than their own can be.
 fn keeps_up(facts: &Facts) -> bool {
     let (decided, pacer) = (facts.history().frame(), facts.pacer);
-    let unplayed = decided.min(pacer.frame()) - facts.follower.settled();
+    let unplayed = decided.min(pacer.frame()) - facts.simulation.settled();
     let near = |reported| reported - decided <= CLOCK_LEAD + 2 * pacer.allowance();
-    (facts.follower.is_over() || unplayed <= MIN_RUN)
+    (facts.simulation.is_over() || unplayed <= MIN_RUN)
         && !facts.recovery.is_needed()
         && (facts.reported_frame().is_none_or(near) || facts.consensus.standstill().is_hopeless())
 }

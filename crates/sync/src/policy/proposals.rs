@@ -184,7 +184,7 @@ fn accepts_resumption(facts: &Facts, frame: Frame, terms: &Terms) -> bool {
 /// After the last frame those are only the removals of seats whose windows were open at it.
 fn unrecorded<'a>(facts: &Facts<'a>) -> impl Iterator<Item = &'a Made> {
     let (history, recorded) = (facts.history(), facts.lineup().recorded());
-    let (settled, over) = (facts.follower.settled(), facts.follower.is_over());
+    let (settled, over) = (facts.simulation.settled(), facts.simulation.is_over());
     let reached = settled.min(history.frame());
     let awaited = awaited_at_finish(facts).unwrap_or_default();
     let closed = over.then(|| history.windows_closed(settled, awaited)).flatten();
@@ -212,7 +212,7 @@ fn record(facts: &Facts) -> Option<Ruling> {
 /// The seats that were away at the last frame, and had not crossed the line.
 fn awaited_at_finish(facts: &Facts) -> Option<Seats> {
     let (finish, last) =
-        facts.follower.finish().zip(facts.history().at(facts.follower.settled()))?;
+        facts.simulation.finish().zip(facts.history().at(facts.simulation.settled()))?;
     let unfinished = |seat| match last.state(seat) {
         SeatState::Suspended { since } => finish.finished_at[seat].is_none_or(|at| at >= since),
         _ => false,
@@ -222,7 +222,7 @@ fn awaited_at_finish(facts: &Facts) -> Option<Seats> {
 
 fn finish(facts: &Facts) -> Option<Ruling> {
     let over_for = facts.now - facts.finish.over_since()?;
-    let last = &facts.checkpoints.snapshots().at(facts.follower.settled())?.checkpoint;
+    let last = &facts.checkpoints.snapshots().at(facts.simulation.settled())?.checkpoint;
     let finishers = facts.history().at(last.frame)?.active();
     let unanimous = (finishers - facts.checkpoints.voters_for(last)).is_empty();
     facts.history().windows_closed(last.frame, awaited_at_finish(facts)?)?;
@@ -230,7 +230,7 @@ fn finish(facts: &Facts) -> Option<Ruling> {
     if !ready || unrecorded(facts).next().is_some() {
         return None;
     }
-    let by_game = facts.follower.finish()?;
+    let by_game = facts.simulation.finish()?;
     let finished_at = |seat| by_game.finished_at[seat];
     let ranking = final_ranking(by_game.ranking.clone(), facts.lineup(), finished_at);
     let outcome = Outcome::Finished { frame: last.frame, hash: last.state, ranking };

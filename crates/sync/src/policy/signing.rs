@@ -11,7 +11,7 @@ use crate::{Frame, PerSeat, Seats};
 pub fn limit(facts: &Facts) -> Frame {
     let (rules, voted) = (facts.history().rules(), facts.checkpoints.voted().max(Frame(0)));
     let limit = rules.next_state_due(voted - voted.0 % rules.interval);
-    if facts.follower.is_over() { Frame::NEVER } else { limit }
+    if facts.simulation.is_over() { Frame::NEVER } else { limit }
 }
 
 /// What the player pressed for `frame` in a stream that has been cut since. That stands.

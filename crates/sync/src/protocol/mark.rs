@@ -72,9 +72,18 @@ impl Deadlines {
 
     /// Gives `seat` the shortest deadline of at least `frames`, or else the longest.
     pub fn set(&mut self, seat: Seat, frames: i32) {
-        let step = Self::STEPS.partition_point(|&step| i32::from(step) < frames).min(15) as u8;
+        let step = Self::step(frames) as u8;
         let (byte, shift) = Self::place(seat);
         self.0.0[byte] = self.0.0[byte] & !(15 << shift) | step << shift;
+    }
+
+    /// The deadline that [`set`](Self::set) would give.
+    pub fn round_up(frames: i32) -> i32 {
+        Self::STEPS[Self::step(frames)].into()
+    }
+
+    fn step(frames: i32) -> usize {
+        Self::STEPS.partition_point(|&step| i32::from(step) < frames).min(15)
     }
 
     fn place(seat: Seat) -> (usize, usize) {

@@ -149,7 +149,7 @@ fn a_seats_input_plays_as_its_last_in_the_frame_that_drops_it_and_is_nothing_aft
 #[test]
 fn the_clock_of_a_peer_that_steers_stops_before_it_must_vouch_for_a_state_that_it_lacks() {
     let stops_at = |mut rig: Rig| {
-        let settled = rig.node.follower.settled().0;
+        let settled = rig.node.simulation.settled().0;
         clock_stops_at(rig.hold("01234567", settled + 80).clock_at(settled + 80)) - settled
     };
     assert_eq!(stops_at(Rig::racing(119)), 209 - 6 - 119);
@@ -164,7 +164,7 @@ fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
             let held = Held::new(&held_but(acknowledged, "", 0));
             rig.report("1", |its| its.held = held)
                 .node
-                .follower
+                .simulation
                 .handle_controls(Reading { bits: clock as u64, at: Time(0) });
             rig.clock_at(clock).node.sign_inputs();
         }

@@ -9,7 +9,7 @@ use crate::{Event, FRAMES_PER_SECOND, Frame, Status, Time};
 use controls::Controls;
 
 #[derive(Debug)]
-pub struct Follower {
+pub struct SimulationProxy {
     cues: Vec<Cue>,
     controls: Controls,
     /// The beats in which the race has moved on since the simulation was last heard from.
@@ -22,10 +22,10 @@ pub struct Follower {
     loading: Option<Load>,
 }
 
-impl Follower {
+impl SimulationProxy {
     /// `buttons` are those of [`Game::buttons`](crate::Game::buttons).
-    pub fn new(buttons: u64) -> Follower {
-        Follower {
+    pub fn new(buttons: u64) -> SimulationProxy {
+        SimulationProxy {
             cues: Vec::new(),
             controls: Controls::new(buttons),
             missed: 0,
