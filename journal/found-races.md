@@ -3,8 +3,8 @@
 A race in `crates/lab/tests/faults/found/` reaches its bug only while its seed leads there, and any change of timing moves it.
 The files stay, since they are hard races, but they are no proof that a bug is still fixed.
 
-So we took each fix that still has a counterpart out of the code, one at a time, and ran the library's unit tests. Of 47 such
-changes, 15 in the first 34 went unnoticed. We wrote tests for those, and four more before trying the rest. Now each of the 47
+So we took each fix that still has a counterpart out of the code, one at a time, and ran the library's unit tests. Of the first 34
+such changes, 15 went unnoticed, and a later one did too. With new tests for those and a few more, each of the 52 that we tried
 fails a test. A race that is added to the folder should get a row here.
 
 ## Bugs that could come back
@@ -45,6 +45,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `queue-never-noticed` | two thirds of the links show a queue | `what_all_links_have_in_common` |
 | `offers-crowd-out-pieces` | offers back off | `offers_to_a_peer_that_goes_on_needing` |
 | `seal-lost-in-an-outage` | seals are resent sooner | `a_peers_own_seal_is_resent` |
+| `flood-crawl-two`, `flood-crawl-three`, `long-upload-earns-a-penalty`, `complained-after-own-outage`, `late-start-among-withholders`, `standstill-behind-two-restarts`, which were mended together | ignoring ages behind a full downlink, cuts being no progress, staying out behind a full uplink, one offence for late blame, patience after an outage | `behind_its_own_full_downlink`, `cuts_are_no_progress`, `a_suspended_peer_does_not_offer_itself`, `blame_that_comes_while_a_seat_sits_out`, `after_an_outage_of_its_own` |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
 
 ## Bugs that can't

@@ -298,6 +298,7 @@ fn behind_its_own_full_downlink_a_juror_never_gets_used_to_the_delay() {
     }
     marks.dedup();
     assert!(marks.len() < 10, "each of {} changes costs a signature", marks.len());
+    assert_eq!(stand.witness.farthest(&stand.roll), USUAL);
 }
 
 #[test]

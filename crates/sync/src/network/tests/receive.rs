@@ -121,3 +121,14 @@ fn a_part_too_long_for_a_safe_datagram_arrives_in_fragments_in_any_order() {
     }
     assert!(rig.network().gossip.has(&proof.id()));
 }
+
+#[test]
+fn a_suspended_peer_does_not_offer_itself_while_its_own_queue_makes_it_late() {
+    let signs = |queue| {
+        let mut rig = Rig::without("0", 100);
+        rig.admit(0, life(seat(0))).measure("12", ms(300));
+        rig.network().bloat.handle_beat(vec![ms(queue); 7]);
+        crate::policy::permits::signing_term(&rig.node.facts()).is_some()
+    };
+    assert_eq!([0, 200].map(signs), [true, false]);
+}
