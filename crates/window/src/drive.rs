@@ -70,6 +70,7 @@ pub fn drive(
             (_, Some(end)) => {
                 scene.stage = Stage::Over(Verdict::of_ending(end, player.roster(), &scene.names))
             }
+            (_, None) if let Some(obstacle) = player.obstacle() => scene.block(obstacle),
             (_, None) => scene.stage = pulse.stage(status, now(), || scene.waiting_for(at_fault)),
         }
         driver.see(scene)?;
@@ -88,7 +89,6 @@ fn update(scene: &mut Scene, player: &mut Player<Watched>, pulse: &Pulse) {
         match event {
             Event::Ruled { seat, change, why, .. } => scene.rule(seat, change, why),
             Event::Dropped { seats, .. } => scene.lag(seats),
-            Event::Blocked(Some(obstacle)) => scene.block(obstacle),
             _ => {}
         }
     }

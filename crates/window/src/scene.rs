@@ -146,9 +146,9 @@ impl Scene {
         self.news.push((self.race.frame(), format!("{} {what}", self.names[seat])));
     }
 
-    /// Takes note of what is holding up the race.
+    /// Shows what is holding up the race.
     pub fn block(&mut self, obstacle: Obstacle) {
-        self.news.push((self.race.frame(), in_words(obstacle, &self.names)));
+        self.stage = Stage::Waiting(in_words(obstacle, &self.names));
     }
 }
 

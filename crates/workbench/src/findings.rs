@@ -33,7 +33,8 @@ impl Findings {
     pub fn announce(&self, out: Option<&Path>) -> Result<ExitCode> {
         if let Some(report) = &self.only {
             let result = report.statement.as_ref().map(describe);
-            say!("{}\n", result.map_or("no result".into(), |text| format!("verified: {text}")));
+            let none = "no result; with SKIDLINE_LOG=info each seat of a race says why";
+            say!("{}\n", result.map_or(none.into(), |text| format!("verified: {text}")));
             say!("{}", report.verdict);
         }
         say!("{}", self.summary.to_string().trim_end());
