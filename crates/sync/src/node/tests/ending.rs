@@ -131,3 +131,25 @@ fn admissions_are_no_progress() {
     }
     assert_eq!(rig.ending_in(0), Some(Ending::NoQuorum(Obstacle::Undecided)));
 }
+
+#[test]
+fn other_settings_end_a_lobby_only_by_the_own_word_of_four_who_never_had_the_right_ones() {
+    let ends = |differing: &str, relayed: bool, also_right: &str| {
+        let mut rig = Rig::lobby(life(seat(0)));
+        for by in seats(differing).iter().map(Seat::index) {
+            let right = JoinRequest { life: REBORN, term: 0, setup: rig.node.identity.setup() };
+            let wrong = rig.field.sign(by, JoinRequest { setup: Bytes::default(), ..right });
+            rig.send(
+                if relayed { 1 } else { by },
+                Part::Gossip(Message::JoinRequest(wrong).into()),
+            );
+            if seats(also_right).contains(seat(by)) {
+                assert!(rig.takes(Message::JoinRequest(rig.field.sign(by, right))));
+            }
+        }
+        rig.keep_time();
+        rig.ending_in(0).is_some()
+    };
+    assert!(ends("4567", false, ""));
+    assert!(!ends("567", false, "") && !ends("4567", true, "") && !ends("4567", false, "7"));
+}
