@@ -265,7 +265,7 @@ impl Packet {
         room.map(|room| room.copy_from_slice(part)).map(|()| self.len += part.len()).is_some()
     }
 
-    /// Its parts in packets of [`SAFE_DATAGRAM`] bytes at most. It is empty again afterwards.
+    /// Its parts in packets of `SAFE_DATAGRAM` bytes at most. It is empty again afterwards.
     pub fn split(&mut self) -> Vec<Packet> {
         let len = std::mem::replace(&mut self.len, Self::HEADER);
         let mut packets: Vec<Packet> = Vec::new();
