@@ -290,3 +290,24 @@ The other parts of the audit are in [attacks](attacks.md), [mutants](mutants.md)
 
 After the last change to the library, at `1e29194`, the audit ran again as processes: 200 races of the standard deck (seed 4101),
 100 of `attacks` (4102) and 64 of `crowds` (4103). Every promise held.
+
+## A second reading of the changes to `check` since the roll
+
+From `2f21d11` to `4772947`. Each **No** is a spoiled trace that passed, and is now a test in `check/tests.rs`.
+
+| change | as strict? |
+|---|---|
+| A stray's suspension may come 3 s later, not 2, and a load or its end must follow in 3 s | The 3 s are right. But **no**: a seat that was readmitted could keep a wrong state up to the finish. Its lines stand again once it is told that it is back |
+| In a race that breaks off, the others' drops stand for a suspension, and allow a load | **No**: one late input excused its owner for counting it, and for 3 s of other states. Now only drops that never stop do |
+| A certificate proves no quorum if the steady seats are too few | **No**: after a pause of 0.1 s in three seats, all could leave a seat out for 35 s with no ruling. Seats that were only held up, for the window at most, now count |
+| A seat that was out within the last interval may load | **No**: it could go back over frames that stood. Now it may only go forward |
+| Lines past the last frame need no rulings | Yes: the seats must still agree on them |
+| The survivors' quorum is of the members that they knew of | Yes: they can't act on a removal that never reached them |
+| A quit counts from when a paused process wakes | Yes: the demand was wrong |
+| A flood holds up a victim whose downlink is limited | Yes: only in the last 60 frames. Any limit counts, however high |
+| Jitter that is held for longer than an input can wait counts whole | Yes: on such a link the input really is late |
+| A hitch counts as a pause, and a long one may end `left`; the guards for displays | Yes: the keys are new |
+| A played race is held to safety only | Yes: the command is new, and the report says so |
+| Two seats that both moved have no excuse; datagrams are at most 548 bytes; no traces is a bad file | Stricter |
+| The audit takes a quorum's `expired` marks as a reason for a removal, and follows the new budget | It follows the protocol. On that path it takes the marks' word for the time, and `check` holds the 10 s |
+| The memory test signs 14 marks, not 15; the restarted duel's line may give a reason; renamed types | Yes: the same assertions |

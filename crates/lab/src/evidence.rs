@@ -160,10 +160,20 @@ impl<'a> Evidence<'a> {
             _ => None,
         });
         // Seats that come and go can certify a checkpoint without ever being in touch all at once.
-        let together = self.steady().len() >= quorum(self.seats);
+        let together = self.seats.filter(|seat| self.stayed(seat)).len() >= quorum(self.seats);
         let ruled = self.rulings.log.iter().map(|ruling| ruling.frame).max();
         let proved = if together { certified.max() } else { certified.max().min(ruled) };
         proved.unwrap_or(Frame::START).min(self.history.reach() - TWO_SECONDS)
+    }
+
+    /// Whether the seat is steady, or was only held up, and for no longer than the window in all.
+    fn stayed(&self, seat: Seat) -> bool {
+        use FaultKind::{Cut, Delay, Hitch, Pause, Transfer};
+        let away = self.faults_naming(seat).map(|it| {
+            it.lasted().filter(|_| matches!(it.fault.kind, Pause | Hitch | Cut | Delay | Transfer))
+        });
+        let brief = away.sum::<Option<Duration>>().is_some_and(|it| it <= self.config.window());
+        self.steady().contains(seat) || self.scenario.is_some() && brief
     }
 
     /// The scenario's faults, each with what `faults.jsonl` says of it.

@@ -34,7 +34,7 @@ fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
                 }
             }
             Entry::Load { snapshot, why } => {
-                if !life.restarted && !may_load(race, life.seat, settled, why) {
+                if !life.restarted && !may_load(race, life.seat, settled, snapshot.frame, why) {
                     let what = format!("loaded a snapshot while healthy, at frame {settled}");
                     add(snapshot.frame, what);
                 }
@@ -46,7 +46,7 @@ fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
 }
 
 /// Settled frames are given up only by a peer that dropped out or diverged.
-fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> bool {
+fn may_load(race: &Evidence, seat: Seat, settled: Frame, to: Frame, why: LoadReason) -> bool {
     let interval = race.config.checkpoint();
     // It may be following from well behind, or just readmitted, when it finds that it must load.
     let (first, last) = (settled - interval, settled + 3 * interval);
@@ -61,12 +61,9 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, why: LoadReason) -> boo
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
-    suspended
-        || unrecorded
-        || race.rulings.out_during(seat, first, last)
-        || diverged
-        || straggler
-        || outnumbered
+    // What a seat has settled since it came back stands, so it can only need to catch up.
+    let out = race.rulings.out_during(seat, if to >= settled { first } else { settled }, last);
+    suspended || unrecorded || out || diverged || straggler || outnumbered
 }
 
 /// Whether half of the members, and at least two, shared another state than this one's at its latest checkpoint.

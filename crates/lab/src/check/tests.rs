@@ -274,13 +274,42 @@ fn promise_3_a_seat_strays_for_three_seconds_at_most_and_is_suspended_by_then() 
 
 #[test]
 fn promise_3_in_a_race_that_breaks_off_the_others_drops_stand_for_a_suspension() {
-    let dropped_by = |witnesses: &[usize], first| {
+    let differs = |witnesses: &[usize], first: i32, last: i32| {
         let spiky = no_result(Fixture::new(GONE, &[(3, 306, None)]).with_keys(SPIKY));
-        let race = witnesses.iter().fold(spiky, |race, &it| race.with_drop(it, 4, first, 1));
+        let frames = (last + 1 - first) as u32;
+        let race = witnesses.iter().fold(spiky, |race, &it| race.with_drop(it, 4, first, frames));
         race.verdict().to_string().contains("dropped the inputs of")
     };
-    assert!(!dropped_by(&[0, 1, 2, 5, 6, 7], LAST - 180));
-    assert!(dropped_by(&[0, 1, 2, 5, 6, 7], LAST - 181) && dropped_by(&[0, 1, 2], LAST - 9));
+    let others = [0, 1, 2, 5, 6, 7];
+    assert!(!differs(&others, LAST - 180, LAST));
+    assert!(differs(&others, LAST - 181, LAST) && differs(&others[..3], LAST - 9, LAST));
+    assert!(differs(&others, LAST - 180, LAST - 180), "it was late once, and raced on");
+}
+
+/// Seat 3 is out for a while, but follows the race as its neighbour does, and never loads.
+fn following(out: i32, back: i32) -> Fixture {
+    let mut race = Fixture::new("", &[(3, out, Some(back))]);
+    race.record.traces[seat(3)] = race.record.traces[seat(2)].clone();
+    race
+}
+
+#[test]
+fn promise_3_a_stray_that_is_told_of_its_readmission_must_be_right_again() {
+    let (out, back) = (LAST - 170, LAST - 100);
+    let race = following(out, back).edit(3, settled_input(out, 3, |_| Some(true)));
+    let verdict = race.edit(3, wrong_state(out..=LAST - 1)).verdict().to_string();
+    assert!(verdict.contains("settled state"), "{verdict}");
+}
+
+#[test]
+fn promise_2_a_seat_that_was_just_readmitted_may_jump_ahead_but_not_go_back() {
+    let healthy = |at, to| {
+        let load = vec![Load { snapshot: certified(to), why: LoadReason::Rejoin }];
+        let race = following(306, 930).insert(3, at, load);
+        race.verdict().to_string().contains("while healthy")
+    };
+    assert!(!healthy(1000, 1080) && healthy(1050, 1080));
+    assert!(healthy(1000, 960));
 }
 
 /// Seat 3 is cut at `cut`, and seat 1 counts it there all the same, having `heard` of that or not.
@@ -319,7 +348,10 @@ fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_histor
     assert!(!miscounts(leave_out(cut_short(), 8, LAST - 120)));
     assert!(miscounts(leave_out(cut_short(), 8, LAST - 121)), "they raced on too long");
     assert!(miscounts(leave_out(cut_short(), 7, LAST)), "one seat counted it");
-    let shaky = format!("{GONE}\nkind='pause', seats=[0,1,2], at_s=1.0, for_s=0.1");
+    let blinked = format!("{GONE}\nkind='pause', seats=[0,1,2], at_s=1.0, for_s=0.1");
+    let blinked = no_result(Fixture::new(&blinked, &[(3, 306, None)]));
+    assert!(miscounts(leave_out(blinked, 8, 306)), "a short pause keeps no quorum apart");
+    let shaky = format!("{GONE}\nkind='cut', seats=[0,1,2], others=[4], at_s=1.0");
     let shaky = || no_result(Fixture::new(&shaky, &[(3, 306, None)]));
     assert!(!miscounts(leave_out(shaky(), 8, 306)), "no quorum may have met again");
     assert!(miscounts(leave_out(shaky(), 8, 305)) && miscounts(leave_out(shaky(), 7, 900)));

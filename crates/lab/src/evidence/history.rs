@@ -41,7 +41,7 @@ pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
     lines: Vec<Settled<'a>>,
     unsound: Seats,
-    /// In a race that broke off, the frames in which most of the others dropped each seat's input.
+    /// In a race that broke off, the frames in which most of the others dropped each seat for good.
     dropped: PerSeat<BTreeSet<Frame>>,
     /// The first frame in which two seats settled different inputs of a liar, or [`Frame::NEVER`].
     /// From there on there is more than one history.
@@ -59,8 +59,9 @@ impl<'a> History<'a> {
         let mut stretches: Vec<_> = lives.0.iter().flatten().flat_map(Stretch::all_of).collect();
         let dropped = find_strays(&mut stretches, rulings, ending);
         let mut lines = Vec::new();
-        for Stretch { lines: all, strayed } in stretches {
-            lines.extend(all.into_iter().map(|(line, _)| line).filter(|it| it.frame < strayed));
+        for stretch in &stretches {
+            let all = stretch.lines.iter().map(|(line, _)| *line);
+            lines.extend(all.filter(|line| stretch.stands(line, rulings)));
         }
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, dropped, split: Frame::NEVER };
@@ -79,7 +80,7 @@ impl<'a> History<'a> {
         &self.lines[from..self.lines.partition_point(|line| line.frame <= frame)]
     }
 
-    /// Whether the seat's inputs were dropped near `frame`, in a race that broke off.
+    /// Whether the seat was dropped for good near `frame`, in a race that broke off.
     pub fn fell_out_near(&self, seat: Seat, frame: Frame) -> bool {
         self.dropped[seat].range(frame - UNAWARE..=frame + UNAWARE).next().is_some()
     }
@@ -114,19 +115,27 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 struct Stretch<'a> {
     /// Each with the seats that the process had been told were out by that frame.
     lines: Vec<(Settled<'a>, Seats)>,
+    /// Each readmission of its own seat that it was told of: the frame, and how many lines came first.
+    returns: Vec<(Frame, usize)>,
     /// The frame from which they don't stand.
     strayed: Frame,
 }
 
 impl<'a> Stretch<'a> {
     fn all_of(life: &Life<'a>) -> Vec<Stretch<'a>> {
-        let mut stretches = vec![Vec::new()];
+        let empty = || Stretch { lines: Vec::new(), returns: Vec::new(), strayed: Frame::NEVER };
+        let mut stretches = vec![empty()];
         let mut told: PerSeat<Option<Ruling>> = PerSeat::default();
         for (entry, dropped) in life.entries_with_drops() {
             match (entry, stretches.last_mut()) {
-                (Entry::Ruling(ruling), _) => told[ruling.seat] = Some(*ruling),
-                (Entry::Load { .. }, _) => stretches.push(Vec::new()),
-                (&Entry::Settle { frame, ref inputs, ref hash }, Some(lines)) => {
+                (Entry::Ruling(ruling), Some(Stretch { lines, returns, .. })) => {
+                    told[ruling.seat] = Some(*ruling);
+                    if ruling.seat == life.seat && ruling.kind == Change::Readmit {
+                        returns.push((ruling.frame, lines.len()));
+                    }
+                }
+                (Entry::Load { .. }, _) => stretches.push(empty()),
+                (&Entry::Settle { frame, ref inputs, ref hash }, Some(Stretch { lines, .. })) => {
                     let is_out = |it: Ruling| it.kind != Change::Readmit && it.frame <= frame;
                     let out = Seats::ALL.filter(|seat| told[seat].is_some_and(is_out));
                     lines.push((Settled { seat: life.seat, frame, inputs, dropped, hash }, out));
@@ -134,7 +143,25 @@ impl<'a> Stretch<'a> {
                 _ => {}
             }
         }
-        stretches.into_iter().map(|lines| Stretch { lines, strayed: Frame::NEVER }).collect()
+        stretches
+    }
+
+    /// A stray that has been told that it is back must be right again, until it next drops out.
+    fn stands(&self, line: &Settled, rulings: &Rulings) -> bool {
+        let told_by_then = |&(back, at): &(Frame, usize)| {
+            back > self.strayed && self.lines.get(at).is_some_and(|it| it.0.frame <= line.frame)
+        };
+        line.frame < self.strayed
+            || self.returns.iter().any(told_by_then) && !rulings.dropped_out(line.seat, line.frame)
+    }
+
+    /// The seats whose inputs it left out from `frame` on, until their suspension or its own end.
+    fn gave_up_on(&self, seats: Seats, frame: Frame) -> Seats {
+        let later = &self.lines[self.lines.partition_point(|it| it.0.frame <= frame)..];
+        seats.filter(|seat| {
+            let next = later.iter().find(|(line, _)| !line.dropped.contains(seat));
+            next.is_none_or(|(line, _)| line.inputs[seat].is_none())
+        })
     }
 
     /// Whether a load, or the end of the process, comes soon enough after `frame` to withdraw it.
@@ -157,13 +184,16 @@ fn find_strays(
     // A race that breaks off may never record a suspension. The drops that led to it show.
     let mut dropped: PerSeat<BTreeSet<Frame>> = PerSeat::default();
     for lines in frames().filter(|_| !ending.finished) {
-        let lines = || lines.iter().map(|(_, (line, _))| line);
         // Drops in the countdown have no lines.
         let out = |it: &Settled| {
             if it.frame == Frame(0) { Seats::ALL - it.inputs.present() } else { it.dropped }
         };
-        for seat in by_most(lines().map(|it| (it.seat, out(it)))) {
-            dropped[seat].extend(lines().next().map(|line| line.frame));
+        // An input that was merely late leads to no suspension, and its owner must know of the drop.
+        let words = lines
+            .iter()
+            .map(|(at, (it, _))| (it.seat, stretches[*at].gave_up_on(out(it), it.frame)));
+        for seat in by_most(words) {
+            dropped[seat].insert(lines[0].1.0.frame);
         }
     }
     let dropped_out = |&Settled { seat, frame, .. }: &Settled| {
