@@ -25,6 +25,7 @@ use crate::record::FaultLine;
 use crate::scenario::{Fault, FaultKind};
 use crate::trace::{End, Entry, Line, Outcome};
 use clock::SeatClock;
+pub use display::Display;
 pub use driver::Driver;
 use driver::{Brief, Debrief};
 use pipe::Pipe;

@@ -3,6 +3,7 @@
 //! A race is drawn from its own seed alone, so the scenario and that seed run it again anywhere.
 
 pub mod adversary;
+mod calm;
 mod conditions;
 mod draw;
 mod shrink;
@@ -13,6 +14,7 @@ use skidline_sync::MAX_SEATS;
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::seed::Seed;
+pub use calm::calm;
 use draw::Draw;
 pub use shrink::shrink;
 

@@ -1,4 +1,6 @@
-//! Simulates each scenario that has a smoothness target, prints its figures, and fails on a miss.
+//! Simulates races on displays, prints their figures, and fails if one is worse than its limit.
+//!
+//! The limits are what 200 races measured, and about a quarter more. Lower one when its figure improves.
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -9,9 +11,12 @@ use skidline_lab::figures::Figure::{self, *};
 use skidline_lab::plan::Plan;
 use skidline_lab::report::{Spread, Tally};
 use skidline_lab::scenario::Scenario;
+use skidline_lab::search::calm;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::run_many;
 use skidline_terminal::say;
+
+use Source::{Drawn, File, OneThread};
 
 #[derive(Parser)]
 struct Args {
@@ -20,6 +25,9 @@ struct Args {
     races: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Only the rows whose names have this in them.
+    #[arg(default_value = "")]
+    only: String,
 }
 
 /// The most that a figure may be, at the median, the 99th percentile or the worst race.
@@ -29,49 +37,112 @@ const MEDIAN: fn(&Spread) -> f64 = Spread::median;
 const P99: fn(&Spread) -> f64 = Spread::p99;
 const WORST: fn(&Spread) -> f64 = Spread::worst;
 
+/// Where a row's races come from.
+#[derive(Clone, Copy)]
+enum Source {
+    /// A file in `scenarios/`, on 60 Hz displays, and the same with one thread.
+    File(&'static str),
+    OneThread(&'static str),
+    /// Networks drawn from the seed, with up to this many wireless seats. Nothing is tuned on them.
+    Drawn(usize),
+}
+
+struct Row {
+    source: Source,
+    /// The most stall at the median and at the 99th percentile.
+    stall: [f64; 2],
+    limits: &'static [Limit],
+    may_suspend: bool,
+}
+
+const fn steady(source: Source, stall: [f64; 2], limits: &'static [Limit]) -> Row {
+    Row { source, stall, limits, may_suspend: false }
+}
+
+const fn troubled(source: Source, stall: [f64; 2], limits: &'static [Limit]) -> Row {
+    Row { may_suspend: true, ..steady(source, stall, limits) }
+}
+
 const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 800.0), (ResultWaitMs, P99, 1000.0)];
-const TARGETS: &[(&str, &[Limit])] = &[
-    (
-        "metro",
-        &[(StallPercent, MEDIAN, 0.0), (StallPercent, P99, 0.03), (UploadKbit, WORST, 400.0)],
+const ROWS: &[Row] = &[
+    steady(File("metro"), [0.0, 0.06], &[(UploadKbit, WORST, 400.0)]),
+    steady(File("jitter"), [0.09, 0.2], &[]),
+    steady(File("world"), [0.38, 0.8], &[]),
+    steady(File("edge"), [0.22, 0.8], &[]),
+    steady(OneThread("metro"), [0.0, 0.06], &[]),
+    steady(OneThread("jitter"), [0.12, 0.4], &[]),
+    steady(OneThread("world"), [0.4, 1.0], &[]),
+    steady(OneThread("edge"), [0.2, 2.0], &[]),
+    steady(Drawn(0), [9.0, 9.0], &[]),
+    troubled(Drawn(2), [9.0, 9.0], &[(BystanderStallPercent, MEDIAN, 9.0)]),
+    troubled(File("wifi"), [0.65, 9.0], &[(BystanderStallPercent, MEDIAN, 0.2)]),
+    troubled(
+        File("home"),
+        [9.0, 9.0],
+        &[(BystanderStallPercent, MEDIAN, 1.0), (BystanderFreezeMs, MEDIAN, 150.0)],
     ),
-    ("jitter", &[(StallPercent, MEDIAN, 0.1), (StallPercent, P99, 0.2)]),
-    ("world", &[(StallPercent, MEDIAN, 0.4), (StallPercent, P99, 0.8)]),
-    ("edge", &[(StallPercent, MEDIAN, 0.6), (StallPercent, P99, 1.0)]),
-    ("wifi", &[(StallPercent, MEDIAN, 0.65), (BystanderStallPercent, MEDIAN, 0.2)]),
-    ("home", &[(BystanderStallPercent, MEDIAN, 1.0), (BystanderFreezeMs, MEDIAN, 150.0)]),
-    ("crash", &[(FreezeMs, P99, 100.0), (RejoinMs, P99, 800.0)]),
-    ("beyond", &[(StallPercent, MEDIAN, 20.0), (LagMedianFrames, WORST, 8.0)]),
-    ("dropout", &[(FreezeMs, MEDIAN, 250.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1500.0)]),
-    ("more/lag-switch", &[(StallPercent, P99, 3.0)]),
-    ("more/thin-uplink", &[(StallPercent, MEDIAN, 1.5)]),
+    troubled(File("crash"), [9.0, 9.0], &[(FreezeMs, P99, 100.0), (RejoinMs, P99, 800.0)]),
+    troubled(
+        File("dropout"),
+        [9.0, 9.0],
+        &[(FreezeMs, MEDIAN, 250.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1500.0)],
+    ),
+    steady(File("beyond"), [9.0, 9.0], &[(LagMedianFrames, WORST, 9.1)]),
+    troubled(File("more/lag-switch"), [3.0, 3.0], &[]),
+    steady(File("more/thin-uplink"), [1.5, 9.0], &[]),
 ];
+
+impl Source {
+    fn name(self) -> String {
+        match self {
+            File(name) => name.into(),
+            OneThread(name) => format!("{name}, one thread"),
+            Drawn(0) => "drawn".into(),
+            Drawn(_) => "drawn, wireless".into(),
+        }
+    }
+
+    fn run(self, races: usize, seed: Seed) -> Result<Tally> {
+        let summary = match self {
+            Drawn(wireless) => run_many(races, |race| calm(seed, race, wireless), None, |_, _| {})?,
+            File(name) | OneThread(name) => {
+                let file = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+                let mut scenario = Scenario::load(Path::new(&file))?;
+                scenario.game.display_hz = 60.0;
+                scenario.game.one_thread = matches!(self, OneThread(_));
+                run_many(
+                    races,
+                    |race| Plan::new(scenario.clone(), seed.of_race(race)),
+                    None,
+                    |_, _| {},
+                )?
+            }
+        };
+        summary.scenarios.into_values().next().context("no races")
+    }
+}
 
 fn main() -> ExitCode {
     skidline_terminal::exit_status(measure())
 }
 
 fn measure() -> Result<ExitCode> {
-    let Args { races, seed } = Args::parse();
+    let Args { races, seed, only } = Args::parse();
     say!(
-        "| scenario | stall, median / p99 | freeze, median / p99 | lag | upload | p99 result wait | inputs dropped |"
+        "| scenario | stall, median / p99 | bystanders' stall | freeze, median / p99 | mean lag | most upload \
+         | p99 wait for the result | inputs dropped |"
     );
-    say!("|---|---|---|---|---|---|---|");
+    say!("|---|---|---|---|---|---|---|---|");
     let mut notes = Vec::new();
     let mut missed = false;
-    for &(name, limits) in TARGETS {
-        let file =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
-        let scenarios = Scenario::load_all(&[file])?;
-        let summary =
-            run_many(races, |race| Plan::draw(&scenarios, Seed(seed), race), None, |_, _| {})?;
-        let tally = summary.scenarios.values().next().context("no races")?;
-        say!("{}", row(name, tally));
+    for row in ROWS.iter().filter(|row| row.source.name().contains(&only)) {
+        let (name, tally) = (row.source.name(), &row.source.run(races, Seed(seed))?);
+        say!("{}", line(&name, tally));
         let rejoin = tally.figures.get(&RejoinMs);
         notes.extend(
             rejoin.map(|it| format!("{name}: rejoin {:.0} / {:.0} ms", it.median(), it.p99())),
         );
-        for miss in misses(name, limits, tally) {
+        for miss in misses(row, tally) {
             missed = true;
             notes.push(format!("{name} MISSES: {miss}"));
         }
@@ -80,39 +151,43 @@ fn measure() -> Result<ExitCode> {
     Ok(ExitCode::from(u8::from(missed)))
 }
 
-fn row(name: &str, tally: &Tally) -> String {
+fn line(name: &str, tally: &Tally) -> String {
     let figure = |figure, of: fn(&Spread) -> f64| tally.figures.get(&figure).map_or(f64::NAN, of);
     format!(
-        "| {name} | {:.2} / {:.2}% | {:.0} / {:.0} ms | {:.2} | {:.0} kbit/s | {:.0} ms | {:.2}% |",
+        "| {name} | {:.2} / {:.2}% | {:.2} / {:.2}% | {:.0} / {:.0} ms | {:.2} | {:.0} kbit/s | {:.0} ms | {:.2}% |",
         figure(StallPercent, MEDIAN),
         figure(StallPercent, P99),
+        figure(BystanderStallPercent, MEDIAN),
+        figure(BystanderStallPercent, P99),
         figure(FreezeMs, MEDIAN),
         figure(FreezeMs, P99),
-        figure(LagMedianFrames, WORST),
+        tally.mean_lag_frames.get(),
         figure(UploadKbit, WORST),
         figure(ResultWaitMs, P99),
         tally.mean_dropped_percent.get(),
     )
 }
 
-fn misses(name: &str, limits: &[Limit], tally: &Tally) -> Vec<String> {
+fn misses(row: &Row, tally: &Tally) -> Vec<String> {
+    let stall = [(StallPercent, MEDIAN, row.stall[0]), (StallPercent, P99, row.stall[1])];
     let over = |&(figure, of, limit): &Limit| {
         let value = tally.figures.get(&figure).map_or(f64::INFINITY, of);
         (value > limit).then(|| format!("{figure:?} is {value}, over {limit}"))
     };
     let dropped = tally.mean_dropped_percent.get();
-    let may_suspend = matches!(name, "wifi" | "home" | "crash" | "dropout" | "more/lag-switch");
     // Beyond the budget, lag has a limit of its own.
-    let caveats =
-        tally.stall_caveats.iter().filter(|(why, _)| !(name == "beyond" && why.contains("lag")));
+    let counts = |why: &str| !(matches!(row.source, File("beyond")) && why.contains("lag"));
+    let of_races =
+        tally.stall_caveats.iter().map(|(why, races)| format!("in {races} races, {why}"));
+    let caveats = of_races.chain(tally.run_caveat().map(String::from)).filter(|why| counts(why));
     let others = [
         (tally.broken_races > 0, "a promise was broken"),
         (tally.removals + tally.failed_rejoins > 0, "a seat was removed or did not get back"),
-        (tally.suspensions > 0 && !may_suspend, "a seat was suspended"),
+        (tally.suspensions > 0 && !row.may_suspend, "a seat was suspended"),
         (dropped > 0.4, "over 0.4% of inputs were dropped"),
     ];
-    (EVERYWHERE.iter().chain(limits).filter_map(over))
-        .chain(caveats.map(|(why, races)| format!("in {races} races, {why}")))
+    (EVERYWHERE.iter().chain(&stall).chain(row.limits).filter_map(over))
+        .chain(caveats)
         .chain(others.into_iter().filter(|(bad, _)| *bad).map(|(_, what)| what.to_owned()))
         .collect()
 }

@@ -8,7 +8,7 @@ use crate::plan::Plan;
 /// The most that a display's rate is off.
 const ERROR: f64 = 100e-6;
 
-pub(super) struct Display {
+pub struct Display {
     first: Time,
     period_us: f64,
 }

@@ -12,10 +12,10 @@ use skidline_lab::scenario::{Onset, Scenario};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim;
 
-use crate::rival::{self, Pacing, SETUPS, Setup};
+use crate::rival::{self, SETUPS, Setup};
 
 /// The median lag, in frames, up to which a stall figure stands.
-const LAG_LIMIT: f64 = 6.5;
+const LAG_LIMIT: f64 = 8.1;
 /// Trials are cut short, because GGRS takes seconds of CPU time for a whole race.
 pub const TRIAL_SECONDS: f64 = 20.0;
 
@@ -67,11 +67,11 @@ fn trial_seconds(scenario: &Scenario) -> f64 {
 
 /// The least median stall, and of equals the one with least lag, then the fastest.
 fn choose(scenario: &Scenario, trials: &[Side], ours: &Side) -> Setup {
-    let (we_lag, delay) = (ours.median(Figure::LagMedianFrames) > LAG_LIMIT, SETUPS[0].input_delay);
+    let we_lag = ours.median(Figure::LagMedianFrames) > LAG_LIMIT;
     let fair = |&(setup, side): &(&Setup, &Side)| {
         // Throwing a steady player out of a race without faults is no way to be smooth.
         let sound = side.mishaps.is_empty() || !scenario.faults.is_empty();
-        sound && setup.pacing != Pacing::Perfect && (we_lag || setup.input_delay == delay)
+        sound && (we_lag || f64::from(setup.input_delay) <= LAG_LIMIT)
     };
     let rank = |(_, side): &(&Setup, &Side)| {
         [Figure::StallPercent, Figure::LagMedianFrames, Figure::Pace]

@@ -19,7 +19,9 @@ use skidline_terminal::to_stdout;
 
 use contest::Contest;
 
-/// Races GGRS and Skidline through the same network, and prints a Markdown page.
+const DISPLAY_HZ: f64 = 60.0;
+
+/// Races GGRS and Skidline through the same network, on the same displays, and prints a Markdown page.
 #[derive(Parser)]
 struct Arguments {
     #[arg(required = true)]
@@ -45,7 +47,8 @@ fn compare() -> Result<()> {
     let Arguments { scenarios: files, races, trials, seed, out } = Arguments::parse();
     ensure!(rival::clock::is_virtual(), "GGRS can't be given virtual time on this platform");
     rival::catch_panics();
-    let scenarios = Scenario::load_all(&files)?;
+    let mut scenarios = Scenario::load_all(&files)?;
+    scenarios.iter_mut().for_each(|scenario| scenario.game.display_hz = DISPLAY_HZ);
     scenarios.iter().try_for_each(rival::check_supported)?;
 
     let hold = |scenario| Contest::hold(scenario, Seed(seed), races.get(), trials.get());

@@ -64,6 +64,8 @@ pub fn check_supported(scenario: &Scenario) -> Result<()> {
     ensure!(timed, "{name}: GGRS can only be given timed kills and transfers");
     let usual = scenario.everyone() == Seats::ALL && scenario.config == Default::default();
     ensure!(usual, "{name}: GGRS can only be given eight players and the default config");
+    let shown = Seats::ALL.iter().all(|seat| scenario.display_hz(seat).is_some());
+    ensure!(shown, "{name}: GGRS needs a display for every seat");
     let free = Seats::ALL.iter().all(|seat| scenario.step_cost(seat).is_zero());
     ensure!(free, "{name}: GGRS can't be charged for physics");
     Ok(())

@@ -7,15 +7,16 @@ use crate::rival::SETUPS;
 
 const INTRODUCTION: &str = "\
 The published `ggrs` 0.13.0 and this library race the same seeds through the same network model, game,
-bots and figures, both in virtual time, with an input delay of 6 and a rollback of 2. A race's figure is
-that of its worst steady seat ([formats.md](formats.md) defines them). Lag, pace and upload are medians
-over the races; with under 100 races, p99 is the worst. The bystander figures, as median / p99, are those of
+bots, 60 Hz displays and figures, both in virtual time and with a rollback of 2. Our input delay is 6, and
+GGRS may have up to 8, since a display lets our lag be that much. A race's figure is that of its worst
+steady seat ([formats.md](formats.md) defines them). Lag is the mean of the steady seats' medians. Pace and
+upload are medians over the races; with under 100 races, p99 is the worst. The bystander figures, as median / p99, are those of
 the worst steady seat whose line has no trouble of its own. GGRS signs nothing and is charged no CPU time.";
 
 const CHOICE: &str = "\
 For each scenario GGRS gets the set-up with the least median stall in trials on other seeds, whatever its
-lag; `late` may be chosen only where our own median lag is over 6.5 frames. Each cell is the median stall,
-then the median lag. [The journal](../journal/ggrs.md) has the reasoning.";
+lag; `late` may be chosen only where our own median lag is over 8.1 frames. Each cell is the median stall,
+then the worst seat's median lag. [The journal](../journal/ggrs.md) has the reasoning.";
 
 pub fn page(contests: &[Contest], command: &str) -> String {
     let count = |side: &Side| side.tally.races;
@@ -53,7 +54,7 @@ fn row(scenario: &str, library: &str, side: &Side) -> Vec<String> {
         format!("{:.0} ms", side.p99(Figure::FreezeMs)),
         bystanders(side, Figure::BystanderStallPercent, 2, "%"),
         bystanders(side, Figure::BystanderFreezeMs, 0, " ms"),
-        format!("{:.2}", side.median(Figure::LagMedianFrames)),
+        format!("{:.2}", side.tally.mean_lag_frames.get()),
         format!("{:.1}", side.median(Figure::Pace)),
         format!("{:.0}", side.median(Figure::UploadKbit)),
     ]

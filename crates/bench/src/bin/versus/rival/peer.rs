@@ -7,6 +7,7 @@ use ggrs::{GgrsEvent, P2PSession, PlayerType, SessionBuilder, SessionState};
 use skidline_kart::Bot;
 use skidline_lab::network::HEADER_BYTES;
 use skidline_lab::plan::Plan;
+use skidline_lab::racer::Display;
 use skidline_lab::trace::{End, Entry, Line, Outcome};
 use skidline_sync::{Config, FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat, Seats, Time};
 
@@ -15,7 +16,7 @@ use super::pacer::Pacer;
 use super::socket::{Datagram, Socket};
 use super::{Pacing, Setup};
 
-/// The longest between two polls. While an input is awaited, each datagram is read as it comes.
+/// On a thread of its own, the longest between two polls. While an input is awaited, each datagram is read as it comes.
 const POLL: Duration = Duration::from_millis(4);
 
 pub struct Peer {
@@ -34,7 +35,11 @@ pub struct Peer {
     /// There is none until the handshakes are done.
     pacer: Option<Pacer>,
     clock_ppm: f64,
+    display: Display,
+    refresh_at: Time,
     bot: Bot,
+    /// The button at the last refresh, and when that was.
+    reading: (bool, Time),
     button: bool,
     /// The last frame at whose beat the button was read.
     read: i32,
@@ -46,7 +51,11 @@ pub struct Peer {
 impl Peer {
     pub fn new(plan: &Plan, seat: Seat, setup: Setup) -> Peer {
         let (socket, start) = (Socket::default(), Time(0) + plan.start_offset(seat));
+        let display = Display::new(plan, seat, start).expect("every seat is given a display");
         Peer {
+            refresh_at: display.next(start),
+            display,
+            reading: (false, start),
             session: session(seat, setup, socket.clone()).expect("every set-up is a valid one"),
             socket,
             karts: Karts::new(plan, setup),
@@ -80,30 +89,47 @@ impl Peer {
     /// One wake-up. Gives the datagrams to send.
     pub fn run(&mut self, now: Time) -> Vec<Datagram> {
         self.session.poll_remote_clients();
-        (self.wake_at, self.awaits_input) = (now + POLL, false);
-        let mut peers = 0;
+        let is_refresh = now >= self.refresh_at;
+        if is_refresh {
+            (self.reading, self.refresh_at) = ((self.bot.button(now), now), self.display.next(now));
+        }
+        let has_thread = self.setup.cushion.is_some();
+        (self.wake_at, self.awaits_input) = (self.refresh_at, false);
+        let (mut peers, mut repeats) = (0, 0);
         if self.session.current_state() == SessionState::Running {
             let fresh = || Pacer::new(self.setup, now, self.clock_ppm);
             let mut pacer = self.pacer.take().unwrap_or_else(fresh);
             self.listen(now, &mut pacer);
-            let beat = pacer.beat(now, self.session.frames_ahead() > 0);
             let (read, head) = (self.read, self.karts.head);
-            self.advance(now, &pacer);
+            let mut beat = self.take_turn(now, &mut pacer);
+            while pacer.is_behind(now) {
+                beat |= self.take_turn(now, &mut pacer);
+            }
             // A stalled GGRS would wait 200 ms before it sent again.
-            if beat || self.read > read {
-                peers = MAX_SEATS;
+            if beat || self.read > read || !has_thread {
+                (peers, repeats) = (MAX_SEATS, if has_thread { 0 } else { self.setup.repeats });
             } else if self.karts.head > head {
                 peers = self.setup.repeats;
             }
-            if pacer.refresh(now, self.karts.head) {
-                self.show(now);
+            if has_thread {
+                let (next, waits) = pacer.next(now, self.karts.head);
+                (self.wake_at, self.awaits_input) = (self.wake_at.min(next).min(now + POLL), waits);
             }
-            let (next, waits) = pacer.next(now, self.karts.head);
-            (self.wake_at, self.awaits_input) = (self.wake_at.min(next), waits);
             self.pacer = Some(pacer);
         }
+        if is_refresh {
+            self.show(now);
+        }
         self.polled = now;
-        self.send(peers)
+        [self.send(peers), self.send(repeats)].concat()
+    }
+
+    /// Runs whatever is due, and says whether a beat was.
+    fn take_turn(&mut self, now: Time, pacer: &mut Pacer) -> bool {
+        let beat = pacer.beat(now, self.session.frames_ahead() > 0);
+        self.advance(pacer);
+        pacer.end_turn(now, self.karts.head);
+        beat
     }
 
     /// Takes GGRS's news, and its view of who is ahead.
@@ -128,7 +154,7 @@ impl Peer {
     }
 
     /// Runs every tick that is due, short of one that could lead to too deep a rollback.
-    fn advance(&mut self, now: Time, pacer: &Pacer) {
+    fn advance(&mut self, pacer: &Pacer) {
         let max_rollback = i32::from(Config::default().max_rollback);
         loop {
             let tick = self.session.current_frame();
@@ -140,9 +166,9 @@ impl Peer {
                 return;
             }
             if tick % self.setup.ticks() == 0 {
-                (self.button, self.read) = (self.bot.button(now), frame);
+                (self.button, self.read) = (self.reading.0, frame);
                 let frame = Frame(frame + self.setup.input_delay - COUNTDOWN);
-                self.record(now, Entry::Input { frame, value: self.button });
+                self.record(self.reading.1, Entry::Input { frame, value: self.button });
             }
             self.session.add_local_input(self.seat.index(), self.button).expect("our own seat");
             self.karts.obey(self.session.advance_frame().expect("it is running, and has an input"));

@@ -11,16 +11,15 @@ pub struct Setup {
     pub window: usize,
     pub input_delay: i32,
     pub pacing: Pacing,
-    /// How long a refresh waits for a missing input.
-    pub grace: Duration,
-    /// How long after its beat a frame is shown. GGRS sends an input and steps the game in one
-    /// call, so for this it runs two ticks a frame: one to send, and one to step.
+    /// For GGRS on a thread of its own: how long after its beat a frame is stepped. GGRS sends an input
+    /// and steps the game in one call, so it then runs two ticks a frame: one to send, and one to step.
+    /// Without, it runs only at the refreshes of the display.
     pub cushion: Option<Duration>,
     /// How many frames the screen may fall behind the clock, to catch up later, before it slips.
     pub catch_up: i32,
     /// Whether the socket improves on what GGRS sends: see `Socket::flush`.
     pub tidy: bool,
-    /// How many of the farthest peers get each input again, when the cushion ends.
+    /// How many of the farthest peers get each input a second time.
     pub repeats: usize,
     pub disconnect_after: Duration,
 }
@@ -34,8 +33,8 @@ pub enum Pacing {
     Advice,
     /// Steers by fractions of a frame, on the mean advantage in `network_stats`.
     Steered,
-    /// All seats share one perfect clock. No game has that: it shows what better steering could win.
-    Perfect,
+    /// Takes one beat at each refresh, and sits one out when that advantage is most of a frame.
+    Locked,
 }
 
 const EXAMPLE: Setup = Setup {
@@ -44,7 +43,6 @@ const EXAMPLE: Setup = Setup {
     window: 3,
     input_delay: 6,
     pacing: Pacing::Example,
-    grace: Duration::ZERO,
     cushion: None,
     catch_up: 0,
     tidy: false,
@@ -66,41 +64,38 @@ const ADVICE: Setup = Setup {
     ..WIDE
 };
 
-const STEERED: Setup = Setup {
-    name: "steered",
-    about: "`wide` with a finely steered clock, and a socket that sends to the farthest peer first, \
-            drops bare acknowledgements and repeats inputs during a stall",
-    pacing: Pacing::Steered,
+const LOCKED: Setup = Setup {
+    name: "locked",
+    about: "`wide`, but one frame at each refresh, sitting one out when ahead, and a socket that sends to \
+            the farthest peer first, drops bare acknowledgements and repeats inputs during a stall",
+    pacing: Pacing::Locked,
     tidy: true,
     ..WIDE
 };
 
-const GRACE: Setup = Setup {
-    name: "grace",
-    about: "`steered`, and a refresh waits 7.9 ms for a late input, as ours does",
-    grace: Duration::from_micros(7_900),
-    ..STEERED
-};
-
-const CUSHION: Setup = Setup {
-    name: "cushion",
-    about: "`grace` with our 7.2 ms cushion, by two GGRS ticks a frame",
-    cushion: Some(Duration::from_micros(7_200)),
-    ..GRACE
-};
-
-const TWICE: Setup = Setup {
-    name: "twice",
-    about: "`cushion`, sending each input a second time to the four farthest peers",
+const DELAY_7: Setup = Setup {
+    name: "delay-7",
+    about: "`locked` with an input delay of 7, sending each input a second time to the four farthest peers",
+    input_delay: 7,
     repeats: 4,
-    ..CUSHION
+    ..LOCKED
 };
+
+const DELAY_8: Setup = Setup {
+    name: "delay-8",
+    about: "`locked` with an input delay of 8, the most lag that any of our seats may have",
+    input_delay: 8,
+    ..LOCKED
+};
+
+const TWICE: Setup =
+    Setup { name: "twice", about: "`delay-8` with those second copies", repeats: 4, ..DELAY_8 };
 
 const CATCH_UP: Setup = Setup {
     name: "catch-up",
-    about: "`cushion`, and after a stall it skips up to 8 frames to get back to its clock",
+    about: "`delay-8`, and after a stall it skips up to 8 frames to get back to its clock",
     catch_up: 8,
-    ..CUSHION
+    ..DELAY_8
 };
 
 const HASTY: Setup = Setup {
@@ -110,25 +105,28 @@ const HASTY: Setup = Setup {
     ..TWICE
 };
 
-const LATE: Setup = Setup {
-    name: "late",
-    about: "`cushion` with our largest cushion, 31.5 ms, of which one frame is input delay",
-    input_delay: 7,
-    cushion: Some(Duration::from_micros(14_833)),
-    ..CUSHION
-};
-
-const PERFECT: Setup = Setup {
-    name: "perfect",
-    about: "`twice` on one perfect clock for all seats; impossible, so never chosen",
-    pacing: Pacing::Perfect,
+const THREAD: Setup = Setup {
+    name: "thread",
+    about: "`twice` with a delay of 6, on a thread of its own with a finely steered clock, stepping each \
+            frame 7.2 ms after its beat, and drawn at the next refresh",
+    input_delay: 6,
+    pacing: Pacing::Steered,
+    cushion: Some(Duration::from_micros(7_200)),
     ..TWICE
 };
 
+const LATE: Setup =
+    Setup { name: "late", about: "`twice` with an input delay of 9", input_delay: 9, ..TWICE };
+
 pub const SETUPS: [Setup; 11] =
-    [EXAMPLE, WIDE, ADVICE, STEERED, GRACE, CUSHION, TWICE, CATCH_UP, HASTY, LATE, PERFECT];
+    [EXAMPLE, WIDE, ADVICE, LOCKED, DELAY_7, DELAY_8, TWICE, CATCH_UP, HASTY, THREAD, LATE];
 
 impl Setup {
+    /// How long a frame's turn waits for a missing input. Only a thread of its own can wait.
+    pub fn grace(&self) -> Duration {
+        Duration::from_micros(if self.cushion.is_some() { 7_900 } else { 0 })
+    }
+
     /// GGRS's frames, called ticks here, in one frame of the game.
     pub fn ticks(&self) -> i32 {
         if self.cushion.is_some() { 2 } else { 1 }
