@@ -94,7 +94,7 @@ impl<G: Game> Simulation<G> {
     pub fn handle_refresh(&mut self, now: Time, input: G::Input) {
         self.handle_input(now, input);
         self.news.extend(
-            self.screen.handle_refresh(now).map(|period| News::Refreshed { at: now, period }),
+            self.screen.handle_refresh(now).map(|(at, period)| News::Refreshed { at, period }),
         );
     }
 
@@ -122,6 +122,7 @@ impl<G: Game> Simulation<G> {
     /// It simulates one frame more than the deepest rollback. If it is behind after that, it does so
     /// again for as long as `has_time` says.
     pub fn tick(&mut self, now: Time, mut has_time: impl FnMut() -> bool) -> Option<Frame> {
+        let now = self.screen.steady(now);
         let catching_up = std::mem::take(&mut self.behind).then_some(self.outlook.clock);
         self.showing = Showing::Same;
         if self.outlook.halted {

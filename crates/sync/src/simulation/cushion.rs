@@ -10,8 +10,6 @@ const LARGEST: i64 = 31_500;
 /// The cushion when most inputs would miss even that. The lag is theirs in any case, and with too
 /// small a cushion every frame whose inputs come at the edge of a refresh is a stall as well.
 const FARTHEST: i64 = 100_000;
-/// Inputs that are nearly always this early need no cushion.
-const AMPLE: i64 = 42_000;
 /// Each size is harder to reach than to stay at by this much, or it would come and go.
 const STICKY: i64 = 3_950;
 /// The most that the cushion changes in a beat, too little to see.
@@ -26,6 +24,8 @@ pub struct Sizes {
     /// The cushion while inputs have time to spare, and on a network with little margin.
     pub least: i64,
     pub small: i64,
+    /// Inputs that are nearly always this early have time to spare.
+    pub ample: i64,
 }
 
 /// All its times are in microseconds.
@@ -61,7 +61,7 @@ impl Cushion {
         self.micros
     }
 
-    fn sample(&mut self, wait: i64, Sizes { least, small }: Sizes) {
+    fn sample(&mut self, wait: i64, Sizes { least, small, ample }: Sizes) {
         self.waits.truncate(SAMPLES - 1);
         self.waits.push_front(wait);
         self.sampled = self.sampled.wrapping_add(1);
@@ -70,7 +70,7 @@ impl Cushion {
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
             let far = LARGEST + if self.wanted > LARGEST { 0 } else { STICKY };
-            self.is_tight = long > -(AMPLE + if self.is_tight { 3 * STICKY } else { 0 });
+            self.is_tight = long > -(ample + if self.is_tight { 3 * STICKY } else { 0 });
             self.wanted = match () {
                 () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
                 () if usual > small => long.min(LARGEST),

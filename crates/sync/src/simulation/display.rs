@@ -19,6 +19,8 @@ const BEND: f64 = 0.02;
 /// A span this close below a whole number of frames counts as it, and one this close may.
 const ON_TIME: f64 = 0.1;
 const NEARLY: f64 = 0.3;
+/// A game that comes no further than this from when it was expected has come for that refresh.
+const SHAKY: f64 = 0.25;
 /// How far from such a whole number a display may be and still be in step.
 const IN_STEP: f64 = 0.025;
 /// No display is taken to refresh more often than this.
@@ -44,7 +46,9 @@ pub fn whole_frames(span: Duration) -> u32 {
 #[derive(Debug)]
 pub struct Display {
     one_thread: bool,
+    /// When the game last came, and how much later than usual that was.
     refreshed: Option<Time>,
+    late: f64,
     /// The usual span between two refreshes.
     period: f64,
     /// The frame that was last chosen, and the refresh at which it first was.
@@ -55,7 +59,7 @@ pub struct Display {
 
 impl Display {
     pub fn new(one_thread: bool) -> Display {
-        Display { one_thread, refreshed: None, period: 1.0, chosen: None, drawn: None }
+        Display { one_thread, refreshed: None, late: 0.0, period: 1.0, chosen: None, drawn: None }
     }
 
     /// The cushions that this display can afford.
@@ -69,17 +73,27 @@ impl Display {
             (false, true) => 0.0,
         };
         let small = (lag - waits).max(0.0);
-        Sizes { least: micros(LEAST_CUSHION.min(small)), small: micros(small) }
+        Sizes { least: micros(LEAST_CUSHION.min(small)), small: micros(small), ample: 55_000 }
     }
 
-    /// Takes a refresh. Gives the usual span between two, if the node should take its beats at them.
-    pub fn handle_refresh(&mut self, now: Time) -> Option<Duration> {
+    /// Takes a refresh. Gives its time and the usual span between two, if the node should beat with them.
+    pub fn handle_refresh(&mut self, now: Time) -> Option<(Time, Duration)> {
         if let Some(last) = self.refreshed.replace(now) {
+            let span = frames(now - last);
+            // A game comes a little late by turns, but a display that is in step is steady.
+            let off = self.late + span - self.period;
+            let is_steady = self.is_in_step() && off.abs() < SHAKY;
+            self.late = if is_steady { off * 7.0 / 8.0 } else { 0.0 };
             // A missed refresh or a hitch says little of the display.
-            let change = (frames(now - last) / self.period - 1.0).clamp(-0.15, 0.15);
+            let change = (span / self.period - 1.0).clamp(-0.15, 0.15);
             self.period = (self.period * (1.0 + change / 16.0)).max(SHORTEST);
         }
-        self.is_in_step().then(|| FRAME.mul_f64(self.period))
+        self.is_in_step().then(|| (self.steady(now), FRAME.mul_f64(self.period)))
+    }
+
+    /// The time of the refresh for which the game came at `now`.
+    pub fn steady(&self, now: Time) -> Time {
+        Time(now.0.saturating_add_signed((-self.late * FRAME.as_micros() as f64) as i64))
     }
 
     /// Whether there is a whole number of refreshes in a frame, or on one thread of frames in a refresh.

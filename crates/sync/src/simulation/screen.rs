@@ -11,9 +11,9 @@ use crate::{Frame, Time, Wake};
 /// How long a game that comes when it is asked waits for a missing input. Under half a frame, so
 /// it is still that frame's turn.
 const GRACE: Duration = Duration::from_micros(7_900);
-/// Its cushion on a network with little margin, in microseconds: under half a frame of extra lag.
-const SMALL: i64 = 7_200;
-const _: () = assert!(crate::tuning::TOLERANCE.0 == SMALL + GRACE.as_micros() as i64);
+/// Its cushions. The small one is under half a frame of extra lag.
+const SIZES: Sizes = Sizes { least: 0, small: 7_200, ample: 42_000 };
+const _: () = assert!(crate::tuning::TOLERANCE.0 == SIZES.small + GRACE.as_micros() as i64);
 /// The most frames that the race clock is taken to have run on since its last known beat.
 const EXTRAPOLATED: f64 = 2.0;
 
@@ -60,14 +60,18 @@ impl Screen {
     }
 
     /// See [`Display::handle_refresh`].
-    pub fn handle_refresh(&mut self, now: Time) -> Option<Duration> {
+    pub fn handle_refresh(&mut self, now: Time) -> Option<(Time, Duration)> {
         self.display.as_mut()?.handle_refresh(now)
+    }
+
+    /// See [`Display::steady`].
+    pub fn steady(&self, now: Time) -> Time {
+        self.display.as_ref().map_or(now, |display| display.steady(now))
     }
 
     /// Notes that the inputs up to `frame` were all here `wait` microseconds after they were needed.
     pub fn handle_inputs(&mut self, frame: Frame, wait: i64) {
-        let sizes =
-            self.display.as_ref().map_or(Sizes { least: 0, small: SMALL }, Display::cushions);
+        let sizes = self.display.as_ref().map_or(SIZES, Display::cushions);
         let wait = self.display.as_ref().map_or(wait, |display| display.needed(wait));
         self.cushion.handle_inputs(frame, wait, sizes);
     }
