@@ -5,6 +5,9 @@ leaves the game loop to its caller, and the loop decides most of the result. So 
 `versus`) tries several loops on each scenario and gives GGRS the best. [docs/versus.md](../docs/versus.md) has the
 current figures and the command.
 
+> Both sides now run on 60 Hz displays, and the set-ups are [new](#on-a-display). The figures before that section are of a game
+> that is woken whenever it asks.
+
 ## How GGPO and GGRS do it
 
 Read from GGPO at `7ddadef` and the `ggrs` 0.13.0 crate.

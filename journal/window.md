@@ -22,13 +22,18 @@ Before and after, on a 32-core machine that was busy with other work (a few unre
 The price is in drawing: 1024 x 576 at 60 frames a second took 43 to 68% of a core under Xvfb. A larger
 window only stretches that picture. There is no sound.
 
-**The peer has its own thread,** which took 1 to 2% of a core. On the window's thread, a slow frame or a
-dragged window would make this player's inputs late and stall all eight. The window draws when the peer
-shows a frame, and has no clock of its own to beat against the race's.
+Profiled, over half of that was smoothing edges. Shapes that differ little from what is behind them (grass, skid marks, hills,
+trees, plates) are no longer smoothed. `play` under Xvfb, over ten seconds of a race on a busy machine, went from 44% of a core
+to 28% in the same quick build. An eighth of what is left is `minifb` stretching the picture.
+
+**The window is a game like any other.** It calls `Player::refresh` sixty times a second by a timer, since `minifb` can't wait
+for the display, and blends the karts between two frames. At first the whole session ran on a second thread and the window drew
+when it was told to, which no engine can do. The price is that a window which is held still for over a second and a half, as
+Windows does while it is dragged, is a long hitch: that player drops out, and comes back.
 
 **`play` is the launcher, not one of its children.** Giving one child a window would have been less code,
 but the window would have died with each race, and a missing display would have been found only after seven
-bots had started. So the player's seat is a plain `Session`, behind the same network model, and has no trace.
+bots had started. So the player's seat is a plain `Player`, behind the same network model, and has no trace.
 
 ## What went wrong
 
