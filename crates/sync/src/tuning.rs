@@ -40,7 +40,7 @@ pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 // Snapshots.
 
 /// The most pieces asked of one peer and not yet received, and so the most that one is owed.
-pub const PIECES_IN_FLIGHT: usize = 24;
+pub const PIECES_IN_FLIGHT: usize = 40;
 /// How long a peer waits for more offers of a snapshot, and for the next piece of an outdated one.
 pub const FETCH_PATIENCE: Duration = Duration::from_millis(1500);
 /// A snapshot that nobody has asked for in this long is no longer being served.

@@ -1,7 +1,7 @@
 """What each seat is charged, and when it must sit out, worked out again from the blame in the marks."""
 
 BLAME, BUDGET, PROBATION, FORGIVEN_EVERY = 5, 30, 22, 150
-PENALTIES = [120, 960, 3840]
+PENALTIES = [90, 960, 3840]
 
 
 def suffered_by(quorum, waits):

@@ -5,7 +5,7 @@ use skidline_sync::{PerSeat, Seats};
 
 use super::{Cheat, Letter, Turn};
 
-/// As many pieces as a peer will queue.
+/// More pieces than a peer can send between two requests.
 const PIECES: u32 = 24;
 /// It admits to the streams only this far back, and so is sent the newest inputs as well as old ones.
 const DENIED: i32 = 100;

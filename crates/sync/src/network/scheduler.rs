@@ -52,7 +52,7 @@ impl Class {
             Class::Gossip => (2.0, f64::MAX, Some((MAX_SEATS, 0.1))),
             Class::Relay(to) => (1.5, f64::MAX, own(to)),
             Class::Double => (1.5, 2.7, None),
-            Class::Returning => (0.9, f64::MAX, Some((MAX_SEATS + 1, 0.15))),
+            Class::Returning => (1.1, f64::MAX, Some((MAX_SEATS + 1, 0.15))),
             Class::Bulk(to) => (0.9, 3.2, own(to)),
             Class::Standby => (1.0, 1.3, None),
         };

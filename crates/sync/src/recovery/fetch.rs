@@ -31,6 +31,8 @@ pub struct Fetch {
     /// How many pieces each peer may be asked for. It grows as it delivers; zero is for liars.
     windows: PerSeat<usize>,
     delivered_at: PerSeat<Option<Time>>,
+    /// When the newest of the pieces that each peer has delivered was asked for.
+    answered: PerSeat<Time>,
     /// How often each peer has sat on pieces since it last delivered one.
     failures: PerSeat<u32>,
     began: Time,
@@ -50,6 +52,7 @@ impl Fetch {
             unasked: [top].into(),
             windows: PerSeat([2; _]),
             delivered_at: PerSeat::default(),
+            answered: PerSeat::default(),
             failures: PerSeat::default(),
             began: now,
         }
@@ -109,10 +112,13 @@ impl Fetch {
         for (&id, asked) in &mut self.missing {
             let Some(Request { of, at, patience }) = *asked else { continue };
             let active = self.delivered_at[of].map_or(at, |delivered| delivered.max(at));
-            if now - active > patience || now - at > queued * patience || !servers.contains(of) {
+            let sat_on = now - active > patience || now - at > queued * patience;
+            // Pieces come in order, so one that has been well overtaken was lost, by no fault of its server.
+            let is_lost = self.answered[of] - at > patience / 4;
+            if sat_on || is_lost || !servers.contains(of) {
                 *asked = None;
                 self.unasked.push_front(id);
-                failed.insert(of);
+                failed = if is_lost { failed } else { failed.with(of) };
             } else {
                 waiting[of] += 1;
             }
@@ -138,7 +144,9 @@ impl Fetch {
             Some(place) if genuine && place.len() == bytes.len() => place.copy_from_slice(bytes),
             _ => return self.windows[from] = 0,
         }
-        self.missing.remove(&id);
+        if let Some(request) = self.missing.remove(&id).flatten().filter(|it| it.of == from) {
+            self.answered[from] = self.answered[from].max(request.at);
+        }
         if let Some(level) = id.level.checked_sub(1) {
             let first = index * PIECE / size_of::<Hash>();
             for index in first..first + bytes.len() / size_of::<Hash>() {

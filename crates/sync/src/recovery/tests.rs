@@ -213,3 +213,14 @@ fn a_seat_gets_a_few_terms_at_once_and_then_waits_twice_as_long_for_each() {
     };
     assert_eq!([0, 4, 5, 6, 7, 10, Term::MAX].map(wait), [0, 0, 500, 1000, 2000, 16_000, 16_000]);
 }
+
+#[test]
+fn a_piece_that_later_ones_have_overtaken_is_asked_for_again_at_no_cost_to_its_server() {
+    let (mut fetch, snapshot) = under_way();
+    let first = ask(&mut fetch, 1, at(0));
+    serve(&mut fetch, 1, &snapshot, &first[1..], at(200));
+    let second = ask(&mut fetch, 1, at(200));
+    serve(&mut fetch, 1, &snapshot, &second, at(390));
+    let third = ask(&mut fetch, 1, at(390));
+    assert_eq!((third[0], third.len()), (first[0], 5));
+}

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::ruling::quorum;
-use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
+use crate::{Frame, PerSeat, Seat, Seats};
 
 /// The refreshes that one change of a mark's blame stands for.
 pub const BLAME: i32 = 5;
@@ -14,8 +14,9 @@ const BUDGET: i32 = 30;
 const PROBATION: i32 = 22;
 /// One refresh is forgiven in this many frames.
 const FORGIVEN: i32 = 150;
-/// The seconds that a seat sits out the first time, the second, and from then on.
-const PENALTIES: [i32; 3] = [2, 16, 64];
+/// The frames that a seat sits out the first time, the second, and from then on. Blame takes a moment
+/// to come, and the first must still be over within two seconds of the trouble that earned it.
+const PENALTIES: [i32; 3] = [90, 960, 3840];
 
 const _: () =
     assert!(PROBATION + BLAME <= BUDGET, "one blame must not bench a seat that is just back");
@@ -85,8 +86,8 @@ impl Budgets {
             account.owed[by] = i32::from(account.owed[by]).min(excused[by] + PROBATION) as u16;
         }
         if !serving {
-            let seconds = PENALTIES[usize::from(account.offences).min(PENALTIES.len() - 1)];
-            account.sits_out_until = Some(frame + seconds * FRAMES_PER_SECOND);
+            let frames = PENALTIES[usize::from(account.offences).min(PENALTIES.len() - 1)];
+            account.sits_out_until = Some(frame + frames);
             account.offences = account.offences.saturating_add(1);
         }
     }
