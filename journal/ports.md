@@ -51,7 +51,8 @@ No other Rust target can be fetched on our machines, so `.ci/ports` has Debian's
 25 minutes of CPU, beside the other builds. The races take 40 s, beside other steps that mostly sleep. The race of three systems
 demands no speed: a seat may be late or suspended, but not repaired or removed.
 
-Running two at once showed that Wine binds a port on every address, whichever loopback address it is asked for.
+Running two at once showed that Wine binds a port on every address, whichever loopback address it is asked for. With that
+mended it passed every run, twelve of them on two cores that it shared with 4 to 12 busy loops.
 
 ## The commands
 

@@ -16,7 +16,7 @@ use skidline_net::{Peer, Transport, now};
 use skidline_sync::{Ending, Tick};
 use skidline_terminal::Flag;
 
-use crate::system::watch_pauses;
+use crate::system::{sit_out_pause, watch_pauses};
 pub use by_hand::{PeerArgs, by_hand};
 pub use launched::launched;
 use machine::{Lateness, RealMachine};
@@ -49,6 +49,7 @@ fn drive<T: Transport>(
         scope.spawn(|| {
             while let Some(at) = driver.next_refresh().filter(|_| !done.load(Relaxed)) {
                 thread::sleep(at - now());
+                sit_out_pause();
                 driver.refresh();
             }
         });

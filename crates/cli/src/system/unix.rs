@@ -69,6 +69,9 @@ pub fn listen_for_cues() -> io::Result<Cues> {
     Ok(Cues { read_faults: flag(Cue::ReadFaults)?, quit: flag(Cue::Quit)? })
 }
 
+/// Nothing to do: SIGSTOP stops every thread.
+pub fn sit_out_pause() {}
+
 /// A function that says whether this process was paused since its last call.
 pub fn watch_pauses() -> io::Result<impl FnMut() -> bool> {
     let resumed = flag(Cue::Resume)?;

@@ -72,15 +72,15 @@ pub fn listen_for_cues() -> io::Result<Cues> {
     Ok(cues)
 }
 
-/// Nothing stops the process from outside, so it stands still in the call.
+/// Nothing stops the process from outside, so each thread must stand still by itself.
+pub fn sit_out_pause() {
+    while PAUSED.load(Relaxed) {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
 pub fn watch_pauses() -> io::Result<impl FnMut() -> bool> {
-    Ok(|| {
-        let paused = PAUSED.load(Relaxed);
-        while PAUSED.load(Relaxed) {
-            thread::sleep(Duration::from_millis(1));
-        }
-        paused
-    })
+    Ok(|| PAUSED.load(Relaxed).then(sit_out_pause).is_some())
 }
 
 pub fn raise_limits() {}
