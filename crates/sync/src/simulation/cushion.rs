@@ -74,6 +74,8 @@ impl Cushion {
             self.wanted = match () {
                 () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
                 () if usual > small => long.min(LARGEST),
+                // More would stall than two spikes explain. A liar can do that to a few seats and not be charged.
+                () if waits[waits.len() * 6 / 7] > small + FRAME.as_micros() as i64 / 2 => LARGEST,
                 () if self.is_tight => small,
                 () => least,
             };

@@ -29,3 +29,13 @@ fn the_largest_cushion_is_left_only_for_inputs_well_beyond_it() {
     };
     assert_eq!([35_450, 35_451].map(wanted), [LARGEST, 35_451]);
 }
+
+#[test]
+fn frames_that_keep_coming_late_now_and_then_get_the_largest_cushion() {
+    let wanted = |every| {
+        let mut cushion = Cushion::default();
+        (0..SAMPLES).for_each(|at| cushion.sample(if at % every == 0 { 20_000 } else { 0 }, SMALL));
+        cushion.wanted
+    };
+    assert_eq!([8, 6].map(wanted), [SMALL.small, LARGEST]);
+}
