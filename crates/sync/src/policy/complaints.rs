@@ -45,6 +45,11 @@ pub fn seals_due(facts: &Facts) -> Vec<Seal> {
         // A new process may hold nothing of the frames that its snapshot stands for.
         let loaded = Some(facts.recovery.loaded()).filter(|&frame| frame > Frame::START);
         let holds = signed(facts, seat, term).min(used).max(loaded.unwrap_or(Stream::NOTHING));
+        // Nobody fetches what came before a return, so seals that differ there would never agree.
+        let holds = match facts.history().roll().state(seat) {
+            SeatState::Active { term: racing, since } if racing == term => holds.max(since - 1),
+            _ => holds,
+        };
         Seal { seat, term, holds }
     };
     let unsealed =

@@ -185,7 +185,9 @@ fn accepts_resumption(facts: &Facts, frame: Frame, terms: &Terms) -> bool {
 fn unrecorded<'a>(facts: &Facts<'a>) -> impl Iterator<Item = &'a Made> {
     let (history, recorded) = (facts.history(), facts.lineup().recorded());
     let (settled, over) = (facts.simulation.settled(), facts.simulation.is_over());
-    let reached = settled.min(history.frame());
+    // A game that has hung settles nothing more, and its peer must still vote on its own removal.
+    let has_hung = facts.finish.leaving_since().is_some() && !over;
+    let reached = if has_hung { history.frame() } else { settled.min(history.frame()) };
     let awaited = awaited_at_finish(facts).unwrap_or_default();
     let closed = over.then(|| history.windows_closed(settled, awaited)).flatten();
     let bears = move |&&(at, decision): &&Made| {

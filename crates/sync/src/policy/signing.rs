@@ -43,6 +43,10 @@ pub fn observation(facts: &Facts) -> Observation {
     let heard = heard.filter(|it| lineup.latest(it).is_some() || requests.latest(it).is_some());
     let jurors = facts.history().roll().jurors();
     let acknowledged = jurors.iter().filter_map(|juror| facts.inputs.own()?.acknowledged[juror]);
+    let acknowledged = acknowledged.max().unwrap_or(Frame(i32::MIN));
+    // A liar's word is no use if its marks say otherwise.
+    let is_waiting = facts.history().waiting().inputs.contains(facts.me);
+    let decided = if is_waiting { facts.history().frame() } else { Frame::NEVER };
     Observation {
         due: facts.pacer.due(),
         signed: streams.signed(),
@@ -51,7 +55,7 @@ pub fn observation(facts: &Facts) -> Observation {
         unheard: lineup.members().without(facts.me) - heard,
         has_quorum: facts.finish.out_of_touch().is_zero(),
         aftermath: facts.consensus.standstill().is_aftermath(),
-        acknowledged: acknowledged.max().unwrap_or(Frame(i32::MIN)),
+        acknowledged: acknowledged.min(decided),
         busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),
         queued: network.is_downlink_full(),
     }
