@@ -236,7 +236,7 @@ fn last_frame(statement: &Statement) -> Option<Frame> {
 /// Stalls only make a frame come later, so a fault that is over before the frame is due can't have.
 fn holds_up(fault: &Fault, last_frame: Frame) -> bool {
     use FaultKind::{Cut, Delay, Hitch, Kill, Pause, Quit, Transfer};
-    let due = f64::from((last_frame - history::SIGNED_AHEAD).0) / 60.0;
+    let due = f64::from((last_frame - UNAWARE).0) / 60.0;
     let over = match (fault.onset(), fault.lasts()) {
         (Onset::Racing(after), Some(span)) => (after + span).as_secs_f64() < due,
         (Onset::Start, Some(span)) => span.as_secs_f64() < due,

@@ -83,7 +83,7 @@ impl Attendance {
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
     pub fn handle_stall(&mut self, seats: Seats, seen: &Observation) {
-        self.witness.handle_stall(seats, self.history.roll(), seen);
+        self.witness.handle_stall(seats, seen);
     }
 
     /// Makes this peer's marks stand for `checkpoint`, unless it is only the race's last frame.

@@ -151,6 +151,11 @@ def the_heard_are_kept(race):
                 yield f"seat {seat} was timed out, though never unheard for 10 s"
 
 
+def misses(mark, seat):
+    """A seat that has just come back has a blank mark, which starts no window afresh."""
+    return mark["unheard"] >> seat & 1 or mark["deadlines"] == "00000000"
+
+
 @check
 def removals_follow_from_the_marks(race):
     frames = race.roll.frames if race.log else {}
@@ -166,7 +171,7 @@ def removals_follow_from_the_marks(race):
                 "divergent": max(states.values(), default=0) >= quorum,
                 "timed_out": sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
                 or len(window) > 600
-                and all(sum(mark["unheard"] >> seat & 1 for mark in said) >= quorum for said in window),
+                and all(sum(misses(mark, seat) for mark in said) >= quorum for said in window),
             }
             if not grounds.get(decision["why"]):
                 yield f"the marks of frame {at} do not bear out {decision}"

@@ -262,6 +262,10 @@ fn refused(
     let gone = gone + frames_in(asleep.filter_map(|pause| pause.lasted()).sum());
     // The node of a hung game is heard until it leaves for it, and only then does a window open.
     let is_heard = befell.fault.kind == FaultKind::Hitch && !scenario.pauses(befell.fault, seat);
+    if is_heard && race.lives[seat].len() > 1 {
+        // Each new process is heard for a window of its own.
+        return;
+    }
     let silent = if is_heard { gone + frames_in(race.config.window() + GRACE) } else { gone };
     if !race.rulings.removed().contains(seat) {
         let span = race.config.window() + GRACE;

@@ -34,9 +34,6 @@ pub struct Ending {
     pub finished: bool,
 }
 
-/// A peer signs this far past its settled frame, so one that drops out this near the end isn't missed.
-pub const SIGNED_AHEAD: i32 = 60;
-
 pub struct History<'a> {
     /// The lines that stand, by frame and then by seat. Only an unsound seat's hash may be wrong.
     lines: Vec<Settled<'a>>,
@@ -201,7 +198,7 @@ fn find_strays(
             || dropped[seat].range(frame..=frame + UNAWARE).next().is_some()
     };
     let held_up = |line: &Settled| {
-        ending.held_up.contains(line.seat) && line.frame + SIGNED_AHEAD >= ending.last_frame
+        ending.held_up.contains(line.seat) && line.frame + UNAWARE >= ending.last_frame
     };
     for lines in frames() {
         let frame = lines[0].1.0.frame;

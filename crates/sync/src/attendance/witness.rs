@@ -60,8 +60,8 @@ pub struct Observation {
     pub unheard: Seats,
     /// This peer is in touch with a quorum. Otherwise it may be the one that is away.
     pub has_quorum: bool,
-    /// A cut may be holding up honest seats.
-    pub aftermath: bool,
+    /// A cut, or a stall that has outlasted every deadline, may leave honest seats no frames to sign.
+    pub held_up: bool,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
@@ -177,17 +177,17 @@ impl Witness {
                 watch.sample(age, self.beat.is_every(RESAMPLE_EVERY));
             }
         }
-        if seen.aftermath || self.is_crowded(roll, seen) {
+        if seen.held_up || self.is_crowded(roll, seen) {
             self.lenient_until = self.lenient_until.max(seen.due + AFTER_CROWD);
         }
         let late = roll.jurors().filter(|seat| seen.due - seen.signed[seat] > tolerance);
-        self.blame(late, roll, seen);
+        self.blame(late, seen);
         self.take_stance(roll, seen);
     }
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
-    pub fn handle_stall(&mut self, seats: Seats, roll: &Roll, seen: &Observation) {
-        self.blame(seats, roll, seen);
+    pub fn handle_stall(&mut self, seats: Seats, seen: &Observation) {
+        self.blame(seats, seen);
     }
 
     /// Takes the roll's progress. An input that was settled as counting must be said to have come.
@@ -356,10 +356,9 @@ impl Witness {
             + CUSHION
     }
 
-    /// Each beat is blamed on one seat at most, in turn, and no stall for longer than a deadline.
-    fn blame(&mut self, seats: Seats, roll: &Roll, seen: &Observation) {
-        let recent = seen.due - roll.frame() <= self.allowance + Deadlines::LONGEST;
-        let seats = if recent { seats.without(self.me) } else { Seats::NONE };
+    /// Each beat is blamed on one seat at most, in turn.
+    fn blame(&mut self, seats: Seats, seen: &Observation) {
+        let seats = seats.without(self.me);
         if !seats.is_empty() && seen.due > self.lenient_until.max(self.blamed) {
             let turn = self.beat.turn(seats.len(), 1);
             self.blamed = seen.due;

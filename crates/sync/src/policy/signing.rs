@@ -3,7 +3,7 @@
 use super::Facts;
 use crate::attendance::witness::Observation;
 use crate::network::link::Link;
-use crate::protocol::mark::{Stance, Term};
+use crate::protocol::mark::{Deadlines, Stance, Term};
 use crate::protocol::run::MAX_RUN;
 use crate::{Frame, PerSeat, Seats};
 
@@ -47,6 +47,7 @@ pub fn observation(facts: &Facts) -> Observation {
     // A liar's word is no use if its marks say otherwise.
     let is_waiting = facts.history().waiting().inputs.contains(facts.me);
     let decided = if is_waiting { facts.history().frame() } else { Frame::NEVER };
+    let stalled = facts.pacer.due() - facts.history().frame() - facts.pacer.allowance();
     Observation {
         due: facts.pacer.due(),
         signed: streams.signed(),
@@ -54,7 +55,7 @@ pub fn observation(facts: &Facts) -> Observation {
         returning: PerSeat::from_fn(|seat| facts.returning_term(seat)),
         unheard: lineup.members().without(facts.me) - heard,
         has_quorum: facts.finish.out_of_touch().is_zero(),
-        aftermath: facts.consensus.standstill().is_aftermath(),
+        held_up: facts.consensus.standstill().is_aftermath() || stalled > Deadlines::LONGEST,
         acknowledged: acknowledged.min(decided),
         busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),
         queued: network.is_downlink_full(),

@@ -268,6 +268,11 @@ impl Roll {
         }
     }
 
+    /// Whether the seat is active, and a cell of its has counted since it became so.
+    fn has_raced(&self, seat: Seat) -> bool {
+        matches!(self.state(seat), SeatState::Active { since, .. } if since <= self.places[seat].counted)
+    }
+
     fn has_spare(&self) -> bool {
         self.active().len() > self.quorum()
     }
@@ -285,12 +290,15 @@ impl Roll {
     /// Frames fall behind the clock in a long stall, and a restarted seat's clock starts afresh. So
     /// a window closes by whichever of the two is further on.
     fn time_windows(&mut self, rules: Rules, out: &mut Vec<Decision>) {
+        // A seat that has just come back has said nothing yet, and must not start a window afresh.
+        let silent = (self.played & self.active()).filter(|seat| !self.has_raced(seat)).len();
         let quorum = self.quorum();
         for seat in self.members() {
-            let unheard = self.saying(|mark| mark.unheard.contains(seat)) >= quorum;
+            let saying = self.saying(|mark| mark.unheard.contains(seat));
             let expired = self.saying(|mark| mark.expired.contains(seat)) >= quorum;
             let place = &mut self.places[seat];
-            place.unheard = if unheard { place.unheard + 1 } else { 0 };
+            let grown = place.unheard + i32::from(saying >= quorum);
+            place.unheard = if saying + silent >= quorum { grown } else { 0 };
             if (expired || rules.outlasts_window(place.unheard)) && self.term(seat).is_none() {
                 self.remove(seat, Why::TimedOut, out);
             }
@@ -303,9 +311,7 @@ impl Roll {
         if checkpoint.0 <= 0 || checkpoint.0 % rules.interval != 0 {
             return;
         }
-        let counted = |seat| self.places[seat].counted;
-        let raced = |seat| matches!(self.state(seat), SeatState::Active { since, .. } if since <= counted(seat));
-        let judged = Seats::ALL.filter(raced);
+        let judged = Seats::ALL.filter(|seat| self.has_raced(seat));
         let said = |seat: Seat| self.places[seat].last.mark.state;
         let mut sides = judged.iter().map(|seat| judged.filter(|other| said(other) == said(seat)));
         let Some(agreeing) = sides.find(|side| side.len() >= self.quorum()) else { return };

@@ -69,7 +69,7 @@ impl Stand {
                 unheard,
                 has_quorum,
                 acknowledged,
-                aftermath: false,
+                held_up: false,
                 busy: false,
                 queued: self.queued,
             },
@@ -232,9 +232,7 @@ fn each_stall_is_blamed_once_and_never_on_this_peer() {
     }
     for beat in 0..300 {
         if beat < crate::protocol::roll::BLAME {
-            stand.show(|it, roll, view| {
-                (0..3).for_each(|_| it.handle_stall(seats("07"), roll, view))
-            });
+            stand.show(|it, _, view| (0..3).for_each(|_| it.handle_stall(seats("07"), view)));
         }
         blamed.push(stand.pass(1, "")[0].blamed);
     }

@@ -184,6 +184,15 @@ fn a_suspended_seat_is_removed_at_once_when_a_quorum_says_that_its_window_has_pa
 }
 
 #[test]
+fn a_seat_that_has_just_come_back_starts_no_window_afresh() {
+    let mut race = Race::of("01234");
+    race.say("01234", unheard("7")).run(100);
+    race.roll.readmit(seat(4), 0, &mut Vec::new());
+    assert!(race.drop("4", 1).roll.is_unheard(seat(7)));
+    assert!(!race.say("4", unheard("")).run(1).roll.is_unheard(seat(7)));
+}
+
+#[test]
 fn a_seat_that_is_heard_or_racing_is_never_timed_out() {
     assert_eq!(Race::of("0123456").say("0123", unheard("7")).run(9999).decided(), []);
     assert_eq!(Race::full().say("0123456", unheard("7")).run(9999).decided(), []);
