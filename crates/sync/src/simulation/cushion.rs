@@ -70,7 +70,8 @@ impl Cushion {
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
             let far = LARGEST + if self.wanted > LARGEST { 0 } else { STICKY };
-            self.is_tight = long > -(ample + if self.is_tight { 3 * STICKY } else { 0 });
+            // A peer on a display sends a whole frame later or earlier from time to time.
+            self.is_tight = long > -(ample + if self.is_tight { 5 * STICKY } else { 0 });
             self.wanted = match () {
                 () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
                 () if usual > small => long.min(LARGEST),

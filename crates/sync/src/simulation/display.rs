@@ -26,7 +26,7 @@ const IN_STEP: f64 = 0.025;
 /// No display is taken to refresh more often than this.
 const SHORTEST: f64 = 0.05;
 /// The lag beyond the input delay, all told, that a network with little margin may cost on average.
-const LAG: f64 = 1.46;
+const LAG: f64 = 1.49;
 /// The same for a game with one thread, whose inputs are signed up to half a refresh off the beat.
 const LAG_ON_ONE_THREAD: f64 = 1.75;
 
@@ -141,6 +141,6 @@ impl Display {
     pub fn needed(&self, wait: i64) -> i64 {
         // With one thread they are only seen at a refresh, and a frame that is due waits for one anyway.
         let unseen = if self.one_thread { micros(self.period) } else { 0 };
-        wait - unseen.min(wait.max(0))
+        wait - unseen
     }
 }

@@ -16,7 +16,7 @@ fn wanted<const N: usize>(spells: [i64; N]) -> [i64; N] {
 
 #[test]
 fn the_cushion_follows_the_inputs_and_past_the_largest_only_when_most_would_miss_it() {
-    assert_eq!(wanted([-50, -40, -50, -60, 7, 20, 35]), [0, 7, 7, 0, 7, 20, 31]);
+    assert_eq!(wanted([-50, -40, -60, -62, 7, 20, 35]), [0, 7, 7, 0, 7, 20, 31]);
     assert_eq!(wanted([36, 32, 31, 200]), [53, 49, 31, 100]);
 }
 
