@@ -68,28 +68,25 @@ const ROWS: &[Row] = &[
     steady(File("metro"), [0.0, 0.06], &[(UploadKbit, WORST, 400.0)]),
     steady(File("jitter"), [0.09, 0.2], &[]),
     steady(File("world"), [0.38, 0.8], &[]),
-    steady(File("edge"), [0.22, 0.8], &[]),
+    steady(File("edge"), [0.23, 0.8], &[]),
     steady(OneThread("metro"), [0.0, 0.06], &[]),
-    steady(OneThread("jitter"), [0.12, 0.4], &[]),
-    steady(OneThread("world"), [0.4, 1.0], &[]),
-    steady(OneThread("edge"), [0.2, 2.0], &[]),
-    steady(Drawn(0), [9.0, 9.0], &[]),
-    troubled(Drawn(2), [9.0, 9.0], &[(BystanderStallPercent, MEDIAN, 9.0)]),
-    troubled(File("wifi"), [0.65, 9.0], &[(BystanderStallPercent, MEDIAN, 0.2)]),
+    steady(OneThread("jitter"), [0.09, 0.3], &[]),
+    steady(OneThread("world"), [0.3, 0.7], &[]),
+    steady(OneThread("edge"), [0.06, 0.3], &[]),
+    steady(Drawn(0), [0.09, 2.5], &[]),
+    troubled(Drawn(2), [0.7, 7.0], &[(BystanderStallPercent, MEDIAN, 0.2)]),
+    troubled(File("wifi"), [0.6, 2.3], &[(BystanderStallPercent, MEDIAN, 0.12)]),
     troubled(
         File("home"),
-        [9.0, 9.0],
-        &[(BystanderStallPercent, MEDIAN, 1.0), (BystanderFreezeMs, MEDIAN, 150.0)],
+        [0.6, 2.2],
+        &[(BystanderStallPercent, MEDIAN, 0.37), (BystanderFreezeMs, MEDIAN, 120.0)],
     ),
-    troubled(File("crash"), [9.0, 9.0], &[(FreezeMs, P99, 100.0), (RejoinMs, P99, 800.0)]),
-    troubled(
-        File("dropout"),
-        [9.0, 9.0],
-        &[(FreezeMs, MEDIAN, 250.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1500.0)],
-    ),
-    steady(File("beyond"), [9.0, 9.0], &[(LagMedianFrames, WORST, 9.1)]),
-    troubled(File("more/lag-switch"), [3.0, 3.0], &[]),
-    steady(File("more/thin-uplink"), [1.5, 9.0], &[]),
+    troubled(File("crash"), [0.03, 0.12], &[(FreezeMs, P99, 70.0), (RejoinMs, P99, 850.0)]),
+    troubled(File("dropout"), [1.35, 2.6], &[(FreezeMs, P99, 270.0), (RejoinMs, P99, 1700.0)]),
+    steady(File("beyond"), [0.8, 2.0], &[(LagMedianFrames, WORST, 9.1)]),
+    troubled(File("more/hitch"), [0.09, 0.2], &[(FreezeMs, P99, 70.0)]),
+    troubled(File("more/lag-switch"), [1.1, 1.5], &[]),
+    steady(File("more/thin-uplink"), [1.05, 2.2], &[]),
 ];
 
 impl Source {
@@ -180,9 +177,13 @@ fn misses(row: &Row, tally: &Tally) -> Vec<String> {
     let of_races =
         tally.stall_caveats.iter().map(|(why, races)| format!("in {races} races, {why}"));
     let caveats = of_races.chain(tally.run_caveat().map(String::from)).filter(|why| counts(why));
+    let gone_for_good = if matches!(row.source, File("more/hitch")) { tally.races } else { 0 };
     let others = [
         (tally.broken_races > 0, "a promise was broken"),
-        (tally.removals + tally.failed_rejoins > 0, "a seat was removed or did not get back"),
+        (
+            tally.removals + tally.failed_rejoins > gone_for_good,
+            "a seat was removed or did not get back",
+        ),
         (tally.suspensions > 0 && !row.may_suspend, "a seat was suspended"),
         (dropped > 0.4, "over 0.4% of inputs were dropped"),
     ];

@@ -26,6 +26,8 @@ pub struct Sizes {
     pub small: i64,
     /// Inputs that are nearly always this early have time to spare.
     pub ample: i64,
+    /// What is added to a cushion for inputs that come later than the small one, if no refresh waits for them.
+    pub spread: i64,
 }
 
 /// All its times are in microseconds.
@@ -50,6 +52,10 @@ impl Cushion {
         }
     }
 
+    pub fn is_at_most(&self, micros: i64) -> bool {
+        self.micros <= micros
+    }
+
     pub fn has_spare_time(&self) -> bool {
         !self.is_tight
     }
@@ -61,7 +67,8 @@ impl Cushion {
         self.micros
     }
 
-    fn sample(&mut self, wait: i64, Sizes { least, small, ample }: Sizes) {
+    fn sample(&mut self, wait: i64, sizes: Sizes) {
+        let Sizes { least, small, ample, spread } = sizes;
         self.waits.truncate(SAMPLES - 1);
         self.waits.push_front(wait);
         self.sampled = self.sampled.wrapping_add(1);
@@ -69,14 +76,16 @@ impl Cushion {
             let mut waits = Vec::from(self.waits.clone());
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
-            let far = LARGEST + if self.wanted > LARGEST { 0 } else { STICKY };
+            let far = LARGEST + if self.wanted > LARGEST + spread { 0 } else { STICKY };
             // A peer on a display sends a whole frame later or earlier from time to time.
             self.is_tight = long > -(ample + if self.is_tight { 5 * STICKY } else { 0 });
             self.wanted = match () {
-                () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST),
-                () if usual > small => long.min(LARGEST),
+                () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST) + spread,
+                () if usual > small => long.min(LARGEST) + spread,
                 // More would stall than two spikes explain. A liar can do that to a few seats and not be charged.
-                () if waits[waits.len() * 6 / 7] > small + FRAME.as_micros() as i64 / 2 => LARGEST,
+                () if waits[waits.len() * 6 / 7] > small + FRAME.as_micros() as i64 / 2 => {
+                    LARGEST + spread
+                }
                 () if self.is_tight => small,
                 () => least,
             };

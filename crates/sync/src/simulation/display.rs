@@ -27,8 +27,8 @@ const IN_STEP: f64 = 0.025;
 const SHORTEST: f64 = 0.05;
 /// The lag beyond the input delay, all told, that a network with little margin may cost on average.
 const LAG: f64 = 1.49;
-/// The same for a game with one thread, whose inputs are signed up to half a refresh off the beat.
-const LAG_ON_ONE_THREAD: f64 = 1.75;
+/// The same for a game with one thread, which knows the others' clocks only roughly. It is held to two frames.
+const LAG_ON_ONE_THREAD: f64 = 2.1;
 
 pub fn frames(span: Duration) -> f64 {
     span.as_secs_f64() / FRAME.as_secs_f64()
@@ -65,15 +65,20 @@ impl Display {
     /// The cushions that this display can afford.
     pub fn cushions(&self) -> Sizes {
         let lag = if self.one_thread { LAG_ON_ONE_THREAD } else { LAG };
-        // On average a frame that is due waits half a period for a refresh. Out of step, the
-        // controls wait a little longer than that for a beat, or on one thread the beat for a refresh.
+        // On average a frame that is due waits half a period for a refresh. Out of step, the controls
+        // also wait for a beat, or on one thread the lag falls between two whole numbers of refreshes.
         let waits = match (self.is_in_step(), self.one_thread) {
             (true, _) => self.period / 2.0,
             (false, false) => self.period * 1.2,
-            (false, true) => 0.0,
+            (false, true) => 0.35,
         };
         let small = (lag - waits).max(0.0);
-        Sizes { least: micros(LEAST_CUSHION.min(small)), small: micros(small), ample: 55_000 }
+        Sizes {
+            least: micros(LEAST_CUSHION.min(small)),
+            small: micros(small),
+            ample: 55_000,
+            spread: micros(0.5),
+        }
     }
 
     /// Takes a refresh. Gives its time and the usual span between two, if the node should beat with them.
@@ -122,6 +127,11 @@ impl Display {
             self.chosen = Some((frame, now));
         }
         frame
+    }
+
+    /// The oldest frame to show at the beat of `frame`, unless inputs are later than the small cushion.
+    pub fn oldest(&self, frame: Frame) -> Option<Frame> {
+        self.one_thread.then_some(frame - LAG_ON_ONE_THREAD as i32)
     }
 
     /// How far to blend from the frame before `head` to `head`, when the race is at `position`.

@@ -12,7 +12,7 @@ use crate::{Frame, Time, Wake};
 /// it is still that frame's turn.
 const GRACE: Duration = Duration::from_micros(7_900);
 /// Its cushions. The small one is under half a frame of extra lag.
-const SIZES: Sizes = Sizes { least: 0, small: 7_200, ample: 42_000 };
+const SIZES: Sizes = Sizes { least: 0, small: 7_200, ample: 42_000, spread: 0 };
 const _: () = assert!(crate::tuning::TOLERANCE.0 == SIZES.small + GRACE.as_micros() as i64);
 /// The most frames that the race clock is taken to have run on since its last known beat.
 const EXTRAPOLATED: f64 = 2.0;
@@ -90,7 +90,10 @@ impl Screen {
     /// The frame to get ready, if there is one.
     pub fn poll_target(&mut self, now: Time) -> Option<Frame> {
         if let Some((position, display)) = self.position(now).zip(self.display.as_mut()) {
-            return Some(display.choose(now, position, self.cushion.has_spare_time()));
+            let oldest = self.beat.and_then(|(frame, _)| display.oldest(frame));
+            let oldest =
+                oldest.filter(|_| self.cushion.is_at_most(display.cushions().small + 1_000));
+            return oldest.max(Some(display.choose(now, position, self.cushion.has_spare_time())));
         }
         while self.planned.get(1).is_some_and(|&(_, due)| due <= now) {
             self.planned.pop_front();

@@ -1,6 +1,6 @@
 use super::*;
 
-const SMALL: Sizes = Sizes { least: 0, small: 7_200, ample: 42_000 };
+const SMALL: Sizes = Sizes { least: 0, small: 7_200, ample: 42_000, spread: 0 };
 
 /// The cushion wanted, in milliseconds, after each of these spells. In a spell, most inputs come
 /// that many milliseconds late, and one in ten a frame later still.
