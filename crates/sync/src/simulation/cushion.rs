@@ -77,8 +77,10 @@ impl Cushion {
             waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
             let far = LARGEST + if self.wanted > LARGEST + spread { 0 } else { STICKY };
-            // A peer on a display sends a whole frame later or earlier from time to time.
-            self.is_tight = long > -(ample + if self.is_tight { 5 * STICKY } else { 0 });
+            // A peer on a display sends a whole frame later or earlier from time to time. But the first
+            // few samples, of streams that are only just starting, must not stick.
+            let sticks = self.is_tight && waits.len() == SAMPLES;
+            self.is_tight = long > -(ample + if sticks { 5 * STICKY } else { 0 });
             self.wanted = match () {
                 () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST) + spread,
                 () if usual > small => long.min(LARGEST) + spread,
