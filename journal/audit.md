@@ -177,7 +177,7 @@ No race had two results or two states, or removed a seat without grounds. Findin
 21. **A steady seat was suspended with no liar**, and lost 94 inputs, while another was killed every 1.5 s, with 5% loss across the
     world (`proxied-2`). No process was woken over 11 ms late. 60 simulated races of that scenario don't show it.
 22. **A long upload can earn the 16 s penalty**, at `6cda581`, in 1 of 48 more real races. The seat is readmitted twice while its queue
-    is full, and is still out at the finish. `data/open-races/long-upload-earns-a-penalty.toml` fails in 11 of 20 simulated races.
+    is full, and is still out at the finish. It failed in 11 of 20 simulated races. `queues.md` says how 20 and 22 were mended.
 
 | change | as strict? |
 |---|---|

@@ -46,6 +46,13 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `offers-crowd-out-pieces` | offers back off | `offers_to_a_peer_that_goes_on_needing` |
 | `seal-lost-in-an-outage` | seals are resent sooner | `a_peers_own_seal_is_resent` |
 | `flood-crawl-two`, `flood-crawl-three`, `long-upload-earns-a-penalty`, `complained-after-own-outage`, `late-start-among-withholders`, `standstill-behind-two-restarts`, which were mended together | ignoring ages behind a full downlink, cuts being no progress, staying out behind a full uplink, one offence for late blame, patience after an outage | `behind_its_own_full_downlink`, `cuts_are_no_progress`, `a_suspended_peer_does_not_offer_itself`, `blame_that_comes_while_a_seat_sits_out`, `after_an_outage_of_its_own` |
+| `window-through-a-standstill` | a window runs by the witnesses' clocks too | `a_window_runs_on_while_frames_stand_still` |
+| `window-reset-by-a-return` | a seat that has just come back starts no window afresh | `a_seat_that_has_just_come_back` |
+| `clocks-apart-after-a-standstill` | making up lost time | `a_clock_that_stood_still_makes_up` |
+| `sealed-past-the-end` | the end frees every seal | `the_end_frees_a_seal` |
+| `farewell-only-by-relay` | a signed farewell counts as a reported one | `a_seat_whose_relayed_stream_says_it_has_left` |
+| `inputs-without-the-log` | deciding little while the log is behind | `a_peer_whose_log_is_behind` |
+| `liars-claim-the-most`, `removal-told-as-a-suspension`, `idle-input-decided-anew`, `four-games-hang`, `out-of-frames-in-a-long-stall` | not tried | only the race itself |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
 
 ## Bugs that can't

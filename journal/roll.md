@@ -60,3 +60,9 @@ A session keeps the rolls of its last three seconds, 145 KB, to see what a cut u
 
 Frames can go on under the roll's smaller quorum while the log, which hasn't recorded the removal, has lost its own. That race
 has no result unless a voter returns, and its last decisions are never reported.
+
+## The window in a standstill
+
+The roll counted the window in frames, so 5 s of standing still let a seat back in after 15. Timing it by each witness's clock alone
+would be simpler, but a liar could then say "unheard" and never "expired", and a result would wait for ever. A restarted witness
+would also start afresh. So a window closes by whichever is further on: the frames, or a quorum's `expired` marks.

@@ -13,15 +13,39 @@ both other readings (`model-check.md`).
 ## A seal that doesn't come
 
 A cut at the most that any sealer holds undoes nothing that a sealer has settled. A seat whose seal is missing may have
-settled more. We tried three rules:
+settled more. We tried four rules:
 
 | | |
 |---|---|
 | cut without it after two round trips and 400 ms | Under a flood, the seat left out raced on for over 2 s on frames that were undone. 2 in 4,000 searched races |
 | the same, but wait 2 s if several are missing (`a1a6823`) | One slow seat is still left out. A longer wait for one would let a liar freeze the race |
 | complain of it, so that it is cut too (`63a7eb2`) | It is suspended at a frame that all share. It costs a round trip more, only when a seal is missing |
+| cut without it after two round trips and 700 ms (`f3f9d9d`) | The seat goes back only if it had settled past the cut, and is then suspended like any other |
 
-The last is kept. After 2 s a cut still goes on without a seal that a quorum can't be found to complain of.
+We kept the third for a while, and it was a mistake. Three liars need only two honest complaints to condemn a seat, and a seal that is
+late on a busy line gave them those. Complaining was meant to make sure that a stray is suspended, but a stray falls silent by itself
+as soon as it hears of the cut. The last rule deletes a timer and a kind of complaint.
+
+## A seal stops its signer
+
+Sealers hold different amounts of a condemned stream, as its owner chooses. One that holds little stands still while the rest race
+on. After a second it has no frames left to sign, and the rest complained of it in turn. So from a condemnation until a second after
+its cut, nobody that is heard is complained of, lacked or blamed. The same holds in any stall that has outlasted every deadline.
+
+We thought of raising the limit on signing instead. The mark's `state` caps that at 89 frames, which would have gained 23.
+
+Clocks also stand still for different times then. Three liars could keep the two latest from ever seeing a majority ahead, so those
+stayed 150 ms late, were blamed, and sat out. A clock now makes up its loss as far as two others are ahead. Following the second
+earliest clock whenever a seat is blamed would be more general, but two liars could then drag it a second ahead for good.
+
+| `search --adversary --liars 3`, races with a steady seat put out | |
+|---|---|
+| `528d676` | 70 in 3,000 |
+| clocks make up lost time, and relays are asked in turn | 15 in about 2,700 |
+| no complaint of a missing seal | 19 in 4,000 |
+| none just after a cut | 8 in 4,000 |
+| and each peer's own stream goes first, without gaps (`queues.md`) | 1 in 4,000 |
+| and nobody is judged after a jump of the clock | 0 in 5,000 |
 
 ## Found by the model check and the searches
 
@@ -32,6 +56,8 @@ The last is kept. After 2 s a cut still goes on without a seal that a quorum can
 - An owner trusted a juror's report while that juror's "lacked" lay hidden beyond the owner's own seal.
 - A peer that had dropped a stream by verdicts took any seal for backed, and so wished for a cut that the others could not reach.
   One liar denied a result that way. It now fetches a condemned stream like the rest, and goes only by what it holds.
+- A seal outlived the log's end, when no cut could free it. Two sealers never reached the last frame, and the result lacked them.
+- Seals of a seat that had just returned differed below its first frame, which nobody fetches. The cut took four rounds and 2 s.
 - Three seats that died together were cut one by one, in 7 s. A complaint now names every seat that has fallen silent.
 
 ## Left as it is

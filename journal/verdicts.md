@@ -45,6 +45,28 @@ crossings put that seat's deadline off by four frames, until being late costs it
 **Leniency.** When half of the others are late at once, the fault is likely on this side, and the juror gives everyone 30 frames.
 That is why two seats spiking together can still stall the rest: each is a juror of the other, and silent.
 
+## Who holds up a drop
+
+A drop waits for the slowest juror. We sorted every stalled refresh of the bystanders in `home` by what it waited for, and nine in
+ten waited for a juror whose stream was on time but whose deadline was long. Bystanders' median stall, in 32 to 64 races:
+
+| | `home` | `wifi` | `more/cellular` |
+|---|---|---|---|
+| before | 0.87% | 0.14% | 0.22% |
+| a juror drops its leniency once most others have lacked the input | 0.87% | 0.11 to 0.14% | |
+| a stream that has missed a deadline gets 3 frames until it is back | 0.44% | 0.11% | |
+| and one poor link gets only the time that it needs | 0.14% | 0.11% | |
+| and a juror says "had" at once when most others lack it | 0.135% | 0.11% | |
+| a juror that lacks an input asks for a relay in the same datagram | | 0.08% | 0.35% |
+| and one gap is not enough to put a deadline off | 0.16% | 0.08% | 0.06% |
+
+We had guessed that leniency was the cost, and it wasn't: the second and fifth rows are not kept. The two Wi-Fi seats had given each
+other the deadline of a far network. A deadline of 4 frames again gained nothing. On far networks 12 frames instead of 11 took `world`
+from 0.42 to 0.36%, and 14 would put the freeze in `dropout` over 250 ms.
+
+Cheaper drops had a price. A seat that returns only to drop out was hardly charged any more, so it came back for ever. Now each relapse
+within 3 s doubles the time for which it must first keep in time. That replaced a formula over its charges.
+
 ## What it doesn't give
 
 A cheater alone before a full, calm jury can't choose afterwards whether its input counts. With an accomplice among the

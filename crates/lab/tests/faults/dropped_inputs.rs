@@ -96,3 +96,23 @@ fn no_bystander_loses_an_input_among_players_at_home() {
         race.untouched(plan.scenario.bystanders());
     }
 }
+
+#[test]
+fn a_seat_with_a_near_neighbour_settles_nothing_that_its_failing_line_undoes() {
+    let failures = ["'cut', direction = 'out'", "'cut'", "'delay', ms = 600"];
+    for (failure, seed) in failures.iter().flat_map(|it| (1..=3).map(move |seed| (it, seed))) {
+        let fault = format!("fault = [{{ at_s = 2, for_s = 2, seats = [6], kind = {failure} }}]");
+        let race = Race::run(&metro(6, &fault, seed));
+        let settled = |index| {
+            race.find(index, |entry| match *entry {
+                Entry::Settle { frame, inputs, .. } => Some((frame, inputs)),
+                _ => None,
+            })
+        };
+        let standing = settled(0);
+        assert!(!race.drops(0, 6).is_empty());
+        for (_, (frame, inputs)) in settled(6) {
+            assert_eq!(standing[frame.0 as usize].1, (frame, inputs), "{failure}, seed {seed}");
+        }
+    }
+}
