@@ -87,7 +87,7 @@ struct Watch {
     excused: bool,
     /// It was past its deadline at the last mark. Its unrest, and the frames added to its deadline for that.
     late: bool,
-    /// The last mark lacked it.
+    /// A verdict has lacked it, and it has not caught up since.
     lacked: bool,
     unrest: i32,
     put_off: i32,
@@ -334,10 +334,15 @@ impl Witness {
         // Going back and forth would cost a signature each time, on lines that may be full.
         watch.excused = lenient && (late || watch.excused);
         let patience = (roll.budget_left(seat) - DROP).clamp(0, PATIENCE);
+        let others = || deadline_of_others(self.me, seat, roll);
         let deadline = match () {
             () if watch.excused => Deadlines::LONGEST,
             () if late && watch.lacked => HURRIED,
             () if late && seen.firm.contains(seat) => deadline + patience,
+            // Where a drop stalls everyone in any case.
+            () if late && others() > self.allowance => {
+                deadline.max(others().min(self.allowance + 2 * CUSHION))
+            }
             () => deadline,
         };
         // One verdict must not cover frames that came together with one that didn't.
@@ -386,6 +391,16 @@ impl Witness {
     }
 }
 
+/// The deadline that the other jurors give `seat`, as far as two of them do. A drop waits for them in any
+/// case, and a juror that gave up sooner would have to wait for their word even once the input is here.
+fn deadline_of_others(me: Seat, seat: Seat, roll: &Roll) -> i32 {
+    let jurors = roll.jurors().without(me).without(seat);
+    let mut deadlines: Vec<_> =
+        jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)).collect();
+    deadlines.sort_unstable();
+    deadlines.iter().rev().nth(1).copied().unwrap_or(0)
+}
+
 impl Watch {
     /// Whether the mark that judges the frames up to `judges` says "lacked", with the stream `held` so far.
     fn poll_verdict(&mut self, judges: Frame, held: Frame, may_drop: bool) -> bool {
@@ -395,7 +410,7 @@ impl Watch {
             !denies || judges > self.counted,
             "a juror never lacks an input that it has settled"
         );
-        (self.judged, self.lacked) = (self.judged.max(judges), lacked);
+        (self.judged, self.lacked) = (self.judged.max(judges), denies || lacked && self.lacked);
         lacked
     }
 

@@ -62,6 +62,8 @@ pub struct Wants {
 #[derive(Debug, Default)]
 pub struct Routes {
     seats: PerSeat<Route>,
+    /// Links have been seen to fail one at a time, so until then no margin is taken to be enough.
+    wary_until: Time,
     /// For each peer, the streams of which it sent a link that fits no run held here. Only that
     /// peer is told, or a liar's false links would have everyone sending whole runs all the time.
     pub unanchored: PerSeat<Seats>,
@@ -126,11 +128,16 @@ impl Routes {
             if starved {
                 route.standing_until = now + STANDING;
             }
-            let standing = now < route.standing_until;
+            let standing = now < route.standing_until.max(self.wary_until);
             route.choose_standby(heard.without(seat), standing);
             let needed = route.is_detoured();
             extras.extend(route.standby.map(|relay| (RELAYS, seat, relay, needed)));
             let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
+            let missed = route.direct.zip(relays.first()).map(|(own, theirs)| theirs.0 - own.0);
+            let is_out = links.get(seat).is_some_and(|link| link.silence(now) >= QUIET);
+            if is_out && missed.is_some_and(|frames| (3..WITHHELD.0).contains(&frames)) {
+                self.wary_until = now + 4 * STANDING;
+            }
             let count = match () {
                 () if starved => ahead.max(RELAYS),
                 () if direct && links.get(seat).is_some_and(sound) => 0,

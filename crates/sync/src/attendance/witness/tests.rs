@@ -341,3 +341,21 @@ fn a_seat_that_was_soon_put_out_again_must_keep_in_time_for_longer() {
     };
     assert_eq!([(179, 0), (179, 2), (180, 2)].map(beats_to_prove), [80, 320, 6]);
 }
+
+#[test]
+fn a_juror_does_not_give_up_sooner_than_two_others_will() {
+    let beats_until_lacked = |patient: &str| {
+        let mut stand = Stand::usual();
+        let cells = PerSeat::from_fn(|by| {
+            let mut cell = Cell::default();
+            cell.mark.deadlines.set(seat(7), if seats(patient).contains(by) { 11 } else { 5 });
+            Some(cell)
+        });
+        stand.roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
+        (0..20)
+            .find(|_| !stand.pass(1, "7").is_empty() && stand.lacked.values().any(|&it| it))
+            .unwrap()
+    };
+    let usual = beats_until_lacked("");
+    assert_eq!(["1", "12"].map(beats_until_lacked), [usual, usual + 5]);
+}

@@ -239,3 +239,15 @@ fn relayed_streams_take_turns_to_go_first() {
     };
     assert_eq!((0..3).filter_map(first).collect::<Seats>(), seats("567"));
 }
+
+#[test]
+fn after_one_links_outage_even_a_roomy_link_gets_a_second_path() {
+    let standby = |others_hold| {
+        let mut rig = Rig::racing(10);
+        let claims = [(6, 20), (7, 11)].map(|(of, last)| rig.field.claim(of, last, &[(1, 20)]));
+        let [roomy, quiet] = claims.map(Part::Inputs);
+        rig.send(6, roomy).send(7, quiet).pass(ms(80)).report("16", holding(others_hold)).sends();
+        rig.reports(ROOMY).unwrap().relays.standby.contains(seat(6))
+    };
+    assert_eq!([13, 14].map(standby), [false, true]);
+}
