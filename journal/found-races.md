@@ -4,7 +4,7 @@ A race in `crates/lab/tests/faults/found/` reaches its bug only while its seed l
 The files stay, since they are hard races, but they are no proof that a bug is still fixed.
 
 So we took each fix that still has a counterpart out of the code, one at a time, and ran the library's unit tests. Of the first 34
-such changes, 15 went unnoticed, and a later one did too. With new tests for those and a few more, each of the 52 that we tried
+such changes, 15 went unnoticed, and a later one did too. With new tests for those and a few more, each of the 63 that we tried
 fails a test. A race that is added to the folder should get a row here.
 
 ## Bugs that could come back
@@ -51,8 +51,17 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `clocks-apart-after-a-standstill` | making up lost time | `a_clock_that_stood_still_makes_up` |
 | `sealed-past-the-end` | the end frees every seal | `the_end_frees_a_seal` |
 | `farewell-only-by-relay` | a signed farewell counts as a reported one | `a_seat_whose_relayed_stream_says_it_has_left` |
-| `inputs-without-the-log` | deciding little while the log is behind | `a_peer_whose_log_is_behind` |
-| `liars-claim-the-most`, `removal-told-as-a-suspension`, `idle-input-decided-anew`, `four-games-hang`, `out-of-frames-in-a-long-stall` | not tried | only the race itself |
+| `inputs-without-the-log` | deciding little while the log is behind | `a_peer_whose_log_is_behind_decides` |
+| `liars-claim-the-most` | asking in turn the relays that claim much more | `liars_that_claim_the_most` |
+| `removal-told-as-a-suspension` | a race that broke off tells of no unrecorded removal | `a_removal_that_others_may_yet_record` |
+| `idle-input-decided-anew` | telling the game of an input signed for a decided frame | `the_game_is_told_of_an_idle_input` |
+| `four-games-hang` | a hung game's peer votes on frames that it has not settled | `a_peer_whose_game_has_hung_votes` |
+| `out-of-frames-in-a-long-stall` | leniency in a stall that outlasts every deadline | `nobody_is_lacked_in_a_stall` |
+| none kept | no repair, and no telling of unrecorded changes, while the log is behind | `a_peer_whose_log_is_behind_does_not_blame`, `no_unrecorded_change_is_told` |
+| none kept | leniency after a jump of the clock | `nobody_is_lacked_just_after` |
+| none kept | a seal is no earlier than a return | `a_seal_is_no_earlier` |
+| none kept | turning firm on any real wait | `a_seat_that_waits_for_its_jurors` |
+| none: found by reading | reading a snapshot's roll before the game is asked to load it | `the_game_is_not_asked_to_load` |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
 
 ## Bugs that can't

@@ -63,13 +63,17 @@ impl Attendance {
         }
     }
 
-    /// Goes on from a certified snapshot. Says whether it could be read.
-    pub fn handle_load(&mut self, snapshot: &Snapshot) -> bool {
+    /// Whether the roll in `snapshot` can be read. The starting state has none, and needs none.
+    pub fn can_load(snapshot: &Snapshot) -> bool {
+        snapshot.checkpoint.frame == Frame::START || History::read(snapshot.history()).is_some()
+    }
+
+    /// Goes on from a certified snapshot that it [can load](Self::can_load).
+    pub fn handle_load(&mut self, snapshot: &Snapshot) {
         if snapshot.checkpoint.frame == Frame::START {
-            self.go_back_to_start();
-            return true;
+            return self.go_back_to_start();
         }
-        self.history.load(snapshot.history()).is_some()
+        self.history.load(snapshot.history()).expect("the roll is read before the game is asked");
     }
 
     pub fn handle_settled(&mut self, frame: Frame) {

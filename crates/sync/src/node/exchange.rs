@@ -64,16 +64,14 @@ impl Node {
 
     /// Goes on from the snapshot, once the simulation has it too. Only then does it count as loaded.
     ///
-    /// A quorum signed it, so the game or the roll can fail to read it only if they differ from that
-    /// quorum's. The need then stays, and the next tick tries again.
+    /// A quorum signed it, so the game can fail to read it only if it differs from that quorum's.
+    /// The need then stays, and the next tick tries again.
     fn finish_loading(&mut self, success: bool) {
         let Some(Load { snapshot, why, .. }) = self.simulation.handle_loaded(success) else {
             return;
         };
         let (checkpoint, frame) = (snapshot.checkpoint, snapshot.checkpoint.frame);
-        if !self.attendance.handle_load(&snapshot) {
-            return;
-        }
+        self.attendance.handle_load(&snapshot);
         if frame > Frame::START && self.attendance.history().frame() == frame {
             self.inputs.handle_load(frame);
         }

@@ -1,6 +1,7 @@
 //! What a node does when time has passed. [`Node::tick`] is the table of contents.
 
 use super::Node;
+use crate::attendance::Attendance;
 use crate::feed::Load;
 use crate::finish::Ending;
 use crate::network::gossip::Topic;
@@ -93,7 +94,8 @@ impl Node {
                 None
             }
         };
-        if let Some((snapshot, certified)) = at_hand {
+        // Once the game has loaded it there is no way back, so the roll is tried first.
+        if let Some((snapshot, certified)) = at_hand.filter(|it| Attendance::can_load(&it.0)) {
             self.simulation.load(Load { snapshot, certified, why });
         }
     }

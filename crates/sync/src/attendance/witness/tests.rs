@@ -359,3 +359,13 @@ fn a_juror_does_not_give_up_sooner_than_two_others_will() {
     let usual = beats_until_lacked("");
     assert_eq!(["1", "12"].map(beats_until_lacked), [usual, usual + 5]);
 }
+
+#[test]
+fn nobody_is_lacked_just_after_the_clock_has_jumped() {
+    let lacks = |skipped| {
+        let mut stand = Stand::usual();
+        stand.due = stand.due + skipped;
+        stand.pass(25, "7").iter().any(|mark| !mark.lacked.is_empty())
+    };
+    assert_eq!([4, 5].map(lacks), [true, false]);
+}

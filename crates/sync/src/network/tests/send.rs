@@ -228,6 +228,20 @@ fn a_second_path_is_asked_for_where_inputs_come_only_just_in_time() {
 }
 
 #[test]
+fn liars_that_claim_the_most_do_not_keep_an_honest_relay_from_being_asked() {
+    let mut rig = Rig::racing(100);
+    let held = PerSeat([(0, Frame(100)); _]);
+    let wants = routes::Wants { awaited: seats("7"), urgent: seats("7"), held, extras: 0 };
+    let asked = |_| {
+        rig.pass(ms(100)).report("123", holding(900)).report("4", holding(130));
+        let Network { routes, links, now, .. } = rig.network();
+        let requests = routes.requests(&wants, links, now.session);
+        Seats::ALL.filter(|relay| requests[relay].needed == seats("7"))
+    };
+    assert_eq!((0..4).flat_map(asked).collect::<Seats>(), seats("1234"));
+}
+
+#[test]
 fn relayed_streams_take_turns_to_go_first() {
     let mut rig = Rig::racing(100);
     rig.hold("567", 104).report("1", |its| {

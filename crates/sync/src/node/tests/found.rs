@@ -13,6 +13,25 @@ impl Rig {
         self
     }
 
+    /// Takes a beat that brings the clock to `frame`, and signs what is due.
+    fn beat_at(&mut self, frame: i32) {
+        self.clock_at(frame - 1).beat();
+        self.node.sign_inputs();
+    }
+
+    fn own_mark(&self) -> Mark {
+        self.stream(0).newest_cell().unwrap().mark
+    }
+
+    /// Ends the race with three others in touch, whose logs have this height. Counts the changes told.
+    fn told_without_a_quorum(&mut self, height: Height) -> usize {
+        self.pass(ms(31_000)).report("123", |its| (its.heard, its.height) = (seats("0"), height));
+        self.keep_time();
+        self.node.conclude();
+        assert!(matches!(self.node.ending(), Some(crate::Ending::NoQuorum(_))));
+        self.events(|event| matches!(event, Event::Ruled { .. }).then_some(())).len()
+    }
+
     fn has_voted_at(&self, frame: i32) -> bool {
         self.node.checkpoints.voters_at(Frame(frame)).contains(seat(0))
     }
@@ -101,4 +120,87 @@ fn a_cut_goes_on_without_a_seal_that_is_overdue() {
         rig.pass(ms(wait)).report("123456", |_| {}).proposal()
     };
     assert_eq!([100, 3000].map(proposal), [None, Some(cut("7", 100))]);
+}
+
+#[test]
+fn a_removal_that_others_may_yet_record_is_not_told_as_a_suspension() {
+    let mut rig = Rig::racing(100);
+    rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(130);
+    assert_eq!(rig.proposal(), Some(remove(7, 102)));
+    assert_eq!(rig.told_without_a_quorum(1), 0);
+}
+
+#[test]
+fn no_unrecorded_change_is_told_once_any_peer_has_reported_a_longer_log() {
+    let told = |height| {
+        let mut rig = Rig::racing(99);
+        rig.rule(cut("7", 99)).race_to(130).told_without_a_quorum(height)
+    };
+    assert_eq!([2, 3].map(told), [1, 0]);
+}
+
+#[test]
+fn a_peer_whose_log_is_behind_does_not_blame_its_game_for_another_state() {
+    let repairs = |ahead| {
+        let mut rig = Rig::racing(130);
+        let rival = rig.report("1234567", |_| {}).report(ahead, |its| its.height = 9).rival(120);
+        rig.vouch("12345", rival).wants_snapshot()
+    };
+    assert_eq!(["123", "1234"].map(repairs), [true, false]);
+}
+
+#[test]
+fn the_game_is_told_of_an_idle_input_since_its_frame_may_be_decided_anew() {
+    let mut rig = Rig::without("0", 100);
+    rig.hold("1234567", 130).admit(0, life(seat(0))).clock_at(128).catch_up();
+    let decided = rig.node.attendance.history().frame();
+    assert!(rig.node.sign_inputs() && rig.stream(0).cell(decided).is_some());
+    let told = rig.events(|event| match *event {
+        Event::Signed { frame, input, .. } => (frame == decided).then_some(input),
+        _ => None,
+    });
+    assert_eq!(told, [0]);
+}
+
+#[test]
+fn a_peer_whose_game_has_hung_votes_on_its_own_removal_without_settling_it() {
+    let mut rig = Rig::racing(100);
+    rig.say("0", 107, Mark { stance: Stance::Leaving, ..firm() }).hold("1234567", 120);
+    assert_eq!(rig.proposal(), None);
+    rig.node.leave();
+    assert_eq!(rig.proposal(), Some(remove(0, 108)));
+}
+
+#[test]
+fn nobody_is_lacked_in_a_stall_that_has_outlasted_every_deadline() {
+    let lacked_at = |clock| {
+        let mut rig = Rig::racing(100);
+        for frame in 101..=clock {
+            rig.hold("123456", frame + 6).beat_at(frame);
+        }
+        rig.own_mark().lacked
+    };
+    assert_eq!([132, 133].map(lacked_at), ["7", ""].map(seats));
+}
+
+#[test]
+fn a_seal_is_no_earlier_than_the_return_of_its_seat() {
+    let mut rig = Rig::without("7", 100);
+    let ready = Mark { ready: vec![(seat(7), 1)].into(), ..firm() };
+    rig.admit(7, life(seat(7))).say("0123456", 110, ready);
+    let state = rig.node.attendance.history().roll().state(seat(7));
+    assert_eq!(state, SeatState::Active { term: 1, since: Frame(102) });
+    rig.hear("12345", Message::Complaint, Complaint { term: 1, ..complaint(7, 0) }).deliberate();
+    assert_eq!(rig.node.consensus.seals().seal(seat(0), seat(7), 1), Some(Frame(101)));
+}
+
+#[test]
+fn a_seat_that_waits_for_its_jurors_turns_firm_whatever_a_liar_acknowledges() {
+    let mut rig = Rig::started(life(seat(0)));
+    rig.say("0", 106, Mark::default()).say("1234567", 100, Mark::default());
+    rig.say("1", 120, Mark { lacked: seats("0"), ..Mark::default() });
+    rig.node.inputs.handle_acknowledgement(seat(1), Frame(110));
+    (0..20).for_each(|_| rig.beat_at(102));
+    rig.beat_at(103);
+    assert_eq!(rig.own_mark().stance, Stance::Firm);
 }

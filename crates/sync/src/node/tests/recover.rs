@@ -168,6 +168,15 @@ fn a_fetch_starts_again_on_a_newer_snapshot_unless_it_is_well_under_way() {
 }
 
 #[test]
+fn the_game_is_not_asked_to_load_a_snapshot_whose_roll_cannot_be_read() {
+    let (mut rig, unreadable) =
+        (Rig::restarted(), Snapshot::of_bytes(Frame(120), vec![1; 121], &[]));
+    rig.offer("1234", Some(&unreadable)).recover();
+    assert_eq!(rig.serve_all(&unreadable).loads(), []);
+    assert_eq!((rig.node.simulation.settled(), rig.fetching()), (Frame::START, Some(120)));
+}
+
+#[test]
 fn pieces_of_another_frame_are_not_held_against_their_server() {
     let (mut rig, wanted) = (Rig::restarted(), snapshot(120, 121));
     rig.offer("1234", Some(&wanted)).recover();

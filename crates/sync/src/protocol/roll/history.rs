@@ -152,9 +152,14 @@ impl History {
         Some(encode(&(self.at(frame)?, &self.decisions[..made])))
     }
 
+    /// The reverse of [`save`](Self::save).
+    pub fn read(saved: &[u8]) -> Option<(Roll, Vec<Made>)> {
+        postcard::from_bytes(saved).ok()
+    }
+
     /// Goes on from what a certified snapshot carries, unless this history has come the same way.
     pub fn load(&mut self, saved: &[u8]) -> Option<()> {
-        let (roll, decisions): (Roll, Vec<Made>) = postcard::from_bytes(saved).ok()?;
+        let (roll, decisions) = History::read(saved)?;
         if self.at(roll.frame()) != Some(&roll) {
             *self = History { decisions, ..History::new(self.rules, roll) };
         }
