@@ -73,7 +73,7 @@ fn session(roster: &Roster, seat: Seat, life: Life, last: Frame, now: Time) -> S
     let setup = Setup { config, ..Setup::new(roster.clone(), key(seat), life) };
     let mut session =
         Session::new(Stir { seats: roster.seats().len(), last }, setup, now).expect("a good setup");
-    session.share_checks(CHECKED.clone());
+    session.node_mut().share_checks(CHECKED.clone());
     session
 }
 

@@ -199,7 +199,7 @@ impl<M: Machine> Racer<M> {
         self.node.roster()
     }
 
-    /// As [`Session::recall_start`].
+    /// As [`Node::recall_start`].
     pub fn recall_start(&mut self) {
         self.node.recall_start();
     }
@@ -214,7 +214,7 @@ impl<M: Machine> Racer<M> {
         self.lines.drain(..)
     }
 
-    /// As [`Session::take_replay`].
+    /// As [`Node::take_replay`].
     pub fn take_replay(&mut self) -> Vec<u8> {
         self.node.take_replay()
     }
@@ -224,7 +224,7 @@ impl<M: Machine> Racer<M> {
         self.finished
     }
 
-    /// As [`Session::last_divergence`].
+    /// As [`Node::last_divergence`].
     pub fn last_divergence(&self) -> Option<&skidline_sync::Divergence> {
         self.node.last_divergence()
     }

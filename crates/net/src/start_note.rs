@@ -9,7 +9,7 @@ use skidline_sync::{Roster, Status};
 
 use crate::DataFolder;
 
-/// See [`Session::recall_start`](skidline_sync::Session::recall_start).
+/// See [`Node::recall_start`](skidline_sync::Node::recall_start).
 pub struct StartNote {
     folder: DataFolder,
     path: PathBuf,

@@ -71,7 +71,7 @@ impl Checkpoints {
     }
 
     /// Keeps this peer's snapshot of the newest certificate to go back to, if it has one.
-    pub fn trust_newest(&mut self) {
+    pub fn handle_tick(&mut self) {
         if let Some(own) = self.newest().and_then(|newest| self.snapshots.matching(&newest.body)) {
             self.snapshots.trust(own.clone());
         }
@@ -184,11 +184,6 @@ impl Checkpoints {
         let mut recent = self.certificates.iter().rev().take(2);
         self.certificates.len() < 2 && *tally == Tally::default()
             || recent.any(|certificate| certificate.body.tally() == *tally)
-    }
-
-    #[cfg(test)]
-    pub fn snapshots_mut(&mut self) -> &mut Snapshots {
-        &mut self.snapshots
     }
 
     fn votes_at(&self, seat: Seat, frame: Frame) -> impl Iterator<Item = &Checkpoint> {

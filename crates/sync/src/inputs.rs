@@ -87,7 +87,9 @@ impl Inputs {
 
     /// Takes in a checked claim that extends its stream.
     pub fn handle_claim(&mut self, claim: Claim) {
-        self.streams.extend(claim);
+        if let Some(stream) = self.streams.get_mut(claim.seat(), claim.term()) {
+            stream.extend(claim);
+        }
     }
 
     /// Takes in a link of a hash chain. Says whether it prolongs the stream's newest run.
@@ -149,11 +151,6 @@ impl Inputs {
     /// The lines that take the replay file up to `settled`, if it is time.
     pub fn poll_replay(&mut self, settled: Frame, log: &Log) -> Vec<u8> {
         self.replay.write(settled, &self.streams, log)
-    }
-
-    #[cfg(test)]
-    pub fn streams_mut(&mut self) -> &mut Streams {
-        &mut self.streams
     }
 }
 

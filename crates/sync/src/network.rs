@@ -22,7 +22,6 @@ mod whereabouts;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::base::stats::Loss;
 use crate::base::time::{FRAME, Micros, Now};
 use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
@@ -35,6 +34,7 @@ use bloat::Bloat;
 use downlink::{Downlink, FULL};
 use gossip::{Gossip, Slot};
 use link::{Arrival, Link, Links};
+use margin::Loss;
 use resend::Resend;
 use routes::Routes;
 use scheduler::Scheduler;
@@ -169,7 +169,7 @@ impl Network {
     }
 
     /// Takes the address that the transport has for `seat`. If it isn't heard there, gives another to try.
-    pub fn locate(
+    pub fn poll_address(
         &mut self,
         seat: Seat,
         known: Option<SocketAddr>,
@@ -202,7 +202,7 @@ impl Network {
     }
 
     /// Runs a signature check on something that `from` sent, unless it has just failed some.
-    pub fn vet(&mut self, from: Seat, check: impl FnOnce() -> bool) -> bool {
+    pub fn handle_check(&mut self, from: Seat, check: impl FnOnce() -> bool) -> bool {
         let now = self.now.session;
         let Some(link) = self.links.get_mut(from).filter(|it| it.trusted(now)) else {
             return false;
@@ -291,6 +291,10 @@ impl Network {
     /// What `seat` last reported, unless that is too long ago to go by.
     pub fn fresh_report(&self, seat: Seat) -> Option<&Report> {
         self.links.get(seat).filter(|link| link.in_touch(self.now.session))?.report()
+    }
+
+    pub fn fresh_reports(&self) -> impl Iterator<Item = &Report> {
+        Seats::ALL.iter().filter_map(|seat| self.fresh_report(seat))
     }
 
     /// The seats that have a fresh report, of which this is true.

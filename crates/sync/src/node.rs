@@ -129,7 +129,7 @@ impl Node {
 
     /// What the latest [`Event::Diverged`](crate::Event::Diverged) carried.
     pub fn last_divergence(&self) -> Option<&Divergence> {
-        self.recovery.divergence().last()
+        self.recovery.last_divergence()
     }
 
     /// The state of each link, and the bytes so far. [`Simulation::stats`](crate::Simulation::stats) adds the rest.

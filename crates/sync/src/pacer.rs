@@ -161,17 +161,4 @@ impl Pacer {
 }
 
 #[cfg(test)]
-impl Pacer {
-    pub fn clock_mut(&mut self) -> &mut Clock {
-        &mut self.clock
-    }
-
-    /// Lets `span` pass without counting as a pause.
-    pub fn allow(&mut self, span: Duration) {
-        self.stopwatch.expect(self.now() + span);
-    }
-
-    pub fn skip_beat(&mut self) {
-        self.beat = self.beat.next();
-    }
-}
+mod tests;

@@ -49,7 +49,7 @@ impl SimulationProxy {
     /// Takes a beat of the race clock, which may have `moved` or stood still.
     pub fn handle_beat(&mut self, frame: Frame, at: Time, moved: bool) {
         self.missed += u32::from(moved);
-        self.cue(Cue::Beat(frame, at));
+        self.handle_cue(Cue::Beat(frame, at));
     }
 
     /// The controls to sign for `frame`. The game is told.
@@ -65,7 +65,7 @@ impl SimulationProxy {
 
     fn signed(&mut self, frame: Frame, Reading { bits, at }: Reading) -> u64 {
         if frame.0 >= 0 {
-            self.notice(Event::Signed { frame, input: bits, read_at: at });
+            self.handle_event(Event::Signed { frame, input: bits, read_at: at });
         }
         bits
     }
@@ -101,29 +101,29 @@ impl SimulationProxy {
         self.loading.is_some()
     }
 
-    pub fn notice(&mut self, event: Event<u64>) {
-        self.cue(Cue::Notice(event));
+    pub fn handle_event(&mut self, event: Event<u64>) {
+        self.handle_cue(Cue::Notice(event));
     }
 
-    pub fn cue(&mut self, cue: Cue) {
+    pub fn handle_cue(&mut self, cue: Cue) {
         self.cues.push(cue);
     }
 
     /// Lets the simulation settle the frame after the last that was [released](Self::released).
-    pub fn release(&mut self, decided: Decided) {
+    pub fn handle_release(&mut self, decided: Decided) {
         assert!(!self.is_loading(), "no frame is settled on a state that is being given up");
         self.released = self.released + 1;
-        self.cue(Cue::Decided(decided));
+        self.handle_cue(Cue::Decided(decided));
     }
 
-    pub fn load(&mut self, load: Load) {
+    pub fn handle_load(&mut self, load: Load) {
         let (own, signed) = (&load.snapshot.checkpoint, &load.certified);
         assert_eq!(
             (own.frame, own.state),
             (signed.frame, signed.hash),
             "only what is certified is loaded"
         );
-        self.cue(Cue::Load(load.clone()));
+        self.handle_cue(Cue::Load(load.clone()));
         self.loading = Some(load);
     }
 
@@ -134,7 +134,7 @@ impl SimulationProxy {
         Feed { cues: std::mem::take(&mut self.cues), outlook }
     }
 
-    /// Takes the simulation's answer to a [`load`](Self::load), and gives what it has loaded.
+    /// Takes the simulation's answer to a [`load`](Self::handle_load), and gives what it has loaded.
     pub fn handle_loaded(&mut self, success: bool) -> Option<Load> {
         let load = self.loading.take().filter(|_| success)?;
         let frame = load.certified.frame;
@@ -149,10 +149,7 @@ impl SimulationProxy {
     pub fn handle_progress(&mut self, settled: Frame, shown: Frame) {
         (self.missed, self.settled, self.shown) = (0, settled, shown);
     }
-
-    /// The notices that have yet to be sent.
-    #[cfg(test)]
-    pub fn notices(&self) -> impl Iterator<Item = &Event<u64>> {
-        self.cues.iter().filter_map(|cue| if let Cue::Notice(it) = cue { Some(it) } else { None })
-    }
 }
+
+#[cfg(test)]
+mod tests;

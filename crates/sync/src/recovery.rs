@@ -1,6 +1,5 @@
 //! Recovery: giving up this peer's own state for a certified one, to rejoin or to repair.
 
-pub mod divergence_report;
 pub mod fetch;
 
 use std::sync::Arc;
@@ -10,7 +9,6 @@ use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::packet::Part;
 use crate::protocol::snapshot::{PieceId, Snapshot};
 use crate::{Certified, Divergence, Frame, LoadReason, PerSeat, Seat, Seats, Time};
-use divergence_report::DivergenceReport;
 use fetch::Fetch;
 
 #[derive(Debug)]
@@ -36,14 +34,21 @@ pub struct Recovery {
     loaded: Frame,
     repaired: Frame,
     stale_by: i32,
-    divergence: DivergenceReport,
+    /// A wrong state, kept until the certified one of the same frame is here to go with it.
+    wrong: Option<Arc<Snapshot>>,
+    last_divergence: Option<Divergence>,
 }
 
 impl Default for Recovery {
     fn default() -> Recovery {
-        let (loaded, repaired, divergence) =
-            (Frame::START, Frame::START, DivergenceReport::default());
-        Recovery { state: State::Sound, loaded, repaired, stale_by: 0, divergence }
+        Recovery {
+            state: State::Sound,
+            loaded: Frame::START,
+            repaired: Frame::START,
+            stale_by: 0,
+            wrong: None,
+            last_divergence: None,
+        }
     }
 }
 
@@ -80,8 +85,13 @@ impl Recovery {
         self.stale_by
     }
 
-    pub fn divergence(&self) -> &DivergenceReport {
-        &self.divergence
+    /// The frame of the wrong state that is waiting for the certified one.
+    pub fn wrong_at(&self) -> Option<Frame> {
+        self.wrong.as_ref().map(|wrong| wrong.checkpoint.frame)
+    }
+
+    pub fn last_divergence(&self) -> Option<&Divergence> {
+        self.last_divergence.as_ref()
     }
 
     /// The state has become useless. A search that began as a repair goes on.
@@ -125,12 +135,24 @@ impl Recovery {
 
     /// Keeps a wrong state of this peer's from the repair. Gives the report on any that it displaces.
     pub fn handle_wrong_state(&mut self, own: Arc<Snapshot>) -> Option<Divergence> {
-        self.divergence.keep(own)
+        if self.wrong_at() >= Some(own.checkpoint.frame) {
+            return None;
+        }
+        let displaced = self.poll_divergence(None);
+        self.wrong = Some(own);
+        displaced
     }
 
     /// Ends the report on the wrong state, with the `right` one if that has come.
     pub fn poll_divergence(&mut self, right: Option<&Snapshot>) -> Option<Divergence> {
-        self.divergence.close(right)
+        let wrong = self.wrong.take()?;
+        // Other inputs can lead to the same state, which leaves nothing to compare.
+        if right.is_some_and(|right| right.checkpoint.state == wrong.checkpoint.state) {
+            return None;
+        }
+        let (own, certified) = (wrong.saved().into(), right.map(|right| right.saved().into()));
+        self.last_divergence = Some(Divergence { frame: wrong.checkpoint.frame, own, certified });
+        self.last_divergence.clone()
     }
 
     /// What to ask now of the `servers`, given with their round trips. None has over `most` on their way.

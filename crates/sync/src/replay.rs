@@ -112,7 +112,7 @@ pub struct MalformedReplay {
 }
 
 impl Replay {
-    /// Reads what [`Session::take_replay`](crate::Session::take_replay) gave, to one process or to
+    /// Reads what [`Node::take_replay`](crate::Node::take_replay) gave, to one process or to
     /// several in turn. The last line of each may be torn.
     pub fn parse(file: &[u8]) -> Result<Replay, MalformedReplay> {
         let mut replay = Replay::default();

@@ -1,8 +1,6 @@
 //! A session: both halves of one peer, on one thread.
 
-use std::net::SocketAddr;
-
-use crate::{Divergence, Ending, Frame, Game, Node, Roster, Seat, Seats, Setup, SetupError};
+use crate::{Ending, Frame, Game, Node, Roster, Seat, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
 /// One peer's part in one race: a [`Node`] that talks and a [`Simulation`] that runs the game.
@@ -30,19 +28,9 @@ impl<G: Game> Session<G> {
         (self.node, self.simulation.on(schedule))
     }
 
-    /// As [`Node::recall_start`].
-    pub fn recall_start(&mut self) {
-        self.node.recall_start();
-    }
-
     /// As [`Node::receive`].
     pub fn receive(&mut self, now: Time, arrived: Time, datagram: &[u8]) -> Option<Seat> {
         self.node.receive(now, arrived, datagram)
-    }
-
-    /// As [`Node::locate`].
-    pub fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
-        self.node.locate(seat, known)
     }
 
     /// Does whatever is due. `input` is the state of the controls right now.
@@ -77,21 +65,6 @@ impl<G: Game> Session<G> {
         self.node.ending()
     }
 
-    /// As [`Node::last_divergence`].
-    pub fn last_divergence(&self) -> Option<&Divergence> {
-        self.node.last_divergence()
-    }
-
-    /// As [`Node::take_replay`].
-    pub fn take_replay(&mut self) -> Vec<u8> {
-        self.node.take_replay()
-    }
-
-    /// As [`Node::waiting_for`].
-    pub fn waiting_for(&self) -> (Frame, Seats) {
-        self.node.waiting_for()
-    }
-
     /// The state of each link, and totals since the session began. Cheap enough for every frame.
     pub fn stats(&self) -> Stats {
         self.simulation.stats(self.node.stats())
@@ -107,6 +80,17 @@ impl<G: Game> Session<G> {
         self.node.roster()
     }
 
+    /// The half that talks, which knows whom a stall is waiting for and what is holding up the race.
+    pub fn node(&self) -> &Node {
+        &self.node
+    }
+
+    /// The same, to call [`recall_start`](Node::recall_start), [`locate`](Node::locate) or
+    /// [`take_replay`](Node::take_replay). Leave its ticks, feeds and feedback to the session.
+    pub fn node_mut(&mut self) -> &mut Node {
+        &mut self.node
+    }
+
     /// The game that was given to [`new`](Session::new).
     pub fn game(&self) -> &G {
         self.simulation.game()
@@ -115,18 +99,5 @@ impl<G: Game> Session<G> {
     /// The same, to change. Nothing that affects its physics may change.
     pub fn game_mut(&mut self) -> &mut G {
         self.simulation.game_mut()
-    }
-}
-
-#[cfg(feature = "internals")]
-impl<G: Game> Session<G> {
-    /// The half that talks, for a look inside.
-    pub fn node(&self) -> &Node {
-        &self.node
-    }
-
-    /// As [`Node::share_checks`].
-    pub fn share_checks(&mut self, checked: crate::protocol::signing::CheckedSignatures) {
-        self.node.share_checks(checked);
     }
 }

@@ -22,6 +22,10 @@ pub const ROLLS_KEPT: i32 = 180;
 pub const INPUTS_KEPT: i32 = 15 * FRAMES_PER_SECOND;
 /// The most frames of inputs that are asked for instead of a snapshot.
 pub const LONG_REPLAY: i32 = 12 * FRAMES_PER_SECOND;
+/// How long clocks take to fall back into step after they have stood still or jumped.
+pub const BACK_IN_STEP: i32 = FRAMES_PER_SECOND;
+/// A stream this far beyond the allowance is no longer in good time, and a peer says that it is stalled for it.
+pub const STALLED: i32 = 6;
 
 const _: () = {
     assert!(CLOCK_LEAD > Deadlines::LONGEST, "a stalled peer must get to sign its verdicts");
@@ -32,6 +36,8 @@ const _: () = {
 
 // Links.
 
+/// A peer not heard for this long is out of touch, and a stream that hasn't grown no longer flows.
+pub const IN_TOUCH: Duration = Duration::from_millis(500);
 /// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
 pub const TOLERANCE: Micros = Micros(15_100);
 /// A peer can claim any round trip, and is waited for by no more than this one.

@@ -9,6 +9,7 @@ use crate::base::time::Beat;
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
 use crate::protocol::roll::{BLAME, Roll, Rules, SeatState};
+use crate::tuning::BACK_IN_STEP;
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
 
 /// The beats that a stream's usual age is worked out from, and the beats between two workings.
@@ -37,9 +38,8 @@ const READY: i32 = 6;
 /// One that was put out again within the first number of frames must keep in time for the second,
 /// and twice as long for each time running.
 const RELAPSE: (i32, i32) = (180, 80);
-/// Frames for which nobody is judged after many were late at once, and after the clock stood still or jumped.
+/// Frames for which nobody is judged after many were late at once.
 const AFTER_CROWD: i32 = 8;
-const AFTER_STANDSTILL: i32 = 60;
 /// Clocks and links are not known well enough before this frame of the countdown.
 const FIRST_JUDGED: Frame = Frame(-20);
 /// Beats of waiting for its own input to be acknowledged, at which a seat turns firm, and back.
@@ -164,7 +164,7 @@ impl Witness {
         let has_jumped = seen.due - std::mem::replace(&mut self.due, seen.due) > SHORTEST;
         if !moved || has_jumped {
             // Clocks will start again at different times, and look late until they are back in step.
-            self.lenient_until = seen.due + AFTER_STANDSTILL;
+            self.lenient_until = seen.due + BACK_IN_STEP;
         }
         let tolerance = self.tolerance(roll);
         for seat in roll.members().without(self.me) {

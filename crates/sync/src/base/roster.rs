@@ -138,7 +138,7 @@ impl Roster {
     }
 
     /// The deadline for the start, in seconds of Unix time. A session has no such clock, so whoever
-    /// drives it must call [`recall_start`](crate::Session::recall_start) once this has passed.
+    /// drives it must call [`recall_start`](crate::Node::recall_start) once this has passed.
     pub fn start_by(&self) -> Option<u64> {
         self.start_by
     }

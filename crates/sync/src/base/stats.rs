@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Frame, PerSeat};
+use crate::PerSeat;
 
 /// How the race has gone for this peer so far, from [`Session::stats`](crate::Session::stats).
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -39,34 +39,4 @@ pub struct LinkStats {
     pub doubled: bool,
     /// Other peers are asked to pass on that seat's inputs, instead of the link or beside it.
     pub relayed: bool,
-}
-
-/// Estimates loss from gaps: a racing peer sends one first datagram for each frame.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Loss {
-    newest: Option<Frame>,
-    due: f32,
-    came: f32,
-}
-
-impl Loss {
-    /// About this many frames are remembered.
-    const MEMORY: f32 = 256.0;
-    /// After a longer gap the seat has more likely been away than unheard.
-    const LONGEST_GAP: i32 = 30;
-
-    pub fn arrived(&mut self, frame: Frame) {
-        let gap = self.newest.map_or(1, |newest| frame - newest);
-        if gap > 0 {
-            let gap = gap.min(Self::LONGEST_GAP) as f32;
-            let kept = 1.0 - gap / Self::MEMORY;
-            (self.newest, self.due) = (Some(frame), self.due * kept + gap);
-            self.came *= kept;
-        }
-        self.came += f32::from(gap != 0);
-    }
-
-    pub fn share(&self) -> f32 {
-        if self.came < self.due { 1.0 - self.came / self.due } else { 0.0 }
-    }
 }

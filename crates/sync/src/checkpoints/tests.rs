@@ -115,3 +115,9 @@ fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
     );
     assert!(!checkpoints.backs(&checkpoint(360, 2).tally()));
 }
+
+impl Checkpoints {
+    pub fn snapshots_mut(&mut self) -> &mut super::Snapshots {
+        &mut self.snapshots
+    }
+}

@@ -4,12 +4,11 @@
 
 use std::time::Duration;
 
+use crate::tuning::BACK_IN_STEP;
 use crate::{FRAMES_PER_SECOND, Frame, Time};
 
 /// After a partition heals, everyone on its far side is overdue until their backlog has come.
 const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
-/// Beats that the seats which a cut has held up are given to fall back into step.
-const AFTER_CUT: i32 = FRAMES_PER_SECOND;
 /// Beats after which waiting for more of the same is no use.
 const HOPELESS: i32 = 2 * FRAMES_PER_SECOND;
 /// What a seal, and all that it names, is given beyond two round trips.
@@ -47,7 +46,7 @@ impl Standstill {
 
     /// Takes a beat in which some stream is condemned.
     pub fn handle_cutting(&mut self) {
-        self.aftermath = AFTER_CUT;
+        self.aftermath = BACK_IN_STEP;
     }
 
     /// Whether a cut may be what holds up a seat. Each seal stops its signer at another frame, as

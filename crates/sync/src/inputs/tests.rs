@@ -238,3 +238,9 @@ fn a_run_is_long_enough_to_be_taken_however_often_inputs_and_marks_change() {
         assert!(claim.last() - claim.first() >= MIN_RUN - 1);
     }
 }
+
+impl super::Inputs {
+    pub fn streams_mut(&mut self) -> &mut super::Streams {
+        &mut self.streams
+    }
+}

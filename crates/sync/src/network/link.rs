@@ -16,13 +16,11 @@ use crate::protocol::message::MessageId;
 use crate::protocol::packet::{Header, LinkKey, Need, Packet, Parts, Report, STAMP_US};
 use crate::protocol::ruling::Height;
 use crate::protocol::snapshot::{PieceId, Snapshot};
-use crate::tuning::LONGEST_ROUND_TRIP;
+use crate::tuning::{IN_TOUCH, LONGEST_ROUND_TRIP};
 use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
 
-/// A peer not heard for this long is out of touch.
-const IN_TOUCH: Duration = Duration::from_millis(500);
 /// A datagram this many stamps behind the newest is dropped unread: half a second.
-const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
+const TOO_OLD: i32 = (IN_TOUCH.as_micros() as u64 / STAMP_US) as i32;
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
 const STAMPS_KEPT: usize = 128;

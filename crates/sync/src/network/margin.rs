@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::Frame;
 use crate::base::time::FRAME;
 use crate::protocol::packet::Redundancy;
 
@@ -47,5 +48,33 @@ impl Margin {
 
     pub fn redundancy(&self) -> Redundancy {
         self.redundancy
+    }
+}
+
+/// Estimates loss from gaps: a racing peer sends one first datagram for each frame.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Loss {
+    newest: Option<Frame>,
+    due: f32,
+    came: f32,
+}
+
+impl Loss {
+    /// After a longer gap the seat has more likely been away than unheard.
+    const LONGEST_GAP: i32 = 30;
+
+    pub fn arrived(&mut self, frame: Frame) {
+        let gap = self.newest.map_or(1, |newest| frame - newest);
+        if gap > 0 {
+            let gap = gap.min(Self::LONGEST_GAP) as f32;
+            let kept = 1.0 - gap * FORGET;
+            (self.newest, self.due) = (Some(frame), self.due * kept + gap);
+            self.came *= kept;
+        }
+        self.came += f32::from(gap != 0);
+    }
+
+    pub fn share(&self) -> f32 {
+        if self.came < self.due { 1.0 - self.came / self.due } else { 0.0 }
     }
 }

@@ -6,13 +6,11 @@ use crate::base::time::Micros;
 use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
-use crate::tuning::TOLERANCE;
+use crate::tuning::{IN_TOUCH, TOLERANCE};
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// A seat whose inputs haven't come straight from it for this long needs relaying.
 const QUIET: Duration = Duration::from_millis(70);
-/// A stream that has grown this recently is flowing.
-const FLOWING: Duration = Duration::from_millis(500);
 /// A link that has been quiet for this long may start again from any frame.
 const FORGOTTEN: Duration = Duration::from_secs(2);
 /// A stream that ran late here while others had it is relayed for this long, however its link does.
@@ -96,7 +94,7 @@ impl Routes {
     }
 
     pub fn flowing(&self, now: Time) -> Seats {
-        Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < FLOWING))
+        Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < IN_TOUCH))
     }
 
     /// For each peer, the streams to ask it to pass on.

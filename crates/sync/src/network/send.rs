@@ -69,7 +69,7 @@ pub struct Demand {
 
 impl Network {
     /// Sends what is due: the newest inputs and a report if there is a `demand`, and `asks` for pieces.
-    pub fn transmit(
+    pub fn poll_transmit(
         &mut self,
         supply: &Supply,
         demand: Option<Demand>,

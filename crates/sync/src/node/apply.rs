@@ -134,7 +134,7 @@ impl Node {
     pub(super) fn keep_wrong_state(&mut self, frame: Frame) {
         let own = self.checkpoints.snapshots().at(frame).cloned();
         if let Some(displaced) = own.and_then(|own| self.recovery.handle_wrong_state(own)) {
-            self.simulation.notice(Event::Diverged(displaced));
+            self.simulation.handle_event(Event::Diverged(displaced));
         }
     }
 
@@ -146,7 +146,7 @@ impl Node {
 
     pub(super) fn notice_until_ended(&mut self, event: Event<u64>) {
         if self.ending().is_none() {
-            self.simulation.notice(event);
+            self.simulation.handle_event(event);
         }
     }
 }

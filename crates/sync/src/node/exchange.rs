@@ -17,7 +17,8 @@ impl Node {
             while self.simulation.released() < clock
                 && let Some(roll) = history.at(self.simulation.released() + 1)
             {
-                self.simulation.release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });
+                self.simulation
+                    .handle_release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });
             }
             let (released, evidence) = (self.simulation.released(), self.facts().evidence());
             let ahead = 1..=i32::from(self.identity.config().max_rollback);

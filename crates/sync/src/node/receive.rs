@@ -66,7 +66,7 @@ impl Node {
     ///
     /// Call it for each seat after each tick, or never if the transport finds seats by itself.
     pub fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr> {
-        self.network.locate(seat, known, self.consensus.log())
+        self.network.poll_address(seat, known, self.consensus.log())
     }
 
     fn take_part(&mut self, source: Source, stamp: u32, part: Part) {
@@ -113,14 +113,14 @@ impl Node {
             }
             (Worth::ChainLink | Worth::Timing, _) => self.note_arrival(source, seat, last),
             (Worth::Cells, _) => {
-                if self.network.vet(source.from, || claim.verify(context)) {
+                if self.network.handle_check(source.from, || claim.verify(context)) {
                     self.inputs.handle_claim(claim);
                     self.note_growth(source, seat);
                 }
                 self.note_arrival(source, seat, last);
             }
             (Worth::Proof(proof), _) => {
-                if self.network.vet(source.from, || proof.verify(context)) {
+                if self.network.handle_check(source.from, || proof.verify(context)) {
                     self.publish(Message::Proof(*proof));
                 }
             }
@@ -151,7 +151,7 @@ impl Node {
         let jurors = self.attendance.history().roll().jurors().without(self.seat());
         if let Some(complete) = jurors.iter().map(|seat| held[seat]).min() {
             self.simulation
-                .cue(Cue::Complete(complete, self.pacer.lateness(complete, source.arrived)));
+                .handle_cue(Cue::Complete(complete, self.pacer.lateness(complete, source.arrived)));
         }
     }
 
@@ -188,7 +188,7 @@ impl Node {
                 let is_signed =
                     || intake::is_signed(&message, context, &self.consensus, &self.finish);
                 let has_room = self.network.gossip().may_replace(topic, seat, self.pacer.now());
-                if !(has_room && self.network.vet(from, is_signed)) {
+                if !(has_room && self.network.handle_check(from, is_signed)) {
                     return;
                 }
                 // A proof stops the race, so everyone who has it delivers it.
@@ -201,7 +201,7 @@ impl Node {
     fn take_entry(&mut self, from: Seat, entry: Entry) {
         let (log, context) = (self.consensus.log(), self.identity.context());
         if entry.body.height == log.height()
-            && self.network.vet(from, || log.is_next(&entry, context))
+            && self.network.handle_check(from, || log.is_next(&entry, context))
         {
             self.enact(entry);
         }
@@ -214,7 +214,7 @@ impl Node {
         let newest = self.checkpoints.newest().map(|newest| newest.body.frame);
         if let Some(certificate) = offer.filter(|offer| Some(offer.body.frame) > newest) {
             let (log, context) = (self.consensus.log(), self.identity.context());
-            if !self.network.vet(from, || certificate.verify(log, context)) {
+            if !self.network.handle_check(from, || certificate.verify(log, context)) {
                 return;
             }
             self.accept_certificate(certificate);

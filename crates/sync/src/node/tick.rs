@@ -73,7 +73,7 @@ impl Node {
         if self.facts().has_failed_closed() || self.simulation.is_loading() {
             return;
         }
-        self.checkpoints.trust_newest();
+        self.checkpoints.handle_tick();
         match diagnosis::diagnose(&self.facts()) {
             Some(Diagnosis::LeftBehind) => self.recovery.handle_lost_state(),
             Some(Diagnosis::Diverged(frame)) => {
@@ -96,7 +96,7 @@ impl Node {
         };
         // Once the game has loaded it there is no way back, so the roll is tried first.
         if let Some((snapshot, certified)) = at_hand.filter(|it| Attendance::can_load(&it.0)) {
-            self.simulation.load(Load { snapshot, certified, why });
+            self.simulation.handle_load(Load { snapshot, certified, why });
         }
     }
 
@@ -200,7 +200,7 @@ impl Node {
         let asks = self.recovery.poll_asks(servers, most, self.pacer.now());
         let demand = with_inputs.then(|| sending::demand(&self.facts()));
         let (network, supply) = self.supply();
-        network.transmit(&supply, demand, asks, send);
+        network.poll_transmit(&supply, demand, asks, send);
     }
 
     /// The network, and what it may send.
@@ -234,7 +234,7 @@ impl Node {
         {
             self.keep_wrong_state(frame);
         }
-        self.simulation.notice(Event::Blocked(obstacle));
+        self.simulation.handle_event(Event::Blocked(obstacle));
     }
 
     /// Tells the game of a wrong state once the certified one is here, or never will be.
@@ -243,7 +243,7 @@ impl Node {
         if (right.is_some() || self.ending().is_some())
             && let Some(divergence) = self.recovery.poll_divergence(right.as_deref())
         {
-            self.simulation.notice(Event::Diverged(divergence));
+            self.simulation.handle_event(Event::Diverged(divergence));
         }
     }
 }

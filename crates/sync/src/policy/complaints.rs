@@ -5,12 +5,12 @@ use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::roll::SeatState;
 use crate::protocol::seals::{Complaint, Seal, View};
 use crate::protocol::stream::Stream;
+use crate::tuning::STALLED;
 use crate::{Frame, Seat, Seats};
 
-/// The age beyond the allowance at which a stream is overdue, and up to which it is in good time.
+/// The age beyond the allowance at which a stream is overdue.
 /// Verdicts decide an input within a crossing of the first, if they are going to.
 const OVERDUE: i32 = 16;
-const PUNCTUAL: i32 = 6;
 /// A small allowance doesn't make links any shorter.
 const LEAST_ALLOWANCE: i32 = 8;
 
@@ -29,7 +29,8 @@ pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
         let overdue = facts.older_than(allowance(facts) + OVERDUE);
         streams.extend(followed(facts, overdue - facts.in_touch()));
     }
-    complaints(facts, streams, frame)
+    let checkpoint = frame - frame.0.rem_euclid(facts.history().rules().interval);
+    streams.into_iter().map(|(seat, term)| Complaint { seat, term, checkpoint }).collect()
 }
 
 /// Whether a complaint of this peer's would add anything.
@@ -80,7 +81,7 @@ pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
 
 /// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.
 pub fn has_company(facts: &Facts) -> bool {
-    let punctual = facts.in_touch() - facts.older_than(allowance(facts) + PUNCTUAL);
+    let punctual = facts.in_touch() - facts.older_than(allowance(facts) + STALLED);
     punctual.len() >= facts.log().quorum()
 }
 
@@ -94,11 +95,6 @@ fn allowance(facts: &Facts) -> i32 {
 
 fn followed(facts: &Facts, seats: Seats) -> Vec<(Seat, Term)> {
     seats.iter().map(|seat| (seat, facts.streams().followed_term(seat))).collect()
-}
-
-fn complaints(facts: &Facts, streams: Vec<(Seat, Term)>, frame: Frame) -> Vec<Complaint> {
-    let checkpoint = frame - frame.0.rem_euclid(facts.history().rules().interval);
-    streams.into_iter().map(|(seat, term)| Complaint { seat, term, checkpoint }).collect()
 }
 
 /// Those of `streams` that have kept the frame after `frame` undecided for too long.

@@ -64,7 +64,7 @@ pub fn remedy(facts: &Facts) -> Option<(LoadReason, Remedy)> {
 
 /// The certified state that goes with a wrong one of this peer's, once it has been loaded or reached.
 pub fn right_state<'a>(facts: &Facts<'a>) -> Option<&'a Arc<Snapshot>> {
-    let certificate = facts.checkpoints.certificate(facts.recovery.divergence().awaits()?)?;
+    let certificate = facts.checkpoints.certificate(facts.recovery.wrong_at()?)?;
     facts.checkpoints.snapshots().matching(&certificate.body)
 }
 

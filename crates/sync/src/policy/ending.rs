@@ -34,8 +34,7 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
 
 /// A game that has hung can't race, and must not keep its seat.
 pub fn has_game_hung(facts: &Facts) -> bool {
-    // One that is back just as its window closes must still be in time.
-    facts.simulation.absence() > facts.identity.config().rejoin_window + Duration::from_secs(1)
+    facts.simulation.absence() > ample_window(facts)
 }
 
 /// Whether there is a quorum that this peer is cut off from, in either direction, or was one.
@@ -54,13 +53,17 @@ pub fn is_needed(facts: &Facts) -> bool {
     let has_ended = |link: &Link| link.report().is_some_and(|its| its.need == Need::Nothing);
     let others = facts.lineup().members().without(facts.me);
     let stragglers = others - facts.network.links().seats(has_ended);
-    let window = facts.identity.config().rejoin_window + Duration::from_secs(1);
-    ending.result().is_some() && !stragglers.is_empty() && facts.now - at < window
+    ending.result().is_some() && !stragglers.is_empty() && facts.now - at < ample_window(facts)
 }
 
 /// Whether there is nothing left to do for anyone.
 pub fn is_done(facts: &Facts) -> bool {
     facts.finish.idle_since().is_some_and(|since| facts.now - since >= GOODBYE)
+}
+
+/// One that is back just as its window closes must still be in time.
+fn ample_window(facts: &Facts) -> Duration {
+    facts.identity.config().rejoin_window + Duration::from_secs(1)
 }
 
 fn agrees_with_outcome(facts: &Facts) -> bool {

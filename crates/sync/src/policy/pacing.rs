@@ -53,8 +53,12 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
 
 /// Whether most of the peers that this one hears say that they have a longer log.
 pub fn is_log_behind(facts: &Facts) -> bool {
-    let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
-    reports.map(|its| if its.height > facts.log().height() { 1 } else { -1 }).sum::<i32>() > 0
+    facts
+        .network
+        .fresh_reports()
+        .map(|its| if its.height > facts.log().height() { 1 } else { -1 })
+        .sum::<i32>()
+        > 0
 }
 
 /// The next frame to settle, and the seats whose inputs are undecided in it.

@@ -7,10 +7,8 @@ use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::Need;
 use crate::protocol::roll::{Roll, SeatState};
+use crate::tuning::STALLED;
 use crate::{Seat, Seats};
-
-/// Frames that a peer has been stalled for a stream when it says so.
-const STALLED: i32 = 6;
 
 pub fn situation(facts: &Facts) -> Situation {
     let need = match () {

@@ -24,8 +24,7 @@ pub fn earlier_input(facts: &Facts, term: Term, frame: Frame) -> Option<u64> {
 
 /// The oldest frame that another peer lacks of this one's stream, which reaches `held`.
 pub fn unacknowledged(facts: &Facts, term: Term, held: Frame) -> Frame {
-    let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
-    let acknowledged = reports.filter_map(|its| its.holds(facts.me, term));
+    let acknowledged = facts.network.fresh_reports().filter_map(|its| its.holds(facts.me, term));
     // A peer that is far behind is sent a backlog, and must not lengthen the runs of everyone.
     acknowledged.filter(|&frame| held - frame < MAX_RUN / 2).fold(held, Frame::min) + 1
 }

@@ -307,8 +307,7 @@ impl Roll {
 
     /// Just before each checkpoint, holds the racing seats to the last one.
     fn compare_states(&mut self, rules: Rules, out: &mut Vec<Decision>) {
-        let checkpoint = self.frame + 1 - rules.interval;
-        if checkpoint.0 <= 0 || checkpoint.0 % rules.interval != 0 {
+        if !rules.is_checkpoint(self.frame + 1 - rules.interval) {
             return;
         }
         let judged = Seats::ALL.filter(|seat| self.has_raced(seat));

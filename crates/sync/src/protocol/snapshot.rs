@@ -69,17 +69,13 @@ impl Snapshot {
 
     /// The game's part.
     pub fn saved(&self) -> &[u8] {
-        self.parts().0
+        let bytes = &self.levels[0];
+        &bytes[..bytes.len().min(self.checkpoint.outline.state_bytes as usize)]
     }
 
     /// The roll's part.
     pub fn history(&self) -> &[u8] {
-        self.parts().1
-    }
-
-    fn parts(&self) -> (&[u8], &[u8]) {
-        let bytes = &self.levels[0];
-        bytes.split_at(bytes.len().min(self.checkpoint.outline.state_bytes as usize))
+        &self.levels[0][self.saved().len()..]
     }
 
     pub fn piece(&self, id: PieceId) -> Option<&[u8]> {

@@ -2,7 +2,7 @@
 
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::{Cell, Term};
-use crate::protocol::run::{Claim, MIN_RUN};
+use crate::protocol::run::MIN_RUN;
 use crate::protocol::stream::Stream;
 use crate::{Frame, PerSeat, Seat};
 
@@ -35,13 +35,6 @@ impl Streams {
 
     pub fn get_mut(&mut self, seat: Seat, term: Term) -> Option<&mut Stream> {
         self.terms[seat].get_mut(usize::from(term))
-    }
-
-    /// Takes in a claim that [fits](Stream::fit) its stream and holds.
-    pub fn extend(&mut self, claim: Claim) {
-        if let Some(stream) = self.get_mut(claim.seat(), claim.term()) {
-            stream.extend(claim);
-        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Seat, Term, &Stream)> {

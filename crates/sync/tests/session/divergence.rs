@@ -13,7 +13,7 @@ fn glitched(padding: usize, times: u32) -> (Table, Divergence) {
     let mut events = table.game(0).events.iter();
     let first = events.find_map(|it| if let Event::Diverged(it) = it { Some(it) } else { None });
     let first = first.unwrap().clone();
-    assert!(table.peers[1..].iter().all(|peer| peer.session.last_divergence().is_none()));
+    assert!(table.peers[1..].iter().all(|peer| peer.session.node().last_divergence().is_none()));
     (table, first)
 }
 
@@ -21,7 +21,7 @@ fn glitched(padding: usize, times: u32) -> (Table, Divergence) {
 fn both_states_are_of_one_frame_whether_fetched_or_played_again() {
     for padding in [0, 40_000] {
         let (table, divergence) = glitched(padding, 1);
-        assert_eq!(table.peers[0].session.last_divergence(), Some(&divergence));
+        assert_eq!(table.peers[0].session.node().last_divergence(), Some(&divergence));
         let Divergence { frame, own, certified } = divergence;
         let (certified, game) = (certified.unwrap(), table.game(0));
         let signed = (frame, Hash::of(&certified));

@@ -77,7 +77,7 @@ fn a_duel_that_diverges_tells_both_at_that_checkpoint_and_leaves_both_states() {
     assert_eq!([told(&table, 0), told(&table, 1)], expected.map(|it| [it]));
     table.finish(0..2);
     assert_eq!([given_up(&table, 0), given_up(&table, 1)], expected);
-    let [one, other] = [0, 1].map(|at| table.peers[at].session.last_divergence().unwrap());
+    let [one, other] = [0, 1].map(|at| table.peers[at].session.node().last_divergence().unwrap());
     assert!(one.frame == Frame(120) && other.frame == Frame(120) && one.own != other.own);
 }
 

@@ -59,7 +59,7 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
         assert!(matches!(rig.ending_in(1), Some(Ending::Finished(_))));
     }
     let mut rig = Rig::racing(FINISH);
-    rig.node.simulation.cue(Cue::Beat(Frame(FINISH), Time(0)));
+    rig.node.simulation.handle_cue(Cue::Beat(Frame(FINISH), Time(0)));
     assert_eq!(rig.exchange().simulation.tick(Time(0), || false), Some(Frame(FINISH)));
     rig.exchange();
     assert!(rig.rule(finished).endorsed_by("1234").ending_in(0).is_some());

@@ -126,6 +126,6 @@ fn inputs_that_keep_coming_late_put_the_screen_back() {
     for last in 11..=25 {
         rig.send(1, Part::Inputs(rig.field.claim(1, last, &[(1, 20)])));
     }
-    rig.node.simulation.cue(Cue::Beat(Frame(0), rig.now));
+    rig.node.simulation.handle_cue(Cue::Beat(Frame(0), rig.now));
     assert!(rig.exchange().simulation.wake(Time(0)).unwrap().at > rig.now);
 }
