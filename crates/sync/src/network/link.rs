@@ -72,6 +72,8 @@ struct FarEnd {
     round_trip: Option<Duration>,
     /// The round trip with no queue: the least so far, creeping up in case the route has changed.
     unloaded: Duration,
+    /// How far above the least its datagrams' transit usually is, in stamps.
+    jitter: f32,
 }
 
 /// What the far end is being sent, and how far that has got.
@@ -147,7 +149,7 @@ impl Link {
         }
         far.stamps.truncate(STAMPS_KEPT - 1);
         far.stamps.push_front(stamp);
-        far.transit.sample(now, self::lead(transit, far.first_transit).into());
+        far.note_transit(self::lead(transit, far.first_transit).into(), now);
         if lead >= 0 {
             (far.newest, far.heard) = (stamp, now);
         }
@@ -175,6 +177,7 @@ impl Link {
             transit: Least::default(),
             round_trip: None,
             unloaded: Duration::MAX,
+            jitter: 0.0,
         };
         if let Some(old) = self.far.replace(fresh) {
             self.past_lives.truncate(LIVES_KEPT - 1);
@@ -247,9 +250,11 @@ impl Link {
         self.far.as_ref()?.round_trip
     }
 
-    /// How far the round trip is above its unloaded one.
+    /// How far the round trip is above its unloaded one, less what jitter alone could explain.
     pub fn excess(&self) -> Option<Duration> {
-        Some(self.round_trip()?.saturating_sub(self.far.as_ref()?.unloaded))
+        let far = self.far.as_ref()?;
+        let chance = Duration::from_micros(far.jitter as u64 * STAMP_US / 5);
+        Some(far.round_trip?.saturating_sub(far.unloaded).saturating_sub(chance))
     }
 
     pub fn round_trip_or_guess(&self) -> Duration {
@@ -288,6 +293,12 @@ impl Link {
 }
 
 impl FarEnd {
+    fn note_transit(&mut self, transit: i64, now: Time) {
+        self.transit.sample(now, transit);
+        let above = transit - self.transit.get(now).unwrap_or(transit);
+        self.jitter += (above.min(TOO_OLD.into()) as f32 - self.jitter) / 64.0;
+    }
+
     fn least_transit(&self, now: Time) -> Option<u16> {
         Some(self.first_transit.wrapping_add(self.transit.get(now)? as u32) as u16)
     }
