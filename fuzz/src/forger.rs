@@ -3,8 +3,8 @@
 mod draw;
 
 use skidline_sync::wire::{
-    Cell, Chain, Claim, Header, Insight, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Run,
-    STAMP_US, Signable, Signed, SigningContext, Span, Term, claimed_sender, encode,
+    Cell, Chain, Claim, Header, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Run, STAMP_US,
+    Signable, Signed, SigningContext, Span, Term, claimed_sender, encode,
 };
 use skidline_sync::{Bytes, Frame, Seat, SecretKey};
 
@@ -70,7 +70,8 @@ impl Liar {
 
     /// The term that seat 0 follows of this seat, and the newest cells that it holds of it.
     pub fn newest(&self, table: &Table) -> (Term, Frame, Vec<Cell>) {
-        let Insight { streams, held, .. } = table.sessions[0].node().insight();
+        let streams = table.sessions[0].node().insight().streams;
+        let held = streams.held();
         let (term, held) = (streams.followed_term(self.seat), held[self.seat]);
         let cells = (0..MIN_RUN).map_while(|back| streams.cell(self.seat, term, held - back));
         (term, held, cells.copied().collect())

@@ -26,7 +26,7 @@ fn expect_ignored(table: &mut Table, to: Seat, datagram: &[u8]) {
         let session = &table.sessions[to.index()];
         let insight = session.node().insight();
         (
-            insight.held,
+            insight.streams.held(),
             insight.log.height(),
             session.node().public_key_operations(),
             session.stats(),

@@ -46,7 +46,8 @@ fn a_cheater_cannot_stop_one_peer_with_a_proof_too_long_to_pass_on() {
     let mut table = Table::at(Phase::Racing);
     let mut liar = Liar::new(&table);
     table.dead.insert(liar.seat);
-    let last = table.sessions[liar.seat.index()].node().insight().held[liar.seat] + MAX_RUN;
+    let last =
+        table.sessions[liar.seat.index()].node().insight().streams.held()[liar.seat] + MAX_RUN;
     table.step();
     for value in [u64::MAX, u64::MAX - 1] {
         let claim = Part::Inputs(liar.claim(0, last, &[(value, 1); MAX_RUN as usize], 0));
@@ -96,7 +97,8 @@ fn a_seat_that_signs_any_marks_in_good_time_costs_no_honest_seat_an_input() {
         let mut liar = Liar::new(&table);
         liar.take_over(&mut table);
         while table.sessions[0].ending().is_none() {
-            let Insight { held, due, roll, .. } = table.sessions[0].node().insight();
+            let Insight { streams, due, history, .. } = table.sessions[0].node().insight();
+            let (held, roll) = (streams.held(), history.roll());
             assert_eq!(roll.dropped().without(liar.seat), Seats::NONE);
             assert_eq!(roll.active().with(liar.seat), table.roster.seats());
             if held[liar.seat] <= due {

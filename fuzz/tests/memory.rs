@@ -4,7 +4,7 @@ use arbitrary::Unstructured;
 use peak_alloc::PeakAlloc;
 use skidline_fuzz::forger::{Draw, Kind, Liar};
 use skidline_fuzz::{Table, stranger};
-use skidline_sync::wire::{Insight, Part, Span, encode};
+use skidline_sync::wire::{Part, Span, encode};
 use skidline_sync::{Frame, Seat};
 
 #[global_allocator]
@@ -58,7 +58,8 @@ fn no_flood_makes_a_session_keep_growing() {
             liar.take_over(table);
         }
         // Runs of many marks take the most room, and these repeat those that were signed before.
-        let Insight { held, streams, .. } = table.sessions[0].node().insight();
+        let streams = table.sessions[0].node().insight().streams;
+        let held = streams.held();
         let last = held[liar.seat] + 1;
         let cell = |back| streams.cell(liar.seat, 0, last - back).copied().unwrap_or_default();
         let marks =
@@ -67,7 +68,7 @@ fn no_flood_makes_a_session_keep_growing() {
         liar.send(table, to, &encode(&Part::Inputs(claim)));
     });
     let (held, shown) =
-        (table.sessions[0].node().insight().held, table.sessions[0].screen().unwrap().0);
+        (table.sessions[0].node().insight().streams.held(), table.sessions[0].screen().unwrap().0);
     assert!(shown.0 > 2000 && held[table.liar()] - shown > 3500, "the runs were not taken");
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
     // The other ceilings stand on this one, so it needs a limit of its own. Over half is the rolls

@@ -16,7 +16,7 @@ use crate::replay::Conditions;
 use crate::replay::writer::ReplayWriter;
 use crate::tuning::INPUTS_KEPT;
 use crate::{Frame, Life, PerSeat, Seat, Signature};
-use signer::{Place, Signer};
+use signer::Signer;
 
 /// Which term of a seat to ask for.
 pub struct Follow {
@@ -81,8 +81,7 @@ impl Inputs {
         let term =
             self.own.expect("a process signs only in a term that the log gave its life").term;
         let stream = self.streams.get_mut(self.me, term).expect("every term has a stream");
-        let place = Place { term, unacknowledged };
-        self.signer.add(stream, cells, place, identity.context(), identity.key());
+        self.signer.add(stream, cells, term, unacknowledged, identity.context(), identity.key());
     }
 
     /// Takes in a checked claim that extends its stream.

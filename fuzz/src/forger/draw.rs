@@ -135,11 +135,11 @@ impl Draw<'_, '_> {
     }
 
     fn frame(&mut self) -> Frame {
-        self.near(self.insight().held[seat(0)])
+        self.near(self.insight().streams.held()[seat(0)])
     }
 
     fn held(&mut self) -> PerSeat<Frame> {
-        let (held, true_to_life) = (self.insight().held, self.byte() < 128);
+        let (held, true_to_life) = (self.insight().streams.held(), self.byte() < 128);
         PerSeat(held.0.map(|frame| if true_to_life { frame } else { self.near(frame) }))
     }
 
@@ -207,7 +207,7 @@ impl Draw<'_, '_> {
     }
 
     fn mark(&mut self) -> Mark {
-        let honest = self.insight().roll.last_counted(seat(0)).1.mark;
+        let honest = self.insight().history.roll().last_counted(seat(0)).1.mark;
         Mark {
             deadlines: Deadlines(Bytes([(); _].map(|()| self.byte()))),
             lacked: self.seats(),
@@ -225,7 +225,7 @@ impl Draw<'_, '_> {
     }
 
     fn claim(&mut self) -> Claim {
-        let last = self.near(self.insight().held[self.liar.seat] + 1);
+        let last = self.near(self.insight().streams.held()[self.liar.seat] + 1);
         // Its session only ever signs 0, so that value contradicts nothing.
         let span = Span { value: [0, 0, 1, u64::MAX][self.below(4)], frames: self.number(1) as u8 };
         let spans = vec![span; self.below(66)];
@@ -244,7 +244,7 @@ impl Draw<'_, '_> {
 
     fn cut(&mut self) -> Cut {
         let seat = self.seat();
-        Cut { seat, term: self.term(seat), last: self.near(self.insight().held[seat]) }
+        Cut { seat, term: self.term(seat), last: self.near(self.insight().streams.held()[seat]) }
     }
 
     fn decision(&mut self) -> Decision {
@@ -300,7 +300,7 @@ impl Draw<'_, '_> {
             }
             2 => Ruling::Cut((0..self.number(1) % 20).map(|_| self.cut()).collect()),
             3 => Ruling::Resume {
-                frame: self.near(self.insight().roll.frame()),
+                frame: self.near(self.insight().history.roll().frame()),
                 terms: self.terms(),
             },
             4 => {

@@ -67,7 +67,7 @@ impl Forger {
             keys: PerSeat::from_fn(|seat| friends.contains(seat).then(|| plan.keys[seat].clone())),
             context: insight.context.clone(),
             log: insight.log.clone(),
-            held: insight.held,
+            held: insight.streams.held(),
             oldest_certificate: None,
             newest_certificate: None,
             checkpoint: None,
@@ -76,7 +76,7 @@ impl Forger {
             round: (0, 0),
             heard: PerSeat::from_fn(|_| Time(0)),
             terms: PerSeat::default(),
-            decided: (insight.roll.frame(), Seats::NONE),
+            decided: (insight.history.roll().frame(), Seats::NONE),
             honest_mark: Mark::default(),
             interval: plan.config.checkpoint_interval.into(),
             budget: i32::from(plan.config.input_delay) + i32::from(plan.config.max_rollback),
@@ -93,9 +93,9 @@ impl Forger {
             self.oldest_certificate =
                 self.oldest_certificate.take().or_else(|| insight.certificate.cloned());
         }
-        self.held = insight.held;
+        self.held = insight.streams.held();
         self.terms = PerSeat::from_fn(|seat| insight.streams.followed_term(seat));
-        self.decided = (insight.roll.frame(), insight.roll.suspended());
+        self.decided = (insight.history.roll().frame(), insight.history.roll().suspended());
         let own = insight.streams.followed(self.me).and_then(|stream| stream.newest_cell());
         if let Some(cell) = own.filter(|cell| pen::is_honest(&cell.mark, self)) {
             self.honest_mark = cell.mark;

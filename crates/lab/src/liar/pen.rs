@@ -73,7 +73,7 @@ impl Pen {
 
 /// Near enough what an honest seat would say at `frame`. The session can't be asked.
 fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &Forger) -> Mark {
-    let (roll, signed) = (insight.roll, insight.streams.signed());
+    let (roll, signed) = (insight.history.roll(), insight.streams.signed());
     let others = roll.members().without(forger.me);
     let mut deadlines = forger.honest_mark.deadlines;
     for seat in others {

@@ -11,14 +11,6 @@ use crate::{Frame, Life, Seat, SecretKey};
 /// this, so that a backlog takes few signature checks.
 const CHEAP_SPANS: usize = 6;
 
-/// Where new cells stand in their stream.
-#[derive(Clone, Copy, Debug)]
-pub struct Place {
-    pub term: Term,
-    /// The oldest frame that some peer still lacks.
-    pub unacknowledged: Frame,
-}
-
 /// Adds this peer's cells to its stream: with a link while they stay the same, or else a new run.
 #[derive(Clone)]
 pub struct Signer {
@@ -34,12 +26,13 @@ impl Signer {
         Signer { seat, secret: blake3::derive_key("skidline/1 chains", &material), chain: None }
     }
 
-    /// Adds `cells`, at most [`MIN_RUN`] of them, to the end of `stream`.
+    /// Adds `cells`, at most [`MIN_RUN`] of them, to the end of `stream`, which some peer lacks from `unacknowledged` on.
     pub fn add(
         &mut self,
         stream: &mut Stream,
         cells: &[Cell],
-        place: Place,
+        term: Term,
+        unacknowledged: Frame,
         context: &SigningContext,
         key: &SecretKey,
     ) {
@@ -49,12 +42,11 @@ impl Signer {
         if link.is_some_and(|link| stream.prolong(last, link)) {
             return;
         }
-        let secret: ChainLink =
-            blake3::keyed_hash(&self.secret, &encode(&(place.term, last))).into();
+        let secret: ChainLink = blake3::keyed_hash(&self.secret, &encode(&(term, last))).into();
         let anchor = self.chain.insert(Chain::new(self.seat, last, secret)).anchor();
-        let mut run = Run { term: place.term, last, spans: Vec::new(), marks: Vec::new(), anchor };
+        let mut run = Run { term, last, spans: Vec::new(), marks: Vec::new(), anchor };
         let older = (0..).map_while(|back| stream.cell(stream.held() - back));
-        let needed = place.unacknowledged.min(last - (MIN_RUN - 1));
+        let needed = unacknowledged.min(last - (MIN_RUN - 1));
         fill(&mut run, cells.iter().rev().chain(older), needed);
         stream.extend(Claim { run: context.sign(key, self.seat, run), same: None });
     }

@@ -1,7 +1,7 @@
 //! Chains, runs, proofs, streams and the signer.
 
 use crate::fixture::*;
-use crate::inputs::signer::{Place, Signer};
+use crate::inputs::signer::Signer;
 use crate::protocol::stream::{Fit, Stream};
 
 /// A stream that begins at frame 0.
@@ -180,7 +180,7 @@ struct Own {
     field: Field,
     signer: Signer,
     stream: Stream,
-    place: Place,
+    unacknowledged: Frame,
     mark: Mark,
 }
 
@@ -188,15 +188,14 @@ impl Own {
     fn new(life: Life) -> Own {
         let field = Field::after(&[]);
         let signer = Signer::new(seat(1), &key(seat(1)), life, &field.context);
-        let place = Place { term: 0, unacknowledged: Frame::NEVER };
-        Own { field, signer, stream: stream(&[]), place, mark: firm() }
+        Own { field, signer, stream: stream(&[]), unacknowledged: Frame::NEVER, mark: firm() }
     }
 
     fn add(&mut self, values: impl IntoIterator<Item = u64>) -> Claim {
         let cells: Vec<_> =
             values.into_iter().map(|value| Cell { value, mark: self.mark }).collect();
         let context = &self.field.context;
-        self.signer.add(&mut self.stream, &cells, self.place, context, &key(seat(1)));
+        self.signer.add(&mut self.stream, &cells, 0, self.unacknowledged, context, &key(seat(1)));
         let newest = self.stream.newest().unwrap();
         assert!(newest.verify(context));
         assert_eq!(newest.last(), self.stream.held());
@@ -222,7 +221,7 @@ fn a_run_reaches_back_to_what_is_unacknowledged_but_not_before_its_stream() {
         let mut own = Own::new(life(seat(1)));
         (0..59).for_each(|value| _ = own.add([value]));
         own.stream.forget_before(Frame(from));
-        own.place.unacknowledged = Frame(unacknowledged);
+        own.unacknowledged = Frame(unacknowledged);
         own.add([59]).first().0
     };
     assert_eq!([first(0, 59), first(0, 40), first(0, 0), first(57, 0)], [52, 40, 20, 57]);

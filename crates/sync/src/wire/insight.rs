@@ -2,11 +2,10 @@
 
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
-use crate::protocol::roll::Roll;
 use crate::protocol::roll::history::History;
 use crate::protocol::signing::SigningContext;
 use crate::protocol::streams::Streams;
-use crate::{Frame, Node, PerSeat, Time};
+use crate::{Frame, Node, Time};
 
 /// What a session knows just now.
 #[derive(Clone, Copy, Debug)]
@@ -15,12 +14,8 @@ pub struct Insight<'a> {
     pub log: &'a Log,
     /// What signatures are bound to. It holds no secret.
     pub context: &'a SigningContext,
-    /// The last frame held of each stream.
-    pub held: PerSeat<Frame>,
     /// Every cell and claim that it holds.
     pub streams: &'a Streams,
-    /// The roll that its next frame goes by.
-    pub roll: &'a Roll,
     /// The rolls of its recent frames.
     pub history: &'a History,
     /// The frame that is due to be signed.
@@ -38,9 +33,7 @@ impl Node {
         Insight {
             log: facts.log(),
             context: facts.identity.context(),
-            held: facts.streams().held(),
             streams: facts.streams(),
-            roll: facts.history().roll(),
             history: facts.history(),
             due: facts.pacer.due(),
             next_beat: facts.pacer.next_beat(),
