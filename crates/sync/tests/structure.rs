@@ -144,9 +144,9 @@ fn at_most_five_files_connect_the_components() {
 }
 
 #[test]
-fn no_struct_has_over_sixteen_fields() {
+fn no_struct_has_over_fourteen_fields() {
     for (name, fields) in sources().into_iter().flat_map(|source| source.structs) {
-        assert!(fields <= 16, "{name} has {fields} fields");
+        assert!(fields <= 14, "{name} has {fields} fields");
     }
 }
 
@@ -154,7 +154,7 @@ fn no_struct_has_over_sixteen_fields() {
 #[test]
 fn the_constants_do_not_grow_in_number() {
     let constants: usize = sources().iter().map(|source| source.constants).sum();
-    assert!(constants <= 185, "there are {constants}");
+    assert!(constants <= 172, "there are {constants}");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::scenario::Direction;
 const LEFT_TO_THE_RACE: Duration = Duration::from_micros(16_667);
 const NEVER: Time = Time(u64::MAX);
 
-/// One direction of one seat's line. Amounts are in the unit of the [`Line`].
+/// One direction of one seat's line. Amounts are in the unit of the `Line`.
 pub struct Queue {
     line: Line,
     holds: u64,
