@@ -74,7 +74,7 @@ This is what could still go. The sizes are of whole files, rounded, and we built
 | `check_determinism`, moved | 140 | 1 | Bevy and C both use it, so it would need a crate of its own. |
 | the log of why a seat was dropped | 110 | 0 | Nobody could tell a player why. |
 | beats at the display's refreshes, and the cushion | 325 | 19 | The lag and stalls that `display.md` measures. |
-| measuring the uplink, the downlink and each link's margin, and choosing relays | 530 | 32 | The stalls on thin and full lines that `queues.md` measures. |
+| measuring the uplink, the downlink and each link's margin, and choosing relays | 530 | 31 | The stalls on thin and full lines that `queues.md` measures. |
 | the components' boundaries | 1,300 | 0 | One object with forty fields again. |
 
 All of them together come to 2,700 lines, so even that would not reach 9,400. The constants would come to about 120, but only by
