@@ -29,7 +29,7 @@ use crate::protocol::message::{Message, MessageId};
 use crate::protocol::packet::{Need, Part, Parts, Redundancy, Report, claimed_sender};
 use crate::protocol::run::MAX_RUN;
 use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
-use crate::{Bytes, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
+use crate::{Bytes, Change, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
 use bloat::Bloat;
 use downlink::{Downlink, FULL};
 use gossip::{Gossip, Slot};
@@ -103,7 +103,7 @@ impl Network {
     pub fn handle_beat(&mut self, racing: Seats) {
         let now = self.now.session;
         self.downlink.handle_time(now);
-        let in_touch = self.links.iter().filter(|link| link.in_touch(now));
+        let in_touch = self.links.iter().filter(|link| link.counts(now));
         self.bloat.handle_beat(in_touch.filter_map(Link::excess).collect());
         // A link is judged only while there is something to send over it.
         let judged = racing & self.flowing() & self.links.seats(|it| it.silence(now) < 4 * FRAME);
@@ -121,7 +121,9 @@ impl Network {
             self.gossip.forget(from, now);
             self.downlink.handle_new_life(from);
         }
-        self.downlink.handle_datagram(from, stamp, arrived.session, now);
+        if !self.links.get(from)?.is_removed {
+            self.downlink.handle_datagram(from, stamp, arrived.session, now);
+        }
         Some(Datagram { from, stamp, is_newest: arrival != Arrival::Overtaken, parts })
     }
 
@@ -247,6 +249,9 @@ impl Network {
             self.uplink.handle_start();
         }
         self.gossip.handle_ruling(enacted, self.me);
+        for removal in enacted.decisions.iter().filter(|it| it.change == Change::Remove) {
+            self.links.get_mut(removal.seat).into_iter().for_each(|link| link.is_removed = true);
+        }
         // A peer that was level will most likely reach this ruling by itself.
         let was_level = |link: &&mut Link| link.report().is_some_and(|its| its.height >= height);
         for link in self.links.iter_mut().filter(was_level) {
@@ -290,7 +295,7 @@ impl Network {
 
     /// What `seat` last reported, unless that is too long ago to go by.
     pub fn fresh_report(&self, seat: Seat) -> Option<&Report> {
-        self.links.get(seat).filter(|link| link.in_touch(self.now.session))?.report()
+        self.links.get(seat).filter(|link| link.counts(self.now.session))?.report()
     }
 
     pub fn fresh_reports(&self) -> impl Iterator<Item = &Report> {

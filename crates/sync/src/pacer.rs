@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use crate::base::time::{Beat, Micros, Now};
 use crate::protocol::FIRST_FRAME;
+use crate::protocol::ruling::Ruling;
+use crate::tuning::CLOCK_LEAD;
 use crate::{Config, Frame, PerSeat, Seat, Seats, Time};
 use cadence::Cadence;
 use clock::Clock;
@@ -73,6 +75,16 @@ impl Pacer {
     /// Takes a refresh of the game's display, `at` the caller's time, and the usual span between two.
     pub fn handle_refresh(&mut self, at: Time, period: Duration) {
         self.cadence.handle_refresh(self.to_session_time(at), period);
+    }
+
+    /// Clocks stand still at different frames, as a liar feeds them, and three liars could then keep
+    /// the late ones from ever seeing a majority ahead. A cut gives them all one frame to go on from.
+    pub fn handle_ruling(&mut self, ruling: &Ruling) {
+        if let Ruling::Cut(cuts) = ruling
+            && let Some(last) = cuts.iter().map(|cut| cut.last).min()
+        {
+            self.clock.make_up(last + CLOCK_LEAD);
+        }
     }
 
     pub fn handle_steering(&mut self, steering: &Steering) {

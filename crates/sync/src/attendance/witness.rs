@@ -62,6 +62,8 @@ pub struct Observation {
     pub has_quorum: bool,
     /// A cut, or a stall that has outlasted every deadline, may leave honest seats no frames to sign.
     pub held_up: bool,
+    /// The seats whose streams are condemned although they are heard.
+    pub condemned: Seats,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
@@ -79,6 +81,8 @@ struct Watch {
     ample: i32,
     /// The refreshes that it has cost, and that no mark has blamed it for yet.
     unblamed: i32,
+    /// Those of its present lateness that leniency has spared it. It pays for them if it is condemned.
+    spared: i32,
     /// For how many beats running it has been in time, or if negative, late.
     beats_in_time: i32,
     /// For how many beats it has been unheard, while a quorum was heard.
@@ -129,6 +133,7 @@ impl Witness {
             usual: allowance,
             ample: allowance,
             unblamed: 0,
+            spared: 0,
             beats_in_time: 0,
             beats_unheard: 0,
             excused: false,
@@ -171,6 +176,11 @@ impl Witness {
             let (watch, age) = (&mut self.watches[seat], seen.due - seen.signed[seat]);
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
+            if seen.condemned.contains(seat) {
+                watch.unblamed += std::mem::take(&mut watch.spared);
+            } else if age <= tolerance {
+                watch.spared = 0;
+            }
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
             if moved && !seen.queued && age <= Deadlines::LONGEST {
@@ -364,10 +374,12 @@ impl Witness {
     /// Each beat is blamed on one seat at most, in turn.
     fn blame(&mut self, seats: Seats, seen: &Observation) {
         let seats = seats.without(self.me);
-        if !seats.is_empty() && seen.due > self.lenient_until.max(self.blamed) {
-            let turn = self.beat.turn(seats.len(), 1);
+        let turn = self.beat.turn(seats.len().max(1), 1);
+        if let Some(seat) = seats.iter().nth(turn).filter(|_| seen.due > self.blamed) {
+            let (watch, is_lenient) = (&mut self.watches[seat], seen.due <= self.lenient_until);
+            watch.unblamed += i32::from(!is_lenient);
+            watch.spared += i32::from(is_lenient);
             self.blamed = seen.due;
-            seats.iter().skip(turn).take(1).for_each(|seat| self.watches[seat].unblamed += 1);
         }
     }
 

@@ -49,6 +49,8 @@ pub struct Link {
     /// The newest stamp from each earlier life, so that a replay can't bring one back.
     past_lives: VecDeque<(Bytes<4>, u32)>,
     distrust: Debt,
+    /// Its seat is out of the race. It is still told so, but nothing that it says or does counts.
+    pub(super) is_removed: bool,
     far: Option<FarEnd>,
     pub(super) owed: Owed,
     /// For the old inputs that it has been sent. A new life doesn't clear it.
@@ -117,6 +119,7 @@ impl Link {
             sent_any: false,
             past_lives: VecDeque::new(),
             distrust: Debt::default(),
+            is_removed: false,
             far: None,
             owed: Owed::default(),
             backlog: Debt::default(),
@@ -274,6 +277,11 @@ impl Link {
         self.silence(now) < IN_TOUCH
     }
 
+    /// Whether it is in touch, and to a member.
+    pub fn counts(&self, now: Time) -> bool {
+        self.in_touch(now) && !self.is_removed
+    }
+
     pub fn is_life(&self, life: Life) -> bool {
         self.far.as_ref().is_some_and(|far| far.life == life.prefix())
     }
@@ -335,7 +343,7 @@ impl Links {
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.
     pub fn longest_round_trip(&self, now: Time) -> Duration {
         let longest =
-            self.iter().filter(|link| link.in_touch(now)).map(Link::round_trip_or_guess).max();
+            self.iter().filter(|link| link.counts(now)).map(Link::round_trip_or_guess).max();
         longest.unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }
 }

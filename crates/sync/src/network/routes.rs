@@ -103,7 +103,8 @@ impl Routes {
     /// what is missing before what is only at risk.
     pub fn requests(&mut self, wants: &Wants, links: &Links, now: Time) -> PerSeat<Relays> {
         let sound = |link: &Link| !link.is_suspect(now);
-        let heard = links.seats(|link| link.silence(now) < 2 * QUIET && sound(link));
+        let heard =
+            links.seats(|link| link.silence(now) < 2 * QUIET && sound(link) && !link.is_removed);
         let mut requests = PerSeat::<Relays>::default();
         // Each with its rank, and whether it is needed.
         let mut extras: Vec<(usize, Seat, Seat, bool)> = Vec::new();

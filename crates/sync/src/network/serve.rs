@@ -62,7 +62,9 @@ impl Network {
     /// What a peer that is behind, away or misled needs, as far as the uplink has room.
     pub(super) fn write_bulk(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
         let is_member = supply.log.lineup().members().contains(to);
-        let Some(&report) = self.fresh_report(to) else {
+        // A removed seat's report counts for nothing else, but it must be told.
+        let link = self.links.get(to).filter(|link| link.in_touch(self.now.session));
+        let Some(&report) = link.and_then(|link| link.report()) else {
             // Restarted peers that this one can't hear must still learn that the race has begun.
             if supply.situation.is_out_of_touch && is_member {
                 self.write_rulings(supply, to, 0..supply.log.height().min(1), packet);

@@ -46,6 +46,7 @@ impl Node {
         explain::ruling(&self.facts(), &enacted);
         let log = self.consensus.log();
         self.identity.handle_ruling(&enacted);
+        self.pacer.handle_ruling(&enacted.ruling);
         self.network.handle_ruling(&enacted);
         self.inputs.handle_ruling(&enacted);
         self.finish.handle_ruling(&enacted, log, &self.identity, now);

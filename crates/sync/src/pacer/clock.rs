@@ -23,8 +23,6 @@ const JUMP: Micros = Micros(25_000);
 const COUNTDOWN_JUMP: Micros = Micros(2_000);
 /// A clock that is set back has no beats meanwhile, and its peer says nothing.
 const LONGEST_SETBACK: Micros = Micros(300_000);
-/// For this long after standing still, a clock may make up this much of the time that it lost.
-const CATCHING_UP: (Duration, Micros) = (Duration::from_millis(1500), Micros(500_000));
 /// After a jump, inputs still in flight tell of the time before it.
 const SETTLE: Duration = Duration::from_millis(250);
 
@@ -45,8 +43,8 @@ pub struct Clock {
     /// For each seat: when its clock's frame 0 was, plus the time its inputs take to get here.
     phases: PerSeat<Phase>,
     deaf_until: Time,
-    /// When it last stood still, and the time that it has lost by that and not made up.
-    lost: (Time, Micros),
+    /// The frames that it has lost, if it is standing still.
+    lost: i32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,7 +62,7 @@ impl Clock {
     pub fn new(now: Time, frame: Frame) -> Clock {
         let origin = Micros::between(Time(0), now) - micros(frame);
         let phases = PerSeat::default();
-        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: (now, Micros(0)) }
+        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: 0 }
     }
 
     pub fn frame(&self) -> Frame {
@@ -87,14 +85,14 @@ impl Clock {
         if self.frame < due {
             // Everyone else is marking time too, so what was known of their clocks is void.
             self.phases = PerSeat::default();
-            let lost = self.owed(now) + micros(due) - micros(self.frame);
-            self.lost = (now, lost.min(CATCHING_UP.1));
         }
+        self.lost = if self.frame < due { self.lost + (due - self.frame) } else { 0 };
     }
 
-    /// The time that it may still make up.
-    fn owed(&self, now: Time) -> Micros {
-        if now - self.lost.0 < CATCHING_UP.0 { self.lost.1 } else { Micros(0) }
+    /// Makes up the time that it has lost by standing still, but no further than `frame`.
+    pub fn make_up(&mut self, frame: Frame) {
+        let frames = (frame - self.frame).clamp(0, std::mem::take(&mut self.lost));
+        self.origin = self.origin - micros(Frame(frames));
     }
 
     /// Notes that the input which `seat` signed at its own frame `beat` came straight from it.
@@ -116,10 +114,6 @@ impl Clock {
         round_trip: impl Fn(Seat) -> Option<Duration>,
     ) {
         let mut gaps = self.gaps(now, racing, round_trip);
-        gaps.sort_unstable();
-        // Clocks stand still for as long as liars choose, each its own time, and three liars can
-        // then keep two late ones from ever seeing a majority ahead. Two others are enough to bench a seat.
-        let regained = gaps.get(1).map_or(Micros(0), |&second| second.max(-self.owed(now)));
         let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
         let proven = proven_gap(&gaps, racing.len() + abstaining).min(LONGEST_SETBACK);
         // With few links to go by, only the gentle steering is safe.
@@ -131,11 +125,8 @@ impl Clock {
             return;
         }
         let gap = median(&gaps);
-        if regained < -JUMP && regained < proven {
-            self.lost.1 = self.lost.1 + regained;
-            self.jump(now, regained);
-        } else if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
-            self.lost.1 = (self.lost.1 + proven.min(Micros(0))).max(Micros(0));
+        let is_unseen = self.frame < Frame(-15);
+        if proven.abs() > if is_unseen { COUNTDOWN_JUMP } else { JUMP } {
             self.jump(now, proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
@@ -143,7 +134,10 @@ impl Clock {
             let plausible = gaps.iter().filter(|gap| gap.abs() < PLAUSIBLE);
             let nudge = (Micros(plausible.map(|gap| gap.0).sum()) / gaps.len() as i64 / GAIN)
                 .clamp(-MAX_NUDGE, MAX_NUDGE);
-            self.origin = self.origin + (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
+            let step = (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
+            // A seat that heard the start late, and that liars shun, can prove nothing and must still catch up.
+            let haste = if is_unseen && informed && step < Micros(0) { 8 } else { 1 };
+            self.origin = self.origin + Micros(step.0 * haste);
         }
     }
 

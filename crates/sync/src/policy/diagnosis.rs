@@ -86,7 +86,8 @@ fn is_slow(checkpoint: &Checkpoint) -> bool {
 fn is_left_behind(facts: &Facts) -> bool {
     // The votes of the newest certificate may be long gone, and so may the inputs that it needs.
     let gap = facts.reported_frame().map_or(0, |reported| reported - facts.history().frame());
-    if gap > LONG_REPLAY && facts.consensus.standstill().is_hopeless() {
+    let is_stuck = facts.consensus.standstill().is_hopeless() && !facts.simulation.is_over();
+    if gap > LONG_REPLAY && is_stuck {
         return true;
     }
     let Some(newest) = facts.checkpoints.newest().map(|it| &it.body) else { return false };

@@ -51,14 +51,10 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     (facts.log().started() && !facts.has_failed_closed()).then_some(limit)
 }
 
-/// Whether most of the peers that this one hears say that they have a longer log.
+/// Whether more members say that they have a longer log than can be liars.
 pub fn is_log_behind(facts: &Facts) -> bool {
-    facts
-        .network
-        .fresh_reports()
-        .map(|its| if its.height > facts.log().height() { 1 } else { -1 })
-        .sum::<i32>()
-        > 0
+    let ahead = facts.network.reporting(|_, its| its.height > facts.log().height());
+    ahead.len() > facts.lineup().members().len() - facts.lineup().quorum()
 }
 
 /// The next frame to settle, and the seats whose inputs are undecided in it.

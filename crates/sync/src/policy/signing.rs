@@ -54,6 +54,7 @@ pub fn observation(facts: &Facts) -> Observation {
         returning: PerSeat::from_fn(|seat| facts.returning_term(seat)),
         unheard: lineup.members().without(facts.me) - heard,
         has_quorum: facts.finish.out_of_touch().is_zero(),
+        condemned: heard & facts.seals().condemned().map(|(seat, _)| seat).collect(),
         held_up: facts.consensus.standstill().is_aftermath() || stalled > Deadlines::LONGEST,
         acknowledged: acknowledged.min(decided),
         busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),

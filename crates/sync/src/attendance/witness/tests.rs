@@ -19,6 +19,7 @@ struct Stand {
     returning: PerSeat<Option<Term>>,
     unheard: Seats,
     has_quorum: bool,
+    condemned: Seats,
     /// How old this peer's own stream is by the time a juror acknowledges it.
     own_age: i32,
     queued: bool,
@@ -41,6 +42,7 @@ impl Stand {
             returning: PerSeat::default(),
             unheard: Seats::NONE,
             has_quorum: true,
+            condemned: Seats::NONE,
             own_age: 2 * USUAL,
             queued: false,
             marked: FIRST_FRAME,
@@ -70,6 +72,7 @@ impl Stand {
                 has_quorum,
                 acknowledged,
                 held_up: false,
+                condemned: self.condemned,
                 busy: false,
                 queued: self.queued,
             },
@@ -368,4 +371,19 @@ fn nobody_is_lacked_just_after_the_clock_has_jumped() {
         stand.pass(25, "7").iter().any(|mark| !mark.lacked.is_empty())
     };
     assert_eq!([4, 5].map(lacks), [true, false]);
+}
+
+#[test]
+fn a_seat_pays_for_what_leniency_spared_it_only_if_it_is_condemned() {
+    let blames = |condemned| {
+        let mut stand = Stand::usual();
+        stand.witness.lenient_until = stand.due + 50;
+        assert!(stand.pass(50, "7").iter().all(|mark| mark.blamed.is_empty()));
+        stand.condemned = seats(condemned);
+        let mut blamed: Vec<_> = stand.pass(99, "").iter().map(|mark| mark.blamed).collect();
+        blamed.insert(0, Seats::NONE);
+        blamed.dedup();
+        blamed.len() - 1
+    };
+    assert_eq!(["", "7"].map(blames), [0, 8]);
 }

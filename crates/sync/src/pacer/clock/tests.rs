@@ -40,16 +40,19 @@ fn three_liars_that_are_measured_first_cannot_make_the_clock_jump() {
 }
 
 #[test]
-fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_two_others_are_ahead() {
-    let moved = |lost_ms: i64, gaps_ms: &[i64]| {
-        let mut clock = Clock { lost: (NOW, Micros(lost_ms * 1000)), ..measured(gaps_ms) };
-        let before = clock.origin;
-        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
-        (clock.origin - before).0 / 1000
+fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_it_is_let() {
+    let next_frame = |(stood, moved, limit)| {
+        let mut clock = Clock::new(NOW, Frame(100));
+        let mut beat = |ceiling| clock.beat(clock.next_beat(), Frame(0), Frame(ceiling));
+        (0..=stood).for_each(|_| beat(100));
+        (0..moved).for_each(|_| beat(999));
+        let now = clock.next_beat();
+        clock.make_up(Frame(limit));
+        clock.beat(now + Duration::from_micros(9), Frame(0), Frame(999));
+        clock.frame().0
     };
-    let two_ahead = [-900, -150, 0, 0, 0, 0, 0];
-    assert_eq!([0, 100, 400].map(|lost| moved(lost, &two_ahead)), [0, -100, -150]);
-    assert_eq!(moved(400, &[-900, 0, 0, 0, 0, 0, 0]), 0);
+    let cases = [(20, 0, 110), (5, 0, 110), (20, 0, 90), (20, 1, 110)];
+    assert_eq!(cases.map(next_frame), [111, 106, 101, 102]);
 }
 
 #[test]
