@@ -72,6 +72,15 @@ pub struct Observation {
     pub queued: bool,
 }
 
+/// The refreshes that a seat has cost this one.
+#[derive(Debug, Default)]
+struct Waits {
+    /// No mark has blamed it for these yet.
+    unblamed: i32,
+    /// Leniency has spared it these, of its present lateness. It pays for them if it is condemned.
+    spared: i32,
+}
+
 #[derive(Debug)]
 struct Watch {
     /// Its age in recent beats, newest first.
@@ -79,10 +88,7 @@ struct Watch {
     /// Four beats in five it is no older than `usual`, and nearly always no older than `ample`.
     usual: i32,
     ample: i32,
-    /// The refreshes that it has cost, and that no mark has blamed it for yet.
-    unblamed: i32,
-    /// Those of its present lateness that leniency has spared it. It pays for them if it is condemned.
-    spared: i32,
+    waits: Waits,
     /// For how many beats running it has been in time, or if negative, late.
     beats_in_time: i32,
     /// For how many beats it has been unheard, while a quorum was heard.
@@ -132,8 +138,7 @@ impl Witness {
             ages: VecDeque::new(),
             usual: allowance,
             ample: allowance,
-            unblamed: 0,
-            spared: 0,
+            waits: Waits::default(),
             beats_in_time: 0,
             beats_unheard: 0,
             excused: false,
@@ -177,9 +182,9 @@ impl Witness {
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
             if seen.condemned.contains(seat) {
-                watch.unblamed += std::mem::take(&mut watch.spared);
+                watch.waits.unblamed += std::mem::take(&mut watch.waits.spared);
             } else if age <= tolerance {
-                watch.spared = 0;
+                watch.waits.spared = 0;
             }
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
@@ -234,7 +239,7 @@ impl Witness {
         if frame <= std::mem::replace(&mut self.marked, frame) {
             self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
         }
-        let suffering = self.watches.0.iter().any(|watch| watch.unblamed >= 2 * BLAME);
+        let suffering = self.watches.0.iter().any(|watch| watch.waits.unblamed >= 2 * BLAME);
         if fresh || suffering || frame - self.lazy.0 >= LAZY {
             self.update_lazy_fields(frame, roll);
         }
@@ -257,8 +262,8 @@ impl Witness {
     }
 
     fn update_lazy_fields(&mut self, frame: Frame, roll: &Roll) {
-        let blamed = Seats::ALL.filter(|seat| self.watches[seat].unblamed >= BLAME);
-        blamed.iter().for_each(|seat| self.watches[seat].unblamed -= BLAME);
+        let blamed = Seats::ALL.filter(|seat| self.watches[seat].waits.unblamed >= BLAME);
+        blamed.iter().for_each(|seat| self.watches[seat].waits.unblamed -= BLAME);
         let blamed = self.lazy.1.blamed ^ blamed;
         let (deadlines, state) = (self.deadlines(roll), self.state);
         self.lazy = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
@@ -377,8 +382,8 @@ impl Witness {
         let turn = self.beat.turn(seats.len().max(1), 1);
         if let Some(seat) = seats.iter().nth(turn).filter(|_| seen.due > self.blamed) {
             let (watch, is_lenient) = (&mut self.watches[seat], seen.due <= self.lenient_until);
-            watch.unblamed += i32::from(!is_lenient);
-            watch.spared += i32::from(is_lenient);
+            watch.waits.unblamed += i32::from(!is_lenient);
+            watch.waits.spared += i32::from(is_lenient);
             self.blamed = seen.due;
         }
     }

@@ -125,8 +125,11 @@ impl Clock {
             return;
         }
         let gap = median(&gaps);
-        let is_unseen = self.frame < Frame(-15);
-        if proven.abs() > if is_unseen { COUNTDOWN_JUMP } else { JUMP } {
+        // Well into the countdown, a seat that hasn't been measured is withholding. It must not keep
+        // this one, which may have heard the start late, from catching up.
+        let is_sure = informed && (Frame(-55)..Frame(-15)).contains(&self.frame);
+        let proven = if is_sure && gap < Micros(0) { gap.min(proven) } else { proven };
+        if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
             self.jump(now, proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
@@ -134,10 +137,7 @@ impl Clock {
             let plausible = gaps.iter().filter(|gap| gap.abs() < PLAUSIBLE);
             let nudge = (Micros(plausible.map(|gap| gap.0).sum()) / gaps.len() as i64 / GAIN)
                 .clamp(-MAX_NUDGE, MAX_NUDGE);
-            let step = (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
-            // A seat that heard the start late, and that liars shun, can prove nothing and must still catch up.
-            let haste = if is_unseen && informed && step < Micros(0) { 8 } else { 1 };
-            self.origin = self.origin + Micros(step.0 * haste);
+            self.origin = self.origin + (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
         }
     }
 

@@ -56,6 +56,17 @@ fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_it_is_let() {
 }
 
 #[test]
+fn late_in_the_countdown_a_clock_catches_up_with_most_of_those_that_it_hears() {
+    let moved = |frame| {
+        let mut clock = Clock { frame: Frame(frame), ..measured(&[-100, -100, -100, 0]) };
+        let before = clock.origin;
+        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
+        (clock.origin - before).0 / 1000
+    };
+    assert_eq!([-56, -55, -16, -15].map(moved), [0, -100, -100, 0]);
+}
+
+#[test]
 fn smaller_gaps_are_jumped_until_the_countdown_is_nearly_over() {
     let jumps = |frame, gap_ms| {
         let mut clock = Clock { frame: Frame(frame), ..measured(&[gap_ms]) };
