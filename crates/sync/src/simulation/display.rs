@@ -26,7 +26,7 @@ const IN_STEP: f64 = 0.025;
 /// No display is taken to refresh more often than this.
 const SHORTEST: f64 = 0.05;
 /// The lag beyond the input delay, all told, that a network with little margin may cost on average.
-const LAG: f64 = 1.49;
+const LAG: f64 = 1.47;
 /// The same for a game with one thread, which knows the others' clocks only roughly. It is held to two frames.
 const LAG_ON_ONE_THREAD: f64 = 2.1;
 
