@@ -78,7 +78,8 @@ Nothing runs between refreshes and datagrams have no time of arrival, so a peer 
 showed that a game which comes up to 2 ms late flipped between two beats and between two frames. The time of a steady display's
 refresh is now estimated, and the game's lateness left out. The median went from 0.08 to 0.04, and the mean from 0.20 to 0.15.
 
-The tail there, 1 to 3%, is of links' outages on networks with time to spare. It is the same with no display, and is not mended.
+Their tail, 1 to 3%, was the same with no display. It came from links' outages, and mending how jurors wait through those took
+p99 from 1.55 to 0.29.
 
 ## Presses
 

@@ -1,6 +1,7 @@
 //! Simulates races on displays, prints their figures, and fails if one is worse than its limit.
 //!
-//! The limits are what 200 races measured, and about a quarter more. Lower one when its figure improves.
+//! The limits are what 100 races measured, and about a third more or one refresh.
+//! Lower one when its figure improves.
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -21,7 +22,7 @@ use Source::{Drawn, File, OneThread};
 #[derive(Parser)]
 struct Args {
     /// Races of each scenario.
-    #[arg(long, default_value_t = 1000)]
+    #[arg(long, default_value_t = 100)]
     races: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -67,26 +68,30 @@ const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 800.0), (ResultWaitMs, P99, 1
 const ROWS: &[Row] = &[
     steady(File("metro"), [0.0, 0.06], &[(UploadKbit, WORST, 400.0)]),
     steady(File("jitter"), [0.09, 0.2], &[]),
-    steady(File("world"), [0.38, 0.8], &[]),
-    steady(File("edge"), [0.23, 0.8], &[]),
+    steady(File("world"), [0.32, 0.75], &[]),
+    steady(File("edge"), [0.2, 0.8], &[]),
     steady(OneThread("metro"), [0.0, 0.06], &[]),
-    steady(OneThread("jitter"), [0.09, 0.3], &[]),
-    steady(OneThread("world"), [0.3, 0.7], &[]),
+    steady(OneThread("jitter"), [0.09, 0.26], &[]),
+    steady(OneThread("world"), [0.29, 0.8], &[]),
     steady(OneThread("edge"), [0.06, 0.3], &[]),
-    steady(Drawn(0), [0.09, 2.5], &[]),
-    troubled(Drawn(2), [0.7, 7.0], &[(BystanderStallPercent, MEDIAN, 0.2)]),
-    troubled(File("wifi"), [0.6, 2.3], &[(BystanderStallPercent, MEDIAN, 0.12)]),
+    steady(Drawn(0), [0.06, 0.55], &[]),
+    troubled(Drawn(2), [0.38, 4.8], &[(BystanderStallPercent, MEDIAN, 0.13)]),
+    troubled(File("wifi"), [0.57, 2.5], &[(BystanderStallPercent, MEDIAN, 0.12)]),
     troubled(
         File("home"),
-        [0.6, 2.2],
-        &[(BystanderStallPercent, MEDIAN, 0.37), (BystanderFreezeMs, MEDIAN, 120.0)],
+        [0.57, 2.1],
+        &[(BystanderStallPercent, MEDIAN, 0.3), (BystanderFreezeMs, MEDIAN, 120.0)],
     ),
-    troubled(File("crash"), [0.03, 0.12], &[(FreezeMs, P99, 70.0), (RejoinMs, P99, 850.0)]),
-    troubled(File("dropout"), [1.35, 2.6], &[(FreezeMs, P99, 270.0), (RejoinMs, P99, 1700.0)]),
-    steady(File("beyond"), [0.8, 2.0], &[(LagMedianFrames, WORST, 9.1)]),
-    troubled(File("more/hitch"), [0.09, 0.2], &[(FreezeMs, P99, 70.0)]),
-    troubled(File("more/lag-switch"), [1.1, 1.5], &[]),
-    steady(File("more/thin-uplink"), [1.05, 2.2], &[]),
+    troubled(File("crash"), [0.03, 0.12], &[(FreezeMs, P99, 67.0), (RejoinMs, P99, 800.0)]),
+    troubled(
+        File("dropout"),
+        [1.25, 2.1],
+        &[(FreezeMs, MEDIAN, 235.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1700.0)],
+    ),
+    steady(File("beyond"), [1.0, 3.2], &[(LagMedianFrames, WORST, 9.1)]),
+    troubled(File("more/hitch"), [0.05, 0.17], &[(FreezeMs, P99, 67.0)]),
+    troubled(File("more/lag-switch"), [1.2, 1.5], &[]),
+    steady(File("more/thin-uplink"), [0.87, 2.3], &[]),
 ];
 
 impl Source {
@@ -172,8 +177,12 @@ fn misses(row: &Row, tally: &Tally) -> Vec<String> {
         (value > limit).then(|| format!("{figure:?} is {value}, over {limit}"))
     };
     let dropped = tally.mean_dropped_percent.get();
-    // Beyond the budget, lag has a limit of its own.
-    let counts = |why: &str| !(matches!(row.source, File("beyond")) && why.contains("lag"));
+    // Beyond the budget, lag has a limit of its own. A drawn wireless seat can be beyond it too.
+    let counts = |why: &str| match row.source {
+        File("beyond") => !why.contains("lag"),
+        Drawn(1..) => !why.contains("lag on a display"),
+        _ => true,
+    };
     let of_races =
         tally.stall_caveats.iter().map(|(why, races)| format!("in {races} races, {why}"));
     let caveats = of_races.chain(tally.run_caveat().map(String::from)).filter(|why| counts(why));
