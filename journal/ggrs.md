@@ -73,3 +73,15 @@ counted only from the first frame shown. Median stall and lag of 3 races of 20 s
   16) one of them then failed GGRS's assertion that a requested input is still in its queue. A panic counts as that
   seat's death, so the others wait out another timeout. With `hasty` the freeze is shorter than ours in the median race,
   but 20 of 30 races had a panic, and its stall and upload figures are those of whoever was left.
+
+## On a display
+
+Our lag on a display may be 8 frames for a seat, and 7.6 on average. The old set-ups, which gave GGRS our cushion, would have been a
+straw man: its natural loop is one frame at each refresh, and its natural way to spend lag is input delay. So it now has `locked`
+with delays of 6 to 9, and the best of the old set-ups on a thread of its own.
+
+- A delay of 8 is far better for it than any cushion was: 0.03% on `edge` instead of 4.2%, and 0.9% on `world` instead of 1.8%.
+  That beats our 0.17% on `edge`, at 0.4 frames more lag. With one thread we have a lag of 8 too, and stall 0.03% there.
+- With a delay of 7, which is less lag than ours on far networks, it stalled 2.0% on both in the trials.
+- The thread of its own was no use to it: 2.5% on `world` and 6.2% on `edge`.
+- On `beyond`, with a delay of 9, it matches our median and has the shorter tail.
