@@ -100,7 +100,11 @@ impl Consensus {
         let enacted = self.log.append(entry)?;
         self.instance = Instance::new(self.me, &self.log);
         match &enacted.ruling {
-            Ruling::Start { .. } => self.caught_up = self.log.lineup().admits(self.me, self.life),
+            Ruling::Start { .. } => {
+                self.caught_up = self.log.lineup().admits(self.me, self.life);
+                // Liars choose who hears of the start late, too.
+                self.standstill.handle_upset();
+            }
             Ruling::Cut(cuts) => cuts.iter().for_each(|cut| self.seals.handle_cut(cut)),
             Ruling::End(..) => self.seals.handle_end(),
             _ => {}
@@ -123,7 +127,7 @@ impl Consensus {
     pub fn handle_beat(&mut self, decided: Frame, has_quorum: bool, has_company: bool) {
         self.standstill.handle_beat(decided, has_quorum, has_company);
         if self.seals.condemned().next().is_some() {
-            self.standstill.handle_cutting();
+            self.standstill.handle_upset();
         }
     }
 

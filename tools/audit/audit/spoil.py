@@ -238,7 +238,7 @@ def unnoticed(binary, folder):
     race = read(EVENTFUL)
     for name in figures.of_race(race):
         spoiled = copy.deepcopy(summary)
-        spoiled["figures"][name]["worst"] *= 1.02
+        spoiled["figures"][name]["worst"] += 0.01 + 0.02 * spoiled["figures"][name]["worst"]
         if not any(name in text for text in figures.summary_is_true([race], spoiled)):
             yield f"summary_is_true passed a wrong {name}"
 

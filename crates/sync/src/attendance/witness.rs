@@ -248,8 +248,11 @@ impl Witness {
             0 => READY,
             relapses => RELAPSE.1 << (relapses - 1).min(8),
         };
-        let ready =
-            |seat| seen.returning[seat].filter(|_| self.watches[seat].beats_in_time >= proof(seat));
+        let ready = |seat| {
+            seen.returning[seat].filter(|_| {
+                self.watches[seat].beats_in_time >= proof(seat) && !seen.unheard.contains(seat)
+            })
+        };
         let ready = Terms(PerSeat::from_fn(ready));
         let unheard = seen.unheard;
         let expired =

@@ -44,8 +44,8 @@ impl Standstill {
         self.aftermath = (self.aftermath - 1).max(0);
     }
 
-    /// Takes a beat in which some stream is condemned.
-    pub fn handle_cutting(&mut self) {
+    /// Takes the start, or a beat in which some stream is condemned.
+    pub fn handle_upset(&mut self) {
         self.aftermath = BACK_IN_STEP;
     }
 

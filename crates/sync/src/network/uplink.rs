@@ -35,6 +35,8 @@ pub struct Uplink {
     limit: f64,
     rate: f64,
     used: f64,
+    /// What it has used over the last few seconds without a queue.
+    usual: f64,
     /// What a second of calm adds to the rate.
     growth: f64,
     draining: bool,
@@ -56,6 +58,7 @@ impl Uplink {
             limit,
             rate: limit,
             used: 0.0,
+            usual: limit,
             growth: RECOVERY,
             draining: false,
             probed: now,
@@ -85,6 +88,13 @@ impl Uplink {
         }
         if self.proven && queueing >= SUDDEN {
             self.growth = PROBING;
+        }
+        if inbound.is_zero() {
+            self.usual += (self.used - self.usual) * (elapsed / 2.0).min(1.0);
+        } else if inbound >= DEEP {
+            // When all uplinks are full, each peer takes the others' queues for one in its downlink.
+            let most = (self.usual * f64::from(SLACK) / 4.0).max(SLOWEST);
+            (self.rate, self.growth) = (self.rate.min(most), PROBING);
         }
         self.draining = queueing >= DEEP;
         self.used *= 1.0 - elapsed.min(1.0);

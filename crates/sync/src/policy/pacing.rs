@@ -51,10 +51,11 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     (facts.log().started() && !facts.has_failed_closed()).then_some(limit)
 }
 
-/// Whether more members say that they have a longer log than can be liars.
+/// Whether more members say that they have a longer log than can be liars, or all that are heard do.
 pub fn is_log_behind(facts: &Facts) -> bool {
     let ahead = facts.network.reporting(|_, its| its.height > facts.log().height());
-    ahead.len() > facts.lineup().members().len() - facts.lineup().quorum()
+    let is_unanimous = !ahead.is_empty() && ahead == facts.network.reporting(|_, _| true);
+    is_unanimous || ahead.len() > facts.lineup().members().len() - facts.lineup().quorum()
 }
 
 /// The next frame to settle, and the seats whose inputs are undecided in it.

@@ -175,6 +175,7 @@ fn a_peer_whose_game_has_hung_votes_on_its_own_removal_without_settling_it() {
 fn nobody_is_lacked_in_a_stall_that_has_outlasted_every_deadline() {
     let lacked_at = |clock| {
         let mut rig = Rig::racing(100);
+        (0..60).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true, true));
         for frame in 101..=clock {
             rig.hold("123456", frame + 6).beat_at(frame);
         }
