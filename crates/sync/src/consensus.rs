@@ -135,8 +135,8 @@ impl Consensus {
         self.join_requests.handle_other_setup(seat, setup);
     }
 
-    pub fn handle_level(&mut self) {
-        self.standstill.handle_level();
+    pub fn handle_log(&mut self, is_behind: bool) {
+        self.standstill.handle_log(is_behind);
     }
 
     pub fn handle_load(&mut self) {

@@ -129,7 +129,9 @@ impl<G: Game> Simulation<G> {
             self.screen.blank();
         } else if let Some(target) = self.screen.poll_target(now).or(catching_up) {
             self.behind = self.advance(target);
-            while self.behind && has_time() {
+            // A slow display must not keep a seat that is out from ever catching up.
+            let mut one_more = self.screen.is_display() && self.status() == Status::Rejoining;
+            while self.behind && (std::mem::take(&mut one_more) || has_time()) {
                 self.behind = self.advance(target);
             }
             let (head, last) = (self.timeline.head(), self.timeline.is_over());

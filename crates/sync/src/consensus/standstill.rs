@@ -27,8 +27,8 @@ pub struct Standstill {
     /// Beats without a break in which a quorum's streams were in good time.
     in_company: i32,
     sealed: Time,
-    /// The decided frame when the log was last as long as the others'.
-    level_at: Frame,
+    /// The decided frame when the log was found to be behind, until it is known to be level again.
+    behind_since: Option<Frame>,
     /// Beats until the last cut has blown over.
     aftermath: i32,
 }
@@ -55,13 +55,13 @@ impl Standstill {
         self.aftermath > 0
     }
 
-    /// Takes a beat at which the log is as long as the others'.
-    pub fn handle_level(&mut self) {
-        self.level_at = self.frame;
+    /// Takes what the reports say of the log, in a beat in which there are any.
+    pub fn handle_log(&mut self, is_behind: bool) {
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.frame));
     }
 
-    pub fn level_at(&self) -> Frame {
-        self.level_at
+    pub fn behind_since(&self) -> Option<Frame> {
+        self.behind_since
     }
 
     pub fn handle_load(&mut self) {

@@ -49,8 +49,8 @@ impl Node {
         let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
         let has_company = complaints::has_company(&self.facts());
         self.consensus.handle_beat(self.attendance.history().frame(), has_quorum, has_company);
-        if !pacing::is_log_behind(&self.facts()) {
-            self.consensus.handle_level();
+        if !self.network.reporting(|_, _| true).is_empty() {
+            self.consensus.handle_log(pacing::is_log_behind(&self.facts()));
         }
         self.finish.handle_beat(self.pacer.now(), has_quorum);
         self.network.handle_beat(self.facts().racing());

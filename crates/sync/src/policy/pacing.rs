@@ -46,8 +46,8 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     let limit =
         if simulation.is_over() { Frame::NEVER } else { simulation.settled() + MOST_UNPLAYED };
     // A ruling that it lacks may cut a stream, and all that it decides from there would be undone.
-    let informed = facts.consensus.standstill().level_at() + CLOCK_LEAD;
-    let limit = if is_log_behind(facts) { limit.min(informed) } else { limit };
+    let behind_since = facts.consensus.standstill().behind_since();
+    let limit = behind_since.map_or(limit, |since| limit.min(since + CLOCK_LEAD));
     (facts.log().started() && !facts.has_failed_closed()).then_some(limit)
 }
 

@@ -47,6 +47,10 @@ impl Screen {
         Screen { shown: Frame::START, fraction: 1.0, beat: None, cushion, planned, display, stalls }
     }
 
+    pub fn is_display(&self) -> bool {
+        self.display.is_some()
+    }
+
     pub fn shown(&self) -> Frame {
         self.shown
     }

@@ -102,8 +102,9 @@ fn a_peer_whose_log_is_behind_decides_only_a_second_more() {
     let decided = |ahead| {
         let mut rig = Rig::racing(100);
         rig.node.consensus.handle_beat(Frame(100), true, true);
-        rig.node.consensus.handle_level();
         rig.report("1234567", |_| {}).report(ahead, |its| its.height = 9);
+        let is_behind = crate::policy::pacing::is_log_behind(&rig.node.facts());
+        rig.node.consensus.handle_log(is_behind);
         rig.hold("01234567", 200).node.decide_frames();
         rig.node.attendance.history().frame().0
     };
