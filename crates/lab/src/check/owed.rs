@@ -97,15 +97,12 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
     let (network, own) = (&scenario.network, scenario.seat(seat));
     let near =
         |other| network.delay(seat, other).max(network.delay(other, seat)).as_millis() <= 250;
-    // A flood fills any ordinary downlink before the library sees a byte of it.
-    let floods = |fault: &Fault| fault.lie == Some(Lie::Flood) && fault.others().contains(seat);
-    let flooders = scenario.faults.iter().filter(|it| floods(it)).map(|it| it.seats.len());
-    let needed_kbit = 600.0 + FLOOD_KBIT * flooders.sum::<usize>() as f64;
     is_audible(scenario, seat)
         && scenario.everyone().iter().all(near)
         && network.jitter_ms <= 100.0
         && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 400.0
-        && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= needed_kbit)
+        && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= 600.0)
+        && !is_flooded(scenario, seat)
         && own.downlink_trace.is_none()
         && scenario.queue(seat) >= Duration::from_millis(20)
         && own.clump_ms <= 60.0
@@ -114,12 +111,24 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
         && scenario.step_cost(seat) <= Duration::from_millis(5)
 }
 
+/// Whether a flood fills the seat's downlink before the library sees a byte of it.
+fn is_flooded(scenario: &Scenario, seat: Seat) -> bool {
+    let floods = |fault: &&Fault| fault.lie == Some(Lie::Flood) && fault.others().contains(seat);
+    let flooders: usize = scenario.faults.iter().filter(floods).map(|it| it.seats.len()).sum();
+    let needed_kbit = 600.0 + FLOOD_KBIT * flooders as f64;
+    flooders > 0 && scenario.downlink_kbit(seat).is_some_and(|kbit| kbit < needed_kbit)
+}
+
 /// Whether nothing worse than a slow line or machine befalls the seat.
 fn is_heard(scenario: &Scenario, seat: Seat) -> bool {
     let slows = |fault: &Fault| matches!(fault.kind, FaultKind::Transfer | FaultKind::Clock);
+    // One that is flooded may rightly give up, and is then silent.
     let cut_off =
         scenario.faults.iter().any(|fault| fault.kind == FaultKind::Cut && shuns(fault, seat));
-    is_audible(scenario, seat) && faults_of(scenario, seat).all(slows) && !cut_off
+    is_audible(scenario, seat)
+        && faults_of(scenario, seat).all(slows)
+        && !cut_off
+        && !is_flooded(scenario, seat)
 }
 
 /// The seats to which the inputs of `seat` usually come within the input delay and the rollback.

@@ -154,6 +154,8 @@ impl Link {
         far.stamps.push_front(stamp);
         far.note_transit(self::lead(transit, far.first_transit).into(), now);
         if lead >= 0 {
+            // What it said before a silence must not pass for news.
+            far.report.take_if(|_| now - far.heard >= IN_TOUCH);
             (far.newest, far.heard) = (stamp, now);
         }
         let arrival = match lead {

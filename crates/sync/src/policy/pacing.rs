@@ -58,6 +58,12 @@ pub fn is_log_behind(facts: &Facts) -> bool {
     is_unanimous || ahead.len() > facts.lineup().members().len() - facts.lineup().quorum()
 }
 
+/// Whether most of the members that are heard say that their log is no longer.
+pub fn is_log_level(facts: &Facts) -> bool {
+    let level = facts.network.reporting(|_, its| its.height <= facts.log().height());
+    2 * level.len() > facts.network.reporting(|_, _| true).len()
+}
+
 /// The next frame to settle, and the seats whose inputs are undecided in it.
 pub fn waiting_for(facts: &Facts) -> (Frame, Seats) {
     let (history, settled) = (facts.history(), facts.simulation.settled());
