@@ -99,7 +99,6 @@ impl Consensus {
         assert!(is_next, "the log has no gap, and nothing follows its end");
         let enacted = self.log.append(entry)?;
         self.instance = Instance::new(self.me, &self.log);
-        self.standstill.handle_log(false);
         match &enacted.ruling {
             Ruling::Start { .. } => {
                 self.caught_up = self.log.lineup().admits(self.me, self.life);

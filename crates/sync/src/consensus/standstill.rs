@@ -55,7 +55,7 @@ impl Standstill {
         self.aftermath > 0
     }
 
-    /// Takes what the reports or a new entry say of the log, when they leave no doubt.
+    /// Takes what the reports say of the log, when they leave no doubt.
     pub fn handle_log(&mut self, is_behind: bool) {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.frame));
     }
