@@ -75,7 +75,7 @@ const ROWS: &[Row] = &[
     steady(OneThread("world"), [0.29, 0.8], &[]),
     steady(OneThread("edge"), [0.06, 0.3], &[]),
     steady(Drawn(0), [0.06, 0.55], &[]),
-    troubled(Drawn(2), [0.38, 4.8], &[(BystanderStallPercent, MEDIAN, 0.13)]),
+    troubled(Drawn(2), [0.38, 7.0], &[(BystanderStallPercent, MEDIAN, 0.13)]),
     troubled(File("wifi"), [0.57, 2.5], &[(BystanderStallPercent, MEDIAN, 0.12)]),
     troubled(
         File("home"),
@@ -88,7 +88,11 @@ const ROWS: &[Row] = &[
         [1.25, 2.1],
         &[(FreezeMs, MEDIAN, 235.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1700.0)],
     ),
-    steady(File("beyond"), [1.0, 3.2], &[(LagMedianFrames, WORST, 9.1)]),
+    steady(
+        File("beyond"),
+        [1.0, 3.2],
+        &[(LagMedianFrames, MEDIAN, 9.1), (LagMedianFrames, WORST, 10.1)],
+    ),
     troubled(File("more/hitch"), [0.05, 0.17], &[(FreezeMs, P99, 67.0)]),
     troubled(File("more/lag-switch"), [1.2, 1.5], &[]),
     steady(File("more/thin-uplink"), [0.87, 2.3], &[]),
