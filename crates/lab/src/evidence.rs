@@ -97,8 +97,10 @@ impl<'a> Evidence<'a> {
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
         let limited = |seat| scenario.is_some_and(|it| it.downlink_kbit(seat).is_some());
-        let struck = |it: &Fault| {
-            if it.kind == FaultKind::Lie { it.others().filter(limited) } else { it.seats }
+        // Voters that a flood deafens can leave out anybody's seal.
+        let struck = |it: &Fault| match it.kind {
+            FaultKind::Lie => seats.filter(|_| it.others().iter().any(limited)),
+            _ => it.seats,
         };
         let dropped_last = dropped_by_most(&lives, last_frame);
         let held_up = dropped_last | holding.flat_map(|(_, fault)| struck(fault)).collect();

@@ -175,7 +175,9 @@ fn starts(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
 /// How long the fault keeps a living process from its work. `None` if for good, or if it does worse.
 fn hindrance(scenario: &Scenario, fault: &Fault) -> Option<Duration> {
     match fault.kind {
-        FaultKind::Pause | FaultKind::Hitch | FaultKind::Cut => fault.lasts(),
+        FaultKind::Pause | FaultKind::Cut => fault.lasts(),
+        // A game that hangs for the window leaves the race.
+        FaultKind::Hitch => fault.lasts().filter(|&span| span < scenario.config.window()),
         FaultKind::Delay => Some(fault.lasts()? + fault.span()),
         FaultKind::Transfer => {
             Some(fault.lasts()? + fault.seats.iter().map(|seat| scenario.queue(seat)).max()?)

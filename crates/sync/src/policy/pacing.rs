@@ -58,10 +58,13 @@ pub fn is_log_behind(facts: &Facts) -> bool {
     is_unanimous || ahead.len() > facts.lineup().members().len() - facts.lineup().quorum()
 }
 
-/// Whether most of the members that are heard say that their log is no longer.
+/// Whether most of the members that are heard say that their log is no longer, or none ever said otherwise.
 pub fn is_log_level(facts: &Facts) -> bool {
     let level = facts.network.reporting(|_, its| its.height <= facts.log().height());
+    let was_ahead =
+        |link: &Link| link.report().is_some_and(|its| its.height > facts.log().height());
     2 * level.len() > facts.network.reporting(|_, _| true).len()
+        || (facts.network.links().seats(was_ahead) & facts.lineup().members()).is_empty()
 }
 
 /// The next frame to settle, and the seats whose inputs are undecided in it.
