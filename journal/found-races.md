@@ -62,7 +62,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none kept | a seal is no earlier than a return | `a_seal_is_no_earlier` |
 | none kept | turning firm on any real wait | `a_seat_that_waits_for_its_jurors` |
 | none: found by reading | reading a snapshot's roll before the game is asked to load it | `the_game_is_not_asked_to_load` |
-| `last-one-left-behind`, `all-uplinks-full`, `inputs-without-the-log-one-way` | not tried | only the race itself |
+| `sought-at-two-addresses`, `last-one-left-behind`, `all-uplinks-full`, `inputs-without-the-log-one-way` | not tried | only the race itself |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
 
 ## Bugs that can't

@@ -198,6 +198,8 @@ fn cheat_for(lie: Lie, fault: &Fault, plan: &Plan, seat: Seat) -> Box<dyn Cheat>
 /// All the cheating of one process. Its times are the session's.
 pub(crate) struct Liar {
     plots: Vec<Plot>,
+    /// Every seat that lies in this race, in any gang.
+    liars: Seats,
     forger: Forger,
     mail: Mail,
     pen: Pen,
@@ -224,6 +226,7 @@ impl Liar {
         let plots: Vec<_> = plan.scenario.faults.iter().enumerate().filter_map(plot).collect();
         (!plots.is_empty()).then(|| Liar {
             plots,
+            liars: plan.scenario.named_by(|fault| fault.kind == FaultKind::Lie),
             mail: Mail::new(insight.context, &plan.keys[seat], seat),
             forger: Forger::new(plan, seat, insight),
             pen: Pen::default(),
@@ -249,7 +252,7 @@ impl Liar {
         let (header, mut parts) = self.mail.open_incoming(datagram)?;
         self.forger.overhear(now, header.from, &parts);
         // Its session may have come to distrust a fellow liar's link.
-        if self.plots.iter().all(|plot| !plot.gang.contains(header.from)) {
+        if !self.liars.contains(header.from) {
             self.mail.note_incoming(header);
         }
         if self.plots.iter().any(|plot| plot.attempts > 0) {

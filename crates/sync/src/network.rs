@@ -62,6 +62,8 @@ pub struct Network {
     bloat: Bloat,
     gossip: Gossip,
     whereabouts: Whereabouts,
+    /// The seats whose datagrams the transport also sends to a second address.
+    sought: Seats,
     /// The links that the game was last told are up.
     up: Seats,
     meter: Meter,
@@ -91,6 +93,7 @@ impl Network {
             bloat: Bloat::default(),
             gossip: Gossip::default(),
             whereabouts: Whereabouts::default(),
+            sought: Seats::NONE,
             up: Seats::NONE,
             meter: Meter::default(),
         }
@@ -178,12 +181,14 @@ impl Network {
         log: &Log,
     ) -> Option<SocketAddr> {
         let (now, members) = (self.now.session, log.lineup().members());
+        self.sought.remove(seat);
         if self.links.get(seat)?.in_touch(now) {
             self.whereabouts.handle_heard(seat, known);
             return None;
         }
         let (witnesses, liars) = (self.connected() & members, members.len() - log.quorum());
-        self.whereabouts.vouched(seat, witnesses, liars, now).filter(|&it| Some(it) != known)
+        let lead = self.whereabouts.vouched(seat, witnesses, liars, now);
+        lead.filter(|&it| Some(it) != known).inspect(|_| self.sought.insert(seat))
     }
 
     /// The stream of `seat` has grown, by whatever route.

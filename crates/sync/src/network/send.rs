@@ -198,8 +198,9 @@ impl Network {
             packet.split().iter_mut().for_each(|packet| self.flush(to, packet, burst, send));
         } else if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
             let datagram = link.authenticate(packet, self.now);
-            self.uplink.handle_datagram(datagram.len() + HEADERS);
-            self.scheduler.handle_datagram(datagram.len() + HEADERS, burst);
+            let bytes = (datagram.len() + HEADERS) * (1 + usize::from(self.sought.contains(to)));
+            self.uplink.handle_datagram(bytes);
+            self.scheduler.handle_datagram(bytes, burst);
             self.meter.sent_bytes += datagram.len() as u64;
             send(to, datagram);
         }
