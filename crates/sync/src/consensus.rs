@@ -106,6 +106,7 @@ impl Consensus {
                 self.standstill.handle_upset();
             }
             Ruling::Cut(cuts) => cuts.iter().for_each(|cut| self.seals.handle_cut(cut)),
+            Ruling::Dismiss(_) => self.seals.handle_dismissal(),
             Ruling::End(..) => self.seals.handle_end(),
             _ => {}
         }

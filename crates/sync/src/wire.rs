@@ -17,7 +17,9 @@ pub use crate::protocol::proof::Proof;
 pub use crate::protocol::roll::history::History;
 pub use crate::protocol::roll::verdict::{Evidence, Known, Waiting};
 pub use crate::protocol::roll::{MOST_DROPS, Roll, Rules, SeatState};
-pub use crate::protocol::ruling::{Cut, Decision, Height, Ruling, Tally, quorum, start_quorum};
+pub use crate::protocol::ruling::{
+    Cut, Decision, Docket, Height, Ruling, Tally, quorum, start_quorum,
+};
 pub use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
 pub use crate::protocol::seals::{Complaint, Seal, Seals, View};
 pub use crate::protocol::signing::{

@@ -86,7 +86,7 @@ impl Draw<'_, '_> {
             Kind::Condemnation => gossip(Message::Condemnation(self.certificate(Self::complaint))),
             Kind::Seal => {
                 let Cut { seat, term, last: holds } = self.cut();
-                gossip(Message::Seal(liar.sign(Seal { seat, term, holds })))
+                gossip(Message::Seal(liar.sign(Seal { seat, term, holds, docket: self.docket() })))
             }
             Kind::Vote => gossip(Message::Vote(liar.sign(self.vote()))),
             Kind::Polka => gossip(Message::Polka(self.certificate(Self::vote))),
@@ -239,7 +239,11 @@ impl Draw<'_, '_> {
     fn complaint(&mut self) -> Complaint {
         let (seat, frame) = (self.seat(), self.frame());
         let checkpoint = self.near(frame - frame.0.rem_euclid(INTERVAL.into()));
-        Complaint { seat, term: self.term(seat), checkpoint }
+        Complaint { seat, term: self.term(seat), checkpoint, docket: self.docket() }
+    }
+
+    fn docket(&mut self) -> Option<Frame> {
+        if self.byte() < 224 { self.insight().log.lineup().docket() } else { Some(self.frame()) }
     }
 
     fn cut(&mut self) -> Cut {
@@ -289,7 +293,8 @@ impl Draw<'_, '_> {
 
     fn ruling(&mut self) -> Ruling {
         let (seats, seat) = (self.seats(), self.seat());
-        match self.below(7) {
+        match self.below(8) {
+            7 => Ruling::Dismiss(self.complaint().checkpoint),
             0 => Ruling::Admit(Signed {
                 seat: if self.byte() < 192 { self.liar.seat } else { seat },
                 ..self.liar.sign(self.ask_to_join())

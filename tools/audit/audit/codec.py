@@ -149,11 +149,12 @@ RULING = enum(
     resume=struct(frame=FRAME, terms=TERMS),
     record=struct(frame=FRAME, decisions=vec(DECISION)),
     end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), struct(charged=per_seat(U32), standings=option(FINISH))),
+    dismiss=FRAME,
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
-COMPLAINT = struct(seat=SEAT, term=U8, checkpoint=FRAME)
-SEAL = struct(seat=SEAT, term=U8, holds=FRAME)
+COMPLAINT = struct(seat=SEAT, term=U8, checkpoint=FRAME, docket=option(FRAME))
+SEAL = struct(seat=SEAT, term=U8, holds=FRAME, docket=option(FRAME))
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,

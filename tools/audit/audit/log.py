@@ -92,6 +92,10 @@ class Log:
                 self.members.remove(seat)
                 self.removals.append((decision["frame"], seat))
 
+    def _dismiss(self, frame):
+        earlier = [ruling["dismiss"] for ruling in self.rulings[:-1] if "dismiss" in ruling]
+        need(all(it < frame for it in earlier), "a dismissal is out of order")
+
     def _end(self, fields):
         self.outcome, self.tally = fields
 

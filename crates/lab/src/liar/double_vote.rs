@@ -25,7 +25,7 @@ fn rival(ruling: &Ruling) -> Ruling {
         Ruling::Resume { frame, .. } | Ruling::Record { frame, .. } => *frame = *frame + 1,
         Ruling::End(Outcome::Finished { ranking, .. }, _) => ranking.reverse(),
         Ruling::Start { lives, .. } => lives.0.rotate_left(1),
-        Ruling::Admit(_) | Ruling::End(..) => return Ruling::Cut(Vec::new()),
+        Ruling::Admit(_) | Ruling::End(..) | Ruling::Dismiss(_) => return Ruling::Cut(Vec::new()),
     }
     rival
 }

@@ -151,7 +151,12 @@ impl Forger {
 
     /// What anyone would say who was stuck for want of `seat` just now.
     pub fn complaint(&self, seat: Seat) -> Complaint {
-        Complaint { seat, term: self.terms[seat], checkpoint: self.checkpoint_before() }
+        Complaint {
+            seat,
+            term: self.terms[seat],
+            checkpoint: self.checkpoint_before(),
+            docket: self.log.lineup().docket(),
+        }
     }
 
     /// How much `seat` says that it holds of the stream that the liar is signing.

@@ -113,7 +113,7 @@ impl World {
             let (frame, lost) = peer.lost(&self.streams);
             let checkpoint = frame - frame.0.rem_euclid(peer.history.rules().interval);
             for id @ (seat, term) in lost.into_iter().filter(|&id| peer.is_open(id)) {
-                let complaint = (peer.me, Complaint { seat, term, checkpoint }, ());
+                let complaint = (peer.me, Complaint { seat, term, checkpoint, docket: None }, ());
                 let proof = tally.handle_complaint(complaint, case.seats, case.quorum());
                 condemned.extend(proof.map(|_| id));
             }

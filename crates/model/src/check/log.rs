@@ -43,7 +43,7 @@ impl World {
         for sealer in sealers.iter().map(|by| &self.peers[&by]) {
             for id @ (seat, term) in peer.seals.condemned() {
                 if let Some(holds) = sealer.sealed(id) {
-                    seals.handle_seal(sealer.me, Seal { seat, term, holds });
+                    seals.handle_seal(sealer.me, Seal { seat, term, holds, docket: None });
                 }
             }
         }

@@ -91,7 +91,10 @@ impl Dice {
             3 => Action::Lie(self.lie(case, world)),
             4 => Action::Acknowledge(me, seat),
             5..=7 if condemned || rare && self.suspects.contains(seat) => Action::Seal(me, id),
-            8 => Action::FalseSeal(me, Seal { seat, term, holds: frame + self.rng.i32(0..4) }),
+            8 => Action::FalseSeal(
+                me,
+                Seal { seat, term, holds: frame + self.rng.i32(0..4), docket: None },
+            ),
             9..=11 => Action::Cut(Cut { seat, term, last: frame }),
             12 => Action::Resume(halted_at, peer.returning(halted_at + 1)),
             13 => Action::Admit(me),

@@ -148,6 +148,11 @@ impl Gossip {
             let admitted = enacted.admitted.iter().find(|it| it.seat == post.seat);
             match post.topic {
                 Topic::JoinRequest => admitted.is_none(),
+                Topic::Complaint(_) | Topic::Condemnation(..) | Topic::Seal(..)
+                    if matches!(enacted.ruling, Ruling::Dismiss(_)) =>
+                {
+                    false
+                }
                 Topic::Complaint(seat) => cuts.iter().all(|cut| cut.seat != seat),
                 Topic::Condemnation(seat, term) => !is_cut(seat, term),
                 Topic::Seal(seat, term) => {

@@ -298,7 +298,11 @@ impl Rig {
     }
 
     pub fn seal(&mut self, by: &str, of: usize, holds: i32) -> &mut Rig {
-        self.hear(by, Message::Seal, Seal { seat: seat(of), term: 0, holds: Frame(holds) })
+        self.hear(
+            by,
+            Message::Seal,
+            Seal { seat: seat(of), term: 0, holds: Frame(holds), docket: None },
+        )
     }
 
     pub fn own_seal(&self, of: usize) -> Option<i32> {
@@ -362,7 +366,7 @@ impl Rig {
 }
 
 pub fn complaint(of: usize, checkpoint: i32) -> Complaint {
-    Complaint { seat: seat(of), term: 0, checkpoint: Frame(checkpoint) }
+    Complaint { seat: seat(of), term: 0, checkpoint: Frame(checkpoint), docket: None }
 }
 
 /// The seat and last frame of each claim among `parts`.

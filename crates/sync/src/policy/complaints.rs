@@ -29,8 +29,28 @@ pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
         let overdue = facts.older_than(allowance(facts) + OVERDUE);
         streams.extend(followed(facts, overdue - facts.in_touch()));
     }
-    let checkpoint = frame - frame.0.rem_euclid(facts.history().rules().interval);
-    streams.into_iter().map(|(seat, term)| Complaint { seat, term, checkpoint }).collect()
+    let (checkpoint, docket) = (checkpoint_before(facts, frame), facts.lineup().docket());
+    streams.into_iter().map(|(seat, term)| Complaint { seat, term, checkpoint, docket }).collect()
+}
+
+/// The checkpoint that the race has gone on to, if that has left complaints behind which liars could
+/// make a quorum.
+pub fn to_dismiss(facts: &Facts) -> Option<Frame> {
+    let (lineup, passed) = (facts.lineup(), checkpoint_before(facts, facts.history().confirmed()));
+    let liars = lineup.members().len() - lineup.quorum();
+    let are_left = |seat| {
+        let is_left = |it: &&Complaint| it.checkpoint < passed && lineup.is_open(seat, it.term);
+        facts.seals().complaints_of(seat).filter(is_left).count() + liars >= lineup.quorum()
+    };
+    (may_dismiss(facts, passed) && lineup.members().iter().any(are_left)).then_some(passed)
+}
+
+/// A dismissal starts every case afresh, so it must not come often, nor when a cut is under way.
+pub fn may_dismiss(facts: &Facts, frame: Frame) -> bool {
+    facts.history().rules().is_checkpoint(frame)
+        && frame <= facts.history().confirmed()
+        && Some(frame) > facts.lineup().docket()
+        && facts.seals().condemned().next().is_none()
 }
 
 /// Whether a complaint of this peer's would add anything.
@@ -51,7 +71,7 @@ pub fn seals_due(facts: &Facts) -> Vec<Seal> {
             SeatState::Active { term: racing, since } if racing == term => holds.max(since - 1),
             _ => holds,
         };
-        Seal { seat, term, holds }
+        Seal { seat, term, holds, docket: facts.lineup().docket() }
     };
     let unsealed =
         |&(seat, term): &(Seat, Term)| facts.seals().seal(facts.me, seat, term).is_none();
@@ -83,6 +103,10 @@ pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
 pub fn has_company(facts: &Facts) -> bool {
     let punctual = facts.in_touch() - facts.older_than(allowance(facts) + STALLED);
     punctual.len() >= facts.log().quorum()
+}
+
+fn checkpoint_before(facts: &Facts, frame: Frame) -> Frame {
+    frame - frame.0.rem_euclid(facts.history().rules().interval)
 }
 
 fn signed(facts: &Facts, seat: Seat, term: Term) -> Frame {

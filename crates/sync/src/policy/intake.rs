@@ -13,7 +13,7 @@ use crate::protocol::log::Vote;
 use crate::protocol::mark::Term;
 use crate::protocol::message::Message;
 use crate::protocol::proof::Proof;
-use crate::protocol::ruling::{Height, Ruling};
+use crate::protocol::ruling::{Docket, Height, Ruling};
 use crate::protocol::run::Claim;
 use crate::protocol::seals::{Complaint, Seal};
 use crate::protocol::signing::{Certificate, Signed, SigningContext};
@@ -97,7 +97,7 @@ pub fn slot(facts: &Facts, message: &Message) -> Result<Slot, Declined> {
         }
         _ if !facts.log().started() => Err(Declined::Early),
         Message::Complaint(Signed { seat: by, body, .. }) => {
-            uncut(facts, body.seat, body.term)?;
+            uncut(facts, body.seat, body.term, body.docket)?;
             early_if(is_premature(facts, body.checkpoint))?;
             let interval = facts.history().rules().interval;
             let fits = members.contains(*by) && body.checkpoint.0 % interval == 0;
@@ -105,13 +105,13 @@ pub fn slot(facts: &Facts, message: &Message) -> Result<Slot, Declined> {
             news(fits && recent && seals.is_news(*by, body), Topic::Complaint(body.seat), *by)
         }
         Message::Condemnation(complaints) => {
-            let Complaint { seat, term, .. } = complaints.body;
-            uncut(facts, seat, term)?;
+            let Complaint { seat, term, docket, .. } = complaints.body;
+            uncut(facts, seat, term, docket)?;
             early_if(!facts.log().was_quorum(complaints.signers()))?;
             news(!seals.is_condemned(seat, term), Topic::Condemnation(seat, term), me)
         }
-        &Message::Seal(Signed { seat: by, body: Seal { seat, term, .. }, .. }) => {
-            uncut(facts, seat, term)?;
+        &Message::Seal(Signed { seat: by, body: Seal { seat, term, docket, .. }, .. }) => {
+            uncut(facts, seat, term, docket)?;
             early_if(!seals.is_condemned(seat, term))?;
             let is_news = members.contains(by) && seals.seal(by, seat, term).is_none();
             news(is_news, Topic::Seal(seat, term), by)
@@ -177,10 +177,11 @@ fn is_premature(facts: &Facts, frame: Frame) -> bool {
     frame > reached + facts.history().rules().interval
 }
 
-fn uncut(facts: &Facts, seat: Seat, term: Term) -> Result<(), Declined> {
+fn uncut(facts: &Facts, seat: Seat, term: Term, docket: Docket) -> Result<(), Declined> {
+    early_if(docket > facts.lineup().docket())?;
     let record = facts.lineup().term(seat, term).ok_or(Declined::Early)?;
     let is_open = record.cut.is_none() && facts.log().outcome().is_none();
-    if is_open { Ok(()) } else { Err(Declined::Stale) }
+    if is_open && docket == facts.lineup().docket() { Ok(()) } else { Err(Declined::Stale) }
 }
 
 fn at_height(facts: &Facts, height: Height) -> Result<(), Declined> {

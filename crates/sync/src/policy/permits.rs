@@ -131,7 +131,11 @@ pub fn has_caught_up(facts: &Facts) -> bool {
     let others = facts.lineup().members().without(facts.me);
     let covered = others & facts.network.links().seats(|it| it.first_report().is_some_and(covers));
     let knows = covered.len() >= facts.log().quorum().min(others.len());
+    // One liar's report can spoil that quorum. But a race that flows soon leaves those frames behind.
+    let standstill = facts.consensus.standstill();
+    let is_level = |reported| reported - facts.history().frame() <= 2 * facts.pacer.allowance();
+    let has_passed = standstill.is_informed() && facts.reported_frame().is_some_and(is_level);
     facts.log().started()
         && !facts.recovery.has_lost_state()
-        && (knows || facts.consensus.standstill().is_hopeless())
+        && (knows || has_passed || standstill.is_hopeless())
 }

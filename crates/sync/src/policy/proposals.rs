@@ -47,6 +47,7 @@ pub fn proposal(facts: &Facts) -> Option<Ruling> {
         .or_else(|| resumption(facts))
         .or_else(|| admission(facts))
         .or_else(|| record(facts).filter(|_| !cutting))
+        .or_else(|| complaints::to_dismiss(facts).map(Ruling::Dismiss))
 }
 
 /// Whether it would go along with a leader who proposed `ruling`.
@@ -69,6 +70,7 @@ pub fn accepts(facts: &Facts, ruling: &Ruling) -> bool {
             !cuts.is_empty() && cuts.iter().all(|cut| facts.seals().accepts(cut, &view))
         }
         Ruling::Resume { frame, terms } => accepts_resumption(facts, *frame, terms),
+        Ruling::Dismiss(frame) => complaints::may_dismiss(facts, *frame),
         Ruling::Record { .. } => record(facts).as_ref() == Some(ruling),
         Ruling::End(Outcome::Finished { .. }, _) => finish(facts).as_ref() == Some(ruling),
     }

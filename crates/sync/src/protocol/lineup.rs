@@ -2,7 +2,7 @@
 
 use crate::protocol::mark::{Cell, Term, Terms};
 use crate::protocol::roll::verdict::Known;
-use crate::protocol::ruling::{Cut, Ruling, quorum};
+use crate::protocol::ruling::{Cut, Docket, Ruling, quorum};
 use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
 
 /// One term of a seat.
@@ -25,12 +25,13 @@ pub struct Lineup {
     /// In the order of the log, each with the frame it is gone from.
     removals: Vec<(Frame, Seat)>,
     resumptions: Vec<(Frame, Terms)>,
+    docket: Docket,
 }
 
 impl Lineup {
     pub fn new(members: Seats) -> Lineup {
-        let (terms, starters, active, recorded, removals, resumptions) = Default::default();
-        Lineup { terms, members, starters, active, recorded, removals, resumptions }
+        let (terms, starters, active, recorded, removals, resumptions, docket) = Default::default();
+        Lineup { terms, members, starters, active, recorded, removals, resumptions, docket }
     }
 
     /// Every seat whose removal has not been recorded.
@@ -53,6 +54,10 @@ impl Lineup {
 
     pub fn recorded(&self) -> Option<Frame> {
         self.recorded
+    }
+
+    pub fn docket(&self) -> Docket {
+        self.docket
     }
 
     pub fn terms(&self, seat: Seat) -> &[TermRecord] {
@@ -136,6 +141,7 @@ impl Lineup {
                     self.record(decision.seat, decision.change, decision.frame);
                 }
             }
+            Ruling::Dismiss(frame) => self.docket = Some(*frame),
             Ruling::Admit(_) | Ruling::End(..) => {}
         }
     }

@@ -12,6 +12,9 @@ use crate::{Change, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Standi
 /// The number of rulings before the one in question. The start has height 0.
 pub type Height = u32;
 
+/// The frame of the last dismissal. Complaints and seals name it, and hold only until the next.
+pub type Docket = Option<Frame>;
+
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -28,6 +31,9 @@ pub enum Ruling {
     Record { frame: Frame, decisions: Vec<Decision> },
     /// The last ruling.
     End(Outcome, Tally),
+    /// Voids every complaint and seal so far, as the race has gone on to this checkpoint. A liar could
+    /// otherwise keep a few honest complaints, and make them a quorum with its own when it liked.
+    Dismiss(Frame),
 }
 
 impl Ruling {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::mark::Term;
-use crate::protocol::ruling::Cut;
+use crate::protocol::ruling::{Cut, Docket};
 use crate::protocol::signing::{Certificate, Signable, SignedKind};
 use crate::{Frame, PerSeat, Seat, Seats};
 
@@ -23,6 +23,7 @@ pub struct Complaint {
     pub term: Term,
     /// The checkpoint before the frame, so that complaints about different stalls don't add up.
     pub checkpoint: Frame,
+    pub docket: Docket,
 }
 
 impl Signable for Complaint {
@@ -37,6 +38,7 @@ pub struct Seal {
     pub seat: Seat,
     pub term: Term,
     pub holds: Frame,
+    pub docket: Docket,
 }
 
 impl Signable for Seal {
@@ -114,6 +116,10 @@ impl<S: Clone> Seals<S> {
         self.condemned.clear();
     }
 
+    pub fn handle_dismissal(&mut self) {
+        *self = Seals::new(self.me);
+    }
+
     /// `by` has a new life, which is not bound by the seals of its last and has to make its own.
     pub fn handle_new_life(&mut self, by: Seat) {
         self.condemned.values_mut().for_each(|holds| holds[by] = None);
@@ -121,6 +127,11 @@ impl<S: Clone> Seals<S> {
 
     pub fn is_condemned(&self, seat: Seat, term: Term) -> bool {
         self.condemned.contains_key(&(seat, term))
+    }
+
+    /// Everyone's latest complaint of `seat`.
+    pub fn complaints_of(&self, seat: Seat) -> impl Iterator<Item = &Complaint> {
+        self.complaints[seat].0.iter().flatten().map(|(complaint, _)| complaint)
     }
 
     pub fn condemned(&self) -> impl Iterator<Item = (Seat, Term)> {

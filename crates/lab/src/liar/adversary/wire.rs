@@ -262,7 +262,12 @@ pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
         Kind::Complaint => Message::Complaint(forger.sign(forger.complaint(seat))),
         Kind::Seal => {
             let (term, holds) = (forger.terms[seat], forger.held[seat]);
-            Message::Seal(forger.sign(Seal { seat, term, holds }))
+            Message::Seal(forger.sign(Seal {
+                seat,
+                term,
+                holds,
+                docket: forger.log.lineup().docket(),
+            }))
         }
         Kind::Vote => {
             let ballot = match rule.form % 3 {
@@ -304,12 +309,13 @@ fn ruling(rule: &Rule, forger: &Forger) -> Option<Ruling> {
     let named = |seat| rule.about.contains(seat).then_some(forger.terms[seat]);
     let cut = |seat| Cut { seat, term: forger.terms[seat], last: forger.held[seat] };
     let removal = Decision::new(seat, Change::Remove, frame, Why::TimedOut);
-    Some(match rule.form / 3 % 6 {
+    Some(match rule.form / 3 % 7 {
         0 => Ruling::Admit(request(forger)?),
         1 => Ruling::Cut(rule.about.iter().map(cut).collect()),
         2 => Ruling::Resume { frame, terms: Terms(PerSeat::from_fn(named)) },
         3 => Ruling::Record { frame, decisions: vec![removal] },
         4 => Ruling::End(Outcome::Void { cheater: seat }, forger.checkpoint?.tally()),
+        6 => Ruling::Dismiss(forger.checkpoint_before()),
         _ => {
             let (at, ranking) = (forger.checkpoint?, forger.seats().iter().collect());
             Ruling::End(Outcome::Finished { frame: at.frame, hash: at.state, ranking }, at.tally())

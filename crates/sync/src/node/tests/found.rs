@@ -205,3 +205,25 @@ fn a_seat_that_waits_for_its_jurors_turns_firm_whatever_a_liar_acknowledges() {
     rig.beat_at(103);
     assert_eq!(rig.own_mark().stance, Stance::Firm);
 }
+
+#[test]
+fn complaints_that_the_race_has_left_behind_are_dismissed_before_a_liar_can_add_its_own() {
+    let proposal =
+        |by, frame| Rig::racing(frame).hear(by, Message::Complaint, complaint(7, 0)).proposal();
+    assert_eq!(proposal("12", 130), Some(Ruling::Dismiss(Frame(120))));
+    assert_eq!([proposal("1", 130), proposal("12", 119)], [None, None]);
+
+    let mut rig = Rig::racing(130);
+    let accepted = |rig: &Rig| [0, 119, 120, 240].map(|at| rig.accepts(Ruling::Dismiss(Frame(at))));
+    assert_eq!(accepted(&rig), [false, false, true, false]);
+    assert_eq!(accepted(rig.condemn(7).deliberate()), [false; 4]);
+    assert!(rig.own_seal(7).is_some());
+    assert_eq!(accepted(rig.rule(Ruling::Dismiss(Frame(120)))), [false; 4]);
+    assert_eq!(rig.own_seal(7), None);
+    for (docket, taken) in [(None, false), (Some(Frame(240)), false), (Some(Frame(120)), true)] {
+        let kept = rig.field.certify(seats("12345"), Complaint { docket, ..complaint(7, 0) });
+        assert_eq!(rig.takes(Message::Condemnation(kept)), taken);
+    }
+    let old = Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None };
+    assert!(!rig.takes(Message::Seal(rig.field.sign(2, old))));
+}

@@ -12,7 +12,12 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
         Message::JoinRequest(sign(rig, by, forge, rig.join_request_of(by))),
         Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
         Message::Complaint(sign(rig, by, forge, complaint(6, 0))),
-        Message::Seal(sign(rig, by, forge, Seal { seat: seat(7), term: 0, holds: Frame(9) })),
+        Message::Seal(sign(
+            rig,
+            by,
+            forge,
+            Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None },
+        )),
         Message::Checkpoint(sign(rig, by, forge, CheckpointVote { checkpoint, height })),
     ]
 }
@@ -70,7 +75,9 @@ fn a_complaint_is_of_an_uncut_stream_and_a_checkpoint_near_the_present() {
 #[test]
 fn a_condemnation_takes_a_quorums_signatures_and_comes_before_any_seal() {
     let mut rig = Rig::racing(10);
-    let seal = Message::Seal(rig.field.sign(2, Seal { seat: seat(7), term: 0, holds: Frame(9) }));
+    let seal = Message::Seal(
+        rig.field.sign(2, Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None }),
+    );
     let [few, enough] = ["1234", "12345"].map(|by| rig.field.certify(seats(by), complaint(7, 0)));
     let mut forged = enough.clone();
     forged.signatures[4].1 = forged.signatures[3].1;
@@ -82,7 +89,7 @@ fn a_condemnation_takes_a_quorums_signatures_and_comes_before_any_seal() {
 #[test]
 fn an_earlier_lifes_seal_or_join_request_does_not_pass_for_this_ones() {
     let mut rig = Rig::racing(10);
-    let seal = Seal { seat: seat(7), term: 0, holds: Frame(5) };
+    let seal = Seal { seat: seat(7), term: 0, holds: Frame(5), docket: None };
     let own = [
         Message::Seal(rig.field.sign(0, seal)),
         Message::JoinRequest(rig.field.sign(0, rig.join_request_of(0))),

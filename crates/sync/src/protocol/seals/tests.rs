@@ -4,7 +4,7 @@ use crate::consensus::standstill::Standstill;
 use crate::fixture::*;
 
 fn complaint(term: Term, checkpoint: i32) -> Complaint {
-    Complaint { seat: seat(7), term, checkpoint: Frame(checkpoint) }
+    Complaint { seat: seat(7), term, checkpoint: Frame(checkpoint), docket: None }
 }
 
 /// Who condemns seat 7 after these complaints, if anyone does. Seat 6 has been removed.
@@ -20,7 +20,7 @@ fn sealed(holdings: &[(&str, i32)]) -> Seals<()> {
     let mut seals = Seals::new(seat(0));
     seals.handle_condemnation(seat(7), 0);
     for &(by, holds) in holdings {
-        let seal = Seal { seat: seat(7), term: 0, holds: Frame(holds) };
+        let seal = Seal { seat: seat(7), term: 0, holds: Frame(holds), docket: None };
         seats(by).iter().for_each(|by| seals.handle_seal(by, seal));
     }
     seals
@@ -57,7 +57,7 @@ fn a_complaint_is_news_only_if_it_is_later_and_its_stream_is_not_condemned() {
 #[test]
 fn only_a_seats_first_seal_on_a_condemned_stream_counts_until_it_has_a_new_life() {
     let mut seals = sealed(&[("1", 10), ("12", 20)]);
-    seals.handle_seal(seat(1), Seal { seat: seat(7), term: 1, holds: Frame(5) });
+    seals.handle_seal(seat(1), Seal { seat: seat(7), term: 1, holds: Frame(5), docket: None });
     assert_eq!([0, 1].map(|term| seals.seal(seat(1), seat(7), term)), [Some(Frame(10)), None]);
     seals.handle_condemnation(seat(7), 0);
     seals.handle_new_life(seat(1));
@@ -102,7 +102,7 @@ fn streams_that_are_condemned_together_are_cut_together() {
     let mut seals = sealed(&[("0", 10)]);
     seals.handle_condemnation(seat(6), 2);
     assert_eq!(proposal(&seals, "", 20), None);
-    seals.handle_seal(seat(0), Seal { seat: seat(6), term: 2, holds: Frame(15) });
+    seals.handle_seal(seat(0), Seal { seat: seat(6), term: 2, holds: Frame(15), docket: None });
     let cuts = seals.cuts(&view("067", 20)).unwrap();
     assert_eq!(Vec::from_iter(cuts.iter().map(|cut| (cut.term, cut.last.0))), [(2, 15), (0, 10)]);
 }

@@ -111,7 +111,7 @@ fn a_shared_secret_is_the_same_at_both_ends_and_nobody_elses() {
 fn a_complaint_does_not_pass_for_a_seal() {
     let field = Field::after(&[]);
     let Signed { seat, signature, .. } =
-        field.sign(1, Complaint { seat: seat(7), term: 0, checkpoint: Frame(120) });
-    let body = Seal { seat: crate::fixture::seat(7), term: 0, holds: Frame(120) };
+        field.sign(1, Complaint { seat: seat(7), term: 0, checkpoint: Frame(120), docket: None });
+    let body = Seal { seat: crate::fixture::seat(7), term: 0, holds: Frame(120), docket: None };
     assert!(!field.context.check(&Signed { seat, body, signature }));
 }
