@@ -57,6 +57,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `idle-input-decided-anew` | telling the game of an input signed for a decided frame | `the_game_is_told_of_an_idle_input` |
 | `four-games-hang` | a hung game's peer votes on frames that it has not settled | `a_peer_whose_game_has_hung_votes` |
 | `out-of-frames-in-a-long-stall` | leniency in a stall that outlasts every deadline | `nobody_is_lacked_in_a_stall` |
+| `benched-by-late-blame` | a blame waits 10 frames for a signature, not 60 | `a_blame_does_not_wait_long` |
 | none kept | no repair, and no telling of unrecorded changes, while the log is behind | `a_peer_whose_log_is_behind_does_not_blame`, `no_unrecorded_change_is_told` |
 | none kept | leniency after a jump of the clock | `nobody_is_lacked_just_after` |
 | none kept | a seal is no earlier than a return | `a_seal_is_no_earlier` |
@@ -74,4 +75,4 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `penalty-that-half-see`, `slow-ruling-makes-a-nuisance` | Nobody counts offences by itself. The roll does. |
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |

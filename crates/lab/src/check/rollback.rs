@@ -12,15 +12,16 @@ pub fn check(race: &Evidence, found: &mut Found) {
 
 fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
     let deepest = race.config.max_rollback;
-    let (mut settled, mut shown) = (Frame::START, None);
+    let (mut settled, mut raced, mut shown) = (Frame::START, Frame::START, None);
     let mut add = |frame, what: String| found.add(life.seat, frame, what);
     for entry in life.entries() {
         match *entry {
-            Entry::Settle { frame, .. } => {
+            Entry::Settle { frame, inputs, .. } => {
                 if frame != settled + 1 {
                     add(frame, format!("settled out of order, after frame {settled}"));
                 }
                 settled = frame;
+                raced = inputs[life.seat].map_or(raced, |_| frame);
             }
             Entry::Show { frame, rollback, .. } => {
                 if rollback > deepest.into() {
@@ -34,7 +35,8 @@ fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
                 }
             }
             Entry::Load { snapshot, why } => {
-                if !life.restarted && !may_load(race, life.seat, settled, snapshot.frame, why) {
+                let allowed = may_load(race, life.seat, (settled, raced), snapshot.frame, why);
+                if !life.restarted && !allowed {
                     let what = format!("loaded a snapshot while healthy, at frame {settled}");
                     add(snapshot.frame, what);
                 }
@@ -46,7 +48,15 @@ fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
 }
 
 /// Settled frames are given up only by a peer that dropped out or diverged.
-fn may_load(race: &Evidence, seat: Seat, settled: Frame, to: Frame, why: LoadReason) -> bool {
+///
+/// `raced` is the last frame that it settled with an input of its own.
+fn may_load(
+    race: &Evidence,
+    seat: Seat,
+    (settled, raced): (Frame, Frame),
+    to: Frame,
+    why: LoadReason,
+) -> bool {
     let interval = race.config.checkpoint();
     // It may be following from well behind, or just readmitted, when it finds that it must load.
     let (first, last) = (settled - interval, settled + 3 * interval);
@@ -61,8 +71,10 @@ fn may_load(race: &Evidence, seat: Seat, settled: Frame, to: Frame, why: LoadRea
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
-    // What a seat has settled since it came back stands, so it can only need to catch up.
-    let out = race.rulings.out_during(seat, if to >= settled { first } else { settled }, last);
+    // What a seat has settled since it came back stands, so it can only need to catch up. A resumption
+    // may date its return before frames that it had only watched.
+    let watching = (raced + 1).clamp(first, settled);
+    let out = race.rulings.out_during(seat, if to >= settled { first } else { watching }, last);
     suspended || unrecorded || out || diverged || straggler || outnumbered
 }
 

@@ -312,6 +312,17 @@ fn promise_2_a_seat_that_was_just_readmitted_may_jump_ahead_but_not_go_back() {
     assert!(healthy(1000, 960));
 }
 
+#[test]
+fn promise_2_a_seat_may_go_back_over_frames_that_it_only_watched() {
+    let healthy = |watched_until| {
+        let watch = |race: Fixture, at| race.edit(3, settled_input(at, 3, |_| None));
+        let race = (930..=watched_until).fold(following(306, 930), watch);
+        let load = vec![Load { snapshot: certified(840), why: LoadReason::Rejoin }];
+        race.insert(3, 950, load).verdict().to_string().contains("while healthy")
+    };
+    assert!(!healthy(950) && healthy(940));
+}
+
 /// Seat 3 is cut at `cut`, and seat 1 counts it there all the same, having `heard` of that or not.
 fn overran(fault: &str, cut: i32, heard: bool) -> Fixture {
     Fixture::new(&format!("{GONE}\n{fault}"), &[(3, cut, None)])

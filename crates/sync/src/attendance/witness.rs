@@ -239,8 +239,13 @@ impl Witness {
         if frame <= std::mem::replace(&mut self.marked, frame) {
             self.watches.0.iter_mut().for_each(|watch| watch.judged = Frame(i32::MIN));
         }
-        let suffering = self.watches.0.iter().any(|watch| watch.waits.unblamed >= 2 * BLAME);
-        if fresh || suffering || frame - self.lazy.0 >= LAZY {
+        // A penalty begins with its last blame, and must be over soon after the trouble that earned it.
+        let may_wait = match self.watches.0.iter().map(|it| it.waits.unblamed / BLAME).max() {
+            None | Some(0) => LAZY,
+            Some(1) => LAZY / 6,
+            Some(_) => 0,
+        };
+        if fresh || frame - self.lazy.0 >= may_wait {
             self.update_lazy_fields(frame, roll);
         }
         let (_, lazy) = self.lazy;

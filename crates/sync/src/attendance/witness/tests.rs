@@ -244,6 +244,24 @@ fn each_stall_is_blamed_once_and_never_on_this_peer() {
 }
 
 #[test]
+fn a_blame_does_not_wait_long_for_a_press_of_the_button() {
+    let mut stand = Stand::usual();
+    let last = stand.due;
+    stand.show(|it, roll, view| it.poll_mark(last, true, roll, view));
+    let mut blamed = |after| {
+        stand.signed = PerSeat([stand.due; _]);
+        stand.beat(true);
+        stand.show(|it, roll, view| {
+            if after <= crate::protocol::roll::BLAME {
+                it.handle_stall(seats("7"), view);
+            }
+            it.poll_mark(last + after, false, roll, view).blamed
+        })
+    };
+    assert_eq!((1..60).find(|&after| blamed(after) == seats("7")), Some(10));
+}
+
+#[test]
 fn a_returning_seat_is_vouched_for_only_while_its_stream_keeps_coming_in_time() {
     let mut stand = Stand::usual();
     stand.returning[seat(7)] = Some(3);
