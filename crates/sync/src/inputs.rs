@@ -166,6 +166,10 @@ impl Evidence for AtHand<'_> {
         self.lineup.known((seat, term), frame, sealed, self.inputs.streams.cell(seat, term, frame))
     }
 
+    fn same_before(&self, seat: Seat, term: Term, frame: Frame) -> Frame {
+        self.inputs.streams.get(seat, term).map_or(frame + 1, |it| it.next_change(frame))
+    }
+
     fn resumed(&self, frame: Frame) -> Option<&Terms> {
         self.lineup.resumed(frame)
     }

@@ -25,6 +25,7 @@ use crate::pacer::Pacer;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Term;
+use crate::protocol::roll::SeatState;
 use crate::protocol::roll::history::History;
 use crate::protocol::seals::Seals;
 use crate::protocol::streams::Streams;
@@ -138,7 +139,7 @@ impl Facts<'_> {
     /// The term in which a suspended seat may come back.
     pub fn returning_term(&self, seat: Seat) -> Option<Term> {
         let term = self.streams().followed_term(seat);
-        let suspended = self.history().roll().suspended().contains(seat);
+        let suspended = matches!(self.history().roll().state(seat), SeatState::Suspended { .. });
         (suspended && self.is_open(seat, term)).then_some(term)
     }
 }

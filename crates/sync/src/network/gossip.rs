@@ -233,7 +233,8 @@ impl Gossip {
         now: Time,
     ) {
         for own in [true, false] {
-            for post in self.posts.iter_mut().filter(|post| post.own == own) {
+            let wanted = |post: &&mut Post| post.own == own && post.lacking.contains(link.seat);
+            for post in self.posts.iter_mut().filter(wanted) {
                 // A quorum may need this peer's word, so a full line can't stop that.
                 let sends = post.deliveries[link.seat].resend.sends;
                 let (is_first, class) = (
@@ -253,9 +254,6 @@ impl Gossip {
 
 impl Post {
     fn is_due(&self, link: &Link, repeats: u32, now: Time) -> bool {
-        if !self.lacking.contains(link.seat) {
-            return false;
-        }
         let resend = self.deliveries[link.seat].resend;
         let answer_due = link.answer_due();
         let first_hand =

@@ -147,10 +147,13 @@ fn may_admit(facts: &Facts, seat: Seat) -> bool {
 
 /// The seat with the fewest terms goes first, so that one which keeps asking holds up no other.
 fn admission(facts: &Facts) -> Option<Ruling> {
-    let admissible = facts.lineup().members().filter(|seat| may_admit(facts, seat));
-    let requests =
-        admissible.iter().filter_map(|seat| facts.consensus.join_requests().latest(seat));
-    requests.min_by_key(|it| it.body.term).cloned().map(Ruling::Admit)
+    let members = facts.lineup().members().iter();
+    let requests = members.filter_map(|seat| facts.consensus.join_requests().latest(seat));
+    requests
+        .filter(|it| may_admit(facts, it.seat))
+        .min_by_key(|it| it.body.term)
+        .cloned()
+        .map(Ruling::Admit)
 }
 
 /// Liars can ask to join without end, and must not keep a cut waiting with it.
@@ -191,11 +194,11 @@ fn unrecorded<'a>(facts: &Facts<'a>) -> impl Iterator<Item = &'a Made> {
     let has_hung = facts.finish.leaving_since().is_some() && !over;
     let reached = if has_hung { history.frame() } else { settled.min(history.frame()) };
     let awaited = awaited_at_finish(facts).unwrap_or_default();
-    let closed = over.then(|| history.windows_closed(settled, awaited)).flatten();
+    let closed = move || over.then(|| history.windows_closed(settled, awaited)).flatten();
     let bears = move |&&(at, decision): &&Made| {
         let timed_out = decision.change == Change::Remove
             && awaited.contains(decision.seat)
-            && closed.is_none_or(|closed| at <= closed);
+            && closed().is_none_or(|closed| at <= closed);
         (at <= reached || timed_out) && (!over || decision.frame <= settled)
     };
     let decisions = history.decisions();

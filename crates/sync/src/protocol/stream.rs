@@ -51,9 +51,19 @@ impl Stream {
 
     pub fn cell(&self, frame: Frame) -> Option<&Cell> {
         let kept = (self.first..=self.held).contains(&frame);
-        match self.changes.back().filter(|_| kept)? {
-            (from, cell) if *from <= frame => cell.as_ref(),
-            _ => self.changes[self.changes.partition_point(|it| it.0 <= frame) - 1].1.as_ref(),
+        kept.then(|| self.changes.get(self.changes_until(frame).checked_sub(1)?)?.1.as_ref())?
+    }
+
+    /// The first frame after `frame` that has another cell, or is not held.
+    pub fn next_change(&self, frame: Frame) -> Frame {
+        self.changes.get(self.changes_until(frame)).map_or(self.held + 1, |&(from, _)| from)
+    }
+
+    /// How many changes there are up to `frame`. It is nearly always one of the newest that is wanted.
+    fn changes_until(&self, frame: Frame) -> usize {
+        match self.changes.iter().rev().take(MIN_RUN as usize).position(|it| it.0 <= frame) {
+            Some(later) => self.changes.len() - later,
+            None => self.changes.partition_point(|it| it.0 <= frame),
         }
     }
 

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use super::verdict::{Evidence, Fate, Waiting, count, fate};
-use super::{Roll, Rules};
+use super::{Roll, Rules, SeatState};
 use crate::protocol::FrameInputs;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::ruling::Decision;
@@ -175,7 +175,7 @@ impl History {
     pub fn windows_closed(&self, last: Frame, mut seats: Seats) -> Option<Frame> {
         let mut rolls = (last.0..=self.frame().0).map_while(|frame| self.at(Frame(frame)));
         let closed = rolls.find(|roll| {
-            seats = (seats & roll.members()).filter(|seat| roll.is_unheard(seat));
+            seats = seats.filter(|it| roll.is_unheard(it) && roll.state(it) != SeatState::Removed);
             seats.is_empty()
         });
         closed.map(Roll::frame)

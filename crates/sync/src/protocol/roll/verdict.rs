@@ -27,6 +27,11 @@ impl<'a> Known<'a> {
 pub trait Evidence {
     fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_>;
 
+    /// A frame after `frame`, which is held, before which the stream surely has no other cell and no gap.
+    fn same_before(&self, _seat: Seat, _term: Term, frame: Frame) -> Frame {
+        frame + 1
+    }
+
     /// Who goes on after `frame`, if frames stood still there.
     fn resumed(&self, frame: Frame) -> Option<&Terms>;
 
@@ -89,9 +94,13 @@ pub fn fate<'a>(roll: &Roll, seat: Seat, evidence: &'a impl Evidence) -> Fate<'a
 /// One beyond a cut reads as "had", because the juror may have settled the input on the strength of it.
 fn had(roll: &Roll, juror: Seat, seat: Seat, evidence: &impl Evidence) -> Option<bool> {
     let (frame, term) = (roll.frame() + 1, roll.term(juror)?);
-    for at in (0..=Deadlines::LONGEST).map(|later| frame + later) {
+    let mut at = frame;
+    while at <= frame + Deadlines::LONGEST {
         match evidence.cell(juror, term, at) {
-            Known::Held(cell) if cell.mark.judges(at, seat) < frame => {}
+            Known::Held(cell) if cell.mark.judges(at, seat) < frame => {
+                let due = frame + cell.mark.deadlines.of(seat);
+                at = due.min(evidence.same_before(juror, term, at));
+            }
             Known::Held(cell) => return Some(!cell.mark.lacked.contains(seat)),
             Known::Missing => return None,
             Known::Cut => return Some(true),
