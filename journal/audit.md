@@ -15,7 +15,7 @@ tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines] 
 - **Launched races** run under `skidline race`, on scenarios from `draw.py`: every fault and lie, overlapping, at the
   start and at the finish; returns after 9.7 s and 13 s; 4–4 splits; majorities paused or killed; all eight restarted in
   turn; and races that shrink to four.
-- **Proxied races** are plain `skidline peer` processes, with a proxy on all 56 links. It delays, loses, reorders,
+- **Proxied races** are plain `skidline peer` processes, with a proxy on all 56 links. It queues, delays, loses, reorders,
   duplicates, replays, corrupts and cuts, and equivocates with a seat's real key. `rig.py` sends the signals and swaps
   the disks. Every datagram is kept and decoded, and one peer runs under `strace` where there is one.
 - **`--deck attacks`** deals 24 further lies in turn, by one to three liars, about half of them with a restart. None of
@@ -311,3 +311,18 @@ From `2f21d11` to `4772947`. Each **No** is a spoiled trace that passed, and is 
 | Two seats that both moved have no excuse; datagrams are at most 548 bytes; no traces is a bad file | Stricter |
 | The audit takes a quorum's `expired` marks as a reason for a removal, and follows the new budget | It follows the protocol. On that path it takes the marks' word for the time, and `check` holds the 10 s |
 | The memory test signs 14 marks, not 15; the restarted duel's line may give a reason; renamed types | Yes: the same assertions |
+
+From `66fdaab` to `f5b0e2b`, and `3cecdcc` before them.
+
+| change | as strict? |
+|---|---|
+| The window of a hung game opens when its node leaves | Yes: the node is heard until then, so the old demand was wrong. But such a game no longer counts as a departure, so a race that shrinks by hung games is owed no result |
+| A hung game that was restarted is owed no removal | **No**: any restart excused it, however long before. Now only one from 5 s before the hitch on, and a test holds that. Such a seat may still be kept for ever, where a window from its last restart would do |
+| A hitch of a window or more is no mere hindrance | Right with two threads. **No** with one: that is a pause, and four to eight seats that hitch for 11 or 20 s all finish. Their result is owed again, with a test |
+| A straggler may stray in the last 3 s, not 1 s | Yes: it is the bound of every other stray, the test pins both sides of it, and a ruling that it was told of still binds it |
+| A seat whose downlink a flood fills is not "heard throughout" | **Looser than its reason.** It gives up only after 30 s, but a flood of any length now excuses its being timed out |
+| A flood on one limited downlink makes every seat a straggler | **Looser than its reason.** One victim is enough, and any limit, however high. In the last 3 s a steady seat on a good line may then count a cut seat's inputs and load a snapshot. If that happens, it is an exception to promise 2 that the README does not list |
+| The audit lets a blank mark count as not hearing | **No**: blank marks could make up the whole window. As in the protocol, they now keep a window open and add nothing to it |
+| The audit's first penalty is 90 frames, and a spoiled figure moves by 0.01 more | Yes: the first follows the protocol, and 2% of 0 spoiled nothing |
+| `smooth` races on displays, 100 times and not 1,000 | **A changed workload.** Most limits on stall are lower, and eight rows are new. But its p99 now rests on the worst race or two, and nothing gates a game with no display. Three limits rose: `metro`'s p99 stall from 0.03 to 0.06%, `dropout`'s rejoin from 1.5 to 1.7 s, and `beyond`'s lag from 8 to 9.1 frames |
+| Drawn wireless networks may stall 7.0% at p99, not 4.8%, and `beyond` may lag 10.1 frames at worst, not 9.1 | **Limits raised when they failed**, at 5.42% and 10 frames on `ade5d96`. Neither is a promise, and `beyond`'s median is now held to 9.1. The wireless row also waives the guard on lag, so its stall is no figure in the sense of the formats |

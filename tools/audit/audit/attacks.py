@@ -98,7 +98,7 @@ def crowd(seed, index, proxied):
 def line(seed, index, proxied):
     """One bad line among good ones, or restarts that lose disks."""
     rng = random.Random(f"{seed} {index} line {proxied}")
-    deck = ["in_turn", "amnesia", "blinks", "pair"] + ([] if proxied else ["transfer", "wifi", "slow"])
+    deck = ["in_turn", "amnesia", "blinks", "pair", "transfer"] + ([] if proxied else ["wifi", "slow"])
     name, order, at_s = deck[index % len(deck)], rng.sample(range(8), 8), round(rng.uniform(5, 7), 2)
     faults, table = [], {}
     if name == "in_turn":

@@ -151,9 +151,15 @@ def the_heard_are_kept(race):
                 yield f"seat {seat} was timed out, though never unheard for 10 s"
 
 
-def misses(mark, seat):
-    """A seat that has just come back has a blank mark, which starts no window afresh."""
-    return mark["unheard"] >> seat & 1 or mark["deadlines"] == "00000000"
+def unheard_for(frames, at, seat, quorum):
+    """The frames of its window. The blank mark of a seat that has just come back keeps a window open, but adds none."""
+    count = 0
+    while at in frames:
+        marks = frames[at].marks.values()
+        if sum(mark["unheard"] >> seat & 1 or mark["deadlines"] == "00000000" for mark in marks) < quorum:
+            break
+        count, at = count + (sum(mark["unheard"] >> seat & 1 for mark in marks) >= quorum), at - 1
+    return count
 
 
 @check
@@ -164,14 +170,12 @@ def removals_follow_from_the_marks(race):
             seat, marks = decision["seat"], frames[at].marks
             gone = sum(d["change"] == "remove" for then, made in race.log.records.items() if then <= at for d in made)
             quorum, own = QUORUM[8 - gone], marks.get(seat, {})
-            window = [frames[frame].marks.values() for frame in range(at - 600, at + 1) if frame in frames]
             states = Counter(mark["state"] for mark in marks.values() if mark["state"] != own.get("state"))
             grounds = {
                 "left": own.get("stance") == "leaving",
                 "divergent": max(states.values(), default=0) >= quorum,
                 "timed_out": sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
-                or len(window) > 600
-                and all(sum(misses(mark, seat) for mark in said) >= quorum for said in window),
+                or unheard_for(frames, at, seat, quorum) > 600,
             }
             if not grounds.get(decision["why"]):
                 yield f"the marks of frame {at} do not bear out {decision}"

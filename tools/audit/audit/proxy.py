@@ -14,7 +14,6 @@ from .record import SEATS, SECOND
 from .signing import digest, tag
 
 LINKS = list(permutations(SEATS, 2))
-UPLINK_QUEUE = SECOND // 20
 
 
 def now():
@@ -34,11 +33,15 @@ def others(fault):
 
 
 class Proxy:
-    def __init__(self, network, rng, binding, seeds):
-        self.network, self.rng, self.binding, self.seeds = network, rng, binding, seeds
+    def __init__(self, scenario, rng, binding, seeds):
+        self.network, self.rng, self.binding, self.seeds = scenario["network"], rng, binding, seeds
+        # Only a line that the scenario describes has a limit.
+        usual = {"uplink_kbit": self.network.get("uplink_kbit", 1000)}
+        own = {table["seat"]: usual | table for table in scenario.get("seat", [])}
+        self.lines = [{"queue_ms": 50} | self.network | own.get(seat, {}) for seat in SEATS]
         self.faults = {}  # those that are on
         self.addresses = {}  # of the peers, as learned from their datagrams
-        self.busy_until = [0 for _ in SEATS]  # each uplink
+        self.busy_until = {}  # each seat's queue, "in" and "out"
         self.seen, self.queue, self.order = [], [], count()
         self.sockets, self.links, self.poll = {}, {}, select.epoll()
         for link in LINKS:
@@ -66,8 +69,11 @@ class Proxy:
                 self.seen.append(Datagram(now(), *link, data))
                 self.carry(self.seen[-1])
         while self.queue and self.queue[0][0] <= now():
-            _, _, sender, receiver, data = heapq.heappop(self.queue)
-            if receiver in self.addresses:
+            t, _, sender, receiver, data, queued = heapq.heappop(self.queue)
+            if not queued:
+                if (t := self.pass_queue(t, receiver, "in", data)) is not None:
+                    heapq.heappush(self.queue, (t, next(self.order), sender, receiver, data, True))
+            elif receiver in self.addresses:
                 self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
         time.sleep(0.001)
 
@@ -78,14 +84,25 @@ class Proxy:
     def tagged(self, body, sender, receiver):
         return body + tag(self.binding.link_key(self.seeds[sender], sender, receiver), body)
 
+    def pass_queue(self, t, seat, direction, data):
+        """When a datagram leaves the seat's queue, or None if that is full. A transfer fills it to a frame short."""
+        line = self.lines[seat]
+        kbit, depth = line.get("uplink_kbit" if direction == "out" else "downlink_kbit"), line["queue_ms"] * 1000
+        if not kbit:
+            return t
+        transfers = [fault for fault in self.faults.values() if fault["kind"] == "transfer"]
+        filled = any(seat in fault["seats"] and fault["direction"] == direction for fault in transfers)
+        begins = max(t + filled * (depth - SECOND / 60), self.busy_until.get((seat, direction), 0))
+        if begins > t + depth:
+            return None
+        self.busy_until[seat, direction] = begins + (len(data) + 28) * 8000 / kbit
+        return self.busy_until[seat, direction]
+
     def carry(self, datagram):
         t, sender, receiver, data = datagram
         network, rng = self.network, self.rng
-        if "uplink_kbit" in network:
-            if self.busy_until[sender] > t + UPLINK_QUEUE:
-                return
-            sending = (len(data) + 28) * 8000 / network["uplink_kbit"]
-            t = self.busy_until[sender] = max(t, self.busy_until[sender]) + sending
+        if (t := self.pass_queue(t, sender, "out", data)) is None:
+            return
         delay_ms = network["delay_ms"][network["region"][sender]][network["region"][receiver]]
         for fault in self.faults.values():
             outward = sender in fault["seats"] and receiver in others(fault)
@@ -107,7 +124,7 @@ class Proxy:
             # Some copies come so late that they are replays, even of an earlier life.
             delays.append(delay_ms + rng.choice([0, 30, 400, 5000]) * rng.random())
         for delay in delays:
-            heapq.heappush(self.queue, (t + delay * SECOND / 1000, next(self.order), sender, receiver, data))
+            heapq.heappush(self.queue, (t + delay * SECOND / 1000, next(self.order), sender, receiver, data, False))
 
     def equivocate(self, datagram):
         """The datagram with the newest input of each of its sender's runs flipped, and signed with the real key."""

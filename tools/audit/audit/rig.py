@@ -46,7 +46,7 @@ class Rig:
             roster["start_by"] = int(time.time()) + 6
         (folder / "roster.json").write_text(json.dumps(roster))
         (folder / "scenario.toml").write_text(draw.toml(scenario))
-        self.proxy = Proxy(scenario["network"], self.rng, Binding(roster), self.seeds)
+        self.proxy = Proxy(scenario, self.rng, Binding(roster), self.seeds)
         steady = [seat for seat in SEATS if not any(seat in fault["seats"] for fault in self.faults)]
         self.straced = steady[:1] if can_strace() else []
         self.peers, self.agenda, self.mishaps = {}, [], []

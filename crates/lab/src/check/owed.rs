@@ -176,7 +176,10 @@ fn starts(scenario: &Scenario, seats: Seats, fit: Seats) -> bool {
 fn hindrance(scenario: &Scenario, fault: &Fault) -> Option<Duration> {
     match fault.kind {
         FaultKind::Pause | FaultKind::Cut => fault.lasts(),
-        // A game that hangs for the window leaves the race.
+        // With one thread it is a pause. With two, a game that hangs for the window leaves the race.
+        FaultKind::Hitch if fault.seats.iter().all(|seat| scenario.pauses(fault, seat)) => {
+            fault.lasts()
+        }
         FaultKind::Hitch => fault.lasts().filter(|&span| span < scenario.config.window()),
         FaultKind::Delay => Some(fault.lasts()? + fault.span()),
         FaultKind::Transfer => {

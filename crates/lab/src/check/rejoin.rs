@@ -262,8 +262,16 @@ fn refused(
     let gone = gone + frames_in(asleep.filter_map(|pause| pause.lasted()).sum());
     // The node of a hung game is heard until it leaves for it, and only then does a window open.
     let is_heard = befell.fault.kind == FaultKind::Hitch && !scenario.pauses(befell.fault, seat);
-    if is_heard && race.lives[seat].len() > 1 {
-        // Each new process is heard for a window of its own.
+    // Each new process is heard for a window of its own. One that was long since back is not new.
+    let restarts = |kill: Befell| {
+        let long_before = |(back, hung): (&FaultLine, &FaultLine)| {
+            back.clock == hung.clock && back.t + RETURN.as_micros() as u64 <= hung.t
+        };
+        kill.fault.kind == FaultKind::Kill
+            && kill.ended.is_some()
+            && !kill.ended.zip(befell.began).is_some_and(long_before)
+    };
+    if is_heard && race.faults_naming(seat).any(restarts) {
         return;
     }
     let silent = if is_heard { gone + frames_in(race.config.window() + GRACE) } else { gone };

@@ -646,6 +646,28 @@ fn a_restart_undoes_a_quit_only_if_the_seat_had_not_left() {
 }
 
 #[test]
+fn a_long_hitch_of_half_the_seats_excuses_a_result_only_with_two_threads() {
+    let owed = |keys| {
+        let race = Fixture::new("kind='hitch', seats=[0,1,2,3], at_s=5.0, for_s=20.0", &[]);
+        no_result(race.with_keys(keys)).verdict().to_string().contains("no result, though")
+    };
+    assert!(owed("game = { one_thread = true, display_hz = 60 }") && !owed(""));
+}
+
+#[test]
+fn a_hung_game_is_owed_a_removal_unless_it_was_restarted_meanwhile() {
+    let kept = |killed_s: i32| {
+        let faults = format!(
+            "kind='hitch', seats=[3], at_s=8.0\nkind='kill', seats=[3], at_s={killed_s}.0, for_s=0.5"
+        );
+        let out = 60 * killed_s + 6;
+        let race = Fixture::new(&faults, &[(3, out, Some(out + 90))]);
+        race.verdict().to_string().contains("yet not removed")
+    };
+    assert!(kept(2) && !kept(3) && !kept(12));
+}
+
+#[test]
 fn a_quit_counts_from_when_a_paused_process_wakes() {
     let kept = |pause_s| {
         let faults = format!(
