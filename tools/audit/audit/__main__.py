@@ -20,7 +20,13 @@ from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
 
 RACES_IN_A_BATCH = 3
-DECKS = {"standard": draw.scenario, "attacks": attacks.attack, "crowds": attacks.crowd, "lines": attacks.line}
+DECKS = {
+    "standard": draw.scenario,
+    "attacks": attacks.attack,
+    "crowds": attacks.crowd,
+    "lines": attacks.line,
+    "homes": attacks.home,
+}
 
 
 def judge(checks, subject):
@@ -37,6 +43,8 @@ def tally(race):
     seen.update(f"ruling {ruling['kind']} {ruling['why']}" for ruling in race.rulings)
     seen.update("load " + load["why"] for _, load in race.honest_events("load"))
     seen.update(f"rejoin within {ceil(ms / 2000) * 2:2} s:" for ms in figures.rejoins(race))
+    late_us = max((end.get("wake_late_us", {}).get("p99", 0) for _, end in race.honest_events("end")), default=0)
+    seen["woken " + ("25 ms late or more" if late_us >= 25_000 else "sooner")] += 1
     seen["checked settles"] = sum(len(only(events, "settle")) for _, events in race.lives)
     seen["checked drops"] = sum(map(len, race.drops.values()))
     seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
@@ -86,6 +94,7 @@ def proxied(binary, deck, seed, index, _, folder):
     race = Record(folder)
     seen = wire.Wire(race, rig)
     found = rig.mishaps + judge(promises.CHECKS, race) + judge(wire.CHECKS, seen) + list(own_tools_accept(binary, race))
+    found += [f"the proxy was held up for {rig.proxy.longest_turn // 1000} ms at most"] if found else []
     counts = {"races proxied": 1, "checked datagrams": len(seen.datagrams), "checked signatures": len(seen.sightings)}
     counts["checked cuts"] = len(voting.cuts(seen))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
@@ -113,7 +122,7 @@ def work(job):
 
 def jobs(options, out):
     # Only `skidline race` can make a peer tell the attacks' lies.
-    behind_proxy = 0 if options.deck == "attacks" else max(1, options.races // 8)
+    behind_proxy = {"attacks": 0, "homes": options.races}.get(options.deck, max(1, options.races // 8))
     todo = [(proxied, index, 1) for index in range(behind_proxy)]
     left, index = options.races - behind_proxy, 0
     while left > 0:

@@ -123,3 +123,17 @@ def line(seed, index, proxied):
     drawn = {"name": name, "seconds": 22, "game": {"state_bytes": rng.choice([0, 0, 20000]), "presses_per_s": 3}}
     drawn |= {"network": draw.network(rng), "fault": faults}
     return drawn | ({"seat": [{"seat": order[0], **table}]} if table else {})
+
+
+def home(seed, index, _proxied):
+    """The proxy's usual faults, among a line whose deep queue fills, one that loses in bursts and one that clumps."""
+    rng, drawn = random.Random(f"{seed} {index} home"), draw.scenario(seed, index, True)
+    queued, bursty, clumpy = rng.sample(range(8), 3)
+    full = {"direction": rng.choice(["in", "out", "both"]), "for_s": rng.choice([1.0, 3.0, 6.0])}
+    drawn["fault"].append({"kind": "transfer", "seats": [queued], "at_s": round(rng.uniform(0.5, 6), 2), **full})
+    drawn["seat"] = [
+        {"seat": queued, "downlink_kbit": rng.choice([1000, 2000]), "queue_ms": rng.choice([300, 600, 1000])},
+        {"seat": bursty, "outage_every_s": rng.choice([2, 4]), "outage_ms": 80},
+        {"seat": clumpy, "clump_ms": rng.choice([10, 25, 50])},
+    ]
+    return drawn

@@ -25,7 +25,8 @@ def traces_are_in_order(race):
     for seat, events in race.lives:
         for kind in ("input", "show"):
             for a, b in pairwise(only(events, kind)):
-                if b["frame"] <= a["frame"] or b["t"] < a["t"]:
+                # An input has the time at which the game read it, which may be before that of the last one.
+                if b["frame"] <= a["frame"] or kind == "show" and b["t"] < a["t"]:
                     yield f"seat {seat}: {kind} {b['frame']} follows {a['frame']}"
     for stretch in race.stretches:
         for frame, settle in enumerate(stretch.settles, stretch.began.get("frame", -1) + 1):
@@ -123,7 +124,9 @@ def removals_have_grounds(race):
         for ruling in race.rulings_on(seat, "remove"):
             kinds = [fault["kind"] for fault, _, _ in race.spells(seat)]
             # A process that wakes up may still sign frames that were dropped before its suspension.
-            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < race.first_told(ruling)]
+            # One that was told to quit meanwhile reports that it is leaving, which counts as being unheard.
+            quits = [began for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"]
+            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < min([race.first_told(ruling), *quits])]
             signed = [e["t"] for e in inputs if e["frame"] < ruling["frame"]]
             since = max(signed, default=min(events[0]["t"] for _, events in race.lives))
             grounds = {

@@ -39,7 +39,10 @@ class Proxy:
         usual = {"uplink_kbit": self.network.get("uplink_kbit", 1000)}
         own = {table["seat"]: usual | table for table in scenario.get("seat", [])}
         self.lines = [{"queue_ms": 50} | self.network | own.get(seat, {}) for seat in SEATS]
+        self.outages = [(0, 0) for _ in SEATS]  # when each seat's next or present one begins and ends
+        self.clumps = [0 for _ in SEATS]  # when each seat's next one leaves
         self.faults = {}  # those that are on
+        self.turned, self.longest_turn = None, 0  # a proxy that is kept waiting delays every link
         self.addresses = {}  # of the peers, as learned from their datagrams
         self.busy_until = {}  # each seat's queue, "in" and "out"
         self.seen, self.queue, self.order = [], [], count()
@@ -60,6 +63,7 @@ class Proxy:
 
     def turn(self):
         """Takes in what has come, sends what is due, and sleeps a little."""
+        self.longest_turn, self.turned = max(self.longest_turn, now() - (self.turned or now())), now()
         for descriptor, _ in self.poll.poll(0):
             link = self.links[descriptor]
             data, source = self.sockets[link].recvfrom(65536)
@@ -71,7 +75,7 @@ class Proxy:
         while self.queue and self.queue[0][0] <= now():
             t, _, sender, receiver, data, queued = heapq.heappop(self.queue)
             if not queued:
-                if (t := self.pass_queue(t, receiver, "in", data)) is not None:
+                if (t := self.pass_line(t, receiver, "in", data)) is not None:
                     heapq.heappush(self.queue, (t, next(self.order), sender, receiver, data, True))
             elif receiver in self.addresses:
                 self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
@@ -84,6 +88,21 @@ class Proxy:
     def tagged(self, body, sender, receiver):
         return body + tag(self.binding.link_key(self.seeds[sender], sender, receiver), body)
 
+    def pass_line(self, t, seat, direction, data):
+        """When a datagram is through the seat's outages, clumps and queue, or None if it is lost there."""
+        line, rng = self.lines[seat], self.rng
+        if line.get("outage_every_s"):
+            if t > self.outages[seat][1]:
+                begins = t + rng.expovariate(1) * line["outage_every_s"] * SECOND
+                self.outages[seat] = begins, begins + rng.expovariate(1) * line["outage_ms"] * 1000
+            if t >= self.outages[seat][0]:
+                return None
+        if line.get("clump_ms"):
+            if t > self.clumps[seat]:
+                self.clumps[seat] = t + rng.uniform(0.5, 1.5) * line["clump_ms"] * 1000
+            t = self.clumps[seat]
+        return self.pass_queue(t, seat, direction, data)
+
     def pass_queue(self, t, seat, direction, data):
         """When a datagram leaves the seat's queue, or None if that is full. A transfer fills it to a frame short."""
         line = self.lines[seat]
@@ -91,7 +110,7 @@ class Proxy:
         if not kbit:
             return t
         transfers = [fault for fault in self.faults.values() if fault["kind"] == "transfer"]
-        filled = any(seat in fault["seats"] and fault["direction"] == direction for fault in transfers)
+        filled = any(seat in fault["seats"] and fault["direction"] in (direction, "both") for fault in transfers)
         begins = max(t + filled * (depth - SECOND / 60), self.busy_until.get((seat, direction), 0))
         if begins > t + depth:
             return None
@@ -101,7 +120,7 @@ class Proxy:
     def carry(self, datagram):
         t, sender, receiver, data = datagram
         network, rng = self.network, self.rng
-        if (t := self.pass_queue(t, sender, "out", data)) is None:
+        if (t := self.pass_line(t, sender, "out", data)) is None:
             return
         delay_ms = network["delay_ms"][network["region"][sender]][network["region"][receiver]]
         for fault in self.faults.values():

@@ -96,8 +96,9 @@ class Record:
     def spells(self, seat):
         """(fault, began, ended) of each fault that befell a seat, earliest first."""
         found = [(f, *self.spell(i)) for i, f in enumerate(self.faults) if seat in f["seats"] and self.spell(i)]
-        # A pause ends with the process that was paused.
-        starts = [event["t"] for event in only(self.traces[seat], "start")]
+        # Behind the proxy a pause ends with the process that was paused. `skidline race` stops the next one too.
+        proxied = (self.folder / "keys").exists()
+        starts = [event["t"] for event in only(self.traces[seat], "start") if proxied]
         for at, (fault, began, ended) in enumerate(found):
             if fault["kind"] == "pause" and starts and starts[0] < began:
                 found[at] = fault, began, min([ended, *(t for t in starts if t > began)])
