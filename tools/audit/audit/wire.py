@@ -197,10 +197,13 @@ def only_admitted_lives_sign(wire):
 def undoings(race, vote):
     """How often a seat had settled a vote's frame against a ruling before it settled the state that the vote names."""
     checkpoint, undone = vote.body["checkpoint"], 0
+    # Dropping an input that was the same as the last one changes the digest, and not the state.
+    played = race.roll.frames.get(checkpoint["frame"]) if race.log else None
+    is_true = played and checkpoint["inputs"] == played.digest.hex()
     for stretch, standing in race.standing:
         for index, settle in enumerate(stretch.settles if stretch.seat == vote.seat else []):
             if settle["frame"] == checkpoint["frame"]:
-                if settle["hash"] == checkpoint["state"]:
+                if settle["hash"] == checkpoint["state"] and (index < len(standing) or not is_true):
                     return undone
                 undone += index >= len(standing)
     return 0
@@ -261,12 +264,14 @@ def certificates_were_voted(wire):
             if seen > event["t"]:
                 yield f"seat {seat} had no vote of seat {signer}: {event}"
     digests = {frame: it.digest for frame, it in race.roll.frames.items() if frame in race.history} if race.log else {}
-    for checkpoint in (vote.body["checkpoint"] for vote in votes):
+    undone = {(it.seat, e["frame"], e["hash"]) for it, standing in race.standing for e in it.settles[len(standing) :]}
+    for seat, checkpoint in ((vote.seat, vote.body["checkpoint"]) for vote in votes):
         frame = checkpoint["frame"]
         if (
             frame in digests
             and checkpoint["state"] == race.history[frame]["hash"]
             and checkpoint["inputs"] != digests[frame].hex()
+            and (seat, frame, checkpoint["state"]) not in undone
         ):
             if not race.named("equivocate"):
                 yield f"the digest voted at frame {frame} is not that of the settled inputs"
