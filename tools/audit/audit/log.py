@@ -69,7 +69,10 @@ class Log:
     def _admit(self, request):
         seat = request["seat"]
         need(self.binding.good("join_request", **request), f"seat {seat} was admitted without asking to join")
-        need(seat in self.members and request["body"]["term"] == len(self.terms[seat]), "an old join request was admitted")
+        need(
+            seat in self.members and request["body"]["term"] == len(self.terms[seat]),
+            "an old join request was admitted",
+        )
         self.terms[seat].append(Term(request["body"]["life"], len(self.rulings)))
 
     def _cut(self, cuts):
