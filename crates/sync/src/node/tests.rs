@@ -56,7 +56,11 @@ impl Rig {
     }
 
     pub fn of(roster: Roster, life: Life) -> Rig {
-        let setup = Setup::new(roster.clone(), key(seat(0)), life);
+        Rig::set_up(Setup::new(roster, key(seat(0)), life))
+    }
+
+    pub fn set_up(setup: Setup) -> Rig {
+        let roster = setup.roster.clone();
         let session = Session::new(Diary::of(FINISH as usize + 1), setup, Time(0)).unwrap();
         let (node, simulation) = session.split(crate::Schedule::OnDemand);
         Rig { node, simulation, field: Field::of(roster), now: Time(0), stamp: 0 }

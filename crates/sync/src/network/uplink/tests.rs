@@ -28,3 +28,14 @@ fn a_line_is_probed_again_after_a_transfer_but_not_after_probing_has_filled_it()
     assert_eq!(rate_after(600.0, &[(6, 0), (2, 200), (3, 0)]), 950.0);
     assert!(rate_after(600.0, &[(1, 0), (2, 200), (3, 0)]) < 500.0);
 }
+
+#[test]
+fn little_more_than_usual_is_sent_while_everything_comes_late() {
+    let (mut uplink, mut now) = (Uplink::new(950, Time(0)), Time(0));
+    for queue in [Duration::ZERO; 900].into_iter().chain([DEEP; 30]) {
+        now += FRAME;
+        uplink.handle_time(now, queue, queue);
+        uplink.handle_datagram(1000);
+    }
+    assert!((560.0..620.0).contains(&(uplink.pace() / 125.0)), "{uplink:?}");
+}

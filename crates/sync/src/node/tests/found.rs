@@ -32,6 +32,12 @@ impl Rig {
         self.events(|event| matches!(event, Event::Ruled { .. }).then_some(())).len()
     }
 
+    /// Whether, after one more beat, it holds back its history for want of a ruling.
+    fn holds_back(&mut self) -> bool {
+        self.clock_at(100).beat();
+        self.node.consensus.standstill().behind_since().is_some()
+    }
+
     fn has_voted_at(&self, frame: i32) -> bool {
         self.node.checkpoints.voters_at(Frame(frame)).contains(seat(0))
     }
@@ -226,4 +232,116 @@ fn complaints_that_the_race_has_left_behind_are_dismissed_before_a_liar_can_add_
     }
     let old = Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None };
     assert!(!rig.takes(Message::Seal(rig.field.sign(2, old))));
+}
+
+#[test]
+fn a_peer_stays_behind_until_most_of_those_that_it_hears_say_otherwise() {
+    let mut rig = Rig::racing(100);
+    assert!(rig.report("1234567", |its| its.height = 9).holds_back());
+    assert!(rig.pass(ms(600)).holds_back(), "silence is no news");
+    assert!(rig.rule(idle()).holds_back(), "nor is one entry of many");
+    assert!(rig.report("12", |_| {}).report("34", |its| its.height = 9).holds_back());
+    assert!(!rig.report("5", |_| {}).holds_back());
+}
+
+#[test]
+fn one_longer_log_is_believed_only_by_a_peer_that_hears_nobody_else() {
+    let holds_back = |level| {
+        Rig::racing(100).report("1", |its| its.height = 9).report(level, |_| {}).holds_back()
+    };
+    assert_eq!(["", "2"].map(holds_back), [true, false]);
+}
+
+#[test]
+fn the_last_seat_left_is_level_once_it_has_all_that_was_ever_reported() {
+    let mut rig = Rig::racing(100);
+    assert!(rig.report("1234567", |its| its.height = 2).holds_back());
+    assert!(!rig.pass(ms(600)).rule(idle()).holds_back());
+}
+
+#[test]
+fn a_report_from_before_a_silence_does_not_pass_for_news() {
+    let is_fresh = |silence| {
+        let mut rig = Rig::racing(100);
+        rig.report("1", |_| {}).pass(ms(silence)).send(1, Part::Extra);
+        rig.node.network.fresh_report(seat(1)).is_some()
+    };
+    assert_eq!([499, 500].map(is_fresh), [true, false]);
+}
+
+#[test]
+fn a_certificate_is_waited_for_as_much_longer_as_checkpoints_are_further_apart() {
+    let gives_up = |(checkpoint_interval, wait)| {
+        let mut setup = Setup::new(roster("field"), key(seat(0)), life(seat(0)));
+        setup.config.checkpoint_interval = checkpoint_interval;
+        let mut rig = Rig::set_up(setup);
+        rig.rule(start("01234567", rig.node.identity.setup()));
+        rig.pass(ms(wait)).report("1234", |_| {}).keep_time();
+        policy::ending::ending(&rig.node.facts()).is_some()
+    };
+    assert_eq!([(120, 30_000), (600, 38_000), (600, 38_001)].map(gives_up), [true, false, true]);
+}
+
+#[test]
+fn a_peer_that_has_finished_keeps_its_state_however_far_the_streams_have_run_on() {
+    let mut rig = Rig::racing(FINISH);
+    rig.rule(suspend("0", FINISH)).report("1234", holding(FINISH + 2 * LONG_REPLAY));
+    assert!(!rig.stand_still(999).wants_snapshot());
+}
+
+#[test]
+fn nobody_is_judged_for_a_second_after_the_start() {
+    let held_up = |beats| {
+        let mut rig = Rig::started(life(seat(0)));
+        policy::signing::observation(&rig.stand_still(beats).node.facts()).held_up
+    };
+    assert_eq!([59, 60].map(held_up), [true, false]);
+}
+
+#[test]
+fn a_condemned_seat_pays_for_leniency_only_if_it_is_heard() {
+    let mut rig = Rig::racing(100);
+    rig.report("56", |_| {}).condemn(6).condemn(7);
+    assert_eq!(policy::signing::observation(&rig.node.facts()).condemned, seats("6"));
+}
+
+#[test]
+fn a_clock_that_a_cut_finds_waiting_goes_on_from_a_lead_past_the_cut() {
+    let mut rig = Rig::racing(100);
+    for _ in 0..120 {
+        rig.pass(FRAME).beat();
+    }
+    assert_eq!(rig.node.pacer.frame().0, 100 + CLOCK_LEAD);
+    rig.rule(cut("7", 120)).hold("01234567", 140).pass(FRAME).beat();
+    assert_eq!(rig.node.pacer.frame().0, 120 + CLOCK_LEAD + 1);
+}
+
+#[test]
+fn a_game_has_not_hung_while_the_race_stands_still() {
+    let mut rig = Rig::racing(100);
+    for _ in 0..900 {
+        rig.pass(FRAME).beat();
+    }
+    assert!(!policy::ending::has_game_hung(&rig.node.facts()));
+}
+
+#[test]
+fn a_process_that_nobody_can_admit_is_told_that_and_not_who_is_absent() {
+    let mut rig = Rig::restarted();
+    rig.pass(ms(1000)).keep_time();
+    assert_eq!(rig.node.obstacle(), Some(crate::Obstacle::NotAdmitted));
+}
+
+#[test]
+fn a_seat_that_is_out_gets_twice_the_physics_in_a_refresh_that_has_no_time_to_spare() {
+    let played = |away| {
+        let mut rig = Rig::lobby(life(seat(0)));
+        rig.simulation = rig.simulation.on(crate::Schedule::TwoThreads);
+        rig.rule(start("01234567", rig.node.identity.setup())).race_to(99).lose(away);
+        rig.hold("01234567", 140).clock_at(130).beat();
+        let (before, now) = (rig.node.simulation.settled(), rig.now);
+        rig.exchange().simulation.tick(now, || false);
+        rig.exchange().node.simulation.settled() - before
+    };
+    assert_eq!(["7", "0"].map(played), [3, 6]);
 }
