@@ -23,6 +23,9 @@ pub struct Steering {
     pub abstaining: usize,
     /// The racing seats that have been late without a break for some time.
     pub laggards: Seats,
+    /// The refreshes that this seat has cost a quorum.
+    pub charged: u32,
+    pub most_liars: usize,
     pub round_trips: PerSeat<Option<Duration>>,
 }
 
@@ -88,7 +91,8 @@ impl Pacer {
     }
 
     pub fn handle_steering(&mut self, steering: &Steering) {
-        let &Steering { racing, abstaining, laggards, round_trips } = steering;
+        let &Steering { racing, abstaining, laggards, charged, most_liars, round_trips } = steering;
+        self.clock.answer(self.now(), charged, (racing, most_liars), |seat| round_trips[seat]);
         self.clock.steer(self.now(), racing, abstaining, |seat| round_trips[seat]);
         // The race can't go on without half of its seats, whoever is right.
         if 2 * laggards.len() > racing.len() {

@@ -119,8 +119,8 @@ impl<G: Game> Simulation<G> {
 
     /// Runs the physics that is due, and gives any new frame for the screen.
     ///
-    /// It simulates one frame more than the deepest rollback. If it is behind after that, it does so
-    /// again for as long as `has_time` says.
+    /// It simulates one frame more than the deepest rollback. If it is behind after that, it goes
+    /// on until it has gained a frame, and then for as long as `has_time` says.
     pub fn tick(&mut self, now: Time, mut has_time: impl FnMut() -> bool) -> Option<Frame> {
         let now = self.screen.steady(now);
         let catching_up = std::mem::take(&mut self.behind).then_some(self.outlook.clock);
@@ -129,9 +129,13 @@ impl<G: Game> Simulation<G> {
             self.screen.blank();
         } else if let Some(target) = self.screen.poll_target(now).or(catching_up) {
             self.behind = self.advance(target);
-            // A slow display must not keep a seat that is out from ever catching up.
-            let mut one_more = self.screen.is_display() && self.status() == Status::Rejoining;
-            while self.behind && (std::mem::take(&mut one_more) || has_time()) {
+            // However slow the display, the game must be able to gain on the race.
+            let is_out = self.status() == Status::Rejoining;
+            let owed = self.screen.frames_per_refresh().map_or(0, |frames| {
+                (frames / (usize::from(self.config.max_rollback) + 1)).max(is_out.into())
+            });
+            let mut slices = 0..owed;
+            while self.behind && (slices.next().is_some() || has_time()) {
                 self.behind = self.advance(target);
             }
             let (head, last) = (self.timeline.head(), self.timeline.is_over());

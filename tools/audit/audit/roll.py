@@ -43,6 +43,7 @@ class Roll:
 
     def __init__(self, log, signed):
         self.log, self.signed = log, signed
+        self.sponsors = {seat: set() for seat in range(8)}
         self.members = set(range(8))
         self.active = {seat: 0 for seat, life in enumerate(log.rulings[0]["start"]["lives"]) if life}
         self.jurors, self.arrears = set(self.active), Counter()
@@ -109,6 +110,7 @@ class Roll:
         self.digest = digest(self.digest + bits(self.active) + bits(counted) + news, 16)
         blame = {seat: read(cell[1])["blamed"] ^ read(self.last[seat][1])["blamed"] for seat, cell in counted.items()}
         self.yet_to_count -= counted.keys()
+        self.sponsors |= {seat: set() for seat in counted}
         for seat in self.active:
             self.last[seat] = counted.get(seat, self.last[seat])
             self.arrears[seat] = max(0, self.arrears[seat] + (-1 if seat in counted else MADE_UP_BY))
@@ -141,7 +143,11 @@ class Roll:
             self.members -= {seat} if change == "remove" else set()
         # One that raced in this very frame was named by the log, to end a standstill.
         elif seat not in marks:
-            vouched = Counter(term for mark in marks.values() for ready, term in mark["ready"] if ready == seat)
-            if not (terms := [term for term, by in vouched.items() if 2 * by >= len(marks)]):
-                raise Unproved(f"seat {seat} is readmitted, though under half vouch for it")
+            named = {by: term for by, mark in marks.items() for ready, term in mark["ready"] if ready == seat}
+            sides = {term: {by for by in named if named[by] == term} for term in named.values()}
+            few, in_vain = len(self.members) - self.quorum(), self.sponsors[seat]
+            terms = [term for term, by in sides.items() if 2 * len(by) >= len(marks) and (len(by) > few or by - in_vain)]
+            if not terms:
+                raise Unproved(f"seat {seat} is readmitted, though too few vouch for it")
+            self.sponsors[seat] |= sides[max(terms)]
             self.readmit(seat, max(terms))

@@ -1,5 +1,7 @@
 //! How a race ends: with a result whenever one is owed, void only for a real lie, and nobody hung.
 
+use std::time::Duration;
+
 use skidline_sync::{Outcome, Seat};
 
 use super::Found;
@@ -57,7 +59,7 @@ fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
     let has_result = matches!(end.outcome, Finished | Void);
     if end.outcome == Removed && !race.rulings.removed().contains(seat) {
         found.add(seat, shown, "ended removed, but no ruling removes it");
-    } else if end.outcome == Left && !by_hand && !faults.any(|it| makes_it_leave(race, &it)) {
+    } else if end.outcome == Left && !by_hand && !is_made_to_leave(race, seat) {
         found.add(seat, shown, "ended left, but was never told to quit");
     } else if owed.result && owed.well_connected.contains(seat) && !has_result {
         let what = format_args!("ended {}, though steady and well connected", end.outcome);
@@ -65,8 +67,15 @@ fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
     }
 }
 
-/// A game that hangs for longer than the window leaves, as if it had been told to quit.
-fn makes_it_leave(race: &Evidence, befell: &Befell) -> bool {
-    let hung = || befell.lasted().is_none_or(|span| span > race.config.window());
-    befell.fault.kind == FaultKind::Quit || befell.fault.kind == FaultKind::Hitch && hung()
+/// A game that hangs for longer than the window leaves, as if it had been told to quit. Hitches
+/// that overlap are one hang.
+fn is_made_to_leave(race: &Evidence, seat: Seat) -> bool {
+    let of_kind = |kind| race.faults_naming(seat).filter(move |it| it.fault.kind == kind);
+    let hung = of_kind(FaultKind::Hitch).any(|first| {
+        let after = |it: &Befell| Some(Duration::from_micros(it.began?.t - first.began?.t));
+        let joined = of_kind(FaultKind::Hitch).filter(|it| first.covers(it));
+        let mut spans = joined.map(|it| Some(after(&it)? + it.lasted()?)).chain([first.lasted()]);
+        spans.any(|span| span.is_none_or(|span| span > race.config.window()))
+    });
+    hung || of_kind(FaultKind::Quit).next().is_some()
 }

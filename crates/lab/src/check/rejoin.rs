@@ -7,7 +7,7 @@ use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, begun_by, frames_in, has_good_line, loading_time, within_reach};
 use super::{Found, certificates};
-use crate::evidence::{Absence, Befell, Evidence, Life, TWO_SECONDS};
+use crate::evidence::{Absence, Befell, Evidence, Life, Settled, TWO_SECONDS};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
@@ -93,9 +93,11 @@ fn readmitted(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Foun
         away = away.max(befell.lasted().unwrap_or_default());
         all_ended &= befell.began.is_none() || befell.ended.is_some();
     }
-    let Some(last) = race.rulings.absences(seat).pop().filter(|a| a.until == Frame::NEVER) else {
-        return;
-    };
+    // A return in which no input counts is none.
+    let counts = |lines: &&[Settled]| lines.iter().all(|line| line.inputs[seat].is_some());
+    let counted = race.history.frames().filter(counts).last().map(|lines| lines[0].frame);
+    let is_for_good = |it: &Absence| it.until == Frame::NEVER || Some(it.from) > counted;
+    let Some(last) = race.rulings.absences(seat).into_iter().find(is_for_good) else { return };
     // Its line may have put it out before any fault did. That time is not the fault's.
     let struck = race.faults_naming(seat);
     let struck = struck.filter_map(|befell| shown_by(race, befell.began?)).min();

@@ -83,7 +83,7 @@ fn may_load(
 /// Until a vote on its own side arrives, it can't tell that it is they who are wrong.
 fn is_outnumbered(race: &Evidence, seat: Seat, settled: Frame) -> bool {
     let interval = race.config.checkpoint();
-    let at_the_end = race.last_frame() == Some(settled);
+    let at_the_end = race.last_frame().unwrap_or(race.history.reach()) == settled;
     let checkpoint = if at_the_end { settled } else { settled - settled.0.rem_euclid(interval) };
     let lines = race.history.at(checkpoint);
     let holders = |hash| lines.iter().filter(|it| it.hash == hash).map(|it| it.seat).collect();

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use skidline_sync::{Certified, Frame, Seat, Seats, Why};
+use skidline_sync::{Certified, Change, Frame, Seat, Seats, Why};
 
 use super::owed::{Owed, begun_by, faults_of, loading_time};
 use super::{Found, certificates};
-use crate::evidence::{Evidence, quorum};
+use crate::evidence::{Evidence, Life, quorum};
 use crate::scenario::{FaultKind, Lie};
 use crate::trace::Entry;
 
@@ -76,9 +76,8 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
             // can tell who is wrong.
             let racing = |&it: &Seat| !race.rulings.out_during(it, first_bad, third);
             let sound = (race.seats - race.unsound - race.liars).iter().filter(racing);
-            let member = |it| race.rulings.removed_at(it).is_none_or(|at| at > first_bad);
             third <= reach
-                && sound.count() >= quorum(race.seats.filter(member))
+                && sound.count() >= quorum(members_at(race, first_bad))
                 && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
         };
@@ -87,6 +86,19 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
             found.add(seat, first_bad + 2 * interval, what);
         }
     }
+}
+
+/// The seats whose removal nobody had heard of on settling `frame`. A timeout is dated back, so its
+/// own frame doesn't say how long the seat counted toward a quorum.
+fn members_at(race: &Evidence, frame: Frame) -> Seats {
+    let is_earlier = |it: &&Entry| !matches!(**it, Entry::Settle { frame: at, .. } if at >= frame);
+    let reached = |life: &&Life| !life.restarted && !life.entries().all(|it| is_earlier(&it));
+    let heard = race.all_lives().filter(reached).flat_map(|it| it.entries().take_while(is_earlier));
+    let removed = heard.filter_map(|entry| match entry {
+        Entry::Ruling(it) if it.kind == Change::Remove && it.frame <= frame => Some(it.seat),
+        _ => None,
+    });
+    race.seats - removed.collect()
 }
 
 /// Whether the seat's own trace has a wrong state at `checkpoint`, and no right one at the next two.

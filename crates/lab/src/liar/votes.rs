@@ -19,11 +19,19 @@ pub(super) fn wrong_vote(genuine: CheckpointVote, forger: &Forger) -> Message {
     Message::Checkpoint(forger.sign(CheckpointVote { checkpoint, ..genuine }))
 }
 
+/// A clock that jumps lets the session sign true marks, so those that are compared are signed well before.
+fn lead(forger: &Forger) -> i32 {
+    let mut others = forger.held.0;
+    others.sort_unstable();
+    let to_go = forger.interval - others[others.len() - 2].0.rem_euclid(forger.interval);
+    if to_go <= 30 { to_go.max(LEAD) } else { LEAD }
+}
+
 pub(super) struct BadHash;
 
 impl Cheat for BadHash {
-    fn lead(&self, _: &Turn) -> Option<i32> {
-        Some(LEAD)
+    fn lead(&self, turn: &Turn) -> Option<i32> {
+        Some(lead(turn.forger))
     }
 
     fn write(&mut self, turn: &mut Turn, _: Frame, cell: &mut Cell) {
@@ -43,8 +51,8 @@ impl Cheat for BadHash {
 pub(super) struct NoVotes;
 
 impl Cheat for NoVotes {
-    fn lead(&self, _: &Turn) -> Option<i32> {
-        Some(LEAD)
+    fn lead(&self, turn: &Turn) -> Option<i32> {
+        Some(lead(turn.forger))
     }
 
     /// Its marks stand for no checkpoint.

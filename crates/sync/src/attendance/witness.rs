@@ -104,8 +104,8 @@ struct Watch {
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
     judged: Frame,
     counted: Frame,
-    /// The frame of its last readmission, and its relapses up to then.
-    returned: Option<(Frame, u32)>,
+    /// The frame of its last readmission, and its relapses up to then if it was in time for it.
+    returned: Option<(Frame, Option<u32>)>,
 }
 
 #[derive(Debug)]
@@ -212,7 +212,8 @@ impl Witness {
             if let SeatState::Active { since, .. } = roll.state(seat)
                 && since > watch.returned.map_or(FIRST_FRAME, |(frame, _)| frame)
             {
-                watch.returned = Some((since, watch.relapses()));
+                // A return that the log or liars forced on a seat says nothing of its line.
+                watch.returned = Some((since, (watch.beats_in_time > 0).then(|| watch.relapses())));
             }
             watch.counted = watch.counted.max(roll.last_counted(seat).0);
         }
@@ -442,7 +443,7 @@ impl Watch {
     /// How many times running it has been put out soon after a return, if it is out now.
     fn relapses(&self) -> u32 {
         let relapse = self.returned.filter(|&(frame, _)| self.counted - frame < RELAPSE.0);
-        relapse.map_or(0, |(_, before)| before + 1)
+        relapse.and_then(|(_, before)| before).map_or(0, |before| before + 1)
     }
 
     /// A stream `lingers` past its usual deadline, but still in time, when its route has become longer.

@@ -45,6 +45,8 @@ pub struct Clock {
     deaf_until: Time,
     /// The frames that it has lost, if it is standing still.
     lost: i32,
+    /// How much of what its seat has been charged it has answered.
+    answered: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,7 +64,7 @@ impl Clock {
     pub fn new(now: Time, frame: Frame) -> Clock {
         let origin = Micros::between(Time(0), now) - micros(frame);
         let phases = PerSeat::default();
-        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: 0 }
+        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: 0, answered: 0 }
     }
 
     pub fn frame(&self) -> Frame {
@@ -138,6 +140,28 @@ impl Clock {
             let nudge = (Micros(plausible.map(|gap| gap.0).sum()) / gaps.len() as i64 / GAIN)
                 .clamp(-MAX_NUDGE, MAX_NUDGE);
             self.origin = self.origin + (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
+        }
+    }
+
+    /// Takes a step toward the `leaders` foremost clocks each time that its seat is `charged` more.
+    ///
+    /// Liars who look early to some seats and late to others can hold two medians apart for ever.
+    /// A charge has honest seats' signatures, so it shows which side is the late one.
+    pub fn answer(
+        &mut self,
+        now: Time,
+        charged: u32,
+        (racing, leaders): (Seats, usize),
+        round_trip: impl Fn(Seat) -> Option<Duration>,
+    ) {
+        if charged > self.answered {
+            let mut gaps = self.gaps(now, racing, round_trip);
+            gaps.sort_unstable();
+            let Some(&gap) = gaps.get(leaders.saturating_sub(1)) else { return };
+            self.answered = charged;
+            if gap < -JUMP {
+                self.jump(now, gap.max(-(JUMP + JUMP)));
+            }
         }
     }
 

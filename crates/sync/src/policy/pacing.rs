@@ -36,6 +36,8 @@ pub fn steering(facts: &Facts) -> Option<Steering> {
         racing,
         abstaining: if facts.is_active() { (members - racing).len() } else { 0 },
         laggards: facts.attendance.witness().laggards() & racing,
+        charged: facts.history().roll().charged()[facts.me],
+        most_liars: members.len() - facts.lineup().quorum(),
         round_trips: PerSeat::from_fn(round_trip),
     })
 }
@@ -48,7 +50,11 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     // A ruling that it lacks may cut a stream, and all that it decides from there would be undone.
     let behind_since = facts.consensus.standstill().behind_since();
     let limit = behind_since.map_or(limit, |since| limit.min(since + CLOCK_LEAD));
-    (facts.log().started() && !facts.has_failed_closed()).then_some(limit)
+    // A new process can't tell a few stragglers from the race.
+    let is_placed = facts.is_admitted()
+        || facts.log().outcome().is_some()
+        || facts.in_touch().len() + 1 >= facts.log().quorum();
+    (facts.log().started() && is_placed && !facts.has_failed_closed()).then_some(limit)
 }
 
 /// Whether more members say that they have a longer log than can be liars, or all that are heard do.

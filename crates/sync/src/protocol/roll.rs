@@ -85,6 +85,8 @@ struct Place {
     unheard: i32,
     /// It differed from a quorum at the last checkpoint.
     differed: bool,
+    /// Those who have vouched for its return since an input of its last counted.
+    sponsors: Seats,
 }
 
 /// The roll as a frame leaves it.
@@ -112,6 +114,7 @@ impl Roll {
             arrears: 0,
             unheard: 0,
             differed: false,
+            sponsors: Seats::NONE,
         };
         Roll {
             frame: FIRST_FRAME - 1,
@@ -245,7 +248,8 @@ impl Roll {
         self.time_windows(rules, out);
         self.compare_states(rules, out);
         for seat in self.suspended() - self.played {
-            if let Some(term) = self.vouched_term(seat) {
+            if let Some((term, by)) = self.vouched_term(seat) {
+                self.places[seat].sponsors = self.places[seat].sponsors | by;
                 self.readmit(seat, term, out);
             }
         }
@@ -260,7 +264,7 @@ impl Roll {
             let place = &mut self.places[seat];
             match cells[seat] {
                 Some(cell) => {
-                    (place.last, place.counted) = (cell, self.frame);
+                    (place.last, place.counted, place.sponsors) = (cell, self.frame, Seats::NONE);
                     place.arrears = (place.arrears - 1).max(0);
                 }
                 None => place.arrears += MADE_UP_BY,
@@ -322,13 +326,19 @@ impl Roll {
         }
     }
 
-    /// The term of a suspended seat that half of the racing seats are getting in time.
-    fn vouched_term(&self, seat: Seat) -> Option<Term> {
-        let vouched = |&term: &Term| {
-            2 * self.saying(|mark| mark.ready.0[seat] == Some(term)) >= self.played.len()
+    /// The term of a suspended seat that half of the racing seats are getting in time, and who they are.
+    ///
+    /// Half can be all liars, naming a dead term. So a few who have vouched in vain can't do so again.
+    fn vouched_term(&self, seat: Seat) -> Option<(Term, Seats)> {
+        let named = |by: Seat| self.places[by].last.mark.ready.0[seat];
+        let with_sponsors = |term| (term, self.played.filter(|by| named(by) == Some(term)));
+        let is_enough = |&(_, by): &(Term, Seats)| {
+            let is_believed = by.len() > self.members().len() - self.quorum()
+                || !(by - self.places[seat].sponsors).is_empty();
+            2 * by.len() >= self.played.len() && is_believed
         };
-        let named = self.played.iter().filter_map(|by| self.places[by].last.mark.ready.0[seat]);
-        named.filter(vouched).max().filter(|_| !self.budgets.sits_out(seat, self.frame))
+        let terms = self.played.iter().filter_map(named).map(with_sponsors).filter(is_enough);
+        terms.max_by_key(|&(term, _)| term).filter(|_| !self.budgets.sits_out(seat, self.frame))
     }
 
     fn suspend(&mut self, seat: Seat, out: &mut Vec<Decision>) {

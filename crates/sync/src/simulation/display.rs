@@ -58,6 +58,11 @@ pub struct Display {
 }
 
 impl Display {
+    /// Rounded up, unless it is within a tenth.
+    pub fn frames_per_refresh(&self) -> usize {
+        (self.period + 0.9) as usize
+    }
+
     pub fn new(one_thread: bool) -> Display {
         Display { one_thread, refreshed: None, late: 0.0, period: 1.0, chosen: None, drawn: None }
     }

@@ -47,8 +47,8 @@ impl Screen {
         Screen { shown: Frame::START, fraction: 1.0, beat: None, cushion, planned, display, stalls }
     }
 
-    pub fn is_display(&self) -> bool {
-        self.display.is_some()
+    pub fn frames_per_refresh(&self) -> Option<usize> {
+        self.display.as_ref().map(Display::frames_per_refresh)
     }
 
     pub fn shown(&self) -> Frame {

@@ -360,7 +360,10 @@ fn a_seat_that_was_soon_put_out_again_must_keep_in_time_for_longer() {
         stand.returning[seat(7)] = Some(0);
         stand.pass(999, "").iter().take_while(|mark| mark.ready.0[seat(7)].is_none()).count() + 1
     };
-    assert_eq!([(179, 0), (179, 2), (180, 2)].map(beats_to_prove), [80, 320, 6]);
+    assert_eq!(
+        [(179, Some(0)), (179, Some(2)), (180, Some(2)), (179, None)].map(beats_to_prove),
+        [80, 320, 6, 6]
+    );
 }
 
 #[test]

@@ -60,6 +60,7 @@ fn a_seat_that_only_another_peer_hears_is_in_touch_though_no_inputs_flow() {
 fn every_checkpoint_that_had_to_wait_for_a_ruling_is_voted_on() {
     let mut rig = Rig::started(REBORN);
     rig.node.recovery = Default::default();
+    rig.report("1234", |its| its.heard = Seats::ALL);
     assert!(!rig.race_to(245).has_voted_at(120));
     assert!(rig.admit(0, REBORN).has_voted_at(120) && rig.has_voted_at(240));
 }
@@ -344,4 +345,26 @@ fn a_seat_that_is_out_gets_twice_the_physics_in_a_refresh_that_has_no_time_to_sp
         rig.exchange().node.simulation.settled() - before
     };
     assert_eq!(["7", "0"].map(played), [3, 6]);
+}
+
+#[test]
+fn a_new_process_decides_nothing_on_the_word_of_a_few_stragglers() {
+    let may_decide = |heard| {
+        let mut rig = Rig::started(REBORN);
+        rig.report(heard, |its| its.heard = Seats::NONE);
+        crate::policy::pacing::deciding_limit(&rig.node.facts()).is_some()
+    };
+    assert_eq!(["123", "1234"].map(may_decide), [false, true]);
+}
+
+#[test]
+fn false_first_reports_keep_no_new_process_from_voting_in_a_race_that_flows() {
+    let mut rig = Rig::started(REBORN);
+    rig.node.recovery = Default::default();
+    rig.admit(0, REBORN).report("567", holding(9999)).race_to(100);
+    let mut caught_up_after = |beats| {
+        (0..beats).for_each(|_| rig.report("1234", holding(106)).pass(FRAME).beat());
+        rig.node.consensus.is_caught_up()
+    };
+    assert_eq!([30, 20].map(&mut caught_up_after), [false, true]);
 }

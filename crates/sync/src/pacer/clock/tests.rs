@@ -92,3 +92,16 @@ fn a_jump_allows_for_half_the_round_trip_and_for_the_inputs_still_in_flight() {
 fn no_clock_is_set_back_so_far_that_its_peer_falls_silent() {
     assert_eq!(moved_by(&[11_000; 7]), LONGEST_SETBACK.0);
 }
+
+#[test]
+fn a_charge_moves_a_clock_once_toward_three_that_are_ahead() {
+    let moved = |gaps_ms: &[i64], charged| {
+        let mut clock = Clock { answered: 5, ..measured(gaps_ms) };
+        let before = clock.origin;
+        clock.answer(NOW, charged, (Seats::first(7), 3), |_| Some(Duration::ZERO));
+        ((clock.origin - before).0 / 1000, clock.answered)
+    };
+    let split = [-900, -60, -40, 0, 900, 900, 900];
+    assert_eq!([5, 10].map(|charged| moved(&split, charged)), [(0, 5), (-40, 10)]);
+    assert_eq!([moved(&[-900; 3], 10), moved(&[-900, -900, 0], 10)], [(-50, 10), (0, 10)]);
+}

@@ -257,6 +257,14 @@ fn a_seat_comes_back_once_half_of_those_racing_vouch_for_one_term() {
 }
 
 #[test]
+fn three_who_have_vouched_in_vain_bring_nobody_back_again_but_others_do() {
+    let mut race = Race::of("012345");
+    assert_eq!(race.say("012", ready(7, 0)).run(1).decided(), [(7, 2, Why::Returned)]);
+    assert_eq!(race.drop("7", MOST_DROPS).run(9).decided(), [(7, 32, Why::Late)]);
+    assert_eq!(race.say("345", ready(7, 1)).run(1).roll.term(seat(7)), Some(1));
+}
+
+#[test]
 fn a_seat_comes_back_with_its_hands_off_and_no_arrears() {
     let mut race = Race::full();
     race.cells[seat(7)].value = 5;
