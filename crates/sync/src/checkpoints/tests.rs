@@ -121,3 +121,20 @@ impl Checkpoints {
         &mut self.snapshots
     }
 }
+
+#[test]
+fn a_checkpoint_is_split_once_no_state_can_get_a_quorum_of_the_members_and_until_one_has() {
+    let (field, [own, rival]) =
+        (Field::after(&[remove(7, 9)]), [1, 2].map(|it| checkpoint(240, it)));
+    let split = |checkpoints: &Checkpoints| checkpoints.split(seat(0), field.log.lineup());
+    let by = |ours, theirs| after(&field, &[(ours, own), (theirs, rival)]);
+    let told = Some((Frame(240), seats("456")));
+    let splits = [by("0123", "45"), by("01237", "456"), by("0123", "4567")];
+    assert_eq!(splits.each_ref().map(split), [None, told, told]);
+    assert_eq!(split(&by("012", "3456")), Some((Frame(240), seats("3456"))));
+    for (certified, told) in [(120, told), (240, None), (360, None)] {
+        let mut checkpoints = by("0123", "456");
+        checkpoints.handle_certificate(field.certificate("12345", checkpoint(certified, 3)));
+        assert_eq!(split(&checkpoints), told);
+    }
+}

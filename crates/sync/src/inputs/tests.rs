@@ -175,6 +175,59 @@ fn a_stream_forgets_old_frames_but_never_its_newest_claim() {
     assert_eq!((stream.held(), stream.newest()), (Frame(19), Some(&new)));
 }
 
+#[test]
+fn a_claim_near_either_end_of_the_frames_is_not_well_formed() {
+    let field = Field::after(&[]);
+    let is_well_formed = |last| field.claim(1, last, &[(1, 8)]).is_well_formed();
+    let lasts = [-(1 << 30), 1 - (1 << 30), (1 << 30) - 1, 1 << 30];
+    assert_eq!(lasts.map(is_well_formed), [false, true, true, false]);
+}
+
+#[test]
+fn skipping_frames_takes_away_none_that_are_held() {
+    let mut stream = stream(&[&Field::after(&[]).claim(1, 4, &[(7, 5)])]);
+    for (frame, held) in [(4, 4), (5, 4), (6, 5)] {
+        stream.skip_to(Frame(frame));
+        assert_eq!(stream.held().0, held);
+        assert!((0..=4).all(|frame| stream.cell(Frame(frame)).is_some()));
+    }
+}
+
+#[test]
+fn going_back_for_skipped_frames_keeps_what_came_before_them_and_nothing_after() {
+    let field = Field::after(&[]);
+    let old = field.claim(1, 4, &[(7, 2), (6, 3)]);
+    let mut stream = stream(&[&old]);
+    stream.skip_to(Frame(20));
+    stream.extend(field.claim(1, 27, &[(8, 8)]));
+    stream.go_back_to(Frame(5));
+    assert_eq!((stream.held(), stream.newest()), (Frame(4), Some(&old)));
+    stream.extend(field.claim(1, 24, &[(9, 20)]));
+    let values = [0, 4, 5, 24].map(|frame| stream.cell(Frame(frame)).map(|cell| cell.value));
+    assert_eq!(values, [6, 7, 9, 9].map(Some));
+}
+
+#[test]
+fn a_seat_with_no_term_is_reported_as_one_whose_stream_is_about_to_begin() {
+    let mut streams = super::Streams::default();
+    streams.open(seat(1));
+    assert_eq!(streams.held()[seat(2)], streams.held()[seat(1)]);
+}
+
+#[test]
+fn a_load_forgets_older_inputs_only_if_some_stream_falls_short_of_it() {
+    let forgets = |frame| {
+        let mut streams = super::Streams::default();
+        for seat in Seats::ALL {
+            streams.open(seat);
+            streams.follow(seat, 0, Frame(100));
+        }
+        streams.skip_to(Frame(frame));
+        streams.needed_from() > FIRST_FRAME
+    };
+    assert_eq!([100, 101].map(forgets), [false, true]);
+}
+
 /// Seat 1's own stream.
 struct Own {
     field: Field,
@@ -236,6 +289,19 @@ fn a_run_is_long_enough_to_be_taken_however_often_inputs_and_marks_change() {
         let claim = own.add([value]);
         assert!(claim.last() - claim.first() >= MIN_RUN - 1);
     }
+}
+
+#[test]
+fn a_run_goes_back_further_while_it_has_few_spans_and_one_mark() {
+    let first = |new_mark_at| {
+        let mut own = Own::new(life(seat(1)));
+        for frame in 0..60 {
+            own.mark.blamed = seats(if frame < new_mark_at { "2" } else { "" });
+            own.add([frame / 5]);
+        }
+        own.add([99]).first().0
+    };
+    assert_eq!([0, 42].map(first), [35, 42]);
 }
 
 impl super::Inputs {

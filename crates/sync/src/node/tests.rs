@@ -11,14 +11,17 @@
 //! subject are at the top of its file, and can be used from any other.
 
 mod attend;
+mod complaints;
 mod ending;
 mod found;
+mod intake;
 mod messages;
 mod proposals;
 mod race;
 mod receive;
 mod recover;
 mod rule;
+mod signing;
 mod status;
 
 use std::time::Duration;

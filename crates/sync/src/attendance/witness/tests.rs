@@ -1,5 +1,7 @@
 //! What seat 0 of eight says of the others, and above all what it never says.
 
+mod thresholds;
+
 use std::collections::BTreeMap;
 
 use crate::Config;
@@ -23,6 +25,7 @@ struct Stand {
     /// How old this peer's own stream is by the time a juror acknowledges it.
     own_age: i32,
     queued: bool,
+    busy: bool,
     /// The last frame of its stream, and the newest of each seat that a mark in it has judged.
     marked: Frame,
     judged: PerSeat<Frame>,
@@ -45,6 +48,7 @@ impl Stand {
             condemned: Seats::NONE,
             own_age: 2 * USUAL,
             queued: false,
+            busy: false,
             marked: FIRST_FRAME,
             judged: PerSeat([FIRST_FRAME; _]),
             lacked: BTreeMap::new(),
@@ -73,7 +77,7 @@ impl Stand {
                 acknowledged,
                 held_up: false,
                 condemned: self.condemned,
-                busy: false,
+                busy: self.busy,
                 queued: self.queued,
             },
         )

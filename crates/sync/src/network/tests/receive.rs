@@ -45,6 +45,21 @@ fn a_link_needs_less_redundancy_the_earlier_its_inputs_come() {
 }
 
 #[test]
+fn the_second_copy_of_a_beat_says_nothing_of_how_early_inputs_come() {
+    let redundancy = |first| {
+        let mut rig = Rig::racing(10);
+        let parts = [first, Part::Inputs(rig.field.claim(1, 12, &[(1, 20)]))];
+        let datagram = rig.datagram(1, life(seat(1)), &parts);
+        rig.node.receive(Time(0), Time(0), &datagram);
+        let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
+        margin.beat();
+        margin.redundancy()
+    };
+    let firsts = [Part::Have(Vec::new()), Part::Extra];
+    assert_eq!(firsts.map(redundancy), [Redundancy::Light, Redundancy::Double]);
+}
+
+#[test]
 fn a_stale_vote_gets_a_receipt_and_an_early_one_must_come_again() {
     let fate = |ruling, height| {
         let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());

@@ -7,7 +7,7 @@ use crate::tuning::{CLOCK_LEAD, LONG_REPLAY};
 
 impl Rig {
     /// Beats in touch with a quorum, in which no frame is decided.
-    fn stand_still(&mut self, beats: i32) -> &mut Rig {
+    pub fn stand_still(&mut self, beats: i32) -> &mut Rig {
         let frame = self.node.attendance.history().frame();
         (0..beats).for_each(|_| self.node.consensus.handle_beat(frame, true, true));
         self
@@ -315,6 +315,61 @@ fn a_clock_that_a_cut_finds_waiting_goes_on_from_a_lead_past_the_cut() {
     assert_eq!(rig.node.pacer.frame().0, 100 + CLOCK_LEAD);
     rig.rule(cut("7", 120)).hold("01234567", 140).pass(FRAME).beat();
     assert_eq!(rig.node.pacer.frame().0, 120 + CLOCK_LEAD + 1);
+}
+
+#[test]
+fn a_void_tells_of_a_removal_as_a_suspension_and_of_nothing_from_the_fork_on() {
+    let told = |fork| {
+        let mut rig = Rig::racing(100);
+        rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(130);
+        let [one, other] = [1, 2].map(|value| rig.field.claim(2, fork, &[(value, 1)]));
+        rig.node.publish(Message::Proof(Proof::Inputs(one, other)));
+        policy::proposals::unrecorded_decisions(&rig.node.facts()).first().map(|it| it.change)
+    };
+    assert_eq!([101, 102].map(told), [None, Some(Change::Suspend)]);
+}
+
+#[test]
+fn a_peer_that_is_gaining_on_the_race_fetches_no_second_snapshot() {
+    let fetches = |certified| {
+        let mut rig = Rig::racing(120);
+        rig.rule(suspend("0", 120)).node.recovery.handle_load(Frame(120), Some(Frame(480)));
+        rig.clock_at(certified).vouch("12345", checkpoint(certified, 1)).wants_snapshot()
+    };
+    assert_eq!([600, 720].map(fetches), [false, true]);
+}
+
+#[test]
+fn a_divergence_is_still_the_obstacle_once_the_others_have_given_up() {
+    let mut rig = Rig::racing(130);
+    let (own, rival) = (rig.own(120), rig.rival(120));
+    rig.vouch("123", own).vouch("4567", rival).pass(ms(1000)).keep_time();
+    assert!(matches!(rig.node.obstacle(), Some(crate::Obstacle::Diverged { .. })));
+}
+
+#[test]
+fn a_stream_that_this_peer_has_just_lacked_is_asked_for_urgently() {
+    let mut rig = Rig::racing(100);
+    rig.stand_still(60);
+    (101..120).for_each(|frame| rig.hold("123456", frame + 6).beat_at(frame));
+    rig.hold("7", 126);
+    assert_eq!(policy::sending::demand(&rig.node.facts()).urgent, seats("7"));
+}
+
+#[test]
+fn a_suspended_seats_stream_is_asked_for_while_it_is_condemned_or_its_verdict_is_wanted() {
+    let is_awaited = |(deadline, condemned)| {
+        let (mut rig, mut mark) = (Rig::started(life(seat(0))), firm());
+        mark.deadlines.set(seat(0), deadline);
+        rig.say("7", 90, mark).say("0123456", 92, mark);
+        rig.say("0123456", 100, Mark { lacked: seats("7"), ..mark }).clock_at(100);
+        assert_eq!(rig.node.facts().racing(), seats("0123456"));
+        if condemned {
+            rig.condemn(7);
+        }
+        policy::sending::demand(&rig.node.facts()).awaited.contains(seat(7))
+    };
+    assert_eq!([(2, false), (30, false), (2, true)].map(is_awaited), [false, true, true]);
 }
 
 #[test]

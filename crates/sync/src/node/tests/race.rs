@@ -224,3 +224,17 @@ fn only_a_wrong_guess_counts_as_a_rollback() {
     };
     assert_eq!([1, 2].map(counted), [(0, 0), (1, 2)]);
 }
+
+#[test]
+fn the_rolls_of_settled_frames_are_kept_for_three_seconds() {
+    let rig = Rig::racing(200);
+    let is_kept = |frame| rig.node.attendance.history().at(Frame(frame)).is_some();
+    assert_eq!([19, 20].map(is_kept), [false, true]);
+}
+
+#[test]
+fn what_has_been_settled_goes_into_the_replay_once() {
+    let mut rig = Rig::racing(200);
+    assert!(crate::Replay::parse(&rig.node.take_replay()).is_ok());
+    assert!(rig.node.take_replay().is_empty());
+}

@@ -269,7 +269,7 @@ fn only_a_member_that_has_no_term_to_sign_in_asks_to_join() {
 }
 
 /// A new process that has been admitted, and has loaded the snapshot of frame 120.
-fn reloaded() -> Rig {
+pub fn reloaded() -> Rig {
     let (mut rig, snapshot) = (Rig::restarted(), snapshot(120, 121));
     rig.admit(0, REBORN).offer("1234", Some(&snapshot)).recover();
     assert_eq!(rig.serve_all(&snapshot).loads(), [(120, Rejoin)]);
@@ -286,14 +286,6 @@ fn a_new_process_catches_up_before_it_votes() {
     assert!(!votes(Rig::restarted().admit(0, REBORN), "12345", 0));
     assert!(!votes(&mut reloaded(), "1234", 130), "four are no quorum");
     assert_eq!([131, 130].map(|signed| votes(&mut reloaded(), "12345", signed)), [false, true]);
-}
-
-#[test]
-fn a_new_process_does_not_seal_a_stream_short_of_the_snapshot_that_it_loaded() {
-    let mut rig = reloaded();
-    rig.report("1234", holding(130)).node.beat();
-    let holds = rig.condemn(7).deliberate().own_seal(7);
-    assert!(holds.is_none_or(|holds| holds >= 120), "it would vote for a cut at {holds:?}");
 }
 
 #[test]

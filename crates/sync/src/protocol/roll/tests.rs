@@ -303,3 +303,27 @@ fn dropping_out_and_coming_back_does_not_clear_a_seat_that_differed() {
     assert_eq!(race.decided(), [(7, 270, Why::Late), (7, 271, Why::Returned)]);
     assert_eq!(race.run_to(359).decided(), [(7, 360, Why::Divergent)]);
 }
+
+#[test]
+fn a_mark_is_due_to_stand_for_a_state_once_in_each_interval() {
+    let due = (100..400).filter(|&frame| RULES.is_state_due(Frame(frame)));
+    assert_eq!(Vec::from_iter(due), [209, 329]);
+}
+
+#[test]
+fn a_seat_that_is_suspended_in_a_frame_does_not_keep_anothers_window_open() {
+    let mut race = Race::of("0123456");
+    race.say("01234", unheard("7")).say("6", stance(Stance::Firm)).run(5);
+    assert!(race.roll.is_unheard(seat(7)));
+    assert!(!race.say("4", unheard("")).drop("6", 1).roll.is_unheard(seat(7)));
+}
+
+#[test]
+fn a_seat_that_is_resumed_just_as_it_went_out_is_no_juror_and_has_a_new_window() {
+    let mut race = Race::full();
+    let roll = &mut race.say("01234", unheard("7")).run(5).roll;
+    seats("4567").iter().for_each(|seat| roll.suspend(seat, &mut Vec::new()));
+    roll.resume(&vec![(seat(7), 1)].into(), &mut Vec::new());
+    assert_eq!((roll.active(), roll.jurors()), (seats("01237"), seats("0123")));
+    assert!(!roll.is_unheard(seat(7)));
+}

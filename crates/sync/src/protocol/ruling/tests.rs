@@ -1,7 +1,30 @@
 use super::*;
+use crate::fixture::seat;
 
 #[test]
 fn quorums_are_those_of_the_protocol() {
     assert_eq!([8, 7, 6, 5, 4, 3, 2, 1].map(quorum), [5, 5, 4, 4, 3, 2, 2, 1]);
     assert_eq!([8, 7, 6, 5, 4, 3, 2].map(start_quorum), [6, 5, 5, 4, 4, 3, 2]);
+}
+
+#[test]
+fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
+    let (seat, frame, hash) = (seat(0), Frame(0), Hash::default());
+    let longest = |ruling: &dyn Fn(usize) -> Ruling| {
+        assert!(ruling(99).is_padded());
+        (0..99).take_while(|&length| !ruling(length).is_padded()).last()
+    };
+    let decision = Decision::new(seat, Change::Suspend, frame, Why::Late);
+    let finished = |length| Outcome::Finished { frame, hash, ranking: vec![seat; length] };
+    let stood = |length| Tally {
+        standings: Some(Standings { frame, hash, ranking: vec![seat; length] }),
+        ..Tally::default()
+    };
+    let lengths = [
+        longest(&|length| Ruling::Cut(vec![Cut { seat, term: 0, last: frame }; length])),
+        longest(&|length| Ruling::Record { frame, decisions: vec![decision; length] }),
+        longest(&|length| Ruling::End(finished(length), Tally::default())),
+        longest(&|length| Ruling::End(Outcome::Void { cheater: seat }, stood(length))),
+    ];
+    assert_eq!(lengths, [16, 24, 8, 8].map(Some));
 }

@@ -115,3 +115,10 @@ fn a_complaint_does_not_pass_for_a_seal() {
     let body = Seal { seat: crate::fixture::seat(7), term: 0, holds: Frame(120), docket: None };
     assert!(!field.context.check(&Signed { seat, body, signature }));
 }
+
+#[test]
+fn a_run_of_one_start_is_no_run_of_another() {
+    let (claim, mut again) = (Field::after(&[]).claim(1, 10, &[(1, 8)]), Field::lobby());
+    again.rule(start("0123456", Hash::default()));
+    assert!(claim.verify(&Field::after(&[]).context) && !claim.verify(&again.context));
+}

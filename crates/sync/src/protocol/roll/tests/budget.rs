@@ -51,12 +51,13 @@ fn the_blame_of_seats_that_have_left_does_not_make_up_a_quorum() {
 fn a_seat_that_has_spent_its_budget_sits_out_for_longer_each_time() {
     let mut race = Race::full();
     let budget = race.say("0123456", ready(7, 0)).roll.budget_left(seat(7));
-    let [first, second, third] = [(); 3].map(|()| {
+    let offences = [(); 4].map(|()| {
         let raced = race.blame("01234", "7").frames_until(false);
         (raced, race.blame("01234", "").frames_until(true))
     });
-    assert!(first.0 == budget / BLAME + 1 && second.0 < first.0, "it comes back on probation");
-    assert!(1 < first.1 && first.1 < second.1 && second.1 < third.1);
+    let [first, second, ..] = offences.map(|(raced, _)| raced);
+    assert_eq!([first, second], [budget / BLAME + 1, 2], "it comes back on probation");
+    assert_eq!(offences.map(|(_, sat_out)| sat_out), [90, 960, 3840, 3840]);
 }
 
 #[test]
@@ -93,4 +94,21 @@ fn a_mark_that_stays_the_same_blames_once_even_across_a_suspension() {
     race.say("3456", |mark| mark.ready = Terms(PerSeat([Some(0); _]))).run(9);
     assert_eq!((race.roll.active(), race.roll.charged()[seat(7)]), (Seats::ALL, BLAME as u32));
     assert_eq!(race.blame("34", "7").run(1).roll.charged()[seat(7)], BLAME as u32);
+}
+
+#[test]
+fn twice_the_wait_for_the_usual_seat_is_excused() {
+    let blames_borne = |usual: &str| {
+        let mut race = Race::full();
+        // Each of these has four accusers, which is no quorum.
+        race.blame("01234", usual).run(3).blame("01234", "7").frames_until(false) - 1
+    };
+    assert_eq!(["01", "01234"].map(blames_borne), [6, 12]);
+}
+
+#[test]
+fn a_removed_seat_is_charged_nothing_more() {
+    let mut race = Race::full();
+    race.say("7", stance(Stance::Leaving)).run(1).blame("0123456", "7").run(9);
+    assert_eq!(race.roll.charged(), PerSeat([0; _]));
 }

@@ -251,3 +251,49 @@ fn onlookers_who_hold_different_parts_of_any_streams_never_decide_a_frame_differ
     }
     assert!(drops > 1000);
 }
+
+#[test]
+fn a_juror_that_two_inputs_wait_for_is_waited_for() {
+    let lacked = |mark: &mut Mark| mark.lacked = seats("67");
+    let streams = Streams::up_to(12).hold("67", 9).hold("5", 11).mark("01234", 12, lacked);
+    assert_eq!(
+        streams.history(10).waiting(),
+        Waiting { inputs: seats("67"), streams: seats("567") }
+    );
+}
+
+#[test]
+fn an_input_that_was_dropped_is_no_guess_at_the_next() {
+    let mut streams = Streams::up_to(12).hold("7", 10).lacked_by("0123456");
+    streams.changed.entry((seat(7), 10)).or_default().value = 5;
+    assert_eq!(streams.history(10).inputs(Frame(11), &streams)[seat(7)], Some(0));
+}
+
+#[test]
+fn a_snapshot_has_the_decisions_up_to_its_frame_and_no_later_one() {
+    let history = Streams::up_to(99).mark("7", 50, stance(Stance::Leaving)).history(60);
+    let decisions = |frame| History::read(&history.save(Frame(frame)).unwrap()).unwrap().1.len();
+    assert_eq!([49, 50].map(decisions), [0, 1]);
+}
+
+#[test]
+fn a_cut_can_undo_the_first_frame_after_a_standstill() {
+    let resumed = Some((FIRST_FRAME.0 - 1, vec![(seat(7), 0)].into()));
+    let streams = Streams { resumed, ..Streams::up_to(99) };
+    let mut history = History::new(RULES, Roll::new(Seats::ALL, seats("0123")));
+    history.advance(&streams, Frame(0));
+    let undone = history.handle_cut(FIRST_FRAME - 1, &streams.cut("7", FIRST_FRAME.0 - 1));
+    assert_eq!(undone, Some(FIRST_FRAME));
+}
+
+#[test]
+fn an_input_that_was_taken_on_trust_stays_in_doubt_when_a_later_frame_is_undone() {
+    let mut streams = Streams::up_to(20).seen_by(7);
+    streams.usual.mark.stance = Stance::Firm;
+    streams.usual.mark.deadlines.set(seat(7), Deadlines::LONGEST);
+    let mut history = streams.history(20);
+    let doubted: Seats = history.doubts(&streams).iter().map(|&(juror, _)| juror).collect();
+    assert_eq!((history.confirmed(), doubted), (Frame(-10), seats("0123456")));
+    assert_eq!(history.handle_cut(Frame(15), &streams.cut("6", 15)), Some(Frame(16)));
+    assert_eq!(history.confirmed(), Frame(-10));
+}

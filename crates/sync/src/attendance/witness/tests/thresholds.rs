@@ -1,0 +1,194 @@
+//! Each of the witness's rules of thumb, on both sides of where it changes its mind.
+
+use super::*;
+
+impl Stand {
+    fn watch(&mut self) -> &mut witness::Watch {
+        &mut self.witness.watches[seat(7)]
+    }
+
+    /// The next frame's deadline for seat 7, usually 6, and whether it is lacked. Its stream has
+    /// this age, and all of it has had a verdict.
+    fn verdict(&mut self, age: i32) -> (i32, bool) {
+        self.due = self.due + 1;
+        self.signed[seat(7)] = self.due - age;
+        self.watch().judged = self.due - age;
+        let mut mark = Mark::default();
+        mark.deadlines.set(seat(7), 6);
+        self.show(|witness, roll, view| witness.judge(seat(7), view.due, roll, view, &mut mark));
+        (mark.deadlines.of(seat(7)), mark.lacked == seats("7"))
+    }
+
+    /// Takes the roll through a frame in which the other seats have this mark.
+    fn hear(&mut self, change: impl Fn(&mut Mark)) {
+        let mut cells = PerSeat([Some(Cell::default()); _]);
+        cells.0.iter_mut().flatten().for_each(|cell| change(&mut cell.mark));
+        self.roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
+    }
+}
+
+#[test]
+fn a_deadline_is_as_long_as_is_free_and_much_longer_once_a_drop_would_stall_in_any_case() {
+    let deadline = |input_delay, (ample, farthest)| {
+        let config = Config { input_delay, ..Config::default() };
+        Witness::new(seat(0), &config, Rules::new(120, 10_000)).deadline(ample, farthest)
+    };
+    let links = [(3, 2), (7, 2), (8, 2), (5, 4), (6, 4), (5, 5), (6, 5), (14, 12)];
+    assert_eq!(links.map(|link| deadline(6, link)), [6, 7, 12, 5, 12, 5, 12, 15]);
+    assert_eq!([(5, 4), (6, 3)].map(|link| deadline(5, link)), [5, 11]);
+}
+
+#[test]
+fn no_link_earns_a_deadline_of_more_than_a_frame_beyond_what_is_tolerated() {
+    let mut stand = Stand::usual();
+    stand.watch().ample = 30;
+    assert_eq!(stand.witness.deadlines(&stand.roll).of(seat(7)), 11);
+}
+
+#[test]
+fn what_is_tolerated_goes_by_the_middle_seat() {
+    let mut stand = Stand::usual();
+    seats("1234567").iter().for_each(|it| stand.witness.watches[it].usual = 5 * it.index() as i32);
+    assert_eq!(stand.witness.tolerance(&stand.roll), 22);
+}
+
+#[test]
+fn a_seat_is_blamed_for_each_beat_beyond_what_is_tolerated() {
+    let mut stand = Stand::usual();
+    stand.pass(10 - USUAL, "7");
+    assert_eq!(stand.watch().waits.unblamed, 0);
+    stand.pass(1, "7");
+    assert_eq!(stand.watch().waits.unblamed, 1);
+}
+
+#[test]
+fn a_crowd_is_two_seats_at_least_and_half_of_the_others() {
+    let is_crowded = |(members, late, age)| {
+        let mut stand = Stand::usual();
+        stand.roll = Roll::new(seats(members), seats(members));
+        seats(late).iter().for_each(|it| stand.signed[it] = stand.due - age);
+        stand.show(|witness, roll, view| witness.is_crowded(roll, view))
+    };
+    assert_eq!([("01234567", "4567", 5), ("01234", "34", 5)].map(is_crowded), [true; 2]);
+    let few = [("01234567", "4567", 4), ("01234567", "567", 5), ("012", "2", 5)];
+    assert_eq!(few.map(is_crowded), [false; 3]);
+}
+
+#[test]
+fn a_laggard_has_been_late_for_longer_than_any_deadline() {
+    let mut stand = Stand::usual();
+    stand.pass(10 - USUAL + Deadlines::LONGEST, "7");
+    assert_eq!(stand.witness.laggards(), Seats::NONE);
+    stand.pass(1, "7");
+    assert_eq!(stand.witness.laggards(), seats("7"));
+}
+
+#[test]
+fn each_return_is_counted_once() {
+    let mut stand = Stand { roll: Roll::new(Seats::ALL, seats("0123456")), ..Stand::usual() };
+    let ready = Mark { ready: vec![(seat(7), 0)].into(), ..Mark::default() };
+    let cells = PerSeat::from_fn(|by| (by != seat(7)).then_some(Cell { value: 0, mark: ready }));
+    stand.roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
+    (0..9).for_each(|_| stand.settle());
+    assert_eq!([6, 7].map(|of| stand.witness.watches[seat(of)].relapses()), [0, 1]);
+}
+
+#[test]
+fn an_input_is_lacked_only_beyond_its_deadline() {
+    assert_eq!([6, 7].map(|age| Stand::usual().verdict(age)), [(6, false), (6, true)]);
+}
+
+#[test]
+fn a_firm_seat_is_waited_for_as_long_as_its_budget_allows() {
+    let verdict = |blames| {
+        let mut stand = Stand { firm: seats("7"), ..Stand::usual() };
+        for blamed in ["7", ""].into_iter().cycle().take(blames) {
+            stand.hear(|mark| mark.blamed = seats(blamed));
+        }
+        stand.verdict(7)
+    };
+    // The mark says "lacked" at once, of no input yet, so that it needn't change at the deadline.
+    assert_eq!([0, 3, 4].map(verdict), [(20, true), (9, true), (6, true)]);
+}
+
+#[test]
+fn a_late_input_gets_the_others_deadline_if_that_stalls_everyone_but_only_so_much_of_it() {
+    let deadline = |(theirs, age)| {
+        let mut stand = Stand::usual();
+        stand.hear(|mark| mark.deadlines.set(seat(7), theirs));
+        stand.verdict(age).0
+    };
+    assert_eq!([(8, 7), (9, 7), (30, 7), (30, 6)].map(deadline), [6, 9, 12, 6]);
+}
+
+#[test]
+fn a_seat_that_is_late_in_a_lenient_spell_has_the_longest_deadline_until_that_ends() {
+    let mut stand = Stand::usual();
+    stand.witness.lenient_until = stand.due + 3;
+    assert_eq!([2, 7, 2, 2].map(|age| stand.verdict(age).0), [6, 30, 30, 6]);
+}
+
+#[test]
+fn a_busy_line_puts_off_the_deadline_of_a_stream_that_is_not_late_yet_for_half_a_second() {
+    let mut stand = Stand { busy: true, ..Stand::usual() };
+    assert_eq!(stand.verdict(2).0, 10);
+    stand.busy = false;
+    assert_eq!((0..99).take_while(|_| stand.verdict(2).0 == 10).count(), 30);
+    stand.verdict(7);
+    stand.busy = true;
+    assert!(stand.verdict(8).1);
+}
+
+#[test]
+fn a_deadline_is_put_off_each_time_that_its_stream_has_kept_crossing_it() {
+    let mut stand = Stand::usual();
+    let mut put_off_after = |crossings| {
+        let watch = stand.watch();
+        (0..crossings).for_each(|_| watch.note_lateness(!watch.late, false));
+        watch.put_off
+    };
+    assert_eq!([5, 1, 2, 1].map(&mut put_off_after), [0, 4, 4, 8]);
+}
+
+#[test]
+fn a_stream_that_lingers_past_its_deadline_gets_a_longer_one_for_as_long_as_it_does_and_is_in_time()
+{
+    let lacked_after = |(age, beats_in_time)| {
+        let mut stand = Stand::usual();
+        assert_eq!((0..99).take_while(|_| stand.verdict(7).1).count(), 14);
+        stand.watch().beats_in_time = beats_in_time;
+        (0..99).for_each(|_| _ = stand.verdict(age));
+        stand.watch().put_off == 0
+    };
+    assert_eq!([(7, 1), (6, 1), (7, -1)].map(lacked_after), [false, true, true]);
+}
+
+#[test]
+fn a_streams_usual_age_and_its_spread_are_those_of_the_last_four_seconds() {
+    let mut stand = Stand::usual();
+    let watch = stand.watch();
+    (0..240).for_each(|beat| watch.sample(beat % 10, true));
+    assert_eq!((watch.ages.len(), watch.usual, watch.ample), (240, 8, 14));
+}
+
+#[test]
+fn a_wait_for_its_jurors_counts_sooner_on_jittery_links() {
+    let counts = |(ample, own_age)| {
+        let mut stand = Stand::usual();
+        stand.pass(1, "");
+        stand.witness.watches.0.iter_mut().for_each(|watch| watch.ample = ample);
+        stand.own_age = own_age;
+        stand.show(|witness, roll, view| witness.take_stance(roll, view));
+        stand.witness.unacknowledged > 0
+    };
+    assert_eq!([(3, 8), (3, 9), (4, 6), (4, 7)].map(counts), [false, true, false, true]);
+}
+
+#[test]
+fn a_seat_stays_firm_for_24_seconds_after_its_waits_however_many_they_were() {
+    let mut stand = Stand { own_age: 20, ..Stand::usual() };
+    stand.pass(239, "");
+    stand.own_age = 4;
+    let firm = stand.pass(2000, "").into_iter().take_while(|mark| mark.stance == Stance::Firm);
+    assert!((22 * 60..=24 * 60).contains(&firm.count()));
+}

@@ -1,0 +1,39 @@
+//! What the witness is shown, and how far this peer's own stream may go.
+
+use super::*;
+use crate::feed::{Feedback, News};
+use crate::policy::signing::{limit, observation};
+
+#[test]
+fn signing_stops_by_the_last_checkpoint_whose_vote_still_stands() {
+    let limit = |last| limit(&Rig::racing(130).rule(cut("7", last)).node.facts()).0;
+    assert_eq!([119, 120].map(limit), [209, 329]);
+}
+
+#[test]
+fn a_seat_that_is_heard_in_two_ways_is_heard_and_one_that_leaves_in_two_has_left() {
+    let mut rig = Rig::racing(100);
+    rig.send(6, Part::Inputs(rig.field.claim(6, 110, &[(1, 20)])));
+    rig.say("7", 120, Mark { stance: Stance::Leaving, ..firm() });
+    rig.report("123456", |_| {}).report("7", |its| its.need = Need::Leave);
+    assert_eq!(observation(&rig.node.facts()).unheard, seats("7"));
+}
+
+#[test]
+fn the_line_is_busy_while_a_ruling_is_under_way_or_inputs_have_to_wait() {
+    let is_busy = |rig: &mut Rig| observation(&rig.node.facts()).busy;
+    assert!(!is_busy(Rig::racing(100).line(ROOMY)) && is_busy(Rig::racing(100).line(-2000)));
+    assert!(is_busy(Rig::racing(100).ask_to_join("7").deliberate()));
+}
+
+#[test]
+fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
+    let mut rig = Rig::racing(100);
+    let (settled, shown) = (Frame(100), Frame(102));
+    for clock in 103..108 {
+        rig.hold("123456", 120).clock_at(clock);
+        rig.node.handle_feedback(Feedback { news: vec![News::Stalled], settled, shown });
+    }
+    rig.node.sign_inputs();
+    assert_eq!(rig.stream(0).newest_cell().unwrap().mark.blamed, seats("7"));
+}
