@@ -6,7 +6,7 @@ pub mod standstill;
 
 use crate::protocol::log::{Enacted, Entry, Log, Vote};
 use crate::protocol::message::Message;
-use crate::protocol::ruling::Ruling;
+use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::seals::{Complaint, Seals};
 use crate::protocol::signing::{Certificate, Signed};
 use crate::{Frame, Hash, Life, Roster, Seat, Signature, Time};
@@ -136,8 +136,8 @@ impl Consensus {
         self.join_requests.handle_other_setup(seat, setup);
     }
 
-    pub fn handle_log(&mut self, is_behind: bool) {
-        self.standstill.handle_log(is_behind);
+    pub fn handle_log(&mut self, lacks: Option<Height>) {
+        self.standstill.handle_log(lacks);
     }
 
     pub fn handle_load(&mut self) {

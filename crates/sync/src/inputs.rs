@@ -15,7 +15,7 @@ use crate::protocol::streams::Streams;
 use crate::replay::Conditions;
 use crate::replay::writer::ReplayWriter;
 use crate::tuning::INPUTS_KEPT;
-use crate::{Frame, Life, PerSeat, Seat, Signature};
+use crate::{Frame, Life, PerSeat, Seat, Seats, Signature};
 use signer::Signer;
 
 /// Which term of a seat to ask for.
@@ -39,6 +39,8 @@ pub struct Inputs {
     life: Life,
     signer: Signer,
     own: Option<Own>,
+    /// Each time that a juror's word has proved false, it takes one more to be believed.
+    times_misled: usize,
     streams: Streams,
     proofs: PerSeat<Option<Proof>>,
     replay: ReplayWriter,
@@ -52,6 +54,7 @@ impl Inputs {
             life,
             signer: Signer::new(me, identity.key(), life, identity.context()),
             own: None,
+            times_misled: 0,
             streams: Streams::default(),
             proofs: PerSeat::default(),
             replay: ReplayWriter::new(conditions),
@@ -111,6 +114,11 @@ impl Inputs {
         if let Some(own) = &mut self.own {
             own.acknowledged[juror] = own.acknowledged[juror].max(Some(frame));
         }
+    }
+
+    /// An input that was settled on a juror's word has been dropped.
+    pub fn handle_false_word(&mut self) {
+        self.times_misled += 1;
     }
 
     pub fn handle_follow(&mut self, seat: Seat, Follow { term, from, needs }: Follow) {
@@ -178,8 +186,9 @@ impl Evidence for AtHand<'_> {
         self.inputs.own.map(|own| (self.inputs.me, own.term))
     }
 
-    fn is_acknowledged(&self, juror: Seat, frame: Frame) -> bool {
-        self.inputs.own.is_some_and(|own| own.acknowledged[juror] >= Some(frame))
+    fn is_acknowledged(&self, jurors: Seats, frame: Frame) -> bool {
+        let by = |own: Own| jurors.filter(|juror| own.acknowledged[juror] >= Some(frame));
+        self.inputs.own.is_some_and(|own| by(own).len() > self.inputs.times_misled)
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Steering {
     pub laggards: Seats,
     /// The refreshes that this seat has cost a quorum.
     pub charged: u32,
-    pub most_liars: usize,
+    pub honest_in_quorum: usize,
     pub round_trips: PerSeat<Option<Duration>>,
 }
 
@@ -91,8 +91,10 @@ impl Pacer {
     }
 
     pub fn handle_steering(&mut self, steering: &Steering) {
-        let &Steering { racing, abstaining, laggards, charged, most_liars, round_trips } = steering;
-        self.clock.answer(self.now(), charged, (racing, most_liars), |seat| round_trips[seat]);
+        let &Steering { racing, abstaining, laggards, charged, honest_in_quorum, round_trips } =
+            steering;
+        self.clock
+            .answer(self.now(), charged, (racing, honest_in_quorum), |seat| round_trips[seat]);
         self.clock.steer(self.now(), racing, abstaining, |seat| round_trips[seat]);
         // The race can't go on without half of its seats, whoever is right.
         if 2 * laggards.len() > racing.len() {

@@ -116,19 +116,26 @@ impl Facts<'_> {
     ///
     /// Relayed inputs aren't enough to go by: they stop when the race stalls.
     pub fn in_touch(&self) -> Seats {
-        let heard = self.network.heard(self.log());
-        let reports = heard.iter().filter_map(|seat| self.network.fresh_report(seat));
-        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
-        let others = (heard | second_hand | self.network.flowing()).without(self.me);
+        let others = (self.heard_of() | self.network.flowing()).without(self.me);
         self.lineup().members() & if self.is_admitted() { others.with(self.me) } else { others }
     }
 
-    /// How far the middle one of the racing peers says that it has signed.
+    /// The same, but for this peer, and for those of whom only inputs come. Those may be old.
+    pub fn heard_of(&self) -> Seats {
+        let heard = self.network.heard(self.log());
+        let reports = heard.iter().filter_map(|seat| self.network.fresh_report(seat));
+        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
+        (heard | second_hand).without(self.me) & self.lineup().members()
+    }
+
+    /// How far the middle one of the racing peers says that it has signed. Liars can't raise it.
     pub fn reported_frame(&self) -> Option<Frame> {
         let signed = |seat| Some(self.network.fresh_report(seat)?.held.of(seat));
         let mut frames: Vec<_> = self.racing().iter().filter_map(signed).collect();
         frames.sort_unstable();
-        frames.get(frames.len().saturating_sub(1) / 2).copied()
+        let liars = self.lineup().members().len() - self.lineup().quorum();
+        let last = frames.len().saturating_sub(1);
+        frames.get((last / 2).min(last.saturating_sub(liars))).copied()
     }
 
     /// Whether the stream exists, and is neither cut nor about to be.

@@ -146,7 +146,8 @@ class Roll:
             named = {by: term for by, mark in marks.items() for ready, term in mark["ready"] if ready == seat}
             sides = {term: {by for by in named if named[by] == term} for term in named.values()}
             few, in_vain = len(self.members) - self.quorum(), self.sponsors[seat]
-            terms = [term for term, by in sides.items() if 2 * len(by) >= len(marks) and (len(by) > few or by - in_vain)]
+            enough = min(len(marks) / 2, len(marks) - few)
+            terms = [term for term, by in sides.items() if len(by) >= enough and (len(by) > few or by - in_vain)]
             if not terms:
                 raise Unproved(f"seat {seat} is readmitted, though too few vouch for it")
             self.sponsors[seat] |= sides[max(terms)]

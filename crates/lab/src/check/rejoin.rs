@@ -7,7 +7,7 @@ use skidline_sync::{Certified, Frame, Outcome, Seat, Seats};
 
 use super::owed::{Owed, begun_by, frames_in, has_good_line, loading_time, within_reach};
 use super::{Found, certificates};
-use crate::evidence::{Absence, Befell, Evidence, Life, Settled, TWO_SECONDS};
+use crate::evidence::{Absence, Befell, Evidence, Life, Settled, TWO_SECONDS, quorum};
 use crate::record::FaultLine;
 use crate::scenario::{FaultKind, Onset, Scenario};
 use crate::trace::{self, Entry};
@@ -30,6 +30,16 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     let Some(scenario) = race.scenario else { return };
     ranked_last(race, scenario, found);
     if !owed.steady_quorum {
+        // Seats that only slept have lost nothing, and with the steady ones they may be a quorum again.
+        let has_slept = |seat| {
+            let faults: Vec<_> = race.faults_naming(seat).collect();
+            let is_pause = |it: &Befell| it.fault.kind == FaultKind::Pause && it.ended.is_some();
+            !faults.is_empty() && faults.iter().all(is_pause) && always_back_in_time(race, &faults)
+        };
+        let sleepers = (owed.fit - race.liars).filter(has_slept);
+        if (owed.steady | sleepers).len() >= quorum(race.seats) {
+            sleepers.iter().for_each(|seat| readmitted(race, scenario, seat, found));
+        }
         return;
     }
     for seat in race.seats - race.liars {

@@ -45,8 +45,8 @@ impl Evidence for AtHand<'_> {
         Some(self.0.own())
     }
 
-    fn is_acknowledged(&self, juror: Seat, frame: Frame) -> bool {
-        self.0.acknowledged[juror] >= Some(frame)
+    fn is_acknowledged(&self, jurors: Seats, frame: Frame) -> bool {
+        jurors.iter().any(|juror| self.0.acknowledged[juror] >= Some(frame))
     }
 }
 

@@ -62,7 +62,7 @@ pub struct Observation {
     pub has_quorum: bool,
     /// A cut, or a stall that has outlasted every deadline, may leave honest seats no frames to sign.
     pub held_up: bool,
-    /// The seats whose streams are condemned although they are heard.
+    /// The seats whose streams are condemned although they are heard, or not for the first time.
     pub condemned: Seats,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,

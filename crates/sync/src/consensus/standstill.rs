@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use crate::protocol::ruling::Height;
 use crate::tuning::BACK_IN_STEP;
 use crate::{FRAMES_PER_SECOND, Frame, Time};
 
@@ -27,8 +28,9 @@ pub struct Standstill {
     /// Beats without a break in which a quorum's streams were in good time.
     in_company: i32,
     sealed: Time,
-    /// The decided frame when the log was found to be behind, until it is known to be level again.
-    behind_since: Option<Frame>,
+    /// The decided frame when the log was found to be behind, until it is known to be level again, and
+    /// the height that it must come to.
+    behind: Option<(Frame, Height)>,
     /// Beats until the last cut has blown over.
     aftermath: i32,
 }
@@ -55,13 +57,14 @@ impl Standstill {
         self.aftermath > 0
     }
 
-    /// Takes what the reports say of the log, when they leave no doubt.
-    pub fn handle_log(&mut self, is_behind: bool) {
-        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.frame));
+    /// Takes the height that the reports show the log to lack, or that they show it to be level.
+    pub fn handle_log(&mut self, lacks: Option<Height>) {
+        let (since, known) = self.behind.unwrap_or((self.frame, 0));
+        self.behind = lacks.map(|height| (since, height.max(known)));
     }
 
-    pub fn behind_since(&self) -> Option<Frame> {
-        self.behind_since
+    pub fn behind(&self) -> Option<(Frame, Height)> {
+        self.behind
     }
 
     pub fn handle_load(&mut self) {

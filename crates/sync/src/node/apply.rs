@@ -16,7 +16,11 @@ impl Node {
         let Some(limit) = pacing::deciding_limit(&self.facts()) else { return };
         let evidence = self.inputs.evidence(self.consensus.log().lineup(), self.consensus.seals());
         let before = self.attendance.history().frame();
+        let was_firm = self.attendance.history().roll().is_firm(self.seat());
         let undone = self.attendance.handle_evidence(&evidence, limit);
+        if undone.is_some() && !was_firm {
+            self.inputs.handle_false_word();
+        }
         assert!(
             complaints::keeps_its_seals(&self.facts(), before),
             "nothing beyond a seal is used"

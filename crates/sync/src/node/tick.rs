@@ -49,9 +49,9 @@ impl Node {
         let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
         let has_company = complaints::has_company(&self.facts());
         self.consensus.handle_beat(self.attendance.history().frame(), has_quorum, has_company);
-        let is_behind = pacing::is_log_behind(&self.facts());
-        if is_behind || pacing::is_log_level(&self.facts()) {
-            self.consensus.handle_log(is_behind);
+        let lacks = pacing::height_ahead(&self.facts());
+        if lacks.is_some() || pacing::is_log_level(&self.facts()) {
+            self.consensus.handle_log(lacks);
         }
         self.finish.handle_beat(self.pacer.now(), has_quorum);
         self.network.handle_beat(self.facts().racing());

@@ -127,11 +127,7 @@ impl Clock {
             return;
         }
         let gap = median(&gaps);
-        // Well into the countdown, a seat that hasn't been measured is withholding. It must not keep
-        // this one, which may have heard the start late, from catching up.
-        let is_sure = informed && (Frame(-55)..Frame(-15)).contains(&self.frame);
-        let proven = if is_sure && gap < Micros(0) { gap.min(proven) } else { proven };
-        if proven.abs() > if self.frame < Frame(-15) { COUNTDOWN_JUMP } else { JUMP } {
+        if proven.abs() > if self.is_unseen() { COUNTDOWN_JUMP } else { JUMP } {
             self.jump(now, proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
@@ -146,7 +142,8 @@ impl Clock {
     /// Takes a step toward the `leaders` foremost clocks each time that its seat is `charged` more.
     ///
     /// Liars who look early to some seats and late to others can hold two medians apart for ever.
-    /// A charge has honest seats' signatures, so it shows which side is the late one.
+    /// A charge has honest seats' signatures, so it shows which side is the late one. In the countdown
+    /// it creeps toward them unasked: a clock that liars draw on is followed as fast by the rest.
     pub fn answer(
         &mut self,
         now: Time,
@@ -154,15 +151,24 @@ impl Clock {
         (racing, leaders): (Seats, usize),
         round_trip: impl Fn(Seat) -> Option<Duration>,
     ) {
-        if charged > self.answered {
-            let mut gaps = self.gaps(now, racing, round_trip);
-            gaps.sort_unstable();
-            let Some(&gap) = gaps.get(leaders.saturating_sub(1)) else { return };
-            self.answered = charged;
-            if gap < -JUMP {
-                self.jump(now, gap.max(-(JUMP + JUMP)));
-            }
+        let is_charged = charged > self.answered;
+        if !is_charged && !self.is_unseen() {
+            return;
         }
+        let mut gaps = self.gaps(now, racing, round_trip);
+        gaps.sort_unstable();
+        let Some(&gap) = gaps.get(leaders.saturating_sub(1)) else { return };
+        self.answered = self.answered.max(charged);
+        if gap < -JUMP && is_charged {
+            self.jump(now, gap.max(-(JUMP + JUMP)));
+        } else if gap < -JUMP {
+            self.origin = self.origin - COUNTDOWN_JUMP;
+        }
+    }
+
+    /// Whether there is enough of the countdown left to hide a change.
+    fn is_unseen(&self) -> bool {
+        self.frame < Frame(-15)
     }
 
     /// Falls back to `laggards`, if their clocks are behind. Two groups of three that have drifted

@@ -127,7 +127,8 @@ fn lost(facts: &Facts, frame: Frame, mut streams: Vec<(Seat, Term)>) -> Vec<(Sea
     let standstill = facts.consensus.standstill();
     let held = |seat, term| facts.streams().get(seat, term).map(Stream::held);
     streams.retain(|&(seat, term)| held(seat, term) <= Some(due - (allowance + OVERDUE)));
-    streams.retain(|&(seat, _)| !(standstill.is_aftermath() && facts.in_touch().contains(seat)));
+    let heard = facts.network.heard(facts.log()) | facts.network.flowing();
+    streams.retain(|&(seat, _)| !(standstill.is_aftermath() && heard.contains(seat)));
     if streams.is_empty() || !standstill.is_informed() {
         return Vec::new();
     }

@@ -42,7 +42,7 @@ pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
         None
     } else if is_left_behind(facts) && has_dropped_out(facts) {
         Some(Diagnosis::LeftBehind)
-    } else if super::pacing::is_log_behind(facts) {
+    } else if super::pacing::height_ahead(facts).is_some() {
         // A cut that it has yet to hear of explains another state better than a fault of the game.
         None
     } else {

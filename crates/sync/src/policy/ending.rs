@@ -7,13 +7,17 @@ use crate::base::time::FRAME;
 use crate::finish::Ending;
 use crate::network::link::Link;
 use crate::protocol::packet::Need;
-use crate::tuning::{CATCH_UP, GOODBYE, LEAVING, WINDOW_SLACK};
+use crate::tuning::{CATCH_UP, GOODBYE, LAST_WORD, LEAVING, WINDOW_SLACK};
 use crate::{Config, Obstacle, Outcome, RaceResult, Why};
 
 /// The statement that this peer has yet to sign, once it has seen the outcome for itself.
 pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
     let draft = facts.finish.draft().filter(|draft| draft.endorsements[facts.me].is_none())?;
-    (facts.is_admitted() && agrees_with_outcome(facts)).then_some(&draft.statement)
+    // One that a fork has misled may find no certified state to repair from, and the rest need its signature.
+    let is_misled = !facts.inputs.proofs().present().is_empty()
+        && facts.now - draft.ruled_at >= LAST_WORD
+        && !facts.has_failed_closed();
+    (facts.is_admitted() && (agrees_with_outcome(facts) || is_misled)).then_some(&draft.statement)
 }
 
 /// The ending, if its time has come.

@@ -4,6 +4,7 @@ use super::{Facts, signing};
 use crate::network::link::Link;
 use crate::pacer::Steering;
 use crate::protocol::FIRST_FRAME;
+use crate::protocol::ruling::Height;
 use crate::tuning::{CLOCK_LEAD, MOST_UNPLAYED};
 use crate::{Frame, PerSeat, Seats};
 
@@ -37,7 +38,7 @@ pub fn steering(facts: &Facts) -> Option<Steering> {
         abstaining: if facts.is_active() { (members - racing).len() } else { 0 },
         laggards: facts.attendance.witness().laggards() & racing,
         charged: facts.history().roll().charged()[facts.me],
-        most_liars: members.len() - facts.lineup().quorum(),
+        honest_in_quorum: 2 * facts.lineup().quorum() - members.len(),
         round_trips: PerSeat::from_fn(round_trip),
     })
 }
@@ -48,24 +49,32 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     let limit =
         if simulation.is_over() { Frame::NEVER } else { simulation.settled() + MOST_UNPLAYED };
     // A ruling that it lacks may cut a stream, and all that it decides from there would be undone.
-    let behind_since = facts.consensus.standstill().behind_since();
-    let limit = behind_since.map_or(limit, |since| limit.min(since + CLOCK_LEAD));
+    let behind = facts.consensus.standstill().behind();
+    let limit = behind.map_or(limit, |(since, _)| limit.min(since + CLOCK_LEAD));
     // A new process can't tell a few stragglers from the race.
     let is_placed = facts.is_admitted()
         || facts.log().outcome().is_some()
-        || facts.in_touch().len() + 1 >= facts.log().quorum();
+        || facts.heard_of().len() + 1 >= facts.log().quorum();
     (facts.log().started() && is_placed && !facts.has_failed_closed()).then_some(limit)
 }
 
-/// Whether more members say that they have a longer log than can be liars, or all that are heard do.
-pub fn is_log_behind(facts: &Facts) -> bool {
-    let ahead = facts.network.reporting(|_, its| its.height > facts.log().height());
-    let is_unanimous = !ahead.is_empty() && ahead == facts.network.reporting(|_, _| true);
-    is_unanimous || ahead.len() > facts.lineup().members().len() - facts.lineup().quorum()
+/// The longer log that more members say they have than can be liars, or that all who are heard do.
+pub fn height_ahead(facts: &Facts) -> Option<Height> {
+    let heard = facts.network.reporting(|_, _| true);
+    let reports = heard.iter().filter_map(|seat| facts.network.fresh_report(seat));
+    let mut heights: Vec<_> = reports.map(|its| its.height).collect();
+    heights.sort_unstable();
+    let liars = facts.lineup().members().len() - facts.lineup().quorum();
+    let height = *heights.get(heights.len().saturating_sub(liars + 1))?;
+    (height > facts.log().height()).then_some(height)
 }
 
-/// Whether most of the members that are heard say that their log is no longer, or none ever said otherwise.
+/// Whether the log has all that it was known to lack, most of the members that are heard say that
+/// theirs is no longer, or none ever said otherwise.
 pub fn is_log_level(facts: &Facts) -> bool {
+    if facts.consensus.standstill().behind().is_none_or(|(_, it)| it <= facts.log().height()) {
+        return true;
+    }
     let level = facts.network.reporting(|_, its| its.height <= facts.log().height());
     let was_ahead =
         |link: &Link| link.report().is_some_and(|its| its.height > facts.log().height());

@@ -31,6 +31,7 @@ impl Opinion<Ruling> for Facts<'_> {
 pub fn proposal(facts: &Facts) -> Option<Ruling> {
     if let Some(cheater) = facts.inputs.proofs().present().iter().next() {
         let tally = facts.checkpoints.newest().map(|newest| newest.body.tally());
+        let tally = tally.filter(|_| !gives_up_standings(facts));
         return Some(Ruling::End(Outcome::Void { cheater }, tally.unwrap_or_default()));
     }
     if !facts.log().started() {
@@ -54,7 +55,8 @@ pub fn proposal(facts: &Facts) -> Option<Ruling> {
 pub fn accepts(facts: &Facts, ruling: &Ruling) -> bool {
     match ruling {
         Ruling::End(Outcome::Void { cheater }, tally) => {
-            facts.inputs.proofs()[*cheater].is_some() && facts.checkpoints.backs(tally)
+            let is_bare = *tally == Tally::default() && gives_up_standings(facts);
+            facts.inputs.proofs()[*cheater].is_some() && (is_bare || facts.checkpoints.backs(tally))
         }
         _ if facts.has_failed_closed() => false,
         Ruling::Start { lives, setup } => {
@@ -120,6 +122,11 @@ pub fn unrecorded_decisions(facts: &Facts) -> Vec<Decision> {
         _ => Some(decision),
     };
     unrecorded(facts).filter(|&&(at, _)| at <= sure).map_while(out).collect()
+}
+
+/// A cheater can keep its votes from some, so that no checkpoint is certified for all. It is still named.
+fn gives_up_standings(facts: &Facts) -> bool {
+    facts.consensus.instance().agreement().round() as usize > facts.lineup().members().len()
 }
 
 fn start(facts: &Facts) -> Option<Ruling> {

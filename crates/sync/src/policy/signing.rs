@@ -5,7 +5,7 @@ use crate::attendance::witness::Observation;
 use crate::network::link::Link;
 use crate::protocol::mark::{Deadlines, Stance, Term};
 use crate::protocol::run::MAX_RUN;
-use crate::{Frame, PerSeat, Seats};
+use crate::{Frame, PerSeat, Seat, Seats};
 
 /// The first frame whose mark must stand for a checkpoint that this peer has yet to come to.
 pub fn limit(facts: &Facts) -> Frame {
@@ -47,6 +47,7 @@ pub fn observation(facts: &Facts) -> Observation {
     let is_waiting = facts.history().waiting().inputs.contains(facts.me);
     let decided = if is_waiting { facts.history().frame() } else { Frame::NEVER };
     let stalled = facts.pacer.due() - facts.history().frame() - facts.pacer.allowance();
+    let is_to_blame = |&(seat, term): &(Seat, Term)| term > 0 || heard.contains(seat);
     Observation {
         due: facts.pacer.due(),
         signed: streams.signed(),
@@ -54,7 +55,7 @@ pub fn observation(facts: &Facts) -> Observation {
         returning: PerSeat::from_fn(|seat| facts.returning_term(seat)),
         unheard: lineup.members().without(facts.me) - heard,
         has_quorum: facts.finish.out_of_touch().is_zero(),
-        condemned: heard & facts.seals().condemned().map(|(seat, _)| seat).collect(),
+        condemned: facts.seals().condemned().filter(is_to_blame).map(|(seat, _)| seat).collect(),
         held_up: facts.consensus.standstill().is_aftermath() || stalled > Deadlines::LONGEST,
         acknowledged: acknowledged.min(decided),
         busy: facts.consensus.instance().is_under_way() || network.is_uplink_behind(),

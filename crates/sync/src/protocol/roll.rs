@@ -328,14 +328,14 @@ impl Roll {
 
     /// The term of a suspended seat that half of the racing seats are getting in time, and who they are.
     ///
-    /// Half can be all liars, naming a dead term. So a few who have vouched in vain can't do so again.
+    /// Fewer will do if the rest can all be liars. But so can these, and name a dead term. So a few who have vouched in vain can't do so again.
     fn vouched_term(&self, seat: Seat) -> Option<(Term, Seats)> {
         let named = |by: Seat| self.places[by].last.mark.ready.0[seat];
         let with_sponsors = |term| (term, self.played.filter(|by| named(by) == Some(term)));
         let is_enough = |&(_, by): &(Term, Seats)| {
-            let is_believed = by.len() > self.members().len() - self.quorum()
-                || !(by - self.places[seat].sponsors).is_empty();
-            2 * by.len() >= self.played.len() && is_believed
+            let (played, liars) = (self.played.len(), self.members().len() - self.quorum());
+            let is_believed = by.len() > liars || !(by - self.places[seat].sponsors).is_empty();
+            is_believed && (2 * by.len() >= played || by.len() + liars >= played)
         };
         let terms = self.played.iter().filter_map(named).map(with_sponsors).filter(is_enough);
         terms.max_by_key(|&(term, _)| term).filter(|_| !self.budgets.sits_out(seat, self.frame))

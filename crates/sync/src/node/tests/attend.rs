@@ -103,8 +103,8 @@ fn a_peer_whose_log_is_behind_decides_only_a_second_more() {
         let mut rig = Rig::racing(100);
         rig.node.consensus.handle_beat(Frame(100), true, true);
         rig.report("1234567", |_| {}).report(ahead, |its| its.height = 9);
-        let is_behind = crate::policy::pacing::is_log_behind(&rig.node.facts());
-        rig.node.consensus.handle_log(is_behind);
+        let lacks = crate::policy::pacing::height_ahead(&rig.node.facts());
+        rig.node.consensus.handle_log(lacks);
         rig.hold("01234567", 200).node.decide_frames();
         rig.node.attendance.history().frame().0
     };
@@ -113,7 +113,8 @@ fn a_peer_whose_log_is_behind_decides_only_a_second_more() {
 
 #[test]
 fn the_reports_of_removed_seats_count_for_nothing() {
-    let is_behind = |rig: &mut Rig| crate::policy::pacing::is_log_behind(&rig.node.facts());
+    let is_behind =
+        |rig: &mut Rig| crate::policy::pacing::height_ahead(&rig.node.facts()).is_some();
     let mut rig = Rig::racing(100);
     rig.rule(remove(5, 50)).rule(remove(6, 51)).rule(remove(7, 52));
     assert!(!is_behind(

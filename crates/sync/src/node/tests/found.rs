@@ -35,7 +35,7 @@ impl Rig {
     /// Whether, after one more beat, it holds back its history for want of a ruling.
     fn holds_back(&mut self) -> bool {
         self.clock_at(100).beat();
-        self.node.consensus.standstill().behind_since().is_some()
+        self.node.consensus.standstill().behind().is_some()
     }
 
     fn has_voted_at(&self, frame: i32) -> bool {
@@ -422,4 +422,29 @@ fn false_first_reports_keep_no_new_process_from_voting_in_a_race_that_flows() {
         rig.node.consensus.is_caught_up()
     };
     assert_eq!([30, 20].map(&mut caught_up_after), [false, true]);
+}
+
+#[test]
+fn liars_keep_no_peer_behind_once_it_has_the_log_that_an_honest_one_reported() {
+    let mut rig = Rig::racing(100);
+    rig.report("23", |_| {})
+        .report("4", |its| its.height = 2)
+        .report("567", |its| its.height = 999);
+    rig.pass(FRAME).beat();
+    assert!(rig.node.consensus.standstill().behind().is_some());
+    rig.admit(7, life(seat(7))).pass(FRAME).beat();
+    assert!(rig.node.consensus.standstill().behind().is_none());
+}
+
+#[test]
+fn a_peer_that_a_jurors_word_has_misled_waits_for_two() {
+    let mut rig = Rig::started(life(seat(0)));
+    let on_word_of = |rig: &mut Rig, jurors| {
+        seats(jurors).iter().for_each(|by| rig.node.inputs.handle_acknowledgement(by, Frame(9)));
+        use crate::protocol::roll::verdict::Evidence;
+        rig.node.facts().evidence().is_acknowledged(seats("1234567"), Frame(9))
+    };
+    assert!(on_word_of(&mut rig, "1"));
+    rig.node.inputs.handle_false_word();
+    assert!(!on_word_of(&mut rig, "1") && on_word_of(&mut rig, "2"));
 }

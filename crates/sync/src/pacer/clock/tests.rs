@@ -56,17 +56,6 @@ fn a_clock_that_stood_still_makes_up_its_loss_as_far_as_it_is_let() {
 }
 
 #[test]
-fn late_in_the_countdown_a_clock_catches_up_with_most_of_those_that_it_hears() {
-    let moved = |frame| {
-        let mut clock = Clock { frame: Frame(frame), ..measured(&[-100, -100, -100, 0]) };
-        let before = clock.origin;
-        clock.steer(NOW, Seats::first(7), 0, |_| Some(Duration::ZERO));
-        (clock.origin - before).0 / 1000
-    };
-    assert_eq!([-56, -55, -16, -15].map(moved), [0, -100, -100, 0]);
-}
-
-#[test]
 fn smaller_gaps_are_jumped_until_the_countdown_is_nearly_over() {
     let jumps = |frame, gap_ms| {
         let mut clock = Clock { frame: Frame(frame), ..measured(&[gap_ms]) };
@@ -104,4 +93,15 @@ fn a_charge_moves_a_clock_once_toward_three_that_are_ahead() {
     let split = [-900, -60, -40, 0, 900, 900, 900];
     assert_eq!([5, 10].map(|charged| moved(&split, charged)), [(0, 5), (-40, 10)]);
     assert_eq!([moved(&[-900; 3], 10), moved(&[-900, -900, 0], 10)], [(-50, 10), (0, 10)]);
+}
+
+#[test]
+fn in_the_countdown_a_clock_creeps_toward_two_that_are_well_ahead() {
+    let moved = |(gaps_ms, frame): ([i64; 2], i32)| {
+        let mut clock = Clock { frame: Frame(frame), ..measured(&gaps_ms) };
+        let before = clock.origin;
+        clock.answer(NOW, 0, (Seats::first(7), 2), |_| Some(Duration::ZERO));
+        (clock.origin - before).0 / 1000
+    };
+    assert_eq!([([-900; 2], -16), ([-900, -20], -16), ([-900; 2], -15)].map(moved), [-2, 0, 0]);
 }

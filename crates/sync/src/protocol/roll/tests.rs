@@ -265,6 +265,13 @@ fn three_who_have_vouched_in_vain_bring_nobody_back_again_but_others_do() {
 }
 
 #[test]
+fn three_of_five_who_vouch_for_nobody_keep_no_seat_out() {
+    let mut race = Race::of("01234");
+    assert_eq!(race.say("0", ready(7, 0)).run(9).decided(), []);
+    assert_eq!(race.say("1", ready(7, 0)).run(1).decided(), [(7, 11, Why::Returned)]);
+}
+
+#[test]
 fn a_seat_comes_back_with_its_hands_off_and_no_arrears() {
     let mut race = Race::full();
     race.cells[seat(7)].value = 5;

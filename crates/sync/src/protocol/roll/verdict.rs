@@ -38,8 +38,8 @@ pub trait Evidence {
     /// The stream that this peer signs. It will say that it had any input that it settles.
     fn own(&self) -> Option<(Seat, Term)>;
 
-    /// Whether `juror` has let this peer know, unsigned, that its own input for `frame` came in time.
-    fn is_acknowledged(&self, _juror: Seat, _frame: Frame) -> bool {
+    /// Whether enough of `jurors` have let this peer know, unsigned, that its own input for `frame` came in time.
+    fn is_acknowledged(&self, _jurors: Seats, _frame: Frame) -> bool {
         false
     }
 }
@@ -132,8 +132,7 @@ pub fn count(roll: &Roll, evidence: &impl Evidence) -> Result<Count, Waiting> {
     for seat in roll.active() {
         let trusts = |jurors: Seats| {
             evidence.own() == roll.term(seat).map(|term| (seat, term))
-                && (roll.is_firm(seat)
-                    || jurors.iter().any(|juror| evidence.is_acknowledged(juror, roll.frame() + 1)))
+                && (roll.is_firm(seat) || evidence.is_acknowledged(jurors, roll.frame() + 1))
         };
         let streams = match fate(roll, seat, evidence) {
             Fate::Counts(cell) => {

@@ -34,7 +34,7 @@ impl Evidence for Streams {
     fn own(&self) -> Option<(Seat, Term)> {
         self.me.map(|me| (me, 0))
     }
-    fn is_acknowledged(&self, _: Seat, frame: Frame) -> bool {
+    fn is_acknowledged(&self, _: Seats, frame: Frame) -> bool {
         frame.0 <= self.acknowledged
     }
 }
