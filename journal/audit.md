@@ -7,7 +7,7 @@ description was not ready, so the new encoding, `roll.py` and `budgets.py` follo
 not that the rules are right. What is demanded of a race still comes from the promises.
 
 ```sh
-tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines] target/release/skidline
+tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes] target/release/skidline
 ```
 
 32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races.
@@ -24,6 +24,8 @@ tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines] 
   uplink of 400 to 600 kbit/s.
 - **`--deck lines`** restarts all eight in turn, one a second; empties four to eight disks at once; takes one seat or two
   away again and again; fills one seat's queue; or makes one seat slow or spiky.
+- **`--deck homes`** puts every race behind the proxy. To its usual faults it adds a queue of 300 to 1,000 ms that fills, one way
+  or both, a seat that loses in bursts, and one whose datagrams clump.
 - **Every run spoils good records** in 82 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
@@ -65,7 +67,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
 | One liar puts the result off by about a window at most (15 s is allowed) | threat model | P `one_liar_delays_a_result_by_one_window` | |
 | Liars can't hurry the clock | threat model | P `clocks_are_not_dragged_on` | |
-| Datagrams have at most 1,200 bytes, parse, and have good tags and rising stamps | protocol | W `datagrams_are_well_formed` | |
+| Honest datagrams have at most 548 bytes, parse, and have good tags and rising stamps | protocol | W `datagrams_are_well_formed` | |
 | No bad signature is passed on | protocol | W `only_good_signatures_are_sent` | |
 | No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
 | Traces are in order, and a race lasts its `seconds` | formats | P `traces_are_in_order`, `races_last_their_time` | |
@@ -78,7 +80,9 @@ has no physics (equal hashes show that all screens play it alike, and `tests/fau
 (`fuzz/` has those); the game's own ranking and who had crossed the line (left to `skidline replay`); the bounds on stall,
 freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; locks and
 shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
-`rejoin_ms` in races with several faults; races of fewer than eight, or with another `[config]`; the NAT transport and the C
+`rejoin_ms` in races with several faults; races of fewer than eight, or with another `[config]`; displays, hitches and hung games;
+floods on a limited downlink; new addresses behind the proxy; a power loss (only the order of the syncs); a second start when
+clocks are set back; that frames are undone only in the cases that the README lists; the NAT transport and the C
 interface. The proxy tells one lie. The others are the project's own liars.
 
 ## Runs since the roll
@@ -326,3 +330,38 @@ From `66fdaab` to `f5b0e2b`, and `3cecdcc` before them.
 | The audit's first penalty is 90 frames, and a spoiled figure moves by 0.01 more | Yes: the first follows the protocol, and 2% of 0 spoiled nothing |
 | `smooth` races on displays, 100 times and not 1,000 | **A changed workload.** Most limits on stall are lower, and eight rows are new. But its p99 now rests on the worst race or two, and nothing gates a game with no display. Three limits rose: `metro`'s p99 stall from 0.03 to 0.06%, `dropout`'s rejoin from 1.5 to 1.7 s, and `beyond`'s lag from 8 to 9.1 frames |
 | Drawn wireless networks may stall 7.0% at p99, not 4.8%, and `beyond` may lag 10.1 frames at worst, not 9.1 | **Limits raised when they failed**, at 5.42% and 10 frames on `ade5d96`. Neither is a promise, and `beyond`'s median is now held to 9.1. The wireless row also waives the guard on lag, so its stall is no figure in the sense of the formats |
+
+## A fourth audit, with deep queues behind the proxy
+
+By someone who wrote none of the library. All races ran as processes, on a machine that was busy with other work. In the
+"late" runs the peers shared four cores with 80 or 112 busy loops, under `chrt --batch`, and the proxy had other cores.
+
+| seed, deck | races (proxied) | code | flagged |
+|---|---|---|---|
+| 8301, standard | 64 (8) | `ade5d96` | 1, wrongly: finding 23 |
+| 8302, a first draft of `homes` | 12 (12) | `ade5d96` | none |
+| 8303, lines | 48 (6) | `ade5d96` | 1, by `skidline check` only: finding 24 |
+| 8304, attacks | 48 | `ade5d96` | none |
+| 8305, homes | 208 (208) | `d45707e` | 5, wrongly: finding 23. 1: finding 25 |
+| 8306, standard, and 8310, crowds | 120 (15) | `d45707e` | none |
+| 8307, standard, with the busy loops on the proxy's cores | stopped | `d45707e` | 1 had no result. The peers were woken on time and the proxy was starved, so we moved it |
+| 8308, homes, late | 18 (18) | `d45707e` | 1, wrongly: finding 23 |
+| 8311, homes | 208 (208) | `31294b8` | 1: finding 25 |
+| 8312, standard | 64 (8) | `31294b8` | 1: finding 25 |
+| 8313, attacks, and 8314, lines | 80 (4) | `31294b8` | none |
+| 8315, homes, late | 20 (20) | `31294b8` | none |
+
+No race of the 890 had two results or two states, loaded an uncertified snapshot, or removed a seat without grounds. In 21 of the
+38 late races some peer's p99 of waking was 25 ms or more. The tightened `check` also passed 1,500 searched races (seed 8309, `d45707e`).
+
+23. **Four of the audit's checks misread the documents**, and are mended. `skidline race` also stops a process that starts during a
+    pause. An `input` line's time may be before the last one's. A seat that quits on waking stays unheard. And an undone
+    checkpoint vote can have the right state, if the dropped input was the same as the last. The mended checks pass the kept
+    records of the first three. The last needs datagrams, which are not kept.
+24. **`skidline check` has no excuse for a process that the machine held up.** One was woken 65 ms late, signed four inputs late, and
+    rightly lost them. A busy machine can fail a real race that way.
+25. **Steady seats lost inputs in three proxied races, and this is not settled.** In `proxied-139` of 8305, every link was late through
+    the countdown, and all eight seats were suspended in turn. In `proxied-43` of 8311 a seat lost three inputs. In `proxied-7` of 8312 the
+    farthest seat was suspended twice and was still out at the finish. The likely cause is the proxy, which delays every link when
+    it is kept waiting: for up to 63 and 158 ms in the last two, and it now reports that. The scenarios pass 40, 100 and 100 simulated
+    races, and the last two pass 24 each under `skidline race`. The checks are unchanged.
