@@ -130,7 +130,8 @@ impl Peer {
 
     pub fn seal(&mut self, id @ (seat, term): StreamId) {
         self.seals.handle_condemnation(seat, term);
-        self.seals.handle_seal(self.me, Seal { seat, term, holds: self.held(id), docket: None });
+        let holds = self.sealed(id).unwrap_or(self.held(id));
+        self.seals.handle_seal(self.me, Seal { seat, term, holds, docket: None });
     }
 
     /// Decides what it can, up to `limit`. Gives any frame that it went back to.

@@ -25,7 +25,11 @@ pub enum Topic {
     JoinRequest,
     Complaint(Seat),
     Condemnation(Seat, Term),
-    Seal(Seat, Term),
+    Seal {
+        seat: Seat,
+        term: Term,
+        second: bool,
+    },
     Prevote(Height),
     Precommit(Height),
     GiveUp(Height),
@@ -148,14 +152,14 @@ impl Gossip {
             let admitted = enacted.admitted.iter().find(|it| it.seat == post.seat);
             match post.topic {
                 Topic::JoinRequest => admitted.is_none(),
-                Topic::Complaint(_) | Topic::Condemnation(..) | Topic::Seal(..)
+                Topic::Complaint(_) | Topic::Condemnation(..) | Topic::Seal { .. }
                     if matches!(enacted.ruling, Ruling::Dismiss(_)) =>
                 {
                     false
                 }
                 Topic::Complaint(seat) => cuts.iter().all(|cut| cut.seat != seat),
                 Topic::Condemnation(seat, term) => !is_cut(seat, term),
-                Topic::Seal(seat, term) => {
+                Topic::Seal { seat, term, .. } => {
                     !is_cut(seat, term) && admitted.is_none_or(|it| !it.is_new_life)
                 }
                 // Others may still lack this peer's, which is cheaper to send than the whole entry.
@@ -268,7 +272,7 @@ impl Post {
             // One loss shouldn't cost a round trip.
             sends if sends <= repeats && first_hand && self.topic.is_pressing() => FRAME * 3 / 4,
             // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.
-            ..12 if self.own && matches!(self.topic, Topic::Seal(..)) => answer_due / 2,
+            ..12 if self.own && matches!(self.topic, Topic::Seal { .. }) => answer_due / 2,
             _ => return resend.is_due(answer_due, now),
         };
         now - resend.since >= wait

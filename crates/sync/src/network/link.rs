@@ -344,8 +344,11 @@ impl Links {
 
     /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.
     pub fn longest_round_trip(&self, now: Time) -> Duration {
-        let longest =
-            self.iter().filter(|link| link.counts(now)).map(Link::round_trip_or_guess).max();
-        longest.unwrap_or_default().min(LONGEST_ROUND_TRIP)
+        let links = self.iter().filter(|link| link.counts(now));
+        let mut times: Vec<_> = links.map(Link::round_trip_or_guess).collect();
+        times.sort_unstable();
+        // Where the race can do without one seat, no one seat's word sets a timeout.
+        times.truncate(times.len() - usize::from(times.len() > 3));
+        times.pop().unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }
 }

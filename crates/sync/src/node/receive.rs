@@ -183,7 +183,7 @@ impl Node {
             Err(Declined::Early) => return,
             Err(Declined::Stale) => {}
             // This process has all that it signed itself. An earlier life's word must not pass for its own.
-            Ok((Topic::JoinRequest | Topic::Seal(..), seat)) if seat == self.seat() => {}
+            Ok((Topic::JoinRequest | Topic::Seal { .. }, seat)) if seat == self.seat() => {}
             Ok((topic, seat)) => {
                 let is_signed =
                     || intake::is_signed(&message, context, &self.consensus, &self.finish);

@@ -110,11 +110,14 @@ pub fn slot(facts: &Facts, message: &Message) -> Result<Slot, Declined> {
             early_if(!facts.log().was_quorum(complaints.signers()))?;
             news(!seals.is_condemned(seat, term), Topic::Condemnation(seat, term), me)
         }
-        &Message::Seal(Signed { seat: by, body: Seal { seat, term, docket, .. }, .. }) => {
+        &Message::Seal(Signed {
+            seat: by, body: seal @ Seal { seat, term, docket, .. }, ..
+        }) => {
             uncut(facts, seat, term, docket)?;
             early_if(!seals.is_condemned(seat, term))?;
-            let is_news = members.contains(by) && seals.seal(by, seat, term).is_none();
-            news(is_news, Topic::Seal(seat, term), by)
+            let second = seals.seal(by, seat, term).is_some();
+            let is_news = members.contains(by) && seals.is_new_seal(by, &seal);
+            news(is_news, Topic::Seal { seat, term, second }, by)
         }
         Message::Checkpoint(vote) => {
             let frame = vote.body.checkpoint.frame;

@@ -47,7 +47,10 @@ pub fn observation(facts: &Facts) -> Observation {
     let is_waiting = facts.history().waiting().inputs.contains(facts.me);
     let decided = if is_waiting { facts.history().frame() } else { Frame::NEVER };
     let stalled = facts.pacer.due() - facts.history().frame() - facts.pacer.allowance();
-    let is_to_blame = |&(seat, term): &(Seat, Term)| term > 0 || heard.contains(seat);
+    let is_to_blame = |&(seat, term): &(Seat, Term)| {
+        let lives = network.links().get(seat).zip(lineup.term(seat, term));
+        term > 0 || heard.contains(seat) && lives.is_some_and(|(link, its)| link.is_life(its.life))
+    };
     Observation {
         due: facts.pacer.due(),
         signed: streams.signed(),

@@ -63,8 +63,17 @@ pub struct Seals<S> {
     me: Seat,
     /// For each accused seat, everyone's latest complaint.
     complaints: PerSeat<PerSeat<Option<(Complaint, S)>>>,
-    /// The condemned streams that are not yet cut, with how much each sealer holds.
-    condemned: BTreeMap<(Seat, Term), PerSeat<Option<Frame>>>,
+    /// The condemned streams that are not yet cut, with what each seat has sealed.
+    condemned: BTreeMap<(Seat, Term), PerSeat<Word>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Word {
+    #[default]
+    Awaited,
+    Holds(Frame),
+    /// It has made two seals. If each voter went by another, no cut would suit a quorum.
+    Worthless,
 }
 
 impl<S: Clone> Seals<S> {
@@ -100,10 +109,18 @@ impl<S: Clone> Seals<S> {
         self.condemned.entry((seat, term)).or_default();
     }
 
-    /// Takes in the first seal of `by` on a condemned stream, this peer's own included.
+    /// Whether `seal` is the first of `by` on a condemned stream, or the first to differ from that.
+    pub fn is_new_seal(&self, by: Seat, seal: &Seal) -> bool {
+        let word = self.condemned.get(&(seal.seat, seal.term)).map(|words| words[by]);
+        word.is_some_and(|it| it != Word::Worthless && it != Word::Holds(seal.holds))
+    }
+
+    /// Takes in a seal, this peer's own included.
     pub fn handle_seal(&mut self, by: Seat, seal: Seal) {
-        if let Some(holds) = self.condemned.get_mut(&(seal.seat, seal.term)) {
-            holds[by].get_or_insert(seal.holds);
+        if let Some(words) = self.condemned.get_mut(&(seal.seat, seal.term)) {
+            let word = Word::Holds(seal.holds);
+            words[by] =
+                if [Word::Awaited, word].contains(&words[by]) { word } else { Word::Worthless };
         }
     }
 
@@ -122,7 +139,7 @@ impl<S: Clone> Seals<S> {
 
     /// `by` has a new life, which is not bound by the seals of its last and has to make its own.
     pub fn handle_new_life(&mut self, by: Seat) {
-        self.condemned.values_mut().for_each(|holds| holds[by] = None);
+        self.condemned.values_mut().for_each(|words| words[by] = Word::Awaited);
     }
 
     pub fn is_condemned(&self, seat: Seat, term: Term) -> bool {
@@ -140,7 +157,10 @@ impl<S: Clone> Seals<S> {
 
     /// How much of a condemned stream `by` has sealed.
     pub fn seal(&self, by: Seat, seat: Seat, term: Term) -> Option<Frame> {
-        self.condemned.get(&(seat, term))?[by]
+        match self.condemned.get(&(seat, term))?[by] {
+            Word::Holds(frame) => Some(frame),
+            Word::Awaited | Word::Worthless => None,
+        }
     }
 
     /// The cuts that this peer would propose, once it has the seals for every condemned stream.
@@ -164,11 +184,13 @@ impl<S: Clone> Seals<S> {
         term: Term,
         view: &View<impl Fn(Seat, Term) -> Frame>,
     ) -> Option<Frame> {
-        let (holds, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
+        let (words, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
+        let holds = PerSeat::from_fn(|by| self.seal(by, seat, term));
         let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
         let backed = within(held).iter().filter_map(|by| holds[by]);
         let highest = backed.fold(holds[self.me]?, Frame::max);
-        (self.staying(view.awaited) - within(held.max(view.passed))).is_empty().then_some(highest)
+        let awaited = self.staying(view.awaited).filter(|by| words[by] != Word::Worthless);
+        (awaited - within(held.max(view.passed))).is_empty().then_some(highest)
     }
 
     /// The seals of the condemned are not waited for.

@@ -24,7 +24,8 @@ fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
 
 #[test]
 fn a_peers_own_seal_is_resent_twice_as_often_as_other_gossip() {
-    let (seal, times) = (Topic::Seal(seat(7), 0), [300, 313, 413, 414, 515]);
+    let (seal, times) =
+        (Topic::Seal { seat: seat(7), term: 0, second: false }, [300, 313, 413, 414, 515]);
     assert_eq!(sent_at(seal, true, &times), [300, 313, 414, 515]);
     assert_eq!(sent_at(Topic::Prevote(1), true, &times), [300, 313, 515]);
     assert_eq!(sent_at(seal, false, &times), [300, 515]);

@@ -55,13 +55,25 @@ fn a_complaint_is_news_only_if_it_is_later_and_its_stream_is_not_condemned() {
 }
 
 #[test]
-fn only_a_seats_first_seal_on_a_condemned_stream_counts_until_it_has_a_new_life() {
-    let mut seals = sealed(&[("1", 10), ("12", 20)]);
+fn a_seats_seal_on_a_condemned_stream_counts_until_it_has_a_new_life() {
+    let mut seals = sealed(&[("1", 10), ("2", 20), ("2", 20)]);
     seals.handle_seal(seat(1), Seal { seat: seat(7), term: 1, holds: Frame(5), docket: None });
     assert_eq!([0, 1].map(|term| seals.seal(seat(1), seat(7), term)), [Some(Frame(10)), None]);
     seals.handle_condemnation(seat(7), 0);
     seals.handle_new_life(seat(1));
     assert_eq!([1, 2].map(|by| seals.seal(seat(by), seat(7), 0)), [None, Some(Frame(20))]);
+}
+
+#[test]
+fn a_seat_that_has_made_two_seals_is_neither_heeded_nor_waited_for() {
+    let seals = sealed(&[("012", 10), ("3", 14), ("3", 16), ("3", 14)]);
+    assert_eq!(proposal(&seals, "0123", 20), Some(10));
+    let seal = |holds| Seal { seat: seat(7), term: 0, holds: Frame(holds), docket: None };
+    let news = [(1, 10), (1, 11), (3, 18), (4, 10)];
+    assert_eq!(
+        news.map(|(by, it)| seals.is_new_seal(seat(by), &seal(it))),
+        [false, true, false, true]
+    );
 }
 
 #[test]
