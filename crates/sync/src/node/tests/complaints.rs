@@ -134,3 +134,29 @@ fn a_peer_that_has_loaded_a_snapshot_is_not_stuck_where_it_was() {
     rig.node.consensus.handle_load();
     assert!(!rig.node.consensus.standstill().is_hopeless());
 }
+
+#[test]
+fn only_complaints_of_an_open_stream_from_before_the_last_checkpoint_are_dismissed() {
+    let dismisses = |(by, checkpoint, is_cut)| {
+        let mut rig = Rig::racing(130);
+        rig.hear(by, Message::Complaint, complaint(7, checkpoint));
+        if is_cut {
+            rig.rule(cut("7", 130));
+        }
+        policy::complaints::to_dismiss(&rig.node.facts()).is_some()
+    };
+    let cases = [("12", 0, false), ("12", 120, false), ("12", 0, true)];
+    assert_eq!(cases.map(dismisses), [true, false, false]);
+}
+
+#[test]
+fn among_four_it_takes_two_complaints_for_one_liar_to_make_a_quorum() {
+    let dismisses = |by| {
+        let mut rig = Rig::racing(130);
+        (4..8).for_each(|of| _ = rig.rule(remove(of, 126 + of as i32)));
+        policy::complaints::to_dismiss(
+            &rig.hear(by, Message::Complaint, complaint(3, 0)).node.facts(),
+        )
+    };
+    assert_eq!(["1", "12"].map(dismisses), [None, Some(Frame(120))]);
+}

@@ -44,6 +44,20 @@ fn an_offer_that_a_longer_log_might_make_a_quorum_is_no_forgery() {
 }
 
 #[test]
+fn a_complaint_under_a_later_dismissal_is_early_and_one_under_an_earlier_is_stale() {
+    let mut rig = Rig::racing(130);
+    rig.rule(Ruling::Dismiss(Frame(120)));
+    let slot = |docket| {
+        let complaint = rig.field.sign(2, Complaint { docket, ..complaint(7, 120) });
+        intake::slot(&rig.node.facts(), &Message::Complaint(complaint))
+    };
+    assert!(matches!(
+        [Some(Frame(240)), None].map(slot),
+        [Err(Declined::Early), Err(Declined::Stale)]
+    ));
+}
+
+#[test]
 fn a_complaint_after_the_end_is_stale() {
     let mut rig = Rig::racing(10);
     let complaint = Message::Complaint(rig.field.sign(2, complaint(7, 0)));

@@ -235,6 +235,7 @@ fn the_rolls_of_settled_frames_are_kept_for_three_seconds() {
 #[test]
 fn what_has_been_settled_goes_into_the_replay_once() {
     let mut rig = Rig::racing(200);
-    assert!(crate::Replay::parse(&rig.node.take_replay()).is_ok());
+    let file = rig.node.take_replay();
+    assert!(!file.is_empty() && crate::Replay::parse(&file).is_ok());
     assert!(rig.node.take_replay().is_empty());
 }

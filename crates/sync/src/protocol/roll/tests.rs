@@ -265,6 +265,18 @@ fn three_who_have_vouched_in_vain_bring_nobody_back_again_but_others_do() {
 }
 
 #[test]
+fn all_who_have_vouched_in_vain_are_remembered_and_believed_only_if_they_cannot_all_be_liars() {
+    let mut race = Race::of("012345");
+    let mut brings_back = |by| {
+        race.say("012345", |mark| mark.ready = Terms::default()).say(by, ready(7, 0)).run(1);
+        let is_back = race.roll.active().contains(seat(7));
+        race.drop("7", MOST_DROPS);
+        is_back
+    };
+    assert_eq!(["012", "013", "013", "0123"].map(&mut brings_back), [true, true, false, true]);
+}
+
+#[test]
 fn three_of_five_who_vouch_for_nobody_keep_no_seat_out() {
     let mut race = Race::of("01234");
     assert_eq!(race.say("0", ready(7, 0)).run(9).decided(), []);
