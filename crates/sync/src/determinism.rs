@@ -3,10 +3,7 @@
 use std::fmt;
 
 use crate::base::divergence::first_difference;
-use crate::{Frame, Game, Input, Seat, Seats};
-
-/// How many frames are played on wrong inputs, and taken back, before each real one.
-const WRONG_FRAMES: i32 = 2;
+use crate::{Config, Frame, Game, Input, Seat, Seats};
 
 /// The first frame at which two ways to the same state gave different ones.
 #[derive(Clone, PartialEq, Eq)]
@@ -74,6 +71,7 @@ pub fn check_determinism<G: Game>(
     Ok(frame)
 }
 
+/// Plays as many frames on wrong inputs as a session usually does at most.
 fn guess_wrongly<G: Game>(
     game: &mut G,
     state: &mut G::State,
@@ -82,7 +80,7 @@ fn guess_wrongly<G: Game>(
 ) {
     let opposite = |input: &Option<G::Input>| !input.map_or(0, Input::to_bits);
     let wrong: Vec<_> = inputs.iter().map(|it| Some(G::Input::from_bits(opposite(it)))).collect();
-    for ahead in 0..WRONG_FRAMES {
+    for ahead in 0..i32::from(Config::default().max_rollback) {
         if game.ranking(state).is_none() {
             game.step(state, from + ahead, &wrong);
         }

@@ -68,8 +68,6 @@ pub const CATCH_UP: Duration = Duration::from_secs(3);
 pub const LEAVING: Duration = Duration::from_secs(2);
 /// Ample time to rule on a window that has closed.
 pub const WINDOW_SLACK: Duration = Duration::from_secs(10);
-/// How long a peer stays to get its last datagrams through.
-pub const GOODBYE: Duration = Duration::from_millis(400);
 
 const _: () = {
     let round_trip = LONGEST_ROUND_TRIP.as_millis();

@@ -132,8 +132,7 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(me: Seat, config: &Config, rules: Rules) -> Witness {
-        let allowance = i32::from(config.input_delay) + i32::from(config.max_rollback);
-        let never = Frame(i32::MIN);
+        let (allowance, never) = (config.allowance(), Frame(i32::MIN));
         let watch = |_| Watch {
             ages: VecDeque::new(),
             usual: allowance,

@@ -38,13 +38,18 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The frames from signing an input to the last moment at which it stalls nobody.
+    pub(crate) fn allowance(&self) -> i32 {
+        i32::from(self.input_delay) + i32::from(self.max_rollback)
+    }
+
     /// What is wrong with it, if anything.
     pub(crate) fn problem(&self) -> Option<&'static str> {
         if self.input_delay > 12 {
             Some("input_delay is over 12 frames")
         } else if self.max_rollback > 8 {
             Some("max_rollback is over 8 frames")
-        } else if self.input_delay + self.max_rollback < 4 {
+        } else if self.allowance() < 4 {
             Some("input_delay and max_rollback add up to under 4 frames")
         } else if !(120..=600).contains(&self.checkpoint_interval) {
             Some("checkpoint_interval is not between 120 and 600 frames")

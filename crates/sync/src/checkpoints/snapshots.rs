@@ -17,8 +17,6 @@ pub struct Snapshots {
 }
 
 impl Snapshots {
-    const KEPT: usize = 3;
-
     pub fn new(start: Snapshot) -> Snapshots {
         let start = Arc::new(start);
         Snapshots { trusted: start.clone(), start, recent: Vec::new() }
@@ -49,7 +47,8 @@ impl Snapshots {
     }
 
     pub fn add(&mut self, snapshot: Snapshot) {
-        if self.recent.len() == Self::KEPT {
+        // With the trusted one, there is a snapshot for each checkpoint that is kept.
+        if self.recent.len() + 1 == super::KEPT as usize {
             self.recent.remove(0);
         }
         self.recent.push(Arc::new(snapshot));

@@ -6,13 +6,11 @@ use crate::protocol::roll::SeatState;
 use crate::protocol::seals::{Complaint, Seal, View};
 use crate::protocol::stream::Stream;
 use crate::tuning::STALLED;
-use crate::{Frame, Seat, Seats};
+use crate::{Config, Frame, Seat, Seats};
 
 /// The age beyond the allowance at which a stream is overdue.
 /// Verdicts decide an input within a crossing of the first, if they are going to.
 const OVERDUE: i32 = 16;
-/// A small allowance doesn't make links any shorter.
-const LEAST_ALLOWANCE: i32 = 8;
 
 /// Complaints of the streams that keep a frame undecided.
 pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
@@ -113,8 +111,9 @@ fn signed(facts: &Facts, seat: Seat, term: Term) -> Frame {
     facts.streams().get(seat, term).map_or(Stream::NOTHING, Stream::signed)
 }
 
+/// A smaller allowance than usual doesn't make links any shorter.
 fn allowance(facts: &Facts) -> i32 {
-    facts.pacer.allowance().max(LEAST_ALLOWANCE)
+    facts.pacer.allowance().max(Config::default().allowance())
 }
 
 fn followed(facts: &Facts, seats: Seats) -> Vec<(Seat, Term)> {

@@ -7,7 +7,7 @@ use crate::base::time::FRAME;
 use crate::finish::Ending;
 use crate::network::link::Link;
 use crate::protocol::packet::Need;
-use crate::tuning::{CATCH_UP, GOODBYE, LAST_WORD, LEAVING, WINDOW_SLACK};
+use crate::tuning::{CATCH_UP, LAST_WORD, LEAVING, LONGEST_ROUND_TRIP, WINDOW_SLACK};
 use crate::{Config, Obstacle, Outcome, RaceResult, Why};
 
 /// The statement that this peer has yet to sign, once it has seen the outcome for itself.
@@ -64,9 +64,9 @@ pub fn is_needed(facts: &Facts) -> bool {
     ending.result().is_some() && !stragglers.is_empty() && facts.now - at < ample_window(facts)
 }
 
-/// Whether there is nothing left to do for anyone.
+/// Whether there is nothing left to do for anyone, and its last datagrams have had time to get through.
 pub fn is_done(facts: &Facts) -> bool {
-    facts.finish.idle_since().is_some_and(|since| facts.now - since >= GOODBYE)
+    facts.finish.idle_since().is_some_and(|since| facts.now - since >= LONGEST_ROUND_TRIP)
 }
 
 /// One that is back just as its window closes must still be in time.
