@@ -11,3 +11,10 @@ pub mod roster;
 pub mod seat;
 pub mod stats;
 pub mod time;
+
+/// The values, least first: nearly every figure that liars could sway is taken from the middle of some.
+pub fn sorted<T: Ord>(values: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values
+}

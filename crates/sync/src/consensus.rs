@@ -127,7 +127,7 @@ impl Consensus {
     /// Takes a beat at which the frames up to `decided` are decided.
     pub fn handle_beat(&mut self, decided: Frame, has_quorum: bool, has_company: bool) {
         self.standstill.handle_beat(decided, has_quorum, has_company);
-        if self.seals.condemned().next().is_some() {
+        if !self.seals.condemned_seats().is_empty() {
             self.standstill.handle_upset();
         }
     }

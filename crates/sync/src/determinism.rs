@@ -3,6 +3,7 @@
 use std::fmt;
 
 use crate::base::divergence::first_difference;
+use crate::base::game::saved;
 use crate::{Config, Frame, Game, Input, Seat, Seats};
 
 /// The first frame at which two ways to the same state gave different ones.
@@ -97,10 +98,8 @@ struct Look {
 
 impl Look {
     fn at<G: Game>(game: &G, state: &G::State, seats: Seats) -> Look {
-        let mut saved = Vec::new();
-        game.save(state, &mut saved);
         let finished = seats.iter().map(|seat| game.finished_at(state, seat)).collect();
-        Look { saved, ranking: game.ranking(state), finished }
+        Look { saved: saved(game, state), ranking: game.ranking(state), finished }
     }
 
     fn compare(&self, found: Look, frame: Frame, detour: Detour) -> Result<(), Nondeterminism> {

@@ -15,6 +15,7 @@ pub mod sending;
 pub mod signing;
 
 use crate::attendance::Attendance;
+use crate::base::sorted;
 use crate::checkpoints::Checkpoints;
 use crate::consensus::Consensus;
 use crate::finish::Finish;
@@ -131,11 +132,9 @@ impl Facts<'_> {
     /// How far the middle one of the racing peers says that it has signed. Liars can't raise it.
     pub fn reported_frame(&self) -> Option<Frame> {
         let signed = |seat| Some(self.network.fresh_report(seat)?.held.of(seat));
-        let mut frames: Vec<_> = self.racing().iter().filter_map(signed).collect();
-        frames.sort_unstable();
-        let liars = self.lineup().members().len() - self.lineup().quorum();
+        let frames = sorted(self.racing().iter().filter_map(signed));
         let last = frames.len().saturating_sub(1);
-        frames.get((last / 2).min(last.saturating_sub(liars))).copied()
+        frames.get((last / 2).min(last.saturating_sub(self.lineup().liars()))).copied()
     }
 
     /// Whether the stream exists, and is neither cut nor about to be.

@@ -1,5 +1,6 @@
 //! A session: both halves of one peer, on one thread.
 
+use crate::base::game::saved;
 use crate::{Ending, Frame, Game, Node, Roster, Seat, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
@@ -15,10 +16,8 @@ pub struct Session<G: Game> {
 impl<G: Game> Session<G> {
     /// Starts waiting for the other players.
     pub fn new(mut game: G, setup: Setup, now: Time) -> Result<Self, SetupError> {
-        let (state, mut saved) = (game.start(), Vec::new());
-        game.save(&state, &mut saved);
-        let config = setup.config.clone();
-        let node = Node::new(setup, game.rules(), game.buttons(), saved, now)?;
+        let (state, config) = (game.start(), setup.config.clone());
+        let node = Node::new(setup, game.rules(), game.buttons(), saved(&game, &state), now)?;
         let simulation = Simulation::new(game, state, node.roster().seats(), config);
         Ok(Session { node, simulation })
     }

@@ -9,6 +9,7 @@ pub(crate) mod timeline;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::base::game::saved;
 use crate::feed::{Cue, Decided, Feed, Feedback, Load, News, Outlook, Placings, Reading};
 use crate::{Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake};
 use display::Display;
@@ -236,9 +237,8 @@ impl<G: Game> Simulation<G> {
         let is_checkpoint =
             frame.0 > 0 && frame.0 % i32::from(self.config.checkpoint_interval) == 0;
         if is_checkpoint || self.timeline.is_over() {
-            let (mut saved, standings) = (Vec::new(), self.game.standings(state));
-            self.game.save(state, &mut saved);
-            self.news.push(News::Saved { frame, state: saved, standings });
+            let standings = self.game.standings(state);
+            self.news.push(News::Saved { frame, state: saved(&self.game, state), standings });
             self.report_finish();
         }
     }

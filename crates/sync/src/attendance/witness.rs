@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use crate::base::sorted;
 use crate::base::time::Beat;
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
@@ -325,8 +326,7 @@ impl Witness {
     /// No one seat's link sets anything for the rest.
     fn second_highest(&self, roll: &Roll, of: impl Fn(&Watch) -> i32) -> i32 {
         let others = roll.active().without(self.me);
-        let mut values: Vec<_> = others.iter().map(|seat| of(&self.watches[seat])).collect();
-        values.sort_unstable();
+        let values = sorted(others.iter().map(|seat| of(&self.watches[seat])));
         values.get(values.len().saturating_sub(2)).copied().unwrap_or(0)
     }
 
@@ -378,8 +378,7 @@ impl Witness {
     /// The age up to which a stream is in time: within the allowance, or no later than most.
     fn tolerance(&self, roll: &Roll) -> i32 {
         let others = roll.active().without(self.me);
-        let mut usual: Vec<_> = others.iter().map(|seat| self.watches[seat].usual).collect();
-        usual.sort_unstable();
+        let usual = sorted(others.iter().map(|seat| self.watches[seat].usual));
         usual.get(usual.len() / 2).map_or(self.allowance, |&usual| usual.max(self.allowance))
             + CUSHION
     }
@@ -420,9 +419,7 @@ impl Witness {
 /// case, and a juror that gave up sooner would have to wait for their word even once the input is here.
 fn deadline_of_others(me: Seat, seat: Seat, roll: &Roll) -> i32 {
     let jurors = roll.jurors().without(me).without(seat);
-    let mut deadlines: Vec<_> =
-        jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)).collect();
-    deadlines.sort_unstable();
+    let deadlines = sorted(jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)));
     deadlines.iter().rev().nth(1).copied().unwrap_or(0)
 }
 
@@ -464,8 +461,7 @@ impl Watch {
         self.ages.truncate(SAMPLES - 1);
         self.ages.push_front(age.max(0) as u8);
         if resample {
-            let mut ages = Vec::from(self.ages.clone());
-            ages.sort_unstable();
+            let ages = sorted(self.ages.clone());
             let [quick, usual] = [1, 4].map(|fifths| i32::from(ages[ages.len() * fifths / 5]));
             (self.usual, self.ample) = (usual, usual + (usual - quick).max(1));
         }

@@ -101,6 +101,13 @@ pub trait Game {
     fn notice(&mut self, _event: Event<Self::Input>) {}
 }
 
+/// What [`Game::save`] makes of `state`.
+pub fn saved<G: Game>(game: &G, state: &G::State) -> Vec<u8> {
+    let mut saved = Vec::new();
+    game.save(state, &mut saved);
+    saved
+}
+
 /// News from the session, in the order it happened.
 #[derive(Clone, Debug, PartialEq)]
 #[non_exhaustive]

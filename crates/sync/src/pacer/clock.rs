@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::base::least::Least;
+use crate::base::sorted;
 use crate::base::time::Micros;
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
@@ -155,8 +156,7 @@ impl Clock {
         if !is_charged && !self.is_unseen() {
             return;
         }
-        let mut gaps = self.gaps(now, racing, round_trip);
-        gaps.sort_unstable();
+        let gaps = sorted(self.gaps(now, racing, round_trip));
         let Some(&gap) = gaps.get(leaders.saturating_sub(1)) else { return };
         self.answered = self.answered.max(charged);
         if gap < -JUMP && is_charged {

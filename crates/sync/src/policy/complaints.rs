@@ -35,10 +35,10 @@ pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
 /// make a quorum.
 pub fn to_dismiss(facts: &Facts) -> Option<Frame> {
     let (lineup, passed) = (facts.lineup(), checkpoint_before(facts, facts.history().confirmed()));
-    let liars = lineup.members().len() - lineup.quorum();
     let are_left = |seat| {
         let is_left = |it: &&Complaint| it.checkpoint < passed && lineup.is_open(seat, it.term);
-        facts.seals().complaints_of(seat).filter(is_left).count() + liars >= lineup.quorum()
+        facts.seals().complaints_of(seat).filter(is_left).count() + lineup.liars()
+            >= lineup.quorum()
     };
     (may_dismiss(facts, passed) && lineup.members().iter().any(are_left)).then_some(passed)
 }
@@ -48,7 +48,7 @@ pub fn may_dismiss(facts: &Facts, frame: Frame) -> bool {
     facts.history().rules().is_checkpoint(frame)
         && frame <= facts.history().confirmed()
         && Some(frame) > facts.lineup().docket()
-        && facts.seals().condemned().next().is_none()
+        && facts.seals().condemned_seats().is_empty()
 }
 
 /// Whether a complaint of this peer's would add anything.

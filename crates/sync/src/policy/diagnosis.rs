@@ -155,8 +155,7 @@ fn knows_the_newest(facts: &Facts, search: &Search) -> bool {
         its.height.saturating_add(1) >= facts.log().height() && its.held.of(seat) < stale_at
     });
     // Any quorum has an honest peer in it, and so do this many.
-    let members = lineup.members().len();
-    let offers = (members - lineup.quorum() + 1).min(members.saturating_sub(1));
+    let offers = (lineup.liars() + 1).min(lineup.members().len().saturating_sub(1));
     has_own && (current & lineup.recorded_active()).len() >= lineup.quorum() - 1
         || search.offered_by.len() >= offers
         || search.first_offer.is_some_and(|first| facts.now - first >= FETCH_PATIENCE)

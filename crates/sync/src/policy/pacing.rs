@@ -1,6 +1,7 @@
 //! How far the race clock and the history may run, and whose clocks to follow.
 
 use super::{Facts, signing};
+use crate::base::sorted;
 use crate::network::link::Link;
 use crate::pacer::Steering;
 use crate::protocol::FIRST_FRAME;
@@ -16,8 +17,7 @@ pub fn clock_bounds(facts: &Facts) -> (Frame, Frame) {
     }
     // Half of the members have signed this far, and one of those is honest.
     let signed = facts.streams().signed();
-    let mut others: Vec<_> = facts.racing().without(facts.me).iter().map(|it| signed[it]).collect();
-    others.sort_unstable();
+    let others = sorted(facts.racing().without(facts.me).iter().map(|it| signed[it]));
     let half = others.iter().rev().nth(facts.lineup().members().len().saturating_sub(1) / 2);
     let floor = half.map_or(decided, |&half| half.max(decided)) - (delay + 2);
     // If all machines are too slow for the physics, the whole race slows down.
@@ -60,12 +60,8 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
 
 /// The longer log that more members say they have than can be liars, or that all who are heard do.
 pub fn height_ahead(facts: &Facts) -> Option<Height> {
-    let heard = facts.network.reporting(|_, _| true);
-    let reports = heard.iter().filter_map(|seat| facts.network.fresh_report(seat));
-    let mut heights: Vec<_> = reports.map(|its| its.height).collect();
-    heights.sort_unstable();
-    let liars = facts.lineup().members().len() - facts.lineup().quorum();
-    let height = *heights.get(heights.len().saturating_sub(liars + 1))?;
+    let heights = sorted(facts.network.fresh_reports().map(|its| its.height));
+    let height = *heights.get(heights.len().saturating_sub(facts.lineup().liars() + 1))?;
     (height > facts.log().height()).then_some(height)
 }
 
@@ -90,7 +86,7 @@ pub fn waiting_for(facts: &Facts) -> (Frame, Seats) {
 
 /// Whether someone may be frozen until this peer answers, so that no datagram should wait for a beat.
 pub fn is_urgent(facts: &Facts) -> bool {
-    let sealing = facts.seals().condemned().next().is_some();
+    let sealing = !facts.seals().condemned_seats().is_empty();
     let agreeing =
         facts.consensus.instance().is_under_way() || sealing || facts.simulation.is_over();
     let starved = facts.pacer.wanted() - facts.history().frame()

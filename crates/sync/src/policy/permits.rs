@@ -1,6 +1,7 @@
 //! Where this peer stands, and so whether it may sign, vote and simulate.
 
 use super::Facts;
+use crate::base::sorted;
 use crate::base::time::FRAME;
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Report;
@@ -122,8 +123,7 @@ pub fn has_caught_up(facts: &Facts) -> bool {
     let held = streams.held();
     let covers = |its: &Report| {
         // What a seat has signed far ahead of the rest, nobody has settled.
-        let mut frames: Vec<_> = racing.iter().map(|seat| its.held.of(seat)).collect();
-        frames.sort_unstable();
+        let frames = sorted(racing.iter().map(|seat| its.held.of(seat)));
         let used = frames.get(frames.len() / 2).map_or(Frame::NEVER, |&it| it + CLOCK_LEAD);
         let same = racing.filter(|seat| its.term(seat) == streams.followed_term(seat));
         same.iter().all(|seat| held[seat] >= its.held.of(seat).min(used))

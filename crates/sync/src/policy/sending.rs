@@ -58,14 +58,12 @@ fn awaited(facts: &Facts) -> Seats {
         })
     };
     // A suspended seat that this peer can't hear must be able to show it that it is back.
-    let reports = Seats::ALL.iter().filter_map(|seat| facts.network.fresh_report(seat));
-    let returning =
-        reports.flat_map(|its| its.heard).collect::<Seats>() - facts.network.connected();
+    let heard: Seats = facts.network.fresh_reports().flat_map(|its| its.heard).collect();
+    let returning = heard - facts.network.connected();
     let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.has_lost_state());
     let racing = facts.racing() | confirmed.map_or(Seats::NONE, Roll::jurors);
     let racing = racing.filter(|seat| held[seat] <= facts.pacer.due() + Deadlines::LONGEST);
-    let condemned: Seats = facts.seals().condemned().map(|(seat, _)| seat).collect();
-    (racing | condemned | returning & lineup.members()).filter(unfinished)
+    (racing | facts.seals().condemned_seats() | returning & lineup.members()).filter(unfinished)
 }
 
 /// The term of `seat` that counts, or whose verdicts are still wanted, or else the one that may come to.

@@ -43,6 +43,11 @@ impl Lineup {
         quorum(self.members.len())
     }
 
+    /// The most members that a quorum can do without, and so the most that are taken to be liars.
+    pub fn liars(&self) -> usize {
+        self.members.len().saturating_sub(self.quorum())
+    }
+
     pub fn starters(&self) -> Seats {
         self.starters
     }

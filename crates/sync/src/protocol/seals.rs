@@ -155,6 +155,11 @@ impl<S: Clone> Seals<S> {
         self.condemned.keys().copied()
     }
 
+    /// The seats that have such a stream. While there are any, a cut is under way.
+    pub fn condemned_seats(&self) -> Seats {
+        self.condemned().map(|(seat, _)| seat).collect()
+    }
+
     /// How much of a condemned stream `by` has sealed.
     pub fn seal(&self, by: Seat, seat: Seat, term: Term) -> Option<Frame> {
         match self.condemned.get(&(seat, term))?[by] {
@@ -189,13 +194,10 @@ impl<S: Clone> Seals<S> {
         let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
         let backed = within(held).iter().filter_map(|by| holds[by]);
         let highest = backed.fold(holds[self.me]?, Frame::max);
-        let awaited = self.staying(view.awaited).filter(|by| words[by] != Word::Worthless);
+        // The seals of the condemned are not waited for.
+        let staying = view.awaited - self.condemned_seats();
+        let awaited = staying.filter(|by| words[by] != Word::Worthless);
         (awaited - within(held.max(view.passed))).is_empty().then_some(highest)
-    }
-
-    /// The seals of the condemned are not waited for.
-    fn staying(&self, seats: Seats) -> Seats {
-        seats - self.condemned().map(|(seat, _)| seat).collect()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::merged::MergedCells;
 use super::{Conditions, Header, Replay};
+use crate::base::game::saved;
 use crate::protocol::FrameInputs;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::Log;
@@ -87,7 +88,7 @@ impl<G: Game> Replayed<G> {
 
     fn run(&mut self, start: Hash, lineup: &Lineup) -> Result<(), InvalidReplay> {
         let mut state = self.game.start();
-        if self.hash(&state) != start {
+        if Hash::of(&saved(&self.game, &state)) != start {
             return Err(InvalidReplay::OtherGame);
         }
         let mut frame = Frame::START;
@@ -104,19 +105,13 @@ impl<G: Game> Replayed<G> {
         let by_game = self.game.ranking(&state).filter(|_| frame == self.last);
         let by_game = by_game.ok_or(other("last frame"))?;
         let finished_at = |seat| self.game.finished_at(&state, seat);
-        if self.hash(&state) != *hash {
+        if Hash::of(&saved(&self.game, &state)) != *hash {
             Err(other("state"))
         } else if final_ranking(by_game, lineup, finished_at) != *ranking {
             Err(other("ranking"))
         } else {
             Ok(())
         }
-    }
-
-    fn hash(&self, state: &G::State) -> Hash {
-        let mut saved = Vec::new();
-        self.game.save(state, &mut saved);
-        Hash::of(&saved)
     }
 }
 

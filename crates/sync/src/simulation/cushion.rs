@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Frame;
+use crate::base::sorted;
 use crate::base::time::FRAME;
 
 /// The cushion when most inputs come too late for any screen that keeps the input delay.
@@ -73,8 +74,7 @@ impl Cushion {
         self.waits.push_front(wait);
         self.sampled = self.sampled.wrapping_add(1);
         if self.sampled.is_multiple_of(RESAMPLE_EVERY) {
-            let mut waits = Vec::from(self.waits.clone());
-            waits.sort_unstable();
+            let waits = sorted(self.waits.clone());
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
             let far = LARGEST + if self.wanted > LARGEST + spread { 0 } else { STICKY };
             // A peer on a display sends a whole frame later or earlier from time to time. But the first
