@@ -17,7 +17,8 @@ needed thought.
 - **A load takes two steps.** The node sends the snapshot and releases nothing until the game has answered. Nothing from before
   the load can then be mistaken for something after it, and a hung game has at most one snapshot waiting.
 - **A hung game needs no new timer to stop racing.** A node can't sign past a checkpoint whose state it lacks, so it falls silent
-  after 1.5 to 3.5 s and is suspended. It leaves once the race has moved on for a second more than the rejoin window.
+  after 1.5 to 3.5 s and is suspended. It leaves once the game has been gone for a second more than the rejoin window. At first only
+  beats in which the race moved counted, so a game that hung while its node was cut off kept its seat.
 
 ## When to sign
 

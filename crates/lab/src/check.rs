@@ -12,6 +12,7 @@ mod survivors;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use owed::has_good_line;
 use std::fmt;
 
 use serde::Serialize;

@@ -8,8 +8,10 @@ mod rulings;
 
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use skidline_sync::{Frame, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, Statement};
 
+use crate::check::has_good_line;
 use crate::record::{FaultLine, Record};
 use crate::scenario::{ConfigSpec, Fault, FaultKind, Lie, Onset, Scenario};
 use crate::trace::Entry;
@@ -32,6 +34,8 @@ pub struct Verified {
     pub text: String,
     pub statement: Statement,
     pub signers: Seats,
+    /// Each stream that its log cut, and the last frame of it.
+    pub cuts: Vec<(Seat, Frame)>,
 }
 
 /// Each seat's result file, or what is wrong with it.
@@ -97,13 +101,22 @@ impl<'a> Evidence<'a> {
         let faults = scenario.into_iter().flat_map(|it| &it.faults).enumerate();
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
         let limited = |seat| scenario.is_some_and(|it| it.downlink_kbit(seat).is_some());
-        // Voters that a flood deafens can leave out anybody's seal.
+        let cuts = first.iter().flat_map(|it| &it.cuts);
+        let cuts = cuts.filter(|(_, last)| (*last - last_frame).abs() <= UNAWARE);
+        let cut_late: Seats = cuts.map(|&(seat, _)| seat).collect();
+        // Voters that a flood deafens can leave out anybody's seal, if there is a cut to seal for.
+        let has_cut = finish.is_none() || !cut_late.is_empty();
         let struck = |it: &Fault| match it.kind {
-            FaultKind::Lie => seats.filter(|_| it.others().iter().any(limited)),
+            FaultKind::Lie => seats.filter(|seat| {
+                it.others().iter().any(|victim| limited(victim) && (has_cut || victim == seat))
+            }),
             _ => it.seats,
         };
         let dropped_last = dropped_by_most(&lives, last_frame);
-        let held_up = dropped_last | holding.flat_map(|(_, fault)| struck(fault)).collect();
+        let by_own_line =
+            cut_late.filter(|seat| scenario.is_some_and(|it| !has_good_line(it, seat)));
+        let held_up =
+            dropped_last | by_own_line | holding.flat_map(|(_, fault)| struck(fault)).collect();
         let ending = history::Ending { held_up, last_frame, finished: finish.is_some() };
         let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
         let history = History::new(&lives, &rulings, unsound, forkers, ending);
@@ -266,7 +279,17 @@ fn verify_all(record: &Record, seats: Seats) -> Results {
 fn verify(text: &str, roster: &Roster) -> Result<Verified, String> {
     let result = RaceResult::from_json(text).map_err(|error| error.to_string())?;
     let statement = result.verify(roster).map_err(|error| error.to_string())?;
-    Ok(Verified { signers: result.signers(), text: result.statement, statement })
+    let file: Value = serde_json::from_str(text).map_err(|error| error.to_string())?;
+    let entries = file["log"].as_array().into_iter().flatten();
+    let cuts =
+        entries.filter_map(|it| it["body"]["ballot"]["precommit"]["cut"].as_array()).flatten();
+    let cuts = cuts.filter_map(|it| serde_json::from_value(json!([it["seat"], it["last"]])).ok());
+    Ok(Verified {
+        cuts: cuts.collect(),
+        signers: result.signers(),
+        text: result.statement,
+        statement,
+    })
 }
 
 /// Whether the lie can sign two things for one frame.

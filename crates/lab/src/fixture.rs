@@ -70,7 +70,7 @@ impl Fixture {
         let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
         let (charged, standings) = (vec![0; 8], None);
         let statement = Statement { race: "race".into(), removed, outcome, charged, standings };
-        let result = Verified { text: "agreed".into(), statement, signers };
+        let result = Verified { text: "agreed".into(), statement, signers, cuts: Vec::new() };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results }
     }

@@ -12,7 +12,7 @@ use controls::Controls;
 pub struct SimulationProxy {
     cues: Vec<Cue>,
     controls: Controls,
-    /// The beats in which the race has moved on since the simulation was last heard from.
+    /// The beats since the simulation was last heard from.
     missed: u32,
     released: Frame,
     settled: Frame,
@@ -37,7 +37,7 @@ impl SimulationProxy {
         }
     }
 
-    /// How long the race has gone on without the game.
+    /// How long the game has not been heard from.
     pub fn absence(&self) -> Duration {
         if self.is_over() {
             Duration::ZERO
@@ -46,9 +46,8 @@ impl SimulationProxy {
         }
     }
 
-    /// Takes a beat of the race clock, which may have `moved` or stood still.
-    pub fn handle_beat(&mut self, frame: Frame, at: Time, moved: bool) {
-        self.missed += u32::from(moved);
+    pub fn handle_beat(&mut self, frame: Frame, at: Time) {
+        self.missed += 1;
         self.handle_cue(Cue::Beat(frame, at));
     }
 
