@@ -1,7 +1,8 @@
 # Attacks on the protocol itself
 
 > These attacks were on the first design. Its promises, farewells and private timers gave way to the roll
-> ([roll.md](roll.md)) and to verdicts ([verdicts.md](verdicts.md)).
+> ([roll.md](roll.md)) and to verdicts ([verdicts.md](verdicts.md)). Attacks on those are in
+> [attacks-on-the-roll.md](attacks-on-the-roll.md).
 
 The first thirteen lies ([liars.md](liars.md)) were written along with the design. These came from reading the finished
 protocol and code for rules that a seat with a real key could turn against the others. Each is a `lie` like the rest,

@@ -2,7 +2,7 @@
 
 A liar that is late on purpose looks like a bad line, so the rule can't be about intent. Each peer blames the seats that
 stalled its screen, in its marks. A seat is charged what a *quorum* has each suffered, less twice what they suffer from the
-usual seat. At 30 refreshes it sits out for 2 s, then 16 s, then 64 s, and comes back owing 22. The result records the charges.
+usual seat. At 30 refreshes it sits out for 1.5 s, then 16 s, then 64 s, and comes back owing 22. The result records the charges.
 
 The quorum is what keeps three liars and one bad link from benching a rival. The allowance for the usual seat keeps a network
 that is bad for all from benching everyone in turn.

@@ -62,6 +62,12 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none kept | leniency after a jump of the clock | `nobody_is_lacked_just_after` |
 | none kept | a seal is no earlier than a return | `a_seal_is_no_earlier` |
 | none kept | turning firm on any real wait | `a_seat_that_waits_for_its_jurors` |
+| none: an attack | dismissing complaints | `complaints_that_the_race_has_left_behind` |
+| `false-first-report`, `restarted-and-never-voting` | being level with the race is being caught up | `false_first_reports_keep_no_new_process` |
+| `restarted-among-stragglers` | a new process waits for a quorum | `a_new_process_decides_nothing` |
+| `vouched-for-in-a-dead-term`, `three-out-and-nobody-vouching` | sponsors, and all but three | `three_who_have_vouched_in_vain`, `three_of_five_who_vouch_for_nobody` |
+| `two-medians-at-the-start`, `two-medians-after-cuts`, `late-start-among-withholders` | following the foremost clocks | `a_charge_moves_a_clock_once`, `in_the_countdown_a_clock_creeps` |
+| `a-seal-for-each-voter` | two seals cancel | `a_seat_that_has_made_two_seals` |
 | none: found by reading | reading a snapshot's roll before the game is asked to load it | `the_game_is_not_asked_to_load` |
 | `sought-at-two-addresses`, `last-one-left-behind`, `all-uplinks-full`, `inputs-without-the-log-one-way` | not tried | only the race itself |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |

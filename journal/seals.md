@@ -35,8 +35,9 @@ its cut, nobody that is heard is complained of, lacked or blamed. The same holds
 We thought of raising the limit on signing instead. The mark's `state` caps that at 89 frames, which would have gained 23.
 
 Clocks also stand still for different times then. Three liars could keep the two latest from ever seeing a majority ahead, so those
-stayed 150 ms late, were blamed, and sat out. A clock now makes up its loss as far as two others are ahead. Following the second
-earliest clock whenever a seat is blamed would be more general, but two liars could then drag it a second ahead for good.
+stayed 150 ms late, were blamed, and sat out. So a clock made up its loss as far as two others were ahead. Two liars
+could be those two, and benched a steady seat in 25 races of 32. Now it does so only up to a second past a cut, and
+[a charge moves it on](attacks-on-the-roll.md#two-medians).
 
 | `search --adversary --liars 3`, races with a steady seat put out | |
 |---|---|
@@ -46,6 +47,19 @@ earliest clock whenever a seat is blamed would be more general, but two liars co
 | none just after a cut | 8 in 4,000 |
 | and each peer's own stream goes first, without gaps (`queues.md`) | 1 in 4,000 |
 | and nobody is judged after a jump of the clock | 0 in 5,000 |
+
+## Complaints that are left behind
+
+Four honest complaints from a blip condemn nobody. A liar kept them, and added its own on the last lap. We worked through three mends.
+
+- **A condemnation is good only while it is fresh.** The liar then shows it to one peer just in time. That peer seals, nobody else does,
+  and it is the new victim. Giving each seal more time moves the edge without removing it, and a cut network can land on it: half have
+  sealed, half have passed on, and neither can go on.
+- **Complaints go in the marks**, where a liar can't sign one later. But a suspended seat has no marks, and must be able to complain.
+- **The log dismisses them.** We chose this, because the log already picks one of two outcomes for everyone. Once the race has passed a
+  checkpoint with two complaints of one stream left over, a `Dismiss` voids all complaints and seals. Those that follow name it.
+
+It costs a ruling that no screen waits for, at most once for each checkpoint. A liar can still make the quorum for up to 2 s after the blip.
 
 ## Found by the model check and the searches
 

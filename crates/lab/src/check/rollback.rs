@@ -66,7 +66,7 @@ fn may_load(
         .any(|ruling| ruling.kind == Change::Suspend && (first..=last).contains(&ruling.frame));
     let diverged = race.unsound.contains(seat) || race.history.split <= settled;
     // One that is held up after signing its last input is left behind without any ruling.
-    let near_the_end = race.history.reach() <= settled + interval;
+    let near_the_end = race.history.reach() <= settled + interval || race.last_frame() == Some(to);
     let held_up = !race.steady().contains(seat) || race.held_up.contains(seat);
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);

@@ -1,0 +1,68 @@
+# Attacks on the roll
+
+The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then two people who
+had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
+fourteen ways in. Four of them let a single liar deny the result.
+
+So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
+no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
+
+Figures are races that the attack won, of those tried, before and after. Where a file is named, it is in
+`crates/lab/tests/faults/found/`. The rest needed a liar that the lab doesn't have, and have a unit test of the rule instead.
+
+## Denying the result
+
+| attack | liars | the rule that allowed it | the rule now | before, after |
+|---|---|---|---|---|
+| Removed seats report a longer log, and the rest wait for it | 3 | Anyone's report counted | Only members' do | 8 of 8, 0 of 4 |
+| A false first report keeps a restarted seat from ever voting (`false-first-report`) | 1 of 5, or 3 | It had to hold what a quorum of the *others* reported | Being level with a race that flows will do too | 8 of 8, 0 of 4 |
+| A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
+| A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
+| Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
+
+For the fork we first thought of ruling the end only once its checkpoint is certified. But a seat that has repaired itself doesn't
+vote on that frame again, so some races that finish now would not have.
+
+## Benching a rival
+
+| attack | liars | the rule that allowed it | the rule now | before, after |
+|---|---|---|---|---|
+| Four honest complaints from a blip are kept, and made a quorum on the last lap | 1 | Complaints never aged | The log dismisses them ([seals.md](seals.md#complaints-that-are-left-behind)) | 8 of 8, 0 of 4 |
+| Liars sign far ahead for a few, whose clocks follow | 2 | Lost time was made up as far as two clocks were ahead | Only as far as a cut allows | 25 of 32, 0 of 16 |
+| The same, through our mend for late starters | 3 | The countdown jumped to the median of those measured so far | [Clocks follow the foremost](#two-medians) | 5 of 8 before |
+| Liars vouch for a dead term, so that a seat is readmitted and dropped for ever (`vouched-for-in-a-dead-term`) | 3, or 1 of 3 | Half of the racing seats were always believed | A few who vouched in vain can't do so again | 4 of 4, 0 of 8 |
+| Liars vouch for nobody while three honest seats are out (`three-out-and-nobody-vouching`) | 3 | It took half, and two of five are not | All but three will do | 4 of 4, 0 of 8 |
+| Liars' reports keep a seat thinking that its log is behind | 3 | It waited for most reports to say otherwise | It waits for the height that an honest seat must have reported | 8 of 8, 0 of 8 |
+| A false acknowledgement turns a rival's dropped input into a suspension | 1 | One juror's word was enough | Each time that it is misled, a seat needs one more | **Still works, once for each liar** |
+
+The two attacks on vouching pull in opposite ways. The first reader's proposal, more vouchers than there can be liars, would have made the
+second attack work with only two seats out. What helps against both is to make a false vouch cheap, and then to ask for fewer.
+
+The checker passed both, since it demanded no return without a quorum of steady seats, and took any readmission for one. It now wants
+an input that counts, and counts seats that only slept toward that quorum.
+
+## Stalling everyone
+
+After a cut, seats that are heard are spared for a second. Liars fell silent in turn inside that second, and held back their seals:
+64% stall with three, and 23% with two, hardly charged. Now a seat pays for what it was spared if its stream is condemned while it is
+heard, or for a second time, and another's word that it is heard spares it nothing. **That bounds the attack and doesn't end it.** Each
+liar has about three cuts before it sits out for 16 s, and a cut whose seals are withheld takes 1.3 to 2.3 s.
+
+## Two medians
+
+Three liars can look early to some honest seats and late to the others. Two honest seats and the liars are then a median of their own,
+and so are the other three with the same liars. The two groups stay as far apart as a late start or a stall has left them, and the
+late group is charged and sits out. No way of averaging gets round that with three liars in eight.
+
+A charge, though, has at least two honest seats' signatures, so it says which group is the late one. A seat that is charged now steps
+up to 50 ms toward the second foremost clock. If liars have misled it, the median brings it back. In the countdown, where nobody sees
+it, every clock creeps toward the second foremost, so liars who draw one on are followed as fast by the rest.
+
+| 48 races of | a steady seat put out, before | after |
+|---|---|---|
+| `two-medians-at-the-start` | 48 | 0 |
+| `two-medians-after-cuts` | 32 | 0 |
+| `late-start-among-withholders` | 0, with the jump that was abused | 1 |
+
+We had earlier turned down following the second foremost clock *while* a seat is blamed, since two liars could then hold it ahead for
+good. One step for each charge has no such state.
