@@ -373,12 +373,30 @@ fn a_suspended_seats_stream_is_asked_for_while_it_is_condemned_or_its_verdict_is
 }
 
 #[test]
-fn a_game_has_not_hung_while_the_race_stands_still() {
+fn a_game_has_hung_a_second_after_the_window_even_if_the_race_stands_still() {
     let mut rig = Rig::racing(100);
-    for _ in 0..900 {
+    let has_hung = |_: &i32| {
         rig.pass(FRAME).beat();
-    }
-    assert!(!policy::ending::has_game_hung(&rig.node.facts()));
+        policy::ending::has_game_hung(&rig.node.facts())
+    };
+    assert_eq!((1..999).find(has_hung), Some(661));
+}
+
+#[test]
+fn a_game_that_is_behind_gains_on_the_race_however_slow_its_display() {
+    let played = |frames_per_refresh| {
+        let mut rig = Rig::lobby(life(seat(0)));
+        rig.simulation = rig.simulation.on(crate::Schedule::TwoThreads);
+        (0..400).for_each(|it| {
+            rig.simulation.handle_refresh(Time(0) + FRAME * frames_per_refresh * it, 0)
+        });
+        rig.simulation.poll_feedback();
+        rig.rule(start("01234567", rig.node.identity.setup())).race_to(100);
+        rig.hold("01234567", 140).clock_at(130).beat();
+        rig.exchange().simulation.tick(Time(0), || false);
+        rig.exchange().node.simulation.settled().0 - 100
+    };
+    assert_eq!([2, 3, 6].map(played), [3, 6, 9]);
 }
 
 #[test]
