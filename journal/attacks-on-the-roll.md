@@ -8,7 +8,8 @@ So a clean search says little about attacks that take a plan. Each of these need
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
 
 Figures are races that the attack won, of those tried, before and after. Where a file is named, it is in
-`crates/lab/tests/faults/found/`. The rest needed a liar that the lab doesn't have, and have a unit test of the rule instead.
+`crates/lab/tests/faults/found/`. Those whose harm the checker doesn't see are raced in `crates/lab/tests/liars/plans.rs`, and
+each test there fails with its mend taken out. The rest needed a liar that the lab doesn't have, and have a unit test of the rule instead.
 
 ## Denying the result
 

@@ -28,6 +28,8 @@ pub(super) struct Forger {
     pub request: Option<JoinRequest>,
     /// What each seat last reported.
     pub reports: PerSeat<Option<Report>>,
+    /// Every complaint that it has heard from outside its gang.
+    complaints: Vec<Signed<Complaint>>,
     /// The highest round that anyone has been heard voting in.
     round: (Height, Round),
     /// When each seat was last heard.
@@ -73,6 +75,7 @@ impl Forger {
             checkpoint: None,
             request: None,
             reports: PerSeat::default(),
+            complaints: Vec::new(),
             round: (0, 0),
             heard: PerSeat::from_fn(|_| Time(0)),
             terms: PerSeat::default(),
@@ -110,6 +113,12 @@ impl Forger {
             } else if let Some(Signed { body, .. }) = vote_in(part) {
                 let round = body.round.saturating_add((body.ballot == Ballot::GiveUp).into());
                 self.round = self.round.max((body.height, round));
+            } else if let Part::Gossip(message) = part
+                && let Message::Complaint(it) = &**message
+                && self.keys[it.seat].is_none()
+                && !self.complaints.contains(it)
+            {
+                self.complaints.push(it.clone());
             }
         }
     }
@@ -157,6 +166,15 @@ impl Forger {
             checkpoint: self.checkpoint_before(),
             docket: self.log.lineup().docket(),
         }
+    }
+
+    /// The last complaint that it heard of `seat`, signed by all who made it and by the whole gang.
+    pub fn condemnation(&self, seat: Seat) -> Option<Certificate<Complaint>> {
+        let body = self.complaints.iter().rfind(|it| it.body.seat == seat)?.body;
+        let heard = self.complaints.iter().filter(|it| it.body == body).cloned();
+        let own = self.keys.present().iter().map(|by| self.sign_as(by, body));
+        let signatures = heard.chain(own).map(|it| (it.seat, it.signature)).collect();
+        Some(Certificate { body, signatures })
     }
 
     /// How much `seat` says that it holds of the stream that the liar is signing.

@@ -4,6 +4,7 @@
 mod adversary;
 mod attacks;
 mod findings;
+mod plans;
 mod race;
 mod returns;
 mod streams;

@@ -136,7 +136,7 @@ impl PartKind {
     ];
     /// The kinds that a session sends all the time, and that can be altered without leaving a proof.
     pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
-    /// The kinds that can be made up.
+    /// The kinds that the search makes up. A condemnation can be too, but only after a fault.
     pub(crate) const INVENTED: &[PartKind] = &[
         Kind::JoinRequest,
         Kind::Complaint,
@@ -260,6 +260,7 @@ pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
     let message = match rule.part {
         Kind::JoinRequest => Message::JoinRequest(request(forger)?),
         Kind::Complaint => Message::Complaint(forger.sign(forger.complaint(seat))),
+        Kind::Condemnation => Message::Condemnation(forger.condemnation(seat)?),
         Kind::Seal => {
             let (term, holds) = (forger.terms[seat], forger.held[seat]);
             Message::Seal(forger.sign(Seal {
