@@ -2,35 +2,37 @@
 //!
 //! On real threads that goes without saying. In the simulator a thread's whole turn is one event.
 
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use skidline_sync::Time;
 
+type Queue<T> = Arc<Mutex<VecDeque<(Time, T)>>>;
+
 /// One end: it sends `Out` and receives `In`.
 pub(super) struct Pipe<Out, In> {
-    sender: Sender<(Time, Out)>,
-    receiver: Receiver<(Time, In)>,
-    next: Option<(Time, In)>,
+    outgoing: Queue<Out>,
+    incoming: Queue<In>,
 }
 
 impl<Out, In> Pipe<Out, In> {
     pub fn pair() -> (Pipe<Out, In>, Pipe<In, Out>) {
-        let (there, back) = (channel(), channel());
+        let (there, back) = (Queue::default(), Queue::default());
         (
-            Pipe { sender: there.0, receiver: back.1, next: None },
-            Pipe { sender: back.0, receiver: there.1, next: None },
+            Pipe { outgoing: there.clone(), incoming: back.clone() },
+            Pipe { outgoing: back, incoming: there },
         )
     }
 
-    /// The other end may be gone: one half of a process ends before the other.
     pub fn send(&self, now: Time, message: Out) {
-        let _ = self.sender.send((now, message));
+        lock(&self.outgoing).push_back((now, message));
     }
 
     pub fn receive(&mut self, now: Time) -> Option<In> {
-        if self.next.is_none() {
-            self.next = self.receiver.try_recv().ok();
-        }
-        self.next.take_if(|(sent, _)| *sent <= now).map(|(_, message)| message)
+        lock(&self.incoming).pop_front_if(|(sent, _)| *sent <= now).map(|(_, message)| message)
     }
+}
+
+fn lock<T>(queue: &Mutex<T>) -> MutexGuard<'_, T> {
+    queue.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -37,10 +37,15 @@ impl Socket {
     pub(super) fn new(socket: UdpSocket) -> Socket {
         let batches = (BATCH > 1).then(|| UdpSocketState::new((&socket).into()).ok()).flatten();
         let _ = rustix::net::sockopt::set_socket_recv_buffer_size(&socket, RECEIVE_QUEUE_BYTES);
-        // `quinn_udp` has the kernel join datagrams, which would take buffers of 64 KiB.
         #[cfg(any(target_os = "linux", target_os = "android"))]
-        let _ =
-            nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::UdpGroSegment, &false);
+        {
+            use nix::sys::socket::{setsockopt, sockopt};
+            // `quinn_udp` has the kernel join datagrams, which would take buffers of 64 KiB.
+            let _ = setsockopt(&socket, sockopt::UdpGroSegment, &false);
+            // It also has it say more of each than is needed here, at the cost of looking up a route.
+            let _ = setsockopt(&socket, sockopt::Ipv4PacketInfo, &false);
+            let _ = setsockopt(&socket, sockopt::IpRecvTos, &false);
+        }
         let (buffers, stamped) = (Box::new([[0; BUFFER]; BATCH]), cfg!(target_os = "linux"));
         Socket { socket, batches, buffers, stamped, emptied: now() }
     }

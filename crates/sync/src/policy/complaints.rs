@@ -17,6 +17,9 @@ pub fn of_lost_streams(facts: &Facts) -> Vec<Complaint> {
     let history = facts.history();
     // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
     let mut frame = history.confirmed();
+    if facts.pacer.due() - frame < allowance(facts) + OVERDUE {
+        return Vec::new();
+    }
     let mut streams = lost(facts, frame, history.doubts(&facts.evidence()));
     if streams.is_empty() {
         frame = history.frame();

@@ -39,10 +39,10 @@ pub fn proposal(facts: &Facts) -> Option<Ruling> {
     }
     // What holds up the race goes first, and then what holds up one seat. But once too many
     // voters have restarted, nothing can be ruled ever again.
-    let short = facts.in_touch().len() <= facts.log().quorum() + 1;
+    let short = || facts.in_touch().len() <= facts.log().quorum() + 1;
     let cutting = !facts.seals().condemned_seats().is_empty();
     finish(facts)
-        .or_else(|| admission(facts).filter(|it| short && is_first_return(it)))
+        .or_else(|| admission(facts).filter(|it| short() && is_first_return(it)))
         .or_else(|| record(facts).filter(|_| are_records_overdue(facts)))
         .or_else(|| facts.seals().cuts(&complaints::cut_view(facts)).map(Ruling::Cut))
         .or_else(|| resumption(facts))

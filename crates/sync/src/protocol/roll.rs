@@ -212,7 +212,7 @@ impl Roll {
     /// One juror never decides alone, and no drop suspends a seat that a quorum needs.
     pub fn is_droppable(&self, seat: Seat) -> bool {
         let jury = self.jurors().without(seat).len();
-        jury >= 2 && jury + 1 >= self.quorum() && (self.has_spare() || !self.is_on_the_brink(seat))
+        jury >= 2 && jury + 1 >= self.quorum() && (!self.is_on_the_brink(seat) || self.has_spare())
     }
 
     /// Makes the named terms active, if frames were standing still.

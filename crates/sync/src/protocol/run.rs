@@ -50,6 +50,15 @@ fn unrolled<T: Copy>(spans: &[Span<T>]) -> impl Iterator<Item = T> {
     spans.iter().flat_map(|span| std::iter::repeat_n(span.value, span.frames.into()))
 }
 
+/// What `spans` give the frame that is `back` frames before their newest.
+fn value_at<T: Copy>(spans: &[Span<T>], mut back: i32) -> Option<T> {
+    let covers = |span: &&Span<T>| {
+        back -= i32::from(span.frames);
+        back < 0
+    };
+    spans.iter().find(covers).map(|span| span.value)
+}
+
 impl Signable for Run {
     fn kind() -> SignedKind {
         SignedKind::Run
@@ -96,8 +105,8 @@ impl Claim {
     /// The cell that it gives `frame`, if it covers it.
     pub fn cell(&self, frame: Frame) -> Option<Cell> {
         let Run { last, spans, marks, .. } = &self.run.body;
-        let back = (frame <= self.last()).then(|| (*last - frame).max(0) as usize)?;
-        Some(Cell { value: unrolled(spans).nth(back)?, mark: unrolled(marks).nth(back)? })
+        let back = (frame <= self.last()).then(|| (*last - frame).max(0))?;
+        Some(Cell { value: value_at(spans, back)?, mark: value_at(marks, back)? })
     }
 
     /// Every frame that it covers with its cell, newest first.
