@@ -17,6 +17,7 @@ mod ending;
 mod found;
 mod intake;
 mod messages;
+mod permits;
 mod proposals;
 mod race;
 mod receive;

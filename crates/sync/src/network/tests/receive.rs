@@ -139,11 +139,12 @@ fn a_part_too_long_for_a_safe_datagram_arrives_in_fragments_in_any_order() {
 
 #[test]
 fn a_suspended_peer_does_not_offer_itself_while_its_own_queue_makes_it_late() {
-    let signs = |queue| {
-        let mut rig = Rig::without("0", 100);
-        rig.admit(0, life(seat(0))).measure("12", ms(300));
+    let signs = |(queue, far, round_trip)| {
+        let mut rig = Rig::without("07", 100);
+        rig.admit(0, life(seat(0))).measure(far, ms(round_trip));
         rig.network().bloat.handle_beat(vec![ms(queue); 7]);
         crate::policy::permits::signing_term(&rig.node.facts()).is_some()
     };
-    assert_eq!([0, 200].map(signs), [true, false]);
+    assert!(!signs((200, "12", 234)));
+    assert_eq!([(0, "12", 234), (200, "12", 233), (200, "17", 234)].map(signs), [true; 3]);
 }

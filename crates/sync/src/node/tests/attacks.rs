@@ -93,3 +93,23 @@ fn no_one_link_sets_a_timeout_where_the_race_can_do_without_it() {
     };
     assert_eq!([("123", "7"), ("12", "67"), ("12", "7")].map(allowed), [false, true, true]);
 }
+
+#[test]
+fn a_drop_shows_that_a_juror_has_lied_only_if_this_peer_went_by_its_word() {
+    let believes_one = |stance| {
+        let (mut rig, mark) = (Rig::started(life(seat(0))), Mark { stance, ..Mark::default() });
+        rig.node.inputs.handle_acknowledgement(seat(1), Frame(100));
+        rig.say("0", 106, mark).say("1234567", 100, mark);
+        rig.say("1234567", 102, Mark { lacked: seats("0"), ..mark });
+        rig.node.facts().evidence().is_acknowledged(seats("1"), Frame(100))
+    };
+    assert_eq!([Stance::Droppable, Stance::Firm].map(believes_one), [false, true]);
+}
+
+#[test]
+fn a_seat_whose_datagrams_and_inputs_both_come_is_spared_after_a_cut() {
+    let mut rig = Rig::racing(90);
+    rig.hold("0123456", 160).clock_at(150).report("123456", |_| {}).stand_still(50);
+    rig.send(7, Part::Inputs(rig.field.claim(7, 100, &[(1, 20)])));
+    assert_eq!(policy::complaints::of_lost_streams(&rig.node.facts()), []);
+}

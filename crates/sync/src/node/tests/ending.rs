@@ -111,6 +111,27 @@ fn a_peer_lingers_only_with_a_result_and_only_while_someone_may_come_for_it() {
 }
 
 #[test]
+fn a_short_wait_for_a_quorum_still_leaves_time_to_rule_on_a_window() {
+    let ends = |wait| {
+        let mut setup = Setup::new(roster("field"), key(seat(0)), life(seat(0)));
+        setup.config.quorum_wait = ms(1000);
+        let mut rig = Rig::set_up(setup);
+        let now = rig.pass(ms(wait)).now();
+        rig.node.finish.handle_beat(now, true);
+        rig.ending_in(0).is_some()
+    };
+    assert_eq!([19_999, 20_000].map(ends), [false, true]);
+}
+
+#[test]
+fn the_game_is_told_of_an_obstacle_once_and_of_an_ending_in_words() {
+    let mut rig = Rig::racing(100);
+    (0..3).for_each(|_| rig.pass(ms(10_000)).keep_time());
+    assert_eq!(rig.events(|event| matches!(event, Event::Blocked(_)).then_some(())).len(), 1);
+    assert_eq!(Ending::Left.to_string(), "this player left");
+}
+
+#[test]
 fn cuts_are_no_progress_but_removals_are() {
     let ending = |ruling: fn(usize) -> Ruling| {
         let mut rig = Rig::racing(100);

@@ -60,3 +60,14 @@ fn a_part_says_how_far_it_takes_one_seats_stream() {
     let held = held_but(100, "3", -91);
     assert_eq!(PerSeat::from_fn(|seat| Held::new(&held).of(seat)), held);
 }
+
+#[test]
+fn parts_are_split_only_where_they_would_make_more_than_a_safe_datagram() {
+    let lengths = |pieces: &[usize]| {
+        let (mut packet, id) = (Packet::default(), PieceId { level: 0, index: 0 });
+        pieces.iter().for_each(|&it| assert!(packet.push(&Part::Piece(Frame(0), id, vec![0; it]))));
+        Vec::from_iter(packet.split().iter().map(Packet::len))
+    };
+    assert_eq!([lengths(&[525]), lengths(&[259, 260])], [[548]; 2]);
+    assert_eq!([lengths(&[526]), lengths(&[260, 260])], [[537, 44], [283, 283]]);
+}

@@ -277,6 +277,14 @@ fn all_who_have_vouched_in_vain_are_remembered_and_believed_only_if_they_cannot_
 }
 
 #[test]
+fn half_will_do_to_vouch_even_where_the_rest_cannot_all_be_liars() {
+    let mut race = Race::of("0123456");
+    race.say("6", stance(Stance::Leaving)).run(1);
+    assert_eq!(race.say("01", ready(7, 0)).run(1).roll.term(seat(7)), None);
+    assert_eq!(race.say("2", ready(7, 0)).run(1).roll.term(seat(7)), Some(0));
+}
+
+#[test]
 fn three_of_five_who_vouch_for_nobody_keep_no_seat_out() {
     let mut race = Race::of("01234");
     assert_eq!(race.say("0", ready(7, 0)).run(9).decided(), []);
