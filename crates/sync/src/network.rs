@@ -14,6 +14,7 @@ pub mod routes;
 pub mod scheduler;
 mod send;
 mod serve;
+mod spacing;
 #[cfg(test)]
 mod tests;
 pub mod uplink;
@@ -108,6 +109,10 @@ impl Network {
         self.downlink.handle_time(now);
         let in_touch = self.links.iter().filter(|link| link.counts(now));
         self.bloat.handle_beat(in_touch.filter_map(Link::excess).collect());
+        // A liar can make the line seem faster than it is, which only leaves it to the queue to tell.
+        let speeds = self.links.iter().filter(|link| link.counts(now)).filter_map(Link::speed);
+        self.uplink.handle_speeds(speeds.collect());
+        self.links.iter_mut().for_each(|link| link.spacing.handle_beat());
         // A link is judged only while there is something to send over it.
         let judged = racing & self.flowing() & self.links.seats(|it| it.silence(now) < 4 * FRAME);
         for link in self.links.iter_mut().filter(|link| judged.contains(link.seat())) {
@@ -130,13 +135,13 @@ impl Network {
         Some(Datagram { from, stamp, is_newest: arrival != Arrival::Overtaken, parts })
     }
 
-    /// Takes how late a seat's own input was, in its first datagram of a beat.
-    pub fn handle_lateness(&mut self, from: Seat, frame: Frame, lateness: Micros) {
+    /// Takes how late a seat's own input was, in a first datagram that stands for so many beats.
+    pub fn handle_lateness(&mut self, from: Seat, (frame, beats): (Frame, u8), lateness: Micros) {
         self.routes.timed(from, from, lateness);
-        self.meter.loss[from].arrived(frame);
+        self.meter.loss[from].arrived(frame, beats);
         let to_spare = u64::try_from((TOLERANCE - lateness).0).ok();
         if let Some((link, to_spare)) = self.links.get_mut(from).zip(to_spare) {
-            link.margin.arrived(Duration::from_micros(to_spare));
+            link.margin.arrived(Duration::from_micros(to_spare), beats);
         }
     }
 
@@ -351,7 +356,7 @@ impl Network {
                 round_trip: link.round_trip(),
                 loss: loss[seat].share(),
                 in_touch: link.in_touch(self.now.session),
-                doubled: link.margin.redundancy() == Redundancy::Double,
+                doubled: link.margin.redundancy() > Redundancy::Plain,
                 relayed: relayed.contains(seat),
             })
         });

@@ -180,11 +180,13 @@ impl Draw<'_, '_> {
     fn report(&mut self) -> Report {
         Report {
             transit: [self.byte(), self.byte()],
+            spread: self.byte(),
             height: self.height(),
             need: [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave][self.below(4)],
             redundancy: [
                 Redundancy::Light,
                 Redundancy::Plain,
+                Redundancy::Sometimes,
                 Redundancy::Double,
                 Redundancy::Sparse,
             ][self.below(4)],

@@ -177,7 +177,7 @@ MESSAGE = enum(
     endorsement=row(SEAT, SIGNATURE),
 )
 # The report's seven one-byte fields, from `need` to `heard`, are not looked into.
-REPORT = struct(transit=raw(2), height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32), terms=TERMS)
+REPORT = struct(transit=raw(2), spread=U8, height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32), terms=TERMS)
 PART = enum(
     report=REPORT,
     inputs=CLAIM,
@@ -192,6 +192,7 @@ PART = enum(
     extra=None,
     fragment=row(raw(4), U8, vec(U8)),
     address=row(SEAT, enum(v4=row(raw(4), U16), v6=row(raw(16), U16))),
+    skipped=None,
 )
 SETUP = row(U8, U8, U16, U64, TEXT, HASH)
 

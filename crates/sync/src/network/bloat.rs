@@ -1,6 +1,6 @@
-//! Bloat: how much longer than usual this peer's own line makes its round trips.
+//! Bloat: how long this peer's datagrams queue on its own uplink.
 //!
-//! A queue on this side lengthens them all alike, while jitter lengthens each on its own. So what the
+//! A queue on this side slows all links alike, while jitter slows each on its own. So what the
 //! links have in common counts only as far as it exceeds how much they usually differ.
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ pub struct Bloat {
 }
 
 impl Bloat {
-    /// Takes how far each link in touch is above its unloaded round trip.
+    /// Takes how much longer than usual the way out takes on each link in touch.
     pub fn handle_beat(&mut self, mut excess: Vec<Duration>) {
         excess.sort_unstable();
         let Some(last) = excess.len().checked_sub(1) else { return self.queue = Duration::ZERO };
@@ -30,7 +30,6 @@ impl Bloat {
         self.queue = common.saturating_sub(2 * self.noise);
     }
 
-    /// The time spent in this peer's two queues together.
     pub fn queue(&self) -> Duration {
         self.queue
     }

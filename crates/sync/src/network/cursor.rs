@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::resend::Resend;
 use crate::base::time::FRAME;
 use crate::protocol::mark::Term;
-use crate::protocol::packet::{Part, Redundancy};
+use crate::protocol::packet::Part;
 use crate::protocol::run::Claim;
 use crate::protocol::stream::Stream;
 use crate::{Frame, Time};
@@ -53,19 +53,15 @@ impl Cursor {
     /// The least that takes the far end to the end of the newest `claim`, in a beat's first datagram.
     ///
     /// A run is most of a datagram, and has nearly always arrived long before its acknowledgement. So
-    /// it goes again only now and then, as the link's `redundancy` demands.
-    pub fn poll_newest(&mut self, claim: &Claim, redundancy: Redundancy, unanchored: bool) -> Part {
+    /// it goes three times while that could be in time, or once over a `standby`, and then only now and then.
+    pub fn poll_newest(&mut self, claim: &Claim, standby: bool, unanchored: bool) -> Part {
         let signed = claim.run.body.last;
         let sent = if self.run.0 == signed { self.run.1 } else { 0 };
         self.run = (signed, sent + 1);
         if claim.first() <= self.next {
             self.next = claim.last() + 1;
         }
-        let repeats = match redundancy {
-            Redundancy::Sparse => sent < 2 || sent.is_multiple_of(4),
-            Redundancy::Light => sent < 2 || sent.is_multiple_of(3),
-            Redundancy::Plain | Redundancy::Double => sent < 3 || sent.is_multiple_of(5),
-        };
+        let repeats = sent.is_multiple_of(12) || !standby && matches!(sent, 1 | 3);
         let lacks = self.held.is_none_or(|(_, held)| held < signed);
         Part::of(claim, unanchored || lacks && repeats)
     }

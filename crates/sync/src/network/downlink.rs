@@ -80,11 +80,6 @@ impl Downlink {
             if self.is_full() { self.extras / 2 } else { (self.extras + 1).min(MOST_EXTRAS) };
     }
 
-    /// How long datagrams are waiting in this peer's own queue, if they unmistakably are.
-    pub fn queue(&self) -> Duration {
-        if self.is_full() { self.queue } else { Duration::ZERO }
-    }
-
     pub fn is_full(&self) -> bool {
         self.queue >= FULL
     }

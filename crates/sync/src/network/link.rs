@@ -8,6 +8,7 @@ use super::cursor::Cursor;
 use super::fragments::Fragments;
 use super::margin::Margin;
 use super::resend::Resend;
+use super::spacing::Spacing;
 use crate::base::debt::Debt;
 use crate::base::least::Least;
 use crate::base::time::{FRAME, Now};
@@ -23,6 +24,8 @@ use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
 const TOO_OLD: i32 = (IN_TOUCH.as_micros() as u64 / STAMP_US) as i32;
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
+/// A link with a shorter round trip has a beat to spare.
+pub const NEAR: Duration = Duration::from_millis(150);
 const STAMPS_KEPT: usize = 128;
 const LIVES_KEPT: usize = 8;
 /// Each bad signature, which no honest peer passes on, makes a link suspect for this much longer.
@@ -56,13 +59,15 @@ pub struct Link {
     /// For the old inputs that it has been sent. A new life doesn't clear it.
     pub(super) backlog: Debt,
     pub(super) margin: Margin,
+    pub(super) spacing: Spacing,
     pub(super) fragments: Fragments,
 }
 
 /// What is known of the present process at the far end.
 struct FarEnd {
     life: Bytes<4>,
-    newest: u32,
+    /// The newest stamp, and its (arrival − stamp).
+    newest: (u32, u32),
     stamps: VecDeque<u32>,
     heard: Time,
     report: Option<(u32, Report)>,
@@ -74,6 +79,8 @@ struct FarEnd {
     round_trip: Option<Duration>,
     /// The round trip with no queue: the least so far, creeping up in case the route has changed.
     unloaded: Duration,
+    /// The last transit that it reported, and how much of that is spent in queues.
+    outbound: (u16, Duration),
     /// How far above the least its datagrams' transit usually is, in stamps.
     jitter: f32,
 }
@@ -84,6 +91,8 @@ pub struct Owed {
     /// The beats in which it was sent a datagram, and those since the last of them.
     pub beats: u32,
     pub skipped: u32,
+    /// The beats since it was sent a report, and whether that asked for something.
+    report: (u32, bool),
     pub cursors: PerSeat<Cursor>,
     /// The next ruling to send.
     pub ruling: (Height, Resend),
@@ -124,12 +133,18 @@ impl Link {
             owed: Owed::default(),
             backlog: Debt::default(),
             margin: Margin::default(),
+            spacing: Spacing::default(),
             fragments: Fragments::default(),
         }
     }
 
     pub fn seat(&self) -> Seat {
         self.seat
+    }
+
+    /// Counts the beats in which it was sent a datagram, out of step with the other links.
+    pub fn turn(&self) -> u32 {
+        self.owed.beats.wrapping_add(self.seat.index() as u32)
     }
 
     /// Opens a datagram, unless it is forged, repeated or very old.
@@ -146,17 +161,22 @@ impl Link {
             self.change_life(life, stamp, transit)?;
         }
         let far = self.far.as_mut()?;
-        let lead = lead(stamp, far.newest);
+        let lead = lead(stamp, far.newest.0);
         if lead <= 0 && (lead < -TOO_OLD || far.stamps.contains(&stamp)) {
             return None;
         }
         far.stamps.truncate(STAMPS_KEPT - 1);
         far.stamps.push_front(stamp);
         far.note_transit(self::lead(transit, far.first_transit).into(), now);
+        if lead.abs() == 1 {
+            self.spacing.handle_pair(
+                self::lead(transit, far.newest.1).saturating_mul(lead).saturating_add(1),
+            );
+        }
         if lead >= 0 {
             // What it said before a silence must not pass for news.
             far.report.take_if(|_| now - far.heard >= IN_TOUCH);
-            (far.newest, far.heard) = (stamp, now);
+            (far.newest, far.heard) = ((stamp, transit), now);
         }
         let arrival = match lead {
             _ if new_life => Arrival::NewLife,
@@ -172,7 +192,7 @@ impl Link {
         }
         let fresh = FarEnd {
             life,
-            newest: stamp,
+            newest: (stamp, transit),
             stamps: VecDeque::new(),
             heard: Time::default(),
             report: None,
@@ -182,21 +202,24 @@ impl Link {
             transit: Least::default(),
             round_trip: None,
             unloaded: Duration::MAX,
+            outbound: (0, Duration::ZERO),
             jitter: 0.0,
         };
         if let Some(old) = self.far.replace(fresh) {
             self.past_lives.truncate(LIVES_KEPT - 1);
-            self.past_lives.push_front((old.life, old.newest));
+            self.past_lives.push_front((old.life, old.newest.0));
         }
         self.owed = Owed::default();
         Some(())
     }
 
-    pub fn authenticate<'a>(&mut self, packet: &'a mut Packet, now: Now) -> &'a [u8] {
+    /// Finishes a datagram, by the end of which the line will have been given `sent` bytes.
+    pub fn authenticate<'a>(&mut self, packet: &'a mut Packet, sent: u64, now: Now) -> &'a [u8] {
         let stamp = stamp_of(now.caller);
         let ahead =
             !std::mem::replace(&mut self.sent_any, true) || lead(stamp, self.header.stamp) > 0;
         self.header.stamp = if ahead { stamp } else { self.header.stamp.wrapping_add(1) };
+        self.spacing.handle_sent(sent, !ahead);
         packet.authenticate(&self.header, &self.outgoing)
     }
 
@@ -214,6 +237,16 @@ impl Link {
             .to_le_bytes()
     }
 
+    /// Whether a report is due, so many `beats` after the last datagram. It is while it asks for something
+    /// and once after. A far peer's word that an input came is too late to settle it by, so that gets fewer.
+    pub fn poll_report(&mut self, beats: u32, is_asking: bool) -> bool {
+        let (since, was_asking) = (self.owed.report.0 + beats, self.owed.report.1);
+        let every = if self.round_trip() > Some(NEAR) { 4 } else { 2 };
+        let is_due = is_asking || was_asking || since >= every;
+        self.owed.report = (if is_due { 0 } else { since }, is_asking);
+        is_due
+    }
+
     pub fn take_report(&mut self, stamp: u32, report: Report, now: Time) {
         let Some(far) = &mut self.far else { return };
         if far.report.is_some_and(|(newest, _)| lead(stamp, newest) < 0) {
@@ -229,6 +262,7 @@ impl Link {
             let sample = Duration::from_micros(sum.max(0) as u64 * STAMP_US);
             far.round_trip = Some(far.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
             far.unloaded = far.unloaded.saturating_add(CREEP).min(far.round_trip.unwrap_or(sample));
+            far.note_outbound(u16::from_le_bytes(report.transit), sample);
         }
         let answer_due = self.answer_due();
         for seat in Seats::ALL {
@@ -255,11 +289,20 @@ impl Link {
         self.far.as_ref()?.round_trip
     }
 
-    /// How far the round trip is above its unloaded one, less what jitter alone could explain.
+    /// How much longer than usual the way there takes, less what jitter alone could explain.
     pub fn excess(&self) -> Option<Duration> {
-        let far = self.far.as_ref()?;
-        let chance = Duration::from_micros(far.jitter as u64 * STAMP_US / 5);
-        Some(far.round_trip?.saturating_sub(far.unloaded).saturating_sub(chance))
+        let far = self.far.as_ref().filter(|far| far.round_trip.is_some())?;
+        Some(far.outbound.1.saturating_sub(self.jitter() / 10))
+    }
+
+    /// How much longer than the quickest its datagrams usually take.
+    pub fn jitter(&self) -> Duration {
+        Duration::from_micros(self.far.as_ref().map_or(0, |far| far.jitter as u64 * STAMP_US))
+    }
+
+    /// How many bytes a second this peer's line takes, as far as this link shows.
+    pub fn speed(&self) -> Option<f64> {
+        self.spacing.speed(self.report()?.spread)
     }
 
     pub fn round_trip_or_guess(&self) -> Duration {
@@ -307,6 +350,14 @@ impl FarEnd {
         self.transit.sample(now, transit);
         let above = transit - self.transit.get(now).unwrap_or(transit);
         self.jitter += (above.min(TOO_OLD.into()) as f32 - self.jitter) / 64.0;
+    }
+
+    /// One direction's transit also drifts with the clocks, but it never queues longer than both do.
+    fn note_outbound(&mut self, transit: u16, round_trip: Duration) {
+        let (before, queue) = self.outbound;
+        let rise = i64::from(transit.wrapping_sub(before) as i16) * STAMP_US as i64;
+        let queue = Duration::from_micros((queue.as_micros() as u64).saturating_add_signed(rise));
+        self.outbound = (transit, queue.min(round_trip.saturating_sub(self.unloaded)));
     }
 
     fn least_transit(&self, now: Time) -> Option<u16> {

@@ -7,7 +7,7 @@ use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
 use crate::tuning::{IN_TOUCH, TOLERANCE};
-use crate::{Frame, PerSeat, Seat, Seats, Time};
+use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Time};
 
 /// A seat whose inputs haven't come straight from it for this long needs relaying.
 const QUIET: Duration = Duration::from_millis(70);
@@ -15,6 +15,8 @@ const QUIET: Duration = Duration::from_millis(70);
 const FORGOTTEN: Duration = Duration::from_secs(2);
 /// A stream that ran late here while others had it is relayed for this long, however its link does.
 const STANDING: Duration = Duration::from_secs(10);
+/// Until this frame it is too early to say that links have no outages.
+const UNTRIED: Frame = Frame(15 * FRAMES_PER_SECOND);
 const RELAYS: usize = 2;
 /// A relay that says it holds this many frames more is not passing them on, and each gets this long to.
 const WITHHELD: (i32, Duration) = (24, Duration::from_millis(100));
@@ -29,6 +31,11 @@ fn smooth(average: &mut Option<Micros>, sample: Micros) {
     // One stall says little about the usual.
     let sample = sample.clamp(Micros(-4 * ROOMY.0), Micros(4 * ROOMY.0));
     *average = Some(average.map_or(sample, |old| old + (sample - old) / 32));
+}
+
+/// The longest that a working link goes with no new input. Jitter and skipped beats add to it.
+fn longest_gap(link: &Link) -> Duration {
+    if link.margin.skips() { 2 * QUIET } else { (3 * link.jitter()).clamp(QUIET, 2 * QUIET) }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -128,12 +135,13 @@ impl Routes {
                 route.standing_until = now + STANDING;
             }
             let standing = now < route.standing_until.max(self.wary_until);
-            route.choose_standby(heard.without(seat), standing);
+            route.choose_standby(heard.without(seat), standing, held < UNTRIED);
             let needed = route.is_detoured();
             extras.extend(route.standby.map(|relay| (RELAYS, seat, relay, needed)));
-            let direct = route.direct.is_some_and(|(_, at)| now - at < QUIET);
+            let quiet = links.get(seat).map_or(QUIET, longest_gap);
+            let direct = route.direct.is_some_and(|(_, at)| now - at < quiet);
             let missed = route.direct.zip(relays.first()).map(|(own, theirs)| theirs.0 - own.0);
-            let is_out = links.get(seat).is_some_and(|link| link.silence(now) >= QUIET);
+            let is_out = links.get(seat).is_some_and(|link| link.silence(now) >= quiet);
             if is_out && missed.is_some_and(|frames| (3..WITHHELD.0).contains(&frames)) {
                 self.wary_until = now + 4 * STANDING;
             }
@@ -166,11 +174,14 @@ impl Route {
     }
 
     /// A second datagram is lost in the same outage as the first. A link with little margin needs
-    /// a second path, and needs it before the outage begins.
-    fn choose_standby(&mut self, heard: Seats, standing: bool) {
+    /// a second path before the outage begins, so it has one while it `is_untried`.
+    fn choose_standby(&mut self, heard: Seats, standing: bool, is_untried: bool) {
         let loyalty = |kept: bool| if kept { LOYALTY } else { Micros(0) };
         let tight = standing
-            || self.direct_wait.is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
+            || is_untried
+                && self
+                    .direct_wait
+                    .is_some_and(|wait| wait + loyalty(self.standby.is_some()) > -ROOMY);
         let wait = |relay: Seat| {
             Some((self.relayed_wait[relay]? - loyalty(self.standby == Some(relay)), relay))
         };

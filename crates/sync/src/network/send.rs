@@ -1,10 +1,9 @@
 //! What goes out, and in which order: inputs, then gossip, then whatever is bulky and can wait.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use super::Network;
-use super::link::Link;
+use super::link::{Link, NEAR};
 use super::routes::Wants;
 use super::scheduler::Class;
 use crate::base::time::Beat;
@@ -24,8 +23,6 @@ use crate::{Frame, PerSeat, Seat, Seats};
 const HEADERS: usize = 28;
 /// Every member gets a datagram in one beat of this many, however full the line is.
 const IDLE_BEATS: u32 = 4;
-/// A link with a shorter round trip has a beat to spare.
-const NEAR: Duration = Duration::from_millis(150);
 /// The streams that one peer can have relayed in a beat at the cost of everyone's redundancy.
 const RELAY_SHARE: usize = 2;
 /// Beats in which a frozen peer repeats its seal and votes: enough to outlast most outages.
@@ -77,7 +74,7 @@ impl Network {
         send: &mut impl FnMut(Seat, &[u8]),
     ) {
         let now = self.now.session;
-        self.uplink.handle_time(now, self.bloat.queue(), self.downlink.queue());
+        self.uplink.handle_time(now, self.bloat.queue());
         self.scheduler.handle_time(now, self.uplink.pace());
         // Each datagram waits on the line for those before it, so the farthest peers go first.
         let worth_sending = self.links.iter().filter(|link| self.is_worth_sending(supply, link));
@@ -119,16 +116,16 @@ impl Network {
             (self.report(supply, demand.late), self.relay_requests(supply, demand));
         let redundancies = self.redundancies(&relays);
         self.meter.relayed = relays.0.iter().flat_map(|it| it.needed | it.standby).collect();
-        let doubled = Seats::ALL.filter(|to| self.asked_redundancy(to) == Redundancy::Double);
+        let doubled = Seats::ALL.filter(|to| self.is_doubled(supply, to));
         let split = order.iter().rposition(|&to| doubled.contains(to)).map_or(0, |last| last + 1);
         let (far, near) = order.split_at(split);
         let mut sent = Seats::NONE;
         for group in [far, near] {
             for &to in group {
-                if self.poll_turn(supply, to) {
+                if let Some(skipped) = self.poll_turn(supply, to) {
                     let report =
                         Report { relays: relays[to], redundancy: redundancies[to], ..report };
-                    self.write_first(supply, to, report, packet);
+                    self.write_first(supply, (to, skipped), report, packet);
                     if !doubled.contains(to) {
                         self.write_standby(supply, to, packet);
                     }
@@ -153,11 +150,40 @@ impl Network {
         }
     }
 
-    /// Whether `to` gets a datagram in this beat. Skipping some is better than a standing queue.
-    fn poll_turn(&mut self, supply: &Supply, to: Seat) -> bool {
-        let (is_sparse, is_tight) =
-            (self.asked_redundancy(to) == Redundancy::Sparse, self.is_tight());
-        let Some(link) = self.links.get_mut(to) else { return false };
+    /// Whether `to` wants a second datagram in this beat.
+    fn is_doubled(&self, supply: &Supply, to: Seat) -> bool {
+        match self.asked_redundancy(to) {
+            Redundancy::Double => true,
+            Redundancy::Sometimes => {
+                self.has_changed(supply)
+                    || self.links.get(to).is_some_and(|link| link.turn().is_multiple_of(2))
+            }
+            Redundancy::Sparse | Redundancy::Light | Redundancy::Plain => false,
+        }
+    }
+
+    /// Whether this peer's newest cell is one that it had to sign.
+    fn has_changed(&self, supply: &Supply) -> bool {
+        supply.streams.followed(self.me).and_then(Stream::newest).is_none_or(|it| it.same.is_none())
+    }
+
+    /// Whether `to` would wait for far peers' cells in any case, and needs nothing else from here.
+    fn is_in_no_hurry(&self, supply: &Supply, to: Seat) -> bool {
+        let Some((link, its)) = self.links.get(to).zip(self.fresh_report(to)) else { return false };
+        let farther =
+            self.links.seats(|it| it.round_trip() > Some(link.round_trip_or_guess() + NEAR));
+        its.redundancy == Redundancy::Light
+            && (its.late | its.relays.needed | its.relays.standby | its.unanchored).is_empty()
+            && (farther & supply.situation.racing).len() >= 2
+            && !self.has_changed(supply)
+    }
+
+    /// If `to` gets a datagram in this beat, how many beats it went without. That beats a standing queue.
+    fn poll_turn(&mut self, supply: &Supply, to: Seat) -> Option<u32> {
+        let is_sparse =
+            self.asked_redundancy(to) == Redundancy::Sparse || self.is_in_no_hurry(supply, to);
+        let is_tight = self.is_tight();
+        let link = self.links.get_mut(to)?;
         // On a thin line a near peer can wait a beat, so that the far ones don't queue behind it.
         let can_wait = is_sparse || is_tight && link.round_trip().is_some_and(|time| time < NEAR);
         let (skipped, owed) = (link.owed.skipped, &mut link.owed);
@@ -168,7 +194,7 @@ impl Network {
             skipped + 1 >= IDLE_BEATS || has_room && !is_loading && !(can_wait && skipped == 0);
         owed.skipped = if goes { 0 } else { skipped + 1 };
         owed.beats = owed.beats.wrapping_add(goes.into());
-        goes
+        goes.then_some(skipped)
     }
 
     /// Whether the line is thin, and a few more runs would spill into the next beat.
@@ -197,9 +223,8 @@ impl Network {
         if packet.len() > SAFE_DATAGRAM {
             packet.split().iter_mut().for_each(|packet| self.flush(to, packet, burst, send));
         } else if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
-            let datagram = link.authenticate(packet, self.now);
-            let bytes = (datagram.len() + HEADERS) * (1 + usize::from(self.sought.contains(to)));
-            self.uplink.handle_datagram(bytes);
+            let bytes = (packet.len() + HEADERS) * (1 + usize::from(self.sought.contains(to)));
+            let datagram = link.authenticate(packet, self.uplink.handle_datagram(bytes), self.now);
             self.scheduler.handle_datagram(bytes, burst);
             self.meter.sent_bytes += datagram.len() as u64;
             send(to, datagram);
@@ -211,6 +236,7 @@ impl Network {
         let signed = supply.streams.signed();
         Report {
             transit: [0; 2],
+            spread: 0,
             redundancy: Redundancy::Plain,
             height,
             need: supply.situation.need,
@@ -231,9 +257,9 @@ impl Network {
         let mut extras = self.downlink.extras().saturating_sub(needed);
         PerSeat::from_fn(|seat| match self.links.get(seat).map(|link| link.margin.redundancy()) {
             _ if self.downlink.is_full() => Redundancy::Sparse,
-            Some(Redundancy::Double) if extras == 0 => Redundancy::Plain,
+            Some(Redundancy::Sometimes | Redundancy::Double) if extras == 0 => Redundancy::Plain,
             redundancy => {
-                extras -= usize::from(redundancy == Some(Redundancy::Double));
+                extras -= usize::from(redundancy > Some(Redundancy::Plain));
                 redundancy.unwrap_or_default()
             }
         })
@@ -251,16 +277,31 @@ impl Network {
     }
 
     /// A beat's first datagram: the newest inputs of each stream that `to` gets from here, and the report.
-    fn write_first(&mut self, supply: &Supply, to: Seat, report: Report, packet: &mut Packet) {
+    fn write_first(
+        &mut self,
+        supply: &Supply,
+        (to, skipped): (Seat, u32),
+        report: Report,
+        packet: &mut Packet,
+    ) {
         let Some(link) = self.links.get(to) else { return };
+        (0..skipped).for_each(|_| _ = packet.push(&Part::Skipped));
         let (now, asked) = (self.now.session, self.asked_redundancy(to));
         let unanchored = report.unanchored | self.routes.unanchored[to];
-        let report = Report { transit: link.transit(now), unanchored, ..report };
+        let report = Report {
+            transit: link.transit(now),
+            spread: link.spacing.spread(),
+            unanchored,
+            ..report
+        };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
-        let (turn, late) = (link.owed.beats.wrapping_add(to.index() as u32), report.late);
-        let calm = asked == Redundancy::Light
-            && (late | report.relays.needed | report.unanchored).is_empty();
-        if !calm || turn.is_multiple_of(2) || self.lacked_by(supply, self.me, to).is_none() {
+        let (turn, late) = (link.turn(), report.late);
+        let is_asking = !(late | report.relays.needed | report.unanchored).is_empty();
+        // With no new cell to go, the report is all that shows this peer to be alive.
+        let is_idle = self.lacked_by(supply, self.me, to).is_none();
+        if self.links.get_mut(to).is_some_and(|link| link.poll_report(1 + skipped, is_asking))
+            || is_idle
+        {
             packet.push(&Part::Report(report));
         }
         if !supply.log.lineup().members().contains(to) {
@@ -331,7 +372,7 @@ impl Network {
             return None;
         }
         let (stream, theirs) = self.lacked_by(supply, seat, to)?;
-        let (now, newest, is_tight) = (self.now.session, stream.newest()?, self.is_tight());
+        let (now, newest) = (self.now.session, stream.newest()?);
         let (link, scheduler) = (self.links.get_mut(to)?, &mut self.scheduler);
         let mut push = |packet: &mut Packet, part: Part| match class {
             Some(class) => scheduler.push_encoded(class, packet, &encode(&part)),
@@ -347,8 +388,8 @@ impl Network {
                 return None;
             }
         }
-        let redundancy = if is_tight { Redundancy::Sparse } else { its.redundancy };
-        push(packet, cursor.poll_newest(newest, redundancy, its.unanchored.contains(seat)))
+        let is_standby = seat != self.me && !its.relays.needed.contains(seat);
+        push(packet, cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat)))
             .then_some(())
     }
 

@@ -1,6 +1,6 @@
 //! The uplink: how fast this peer's line is believed to be.
 //!
-//! Nobody can tell it that. It slows down when its round trips rise together, and otherwise speeds up.
+//! Nobody can tell it that. It slows down when its datagrams take longer on all links, and otherwise speeds up.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use crate::Time;
 
 /// When all links are this much slower than usual, the queue is on this side.
 const QUEUEING: Duration = Duration::from_millis(4);
-/// How long after slowing down it takes for the round trips to show it.
+/// How long after slowing down it takes for the reports to show it.
 const REACTION: Duration = Duration::from_millis(1200);
 /// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.
 const SLOWEST: f64 = 44_000.0;
@@ -35,8 +35,9 @@ pub struct Uplink {
     limit: f64,
     rate: f64,
     used: f64,
-    /// What it has used over the last few seconds without a queue.
-    usual: f64,
+    sent: u64,
+    /// The most that the spacing of datagrams allows.
+    speed: f64,
     /// What a second of calm adds to the rate.
     growth: f64,
     draining: bool,
@@ -58,7 +59,8 @@ impl Uplink {
             limit,
             rate: limit,
             used: 0.0,
-            usual: limit,
+            sent: 0,
+            speed: limit,
             growth: RECOVERY,
             draining: false,
             probed: now,
@@ -75,11 +77,11 @@ impl Uplink {
         (self.rate, self.growth) = (self.rate.min(UNTRIED), PROBING);
     }
 
-    /// Lets time pass. `bloat` is how far the round trips are above their usual, `inbound` of it in the downlink.
-    pub fn handle_time(&mut self, now: Time, bloat: Duration, inbound: Duration) {
+    /// Lets time pass. `bloat` is how long datagrams are queueing on their way out.
+    pub fn handle_time(&mut self, now: Time, bloat: Duration) {
         let elapsed = (now - std::mem::replace(&mut self.updated, now)).as_secs_f64();
         let fading = self.foreign.saturating_sub(bloat * SLACK / 4).mul_f64(elapsed.min(1.0));
-        self.foreign = (self.foreign - fading).max(inbound * SLACK / 4);
+        self.foreign -= fading;
         let queueing = bloat.saturating_sub(self.foreign);
         if queueing < QUEUEING {
             self.speed_up(elapsed);
@@ -88,13 +90,6 @@ impl Uplink {
         }
         if self.proven && queueing >= SUDDEN {
             self.growth = PROBING;
-        }
-        if inbound.is_zero() {
-            self.usual += (self.used - self.usual) * (elapsed / 2.0).min(1.0);
-        } else if inbound >= DEEP {
-            // When all uplinks are full, each peer takes the others' queues for one in its downlink.
-            let most = (self.usual * f64::from(SLACK) / 4.0).max(SLOWEST);
-            (self.rate, self.growth) = (self.rate.min(most), PROBING);
         }
         self.draining = queueing >= DEEP;
         self.used *= 1.0 - elapsed.min(1.0);
@@ -124,9 +119,17 @@ impl Uplink {
         }
     }
 
-    /// Notes a datagram that was this long on the wire.
-    pub fn handle_datagram(&mut self, bytes: usize) {
+    /// Notes a datagram that was this long on the wire. Gives all the bytes so far.
+    pub fn handle_datagram(&mut self, bytes: usize) -> u64 {
         self.used += bytes as f64;
+        self.sent += bytes as u64;
+        self.sent
+    }
+
+    /// Takes the speeds that links show. One alone may be a liar's, and the fastest is a tenth too fast by chance.
+    pub fn handle_speeds(&mut self, speeds: Vec<f64>) {
+        let fastest = speeds.iter().copied().reduce(f64::max).filter(|_| speeds.len() >= 2);
+        self.speed = fastest.map_or(self.limit, |speed| (speed * 0.85).max(SLOWEST));
     }
 
     pub fn is_thin(&self) -> bool {
@@ -135,7 +138,7 @@ impl Uplink {
 
     /// The bytes a second that may be sent just now.
     pub fn pace(&self) -> f64 {
-        if self.draining { DRAINING } else { self.rate }
+        if self.draining { DRAINING } else { self.rate.min(self.speed) }
     }
 }
 

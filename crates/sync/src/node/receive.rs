@@ -42,16 +42,17 @@ impl Node {
             return None;
         };
         let source = Source { from, arrived: arrived.session };
-        let mut first_of_beat = true;
+        let (mut first_of_beat, mut beats) = (true, 1);
         for part in parts.take(MOST_PARTS) {
             if first_of_beat && let Some(frame) = part.input_of(from) {
                 first_of_beat = false;
                 self.network.handle_lateness(
                     from,
-                    frame,
+                    (frame, beats),
                     self.pacer.lateness(frame, source.arrived),
                 );
             }
+            beats += u8::from(matches!(part, Part::Skipped));
             first_of_beat &= !matches!(part, Part::Extra);
             self.take_part(source, stamp, part);
         }
@@ -72,7 +73,7 @@ impl Node {
     fn take_part(&mut self, source: Source, stamp: u32, part: Part) {
         let Source { from, arrived } = source;
         match part {
-            Part::Extra => {}
+            Part::Extra | Part::Skipped => {}
             Part::Fragment(id, index, bytes) => {
                 if let Some(part) = self.network.handle_fragment(from, id, index, bytes) {
                     self.take_part(source, stamp, part);

@@ -58,6 +58,8 @@ pub enum Part {
     Fragment(Bytes<4>, u8, Vec<u8>),
     /// Where the sender hears a seat that the receiver doesn't.
     Address(Seat, SocketAddr),
+    /// Begins a datagram once for each beat that its sender left out, so that those don't pass for loss.
+    Skipped,
 }
 
 impl Part {
@@ -85,6 +87,8 @@ pub struct Report {
     /// The least recent (arrival − stamp) of the receiver's datagrams, in stamp units, modulo 2^16.
     /// The two directions add up to the round trip. All zero if there have been none.
     pub transit: [u8; 2],
+    /// How far apart the receiver's datagrams with successive stamps came, in stamp units for each beat.
+    pub spread: u8,
     pub height: Height,
     pub need: Need,
     /// What it asks the receiver to spend on this link.
@@ -118,10 +122,12 @@ impl Report {
 pub enum Redundancy {
     /// The receiver's queue is full: send in every other beat only.
     Sparse,
-    /// There is time to spare: signatures and reports needn't be in every datagram.
+    /// There is time to spare: gossip may ride along, and an unchanged cell may wait a beat.
     Light,
     #[default]
     Plain,
+    /// Send a changed cell twice, and an unchanged one in every other beat.
+    Sometimes,
     /// Send each beat's inputs twice.
     Double,
 }

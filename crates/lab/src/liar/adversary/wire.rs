@@ -160,7 +160,7 @@ impl PartKind {
             Part::Offer(_) => Kind::Offer,
             Part::Ask(..) => Kind::Ask,
             Part::Piece(..) => Kind::Piece,
-            Part::Extra | Part::Fragment(..) | Part::Address(..) => Kind::Any,
+            Part::Extra | Part::Skipped | Part::Fragment(..) | Part::Address(..) => Kind::Any,
             Part::Gossip(message) => match **message {
                 Message::JoinRequest(_) => Kind::JoinRequest,
                 Message::Complaint(_) => Kind::Complaint,

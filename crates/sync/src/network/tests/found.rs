@@ -58,11 +58,29 @@ fn a_datagram_that_also_goes_to_a_second_address_is_paid_for_twice() {
 fn a_rise_of_the_round_trip_that_jitter_could_explain_is_no_queue() {
     let excess = |jitter| {
         let mut rig = Rig::racing(100);
-        rig.measure("1", ms(20)).measure("1", ms(40));
+        rig.measure("1", ms(20)).measure("1", ms(23));
         // The stamps of these datagrams hardly move, so all but the first are slow.
         rig.pass(ms(jitter));
         (0..200).for_each(|_| _ = rig.send(1, Part::Extra));
         rig.network().links.get(seat(1)).unwrap().excess().unwrap()
     };
-    assert!(excess(0) > ms(4) && excess(50).is_zero());
+    assert!(excess(0) > ms(2) && excess(50).is_zero());
+}
+
+#[test]
+fn only_a_queue_on_the_way_out_is_the_uplinks() {
+    let excess = |inbound| {
+        let mut rig = Rig::racing(100);
+        rig.measure("1", ms(20));
+        // The stamps of these datagrams hardly move, so after a wait they have come slowly.
+        (0..inbound).for_each(|_| _ = rig.pass(ms(100)).send(1, Part::Extra));
+        let transit = rig.network().links.get(seat(1)).unwrap().report().unwrap().transit;
+        match inbound {
+            0 => rig.measure("1", ms(320)),
+            _ => rig.report("1", |its| its.transit = transit),
+        };
+        let link = rig.network().links.get(seat(1)).unwrap();
+        (link.round_trip() > Some(ms(50)), link.excess() > Some(ms(50)))
+    };
+    assert_eq!([0, 12].map(excess), [(true, true), (true, false)]);
 }

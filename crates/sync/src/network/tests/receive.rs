@@ -39,8 +39,8 @@ fn a_link_needs_less_redundancy_the_earlier_its_inputs_come() {
         margin.redundancy()
     };
     assert_eq!(
-        [10, 11, 12].map(redundancy),
-        [Redundancy::Double, Redundancy::Plain, Redundancy::Light]
+        [9, 10, 11, 12].map(redundancy),
+        [Redundancy::Double, Redundancy::Sometimes, Redundancy::Plain, Redundancy::Light]
     );
 }
 
@@ -130,7 +130,7 @@ fn a_part_too_long_for_a_safe_datagram_arrives_in_fragments_in_any_order() {
     for mut packet in packets.into_iter().rev() {
         assert!(packet.len() <= 548 && !rig.network().gossip.has(&proof.id()));
         let Network { links, now, .. } = rig.network();
-        let datagram = links.get_mut(seat(1)).unwrap().authenticate(&mut packet, *now).to_vec();
+        let datagram = links.get_mut(seat(1)).unwrap().authenticate(&mut packet, 0, *now).to_vec();
         let [fragment] = &rig.open(seat(1), &datagram)[..] else { panic!() };
         rig.send(1, fragment.clone());
     }

@@ -70,18 +70,45 @@ fn awaiting_7(direct: bool) -> Rig {
 }
 
 #[test]
-fn an_unacknowledged_run_is_repeated_less_often_on_an_easy_link_or_a_full_line() {
-    let whole = |rig: &mut Rig, left| pattern(13, || claims(&rig.sends_1(left)[0]) == [(0, 18)]);
-    let plain = whole(prolonged().asked_for(Redundancy::Plain, 15), ROOMY);
-    let at_first = |pattern: &str| pattern[..3].matches('x').count();
-    assert!(plain.starts_with("xx") && plain[6..].contains('x') && plain.contains('.'), "{plain}");
-    for (redundancy, left) in [(Redundancy::Light, ROOMY), (Redundancy::Plain, FULL)] {
-        let sparing = whole(prolonged().asked_for(redundancy, 15), left);
-        assert!(sparing.starts_with("xx") && sparing[6..].contains('x'), "{sparing}");
-        assert!(at_first(&sparing) < at_first(&plain), "{sparing}");
-    }
-    assert!(!whole(prolonged().asked_for(Redundancy::Plain, 16), ROOMY).contains('x'));
-    assert_eq!(whole(prolonged().stalled_on_0(-48), ROOMY), plain, "that is no gap");
+fn an_unacknowledged_run_goes_three_times_at_first_or_once_over_a_second_path() {
+    let whole =
+        |rig: &mut Rig, claim| pattern(13, || claims(&rig.sends_1(ROOMY)[0]).contains(&claim));
+    let plain = whole(prolonged().asked_for(Redundancy::Plain, 15), (0, 18));
+    assert_eq!(plain, "xx.x........x");
+    assert!(!whole(prolonged().asked_for(Redundancy::Plain, 16), (0, 18)).contains('x'));
+    assert_eq!(whole(prolonged().stalled_on_0(-48), (0, 18)), plain, "that is no gap");
+
+    let mut relay = Rig::racing(10);
+    let claim = Claim {
+        same: Some((2, chain(7, 16).link(Frame(18)).unwrap())),
+        ..relay.field.claim(7, 16, &[(1, 20)])
+    };
+    relay.send(7, Part::Inputs(claim)).report("1", |its| {
+        its.relays.standby = seats("7");
+        holding(15)(its);
+    });
+    assert_eq!(whole(&mut relay, (7, 18)), "x...........x");
+}
+
+#[test]
+fn a_link_at_little_risk_is_doubled_when_the_cell_changes_and_in_every_other_beat() {
+    let doubled = |rig: &mut Rig| {
+        rig.asked_for(Redundancy::Sometimes, 15);
+        pattern(4, || rig.sends_1(ROOMY).len() == 2).matches('x').count()
+    };
+    assert_eq!([doubled(&mut Rig::racing(10)), doubled(&mut prolonged())], [4, 2]);
+}
+
+#[test]
+fn an_unchanged_cell_waits_a_beat_for_a_near_peer_only_if_two_others_are_far() {
+    let beats = |mut rig: Rig, far| {
+        rig.measure(far, ms(200)).measure("1", ms(20)).asked_for(Redundancy::Light, 15);
+        let sent: Vec<_> = (0..4).map(|_| rig.sends_1(ROOMY).concat()).collect();
+        let mut sent = sent.iter();
+        pattern(4, || sent.next().unwrap().starts_with(&[Part::Skipped]))
+    };
+    assert_eq!(beats(prolonged(), "67"), ".x.x");
+    assert_eq!([beats(prolonged(), "7"), beats(Rig::racing(10), "67")], ["...."; 2]);
 }
 
 #[test]
@@ -119,7 +146,7 @@ fn a_suspended_peer_that_is_owed_pieces_gets_one_beat_in_four() {
     let beats = |away, asks| {
         let mut rig = Rig::without(away, 120);
         let ask = Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }; asks]);
-        pattern(4, || rig.send(1, ask.clone()).reports(ROOMY).is_some())
+        pattern(4, || !claims(&rig.send(1, ask.clone()).sends_1(ROOMY).concat()).is_empty())
     };
     assert_eq!([beats("1", 1), beats("1", 0), beats("2", 1)], ["...x", "xxxx", "xxxx"]);
 }
@@ -139,19 +166,16 @@ fn a_report_tells_of_its_own_link_and_of_the_terms_that_it_follows() {
 }
 
 #[test]
-fn an_easy_link_gets_every_other_report_while_there_is_nothing_to_ask_for() {
-    let reports = |redundancy, direct| {
+fn a_near_peer_gets_every_other_report_and_a_far_one_fewer_while_there_is_nothing_to_ask_for() {
+    let reports = |round_trip, direct| {
         let mut rig = Rig::racing(10);
         let Network { routes, now, .. } = rig.network();
         seats(direct).iter().for_each(|seat| _ = routes.came_direct(seat, Frame(10), now.session));
-        rig.asked_for(redundancy, 10);
-        pattern(2, || rig.reports(ROOMY).is_some())
+        rig.measure("1", ms(round_trip)).asked_for(Redundancy::Plain, 10);
+        pattern(4, || rig.reports(ROOMY).is_some())
     };
-    assert_eq!(reports(Redundancy::Light, "1234567"), "x.");
-    assert_eq!(
-        [reports(Redundancy::Plain, "1234567"), reports(Redundancy::Light, "123456")],
-        ["xx"; 2]
-    );
+    assert_eq!([reports(149, "1234567"), reports(151, "1234567")], [".x.x", "...x"]);
+    assert_eq!(reports(151, "123456"), "xxxx");
 }
 
 #[test]

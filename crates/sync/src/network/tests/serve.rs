@@ -11,7 +11,7 @@ impl Rig {
         let (mut packet, (network, supply)) = (Packet::default(), self.node.supply());
         network.write_bulk(&supply, seat(1), &mut packet);
         let datagram =
-            network.links.get_mut(seat(1)).unwrap().authenticate(&mut packet, network.now);
+            network.links.get_mut(seat(1)).unwrap().authenticate(&mut packet, 0, network.now);
         self.open(seat(1), datagram)
     }
 

@@ -10,7 +10,7 @@ fn rate_after(kbit: f64, spells: &[(u32, u64)]) -> f64 {
     for &(seconds, queue_ms) in spells {
         for _ in 0..60 * seconds {
             now += FRAME;
-            uplink.handle_time(now, Duration::from_millis(queue_ms), Duration::ZERO);
+            uplink.handle_time(now, Duration::from_millis(queue_ms));
             uplink.handle_datagram((uplink.pace().min(kbit * 125.0) / 60.0) as usize);
         }
     }
@@ -30,12 +30,12 @@ fn a_line_is_probed_again_after_a_transfer_but_not_after_probing_has_filled_it()
 }
 
 #[test]
-fn little_more_than_usual_is_sent_while_everything_comes_late() {
-    let (mut uplink, mut now) = (Uplink::new(950, Time(0)), Time(0));
-    for queue in [Duration::ZERO; 900].into_iter().chain([DEEP; 30]) {
-        now += FRAME;
-        uplink.handle_time(now, queue, queue);
-        uplink.handle_datagram(1000);
-    }
-    assert!((560.0..620.0).contains(&(uplink.pace() / 125.0)), "{uplink:?}");
+fn the_fastest_of_two_links_or_more_caps_the_pace() {
+    let pace = |kbit: &[f64]| {
+        let mut uplink = Uplink::new(950, Time(0));
+        uplink.handle_speeds(kbit.iter().map(|it| it * 125.0).collect());
+        uplink.pace() / 125.0
+    };
+    assert_eq!([pace(&[600.0]), pace(&[1.0, 600.0]), pace(&[1.0, 1.0])], [950.0, 510.0, 352.0]);
+    assert_eq!(pace(&[600.0, f64::INFINITY]), 950.0);
 }
