@@ -2,7 +2,7 @@
 
 The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then two people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-fourteen ways in. Four of them let a single liar deny the result.
+sixteen ways in. Four of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -20,6 +20,7 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
+| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats don't | 3 of 16 before |
 
 For the fork we first thought of ruling the end only once its checkpoint is certified. But a seat that has repaired itself doesn't
 vote on that frame again, so some races that finish now would not have.
@@ -39,8 +40,16 @@ vote on that frame again, so some races that finish now would not have.
 The two attacks on vouching pull in opposite ways. The first reader's proposal, more vouchers than there can be liars, would have made the
 second attack work with only two seats out. What helps against both is to make a false vouch cheap, and then to ask for fewer.
 
-The checker passed both, since it demanded no return without a quorum of steady seats, and took any readmission for one. It now wants
+Two of our mends had holes, which the same reader found within minutes. A peer that heard only liars for one beat believed their height
+for good. And the signature of a liar that had left still counted, so that two kept complaints were enough again.
+
+The checker passed both attacks on vouching, since it demanded no return without a quorum of steady seats, and took any readmission for one. It now wants
 an input that counts, and counts seats that only slept toward that quorum.
+
+**One that we left.** A liar that always says that it had a rival's input turns each of the rival's dropouts into a wait for a cut, for
+which the rival is charged. Three outages of 0.6 s cost it 18 s instead of 1 s, and the liar nothing. Charging a juror that says "had" and
+doesn't pass the input on would end that. But a liar could then give its inputs to one honest juror only, in runs too fat for that juror's
+line, and have a *steady* seat benched. We would rather that a liar can hurt only a seat whose line has failed.
 
 ## Stalling everyone
 

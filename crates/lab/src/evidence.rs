@@ -117,7 +117,11 @@ impl<'a> Evidence<'a> {
             cut_late.filter(|seat| scenario.is_some_and(|it| !has_good_line(it, seat)));
         let held_up =
             dropped_last | by_own_line | holding.flat_map(|(_, fault)| struck(fault)).collect();
-        let ending = history::Ending { held_up, last_frame, finished: finish.is_some() };
+        let hash = first.and_then(|it| match it.statement.outcome {
+            Outcome::Finished { hash, .. } => Some(hash),
+            Outcome::Void { .. } => None,
+        });
+        let ending = history::Ending { held_up, last_frame, hash };
         let forkers = scenario.map_or(Seats::NONE, |s| s.named_by(|f| f.lie.is_some_and(may_fork)));
         let history = History::new(&lives, &rulings, unsound, forkers, ending);
         let fault_lines = &record.faults;

@@ -31,7 +31,8 @@ pub struct Ending {
     pub held_up: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
-    pub finished: bool,
+    /// The state that the result names, if the race was finished.
+    pub hash: Option<Hash>,
 }
 
 pub struct History<'a> {
@@ -180,7 +181,7 @@ fn find_strays(
     let frames = || all.chunk_by(|(_, (a, _)), (_, (b, _))| a.frame == b.frame);
     // A race that breaks off may never record a suspension. The drops that led to it show.
     let mut dropped: PerSeat<BTreeSet<Frame>> = PerSeat::default();
-    for lines in frames().filter(|_| !ending.finished) {
+    for lines in frames().filter(|_| ending.hash.is_none()) {
         // Drops in the countdown have no lines.
         let out = |it: &Settled| {
             if it.frame == Frame(0) { Seats::ALL - it.inputs.present() } else { it.dropped }
@@ -206,10 +207,12 @@ fn find_strays(
         let may_stray = |at: usize, line: &Settled| {
             stretches[at].ends_soon_after(frame) && (dropped_out(line) || held_up(line))
         };
-        // If all may have strayed, the rulings decide, and then the drops: those are final.
+        // If all may have strayed, the result decides, then the rulings, and then the drops: those are final.
+        let misses = |at: usize| stretches[at].lines.last().map(|it| *it.0.hash) != ending.hash;
         let counting = rulings.counting(frame);
         let doubt = |(at, (line, _)): &&&(usize, (Settled, Seats))| {
-            may_stray(*at, line).then(|| (line.racing() != counting, line.inputs.present().len()))
+            may_stray(*at, line)
+                .then(|| (misses(*at), line.racing() != counting, line.inputs.present().len()))
         };
         let Some((at, (surest, _))) = lines.iter().min_by_key(doubt) else { continue };
         let racing = if may_stray(*at, surest) { counting } else { surest.racing() };

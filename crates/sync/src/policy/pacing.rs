@@ -58,23 +58,24 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     (facts.log().started() && is_placed && !facts.has_failed_closed()).then_some(limit)
 }
 
-/// The longer log that more members say they have than can be liars, or that all who are heard do.
+/// Whether more members say that they have a longer log than can be liars, or all who are heard do,
+/// and if so the height that an honest one surely has.
 pub fn height_ahead(facts: &Facts) -> Option<Height> {
     let heights = sorted(facts.network.fresh_reports().map(|its| its.height));
     let height = *heights.get(heights.len().saturating_sub(facts.lineup().liars() + 1))?;
-    (height > facts.log().height()).then_some(height)
+    let sure = if heights.len() > facts.lineup().liars() { height } else { facts.log().height() };
+    (height > facts.log().height()).then_some(sure)
 }
 
-/// Whether the log has all that it was known to lack, most of the members that are heard say that
-/// theirs is no longer, or none ever said otherwise.
+/// Whether the log has all that it was known to lack and a member agrees, or most that are heard
+/// say that theirs is no longer, or none ever said otherwise.
 pub fn is_log_level(facts: &Facts) -> bool {
-    if facts.consensus.standstill().behind().is_none_or(|(_, it)| it <= facts.log().height()) {
-        return true;
-    }
     let level = facts.network.reporting(|_, its| its.height <= facts.log().height());
     let was_ahead =
         |link: &Link| link.report().is_some_and(|its| its.height > facts.log().height());
-    2 * level.len() > facts.network.reporting(|_, _| true).len()
+    let behind = facts.consensus.standstill().behind();
+    behind.is_none_or(|(_, height)| height <= facts.log().height() && !level.is_empty())
+        || 2 * level.len() > facts.network.reporting(|_, _| true).len()
         || (facts.network.links().seats(was_ahead) & facts.lineup().members()).is_empty()
 }
 

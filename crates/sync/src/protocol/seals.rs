@@ -192,11 +192,11 @@ impl<S: Clone> Seals<S> {
         let (words, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
         let holds = PerSeat::from_fn(|by| self.seal(by, seat, term));
         let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
-        let backed = within(held).iter().filter_map(|by| holds[by]);
-        let highest = backed.fold(holds[self.me]?, Frame::max);
-        // The seals of the condemned are not waited for.
-        let staying = view.awaited - self.condemned_seats();
-        let awaited = staying.filter(|by| words[by] != Word::Worthless);
+        // The condemned are not heeded. Liars could show their seals one by one, to spoil a round with each.
+        let heeded =
+            (Seats::ALL - self.condemned_seats()).filter(|by| words[by] != Word::Worthless);
+        let backed = (within(held) & heeded).iter().filter_map(|by| holds[by]);
+        let (highest, awaited) = (backed.fold(holds[self.me]?, Frame::max), view.awaited & heeded);
         (awaited - within(held.max(view.passed))).is_empty().then_some(highest)
     }
 }

@@ -466,3 +466,19 @@ fn a_peer_that_a_jurors_word_has_misled_waits_for_two() {
     rig.node.inputs.handle_false_word();
     assert!(!on_word_of(&mut rig, "1") && on_word_of(&mut rig, "2"));
 }
+
+#[test]
+fn a_height_that_only_liars_may_have_reported_is_not_waited_for() {
+    let mut rig = Rig::racing(100);
+    rig.report("567", |its| its.height = 999).pass(FRAME).beat();
+    assert!(rig.node.consensus.standstill().behind().is_some());
+    rig.report("234", |_| {}).pass(FRAME).beat();
+    assert!(rig.node.consensus.standstill().behind().is_none());
+}
+
+#[test]
+fn two_complaints_are_dismissed_after_a_removal_too() {
+    let mut rig = Rig::racing(130);
+    rig.hear("12", Message::Complaint, complaint(7, 0)).rule(remove(6, 50));
+    assert_eq!(rig.proposal(), Some(Ruling::Dismiss(Frame(120))));
+}

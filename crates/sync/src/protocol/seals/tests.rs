@@ -91,8 +91,8 @@ fn a_seal_that_claims_more_than_this_peer_can_get_is_waited_for_and_then_left_ou
 }
 
 #[test]
-fn the_condemned_seats_own_seal_counts_but_is_not_waited_for() {
-    assert_eq!(proposal(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(15));
+fn the_condemned_seats_own_seal_neither_counts_nor_is_waited_for() {
+    assert_eq!(proposal(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(10));
     assert_eq!(proposal(&sealed(&[("0123456", 10)]), "01234567", 20), Some(10));
 }
 
