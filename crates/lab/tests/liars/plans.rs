@@ -11,6 +11,8 @@ const METRO: &str = "network = { region = [0, 0, 0, 1, 1, 1, 2, 2], jitter_ms = 
     delay_ms = [[8, 22, 38], [22, 8, 25], [38, 25, 8]], jitter_hold_ms = 50, loss = 0.01 }";
 const GANG: &str = "[5, 6, 7]";
 const ALL: &str = "[0, 1, 2, 3, 4, 5, 6, 7]";
+const TWO_GO_DEAF: &str =
+    "{ kind = 'cut', seats = [0, 1], others = [2, 3, 4], direction = 'in', at_s = 4, for_s = 0.6 }";
 
 fn rule(action: &str, part: &str, to: &str, keys: &[&str]) -> String {
     let keys: String = keys.iter().flat_map(|key| [", ", key]).collect();
@@ -65,6 +67,16 @@ fn liars_that_report_a_longer_log_hold_back_no_seat_with_a_broken_link() {
     race.assert_no_honest_seat(Change::Suspend);
 }
 
+/// While it heard only the liar, it took that height for one that it had to come to.
+#[test]
+fn a_height_that_only_a_liar_reported_is_not_waited_for() {
+    let rules = [rule("alter", "report", "[0]", &[&edit("height", "add", 1000)])];
+    let blip = "{ kind = 'cut', seats = [0], others = [1], at_s = 3, for_s = 0.7 }";
+    let race =
+        Race::run(&format!("players = 3\n{METRO}"), 10, 1, &[&adversary("[2]", &rules), blip]);
+    race.assert_no_honest_seat(Change::Suspend);
+}
+
 /// A race in which `gang` keeps the complaints of seat 2 that `blip` causes, and makes them a quorum later.
 fn assert_kept_complaints_cut_nobody(gang: &str, blip: &str, more: &[String]) {
     let rules = [
@@ -93,8 +105,12 @@ fn complaints_that_are_kept_for_later_cut_nobody() {
     assert_kept_complaints_cut_nobody(GANG, TWO_GO_DEAF, &[]);
 }
 
-const TWO_GO_DEAF: &str =
-    "{ kind = 'cut', seats = [0, 1], others = [2, 3, 4], direction = 'in', at_s = 4, for_s = 0.6 }";
+/// Its signature still counted, but the others reckoned with one liar fewer and dismissed nothing.
+#[test]
+fn kept_complaints_cut_nobody_after_one_of_the_liars_has_left() {
+    let keys = ["by = 7", "from_ms = 4000", "for_ms = 500", &edit("stance", "set", 2)];
+    assert_kept_complaints_cut_nobody(GANG, TWO_GO_DEAF, &[rule("alter", "mark", ALL, &keys)]);
+}
 
 /// The seals rose in the order of the leaders, so that each one's cut was refused by those after it.
 #[test]
