@@ -45,12 +45,14 @@ impl Fetch {
             levels.push(vec![0; level.len().div_ceil(PIECE) * size_of::<Hash>()]);
         }
         let top = PieceId { level: (levels.len() - 1) as u8, index: 0 };
+        // Growing a window takes round trips. A server that sits on a hundredth holds up little.
+        let window = (levels[0].len() / PIECE / 100).clamp(2, PIECES_IN_FLIGHT / 2);
         Fetch {
             checkpoint,
             levels,
             missing: [(top, None)].into(),
             unasked: [top].into(),
-            windows: PerSeat([2; _]),
+            windows: PerSeat([window; _]),
             delivered_at: PerSeat::default(),
             answered: PerSeat::default(),
             failures: PerSeat::default(),

@@ -58,6 +58,17 @@ fn a_snapshot_of_any_size_is_fetched_whole_a_growing_window_at_a_time() {
 }
 
 #[test]
+fn a_large_snapshot_is_asked_for_in_large_windows_from_the_first() {
+    let snapshot = snapshot(120, 1000 * PIECE);
+    let mut fetch = Fetch::new(snapshot.checkpoint, at(0));
+    for _ in 0..2 {
+        let hashes = ask(&mut fetch, 7, at(0));
+        serve(&mut fetch, 7, &snapshot, &hashes, at(0));
+    }
+    assert_eq!(ask(&mut fetch, 1, at(0)).len(), 10);
+}
+
+#[test]
 fn whoever_serves_a_bad_piece_is_never_asked_again() {
     let (mut fetch, snapshot) = under_way();
     let [(1, ids), (3, others)] = &asks(&mut fetch, "13", at(0))[..] else { panic!() };
