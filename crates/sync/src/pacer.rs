@@ -23,8 +23,8 @@ pub struct Steering {
     pub abstaining: usize,
     /// The racing seats that have been late without a break for some time.
     pub laggards: Seats,
-    /// The refreshes that this seat has cost a quorum.
-    pub charged: u32,
+    /// The refreshes that this seat has cost a quorum, and whether this process is racing.
+    pub charged: (u32, bool),
     pub honest_in_quorum: usize,
     pub round_trips: PerSeat<Option<Duration>>,
 }

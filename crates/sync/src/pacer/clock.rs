@@ -46,8 +46,8 @@ pub struct Clock {
     deaf_until: Time,
     /// The frames that it has lost, if it is standing still.
     lost: i32,
-    /// How much of what its seat has been charged it has answered.
-    answered: u32,
+    /// How much of what its seat has been charged it has answered, once it has raced.
+    answered: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +65,7 @@ impl Clock {
     pub fn new(now: Time, frame: Frame) -> Clock {
         let origin = Micros::between(Time(0), now) - micros(frame);
         let phases = PerSeat::default();
-        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: 0, answered: 0 }
+        Clock { origin, frame: frame - 1, phases, deaf_until: now, lost: 0, answered: None }
     }
 
     pub fn frame(&self) -> Frame {
@@ -148,17 +148,19 @@ impl Clock {
     pub fn answer(
         &mut self,
         now: Time,
-        charged: u32,
+        (charged, is_racing): (u32, bool),
         (racing, leaders): (Seats, usize),
         round_trip: impl Fn(Seat) -> Option<Duration>,
     ) {
-        let is_charged = charged > self.answered;
+        // An earlier process's charges say nothing of this clock, and a short step would put off a long one.
+        self.answered = self.answered.or(is_racing.then_some(charged));
+        let is_charged = self.answered.is_some_and(|answered| charged > answered);
         if !is_charged && !self.is_unseen() {
             return;
         }
         let gaps = sorted(self.gaps(now, racing, round_trip));
         let Some(&gap) = gaps.get(leaders.saturating_sub(1)) else { return };
-        self.answered = self.answered.max(charged);
+        self.answered = self.answered.map(|answered| answered.max(charged));
         if gap < -JUMP && is_charged {
             self.jump(now, gap.max(-(JUMP + JUMP)));
         } else if gap < -JUMP {

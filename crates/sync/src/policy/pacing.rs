@@ -37,7 +37,7 @@ pub fn steering(facts: &Facts) -> Option<Steering> {
         racing,
         abstaining: if facts.is_active() { (members - racing).len() } else { 0 },
         laggards: facts.attendance.witness().laggards() & racing,
-        charged: facts.history().roll().charged()[facts.me],
+        charged: (facts.history().roll().charged()[facts.me], facts.is_active()),
         honest_in_quorum: 2 * facts.lineup().quorum() - members.len(),
         round_trips: PerSeat::from_fn(round_trip),
     })

@@ -85,10 +85,10 @@ fn no_clock_is_set_back_so_far_that_its_peer_falls_silent() {
 #[test]
 fn a_charge_moves_a_clock_once_toward_three_that_are_ahead() {
     let moved = |gaps_ms: &[i64], charged| {
-        let mut clock = Clock { answered: 5, ..measured(gaps_ms) };
+        let mut clock = Clock { answered: Some(5), ..measured(gaps_ms) };
         let before = clock.origin;
-        clock.answer(NOW, charged, (Seats::first(7), 3), |_| Some(Duration::ZERO));
-        ((clock.origin - before).0 / 1000, clock.answered)
+        clock.answer(NOW, (charged, false), (Seats::first(7), 3), |_| Some(Duration::ZERO));
+        ((clock.origin - before).0 / 1000, clock.answered.unwrap())
     };
     let split = [-900, -60, -40, 0, 900, 900, 900];
     assert_eq!([5, 10].map(|charged| moved(&split, charged)), [(0, 5), (-40, 10)]);
@@ -96,11 +96,22 @@ fn a_charge_moves_a_clock_once_toward_three_that_are_ahead() {
 }
 
 #[test]
+fn a_clock_answers_no_charge_from_before_it_raced() {
+    let mut clock = measured(&[-900; 3]);
+    let before = clock.origin;
+    let moved = [(5, false), (10, false), (10, true), (15, false)].map(|charged| {
+        clock.answer(NOW, charged, (Seats::first(7), 3), |_| Some(Duration::ZERO));
+        (clock.origin - before).0 / 1000
+    });
+    assert_eq!(moved, [0, 0, 0, -50]);
+}
+
+#[test]
 fn in_the_countdown_a_clock_creeps_toward_two_that_are_well_ahead() {
     let moved = |(gaps_ms, frame): ([i64; 2], i32)| {
         let mut clock = Clock { frame: Frame(frame), ..measured(&gaps_ms) };
         let before = clock.origin;
-        clock.answer(NOW, 0, (Seats::first(7), 2), |_| Some(Duration::ZERO));
+        clock.answer(NOW, (0, true), (Seats::first(7), 2), |_| Some(Duration::ZERO));
         (clock.origin - before).0 / 1000
     };
     assert_eq!([([-900; 2], -16), ([-900, -20], -16), ([-900; 2], -15)].map(moved), [-2, 0, 0]);
