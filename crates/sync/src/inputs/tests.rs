@@ -212,6 +212,7 @@ fn a_seat_with_no_term_is_reported_as_one_whose_stream_is_about_to_begin() {
     let mut streams = super::Streams::default();
     streams.open(seat(1));
     assert_eq!(streams.held()[seat(2)], streams.held()[seat(1)]);
+    assert_eq!(streams.signed()[seat(1)], streams.held()[seat(1)]);
 }
 
 #[test]

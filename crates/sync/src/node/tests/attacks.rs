@@ -77,11 +77,13 @@ fn three_liars_cannot_raise_the_reported_frame_however_few_others_are_heard() {
 }
 
 #[test]
-fn liars_cannot_keep_a_peer_behind_once_it_has_the_height_that_an_honest_seat_reported() {
+fn a_peer_that_has_the_height_which_an_honest_seat_reported_is_level_once_any_member_agrees() {
     let mut rig = Rig::racing(100);
     rig.report("1", |its| its.height = 2).report("567", |its| its.height = 99).clock_at(100).beat();
     assert_eq!(rig.node.consensus.standstill().behind().map(|(_, height)| height), Some(2));
-    rig.rule(idle()).clock_at(100).beat();
+    rig.pass(ms(600)).rule(idle()).clock_at(100).beat();
+    assert!(rig.node.consensus.standstill().behind().is_some());
+    rig.report("1", |_| {}).report("567", |its| its.height = 99).clock_at(100).beat();
     assert_eq!(rig.node.consensus.standstill().behind(), None);
 }
 

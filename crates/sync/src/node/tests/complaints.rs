@@ -128,9 +128,10 @@ fn a_first_return_goes_before_a_cut_only_when_voters_are_short() {
 }
 
 #[test]
-fn a_peer_that_has_loaded_a_snapshot_is_not_stuck_where_it_was() {
+fn a_stall_is_hopeless_after_two_seconds_at_one_frame_and_until_a_snapshot_is_loaded() {
     let mut rig = Rig::racing(100);
-    assert!(rig.stand_still(999).node.consensus.standstill().is_hopeless());
+    assert!(!rig.stand_still(120).node.consensus.standstill().is_hopeless());
+    assert!(rig.stand_still(1).node.consensus.standstill().is_hopeless());
     rig.node.consensus.handle_load();
     assert!(!rig.node.consensus.standstill().is_hopeless());
 }

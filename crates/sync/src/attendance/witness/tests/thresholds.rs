@@ -99,6 +99,13 @@ fn an_input_is_lacked_only_beyond_its_deadline() {
 }
 
 #[test]
+fn nobody_is_lacked_until_the_last_twenty_frames_of_the_countdown() {
+    let witness = Witness::new(seat(0), &Config::default(), Rules::new(120, 10_000));
+    let mut stand = Stand { witness, due: Frame(-21), ..Stand::usual() };
+    assert_eq!([7, 7].map(|age| stand.verdict(age).1), [false, true]);
+}
+
+#[test]
 fn a_firm_seat_is_waited_for_as_long_as_its_budget_allows() {
     let verdict = |blames| {
         let mut stand = Stand { firm: seats("7"), ..Stand::usual() };
