@@ -2,7 +2,7 @@
 
 The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then two people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-sixteen ways in. Four of them let a single liar deny the result.
+seventeen ways in. Four of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -20,7 +20,10 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
-| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats don't | 3 of 16 before |
+| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats don't, unless their votes may be needed | 3 of 16 before |
+
+Ignoring a condemned seat's seal altogether deadlocked two races in 36,000: such a seat votes for no cut below its own seal, and a bare
+quorum may need it.
 
 For the fork we first thought of ruling the end only once its checkpoint is certified. But a seat that has repaired itself doesn't
 vote on that frame again, so some races that finish now would not have.
@@ -57,6 +60,11 @@ After a cut, seats that are heard are spared for a second. Liars fell silent in 
 64% stall with three, and 23% with two, hardly charged. Now a seat pays for what it was spared if its stream is condemned while it is
 heard, or for a second time, and another's word that it is heard spares it nothing. **That bounds the attack and doesn't end it.** Each
 liar has about three cuts before it sits out for 16 s, and a cut whose seals are withheld takes 1.3 to 2.3 s.
+
+A single liar on `wifi` gave its verdicts as late as the rules allow. Every spike then froze the race for half a second, and the seat that
+had spiked was charged for it. A wait for one juror alone, on an input that is here, is now that juror's after three crossings. In 12 races
+honest seats were suspended 6 times instead of 17 (3 with no liar). **The stall is still 3.6%**, against 0.6% with no liar, because the
+liar's budget outlasts most races. Blaming it from the first refresh would let a late liar frame a juror that has only been patient.
 
 ## Two medians
 

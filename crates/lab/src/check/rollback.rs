@@ -2,7 +2,7 @@
 
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
-use super::Found;
+use super::{Found, has_good_line};
 use crate::evidence::{Evidence, Life};
 use crate::trace::Entry;
 
@@ -69,6 +69,9 @@ fn may_load(
     let near_the_end = race.history.reach() <= settled + interval || race.last_frame() == Some(to);
     let held_up = !race.steady().contains(seat) || race.held_up.contains(seat);
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
+    // A poor line can do the same. Skipping to the result gives up no settled frame.
+    let skips = race.last_frame() == Some(to) && to > settled;
+    let straggler = straggler || skips && race.scenario.is_some_and(|it| !has_good_line(it, seat));
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
     // What a seat has settled since it came back stands, so it can only need to catch up. A resumption

@@ -124,5 +124,10 @@ impl World {
 }
 
 fn view(peer: &Peer, awaited: Seats) -> View<impl Fn(Seat, Term) -> Frame> {
-    View { awaited, held: |seat, term| peer.held((seat, term)), passed: peer.history.frame() }
+    View {
+        awaited,
+        unheeded: Seats::NONE,
+        held: |seat, term| peer.held((seat, term)),
+        passed: peer.history.frame(),
+    }
 }

@@ -22,7 +22,12 @@ impl World {
     pub fn cutters(&self, cut: &Cut, awaited: Seats) -> Seats {
         let held = |seat, term| self.signed((seat, term));
         self.voters(|peer| {
-            let view = View { awaited, held, passed: peer.history.frame() };
+            let view = View {
+                awaited,
+                unheeded: peer.seals.condemned_seats(),
+                held,
+                passed: peer.history.frame(),
+            };
             self.seals_at(peer, awaited).accepts(cut, &view)
         })
     }

@@ -98,7 +98,18 @@ pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
     let round_trip = facts.network.longest_round_trip();
     let overdue = facts.consensus.standstill().are_seals_overdue(facts.now, round_trip);
     let awaited = if overdue { Seats::NONE } else { facts.racing() & facts.in_touch() };
-    View { awaited, held: |seat, term| signed(facts, seat, term), passed: facts.history().frame() }
+    // Condemned liars could show their seals one by one, and spoil a round with each. But a
+    // condemned seat votes for no cut below its own seal, and its vote may be needed.
+    let condemned = facts.seals().condemned_seats();
+    let can_spare = (facts.in_touch() - condemned).len() >= facts.log().quorum()
+        && facts.consensus.instance().agreement().round() < 3;
+    let unheeded = if can_spare { condemned } else { Seats::NONE };
+    View {
+        awaited,
+        unheeded,
+        held: |seat, term| signed(facts, seat, term),
+        passed: facts.history().frame(),
+    }
 }
 
 /// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.

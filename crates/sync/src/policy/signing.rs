@@ -5,6 +5,7 @@ use crate::attendance::witness::Observation;
 use crate::network::link::Link;
 use crate::protocol::mark::{Deadlines, Stance, Term};
 use crate::protocol::run::MAX_RUN;
+use crate::tuning::CLOCK_LEAD;
 use crate::{Frame, PerSeat, Seat, Seats};
 
 /// The first frame whose mark must stand for a checkpoint that this peer has yet to come to.
@@ -36,7 +37,10 @@ pub fn observation(facts: &Facts) -> Observation {
     let standing = |wanted| Seats::ALL.filter(|seat| stance(seat) == Some(wanted));
     // A suspended seat's marks don't count, so this is how it leaves.
     let left = network.links().seats(Link::has_left) | standing(Stance::Leaving);
-    let heard = (network.connected() | network.flowing()) - left;
+    // What is passed on late of a stream is no sign of life.
+    let flowing =
+        network.flowing().filter(|it| facts.pacer.due() - streams.signed()[it] <= CLOCK_LEAD);
+    let heard = (network.connected() | flowing) - left;
     // One with other settings can never be given a term.
     let requests = facts.consensus.join_requests();
     let heard = heard.filter(|it| lineup.latest(it).is_some() || requests.latest(it).is_some());

@@ -51,6 +51,8 @@ impl Signable for Seal {
 pub struct View<F: Fn(Seat, Term) -> Frame> {
     /// The seats whose seals are waited for. It is empty once they have had their time.
     pub awaited: Seats,
+    /// The seats whose seals count for nothing.
+    pub unheeded: Seats,
     /// How much of a stream this peer holds, and could pass on.
     pub held: F,
     /// The last frame that it has decided. It needs no cell up to there.
@@ -192,11 +194,11 @@ impl<S: Clone> Seals<S> {
         let (words, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
         let holds = PerSeat::from_fn(|by| self.seal(by, seat, term));
         let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
-        // The condemned are not heeded. Liars could show their seals one by one, to spoil a round with each.
-        let heeded =
-            (Seats::ALL - self.condemned_seats()).filter(|by| words[by] != Word::Worthless);
+        let heeded = (Seats::ALL - view.unheeded).filter(|by| words[by] != Word::Worthless);
         let backed = (within(held) & heeded).iter().filter_map(|by| holds[by]);
-        let (highest, awaited) = (backed.fold(holds[self.me]?, Frame::max), view.awaited & heeded);
+        let highest = backed.fold(holds[self.me]?, Frame::max);
+        // The seals of the condemned are not waited for.
+        let awaited = (view.awaited & heeded) - self.condemned_seats();
         (awaited - within(held.max(view.passed))).is_empty().then_some(highest)
     }
 }

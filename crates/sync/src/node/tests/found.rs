@@ -482,3 +482,25 @@ fn two_complaints_are_dismissed_after_a_removal_too() {
     rig.hear("12", Message::Complaint, complaint(7, 0)).rule(remove(6, 50));
     assert_eq!(rig.proposal(), Some(Ruling::Dismiss(Frame(120))));
 }
+
+#[test]
+fn a_condemned_seats_seal_raises_the_cut_only_if_its_vote_may_be_needed() {
+    let cut_among = |in_touch: &str| {
+        let mut rig = Rig::racing(10);
+        rig.pass(ms(600)).report(in_touch, |its| its.heard = Seats::NONE).condemn(7).deliberate();
+        let own = rig.own_seal(7).unwrap();
+        rig.hold("7", 30).seal(in_touch, 7, own).seal("7", 7, 30);
+        rig.proposal() == Some(cut("7", 30))
+    };
+    assert_eq!(["1234", "123"].map(cut_among), [false, true]);
+}
+
+#[test]
+fn a_seat_whose_old_inputs_are_passed_on_is_not_heard() {
+    let is_unheard = |due| {
+        let mut rig = Rig::racing(10);
+        rig.pass(ms(600)).clock_at(due).network().handle_growth(seat(7));
+        policy::signing::observation(&rig.node.facts()).unheard.contains(seat(7))
+    };
+    assert_eq!([40, 200].map(is_unheard), [false, true]);
+}

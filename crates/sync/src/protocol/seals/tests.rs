@@ -27,7 +27,12 @@ fn sealed(holdings: &[(&str, i32)]) -> Seals<()> {
 }
 
 fn view(awaited: &str, held: i32) -> View<impl Fn(Seat, Term) -> Frame + use<>> {
-    View { awaited: seats(awaited), held: move |_, _| Frame(held), passed: FIRST_FRAME }
+    View {
+        awaited: seats(awaited),
+        unheeded: Seats::NONE,
+        held: move |_, _| Frame(held),
+        passed: FIRST_FRAME,
+    }
 }
 
 fn proposal(seals: &Seals<()>, awaited: &str, held: i32) -> Option<i32> {
@@ -91,8 +96,8 @@ fn a_seal_that_claims_more_than_this_peer_can_get_is_waited_for_and_then_left_ou
 }
 
 #[test]
-fn the_condemned_seats_own_seal_neither_counts_nor_is_waited_for() {
-    assert_eq!(proposal(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(10));
+fn the_condemned_seats_own_seal_counts_but_is_not_waited_for() {
+    assert_eq!(proposal(&sealed(&[("0123456", 10), ("7", 15)]), "01234567", 20), Some(15));
     assert_eq!(proposal(&sealed(&[("0123456", 10)]), "01234567", 20), Some(10));
 }
 
