@@ -123,7 +123,7 @@ impl Finish {
         self.out_of_touch
     }
 
-    /// How long it has been in touch with one, but with nothing certified and nobody removed.
+    /// How long it has been in touch with one, but with no frame settled, nothing certified and nobody removed.
     pub fn fruitless(&self) -> Duration {
         self.fruitless
     }
@@ -147,6 +147,11 @@ impl Finish {
         let is_divergence = |it| matches!(it, Some(Obstacle::Diverged { .. }));
         !(is_divergence(self.obstacle) && is_divergence(obstacle))
             && std::mem::replace(&mut self.obstacle, obstacle) != obstacle
+    }
+
+    /// A race that crawls may yet finish, and would then remove a peer that had given up.
+    pub fn handle_settled(&mut self) {
+        self.fruitless = Duration::ZERO;
     }
 
     /// The race has come a step nearer to its end.

@@ -254,7 +254,7 @@ impl Link {
         }
         far.report = Some((stamp, report));
         far.first_report.get_or_insert(report);
-        far.left |= report.need == Need::Leave;
+        far.left |= matches!(report.need, Need::Leave | Need::Nothing);
         let theirs = Some(u16::from_le_bytes(report.transit)).filter(|&transit| transit != 0);
         let sum = theirs.zip(far.least_transit(now)).map(|(a, b)| a.wrapping_add(b) as i16);
         // A little below zero is rounding. Far below, a clock has jumped.

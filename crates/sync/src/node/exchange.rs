@@ -45,6 +45,9 @@ impl Node {
                 News::Stalled => stalled = true,
             }
         }
+        if settled > self.simulation.settled() {
+            self.finish.handle_settled();
+        }
         self.simulation.handle_progress(settled, shown);
         self.attendance.handle_settled(settled);
         if stalled {

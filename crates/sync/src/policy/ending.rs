@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use super::{Facts, obstacles};
-use crate::base::time::FRAME;
 use crate::finish::Ending;
 use crate::network::link::Link;
 use crate::protocol::packet::Need;
 use crate::tuning::{CATCH_UP, LAST_WORD, LEAVING, LONGEST_ROUND_TRIP, WINDOW_SLACK};
-use crate::{Config, Obstacle, Outcome, RaceResult, Why};
+use crate::{Obstacle, Outcome, RaceResult, Why};
 
 /// The statement that this peer has yet to sign, once it has seen the outcome for itself.
 pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
@@ -26,9 +25,6 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
     let has_stayed = |since| facts.now - since >= LEAVING || !facts.log().started();
     // At the finish, nothing is certified or ruled while a window runs.
     let patience = config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK);
-    // With checkpoints further apart than usual, a healthy race certifies nothing for that much longer.
-    let further = config.checkpoint_interval.saturating_sub(Config::default().checkpoint_interval);
-    let patience = patience + FRAME * further.into();
     let hopeless = finish.out_of_touch() >= config.quorum_wait || finish.fruitless() >= patience;
     let waited_out = hopeless.then(|| finish.obstacle().unwrap_or(Obstacle::Undecided));
     match finish.removed() {

@@ -271,16 +271,14 @@ fn a_report_from_before_a_silence_does_not_pass_for_news() {
 }
 
 #[test]
-fn a_certificate_is_waited_for_as_much_longer_as_checkpoints_are_further_apart() {
-    let gives_up = |(checkpoint_interval, wait)| {
-        let mut setup = Setup::new(roster("field"), key(seat(0)), life(seat(0)));
-        setup.config.checkpoint_interval = checkpoint_interval;
-        let mut rig = Rig::set_up(setup);
-        rig.rule(start("01234567", rig.node.identity.setup()));
-        rig.pass(ms(wait)).report("1234", |_| {}).keep_time();
+fn a_peer_in_touch_with_a_quorum_gives_up_only_on_a_race_that_stands_still() {
+    let gives_up = |frames| {
+        let mut rig = Rig::racing(10);
+        rig.pass(ms(20_000)).report("1234", |_| {}).keep_time();
+        rig.race_to(10 + frames).pass(ms(10_000)).report("1234", |_| {}).keep_time();
         policy::ending::ending(&rig.node.facts()).is_some()
     };
-    assert_eq!([(120, 30_000), (600, 38_000), (600, 38_001)].map(gives_up), [true, false, true]);
+    assert_eq!([0, 1].map(gives_up), [true, false]);
 }
 
 #[test]
