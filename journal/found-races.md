@@ -5,7 +5,8 @@ The files stay, since they are hard races, but they are no proof that a bug is s
 
 So we took each fix that still has a counterpart out of the code, one at a time, and ran the library's unit tests. Of the first 34
 such changes, 15 went unnoticed, and a later one did too. With new tests for those and a few more, each of the 63 that we tried
-fails a test. A race that is added to the folder should get a row here.
+fails a test. We later did the same with 49 more, for the mends since, and wrote a test for each that went unnoticed. A race that is
+added to the folder should get a row here.
 
 ## Bugs that could come back
 
@@ -69,7 +70,21 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `two-medians-at-the-start`, `two-medians-after-cuts`, `late-start-among-withholders` | following the foremost clocks | `a_charge_moves_a_clock_once`, `in_the_countdown_a_clock_creeps` |
 | `a-seal-for-each-voter` | two seals cancel | `a_seat_that_has_made_two_seals` |
 | none: found by reading | reading a snapshot's roll before the game is asked to load it | `the_game_is_not_asked_to_load` |
-| `sought-at-two-addresses`, `last-one-left-behind`, `all-uplinks-full`, `inputs-without-the-log-one-way` | not tried | only the race itself |
+| `sought-at-two-addresses` | paying for the second address | `a_datagram_that_also_goes_to_a_second_address` |
+| `inputs-without-the-log-one-way` | staying behind through a silence, an old report and a single entry; believing the only seat heard | `a_peer_stays_behind_until_most`, `a_report_from_before_a_silence`, `one_longer_log_is_believed` |
+| `last-one-left-behind` | being level once no member ever said otherwise | `the_last_seat_left_is_level` |
+| `hung-while-cut-off` | timing a hung game by every beat | `a_game_has_hung_a_second_after_the_window` |
+| `slow-display-and-no-rollback` | the physics that a slow display is owed | `a_game_that_is_behind_gains`, `a_seat_that_is_out_gets_twice_the_physics` |
+| `void-with-no-shared-standings` | a void without standings, proposed and accepted | `a_void_goes_without_its_standings` |
+| `fork-at-the-finish-and-no-endorsement` | endorsing with a proof | `a_finish_that_is_not_its_own` |
+| none: attacks | a removed seat's round trip, queue and relays | `the_round_trips_of_removed_seats`, `removed_seats_cannot_make_the_downlink`, `a_removed_seat_is_not_asked` |
+| none: attacks | liars' heights, frames and round trips | `a_height_that_only_liars`, `a_peer_that_has_the_height`, `three_liars_cannot_raise`, `no_one_link_sets_a_timeout` |
+| none: attacks | who pays for leniency, and who is spared after a cut or the start | `a_condemned_seat_pays_for_leniency`, `a_seat_that_only_another_says`, `nobody_is_judged_for_a_second` |
+| none: attacks | passing on a second seal, and noticing a juror's false word | `a_second_seal_is_passed_on`, `a_drop_shows_that_a_juror_has_lied` |
+| none kept | a cut sets a waiting clock, and jitter is no queue | `a_clock_that_a_cut_finds_waiting`, `a_rise_of_the_round_trip` |
+| none kept | more patience with a longer interval, and no rejoin after the last frame or while gaining | `a_certificate_is_waited_for_as_much_longer`, `a_peer_that_has_finished_keeps`, `a_peer_that_is_gaining` |
+| none kept | which streams are asked for, and urgently | `a_suspended_seats_stream_is_asked_for`, `a_stream_that_this_peer_has_just_lacked` |
+| none kept | no vouching for a seat that has left, no word from a condemned juror, no complaint after the end | `a_seat_that_has_said_it_is_leaving`, `the_report_of_a_condemned_juror`, `a_complaint_after_the_end` |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
 
 ## Bugs that can't
@@ -79,6 +94,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `return-held-up-by-own-promise`, `promised-and-outvoted`, `rival-motions`, `lone-seals-in-turn`, `removed-before-its-return`, `never-in-step`, `search-never-readmitted` | There are no promises, motions, releases or offers to return. The roll readmits a seat. |
 | `voting-for-own-timeout`, `window-splits-the-voters`, `each-side-times-out-another`, `two-time-out-and-four-do-not`, `three-floods-at-the-finish`, `gone-just-before-the-finish`, `stale-knock-after-a-cut`, `stale-knock-at-the-finish`, `window-used-up-by-a-stall`, `loading-in-a-stall` | No voter times a seat out by itself. The roll does, from marks. |
 | `penalty-that-half-see`, `slow-ruling-makes-a-nuisance` | Nobody counts offences by itself. The roll does. |
+| `all-uplinks-full` | A peer now measures its uplink's own queue, and no longer infers it from its round trips and its downlink. |
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
