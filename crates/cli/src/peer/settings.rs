@@ -23,13 +23,17 @@ pub struct Settings {
     #[arg(long, default_value_t = Config::default().lobby_wait.as_secs())]
     #[arg(value_parser = clap::value_parser!(u64).range(..=25))]
     lobby_seconds: u64,
+    /// Run the game as an engine would, once for each refresh of such a display. 0 is on demand.
+    #[arg(long, default_value_t = 0.0)]
+    #[serde(default)]
+    display_hz: f64,
 }
 
 impl Settings {
     /// The flags get the same checks as a scenario file.
     pub fn scenario(&self) -> Result<Scenario> {
-        let Settings { state_bytes, presses_per_s, .. } = *self;
-        let game = GameSpec { state_bytes, presses_per_s, ..GameSpec::default() };
+        let Settings { state_bytes, presses_per_s, display_hz, .. } = *self;
+        let game = GameSpec { state_bytes, presses_per_s, display_hz, ..GameSpec::default() };
         let scenario = Scenario { seconds: self.seconds.into(), game, ..Scenario::default() };
         Ok(Scenario::parse(&scenario.to_toml())?)
     }
@@ -39,13 +43,14 @@ impl Settings {
     }
 
     /// The flags that give a `peer` these settings.
-    pub fn flags(&self) -> [String; 4] {
-        let Settings { seconds, state_bytes, presses_per_s, lobby_seconds } = self;
+    pub fn flags(&self) -> [String; 5] {
+        let Settings { seconds, state_bytes, presses_per_s, lobby_seconds, display_hz } = self;
         [
             format!("--seconds={seconds}"),
             format!("--state-bytes={state_bytes}"),
             format!("--presses-per-s={presses_per_s}"),
             format!("--lobby-seconds={lobby_seconds}"),
+            format!("--display-hz={display_hz}"),
         ]
     }
 }
