@@ -60,6 +60,20 @@ fn the_second_copy_of_a_beat_says_nothing_of_how_early_inputs_come() {
 }
 
 #[test]
+fn a_beat_that_its_sender_says_it_skipped_is_not_lost() {
+    let shows_loss = |first: Part| {
+        let mut rig = Rig::racing(10);
+        for last in [12, 14, 16] {
+            let parts = [first.clone(), Part::Inputs(rig.field.claim(1, last, &[(1, 20)]))];
+            let datagram = rig.datagram(1, life(seat(1)), &parts);
+            rig.node.receive(Time(0), Time(0), &datagram);
+        }
+        rig.node.stats().links[seat(1)].unwrap().loss > 0.0
+    };
+    assert_eq!([Part::Have(Vec::new()), Part::Skipped].map(shows_loss), [true, false]);
+}
+
+#[test]
 fn a_stale_vote_gets_a_receipt_and_an_early_one_must_come_again() {
     let fate = |ruling, height| {
         let (mut rig, mut receipts) = (Rig::racing(10), Packet::default());

@@ -151,13 +151,12 @@ fn only_complaints_of_an_open_stream_from_before_the_last_checkpoint_are_dismiss
 }
 
 #[test]
-fn among_four_it_takes_two_complaints_for_one_liar_to_make_a_quorum() {
-    let dismisses = |by| {
+fn one_liar_needs_two_complaints_to_make_a_quorum_of_four_and_one_of_three() {
+    let dismisses = |(members, by)| {
         let mut rig = Rig::racing(130);
-        (4..8).for_each(|of| _ = rig.rule(remove(of, 126 + of as i32)));
-        policy::complaints::to_dismiss(
-            &rig.hear(by, Message::Complaint, complaint(3, 0)).node.facts(),
-        )
+        (members..8).for_each(|of| _ = rig.rule(remove(of, 126 + of as i32)));
+        rig.hear(by, Message::Complaint, complaint(2, 0));
+        policy::complaints::to_dismiss(&rig.node.facts()).is_some()
     };
-    assert_eq!(["1", "12"].map(dismisses), [None, Some(Frame(120))]);
+    assert_eq!([(4, "1"), (4, "13"), (3, "1")].map(dismisses), [false, true, true]);
 }

@@ -37,3 +37,24 @@ fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
     rig.node.sign_inputs();
     assert_eq!(rig.stream(0).newest_cell().unwrap().mark.blamed, seats("7"));
 }
+
+#[test]
+fn a_stall_for_one_verdict_is_blamed_on_its_juror_unless_the_jury_is_two() {
+    let blamed = |(members, lacking)| {
+        let keys = PerSeat::from_fn(|seat| key(seat).public());
+        let mut rig = Rig::of(Roster::new("field", &keys.0[..members]).unwrap(), life(seat(0)));
+        rig.rule(start(&"01234567"[..members], rig.node.identity.setup()));
+        let lacked = seat(members - 1).into();
+        rig.hold("01234567", 100).hold(lacking, 102).say(lacking, 103, Mark { lacked, ..firm() });
+        rig.hold("1234567", 102);
+        let (settled, shown) = (Frame(100), Frame(102));
+        for clock in 103..140 {
+            rig.clock_at(clock);
+            rig.node.handle_feedback(Feedback { news: vec![News::Stalled], settled, shown });
+        }
+        rig.node.sign_inputs();
+        rig.stream(0).cell(Frame(104)).unwrap().mark.blamed
+    };
+    let cases = [(8, "012345"), (8, "01234"), (4, "01"), (3, "0")];
+    assert_eq!(cases.map(blamed), ["6", "7", "2", "2"].map(seats));
+}
