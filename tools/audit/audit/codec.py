@@ -2,6 +2,8 @@
 
 from typing import Callable, NamedTuple
 
+from blake3 import blake3
+
 
 class Type(NamedTuple):
     write: Callable  # value -> bytes
@@ -116,7 +118,7 @@ TEXT = mapped(vec(U8), str.encode, lambda v: bytes(v).decode())
 HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(16)
 
 TERMS = vec(row(SEAT, U8))
-MARK = struct(
+MARK_FIELDS = dict(
     deadlines=raw(4),
     lacked=U8,
     blamed=U8,
@@ -126,6 +128,7 @@ MARK = struct(
     stance=enum(droppable=None, firm=None, leaving=None),
     state=raw(4),
 )
+MARK = struct(**MARK_FIELDS)
 RUN = struct(
     term=U8,
     last=FRAME,
@@ -176,11 +179,51 @@ MESSAGE = enum(
     proof=enum(inputs=row(CLAIM, CLAIM)),
     endorsement=row(SEAT, SIGNATURE),
 )
+PACKED = struct(
+    seat=SEAT,
+    term=U8,
+    last=FRAME,
+    spans=vec(struct(value=U64, frames=U8)),
+    marks=vec(struct(value=vec(enum(**MARK_FIELDS)), frames=U8)),
+    same=row(U8, LINK),
+    signature=SIGNATURE,
+)
+BLANK_MARK, _ = MARK.read(bytes(14), 0)
+
+
+def walk(link, seat, frame, back_to):
+    link = bytes.fromhex(link)
+    for step in range(frame, back_to, -1):
+        link = blake3(link + step.to_bytes(4, "little", signed=True) + bytes([seat])).digest(16)
+    return link.hex()
+
+
+def pack(claim):
+    run, before, marks = claim["run"]["body"], BLANK_MARK, []
+    for span in run["marks"]:
+        marks.append(span | {"value": [{name: new} for name, new in span["value"].items() if new != before[name]]})
+        before = span["value"]
+    return claim["run"] | run | {"marks": marks, "same": claim["same"] or [0, run["anchor"]]}
+
+
+def unpack(packed):
+    seat, last, (steps, link), mark, marks = packed["seat"], packed["last"], packed["same"], BLANK_MARK, []
+    if steps > 64:
+        raise ValueError("no chain is that long")
+    for span in packed["marks"]:
+        mark = mark | dict(map(variant, span["value"]))
+        marks.append(span | {"value": mark})
+    anchor = walk(link, seat, last + steps, last)
+    body = {"term": packed["term"], "last": last, "spans": packed["spans"], "marks": marks, "anchor": anchor}
+    run = {"seat": seat, "body": body, "signature": packed["signature"]}
+    return {"run": run, "same": [steps, link] if steps else None}
+
+
 # The report's seven one-byte fields, from `need` to `heard`, are not looked into.
 REPORT = struct(transit=raw(2), spread=U8, height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32), terms=TERMS)
 PART = enum(
     report=REPORT,
-    inputs=CLAIM,
+    inputs=mapped(PACKED, pack, unpack),
     same=row(SEAT, FRAME, LINK),
     digest=row(FRAME, raw(8)),
     gossip=MESSAGE,

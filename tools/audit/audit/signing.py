@@ -64,7 +64,7 @@ class Binding:
             return False
         if claim["same"]:
             steps, link = claim["same"]
-            if not 1 <= steps <= 64 or walk(link, seat, run["last"] + steps, run["last"]) != run["anchor"]:
+            if not 1 <= steps <= 64 or codec.walk(link, seat, run["last"] + steps, run["last"]) != run["anchor"]:
                 return False
         return self.good("run", **claim["run"])
 
@@ -76,13 +76,6 @@ class Binding:
             and a["run"]["body"]["term"] == b["run"]["body"]["term"]
             and any(theirs.get(frame, cell) != cell for frame, cell in ours.items())
         )
-
-
-def walk(link, seat, frame, back_to):
-    link = bytes.fromhex(link)
-    for step in range(frame, back_to, -1):
-        link = digest(link + step.to_bytes(4, "little", signed=True) + bytes([seat]), 16)
-    return link.hex()
 
 
 def cells(claim):

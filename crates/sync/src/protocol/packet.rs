@@ -1,5 +1,7 @@
 //! Datagrams: a short header, any number of parts, and a tag that only the two ends can make.
 
+mod packed;
+
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -37,7 +39,7 @@ pub struct Header {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     Report(Report),
-    Inputs(Claim),
+    Inputs(#[serde(with = "packed")] Claim),
     /// A link of the chain of the seat's newest run, in the term that the receiver follows: its
     /// cell is still the same at that frame.
     Same(Seat, Frame, ChainLink),

@@ -136,7 +136,7 @@ impl Claim {
         good.map(|frames| self.same = Some((frames, link))).is_some()
     }
 
-    fn newest_link(&self) -> (u8, ChainLink) {
+    pub(super) fn newest_link(&self) -> (u8, ChainLink) {
         self.same.unwrap_or((0, self.run.body.anchor))
     }
 }

@@ -84,6 +84,7 @@ fn a_run_with_a_link_and_a_vote_are_as_documented() {
     let vote = Message::Vote(example.sign(0, example.void()));
     assert_documented(&[
         ("claim", hex::encode(encode(&example.claim(1)))),
+        ("part", hex::encode(encode(&Part::Inputs(example.claim(1))))),
         ("vote", hex::encode(encode(&vote))),
         ("vote id", vote.id().to_string()),
     ]);

@@ -71,3 +71,32 @@ fn parts_are_split_only_where_they_would_make_more_than_a_safe_datagram() {
     assert_eq!([lengths(&[525]), lengths(&[259, 260])], [[548]; 2]);
     assert_eq!([lengths(&[526]), lengths(&[260, 260])], [[537, 44], [283, 283]]);
 }
+
+#[test]
+fn a_claim_travels_with_only_the_changes_of_its_marks_and_no_anchor_beside_a_link() {
+    let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
+    let full = Mark {
+        deadlines: Deadlines(Bytes([1; _])),
+        lacked: seats("0"),
+        blamed: seats("2"),
+        unheard: seats("3"),
+        expired: seats("4"),
+        ready: vec![(seat(5), 6)].into(),
+        stance: Stance::Firm,
+        state: Bytes([7; _]),
+    };
+    let marks = [full, Mark { lacked: seats("7"), ..full }, Mark::default()];
+    claim.run.body.marks = marks.map(|value| Span { value, frames: 3 }).into();
+    let length = |claim: &Claim| {
+        let bytes = encode(&Part::Inputs(claim.clone()));
+        (postcard::from_bytes(&bytes) == Ok(Part::Inputs(claim.clone()))).then_some(bytes.len())
+    };
+    let bare = length(&claim).unwrap();
+    assert!(claim.prolong(Frame(12), chain(1, 10).link(Frame(12)).unwrap()));
+    assert_eq!(length(&claim), Some(bare));
+    claim.run.body.marks.remove(1);
+    assert_eq!(length(&claim), Some(bare - 4));
+
+    claim.same = Some((CHAIN + 1, Bytes::default()));
+    assert!(postcard::from_bytes::<Part>(&encode(&Part::Inputs(claim))).is_err());
+}
