@@ -180,6 +180,7 @@ impl Draw<'_, '_> {
     fn report(&mut self) -> Report {
         Report {
             transit: [self.byte(), self.byte()],
+            rise: self.byte(),
             spread: self.byte(),
             height: self.height(),
             need: [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave][self.below(4)],

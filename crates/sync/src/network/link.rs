@@ -237,6 +237,12 @@ impl Link {
             .to_le_bytes()
     }
 
+    /// What to put in [`Report::rise`].
+    pub fn rise(&self, now: Time) -> u8 {
+        let rise = |far: &FarEnd| Some(far.transit.lately(now)? - far.transit.get(now)?);
+        self.far.as_ref().and_then(rise).map_or(0, |stamps| (stamps / 16).min(255) as u8)
+    }
+
     /// Whether a report is due, so many `beats` after the last datagram. It is while it asks for something
     /// and once after. A far peer's word that an input came is too late to settle it by, so that gets fewer.
     pub fn poll_report(&mut self, beats: u32, is_asking: bool) -> bool {
@@ -262,7 +268,7 @@ impl Link {
             let sample = Duration::from_micros(sum.max(0) as u64 * STAMP_US);
             far.round_trip = Some(far.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
             far.unloaded = far.unloaded.saturating_add(CREEP).min(far.round_trip.unwrap_or(sample));
-            far.note_outbound(u16::from_le_bytes(report.transit), sample);
+            far.note_outbound(&report, sample);
         }
         let answer_due = self.answer_due();
         for seat in Seats::ALL {
@@ -292,7 +298,7 @@ impl Link {
     /// How much longer than usual the way there takes, less what jitter alone could explain.
     pub fn excess(&self) -> Option<Duration> {
         let far = self.far.as_ref().filter(|far| far.round_trip.is_some())?;
-        Some(far.outbound.1.saturating_sub(self.jitter() / 10))
+        Some(far.outbound.1.saturating_sub(self.jitter() / 5))
     }
 
     /// How much longer than the quickest its datagrams usually take.
@@ -353,10 +359,13 @@ impl FarEnd {
     }
 
     /// One direction's transit also drifts with the clocks, but it never queues longer than both do.
-    fn note_outbound(&mut self, transit: u16, round_trip: Duration) {
+    fn note_outbound(&mut self, report: &Report, round_trip: Duration) {
+        let rise = u16::from(report.rise) * 16;
+        let transit = u16::from_le_bytes(report.transit).wrapping_add(rise);
+        let round_trip = round_trip + Duration::from_micros(u64::from(rise) * STAMP_US);
         let (before, queue) = self.outbound;
-        let rise = i64::from(transit.wrapping_sub(before) as i16) * STAMP_US as i64;
-        let queue = Duration::from_micros((queue.as_micros() as u64).saturating_add_signed(rise));
+        let change = i64::from(transit.wrapping_sub(before) as i16) * STAMP_US as i64;
+        let queue = Duration::from_micros((queue.as_micros() as u64).saturating_add_signed(change));
         self.outbound = (transit, queue.min(round_trip.saturating_sub(self.unloaded)));
     }
 

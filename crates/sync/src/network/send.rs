@@ -236,6 +236,7 @@ impl Network {
         let signed = supply.streams.signed();
         Report {
             transit: [0; 2],
+            rise: 0,
             spread: 0,
             redundancy: Redundancy::Plain,
             height,
@@ -290,6 +291,7 @@ impl Network {
         let unanchored = report.unanchored | self.routes.unanchored[to];
         let report = Report {
             transit: link.transit(now),
+            rise: link.rise(now),
             spread: link.spacing.spread(),
             unanchored,
             ..report

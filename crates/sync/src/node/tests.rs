@@ -237,6 +237,7 @@ impl Rig {
     pub fn report(&mut self, from: &str, change: impl Fn(&mut Report)) -> &mut Rig {
         let mut report = Report {
             transit: [0; 2],
+            rise: 0,
             spread: 0,
             height: self.field.log.height(),
             need: Need::Inputs,

@@ -89,6 +89,8 @@ pub struct Report {
     /// The least recent (arrival − stamp) of the receiver's datagrams, in stamp units, modulo 2^16.
     /// The two directions add up to the round trip. All zero if there have been none.
     pub transit: [u8; 2],
+    /// How much more that is over the last half of the time, in 16 stamps. It shows a queue sooner.
+    pub rise: u8,
     /// How far apart the receiver's datagrams with successive stamps came, in stamp units for each beat.
     pub spread: u8,
     pub height: Height,

@@ -99,6 +99,7 @@ fn a_datagram_is_as_documented() {
     let mut packet = Packet::default();
     packet.push(&Part::Report(Report {
         transit: 312u16.to_le_bytes(),
+        rise: 0,
         spread: 0,
         height: 1,
         need: Need::Inputs,

@@ -84,3 +84,15 @@ fn only_a_queue_on_the_way_out_is_the_uplinks() {
     };
     assert_eq!([0, 12].map(excess), [(true, true), (true, false)]);
 }
+
+#[test]
+fn a_queue_shows_before_the_least_transit_has_risen() {
+    let mut rig = Rig::racing(100);
+    rig.measure("1", ms(20));
+    let transit = rig.network().links.get(seat(1)).unwrap().report().unwrap().transit;
+    rig.report("1", |its| (its.transit, its.rise) = (transit, 100));
+    assert!(rig.network().links.get(seat(1)).unwrap().excess() > Some(ms(100)));
+    // The stamps of these datagrams hardly move, so this one has been slow.
+    let now = rig.pass(ms(400)).send(1, Part::Extra).now();
+    assert!(rig.network().links.get(seat(1)).unwrap().rise(now) > 200);
+}
