@@ -19,7 +19,9 @@ fn a_calm_race_charges_nobody() {
 
 #[test]
 fn a_seat_that_made_the_others_wait_is_named_with_its_charge() {
-    let (said, statement) = verified("{ at_s = 1, kind = 'lie', lie = 'burst', seats = [6] }");
+    // Bursts of the usual seven frames only just fit the allowance, and seldom stall a whole quorum.
+    let lie = "{ at_s = 1, kind = 'lie', lie = 'burst', frames = 8, seats = [6] }";
+    let (said, statement) = verified(lie);
     let missed = &statement["charged"][6];
     assert_eq!(said, [format!("charged: refreshes that the others missed, {missed} to seat 6")]);
 }
