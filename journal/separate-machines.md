@@ -1,6 +1,24 @@
 # On eight separate machines
 
-> This run was on the first design. Each peer's own judgement of a nuisance gave way to the roll's budgets
+## With the roll, on displays
+
+At `f11fef1` we ran ten races at once on eight separate machines of two cores, with `fleet plan --display-hz 60` and an MTU of 1,500.
+They were in four regions, with the delays of `world` between them, 1% loss and no added jitter. Then we ran ten of 100 s with faults.
+One machine's line had 600 kbit/s for each race, both ways. One region was cut off for 8 s, one machine was paused for 8 s, and one
+lost power for 6 s. Every promise held in all twenty, and all 40 absences ended in a return.
+
+| median and worst race | stall % | bystanders' stall % | freeze ms | upload kbit/s | result wait ms |
+|---|---|---|---|---|---|
+| no faults, the machines | 0.03, 0.08 | the same | 33, 33 | 424, 443 | 329, 334 |
+| no faults, `sim` | 0.03, 0.06 | the same | 33, 33 | 428, 439 | 349, 372 |
+| faults, the machines | 2.06, 2.34 | 1.16, 1.40 | 650, 733 | 470, 487 | 331, 347 |
+| faults, `sim` | 2.43, 2.76 | 1.71, 1.84 | 783, 800 | 445, 461 | 379, 429 |
+
+The simulator is a little gloomier than the machines with faults, and we did not find out why. 
+
+## The first design
+
+> The rest of this page is about the first design. Each peer's own judgement of a nuisance gave way to the roll's budgets
 > ([roll.md](roll.md)).
 
 The simulator and `race` share one network model and one machine, so neither can show what both leave out. We ran 50 races
