@@ -20,10 +20,12 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
-| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats don't, unless their votes may be needed | 3 of 16 before |
+| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats can raise a proposal, but make no voter refuse one | 3 of 16 before |
+| Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10 before |
 
 Ignoring a condemned seat's seal altogether deadlocked two races in 36,000: such a seat votes for no cut below its own seal, and a bare
-quorum may need it.
+quorum may need it. Heeding such seals from round 3 on brought the attack back, since a third reader found a way to waste the first
+three rounds. Two of the liars also claimed long round trips, so a round is now timed by the nearest quorum.
 
 For the fork we first thought of ruling the end only once its checkpoint is certified. But a seat that has repaired itself doesn't
 vote on that frame again, so some races that finish now would not have.
@@ -65,6 +67,8 @@ A single liar on `wifi` gave its verdicts as late as the rules allow. Every spik
 had spiked was charged for it. A wait for one juror alone, on an input that is here, is now that juror's after three crossings. In 12 races
 honest seats were suspended 6 times instead of 17 (3 with no liar). **The stall is still 3.6%**, against 0.6% with no liar, because the
 liar's budget outlasts most races. Blaming it from the first refresh would let a late liar frame a juror that has only been patient.
+Two such liars are still not charged, and put a Wi-Fi seat out in 4 races of 8. Across the world the two farthest jurors are always
+the last to be heard, so sparing a late seat the wait for any two would have given a single liar free stalls.
 
 ## Two medians
 

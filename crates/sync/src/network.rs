@@ -318,8 +318,8 @@ impl Network {
     }
 
     /// The longest round trip that timeouts should allow for.
-    pub fn longest_round_trip(&self) -> Duration {
-        self.links.longest_round_trip(self.now.session)
+    pub fn quorum_round_trip(&self, quorum: usize) -> Duration {
+        self.links.quorum_round_trip(quorum, self.now.session)
     }
 
     /// The round trips of the peers that could serve a snapshot.

@@ -41,13 +41,16 @@ impl Owed {
         let fit = (scenario.honest() & race.seats).filter(|seat| workable(scenario, seat));
         let steady = fit & scenario.steady();
         let steady_quorum = steady.len() >= quorum(race.seats);
-        let shunned = |seat| scenario.faults.iter().any(|fault| shuns(fault, seat));
+        // A flood that deafens too many cuts the rest off from a quorum as well.
+        let deafened = race.seats.filter(|it| !is_flooded(scenario, it)).len() < quorum(race.seats);
+        let shunned = |seat| deafened || scenario.faults.iter().any(|fault| shuns(fault, seat));
         Owed {
             fit,
             steady,
             well_connected: steady.filter(|seat| steady_quorum || !shunned(seat)),
             untouchable: steady.filter(|seat| steady_quorum && has_good_line(scenario, seat)),
-            heard: (scenario.honest() & race.seats).filter(|seat| is_heard(scenario, seat)),
+            heard: (scenario.honest() & race.seats)
+                .filter(|seat| !deafened && is_heard(scenario, seat)),
             steady_quorum,
             result: starts(scenario, race.seats, fit) && keeps_quorum(scenario, race.seats, fit),
         }

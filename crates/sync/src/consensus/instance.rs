@@ -67,10 +67,17 @@ impl Instance {
         let round = self.agreement.round();
         let leaderless = self.agreement.leader().is_some_and(|seat| !in_touch.contains(seat));
         let slack = ROUND_SLACK.saturating_mul(round.saturating_add(1)).min(LONGEST_ROUND);
-        let allowed = if leaderless { slack / 2 } else { 2 * round_trip + slack };
-        let expired = self
-            .round_began
-            .is_some_and(|(_, began)| now - began >= allowed || self.agreement.is_split(in_touch));
+        // Liars can complete a polka for a few just as its round ends. So once one has come to
+        // nothing, the leader listens for every lock before it speaks.
+        let has_failed = self.agreement.polka().is_some_and(|(of, _)| of < round);
+        let listens = has_failed && self.agreement.leader().is_some();
+        let silence = if listens { 3 * round_trip + slack } else { Duration::ZERO };
+        let allowed = if leaderless { slack / 2 } else { silence + 2 * round_trip + slack };
+        let elapsed = self.round_began.map(|(_, began)| now - began);
+        if self.agreement.leads() && elapsed.unwrap_or_default() < silence {
+            return None;
+        }
+        let expired = elapsed.is_some_and(|it| it >= allowed || self.agreement.is_split(in_touch));
         Some(Vote { height: self.height, round, ballot: self.agreement.next(opinion, expired)? })
     }
 

@@ -402,13 +402,12 @@ impl Links {
         self.iter().filter(|link| keep(link)).map(|link| link.seat).collect()
     }
 
-    /// The longest round trip that timeouts should allow for. A liar can stretch it only so far.
-    pub fn longest_round_trip(&self, now: Time) -> Duration {
+    /// The round trip to the farthest of the nearest `quorum`, which is what timeouts allow for.
+    pub fn quorum_round_trip(&self, quorum: usize, now: Time) -> Duration {
         let links = self.iter().filter(|link| link.counts(now));
         let mut times: Vec<_> = links.map(Link::round_trip_or_guess).collect();
         times.sort_unstable();
-        // Where the race can do without one seat, no one seat's word sets a timeout.
-        times.truncate(times.len() - usize::from(times.len() > 3));
+        times.truncate(quorum.saturating_sub(1));
         times.pop().unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }
 }

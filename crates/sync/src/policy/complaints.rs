@@ -3,6 +3,7 @@
 use super::Facts;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::roll::SeatState;
+use crate::protocol::ruling::Cut;
 use crate::protocol::seals::{Complaint, Seal, View};
 use crate::protocol::stream::Stream;
 use crate::tuning::STALLED;
@@ -95,21 +96,25 @@ pub fn keeps_its_seals(facts: &Facts, before: Frame) -> bool {
 
 /// What this peer weighs a cut by.
 pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
-    let round_trip = facts.network.longest_round_trip();
+    let round_trip = facts.network.quorum_round_trip(facts.log().quorum());
     let overdue = facts.consensus.standstill().are_seals_overdue(facts.now, round_trip);
     let awaited = if overdue { Seats::NONE } else { facts.racing() & facts.in_touch() };
-    // Condemned liars could show their seals one by one, and spoil a round with each. But a
-    // condemned seat votes for no cut below its own seal, and its vote may be needed.
-    let condemned = facts.seals().condemned_seats();
-    let can_spare = (facts.in_touch() - condemned).len() >= facts.log().quorum()
-        && facts.consensus.instance().agreement().round() < 3;
-    let unheeded = if can_spare { condemned } else { Seats::NONE };
     View {
         awaited,
-        unheeded,
+        // Condemned liars could show their seals one by one, and spoil a round with each.
+        unheeded: facts.seals().condemned_seats(),
         held: |seat, term| signed(facts, seat, term),
         passed: facts.history().frame(),
     }
+}
+
+/// The cuts that it would propose. A condemned seat votes for none below its own seal, and its vote may be needed.
+pub fn cuts(facts: &Facts) -> Option<Vec<Cut>> {
+    let (view, round) = (cut_view(facts), facts.consensus.instance().agreement().round());
+    let is_short = (facts.in_touch() - view.unheeded).len() < facts.log().quorum();
+    let unheeded =
+        if is_short || round >= 3 && round % 2 == 1 { Seats::NONE } else { view.unheeded };
+    facts.seals().cuts(&View { unheeded, ..view })
 }
 
 /// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.

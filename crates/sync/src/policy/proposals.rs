@@ -44,7 +44,7 @@ pub fn proposal(facts: &Facts) -> Option<Ruling> {
     finish(facts)
         .or_else(|| admission(facts).filter(|it| short() && is_first_return(it)))
         .or_else(|| record(facts).filter(|_| are_records_overdue(facts)))
-        .or_else(|| facts.seals().cuts(&complaints::cut_view(facts)).map(Ruling::Cut))
+        .or_else(|| complaints::cuts(facts).map(Ruling::Cut))
         .or_else(|| resumption(facts))
         .or_else(|| admission(facts))
         .or_else(|| record(facts).filter(|_| !cutting))
@@ -84,7 +84,12 @@ pub fn next_vote(facts: &Facts) -> Option<Vote> {
     if !instance.is_under_way() && instance.agreement().leader().is_none() {
         return None;
     }
-    instance.next_vote(facts, facts.now, facts.network.longest_round_trip(), facts.in_touch())
+    instance.next_vote(
+        facts,
+        facts.now,
+        facts.network.quorum_round_trip(facts.log().quorum()),
+        facts.in_touch(),
+    )
 }
 
 /// A request for the seat's next term, if this process has none that it can sign in.

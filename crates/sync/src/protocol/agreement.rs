@@ -88,6 +88,10 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.voters.iter().nth(turn.checked_rem(self.voters.len())?)
     }
 
+    pub fn leads(&self) -> bool {
+        self.leader() == Some(self.me)
+    }
+
     /// Whether this round's prevotes are so split that those still to come from `hoped_for` can't
     /// make a polka.
     pub fn is_split(&self, hoped_for: Seats) -> bool {

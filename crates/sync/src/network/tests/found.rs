@@ -14,7 +14,7 @@ fn the_round_trips_of_removed_seats_set_no_timeout_and_show_no_queue() {
     let believed = |removed| {
         let mut rig = racing(removed);
         rig.measure("567", ms(20)).measure("567", ms(900)).beat();
-        [!rig.network().longest_round_trip().is_zero(), rig.network().is_uplink_full()]
+        [!rig.network().quorum_round_trip(5).is_zero(), rig.network().is_uplink_full()]
     };
     assert_eq!([false, true].map(believed), [[true; 2], [false; 2]]);
 }

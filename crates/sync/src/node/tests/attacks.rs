@@ -88,12 +88,12 @@ fn a_peer_that_has_the_height_which_an_honest_seat_reported_is_level_once_any_me
 }
 
 #[test]
-fn no_one_link_sets_a_timeout_where_the_race_can_do_without_it() {
+fn no_links_set_a_timeout_where_the_race_can_do_without_them() {
     let allowed = |(near, far)| {
         let mut rig = Rig::racing(100);
-        rig.measure(near, ms(20)).measure(far, ms(300)).node.network.longest_round_trip() > ms(99)
+        rig.measure(near, ms(20)).measure(far, ms(300)).node.network.quorum_round_trip(5) > ms(99)
     };
-    assert_eq!([("123", "7"), ("12", "67"), ("12", "7")].map(allowed), [false, true, true]);
+    assert_eq!([("1234", "567"), ("123", "567"), ("12", "7")].map(allowed), [false, true, true]);
 }
 
 #[test]

@@ -488,6 +488,7 @@ fn a_condemned_seats_seal_raises_the_cut_only_if_its_vote_may_be_needed() {
         rig.pass(ms(600)).report(in_touch, |its| its.heard = Seats::NONE).condemn(7).deliberate();
         let own = rig.own_seal(7).unwrap();
         rig.hold("7", 30).seal(in_touch, 7, own).seal("7", 7, 30);
+        assert!(rig.accepts(cut("7", own)) && rig.accepts(cut("7", 30)));
         rig.proposal() == Some(cut("7", 30))
     };
     assert_eq!(["1234", "123"].map(cut_among), [false, true]);
