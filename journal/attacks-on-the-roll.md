@@ -1,8 +1,8 @@
 # Attacks on the roll
 
-The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then two people who
+The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then three people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-seventeen ways in. Four of them let a single liar deny the result.
+twenty ways in. Five of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -20,12 +20,17 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
-| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats can raise a proposal, but make no voter refuse one | 3 of 16 before |
-| Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10 before |
+| Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats can raise a proposal, but make no voter refuse one | 3 of 16, 0 of 40 |
+| Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10, 0 of 80 |
+| A liar signs a term far ahead for three seats, returns in the next, shows an old condemnation of the first, and stops. The three seal cells that nobody else asks for, and everyone spares the liar while a cut is under way (`seal-on-a-term-left-behind`) | 1 | All condemned streams were cut together, and any of them made peers lenient | A term that is not followed is cut last, and spares nobody | 3 of 10, 0 of 60 |
+| The same with a suspended seat, whose cells come after a gap that nobody can fetch across (`seal-beyond-a-gap`) | 2 | A seal named all that was held | Of a seat that is away it names only what can have been used | 4 of 10, 0 of 60 |
 
 Ignoring a condemned seat's seal altogether deadlocked two races in 36,000: such a seat votes for no cut below its own seal, and a bare
 quorum may need it. Heeding such seals from round 3 on brought the attack back, since a third reader found a way to waste the first
 three rounds. Two of the liars also claimed long round trips, so a round is now timed by the nearest quorum.
+
+For the gap we first counted a seal as backed once the voter's frames had passed it. That ended the attack, but would have let a liar
+name a frame that the foremost have passed and that nobody holds, which a peer stopped by its own seal can never reach.
 
 For the fork we first thought of ruling the end only once its checkpoint is certified. But a seat that has repaired itself doesn't
 vote on that frame again, so some races that finish now would not have.

@@ -78,9 +78,11 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `void-with-no-shared-standings` | a void without standings, proposed and accepted | `a_void_goes_without_its_standings` |
 | `fork-at-the-finish-and-no-endorsement` | endorsing with a proof | `a_finish_that_is_not_its_own` |
 | none: attacks | a removed seat's round trip, queue and relays | `the_round_trips_of_removed_seats`, `removed_seats_cannot_make_the_downlink`, `a_removed_seat_is_not_asked` |
-| none: attacks | liars' heights, frames and round trips | `a_height_that_only_liars`, `a_peer_that_has_the_height`, `three_liars_cannot_raise`, `no_one_link_sets_a_timeout` |
+| none: attacks | liars' heights, frames and round trips | `a_height_that_only_liars`, `a_peer_that_has_the_height`, `three_liars_cannot_raise`, `no_links_set_a_timeout` |
 | none: attacks | who pays for leniency, and who is spared after a cut or the start | `a_condemned_seat_pays_for_leniency`, `a_seat_that_only_another_says`, `nobody_is_judged_for_a_second` |
 | none: attacks | passing on a second seal, and noticing a juror's false word | `a_second_seal_is_passed_on`, `a_drop_shows_that_a_juror_has_lied` |
+| `seal-on-a-term-left-behind`, `seal-beyond-a-gap` | seals that the others can't back | `a_term_that_nobody_follows`, `a_seal_names_nothing` |
+| none: attacks | a late polka, and a late seal | `after_a_polka_has_come_to_nothing`, `a_condemned_seats_seal_raises` |
 | none kept | a cut sets a waiting clock, and jitter is no queue | `a_clock_that_a_cut_finds_waiting`, `a_rise_of_the_round_trip` |
 | none kept | more patience with a longer interval, and no rejoin after the last frame or while gaining | `a_certificate_is_waited_for_as_much_longer`, `a_peer_that_has_finished_keeps`, `a_peer_that_is_gaining` |
 | none kept | which streams are asked for, and urgently | `a_suspended_seats_stream_is_asked_for`, `a_stream_that_this_peer_has_just_lacked` |

@@ -127,9 +127,11 @@ impl Consensus {
     /// Takes a beat at which the frames up to `decided` are decided.
     pub fn handle_beat(&mut self, decided: Frame, has_quorum: bool, has_company: bool) {
         self.standstill.handle_beat(decided, has_quorum, has_company);
-        if !self.seals.condemned_seats().is_empty() {
-            self.standstill.handle_upset();
-        }
+    }
+
+    /// Takes a beat in which a seal may be holding up the race.
+    pub fn handle_cutting(&mut self) {
+        self.standstill.handle_upset();
     }
 
     pub fn handle_other_setup(&mut self, seat: Seat, setup: Hash) {

@@ -91,7 +91,8 @@ impl World {
         }
         let peers = || alive.iter().map(|me| self.peers[&me].as_ref());
         let proposals = peers().flat_map(|peer| {
-            let cuts = self.seals_at(peer, alive).cuts(&view(peer, alive)).unwrap_or_default();
+            let seals = self.seals_at(peer, alive);
+            let cuts = seals.cuts(seals.condemned(), &view(peer, alive)).unwrap_or_default();
             let frame = peer.history.frame();
             let others = [Action::Resume(frame, peer.returning(frame + 1)), Action::Admit(peer.me)];
             cuts.into_iter().map(Action::Cut).chain(others)

@@ -49,6 +49,9 @@ impl Node {
         let has_quorum = self.facts().in_touch().len() >= self.consensus.log().quorum();
         let has_company = complaints::has_company(&self.facts());
         self.consensus.handle_beat(self.attendance.history().frame(), has_quorum, has_company);
+        if complaints::pressing(&self.facts()).next().is_some() {
+            self.consensus.handle_cutting();
+        }
         let lacks = pacing::height_ahead(&self.facts());
         if lacks.is_some() || pacing::is_log_level(&self.facts()) {
             self.consensus.handle_log(lacks);

@@ -64,16 +64,25 @@ pub fn is_worth_signing(facts: &Facts, complaint: &Complaint) -> bool {
 /// The seals that this peer has yet to put on condemned streams.
 pub fn seals_due(facts: &Facts) -> Vec<Seal> {
     let seal = |(seat, term)| {
-        // What a seat signs far ahead must not be more than the others can fetch in time.
-        let used = facts.pacer.due().max(facts.history().frame() + Deadlines::LONGEST);
+        let (roll, signed) = (facts.history().roll(), signed(facts, seat, term));
+        // A seal must name no more than the others can fetch, and in good time.
+        let holds = match roll.state(seat) {
+            // Nobody fetches what came before a return, so seals that differ there would never agree.
+            SeatState::Active { term: racing, since } if racing == term => {
+                signed.min(facts.pacer.due().max(roll.frame() + Deadlines::LONGEST)).max(since - 1)
+            }
+            // What a seat signs while it is away has gaps. Only its last verdicts were used.
+            _ => {
+                let counted = roll.last_counted(seat).0;
+                let is_gap = |&frame: &Frame| facts.streams().cell(seat, term, frame).is_none();
+                let used = signed.min(counted + Deadlines::LONGEST + 1);
+                let gap = (counted.0..=used.0).map(Frame).find(is_gap);
+                gap.filter(|&gap| gap > counted).map_or(used, |gap| gap - 1)
+            }
+        };
         // A new process may hold nothing of the frames that its snapshot stands for.
         let loaded = Some(facts.recovery.loaded()).filter(|&frame| frame > Frame::START);
-        let holds = signed(facts, seat, term).min(used).max(loaded.unwrap_or(Stream::NOTHING));
-        // Nobody fetches what came before a return, so seals that differ there would never agree.
-        let holds = match facts.history().roll().state(seat) {
-            SeatState::Active { term: racing, since } if racing == term => holds.max(since - 1),
-            _ => holds,
-        };
+        let holds = holds.max(loaded.unwrap_or(Stream::NOTHING));
         Seal { seat, term, holds, docket: facts.lineup().docket() }
     };
     let unsealed =
@@ -108,13 +117,19 @@ pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
     }
 }
 
+/// The condemned streams that this peer follows, and so can fetch. The seat of any other races
+/// in another term, and that cut must hold up nothing: it may have to wait for the race to go on.
+pub fn pressing<'a>(facts: &'a Facts) -> impl Iterator<Item = (Seat, Term)> + 'a {
+    facts.seals().condemned().filter(|&(seat, term)| facts.streams().followed_term(seat) == term)
+}
+
 /// The cuts that it would propose. A condemned seat votes for none below its own seal, and its vote may be needed.
-pub fn cuts(facts: &Facts) -> Option<Vec<Cut>> {
+pub fn cuts(facts: &Facts, streams: impl Iterator<Item = (Seat, Term)>) -> Option<Vec<Cut>> {
     let (view, round) = (cut_view(facts), facts.consensus.instance().agreement().round());
     let is_short = (facts.in_touch() - view.unheeded).len() < facts.log().quorum();
     let unheeded =
         if is_short || round >= 3 && round % 2 == 1 { Seats::NONE } else { view.unheeded };
-    facts.seals().cuts(&View { unheeded, ..view })
+    facts.seals().cuts(streams, &View { unheeded, ..view })
 }
 
 /// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.

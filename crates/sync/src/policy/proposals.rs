@@ -40,14 +40,15 @@ pub fn proposal(facts: &Facts) -> Option<Ruling> {
     // What holds up the race goes first, and then what holds up one seat. But once too many
     // voters have restarted, nothing can be ruled ever again.
     let short = || facts.in_touch().len() <= facts.log().quorum() + 1;
-    let cutting = !facts.seals().condemned_seats().is_empty();
+    let cutting = complaints::pressing(facts).next().is_some();
     finish(facts)
         .or_else(|| admission(facts).filter(|it| short() && is_first_return(it)))
         .or_else(|| record(facts).filter(|_| are_records_overdue(facts)))
-        .or_else(|| complaints::cuts(facts).map(Ruling::Cut))
+        .or_else(|| complaints::cuts(facts, complaints::pressing(facts)).map(Ruling::Cut))
         .or_else(|| resumption(facts))
         .or_else(|| admission(facts))
         .or_else(|| record(facts).filter(|_| !cutting))
+        .or_else(|| complaints::cuts(facts, facts.seals().condemned()).map(Ruling::Cut))
         .or_else(|| complaints::to_dismiss(facts).map(Ruling::Dismiss))
 }
 

@@ -170,10 +170,14 @@ impl<S: Clone> Seals<S> {
         }
     }
 
-    /// The cuts that this peer would propose, once it has the seals for every condemned stream.
-    pub fn cuts(&self, view: &View<impl Fn(Seat, Term) -> Frame>) -> Option<Vec<Cut>> {
+    /// The cuts that this peer would propose, once it has the seals for each of `streams`.
+    pub fn cuts(
+        &self,
+        streams: impl Iterator<Item = (Seat, Term)>,
+        view: &View<impl Fn(Seat, Term) -> Frame>,
+    ) -> Option<Vec<Cut>> {
         let cut = |(seat, term)| Some(Cut { seat, term, last: self.lowest_cut(seat, term, view)? });
-        self.condemned().map(cut).collect::<Option<Vec<_>>>().filter(|cuts| !cuts.is_empty())
+        streams.map(cut).collect::<Option<Vec<_>>>().filter(|cuts| !cuts.is_empty())
     }
 
     /// Whether `cut` undoes nothing that a known sealer may have settled, and can be reached.

@@ -81,3 +81,17 @@ fn polkas_and_decisions_come_out_as_certificates_that_others_can_check() {
     assert_eq!((instance.poll_polka(), instance.decision()), (Some(polka), Some(entry)));
     assert_eq!(instance.poll_polka(), None);
 }
+
+#[test]
+fn after_a_polka_has_come_to_nothing_the_leader_listens_for_locks_before_it_speaks() {
+    let mut instance = instance();
+    hear(&mut instance, "12345", 0, Ballot::Prevote(idle()));
+    hear(&mut instance, "12345", 7, Ballot::GiveUp);
+    instance.handle_time(at(0), false);
+    assert!(instance.agreement().leads());
+    let speaks = |now| instance.next_vote(&Aloof, now, ms(100), Seats::ALL).map(|it| it.ballot);
+    assert_eq!(
+        [at(1380) - MICROSECOND, at(1380)].map(speaks),
+        [None, Some(Ballot::Prevote(idle()))]
+    );
+}

@@ -115,3 +115,24 @@ fn a_seat_whose_datagrams_and_inputs_both_come_is_spared_after_a_cut() {
     rig.send(7, Part::Inputs(rig.field.claim(7, 100, &[(1, 20)])));
     assert_eq!(policy::complaints::of_lost_streams(&rig.node.facts()), []);
 }
+
+#[test]
+fn a_term_that_nobody_follows_holds_up_no_other_cut() {
+    let mut rig = Rig::racing(100);
+    rig.stand_still(60).admit(7, life(seat(7))).hear(
+        "12345",
+        Message::Complaint,
+        Complaint { term: 1, ..complaint(7, 0) },
+    );
+    rig.pass(FRAME).beat();
+    assert!(!rig.node.consensus.standstill().is_aftermath());
+    let own = rig.condemn(6).deliberate().own_seal(6).unwrap();
+    assert_eq!(rig.seal("1234567", 6, own).proposal(), Some(cut("6", own)));
+}
+
+#[test]
+fn a_seal_names_nothing_that_a_seat_signed_after_a_gap() {
+    let mut rig = Rig::racing(100);
+    rig.hold("1234567", 104).say("0123456", 140, Mark { lacked: seats("7"), ..firm() });
+    assert_eq!(rig.hold("7", 170).condemn(7).deliberate().own_seal(7), Some(104));
+}

@@ -171,7 +171,7 @@ fn a_seat_that_is_heard_is_not_complained_of_until_a_second_after_a_cut() {
     let complains = |beats| {
         let mut rig = Rig::racing(100);
         rig.hold("012345", 160).clock_at(150).report("123456", |_| {});
-        rig.condemn(1).node.consensus.handle_beat(Frame(100), true, true);
+        rig.condemn(1).node.consensus.handle_cutting();
         rig.rule(cut("1", 160));
         (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true, true));
         let seals = &rig.deliberate().node.consensus.seals();

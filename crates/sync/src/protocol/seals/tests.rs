@@ -36,7 +36,7 @@ fn view(awaited: &str, held: i32) -> View<impl Fn(Seat, Term) -> Frame + use<>> 
 }
 
 fn proposal(seals: &Seals<()>, awaited: &str, held: i32) -> Option<i32> {
-    seals.cuts(&view(awaited, held)).map(|cuts| cuts[0].last.0)
+    seals.cuts(seals.condemned(), &view(awaited, held)).map(|cuts| cuts[0].last.0)
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn streams_that_are_condemned_together_are_cut_together() {
     seals.handle_condemnation(seat(6), 2);
     assert_eq!(proposal(&seals, "", 20), None);
     seals.handle_seal(seat(0), Seal { seat: seat(6), term: 2, holds: Frame(15), docket: None });
-    let cuts = seals.cuts(&view("067", 20)).unwrap();
+    let cuts = seals.cuts(seals.condemned(), &view("067", 20)).unwrap();
     assert_eq!(Vec::from_iter(cuts.iter().map(|cut| (cut.term, cut.last.0))), [(2, 15), (0, 10)]);
 }
 
@@ -153,6 +153,6 @@ fn a_seal_that_this_peer_cannot_back_does_not_raise_the_cut_though_it_is_past_th
     let seals = sealed(&[("0123456", 20), ("7", 26)]);
     let view = View { passed: Frame(60), ..view("01234567", 20) };
     let cut = |last| Cut { seat: seat(7), term: 0, last: Frame(last) };
-    assert_eq!(seals.cuts(&view), Some(vec![cut(20)]));
+    assert_eq!(seals.cuts(seals.condemned(), &view), Some(vec![cut(20)]));
     assert_eq!([19, 26, 61].map(|last| seals.accepts(&cut(last), &view)), [false, true, false]);
 }
