@@ -83,6 +83,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none: attacks | passing on a second seal, and noticing a juror's false word | `a_second_seal_is_passed_on`, `a_drop_shows_that_a_juror_has_lied` |
 | `seal-on-a-term-left-behind`, `seal-beyond-a-gap` | seals that the others can't back | `a_term_that_nobody_follows`, `a_seal_names_nothing` |
 | none: attacks | a late polka, and a late seal | `after_a_polka_has_come_to_nothing`, `a_condemned_seats_seal_raises` |
+| `thin-lines-and-a-late-start`, `thin-lines-and-one-quits`, `thin-lines-and-mashing`, `thin-lines-and-three-restarts` | measuring the way out alone, a queue's rise, the line's speed, and telling skipped beats from loss | `only_a_queue_on_the_way_out`, `a_queue_shows_before`, `the_fastest_of_two_links`, `beats_that_were_skipped` |
 | none kept | a cut sets a waiting clock, and jitter is no queue | `a_clock_that_a_cut_finds_waiting`, `a_rise_of_the_round_trip` |
 | none kept | more patience with a longer interval, and no rejoin after the last frame or while gaining | `a_certificate_is_waited_for_as_much_longer`, `a_peer_that_has_finished_keeps`, `a_peer_that_is_gaining` |
 | none kept | which streams are asked for, and urgently | `a_suspended_seats_stream_is_asked_for`, `a_stream_that_this_peer_has_just_lacked` |

@@ -54,14 +54,22 @@ impl Cursor {
     ///
     /// A run is most of a datagram, and has nearly always arrived long before its acknowledgement. So
     /// it goes three times while that could be in time, or once over a `standby`, and then only now and then.
-    pub fn poll_newest(&mut self, claim: &Claim, standby: bool, unanchored: bool) -> Part {
+    pub fn poll_newest(
+        &mut self,
+        claim: &Claim,
+        standby: bool,
+        unanchored: bool,
+        now: Time,
+    ) -> Part {
         let signed = claim.run.body.last;
         let sent = if self.run.0 == signed { self.run.1 } else { 0 };
         self.run = (signed, sent + 1);
         if claim.first() <= self.next {
             self.next = claim.last() + 1;
         }
-        let repeats = sent.is_multiple_of(12) || !standby && matches!(sent, 1 | 3);
+        // In an outage none of the three may have come, and asking for another takes a round trip.
+        let is_stuck = now - self.moved >= 6 * FRAME;
+        let repeats = sent.is_multiple_of(12) || !standby && (matches!(sent, 1 | 3) || is_stuck);
         let lacks = self.held.is_none_or(|(_, held)| held < signed);
         Part::of(claim, unanchored || lacks && repeats)
     }

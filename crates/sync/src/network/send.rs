@@ -152,19 +152,15 @@ impl Network {
 
     /// Whether `to` wants a second datagram in this beat.
     fn is_doubled(&self, supply: &Supply, to: Seat) -> bool {
+        let newest = supply.streams.followed(self.me).and_then(Stream::newest);
         match self.asked_redundancy(to) {
             Redundancy::Double => true,
             Redundancy::Sometimes => {
-                self.has_changed(supply)
+                newest.is_none_or(|claim| claim.same.is_none())
                     || self.links.get(to).is_some_and(|link| link.turn().is_multiple_of(2))
             }
             Redundancy::Sparse | Redundancy::Light | Redundancy::Plain => false,
         }
-    }
-
-    /// Whether this peer's newest cell is one that it had to sign.
-    fn has_changed(&self, supply: &Supply) -> bool {
-        supply.streams.followed(self.me).and_then(Stream::newest).is_none_or(|it| it.same.is_none())
     }
 
     /// Whether `to` would wait for far peers' cells in any case, and needs nothing else from here.
@@ -175,7 +171,6 @@ impl Network {
         its.redundancy == Redundancy::Light
             && (its.late | its.relays.needed | its.relays.standby | its.unanchored).is_empty()
             && (farther & supply.situation.racing).len() >= 2
-            && !self.has_changed(supply)
     }
 
     /// If `to` gets a datagram in this beat, how many beats it went without. That beats a standing queue.
@@ -391,7 +386,7 @@ impl Network {
             }
         }
         let is_standby = seat != self.me && !its.relays.needed.contains(seat);
-        push(packet, cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat)))
+        push(packet, cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat), now))
             .then_some(())
     }
 

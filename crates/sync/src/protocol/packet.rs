@@ -126,7 +126,7 @@ impl Report {
 pub enum Redundancy {
     /// The receiver's queue is full: send in every other beat only.
     Sparse,
-    /// There is time to spare: gossip may ride along, and an unchanged cell may wait a beat.
+    /// There is time to spare: gossip may ride along, and a cell may wait a beat.
     Light,
     #[default]
     Plain,

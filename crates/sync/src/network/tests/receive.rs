@@ -162,3 +162,18 @@ fn a_suspended_peer_does_not_offer_itself_while_its_own_queue_makes_it_late() {
     assert!(!signs((200, "12", 234)));
     assert_eq!([(0, "12", 234), (200, "12", 233), (200, "17", 234)].map(signs), [true; 3]);
 }
+
+#[test]
+fn beats_that_were_skipped_are_not_taken_for_loss() {
+    let redundancy = |first| {
+        let mut rig = Rig::racing(10);
+        let parts = [first, Part::Inputs(rig.field.claim(1, 12, &[(1, 20)]))];
+        let datagram = rig.datagram(1, life(seat(1)), &parts);
+        rig.node.receive(Time(0), Time(0), &datagram);
+        let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
+        (0..2).for_each(|_| margin.beat());
+        margin.redundancy()
+    };
+    let told = [Part::Skipped, Part::Have(Vec::new())].map(redundancy);
+    assert_eq!(told, [Redundancy::Light, Redundancy::Double]);
+}

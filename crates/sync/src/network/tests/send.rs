@@ -77,6 +77,8 @@ fn an_unacknowledged_run_goes_three_times_at_first_or_once_over_a_second_path() 
     assert_eq!(plain, "xx.x........x");
     assert!(!whole(prolonged().asked_for(Redundancy::Plain, 16), (0, 18)).contains('x'));
     assert_eq!(whole(prolonged().stalled_on_0(-48), (0, 18)), plain, "that is no gap");
+    let stuck = whole(prolonged().asked_for(Redundancy::Plain, 15).pass(7 * FRAME), (0, 18));
+    assert!(!stuck.contains('.'), "{stuck}");
 
     let mut relay = Rig::racing(10);
     let claim = Claim {
@@ -100,15 +102,13 @@ fn a_link_at_little_risk_is_doubled_when_the_cell_changes_and_in_every_other_bea
 }
 
 #[test]
-fn an_unchanged_cell_waits_a_beat_for_a_near_peer_only_if_two_others_are_far() {
-    let beats = |mut rig: Rig, far| {
+fn a_cell_waits_a_beat_for_a_near_peer_only_if_two_others_are_far() {
+    let beats = |far| {
+        let mut rig = prolonged();
         rig.measure(far, ms(200)).measure("1", ms(20)).asked_for(Redundancy::Light, 15);
-        let sent: Vec<_> = (0..4).map(|_| rig.sends_1(ROOMY).concat()).collect();
-        let mut sent = sent.iter();
-        pattern(4, || sent.next().unwrap().starts_with(&[Part::Skipped]))
+        pattern(4, || rig.sends_1(ROOMY).concat().starts_with(&[Part::Skipped]))
     };
-    assert_eq!(beats(prolonged(), "67"), ".x.x");
-    assert_eq!([beats(prolonged(), "7"), beats(Rig::racing(10), "67")], ["...."; 2]);
+    assert_eq!(["67", "7"].map(beats), [".x.x", "...."]);
 }
 
 #[test]
