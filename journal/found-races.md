@@ -88,6 +88,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none kept | more patience with a longer interval, and no rejoin after the last frame or while gaining | `a_certificate_is_waited_for_as_much_longer`, `a_peer_that_has_finished_keeps`, `a_peer_that_is_gaining` |
 | none kept | which streams are asked for, and urgently | `a_suspended_seats_stream_is_asked_for`, `a_stream_that_this_peer_has_just_lacked` |
 | none kept | no vouching for a seat that has left, no word from a condemned juror, no complaint after the end | `a_seat_that_has_said_it_is_leaving`, `the_report_of_a_condemned_juror`, `a_complaint_after_the_end` |
+| none kept | counting the liars among no members overflowed, which a release build hid | `a_race_that_everyone_has_left` |
 | none: the audit missed them | going on without a missing seal, overdue records, `differed` across a readmission | `a_cut_goes_on_without_a_seal`, `a_record_waits_for_a_cut_only`, `dropping_out_and_coming_back` |
 
 ## Bugs that can't
@@ -100,4 +101,4 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `all-uplinks-full` | A peer now measures its uplink's own queue, and no longer infers it from its round trips and its downlink. |
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `flood-until-a-steady-seat-gives-up` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |

@@ -102,7 +102,7 @@ impl<'a> Evidence<'a> {
         let holding = faults.filter(|&(index, fault)| began(index) && holds_up(fault, last_frame));
         let limited = |seat| scenario.is_some_and(|it| it.downlink_kbit(seat).is_some());
         let cuts = first.iter().flat_map(|it| &it.cuts);
-        let cuts = cuts.filter(|(_, last)| (*last - last_frame).abs() <= UNAWARE);
+        let cuts = cuts.filter(|(_, last)| (*last - last_frame).saturating_abs() <= UNAWARE);
         let cut_late: Seats = cuts.map(|&(seat, _)| seat).collect();
         // Voters that a flood deafens can leave out anybody's seal, if there is a cut to seal for.
         let has_cut = finish.is_none() || !cut_late.is_empty();
