@@ -12,6 +12,11 @@ use crate::evidence::{Evidence, Life, Settled, TWO_SECONDS};
 use crate::scenario::{FaultKind, Lie};
 use crate::trace::{Entry, Outcome, Ruling};
 
+/// In frames: before the machine holds a process, the inputs that may yet need sending again.
+const IN_FLIGHT: i32 = 2;
+/// And after it, the time in which what the hold has cost is dropped or charged.
+const CAUGHT_UP: i32 = 30;
+
 pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
     removal_is_final(race, found);
@@ -103,10 +108,15 @@ fn same_drops(race: &Evidence, found: &mut Found) {
 }
 
 fn never_benched(race: &Evidence, seat: Seat, found: &mut Found) {
-    let dropped = unsplit(race).flatten().find(|line| line.dropped.contains(seat));
-    if let Some(ruling) = race.rulings.about(seat).next() {
+    let holds: Vec<_> = race.lives[seat].iter().flat_map(Life::holds).collect();
+    let is_unexplained = |frame: Frame| {
+        !holds.iter().any(|hold| (hold.start - IN_FLIGHT..=hold.end + CAUGHT_UP).contains(&frame))
+    };
+    let mut put_out = race.rulings.about(seat).filter(|ruling| ruling.kind != Change::Readmit);
+    let mut dropped = unsplit(race).flatten().filter(|line| line.dropped.contains(seat));
+    if let Some(ruling) = put_out.find(|it| it.kind == Change::Remove || is_unexplained(it.frame)) {
         found.add(seat, ruling.frame, "was put out, though steady and on a good line");
-    } else if let Some(line) = dropped {
+    } else if let Some(line) = dropped.find(|line| is_unexplained(line.frame)) {
         found.add(seat, line.frame, "lost an input, though steady and on a good line");
     }
 }

@@ -3,7 +3,7 @@
 use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats, Why};
 
 use super::*;
-use crate::fixture::{self, Fixture, LAST, certified, seat, settle};
+use crate::fixture::{self, Fixture, LAST, certified, seat, settle, time};
 use crate::trace::Entry::{self, Checkpoint, End, Input, Load, Settle, Show};
 use crate::trace::Line;
 use crate::trace::Outcome::{Left, NoQuorum, Removed, Void};
@@ -509,6 +509,38 @@ fn promise_3_a_steady_seat_on_a_good_line_loses_no_input_and_is_never_put_out() 
     holds(dropped(Fixture::new("kind='pause', seats=[3], at_s=8.2, for_s=0.1", &[])));
     let no_steady_quorum = "kind='pause', seats=[4,5,6,7], at_s=8.2, for_s=0.1";
     holds(dropped(Fixture::new(no_steady_quorum, &[])));
+}
+
+#[test]
+fn promise_3_only_a_hold_by_the_machine_just_then_excuses_a_steady_seat() {
+    // The seat does nothing for `gap_ms` after it signs frame `after`, and was once woken `late_ms` late.
+    let held = |mut race: Fixture, after: i32, gap_ms: u64, late_ms: u64| {
+        let began = time(after - 6);
+        let resumes = began + gap_ms * 1000;
+        for line in &mut race.record.traces[seat(3)] {
+            if (began + 1..resumes).contains(&line.t) {
+                line.t = resumes;
+            }
+            if let Entry::End(end) = &mut line.entry {
+                end.wake_late_us = Some(crate::trace::WakeLate { p99: 0, max: late_ms * 1000 });
+            }
+        }
+        race
+    };
+    let dropped = || (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
+    holds(held(dropped(), 499, 80, 65));
+    for (after, gap_ms, late_ms) in [(499, 80, 30), (499, 45, 65), (460, 80, 65), (503, 80, 65)] {
+        breaks(held(dropped(), after, gap_ms, late_ms), "seat 3, frame 500: lost an input");
+    }
+    let benched = || {
+        let mut race = Fixture::new("", &[(3, 306, Some(420))]);
+        let restarts =
+            |it: &crate::trace::Line| it.t > 0 && it.entry == Entry::Start { clock: None };
+        race.record.traces[seat(3)].retain(|line| !restarts(line));
+        race
+    };
+    holds(held(benched(), 290, 200, 190));
+    breaks(held(benched(), 200, 200, 190), "seat 3, frame 306: was put out");
 }
 
 #[test]
