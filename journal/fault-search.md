@@ -164,10 +164,23 @@ Three races with no result, from runs before `4401af9`, were never traced. Their
 
 ## The roll
 
-All above is about the first design. The search now also draws downlinks, deep queues, transfers, 2 to 8 seats and every `Config`,
-and the checker demands that a steady seat on a good line never loses an input. **It is not clean.** On `c76921c`, on eleven
-separate machines, `skidline search --races 100` with 605 fresh seeds broke a promise in 46 of 60,500 races. Five causes were mended
-after that, and 36 of the shrunk scenarios still fail. They are in `data/open-races`, each with its seed on the first line.
+All above is about the first design. The search now also draws downlinks, deep queues, transfers, displays, 2 to 8 seats and every
+`Config`, and the checker demands that a steady seat on a good line never loses an input. **It is still not clean.** Each run had fresh
+seeds, and its finds were traced before the next. [found-races.md](found-races.md) has what was mended, and the test for each.
+
+| code | ordinary races | broken | with one adversary | with three liars |
+|---|--:|--:|---|---|
+| `c76921c` | 60,500 | 46 | 0 of 20,700 | 70 of 3,000 |
+| eight runs between, in order | 12,800; 12,700; 19,200; 22,400; 30,000; 28,800; 18,700; about 15,000 | 6; 4; 6; 2; 5; 6; 6; 8 | | |
+| `f5b0e2b` | 59,900 | 16 | 0 of 20,000 | 5 of 3,000 |
+| `2b16bb5` | 35,200 | 7 | | 0 of 4,800 |
+| about `2193e27` | 36,000 | 7 | | 0 of 2,000 |
+| `f921dc2` | about 14,400 | 1 | | |
+
+The rate stayed near 1 in 4,000 for a long time, while each find was mended. Displays, new ways of sending and the mends of the
+attacks all came in during those runs, and each brought failures of its own. No race of them all had two results.
+
+These were the finds on `c76921c`.
 
 | of the 46 | what the checker says | what we saw in those that we traced |
 |---|---|---|
@@ -180,8 +193,9 @@ after that, and 36 of the shrunk scenarios still fail. They are in `data/open-ra
 | 1 | steady seats were removed | **a fork that never came to light**: on 500 kbit/s lines its audit never had room, in 29 of 64 seeds. It now goes on credit: 0 of 64 |
 
 The adversary, with one liar, found a denied result in 9,000 races on `528d676`. Peers that had dropped a stream by verdicts took the
-liar's seal for backed, and wished for a cut that the rest could not reach. With that mended it found nothing in 20,700 on
-`c76921c`, though the same script, on other seeds, still costs a steady seat an input in about 1 race of 150.
+liar's seal for backed, and wished for a cut that the rest could not reach. With three liars it got a steady seat suspended, by holding
+back what an honest seat needs until two honest peers wait for it too. Both are mended.
 
-With three liars it got a steady seat suspended in 70 of 3,000 races, and denied one result. The denial is mended, and 8 of the 21
-shrunk finds still work. The liars hold back what an honest seat needs, until two honest peers wait for it too.
+**Search with overflow checks on.** The long runs above used builds in which arithmetic wraps. The first thousand races on a build that
+checks it found a panic: when both seats of a duel left, the liars among no members came to −1. A studio's debug build would have
+crashed there. The default profile is optimised and checks, so `cargo run -- search` is the stricter search.
