@@ -69,11 +69,17 @@ heard, or for a second time, and another's word that it is heard spares it nothi
 liar has about three cuts before it sits out for 16 s, and a cut whose seals are withheld takes 1.3 to 2.3 s.
 
 A single liar on `wifi` gave its verdicts as late as the rules allow. Every spike then froze the race for half a second, and the seat that
-had spiked was charged for it. A wait for one juror alone, on an input that is here, is now that juror's after three crossings. In 12 races
-honest seats were suspended 6 times instead of 17 (3 with no liar). **The stall is still 3.6%**, against 0.6% with no liar, because the
-liar's budget outlasts most races. Blaming it from the first refresh would let a late liar frame a juror that has only been patient.
-Two such liars are still not charged, and put a Wi-Fi seat out in 4 races of 8. Across the world the two farthest jurors are always
-the last to be heard, so sparing a late seat the wait for any two would have given a single liar free stalls.
+had spiked was charged for it. We built two answers.
+
+| who pays for a wait on one juror alone | a slow juror on `wifi`, in 12 races | a liar that makes an honest juror slow, on `metro` |
+|---|---|---|
+| nobody for three crossings, and then that juror (`87aa683`) | 3.6% stall, honest seats suspended 6 times | 21% stall, uncharged. Or a steady rival benched, in 20 races of 20 |
+| the seat whose input was late, as for any other wait | 3.4%, and 25 times | 2.2 to 2.8% stall, and only the liar sits out |
+
+The first stood until a fourth reader turned it round. A juror's deadline follows how a stream reaches it, so the stream's owner
+supplies that number. The liar was uneven toward one juror, and then sent single inputs just past the deadlines of the other six. Those
+can't tell a juror that is slow from one that has been made patient. What they do know is that the input was late for all six of them.
+So we deleted the rule. **A slow juror can again get a Wi-Fi seat charged**, but no liar can do so to a seat whose inputs are in time.
 
 ## Two medians
 

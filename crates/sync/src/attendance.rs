@@ -87,13 +87,7 @@ impl Attendance {
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
     pub fn handle_stall(&mut self, seats: Seats, seen: &Observation) {
-        let (roll, awaited) = (self.history.roll(), self.history.waiting().streams);
-        // With the input here, and all jurors but one agreed, it is that one who keeps the rest waiting.
-        let is_held_out = awaited.len() == 1 && !seats.is_empty() && (awaited & seats).is_empty();
-        match is_held_out && roll.jurors().len() > 3 {
-            true => self.witness.handle_holdout(awaited, roll, seen),
-            false => self.witness.handle_stall(seats, seen),
-        }
+        self.witness.handle_stall(seats, seen);
     }
 
     /// Makes this peer's marks stand for `checkpoint`, unless it is only the race's last frame.

@@ -126,8 +126,6 @@ pub struct Witness {
     blamed: Frame,
     /// The frame at which what isn't pressing was last brought up to date, and what it came to.
     lazy: (Frame, Mark),
-    /// The first and the last frame that were due in its latest wait for one juror.
-    holdout: (Frame, Frame),
     unacknowledged: i32,
     stance: Stance,
     state: Bytes<4>,
@@ -164,7 +162,6 @@ impl Witness {
             // Before frame 0 is due on the screen, lateness costs nobody anything.
             blamed: Frame(allowance),
             lazy: (never, Mark::default()),
-            holdout: (never, never),
             unacknowledged: 0,
             stance: Stance::Droppable,
             state: Bytes::default(),
@@ -204,18 +201,10 @@ impl Witness {
     }
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
+    ///
+    /// They pay even if it is a verdict on them that is missing. A late seat can make a juror slow.
     pub fn handle_stall(&mut self, seats: Seats, seen: &Observation) {
         self.blame(seats, seen);
-    }
-
-    /// Takes one that waited only for the verdict of one `juror`, on an input that is here. An honest
-    /// juror has fetched that input and answered within three crossings.
-    pub fn handle_holdout(&mut self, juror: Seats, roll: &Roll, seen: &Observation) {
-        let (first, last) = self.holdout;
-        self.holdout = (if seen.due <= last + 2 { first } else { seen.due }, seen.due);
-        if seen.due - self.holdout.0 > 3 * self.farthest(roll) {
-            self.blame(juror, seen);
-        }
     }
 
     /// Takes the roll's progress. An input that was settled as counting must be said to have come.

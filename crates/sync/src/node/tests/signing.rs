@@ -39,7 +39,7 @@ fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
 }
 
 #[test]
-fn a_stall_for_one_verdict_is_blamed_on_its_juror_unless_the_jury_is_two() {
+fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
     let blamed = |(members, lacking)| {
         let keys = PerSeat::from_fn(|seat| key(seat).public());
         let mut rig = Rig::of(Roster::new("field", &keys.0[..members]).unwrap(), life(seat(0)));
@@ -56,5 +56,5 @@ fn a_stall_for_one_verdict_is_blamed_on_its_juror_unless_the_jury_is_two() {
         rig.stream(0).cell(Frame(104)).unwrap().mark.blamed
     };
     let cases = [(8, "012345"), (8, "01234"), (4, "01"), (3, "0")];
-    assert_eq!(cases.map(blamed), ["6", "7", "2", "2"].map(seats));
+    assert_eq!(cases.map(blamed), ["7", "7", "3", "2"].map(seats));
 }

@@ -62,22 +62,6 @@ fn a_seat_is_blamed_for_each_beat_beyond_what_is_tolerated() {
 }
 
 #[test]
-fn a_juror_is_blamed_once_it_has_held_out_for_three_crossings_with_no_break() {
-    let blames = |stalls: &[i32]| {
-        let mut stand = Stand::usual();
-        for &at in stalls {
-            stand.due = Frame(600 + at);
-            stand.show(|witness, roll, view| witness.handle_holdout(seats("7"), roll, view));
-        }
-        stand.watch().waits.unblamed
-    };
-    assert_eq!(
-        [blames(&[0, 2, 4, 6]), blames(&[0, 2, 4, 6, 7, 8]), blames(&[0, 3, 5, 7])],
-        [0, 2, 0]
-    );
-}
-
-#[test]
 fn a_crowd_is_two_seats_at_least_and_half_of_the_others() {
     let is_crowded = |(members, late, age)| {
         let mut stand = Stand::usual();
