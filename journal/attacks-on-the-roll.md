@@ -68,6 +68,10 @@ After a cut, seats that are heard are spared for a second. Liars fell silent in 
 heard, or for a second time, and another's word that it is heard spares it nothing. **That bounds the attack and doesn't end it.** Each
 liar has about three cuts before it sits out for 16 s, and a cut whose seals are withheld takes 1.3 to 2.3 s.
 
+Our mend for the late polka gave a single liar a longer freeze. It split the two leaderless rounds with two join requests, had its own
+stream condemned, completed one polka late so that the leaders listened, and led the next round itself: 2.1 s on `metro` and 3.3 s on
+`world`, in 20 races of 20. Now no round waits for a condemned seat, and only from round 4 does a leader listen. That leaves 0.6 s.
+
 A single liar on `wifi` gave its verdicts as late as the rules allow. Every spike then froze the race for half a second, and the seat that
 had spiked was charged for it. We built two answers.
 

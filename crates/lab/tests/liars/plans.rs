@@ -132,6 +132,29 @@ fn one_liar_with_a_seal_for_each_voter_freezes_the_race_only_briefly() {
     }
 }
 
+/// Two join requests split the leaderless rounds, a late vote made the leaders listen, and the liar led next.
+#[test]
+fn one_liar_that_spoils_three_rounds_of_its_own_cut_freezes_the_race_only_briefly() {
+    let (early, deaf) = ("from_ms = 150, for_ms = 750", "from_ms = 2300");
+    let other_life = edit("life", "set", 1);
+    let mut rules = vec![
+        rule("drop", "inputs", ALL, &[early]),
+        rule("drop", "any", "[0, 1, 3, 4]", &[early]),
+        rule("ignore", "complaint", ALL, &[]),
+        rule("invent", "join_request", "[6, 7]", &["from_ms = 2400, for_ms = 20", &other_life]),
+        rule("invent", "join_request", "[3, 4, 5]", &["from_ms = 2416, for_ms = 20"]),
+        rule("invent", "join_request", "[0, 1]", &["from_ms = 2430, for_ms = 20", &other_life]),
+        rule("invent", "vote", ALL, &["from_ms = 3200, for_ms = 100", &edit("round", "set", 1)]),
+        rule("invent", "condemnation", ALL, &["from_ms = 2800, for_ms = 100, about = [2]"]),
+    ];
+    rules.extend(["complaint", "seal"].map(|part| rule("drop", part, ALL, &[])));
+    rules.extend(["vote", "join_request", "polka"].map(|part| rule("ignore", part, ALL, &[deaf])));
+    let liar = lie("adversary", "[2]", &format!("at_start = true, rule = [{}]", rules.join(", ")));
+    for seed in 1..=3 {
+        assert_freeze_within(&Race::run(METRO, 6, seed, &[&liar]), 700.0);
+    }
+}
+
 /// The rival settled its own input on the liar's word, and had to rejoin whenever that was dropped.
 #[test]
 fn a_false_acknowledgement_misleads_a_seat_only_once() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::protocol::agreement::{Agreement, Ballot, Opinion, Round};
+use crate::protocol::agreement::{Agreement, Ballot, LEADERLESS, Opinion, Round};
 use crate::protocol::log::{Entry, Log, Vote};
 use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::signing::{Certificate, Signed};
@@ -68,9 +68,10 @@ impl Instance {
         let leaderless = self.agreement.leader().is_some_and(|seat| !in_touch.contains(seat));
         let slack = ROUND_SLACK.saturating_mul(round.saturating_add(1)).min(LONGEST_ROUND);
         // Liars can complete a polka for a few just as its round ends. So once one has come to
-        // nothing, the leader listens for every lock before it speaks.
+        // nothing, the leader listens for every lock before it speaks. The first two leaders don't,
+        // or one liar could have every cut wait for it.
         let has_failed = self.agreement.polka().is_some_and(|(of, _)| of < round);
-        let listens = has_failed && self.agreement.leader().is_some();
+        let listens = has_failed && round >= LEADERLESS + 2;
         let silence = if listens { 3 * round_trip + slack } else { Duration::ZERO };
         let allowed = if leaderless { slack / 2 } else { silence + 2 * round_trip + slack };
         let elapsed = self.round_began.map(|(_, began)| now - began);

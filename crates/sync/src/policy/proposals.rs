@@ -85,12 +85,10 @@ pub fn next_vote(facts: &Facts) -> Option<Vote> {
     if !instance.is_under_way() && instance.agreement().leader().is_none() {
         return None;
     }
-    instance.next_vote(
-        facts,
-        facts.now,
-        facts.network.quorum_round_trip(facts.log().quorum()),
-        facts.in_touch(),
-    )
+    let round_trip = facts.network.quorum_round_trip(facts.log().quorum());
+    // A seat whose stream holds up the race must not hold up its cut as well.
+    let awaited = facts.in_touch() - facts.seals().condemned_seats().without(facts.me);
+    instance.next_vote(facts, facts.now, round_trip, awaited)
 }
 
 /// A request for the seat's next term, if this process has none that it can sign in.

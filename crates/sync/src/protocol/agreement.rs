@@ -17,7 +17,7 @@ use crate::{PerSeat, Seat, Seats};
 pub type Round = u32;
 
 /// The rounds without a leader. A leader may be dead, and that costs a whole round to find out.
-const LEADERLESS: Round = 2;
+pub const LEADERLESS: Round = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
