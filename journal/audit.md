@@ -359,7 +359,8 @@ No race of the 890 had two results or two states, loaded an uncertified snapshot
     checkpoint vote can have the right state, if the dropped input was the same as the last. The mended checks pass the kept
     records of the first three. The last needs datagrams, which are not kept.
 24. **`skidline check` had no excuse for a process that the machine held up.** One was woken 65 ms late, signed four inputs late, and
-    rightly lost them. A busy machine failed real races that way. It now excuses what follows such a hold by up to half a second.
+    rightly lost them. A busy machine failed real races that way. It now excuses what follows such a hold by up to 12 frames.
+    Asking that the latest wake-up be as long as the hold failed 7 races of 50 at a load of 85: a process is held within a tick, too.
 25. **Steady seats lost inputs in three proxied races, and this is not settled.** In `proxied-139` of 8305, every link was late through
     the countdown, and all eight seats were suspended in turn. In `proxied-43` of 8311 a seat lost three inputs. In `proxied-7` of 8312 the
     farthest seat was suspended twice and was still out at the finish. The likely cause is the proxy, which delays every link when

@@ -15,7 +15,7 @@ use crate::trace::{Entry, Outcome, Ruling};
 /// In frames: before the machine holds a process, the inputs that may yet need sending again.
 const IN_FLIGHT: i32 = 2;
 /// And after it, the time in which what the hold has cost is dropped or charged.
-const CAUGHT_UP: i32 = 30;
+const CAUGHT_UP: i32 = 12;
 
 pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));

@@ -529,7 +529,7 @@ fn promise_3_only_a_hold_by_the_machine_just_then_excuses_a_steady_seat() {
     };
     let dropped = || (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
     holds(held(dropped(), 499, 80, 65));
-    for (after, gap_ms, late_ms) in [(499, 80, 30), (499, 45, 65), (460, 80, 65), (503, 80, 65)] {
+    for (after, gap_ms, late_ms) in [(499, 80, 16), (499, 33, 65), (483, 80, 65), (503, 80, 65)] {
         breaks(held(dropped(), after, gap_ms, late_ms), "seat 3, frame 500: lost an input");
     }
     let benched = || {

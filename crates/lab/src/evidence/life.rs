@@ -84,15 +84,14 @@ impl<'a> Life<'a> {
     }
 
     /// The frames that a real process was due to sign while the operating system held it. It wrote no line
-    /// for over three frames, and was once woken late enough to explain that. A simulated one has none.
+    /// for over two frames, on a machine that woke it over a frame late. A simulated one has none.
     pub fn holds(&self) -> Vec<Range<Frame>> {
         const FRAME_US: u64 = 1_000_000 / FRAMES_PER_SECOND as u64;
         let woken_late = self.end.and_then(|(_, end)| end.wake_late_us).map_or(0, |late| late.max);
-        let explained = 3 * FRAME_US..woken_late + 2 * FRAME_US;
         let (mut holds, mut signed, mut written) = (Vec::new(), None, 0);
         for line in self.lines {
             let silence = line.t.saturating_sub(written);
-            let held = signed.filter(|_| explained.contains(&silence));
+            let held = signed.filter(|_| woken_late > FRAME_US && silence > 2 * FRAME_US);
             holds.extend(held.map(|last: Frame| last..last + (silence / FRAME_US) as i32));
             written = written.max(line.t);
             if let Entry::Input { frame, .. } = line.entry {
