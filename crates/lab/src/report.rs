@@ -47,10 +47,14 @@ impl Report {
         })
     }
 
-    /// Checks and measures the race in one folder. With no traces nothing can be said to have held.
+    /// Checks and measures the race in one folder. With no traces nothing can be said to have held,
+    /// unless the scenario has every seat stay away.
     pub fn read(folder: &Path) -> Result<Report, BadFile> {
         let record = Record::read(folder)?;
-        if record.traces.0.iter().all(Vec::is_empty) {
+        let is_deserted = |text| Scenario::parse(text).is_ok_and(|it| it.absent() == it.everyone());
+        if record.traces.0.iter().all(Vec::is_empty)
+            && !record.scenario.as_deref().is_some_and(is_deserted)
+        {
             return Err(BadFile::new(folder, "no seat left a trace, so there is nothing to check"));
         }
         Report::of(&record).map_err(|e| BadFile::new(&folder.join(SCENARIO_FILE), e))

@@ -81,6 +81,11 @@ fn absent_quitting_and_divergent_seats_are_removed_and_a_glitch_is_repaired() {
 }
 
 #[test]
+fn a_race_that_nobody_comes_to_breaks_no_promise() {
+    race(3, &["kind = 'absent', seats = [0, 1, 2, 3, 4, 5, 6, 7]"]).ok("check .");
+}
+
+#[test]
 fn a_glitch_leaves_both_states_for_comparing() {
     let bench = race(6, &["at_s = 0.5, kind = 'glitch', seats = [4]"]);
     let frame = events(&bench, 4, "load")[0]["frame"].clone();
