@@ -540,7 +540,7 @@ fn promise_3_only_a_hold_by_the_machine_just_then_excuses_a_steady_seat() {
         race
     };
     holds(held(benched(), 290, 200, 190));
-    breaks(held(benched(), 200, 200, 190), "seat 3, frame 306: was put out");
+    breaks(held(benched(), 290, 200, 16), "seat 3, frame 306: was put out");
 }
 
 #[test]
