@@ -4,6 +4,7 @@ mod controls;
 
 use std::time::Duration;
 
+use crate::base::time::Micros;
 use crate::feed::{Cue, Decided, Feed, Load, Outlook, Placings, Reading};
 use crate::{Event, FRAMES_PER_SECOND, Frame, Status, Time};
 use controls::Controls;
@@ -17,6 +18,8 @@ pub struct SimulationProxy {
     released: Frame,
     settled: Frame,
     shown: Frame,
+    /// The frame up to which it was last told that all inputs are here.
+    complete: Option<Frame>,
     finish: Option<Placings>,
     /// The snapshot that the simulation has been told to load, until it answers.
     loading: Option<Load>,
@@ -32,6 +35,7 @@ impl SimulationProxy {
             released: Frame::START,
             settled: Frame::START,
             shown: Frame::START,
+            complete: None,
             finish: None,
             loading: None,
         }
@@ -102,6 +106,13 @@ impl SimulationProxy {
 
     pub fn handle_event(&mut self, event: Event<u64>) {
         self.handle_cue(Cue::Notice(event));
+    }
+
+    /// Takes how long the inputs up to `frame` took to be all here. Only the first word of that is news.
+    pub fn handle_complete(&mut self, frame: Frame, wait: Micros) {
+        if self.complete.replace(frame) != Some(frame) {
+            self.handle_cue(Cue::Complete(frame, wait));
+        }
     }
 
     pub fn handle_cue(&mut self, cue: Cue) {

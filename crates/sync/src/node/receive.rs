@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use super::Node;
 use crate::base::time::Now;
-use crate::feed::Cue;
 use crate::network::Datagram;
 use crate::network::gossip::Topic;
 use crate::policy::explain;
@@ -152,7 +151,7 @@ impl Node {
         let jurors = self.attendance.history().roll().jurors().without(self.seat());
         if let Some(complete) = jurors.iter().map(|seat| held[seat]).min() {
             self.simulation
-                .handle_cue(Cue::Complete(complete, self.pacer.lateness(complete, source.arrived)));
+                .handle_complete(complete, self.pacer.lateness(complete, source.arrived));
         }
     }
 

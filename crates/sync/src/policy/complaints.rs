@@ -125,6 +125,8 @@ pub fn pressing<'a>(facts: &'a Facts) -> impl Iterator<Item = (Seat, Term)> + 'a
 
 /// The cuts that it would propose. A condemned seat votes for none below its own seal, and its vote may be needed.
 pub fn cuts(facts: &Facts, streams: impl Iterator<Item = (Seat, Term)>) -> Option<Vec<Cut>> {
+    let mut streams = streams.peekable();
+    streams.peek()?;
     let (view, round) = (cut_view(facts), facts.consensus.instance().agreement().round());
     let is_short = (facts.in_touch() - view.unheeded).len() < facts.log().quorum();
     let unheeded =
