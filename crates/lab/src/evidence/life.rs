@@ -83,22 +83,18 @@ impl<'a> Life<'a> {
         })
     }
 
-    /// The frames that a real process was due to sign while the operating system held it. It wrote no line
-    /// for over two frames, on a machine that woke it over a frame late. A simulated one has none.
+    /// The frames that a real process was due to sign while the operating system held its node. It signed
+    /// nothing for over two frames, on a machine that woke it over a frame late. A simulated one has none.
     pub fn holds(&self) -> Vec<Range<Frame>> {
         const FRAME_US: u64 = 1_000_000 / FRAMES_PER_SECOND as u64;
-        let woken_late = self.end.and_then(|(_, end)| end.wake_late_us).map_or(0, |late| late.max);
-        let (mut holds, mut signed, mut written) = (Vec::new(), None, 0);
-        for line in self.lines {
-            let silence = line.t.saturating_sub(written);
-            let held = signed.filter(|_| woken_late > FRAME_US && silence > 2 * FRAME_US);
-            holds.extend(held.map(|last: Frame| last..last + (silence / FRAME_US) as i32));
-            written = written.max(line.t);
-            if let Entry::Input { frame, .. } = line.entry {
-                signed = Some(frame);
-            }
-        }
-        holds
+        let was_late = |end: &End| end.wake_late_us.is_some_and(|late| late.max > FRAME_US);
+        let Some((ended, _)) = self.end.filter(|(_, end)| was_late(end)) else { return Vec::new() };
+        let nexts = self.inputs().skip(1).map(|(t, ..)| t).chain([ended]);
+        let hold = |((t, frame, _), next): ((u64, Frame, bool), u64)| {
+            let gap = next.saturating_sub(t);
+            (gap > 2 * FRAME_US).then(|| frame..frame + (gap / FRAME_US) as i32)
+        };
+        self.inputs().zip(nexts).filter_map(hold).collect()
     }
 
     pub fn last_settled(&self) -> Option<Frame> {
