@@ -195,8 +195,8 @@ impl Witness {
         if seen.held_up || self.is_crowded(roll, seen) {
             self.lenient_until = self.lenient_until.max(seen.due + AFTER_CROWD);
         }
-        let late = roll.jurors().filter(|seat| seen.due - seen.signed[seat] > tolerance);
-        self.blame(late, seen);
+        let is_late = |seat| seen.due - seen.signed[seat] > self.watches[seat].blameless(tolerance);
+        self.blame(roll.jurors().filter(is_late), seen);
         self.take_stance(roll, seen);
     }
 
@@ -436,6 +436,13 @@ impl Watch {
         );
         (self.judged, self.lacked) = (self.judged.max(judges), denies || lacked && self.lacked);
         lacked
+    }
+
+    /// The age up to which it is not blamed. The cushion is for long routes. A stream that has just been
+    /// much quicker must not use it up, or the near seats would say nothing while the far ones stall.
+    fn blameless(&self, tolerance: i32) -> i32 {
+        let quickest = self.ages.iter().take(tolerance as usize).min().map_or(0, |&it| it.into());
+        (quickest + 2 * CUSHION).clamp(tolerance - CUSHION, tolerance)
     }
 
     /// How many times running it has been put out soon after a return, if it is out now.

@@ -8,8 +8,8 @@ use crate::base::time::FRAME;
 
 /// The cushion when most inputs come too late for any screen that keeps the input delay.
 const LARGEST: i64 = 31_500;
-/// The cushion when most inputs would miss even that. The lag is theirs in any case, and with too
-/// small a cushion every frame whose inputs come at the edge of a refresh is a stall as well.
+/// The cushion when inputs would keep missing even that. With too small a one, every frame whose
+/// inputs come at the edge of a refresh is a stall as well.
 const FARTHEST: i64 = 100_000;
 /// Each size is harder to reach than to stay at by this much, or it would come and go.
 const STICKY: i64 = 3_950;
@@ -68,6 +68,12 @@ impl Cushion {
         self.micros
     }
 
+    /// Whether the waits rise above `micros` twice a second. That is over 3% stall, and worth some lag.
+    fn keeps_passing(&self, micros: i64) -> bool {
+        let pairs = self.waits.iter().zip(self.waits.iter().skip(1));
+        pairs.filter(|&(&wait, &before)| before <= micros && wait > micros).count() >= 4
+    }
+
     fn sample(&mut self, wait: i64, sizes: Sizes) {
         let Sizes { least, small, ample, spread } = sizes;
         self.waits.truncate(SAMPLES - 1);
@@ -81,11 +87,16 @@ impl Cushion {
             // few samples, of streams that are only just starting, must not stick.
             let sticks = self.is_tight && waits.len() == SAMPLES;
             self.is_tight = long > -(ample + if sticks { 5 * STICKY } else { 0 });
+            let half = FRAME.as_micros() as i64 / 2;
             self.wanted = match () {
-                () if usual > far => waits[waits.len() * 19 / 20].min(FARTHEST) + spread,
+                () if usual > far || self.keeps_passing(far + half) => {
+                    waits[waits.len() * 19 / 20].clamp(LARGEST, FARTHEST) + spread
+                }
                 () if usual > small => long.min(LARGEST) + spread,
                 // More would stall than two spikes explain. A liar can do that to a few seats and not be charged.
-                () if waits[waits.len() * 6 / 7] > small + FRAME.as_micros() as i64 / 2 => {
+                () if waits[waits.len() * 6 / 7] > small + half
+                    || self.keeps_passing(small + half) =>
+                {
                     LARGEST + spread
                 }
                 () if self.is_tight => small,

@@ -3,12 +3,12 @@ use super::*;
 const SMALL: Sizes = Sizes { least: 0, small: 7_200, ample: 42_000, spread: 0 };
 
 /// The cushion wanted, in milliseconds, after each of these spells. In a spell, most inputs come
-/// that many milliseconds late, and one in ten a frame later still.
+/// that many milliseconds late, and one in ten, in a row, a frame later still.
 fn wanted<const N: usize>(spells: [i64; N]) -> [i64; N] {
     let mut cushion = Cushion::default();
     spells.map(|late| {
         for at in 0..2 * SAMPLES {
-            cushion.sample((late + 17 * i64::from(at % 10 == 0)) * 1000, SMALL);
+            cushion.sample((late + 17 * i64::from(at % SAMPLES < SAMPLES / 10)) * 1000, SMALL);
         }
         cushion.wanted / 1000
     })
@@ -31,11 +31,17 @@ fn the_largest_cushion_is_left_only_for_inputs_well_beyond_it() {
 }
 
 #[test]
-fn frames_that_keep_coming_late_now_and_then_get_the_largest_cushion() {
-    let wanted = |every| {
+fn frames_that_keep_coming_late_now_and_then_get_a_larger_cushion() {
+    // In each spell, that many frames come that late.
+    let wanted = |(spells, frames, late)| {
         let mut cushion = Cushion::default();
-        (0..SAMPLES).for_each(|at| cushion.sample(if at % every == 0 { 20_000 } else { 0 }, SMALL));
+        let wait =
+            |at: usize| if (1..=frames).contains(&(at % (SAMPLES / spells))) { late } else { 0 };
+        (0..SAMPLES).for_each(|at| cushion.sample(wait(at), SMALL));
         cushion.wanted
     };
-    assert_eq!([8, 6].map(wanted), [SMALL.small, LARGEST]);
+    let cases = [(3, 5, 20_000), (3, 6, 20_000), (4, 1, 20_000)];
+    assert_eq!(cases.map(wanted), [SMALL.small, LARGEST, LARGEST]);
+    let cases = [(3, 2, 60_000), (4, 1, 60_000), (4, 2, 60_000)];
+    assert_eq!(cases.map(wanted), [SMALL.small, LARGEST, 60_000]);
 }

@@ -53,12 +53,16 @@ fn what_is_tolerated_goes_by_the_middle_seat() {
 }
 
 #[test]
-fn a_seat_is_blamed_for_each_beat_beyond_what_is_tolerated() {
-    let mut stand = Stand::usual();
-    stand.pass(10 - USUAL, "7");
-    assert_eq!(stand.watch().waits.unblamed, 0);
-    stand.pass(1, "7");
-    assert_eq!(stand.watch().waits.unblamed, 1);
+fn a_seat_is_blamed_beyond_the_allowance_and_only_a_long_route_gets_the_cushion_too() {
+    let blames = |(usual, age)| {
+        let mut stand = Stand::usual();
+        stand.watch().ages = [usual; 10].into();
+        stand.signed[seat(7)] = stand.due + 1 - age;
+        stand.beat(true);
+        stand.watch().waits.unblamed
+    };
+    assert_eq!([(2, 8), (5, 9), (6, 10), (9, 10)].map(blames), [0; 4]);
+    assert_eq!([(2, 9), (5, 10), (6, 11), (9, 11)].map(blames), [1; 4]);
 }
 
 #[test]
