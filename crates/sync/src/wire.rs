@@ -21,7 +21,7 @@ pub use crate::protocol::ruling::{
     Cut, Decision, Docket, Height, Ruling, Tally, quorum, start_quorum,
 };
 pub use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
-pub use crate::protocol::seals::{Complaint, Seal, Seals, View};
+pub use crate::protocol::seals::{Complaint, Holding, Seal, Seals, View};
 pub use crate::protocol::signing::{
     Certificate, CheckedSignatures, Signable, Signed, SignedKind, SigningContext, encode,
 };

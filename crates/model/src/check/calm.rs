@@ -124,11 +124,11 @@ impl World {
     }
 }
 
-fn view(peer: &Peer, awaited: Seats) -> View<impl Fn(Seat, Term) -> Frame> {
+fn view(peer: &Peer, awaited: Seats) -> View<impl Fn(Seat, Term) -> Holding> {
     View {
         awaited,
         unheeded: Seats::NONE,
-        held: |seat, term| peer.held((seat, term)),
+        held: |seat, term| peer.held((seat, term)).into(),
         passed: peer.history.frame(),
     }
 }

@@ -20,7 +20,7 @@ pub struct Entry {
 impl World {
     /// The peers that would accept `cut`, once they had fetched the stream and the seals of `awaited`.
     pub fn cutters(&self, cut: &Cut, awaited: Seats) -> Seats {
-        let held = |seat, term| self.signed((seat, term));
+        let held = |seat, term| self.signed((seat, term)).into();
         self.voters(|peer| {
             let view = View {
                 awaited,

@@ -4,9 +4,9 @@ use super::Facts;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::roll::SeatState;
 use crate::protocol::ruling::Cut;
-use crate::protocol::seals::{Complaint, Seal, View};
+use crate::protocol::seals::{Complaint, Holding, Seal, View};
 use crate::protocol::stream::Stream;
-use crate::tuning::STALLED;
+use crate::tuning::{CLOCK_LEAD, STALLED};
 use crate::{Config, Frame, Seat, Seats};
 
 /// The age beyond the allowance at which a stream is overdue.
@@ -64,22 +64,7 @@ pub fn is_worth_signing(facts: &Facts, complaint: &Complaint) -> bool {
 /// The seals that this peer has yet to put on condemned streams.
 pub fn seals_due(facts: &Facts) -> Vec<Seal> {
     let seal = |(seat, term)| {
-        let (roll, signed) = (facts.history().roll(), signed(facts, seat, term));
-        // A seal must name no more than the others can fetch, and in good time.
-        let holds = match roll.state(seat) {
-            // Nobody fetches what came before a return, so seals that differ there would never agree.
-            SeatState::Active { term: racing, since } if racing == term => {
-                signed.min(facts.pacer.due().max(roll.frame() + Deadlines::LONGEST)).max(since - 1)
-            }
-            // What a seat signs while it is away has gaps. Only its last verdicts were used.
-            _ => {
-                let counted = roll.last_counted(seat).0;
-                let is_gap = |&frame: &Frame| facts.streams().cell(seat, term, frame).is_none();
-                let used = signed.min(counted + Deadlines::LONGEST + 1);
-                let gap = (counted.0..=used.0).map(Frame).find(is_gap);
-                gap.filter(|&gap| gap > counted).map_or(used, |gap| gap - 1)
-            }
-        };
+        let holds = usable(facts, seat, term, 0);
         // A new process may hold nothing of the frames that its snapshot stands for.
         let loaded = Some(facts.recovery.loaded()).filter(|&frame| frame > Frame::START);
         let holds = holds.max(loaded.unwrap_or(Stream::NOTHING));
@@ -88,6 +73,28 @@ pub fn seals_due(facts: &Facts) -> Vec<Seal> {
     let unsealed =
         |&(seat, term): &(Seat, Term)| facts.seals().seal(facts.me, seat, term).is_none();
     facts.seals().condemned().filter(unsealed).map(seal).collect()
+}
+
+/// How much of a stream a peer whose clock is `lead` frames ahead can have used, as far as this one holds it.
+///
+/// A seal counts for no more. A liar can sign any amount for a few, which the rest can't fetch in good time.
+fn usable(facts: &Facts, seat: Seat, term: Term, lead: i32) -> Frame {
+    let (roll, signed) = (facts.history().roll(), signed(facts, seat, term));
+    match roll.state(seat) {
+        // Nobody fetches what came before a return, so seals that differ there would never agree.
+        SeatState::Active { term: racing, since } if racing == term => {
+            let needed = facts.pacer.due().max(roll.frame() + Deadlines::LONGEST);
+            signed.min(needed + lead).max(since - 1)
+        }
+        // What a seat signs while it is away has gaps. Only its last verdicts were used.
+        _ => {
+            let counted = roll.last_counted(seat).0;
+            let is_gap = |&frame: &Frame| facts.streams().cell(seat, term, frame).is_none();
+            let used = signed.min(counted + Deadlines::LONGEST + 1);
+            let gap = (counted.0..=used.0).map(Frame).find(is_gap);
+            gap.filter(|&gap| gap > counted).map_or(used, |gap| gap - 1)
+        }
+    }
 }
 
 /// Whether no cell beyond one of this peer's seals has counted in a frame after `before`.
@@ -104,7 +111,7 @@ pub fn keeps_its_seals(facts: &Facts, before: Frame) -> bool {
 }
 
 /// What this peer weighs a cut by.
-pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
+pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Holding> {
     let round_trip = facts.network.quorum_round_trip(facts.log().quorum());
     let overdue = facts.consensus.standstill().are_seals_overdue(facts.now, round_trip);
     let awaited = if overdue { Seats::NONE } else { facts.racing() & facts.in_touch() };
@@ -112,7 +119,10 @@ pub fn cut_view(facts: &Facts) -> View<impl Fn(Seat, Term) -> Frame> {
         awaited,
         // Condemned liars could show their seals one by one, and spoil a round with each.
         unheeded: facts.seals().condemned_seats(),
-        held: |seat, term| signed(facts, seat, term),
+        held: |seat, term| Holding {
+            signed: signed(facts, seat, term),
+            usable: usable(facts, seat, term, 2 * CLOCK_LEAD),
+        },
         passed: facts.history().frame(),
     }
 }

@@ -48,15 +48,29 @@ impl Signable for Seal {
 }
 
 /// What a voter knows, besides the seals, when it weighs a cut.
-pub struct View<F: Fn(Seat, Term) -> Frame> {
+pub struct View<F: Fn(Seat, Term) -> Holding> {
     /// The seats whose seals are waited for. It is empty once they have had their time.
     pub awaited: Seats,
     /// The seats whose seals count for nothing.
     pub unheeded: Seats,
-    /// How much of a stream this peer holds, and could pass on.
+    /// How much of a stream this peer holds.
     pub held: F,
     /// The last frame that it has decided. It needs no cell up to there.
     pub passed: Frame,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Holding {
+    /// The newest frame. A cut may be as late as that.
+    pub signed: Frame,
+    /// The newest that an honest seal can name, and all can fetch. No later seal is backed.
+    pub usable: Frame,
+}
+
+impl From<Frame> for Holding {
+    fn from(all: Frame) -> Holding {
+        Holding { signed: all, usable: all }
+    }
 }
 
 /// `S` stands for a signature that the caller has checked.
@@ -174,16 +188,16 @@ impl<S: Clone> Seals<S> {
     pub fn cuts(
         &self,
         streams: impl Iterator<Item = (Seat, Term)>,
-        view: &View<impl Fn(Seat, Term) -> Frame>,
+        view: &View<impl Fn(Seat, Term) -> Holding>,
     ) -> Option<Vec<Cut>> {
         let cut = |(seat, term)| Some(Cut { seat, term, last: self.lowest_cut(seat, term, view)? });
         streams.map(cut).collect::<Option<Vec<_>>>().filter(|cuts| !cuts.is_empty())
     }
 
     /// Whether `cut` undoes nothing that a known sealer may have settled, and can be reached.
-    pub fn accepts(&self, cut: &Cut, view: &View<impl Fn(Seat, Term) -> Frame>) -> bool {
+    pub fn accepts(&self, cut: &Cut, view: &View<impl Fn(Seat, Term) -> Holding>) -> bool {
         let lowest = self.lowest_cut(cut.seat, cut.term, view);
-        let reached = (view.held)(cut.seat, cut.term).max(view.passed);
+        let reached = (view.held)(cut.seat, cut.term).signed.max(view.passed);
         lowest.is_some_and(|lowest| (lowest..=reached).contains(&cut.last))
     }
 
@@ -193,10 +207,11 @@ impl<S: Clone> Seals<S> {
         &self,
         seat: Seat,
         term: Term,
-        view: &View<impl Fn(Seat, Term) -> Frame>,
+        view: &View<impl Fn(Seat, Term) -> Holding>,
     ) -> Option<Frame> {
-        let (words, held) = (self.condemned.get(&(seat, term))?, (view.held)(seat, term));
+        let words = self.condemned.get(&(seat, term))?;
         let holds = PerSeat::from_fn(|by| self.seal(by, seat, term));
+        let held = (view.held)(seat, term).usable.max(holds[self.me]?);
         let within = |last| Seats::ALL.filter(|by| holds[by].is_some_and(|holds| holds <= last));
         let heeded = (Seats::ALL - view.unheeded).filter(|by| words[by] != Word::Worthless);
         let backed = (within(held) & heeded).iter().filter_map(|by| holds[by]);

@@ -136,3 +136,14 @@ fn a_seal_names_nothing_that_a_seat_signed_after_a_gap() {
     rig.hold("1234567", 104).say("0123456", 140, Mark { lacked: seats("7"), ..firm() });
     assert_eq!(rig.hold("7", 170).condemn(7).deliberate().own_seal(7), Some(104));
 }
+
+#[test]
+fn a_seal_beyond_what_an_honest_one_can_name_raises_no_cut() {
+    let mut away = Rig::racing(100);
+    away.hold("1234567", 104).say("0123456", 140, Mark { lacked: seats("7"), ..firm() });
+    for rig in [&mut away, &mut Rig::racing(100)] {
+        let own = rig.hold("7", 600).condemn(7).deliberate().own_seal(7).unwrap();
+        rig.seal("12346", 7, own).seal("5", 7, 600);
+        assert!(rig.accepts(cut("7", own)) && rig.accepts(cut("7", 600)));
+    }
+}

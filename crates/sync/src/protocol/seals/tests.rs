@@ -26,11 +26,11 @@ fn sealed(holdings: &[(&str, i32)]) -> Seals<()> {
     seals
 }
 
-fn view(awaited: &str, held: i32) -> View<impl Fn(Seat, Term) -> Frame + use<>> {
+fn view(awaited: &str, held: i32) -> View<impl Fn(Seat, Term) -> Holding + use<>> {
     View {
         awaited: seats(awaited),
         unheeded: Seats::NONE,
-        held: move |_, _| Frame(held),
+        held: move |_, _| Frame(held).into(),
         passed: FIRST_FRAME,
     }
 }
