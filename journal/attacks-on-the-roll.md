@@ -1,8 +1,8 @@
 # Attacks on the roll
 
-The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then three people who
+The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then four people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-twenty ways in. Five of them let a single liar deny the result.
+twenty-six ways in. Five of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -24,6 +24,12 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10, 0 of 80 |
 | A liar signs a term far ahead for three seats, returns in the next, shows an old condemnation of the first, and stops. The three seal cells that nobody else asks for, and everyone spares the liar while a cut is under way (`seal-on-a-term-left-behind`) | 1 | All condemned streams were cut together, and any of them made peers lenient | A term that is not followed is cut last, and spares nobody | 3 of 10, 0 of 60 |
 | The same with a suspended seat, whose cells come after a gap that nobody can fetch across (`seal-beyond-a-gap`) | 2 | A seal named all that was held | Of a seat that is away it names only what can have been used | 4 of 10, 0 of 60 |
+| A second liar seals those cells instead, and the few who hold them take its seal for backed | 2 | Only honest seals were limited | No seal is backed by more than an honest one could name | 12 of 12, 0 of 12 |
+| The same for a term left behind. That cut holds up nothing, but fails for 40 s, and the next real one meets rounds of 3 s. One liar froze the race for 13 s with it | 3 | The same | The same | 10 of 12, 0 of 12 |
+| The same with no gap, in 780 fat runs that take 19 s to fetch | 2 | Whatever was held of a racing stream backed a seal | The same | 6 of 6, 0 of 12 |
+
+We mended the seals five times before we had the rule behind all five: **what a peer may seal and what it counts as backed are one
+function.** A voter still accepts any cut that it can reach, since a seal between two voters' limits would otherwise split them.
 
 Ignoring a condemned seat's seal altogether deadlocked two races in 36,000: such a seat votes for no cut below its own seal, and a bare
 quorum may need it. Heeding such seals from round 3 on brought the attack back, since a third reader found a way to waste the first

@@ -22,7 +22,8 @@ inputs really came:
 - 7.2 ms if they come closer than that;
 - up to 31.5 ms if most come too late even for that, where the lag would be high anyway and a steady lag is better than
   a ragged one;
-- up to 100 ms if most would miss that too (`fault-search.md` says why).
+- up to 100 ms if most would miss that too (`fault-search.md` says why);
+- the next size up whenever inputs miss one twice a second ([budgets.md](budgets.md#bursts-from-the-edge-of-the-map)).
 
 It changes by a quarter of a millisecond a beat, which can't be seen.
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use skidline_sync::wire::Term;
 use skidline_sync::{Frame, Seat, Seats};
 
-use super::code::{Complaint, Seals, View};
+use super::code::{Complaint, Holding, Seals, View};
 use super::peer::Peer;
 use super::stream::{NOTHING, StreamId};
 use super::world::{Action, World, plain_mark};
