@@ -13,17 +13,6 @@ use crate::protocol::run::Claim;
 use crate::protocol::stream::Stream;
 use crate::{Frame, Time};
 
-/// What kind of path a stream takes, which says in which datagrams a new run goes again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Path {
-    /// Losses come together, so the copies are spread out.
-    Steady,
-    /// Datagrams overtake one another, and a chain link that overtakes its run is of no use.
-    Jittery,
-    /// It is a second path, so once is enough.
-    Standby,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cursor {
     /// What the far end last said that it holds, and since when it has.
@@ -64,8 +53,14 @@ impl Cursor {
     /// The least that takes the far end to the end of the newest `claim`, in a beat's first datagram.
     ///
     /// A run is most of a datagram, and has nearly always arrived long before its acknowledgement. So
-    /// it goes three times while that could be in time, or once over a standby, and then only now and then.
-    pub fn poll_newest(&mut self, claim: &Claim, path: Path, unanchored: bool, now: Time) -> Part {
+    /// it goes three times while that could be in time, or once over a `standby`, and then only now and then.
+    pub fn poll_newest(
+        &mut self,
+        claim: &Claim,
+        standby: bool,
+        unanchored: bool,
+        now: Time,
+    ) -> Part {
         let signed = claim.run.body.last;
         let sent = if self.run.0 == signed { self.run.1 } else { 0 };
         self.run = (signed, sent + 1);
@@ -74,12 +69,7 @@ impl Cursor {
         }
         // In an outage none of the three may have come, and asking for another takes a round trip.
         let is_stuck = now - self.moved >= 6 * FRAME;
-        let repeats = sent.is_multiple_of(12)
-            || match path {
-                Path::Steady => matches!(sent, 1 | 3) || is_stuck,
-                Path::Jittery => matches!(sent, 1 | 2) || is_stuck,
-                Path::Standby => false,
-            };
+        let repeats = sent.is_multiple_of(12) || !standby && (matches!(sent, 1 | 3) || is_stuck);
         let lacks = self.held.is_none_or(|(_, held)| held < signed);
         Part::of(claim, unanchored || lacks && repeats)
     }

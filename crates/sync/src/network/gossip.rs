@@ -259,13 +259,12 @@ impl Gossip {
 impl Post {
     fn is_due(&self, link: &Link, repeats: u32, now: Time) -> bool {
         let resend = self.deliveries[link.seat].resend;
+        let answer_due = link.answer_due();
         let first_hand =
             self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
         // All at once, a checkpoint's votes would hold up the next inputs on the line.
         let regular = matches!(self.topic, Topic::Checkpoint { regular: true, .. });
         let stagger = if regular { FRAME } else { Duration::ZERO };
-        // Nobody waits for those, so they don't go again while a slow receipt may yet come.
-        let answer_due = link.answer_due() + if regular { link.scatter() } else { Duration::ZERO };
         let turn = (link.seat.index() + MAX_SEATS - self.seat.index() - 1) % MAX_SEATS;
         let wait = match resend.sends {
             0 if first_hand => stagger * turn as u32,

@@ -244,12 +244,10 @@ impl Link {
     }
 
     /// Whether a report is due, so many `beats` after the last datagram. It is while it asks for something
-    /// and once after. Over a far or jittery link, word that an input came is too late to settle it by,
-    /// so that gets fewer.
+    /// and once after. A far peer's word that an input came is too late to settle it by, so that gets fewer.
     pub fn poll_report(&mut self, beats: u32, is_asking: bool) -> bool {
         let (since, was_asking) = (self.owed.report.0 + beats, self.owed.report.1);
-        let is_slow = self.round_trip().is_some_and(|least| least + self.scatter() > NEAR);
-        let every = if is_slow { 4 } else { 2 };
+        let every = if self.round_trip() > Some(NEAR) { 4 } else { 2 };
         let is_due = is_asking || was_asking || since >= every;
         self.owed.report = (if is_due { 0 } else { since }, is_asking);
         is_due
@@ -306,11 +304,6 @@ impl Link {
     /// How much longer than the quickest its datagrams usually take.
     pub fn jitter(&self) -> Duration {
         Duration::from_micros(self.far.as_ref().map_or(0, |far| far.jitter as u64 * STAMP_US))
-    }
-
-    /// How much longer than [`round_trip`](Self::round_trip), which is the least, a slow one takes.
-    pub fn scatter(&self) -> Duration {
-        3 * self.jitter()
     }
 
     /// How many bytes a second this peer's line takes, as far as this link shows.

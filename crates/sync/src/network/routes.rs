@@ -35,7 +35,7 @@ fn smooth(average: &mut Option<Micros>, sample: Micros) {
 
 /// The longest that a working link goes with no new input. Jitter and skipped beats add to it.
 fn longest_gap(link: &Link) -> Duration {
-    if link.margin.skips() { 2 * QUIET } else { link.scatter().clamp(QUIET, 2 * QUIET) }
+    if link.margin.skips() { 2 * QUIET } else { (3 * link.jitter()).clamp(QUIET, 2 * QUIET) }
 }
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -3,11 +3,10 @@
 use std::cmp::Reverse;
 
 use super::Network;
-use super::cursor::Path;
 use super::link::{Link, NEAR};
 use super::routes::Wants;
 use super::scheduler::Class;
-use crate::base::time::{Beat, FRAME};
+use crate::base::time::Beat;
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Terms;
@@ -377,11 +376,6 @@ impl Network {
             None => packet.push(&part),
         };
         let Some(its) = theirs else { return push(packet, Part::of(newest, true)).then_some(()) };
-        let path = match () {
-            () if seat != self.me && !its.relays.needed.contains(seat) => Path::Standby,
-            () if link.jitter() > 2 * FRAME => Path::Jittery,
-            () => Path::Steady,
-        };
         let cursor = &mut link.owed.cursors[seat];
         // A racing peer can use nothing beyond a gap, so closing it is as pressing as the stream itself.
         let is_waiting = supply.situation.racing.contains(to) && class != Some(Class::Standby);
@@ -391,7 +385,8 @@ impl Network {
                 return None;
             }
         }
-        push(packet, cursor.poll_newest(newest, path, its.unanchored.contains(seat), now))
+        let is_standby = seat != self.me && !its.relays.needed.contains(seat);
+        push(packet, cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat), now))
             .then_some(())
     }
 

@@ -32,13 +32,6 @@ impl Rig {
         })
     }
 
-    /// Has had datagrams from seat 1 that took `jitter` longer than the quickest.
-    fn jittery(&mut self, jitter: Duration) -> &mut Rig {
-        self.measure("1", ms(20)).pass(jitter);
-        (0..200).for_each(|_| _ = self.send(1, Part::Extra));
-        self
-    }
-
     /// Which of seats 1 to 4 are asked to pass on seat 7's inputs.
     fn relays_of_7(&mut self) -> Seats {
         let sent = self.report("1234", holding(120)).line(ROOMY).sends();
@@ -82,8 +75,6 @@ fn an_unacknowledged_run_goes_three_times_at_first_or_once_over_a_second_path() 
         |rig: &mut Rig, claim| pattern(13, || claims(&rig.sends_1(ROOMY)[0]).contains(&claim));
     let plain = whole(prolonged().asked_for(Redundancy::Plain, 15), (0, 18));
     assert_eq!(plain, "xx.x........x");
-    let jittery = whole(prolonged().jittery(ms(60)).asked_for(Redundancy::Plain, 15), (0, 18));
-    assert_eq!(jittery, "xxx.........x");
     assert!(!whole(prolonged().asked_for(Redundancy::Plain, 16), (0, 18)).contains('x'));
     assert_eq!(whole(prolonged().stalled_on_0(-48), (0, 18)), plain, "that is no gap");
     let stuck = whole(prolonged().asked_for(Redundancy::Plain, 15).pass(7 * FRAME), (0, 18));
@@ -185,18 +176,6 @@ fn a_near_peer_gets_every_other_report_and_a_far_one_fewer_while_there_is_nothin
     };
     assert_eq!([reports(149, "1234567"), reports(151, "1234567")], [".x.x", "...x"]);
     assert_eq!(reports(151, "123456"), "xxxx");
-}
-
-#[test]
-fn a_jittery_link_gets_as_few_reports_as_a_far_one() {
-    let reports = |jitter| {
-        let mut rig = Rig::racing(10);
-        rig.jittery(ms(jitter)).asked_for(Redundancy::Plain, 10);
-        let Network { routes, now, .. } = rig.network();
-        Seats::ALL.iter().for_each(|seat| _ = routes.came_direct(seat, Frame(10), now.session));
-        pattern(4, || rig.reports(ROOMY).is_some())
-    };
-    assert_eq!([30, 60].map(reports), [".x.x", "...x"]);
 }
 
 #[test]
