@@ -139,9 +139,6 @@ impl Network {
     pub fn handle_lateness(&mut self, from: Seat, (frame, beats): (Frame, u8), lateness: Micros) {
         self.routes.timed(from, from, lateness);
         self.meter.loss[from].arrived(frame, beats);
-        if lateness.0 > -45_000 {
-            self.routes.uneasy_until = self.now.session + Duration::from_secs(40);
-        }
         let to_spare = u64::try_from((TOLERANCE - lateness).0).ok();
         if let Some((link, to_spare)) = self.links.get_mut(from).zip(to_spare) {
             link.margin.arrived(Duration::from_micros(to_spare), beats);

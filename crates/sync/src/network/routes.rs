@@ -69,8 +69,6 @@ pub struct Routes {
     seats: PerSeat<Route>,
     /// Links have been seen to fail one at a time, so until then no margin is taken to be enough.
     wary_until: Time,
-    /// An input has lately come with little time to spare.
-    pub uneasy_until: Time,
     /// For each peer, the streams of which it sent a link that fits no run held here. Only that
     /// peer is told, or a liar's false links would have everyone sending whole runs all the time.
     pub unanchored: PerSeat<Seats>,
@@ -133,7 +131,7 @@ impl Routes {
             relays[..rich].rotate_left(turn % rich.max(1));
             // A seat can keep its link looking busy and send nothing new.
             let starved = wants.urgent.contains(seat) && ahead > 0;
-            if starved && now < self.uneasy_until {
+            if starved {
                 route.standing_until = now + STANDING;
             }
             let standing = now < route.standing_until.max(self.wary_until);

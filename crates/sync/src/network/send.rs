@@ -253,9 +253,6 @@ impl Network {
         let mut extras = self.downlink.extras().saturating_sub(needed);
         PerSeat::from_fn(|seat| match self.links.get(seat).map(|link| link.margin.redundancy()) {
             _ if self.downlink.is_full() => Redundancy::Sparse,
-            Some(Redundancy::Light) if self.now.session > self.routes.uneasy_until => {
-                Redundancy::Sparse
-            }
             Some(Redundancy::Sometimes | Redundancy::Double) if extras == 0 => Redundancy::Plain,
             redundancy => {
                 extras -= usize::from(redundancy > Some(Redundancy::Plain));
