@@ -52,7 +52,7 @@ impl Signer {
     }
 }
 
-/// Fills `run` with cells, newest first: back to `needed` if there is room, and further if it is cheap.
+/// Fills `run` with cells, newest first: back to `needed` if that takes few spans, and further if it is cheap.
 fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame) {
     let last = run.last;
     for (frame, cell) in (0..MAX_RUN).map(|back| last - back).zip(cells) {
@@ -60,7 +60,9 @@ fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame)
             (count_with(&run.spans, &cell.value), count_with(&run.marks, &cell.mark));
         let free = (spans, marks) == (run.spans.len(), run.marks.len());
         let cheap = spans <= CHEAP_SPANS && marks == run.marks.len();
-        if !Run::has_room_for(spans, marks) || !(frame >= needed || free || cheap) {
+        // A stick changes in every frame. Longer runs would then take the room of their own copies.
+        let is_wanted = frame >= needed && spans <= MIN_RUN as usize;
+        if !Run::has_room_for(spans, marks) || !(is_wanted || free || cheap) {
             return;
         }
         append(&mut run.spans, cell.value);

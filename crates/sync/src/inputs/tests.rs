@@ -270,15 +270,16 @@ fn an_input_is_signed_anew_only_when_it_its_mark_or_its_chain_changes() {
 }
 
 #[test]
-fn a_run_reaches_back_to_what_is_unacknowledged_but_not_before_its_stream() {
-    let first = |from, unacknowledged| {
+fn a_run_reaches_back_to_what_is_unacknowledged_in_eight_spans_at_most() {
+    let first = |held: u64, from, unacknowledged| {
         let mut own = Own::new(life(seat(1)));
-        (0..59).for_each(|value| _ = own.add([value]));
+        (0..59).for_each(|frame| _ = own.add([frame / held]));
         own.stream.forget_before(Frame(from));
         own.unacknowledged = Frame(unacknowledged);
         own.add([59]).first().0
     };
-    assert_eq!([first(0, 59), first(0, 40), first(0, 0), first(57, 0)], [52, 40, 20, 57]);
+    assert_eq!([first(2, 0, 59), first(2, 0, 48), first(2, 0, 0)], [50, 48, 46]);
+    assert_eq!([first(1, 0, 59), first(1, 0, 40), first(1, 57, 0)], [52, 52, 57]);
 }
 
 #[test]

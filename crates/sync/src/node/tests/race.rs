@@ -165,12 +165,12 @@ fn a_run_repeats_what_a_peer_lacks_unless_that_peer_is_far_behind() {
             rig.report("1", |its| its.held = held)
                 .node
                 .simulation
-                .handle_controls(Reading { bits: clock as u64, at: Time(0) });
+                .handle_controls(Reading { bits: clock as u64 / 5, at: Time(0) });
             rig.clock_at(clock).node.sign_inputs();
         }
         rig.stream(0).newest().unwrap().first().0
     };
-    assert_eq!([first(140), first(124), first(123)], [141, 125, first(155)]);
+    assert_eq!([first(128), first(124), first(123), first(155)], [126, 121, 131, 131]);
 }
 
 #[test]
