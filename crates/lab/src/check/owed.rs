@@ -14,6 +14,8 @@ const REMOVED_WITHIN: Duration = Duration::from_secs(5);
 const OUTLASTED: Duration = Duration::from_secs(25);
 /// The most that one flood brings: 5,000 of the longest datagrams a second.
 const FLOOD_KBIT: f64 = 50_000.0;
+/// A machine that wakes a peer later than this once in a hundred times can't keep it in a race.
+const WORKABLE_WAKE_MS: f64 = 20.0;
 
 #[derive(Default)]
 pub struct Owed {
@@ -38,7 +40,8 @@ impl Owed {
         let outnumbered = |members: Seats| 2 * (members & race.liars).len() >= members.len();
         let lost = race.outvoted || race.rulings.memberships().any(outnumbered);
         let Some(scenario) = race.scenario.filter(|_| !lost) else { return Owed::default() };
-        let fit = (scenario.honest() & race.seats).filter(|seat| workable(scenario, seat));
+        let fit = (scenario.honest() & race.seats)
+            .filter(|seat| workable(scenario, seat) && !was_starved(race, seat));
         let steady = fit & scenario.steady();
         let steady_quorum = steady.len() >= quorum(race.seats);
         // A flood that deafens too many cuts the rest off from a quorum as well.
@@ -109,9 +112,15 @@ fn workable(scenario: &Scenario, seat: Seat) -> bool {
         && own.downlink_trace.is_none()
         && scenario.queue(seat) >= Duration::from_millis(20)
         && own.clump_ms <= 60.0
-        && scenario.machine.wake_late_ms <= 20.0
+        && scenario.machine.wake_late_ms <= WORKABLE_WAKE_MS
         && own.clock_ppm.abs() <= 5000.0
         && scenario.step_cost(seat) <= Duration::from_millis(5)
+}
+
+/// Whether a real machine woke the seat later than a simulated one may.
+fn was_starved(race: &Evidence, seat: Seat) -> bool {
+    let mut lateness = race.lives[seat].iter().filter_map(|life| life.end?.1.wake_late_us);
+    lateness.any(|late| late.p99 as f64 / 1e3 > WORKABLE_WAKE_MS)
 }
 
 /// Whether a flood fills the seat's downlink before the library sees a byte of it.

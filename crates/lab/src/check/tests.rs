@@ -544,6 +544,20 @@ fn promise_3_only_a_hold_by_the_machine_just_then_excuses_a_steady_seat() {
 }
 
 #[test]
+fn a_real_machine_is_held_to_the_same_scheduling_delay_as_a_simulated_one() {
+    let woken = |p99| {
+        let race = (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
+        race.edit(3, |entry| {
+            if let Entry::End(end) = entry {
+                end.wake_late_us = Some(crate::trace::WakeLate { p99, max: p99 });
+            }
+        })
+    };
+    breaks(woken(20_000), "seat 3, frame 500: lost an input");
+    holds(woken(20_001));
+}
+
+#[test]
 fn promise_1_a_seat_that_is_heard_is_never_timed_out() {
     let flagged = |faults: &str, own: &str| {
         let race = Fixture::new(faults, &[(3, 306, None)]).edit_all(|entry| match entry {
