@@ -1,6 +1,6 @@
 # Second datagrams, relays, or both; and which links get them
 
-> A receiver now also counts what it asks for against its own downlink ([queues.md](queues.md)).
+> A receiver now also counts what it asks for against its own downlink ([queues.md](queues.md)). [upload.md](upload.md) has what was saved since.
 
 With the cushion, `edge` still stalled 7.8%: 2% loss on four links with no frame to spare. `world` stalled 1.4%, about
 half from loss on its longest links and half from their 40 ms outages. The uplink is 1,000 kbit/s and we may use 800.
