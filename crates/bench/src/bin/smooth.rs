@@ -1,7 +1,7 @@
 //! Simulates races on displays, prints their figures, and fails if one is worse than its limit.
 //!
-//! The limits are what 100 races measured, and about a third more or one refresh.
-//! Lower one when its figure improves.
+//! The limits are what 100 races measured, and up to about a third more or one refresh.
+//! Upload gets a twentieth more. Lower one when its figure improves.
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -64,19 +64,23 @@ const fn troubled(source: Source, stall: [f64; 2], limits: &'static [Limit]) -> 
     Row { may_suspend: true, ..steady(source, stall, limits) }
 }
 
-const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 800.0), (ResultWaitMs, P99, 1000.0)];
+const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 720.0), (ResultWaitMs, P99, 1000.0)];
 const ROWS: &[Row] = &[
-    steady(File("metro"), [0.0, 0.06], &[(UploadKbit, WORST, 400.0)]),
-    steady(File("jitter"), [0.09, 0.2], &[]),
-    steady(File("world"), [0.32, 0.75], &[]),
-    steady(File("edge"), [0.2, 0.8], &[]),
-    steady(OneThread("metro"), [0.0, 0.06], &[]),
+    steady(File("metro"), [0.0, 0.03], &[(UploadKbit, WORST, 380.0)]),
+    steady(File("jitter"), [0.09, 0.2], &[(UploadKbit, WORST, 650.0)]),
+    steady(File("world"), [0.32, 0.75], &[(UploadKbit, WORST, 565.0)]),
+    steady(File("edge"), [0.15, 0.35], &[(UploadKbit, WORST, 545.0)]),
+    steady(OneThread("metro"), [0.0, 0.03], &[]),
     steady(OneThread("jitter"), [0.09, 0.26], &[]),
-    steady(OneThread("world"), [0.29, 0.8], &[]),
+    steady(OneThread("world"), [0.29, 0.7], &[]),
     steady(OneThread("edge"), [0.06, 0.3], &[]),
-    steady(Drawn(0), [0.06, 0.55], &[]),
-    troubled(Drawn(2), [0.38, 7.0], &[(BystanderStallPercent, MEDIAN, 0.13)]),
-    troubled(File("wifi"), [0.57, 2.5], &[(BystanderStallPercent, MEDIAN, 0.12)]),
+    steady(Drawn(0), [0.06, 0.4], &[]),
+    troubled(Drawn(2), [0.34, 4.8], &[(BystanderStallPercent, MEDIAN, 0.13)]),
+    troubled(
+        File("wifi"),
+        [0.57, 2.3],
+        &[(BystanderStallPercent, MEDIAN, 0.12), (UploadKbit, WORST, 420.0)],
+    ),
     troubled(
         File("home"),
         [0.57, 2.1],
@@ -86,16 +90,16 @@ const ROWS: &[Row] = &[
     troubled(
         File("dropout"),
         [1.25, 2.1],
-        &[(FreezeMs, MEDIAN, 235.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1700.0)],
+        &[(FreezeMs, MEDIAN, 235.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1650.0)],
     ),
     steady(
         File("beyond"),
-        [1.0, 3.2],
-        &[(LagMedianFrames, MEDIAN, 9.1), (LagMedianFrames, WORST, 10.1)],
+        [0.7, 2.9],
+        &[(LagMedianFrames, WORST, 9.1), (UploadKbit, WORST, 545.0)],
     ),
     troubled(File("more/hitch"), [0.05, 0.17], &[(FreezeMs, P99, 67.0)]),
     troubled(File("more/lag-switch"), [1.2, 1.5], &[]),
-    steady(File("more/thin-uplink"), [0.87, 2.3], &[]),
+    steady(File("more/thin-uplink"), [0.52, 1.3], &[]),
 ];
 
 impl Source {
