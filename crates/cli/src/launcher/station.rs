@@ -61,6 +61,13 @@ impl Station {
         if self.vacated {
             return Ok(());
         }
+        if self.socket.is_none() {
+            // On Windows the port went with the last process. Another program may have taken it since,
+            // and Wine can fail to free it. The seat then comes back at a new address.
+            let socket = UdpSocket::bind(self.orders.listen).or_else(|_| bind())?;
+            self.orders.listen = socket.local_addr()?;
+            self.socket = Some(socket);
+        }
         if let Some(socket) = &self.socket {
             // What was sent to a seat with no process is lost.
             let mut unread = Udp::new(socket.try_clone()?, Default::default())?;
