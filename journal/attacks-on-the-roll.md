@@ -1,8 +1,8 @@
 # Attacks on the roll
 
-The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then four people who
+The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then five people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-twenty-six ways in. Five of them let a single liar deny the result.
+twenty-eight ways in. Six of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -19,6 +19,7 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A false first report keeps a restarted seat from ever voting (`false-first-report`) | 1 of 5, or 3 | It had to hold what a quorum of the *others* reported | Being level with a race that flows will do too | 8 of 8, 0 of 4 |
 | A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
+| When a seat crashes, the liar tells three that it had its input and the rest that it lacked it, in a run that no relay carries. The three wait for a cell that was never signed | 1 | Only decided frames were compared, and the three never decided one that differs | A peer that is stuck is sent the verdicts that it waits on, and so gets the proof | 15 of 18, 0 of 24 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
 | Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats can raise a proposal, but make no voter refuse one | 3 of 16, 0 of 40 |
 | Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10, 0 of 80 |
@@ -90,6 +91,9 @@ The first stood until a fourth reader turned it round. A juror's deadline follow
 supplies that number. The liar was uneven toward one juror, and then sent single inputs just past the deadlines of the other six. Those
 can't tell a juror that is slow from one that has been made patient. What they do know is that the input was late for all six of them.
 So we deleted the rule. **A slow juror can again get a Wi-Fi seat charged**, but no liar can do so to a seat whose inputs are in time.
+
+**Another that we left.** Valid votes for ever later rounds, given to one rival to pass on, take its upload from 380 to 660 kbit/s, or 910
+with three liars. On lines of 600 kbit/s that is 1.5% stall, or 4% with three. Nobody was benched.
 
 ## Two medians
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skidline_sync::{Certified, Change, Frame, Seat, Seats, Why};
+use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats, Why};
 
 use super::owed::{Owed, begun_by, faults_of, loading_time};
 use super::{Found, certificates};
@@ -76,7 +76,10 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
             // can tell who is wrong.
             let racing = |&it: &Seat| !race.rulings.out_during(it, first_bad, third);
             let sound = (race.seats - race.unsound - race.liars).iter().filter(racing);
-            third <= reach
+            // A void may come between the roll's removal of its cheater and the record of that.
+            let is_named =
+                race.statement().is_some_and(|it| it.outcome == Outcome::Void { cheater: seat });
+            third + if is_named { interval } else { 0 } <= reach
                 && sound.count() >= quorum(members_at(race, first_bad))
                 && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))

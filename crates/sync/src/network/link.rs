@@ -105,6 +105,8 @@ pub struct Owed {
     pub digest: Option<(Frame, Bytes<8>)>,
     /// The last frame at which the digests matched.
     pub agreed: Option<Frame>,
+    /// It has named that frame twice running, so the verdicts on the next are audited.
+    pub is_stuck: bool,
     /// They differ: the stream and frame whose signed original goes next.
     pub audit: Option<(Seat, Term, Frame)>,
 }

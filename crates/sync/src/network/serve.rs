@@ -175,20 +175,27 @@ impl Network {
         }
     }
 
-    /// If `to` has settled other inputs, sends it the signed originals. Two of them will make a proof.
+    /// If `to` has settled other inputs, or is stuck, sends it the signed originals. Two of them will make a proof.
     fn write_audit(&mut self, supply: &Supply, to: Seat, class: Class, packet: &mut Packet) {
         let Some(link) = self.links.get_mut(to) else { return };
         let (owed, decided) = (&mut link.owed, supply.history.frame());
         if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= decided) {
             match supply.history.at(frame).map(|own| own.digest().prefix() == theirs) {
-                Some(true) => (owed.agreed, owed.audit) = (Some(frame), None),
+                // A forked verdict can keep a peer from ever deciding a frame that differs.
+                Some(true) if owed.agreed == Some(frame) => {
+                    owed.is_stuck = true;
+                    owed.audit = owed.audit.or(Seat::new(0).map(|seat| (seat, 0, Stream::NOTHING)));
+                }
+                Some(true) => (owed.agreed, owed.audit, owed.is_stuck) = (Some(frame), None, false),
                 Some(false) if owed.audit.is_none() => {
+                    owed.is_stuck = false;
                     owed.audit = Seat::new(0).map(|seat| (seat, 0, Stream::NOTHING))
                 }
                 _ => {}
             }
         }
         let Some((first_seat, first_term, resume)) = owed.audit.take() else { return };
+        let until = owed.agreed.filter(|_| owed.is_stuck).map_or(decided, |stuck| stuck + 1);
         let streams = supply
             .streams
             .iter()
@@ -199,7 +206,7 @@ impl Network {
                 if (seat, term) == (first_seat, first_term) { resume.max(agreed) } else { agreed };
             let mut next = from;
             for claim in
-                stream.claims_from(from).take_while(|it| it.first() <= decided + Deadlines::LONGEST)
+                stream.claims_from(from).take_while(|it| it.first() <= until + Deadlines::LONGEST)
             {
                 if !self.scheduler.push(class, packet, &Part::of(claim, true)) {
                     return owed.audit = Some((seat, term, next));

@@ -22,8 +22,8 @@ impl Rig {
 
     /// The claims sent to seat 1 once it has given this digest of a frame.
     fn audit(&mut self, frame: i32, digest: Bytes<8>) -> Vec<(usize, i32)> {
-        let turn = |_| claims(&self.send(1, Part::Digest(Frame(frame), digest)).served(|_| {}));
-        (0..3).flat_map(turn).collect()
+        self.send(1, Part::Digest(Frame(frame), digest));
+        (0..3).flat_map(|_| claims(&self.served(|_| {}))).collect()
     }
 
     fn needs_snapshot(&mut self) -> &mut Rig {
@@ -112,6 +112,16 @@ fn an_audit_begins_where_the_digests_last_agreed() {
     let mut rig = Rig::racing(100);
     assert_eq!(rig.audit(100, rig.node.facts().history().roll().digest().prefix()), []);
     assert_eq!(rig.race_to(110).audit(110, Bytes::default())[..2], [(0, 116), (1, 110)]);
+}
+
+#[test]
+fn a_peer_that_is_stuck_is_sent_the_originals_of_the_verdicts_that_it_waits_on() {
+    let mut rig = Rig::racing(100);
+    let digest = rig.node.facts().history().roll().digest().prefix();
+    assert_eq!(rig.audit(100, digest), []);
+    let sent = rig.race_to(110).race_to(160).race_to(170).audit(100, digest);
+    let of_7 = Vec::from_iter(sent.iter().filter(|it| it.0 == 7).map(|it| it.1));
+    assert!(of_7.last() >= Some(&131) && !of_7.contains(&170), "{of_7:?}");
 }
 
 #[test]
