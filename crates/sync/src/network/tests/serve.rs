@@ -119,9 +119,8 @@ fn a_peer_that_is_stuck_is_sent_the_originals_of_the_verdicts_that_it_waits_on()
     let mut rig = Rig::racing(100);
     let digest = rig.node.facts().history().roll().digest().prefix();
     assert_eq!(rig.audit(100, digest), []);
-    let sent = rig.race_to(110).race_to(160).race_to(170).audit(100, digest);
-    let of_7 = Vec::from_iter(sent.iter().filter(|it| it.0 == 7).map(|it| it.1));
-    assert!(of_7.last() >= Some(&131) && !of_7.contains(&170), "{of_7:?}");
+    let sent = rig.race_to(150).race_to(200).audit(100, digest);
+    assert!(sent.contains(&(7, 150)) && !sent.contains(&(7, 200)), "{sent:?}");
 }
 
 #[test]

@@ -46,6 +46,17 @@ fn a_firm_peer_whose_settled_input_is_dropped_has_to_rejoin() {
 }
 
 #[test]
+fn a_released_input_that_is_dropped_costs_no_rejoin_if_it_turns_out_to_be_after_the_finish() {
+    let rejoins = |dropped: i32| {
+        let mut rig = Rig::racing(FINISH - 10);
+        rig.hold("0", FINISH + 20).hold("1234567", dropped + 1).clock_at(FINISH + 10).exchange();
+        rig.say("1234567", FINISH + 20, lacking("0")).catch_up();
+        rig.node.recovery.has_lost_state()
+    };
+    assert_eq!([FINISH, FINISH + 1].map(rejoins), [true, false]);
+}
+
+#[test]
 fn a_seat_is_unheard_only_if_neither_its_datagrams_nor_its_inputs_come() {
     let mut rig = Rig::racing(100);
     let relayed = Part::Inputs(rig.field.claim(5, 110, &[(1, 20)]));
