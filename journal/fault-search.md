@@ -199,3 +199,8 @@ back what an honest seat needs until two honest peers wait for it too. Both are 
 **Search with overflow checks on.** The long runs above used builds in which arithmetic wraps. The first thousand races on a build that
 checks it found a panic: when both seats of a duel left, the liars among no members came to −1. A studio's debug build would have
 crashed there. The default profile is optimised and checks, so `cargo run -- search` is the stricter search.
+
+**A mend that was worse than its bug.** A seat that is catching up at the finish can have an input dropped in a frame after the last, before
+its game knows where the last is. It then reloads for nothing (`undone-just-after-the-finish`). We put off giving up the state until the undone
+frame had been settled (`9bdb3a3`). Within 26,500 races, two games came out of a hitch and settled frames that their nodes knew to be wrong.
+Taking frames back from the game would mend that too, but the reload is harmless, so we took the mend out and the checker allows it.

@@ -83,7 +83,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none: attacks | passing on a second seal, and noticing a juror's false word | `a_second_seal_is_passed_on`, `a_drop_shows_that_a_juror_has_lied` |
 | `seal-on-a-term-left-behind`, `seal-beyond-a-gap` | seals that the others can't back | `a_term_that_nobody_follows`, `a_seal_names_nothing` |
 | none: attacks | backing a seal only by what is usable, blaming no juror, and waiting for no condemned leader | `a_seal_beyond_what_an_honest_one`, `a_stall_for_a_verdict_is_blamed`, and in the lab `one_liar_that_spoils_three_rounds` |
-| `undone-just-after-the-finish` | waiting until an undone frame is settled before the state is given up | `a_released_input_that_is_dropped_costs_no_rejoin` |
+| `undone-in-a-hitch` | giving up the state as soon as a released frame is undone | `a_released_input_that_is_dropped_is_never_settled` |
 | none: an attack | auditing a peer that is stuck | `a_peer_that_is_stuck_is_sent_the_originals` |
 | none: attacks | a late polka, and a late seal | `after_a_polka_has_come_to_nothing`, `a_condemned_seats_seal_raises` |
 | `thin-lines-and-a-late-start`, `thin-lines-and-one-quits`, `thin-lines-and-mashing`, `thin-lines-and-three-restarts` | measuring the way out alone, a queue's rise, the line's speed, and telling skipped beats from loss | `only_a_queue_on_the_way_out`, `a_queue_shows_before`, `the_fastest_of_two_links`, `beats_that_were_skipped` |
@@ -104,4 +104,4 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `all-uplinks-full` | A peer now measures its uplink's own queue, and no longer infers it from its round trips and its downlink. |
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `undone-just-after-the-finish`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |

@@ -16,8 +16,6 @@ pub struct SimulationProxy {
     /// The beats since the simulation was last heard from.
     missed: u32,
     released: Frame,
-    /// The first of those that has been decided anew, until the simulation has settled it or finished before it.
-    undone: Option<Frame>,
     settled: Frame,
     shown: Frame,
     /// The frame up to which it was last told that all inputs are here.
@@ -35,7 +33,6 @@ impl SimulationProxy {
             controls: Controls::new(buttons),
             missed: 0,
             released: Frame::START,
-            undone: None,
             settled: Frame::START,
             shown: Frame::START,
             complete: None,
@@ -129,22 +126,6 @@ impl SimulationProxy {
         self.handle_cue(Cue::Decided(decided));
     }
 
-    /// Takes a frame that has been decided anew.
-    pub fn handle_undo(&mut self, frame: Frame) {
-        if frame <= self.released() {
-            self.undone = Some(self.undone.map_or(frame, |first| first.min(frame)));
-        }
-    }
-
-    pub fn has_undone_frame(&self) -> bool {
-        self.undone.is_some()
-    }
-
-    /// That frame, once the simulation has `settled` it. It may turn out to lie after the finish.
-    pub fn poll_spoilt(&mut self, settled: Frame) -> Option<Frame> {
-        self.undone.take_if(|&mut frame| frame <= settled)
-    }
-
     pub fn handle_load(&mut self, load: Load) {
         let (own, signed) = (&load.snapshot.checkpoint, &load.certified);
         assert_eq!(
@@ -167,12 +148,12 @@ impl SimulationProxy {
     pub fn handle_loaded(&mut self, success: bool) -> Option<Load> {
         let load = self.loading.take().filter(|_| success)?;
         let frame = load.certified.frame;
-        (self.released, self.settled, self.finish, self.undone) = (frame, frame, None, None);
+        (self.released, self.settled, self.finish) = (frame, frame, None);
         Some(load)
     }
 
     pub fn handle_finish(&mut self, finish: Placings) {
-        (self.finish, self.undone) = (Some(finish), None);
+        self.finish = Some(finish);
     }
 
     pub fn handle_progress(&mut self, settled: Frame, shown: Frame) {

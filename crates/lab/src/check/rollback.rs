@@ -6,6 +6,9 @@ use super::{Found, has_good_line};
 use crate::evidence::{Evidence, Life};
 use crate::trace::Entry;
 
+/// A seat this near the finish may have been given frames beyond it, before its game knew where that is.
+const FINISHING: i32 = 60;
+
 pub fn check(race: &Evidence, found: &mut Found) {
     race.all_lives().for_each(|life| timeline(race, life, found));
 }
@@ -69,9 +72,12 @@ fn may_load(
     let near_the_end = race.history.reach() <= settled + interval || race.last_frame() == Some(to);
     let held_up = !race.steady().contains(seat) || race.held_up.contains(seat);
     let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
-    // A poor line can do the same. Skipping to the result gives up no settled frame.
+    // A poor line can do the same. It may skip to the result, or be suspended just after the finish, unrecorded.
     let skips = race.last_frame() == Some(to) && to > settled;
-    let straggler = straggler || skips && race.scenario.is_some_and(|it| !has_good_line(it, seat));
+    let is_late = why == LoadReason::Rejoin
+        && race.last_frame().is_some_and(|last| last - settled <= FINISHING);
+    let straggler =
+        straggler || (skips || is_late) && race.scenario.is_some_and(|it| !has_good_line(it, seat));
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
     // What a seat has settled since it came back stands, so it can only need to catch up. A resumption

@@ -31,15 +31,10 @@ impl Node {
         }
     }
 
-    /// Takes a frame that has been decided anew.
+    /// Gives up the state, if the simulation may have settled a frame that has been decided anew.
     fn undo(&mut self, frame: Option<Frame>) {
-        frame.into_iter().for_each(|frame| self.simulation.handle_undo(frame.max(Frame(0))));
-        self.give_up_spoilt_state(self.simulation.settled());
-    }
-
-    /// Gives up the state, if the simulation has `settled` such a frame.
-    pub(super) fn give_up_spoilt_state(&mut self, settled: Frame) {
-        if let Some(frame) = self.simulation.poll_spoilt(settled) {
+        let frame = frame.map(|frame| frame.max(Frame(0)));
+        if let Some(frame) = frame.filter(|&frame| frame <= self.simulation.released()) {
             self.recovery.handle_lost_state();
             self.checkpoints.handle_undo(frame);
         }

@@ -32,7 +32,6 @@ impl Node {
 
     /// Takes the simulation's news.
     pub fn handle_feedback(&mut self, Feedback { news, settled, shown }: Feedback) {
-        self.give_up_spoilt_state(settled);
         let mut stalled = false;
         for news in news {
             match news {

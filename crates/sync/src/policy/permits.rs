@@ -73,7 +73,6 @@ pub fn may_simulate(facts: &Facts) -> bool {
 pub fn signing_term(facts: &Facts) -> Option<Term> {
     let (me, term) = (facts.me, facts.inputs.own()?.term);
     let may_sign = match (phase(facts), role(facts)) {
-        _ if facts.simulation.has_undone_frame() => false,
         (Phase::Running | Phase::Over, Role::Active) => true,
         (Phase::Running | Phase::Over, Role::Suspended) => keeps_up(facts) && !is_held_up(facts),
         _ => false,

@@ -46,14 +46,10 @@ fn a_firm_peer_whose_settled_input_is_dropped_has_to_rejoin() {
 }
 
 #[test]
-fn a_released_input_that_is_dropped_costs_no_rejoin_if_it_turns_out_to_be_after_the_finish() {
-    let rejoins = |dropped: i32| {
-        let mut rig = Rig::racing(FINISH - 10);
-        rig.hold("0", FINISH + 20).hold("1234567", dropped + 1).clock_at(FINISH + 10).exchange();
-        rig.say("1234567", FINISH + 20, lacking("0")).catch_up();
-        rig.node.recovery.has_lost_state()
-    };
-    assert_eq!([FINISH, FINISH + 1].map(rejoins), [true, false]);
+fn a_released_input_that_is_dropped_is_never_settled_by_a_game_that_was_busy() {
+    let mut rig = Rig::racing(100);
+    rig.hold("0", 120).hold("1234567", 106).clock_at(110).exchange();
+    assert_eq!(rig.say("1234567", 120, lacking("0")).catch_up(), 100);
 }
 
 #[test]
