@@ -1,8 +1,8 @@
 # Attacks on the roll
 
-The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then five people who
+The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then six people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-twenty-eight ways in. Six of them let a single liar deny the result.
+twenty-nine ways in. Six of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -20,6 +20,7 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A cheater keeps its checkpoint votes from a returning seat, so that no standings suit a quorum (`void-with-no-shared-standings`) | 1 of 4 | A void needed certified standings | In late rounds it goes without | 6 of 8, 0 of 8 |
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
 | When a seat crashes, the liar tells three that it had its input and the rest that it lacked it, in a run that no relay carries. The three wait for a cell that was never signed | 1 | Only decided frames were compared, and the three never decided one that differs | A peer that is stuck is sent the verdicts that it waits on, and so gets the proof | 15 of 18, 0 of 24 |
+| One liar is half heard from just before the finish, and two take turns to return and say nothing, which holds its window still | 3 | The finish waited for every window, however long | A window closes a second after it must have run out | 10 of 24, 0 of 24 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
 | Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats can raise a proposal, but make no voter refuse one | 3 of 16, 0 of 40 |
 | Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10, 0 of 80 |

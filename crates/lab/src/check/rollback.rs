@@ -76,8 +76,10 @@ fn may_load(
     let skips = race.last_frame() == Some(to) && to > settled;
     let is_late = why == LoadReason::Rejoin
         && race.last_frame().is_some_and(|last| last - settled <= FINISHING);
-    let straggler =
-        straggler || (skips || is_late) && race.scenario.is_some_and(|it| !has_good_line(it, seat));
+    let is_poor = race.scenario.is_some_and(|it| !has_good_line(it, seat));
+    let mut holds = race.lives[seat].iter().flat_map(Life::holds);
+    let was_held = holds.any(|hold| hold.end + FINISHING >= settled);
+    let straggler = straggler || (skips || is_late) && (is_poor || was_held);
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
     // What a seat has settled since it came back stands, so it can only need to catch up. A resumption

@@ -99,8 +99,15 @@ impl Network {
             *resend = Resend::default();
         }
         let (class, is_due) = (Class::of_sending(resend.sends, to), resend.is_due(answer_due, now));
+        // One that doesn't know that it is out asks for every relay, which uses up its own share.
+        let is_away = (supply.log.lineup().members() - supply.situation.racing).contains(to);
         for height in if is_due { lacked.start } else { *next }..lacked.end {
             let entry = Box::new(supply.log.entries()[height as usize].clone());
+            let class = if is_away && !self.scheduler.allows(class, packet) {
+                Class::Returning
+            } else {
+                class
+            };
             if !self.scheduler.push(class, packet, &Part::Ruled(entry)) {
                 return;
             }

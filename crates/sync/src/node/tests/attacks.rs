@@ -147,3 +147,11 @@ fn a_seal_beyond_what_an_honest_one_can_name_raises_no_cut() {
         assert!(rig.accepts(cut("7", own)) && rig.accepts(cut("7", 600)));
     }
 }
+
+#[test]
+fn a_window_that_neither_runs_out_nor_starts_afresh_is_closed_a_second_late() {
+    let mut rig = Rig::racing(100);
+    rig.hold("07", 900).say("123456", 900, Mark { unheard: seats("7"), ..firm() });
+    let closed = rig.node.attendance.history().windows_closed(Frame(110), seats("7"));
+    assert_eq!(closed, Some(Frame(110 + 600 + 73)));
+}

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use super::verdict::{Evidence, Fate, Waiting, count, fate};
-use super::{Roll, Rules, SeatState};
+use super::{MOST_DROPS, Roll, Rules, SeatState};
 use crate::protocol::FrameInputs;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::ruling::Decision;
@@ -171,12 +171,13 @@ impl History {
         self.rolls.drain(..forgotten as usize);
     }
 
-    /// The first frame from `last` on by which each of `seats` has been heard or removed.
+    /// The first frame from `last` on by which each of `seats` has been heard or removed, or has had its time.
     pub fn windows_closed(&self, last: Frame, mut seats: Seats) -> Option<Frame> {
         let mut rolls = (last.0..=self.frame().0).map_while(|frame| self.at(Frame(frame)));
         let closed = rolls.find(|roll| {
             seats = seats.filter(|it| roll.is_unheard(it) && roll.state(it) != SeatState::Removed);
-            seats.is_empty()
+            // Seats that return and say nothing hold a window still, and liars can do so in turn for ever.
+            seats.is_empty() || self.rules.outlasts_window(roll.frame() - last - 2 * MOST_DROPS)
         });
         closed.map(Roll::frame)
     }
