@@ -37,7 +37,7 @@ That is 2.5 times less CPU, and 2.7 times the floor where it was 6.8. Nearly all
 
 ## Races for each core
 
-By CPU alone a core held 3.7 metro races, and holds 9.5. Within a p99 stall of 0.1%, the machine now [holds 200](density.md),
+By CPU alone a core held 3.7 metro races, and holds 9.5. Within a p99 stall of 0.1%, the machine then [held 200](density.md),
 which is 6.3 a core. The baseline missed that at 70 (0.40%) and stalled 6.1% at 100. The host took about 6% of the CPU away
 during those two runs, so they may be a little hard on it.
 

@@ -1,8 +1,8 @@
 # How many races one machine holds
 
 The aim: a metro peer within 3 times the CPU of a bare UDP peer and within 8 MB, and 400 races at once on 32 cores with a p99 stall
-of at most 0.1%. **The first two are met. The third is not: the machine holds 200.** Unless it says otherwise, figures are from an
-idle virtual machine with 32 AMD EPYC cores, at `662a19c` built with one code generation unit.
+of at most 0.1%. **Today none is met, and the machine holds about 150: see the last section.** Before marks and drops the first two
+were met, and it held 200. Unless it says otherwise, figures are from an idle virtual machine with 32 AMD EPYC cores, at `662a19c` built with one code generation unit.
 
 ## The floor
 
@@ -92,3 +92,29 @@ The 0.1% that metro stalls on a busy machine is the machine's. `sim` takes 1.17 
 
 200 races, timed alternately with `4401af9` on a quiet machine: p99 stall 0.056, 0.028 and 0.056%, against 0.488 (the host was
 busy), 0.028 and 0.028%. Every promise held. One run on a machine with busy neighbours gave 0.36%.
+
+## With marks and drops, at `e4871c6`
+
+The aim was 300 races. **It is missed, and the machine holds fewer than before: about 150, and those not in every run.** A peer
+[costs a fifth more](cpu.md), and 300 races would ask for 39 cores. Timed alternately on a quiet machine with 32 Zen 3 cores, in `metro`
+races of 25 s. The p99 stall of each run, in percent:
+
+| races | `503df00` | `d153ba8` | `e4871c6` |
+|---|---|---|---|
+| 150 | | 0 | 0.135, 0.202, 0.068 |
+| 175 | | | 0.202, 0.327, 0.135 |
+| 200 | 0.134, 0.202, 0.067, 2.4 (the host was busy), 0.068, 0.068 | 0.47 | 0.405, 0.403, 0.537 |
+| 250 | 0.54, 0.60, 1.01 | 7.5 | |
+| 300 | | 47 | |
+
+Every promise held in those runs. **But in deep overload a check has failed, and the cause is not known.** Two more runs at `d153ba8` ended in
+failure, one at 250 races and one at 300, and their output was lost. At `29b6e6b`, runs of 250 and 275 held. In one race of a run of 300, with
+peers woken 70 to 106 ms late and half of all refreshes stalled, the checker said:
+
+```text
+promise 2, seat 6, frame 1483: loaded a snapshot while healthy, at frame 1458
+```
+
+It found nothing else wrong in that run. The traces were not kept. Our guess is that the seat settled its own input on trust, was held by the
+operating system until that was dropped, and had to rejoin. To look for it again:
+`skidline race scenarios/metro.toml --set seconds=25 --races 300 --out DIR`.
