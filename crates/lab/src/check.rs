@@ -93,17 +93,17 @@ pub struct Verdict {
 
 impl Verdict {
     pub(crate) fn of(race: &Evidence) -> Verdict {
-        let owed = Owed::new(race);
+        let (owed, timely) = (Owed::new(race), Owed::in_time(race));
         let mut violations = Vec::new();
         for promise in Promise::ALL {
             let found = &mut Found { promise, violations: &mut violations };
             match promise {
-                Promise::State => state::check(race, &owed, found),
+                Promise::State => state::check(race, &owed, &timely, found),
                 Promise::Rollback => rollback::check(race, found),
-                Promise::Inputs => inputs::check(race, &owed, found),
-                Promise::Rejoin => rejoin::check(race, &owed, found),
+                Promise::Inputs => inputs::check(race, &owed, &timely, found),
+                Promise::Rejoin => rejoin::check(race, &owed, &timely, found),
                 Promise::Result => result::check(race, found),
-                Promise::Ending => ending::check(race, &owed, found),
+                Promise::Ending => ending::check(race, &owed, &timely, found),
             }
         }
         Verdict { violations }

@@ -11,12 +11,12 @@ use crate::evidence::{Befell, Evidence};
 use crate::scenario::FaultKind;
 use crate::trace::Outcome::{Finished, Left, Removed, Void};
 
-pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
     match race.statement().map(|statement| &statement.outcome) {
         Some(&Outcome::Void { cheater }) if !race.liars.contains(cheater) => {
             found.add(cheater, None, "is named as the cheater, but never lied");
         }
-        None if owed.result => {
+        None if timely.result => {
             found.add(None, race.history.reach(), "no result, though a quorum stayed in touch");
         }
         None => {
@@ -31,7 +31,7 @@ pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
         found.add(None, None, "no seat left a trace");
     }
     for seat in race.seats - race.liars {
-        seat_ends(race, owed, seat, found);
+        seat_ends(race, timely, seat, found);
     }
 }
 

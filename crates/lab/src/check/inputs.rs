@@ -17,13 +17,13 @@ const IN_FLIGHT: i32 = 2;
 /// And after it, the time in which what the hold has cost is dropped or charged.
 const CAUGHT_UP: i32 = 12;
 
-pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
     removal_is_final(race, found);
     dropped_as_ruled(race, found);
     same_drops(race, found);
     race.all_lives().for_each(|life| drops_come_first(life, found));
-    owed.untouchable.iter().for_each(|seat| never_benched(race, seat, found));
+    timely.untouchable.iter().for_each(|seat| never_benched(race, seat, found));
     for seat in race.seats - race.liars {
         settled_as_signed(race, seat, found);
         restarts_wait(race, &race.lives[seat], found);

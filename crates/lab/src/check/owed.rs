@@ -36,16 +36,27 @@ pub struct Owed {
 }
 
 impl Owed {
+    /// What is owed however busy the machine was. That may cost time, but never a right answer.
     pub fn new(race: &Evidence) -> Owed {
+        Owed::without(race, Seats::NONE)
+    }
+
+    /// What is owed by a certain time. That takes a machine which woke its peers when they asked.
+    pub fn in_time(race: &Evidence) -> Owed {
+        Owed::without(race, race.seats.filter(|seat| was_starved(race, seat)))
+    }
+
+    fn without(race: &Evidence, starved: Seats) -> Owed {
         let outnumbered = |members: Seats| 2 * (members & race.liars).len() >= members.len();
         let lost = race.outvoted || race.rulings.memberships().any(outnumbered);
         let Some(scenario) = race.scenario.filter(|_| !lost) else { return Owed::default() };
-        let fit = (scenario.honest() & race.seats)
-            .filter(|seat| workable(scenario, seat) && !was_starved(race, seat));
+        let fit =
+            (scenario.honest() & race.seats).filter(|seat| workable(scenario, seat)) - starved;
         let steady = fit & scenario.steady();
         let steady_quorum = steady.len() >= quorum(race.seats);
         // A flood that deafens too many cuts the rest off from a quorum as well.
-        let deafened = race.seats.filter(|it| !is_flooded(scenario, it)).len() < quorum(race.seats);
+        let deafened =
+            race.seats.filter(|it| !is_deafened(scenario, it)).len() < quorum(race.seats);
         let shunned = |seat| deafened || scenario.faults.iter().any(|fault| shuns(fault, seat));
         Owed {
             fit,
@@ -123,10 +134,21 @@ fn was_starved(race: &Evidence, seat: Seat) -> bool {
     lateness.any(|late| late.p99 as f64 / 1e3 > WORKABLE_WAKE_MS)
 }
 
+fn floods_of(scenario: &Scenario, seat: Seat) -> impl Iterator<Item = &Fault> {
+    let floods = move |it: &&Fault| it.lie == Some(Lie::Flood) && it.others().contains(seat);
+    scenario.faults.iter().filter(floods)
+}
+
+/// Whether floods can fill the seat's downlink for a window. No shorter one costs anybody a seat.
+fn is_deafened(scenario: &Scenario, seat: Seat) -> bool {
+    let span: Option<Duration> = floods_of(scenario, seat).map(Fault::lasts).sum();
+    is_flooded(scenario, seat)
+        && span.is_none_or(|span| span + scenario.queue(seat) >= scenario.config.window())
+}
+
 /// Whether a flood fills the seat's downlink before the library sees a byte of it.
 fn is_flooded(scenario: &Scenario, seat: Seat) -> bool {
-    let floods = |fault: &&Fault| fault.lie == Some(Lie::Flood) && fault.others().contains(seat);
-    let flooders: usize = scenario.faults.iter().filter(floods).map(|it| it.seats.len()).sum();
+    let flooders: usize = floods_of(scenario, seat).map(|it| it.seats.len()).sum();
     let needed_kbit = 600.0 + FLOOD_KBIT * flooders as f64;
     flooders > 0 && scenario.downlink_kbit(seat).is_some_and(|kbit| kbit < needed_kbit)
 }
@@ -140,7 +162,7 @@ fn is_heard(scenario: &Scenario, seat: Seat) -> bool {
     is_audible(scenario, seat)
         && faults_of(scenario, seat).all(slows)
         && !cut_off
-        && !is_flooded(scenario, seat)
+        && !is_deafened(scenario, seat)
 }
 
 /// The seats to which the inputs of `seat` usually come within the input delay and the rollback.

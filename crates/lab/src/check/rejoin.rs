@@ -25,10 +25,24 @@ const LONGEST_OUTAGE: f64 = 20.0;
 /// How much longer than the scenario says a real fault may last, and still be what it says.
 const SIGNAL_SLACK: Duration = Duration::from_millis(100);
 
-pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
     loads(race, found);
     let Some(scenario) = race.scenario else { return };
     ranked_last(race, scenario, found);
+    windows(race, scenario, timely, found);
+    // A busy machine may put off a return, but not by so much that it costs the seat.
+    let kept = |owed: &Owed| owed.fit.filter(|_| owed.steady_quorum);
+    for seat in (kept(owed) - kept(timely)) & race.rulings.removed() {
+        let faults: Vec<_> = race.faults_naming(seat).collect();
+        let is_early = |it: &Befell| it.lasted().is_some_and(|t| t + GRACE <= race.config.window());
+        if !faults.is_empty() && always_back_in_time(race, &faults) && faults.iter().all(is_early) {
+            readmitted(race, scenario, seat, found);
+        }
+    }
+}
+
+/// Who is back within the window races again, and who is not is removed.
+fn windows(race: &Evidence, scenario: &Scenario, owed: &Owed, found: &mut Found) {
     if !owed.steady_quorum {
         // Seats that only slept have lost nothing, and with the steady ones they may be a quorum again.
         let has_slept = |seat| {

@@ -10,13 +10,13 @@ use crate::evidence::{Evidence, Life, quorum};
 use crate::scenario::{FaultKind, Lie};
 use crate::trace::Entry;
 
-pub fn check(race: &Evidence, owed: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
     same_states(race, found);
-    checkpoints(race, owed, found);
+    checkpoints(race, timely, found);
     if owed.steady_quorum {
         divergent_are_removed(race, found);
     }
-    sound_are_kept(race, owed, found);
+    sound_are_kept(race, owed, timely, found);
 }
 
 fn same_states(race: &Evidence, found: &mut Found) {
@@ -79,7 +79,8 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
             // A void may come between the roll's removal of its cheater and the record of that.
             let is_named =
                 race.statement().is_some_and(|it| it.outcome == Outcome::Void { cheater: seat });
-            third + if is_named { interval } else { 0 } <= reach
+            let counts = race.history.at(third).iter().any(|line| line.inputs[seat].is_some());
+            third + if is_named && !counts { interval } else { 0 } <= reach
                 && sound.count() >= quorum(members_at(race, first_bad))
                 && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
@@ -128,9 +129,9 @@ fn keeps_lying(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
     })
 }
 
-fn sound_are_kept(race: &Evidence, owed: &Owed, found: &mut Found) {
+fn sound_are_kept(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
     let Some(scenario) = race.scenario else { return };
-    let repairable = owed.steady_quorum && loading_time(scenario).as_secs() < 1;
+    let repairable = timely.steady_quorum && loading_time(scenario).as_secs() < 1;
     let glitched_once = |seat| faults_of(scenario, seat).map(|f| f.kind).eq([FaultKind::Glitch]);
     let sound = if owed.steady_quorum { owed.fit - race.unsound - race.liars } else { Seats::NONE };
     for removal in race.rulings.removals() {
@@ -139,7 +140,7 @@ fn sound_are_kept(race: &Evidence, owed: &Owed, found: &mut Found) {
             found.add(seat, removal.frame, "was removed, though steady and well connected");
         } else if removal.why == Some(Why::TimedOut) && owed.heard.contains(seat) {
             found.add(seat, removal.frame, "was timed out, though it was heard throughout");
-        } else if repairable && owed.fit.contains(seat) && glitched_once(seat) {
+        } else if repairable && timely.fit.contains(seat) && glitched_once(seat) {
             found.add(seat, removal.frame, "was removed for one glitch, instead of repaired");
         } else if removal.why == Some(Why::Divergent) && sound.contains(seat) {
             found.add(seat, removal.frame, "was removed as divergent, though its game was sound");

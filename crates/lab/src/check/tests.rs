@@ -558,6 +558,49 @@ fn a_real_machine_is_held_to_the_same_scheduling_delay_as_a_simulated_one() {
 }
 
 #[test]
+fn a_busy_machine_excuses_no_wrong_answer() {
+    let busy = |race: Fixture| {
+        race.edit_all(|entry| {
+            if let Entry::End(end) = entry {
+                end.wake_late_us = Some(crate::trace::WakeLate { p99: 25_000, max: 25_000 });
+            }
+        })
+    };
+    breaks(busy(Fixture::new("", &[(2, 500, None)])), "was removed, though steady");
+    breaks(busy(Fixture::new(&lie("bad_hash", 5.0), &[])), "seat 7, frame 600: still races");
+    breaks(busy(equivocated(300)), "yet the race is not void");
+    breaks(busy(no_result(Fixture::calm())), "ended up in touch");
+    let away = |s| busy(Fixture::new(&format!("{GONE}, for_s={s}"), &[(3, 306, None)]));
+    breaks(away("8.0"), "was removed, though away for only 8.0 s");
+    assert!(away("8.1").verdict().held(Promise::Rejoin));
+}
+
+#[test]
+fn promise_1_only_a_flood_that_lasts_a_window_excuses_a_removal() {
+    let flagged = |for_s: f64| {
+        let flood = format!("{}, others=[0,1,2,3], for_s={for_s:.1}", lie("flood", 5.0));
+        let race = Fixture::new(&flood, &[(4, 500, None)]);
+        let verdict = race.with_keys("network.downlink_kbit = 2000").verdict();
+        verdict.to_string().contains("was removed, though steady")
+    };
+    assert!(flagged(9.0) && !flagged(10.0));
+}
+
+#[test]
+fn promise_1_a_void_excuses_only_the_record_of_a_removal() {
+    let named = |outs| {
+        let race = Fixture::new(&lie("bad_hash", 5.0), outs);
+        let is_cut_off = |entry: &Entry| match entry {
+            Settle { frame, .. } => frame.0 > 660,
+            _ => matches!(entry, Entry::Ruling(_)),
+        };
+        let race = (0..8).fold(race, |race, index| race.without(index, is_cut_off));
+        voided(race, 7).verdict().to_string().contains("still races")
+    };
+    assert!(named(&[]) && !named(&[(7, 600, None)]));
+}
+
+#[test]
 fn promise_1_a_seat_that_is_heard_is_never_timed_out() {
     let flagged = |faults: &str, own: &str| {
         let race = Fixture::new(faults, &[(3, 306, None)]).edit_all(|entry| match entry {
