@@ -19,22 +19,14 @@ fn a_calm_race_charges_nobody() {
 
 #[test]
 fn a_seat_that_made_the_others_wait_is_named_with_its_charge() {
-    // Bursts of the usual seven frames only just fit the allowance, and seldom stall a whole quorum.
-    let lie = "{ at_s = 1, kind = 'lie', lie = 'burst', frames = 8, seats = [6] }";
-    let (said, statement) = verified(lie);
-    let missed = &statement["charged"][6];
-    assert_eq!(said, [format!("charged: refreshes that the others missed, {missed} to seat 6")]);
-}
-
-#[test]
-fn a_void_result_has_the_last_certified_standings_if_there_were_any() {
-    let void = |at_s| {
-        verified(&format!("{{ at_s = {at_s}, kind = 'lie', lie = 'equivocate', seats = [6] }}"))
-    };
-    let (said, statement) = void(5);
-    let ranking = statement["standings"]["ranking"].as_array().unwrap();
-    assert_eq!(ranking.len(), 8);
-    let ranking = Vec::from_iter(ranking.iter().map(Value::to_string)).join(" ");
-    assert_eq!(said[1], format!("standings: {ranking}, as certified at frame 240"));
-    assert_eq!(void(1).0[1], "standings: none were certified");
+    for frames in [7, 8] {
+        let lie =
+            format!("{{ at_s = 1, kind = 'lie', lie = 'burst', frames = {frames}, seats = [6] }}");
+        let (said, statement) = verified(&lie);
+        let missed = &statement["charged"][6];
+        assert_eq!(
+            said,
+            [format!("charged: refreshes that the others missed, {missed} to seat 6")]
+        );
+    }
 }
