@@ -106,4 +106,5 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `all-uplinks-full` | A peer now measures its uplink's own queue, and no longer infers it from its round trips and its downlink. |
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `undone-just-after-the-finish`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `undone-just-after-the-finish` | Not mended: the seat still reloads for nothing. The checker allows that, but no wrong frame. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |

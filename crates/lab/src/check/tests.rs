@@ -313,6 +313,24 @@ fn promise_2_a_seat_that_was_just_readmitted_may_jump_ahead_but_not_go_back() {
 }
 
 #[test]
+fn promise_2_a_reload_on_a_poor_line_at_the_finish_excuses_no_wrong_frame() {
+    let reloads = |keys, at: i32| {
+        let load = Load { snapshot: certified(at / 120 * 120), why: LoadReason::Rejoin };
+        let again = (at / 120 * 120 + 1..=at).map(|frame| settle(frame, &[]));
+        Fixture::calm().with_keys(keys).insert(3, at, [load].into_iter().chain(again).collect())
+    };
+    holds(reloads(SPIKY, LAST - 60));
+    breaks(reloads(SPIKY, LAST - 61), "while healthy");
+    breaks(reloads("", LAST - 60), "while healthy");
+    let mut spoil = Some(wrong_state(LAST - 50..=LAST - 50));
+    let first_time_only = |entry: &mut Entry| match entry {
+        Load { .. } => spoil = None,
+        _ => spoil.iter_mut().for_each(|spoil| spoil(entry)),
+    };
+    breaks(reloads(SPIKY, LAST - 50).edit(3, first_time_only), "settled state");
+}
+
+#[test]
 fn promise_2_a_seat_may_go_back_over_frames_that_it_only_watched() {
     let healthy = |watched_until| {
         let watch = |race: Fixture, at| race.edit(3, settled_input(at, 3, |_| None));
