@@ -38,14 +38,21 @@ def traces_are_in_order(race):
 # Promise 1.
 
 
+def last_simulated(race, stretch):
+    """When the last frame that the seat settled before the stretch was first simulated. A stall may lie between."""
+    events = [e for e in race.traces[stretch.seat] if e["t"] < stretch.began["t"]]
+    last = max(only(events, "settle"), key=lambda settle: settle["t"], default={"t": 0, "frame": 0})
+    shows = [show for show in only(events, "show") if show["t"] <= last["t"]][-DEPTH:]
+    return min([last["t"], *(show["t"] for show in shows if show["frame"] >= last["frame"])])
+
+
 @check
 def states_agree(race):
     for stretch, settles in race.standing:
         glitches = [began for fault, began, _ in race.spells(stretch.seat) if fault["kind"] == "glitch"]
         bad = next(filter(race.wrong, settles), None)
-        # A glitch strikes the next frame that is simulated, and the load after that must be the end of it.
-        before = [e["t"] for e in only(race.traces[stretch.seat], "settle") if e["t"] < stretch.began["t"]]
-        if bad and not any(max(before, default=0) - SECOND <= began <= bad["t"] for began in glitches):
+        # A glitch strikes the next new frame. Once that is settled, the next load must be the end of it.
+        if bad and not any(last_simulated(race, stretch) - SECOND <= began <= bad["t"] for began in glitches):
             yield f"seat {stretch.seat} has another state at frame {bad['frame']}"
 
 
