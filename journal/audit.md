@@ -41,14 +41,14 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | A seat that stays divergent is out by the third checkpoint | promise 1 | P `divergent_seats_go`, `divergent_marks_remove` | **2**, 6, 12 |
 | No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `removals_follow_from_the_marks` | **1** |
 | A seat that is heard is never removed for being slow | issue 11 | P `the_heard_are_kept` | |
-| No rollback or guess is deeper than 2 frames | promise 2 | P `rollbacks_are_shallow` | |
+| No rollback or guess is deeper than 2 frames, but for the README's two exceptions | promise 2 | P `rollbacks_are_shallow` | |
 | Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | issue 12 | P `loads_hide_no_rollback` | |
 | Settled inputs are the ones that one process pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | 11 |
 | Equivocation voids the race with proof, and nobody is framed | promise 3 | P `equivocation_fails_closed` | 13 |
 | A void result has the last certified standings | issue 11 | P `standings_are_certified` | |
 | Every screen drops the same inputs, and reports each before it settles the frame | promise 3, issue 12 | P `all_count_the_same_inputs`, `drops_are_reported` | |
 | An input is dropped just when every juror signed that it lacked it, or its stream was cut; half vouch for each return | issue 12 | P `replays_prove_the_inputs`, by `roll.py` | |
-| No steady seat on a good line loses an input | issues 11, 12 | P `bystanders_lose_no_input` | **8** |
+| No steady seat on a good line is suspended or loses an input, even among liars | issues 11, 12, threat model | P `bystanders_lose_no_input` | **8** |
 | A seat races again within 2 s of its queue draining | issue 11 | P `a_drained_queue_is_soon_forgotten` | **9** |
 | All have the same rulings, and none names a frame far ahead | promise 3, formats | P `rulings_agree`, `rulings_name_near_frames`, W `one_ruling_is_decided` | |
 | Every precommit has a polka | protocol | W `precommits_follow_polkas` | |
@@ -65,8 +65,9 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | The replay, the result and its folder are synced before `end` | formats | W `results_are_saved_before_the_end` | |
 | `replay` confirms the result | formats | P `own_tools_accept` | 6 |
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
-| One liar puts the result off by about a window at most (15 s is allowed) | threat model | P `one_liar_delays_a_result_by_one_window` | |
-| Liars can't hurry the clock | threat model | P `clocks_are_not_dragged_on` | |
+| Up to three liars forge no snapshot or result, and no number of them signs in an honest seat's name | threat model | P `loads_are_certified`, `there_is_one_result`, `settled_inputs_are_the_pressed_ones`, on `attacks` | |
+| One liar puts the result off by about a window at most (15 s is allowed) | protocol | P `one_liar_delays_a_result_by_one_window` | |
+| Liars can't hurry the clock | protocol | P `clocks_are_not_dragged_on` | |
 | Honest datagrams have at most 548 bytes, parse, and have good tags and rising stamps | protocol | W `datagrams_are_well_formed` | |
 | No bad signature is passed on | protocol | W `only_good_signatures_are_sent` | |
 | No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
@@ -83,7 +84,8 @@ shares of the uplink, except by their outcome; that lines settled by a decision 
 `rejoin_ms` in races with several faults; races of fewer than eight, or with another `[config]`; displays, hitches and hung games;
 floods on a limited downlink; new addresses behind the proxy; a power loss (only the order of the syncs); a second start when
 clocks are set back; that frames are undone only in the cases that the README lists; the NAT transport and the C
-interface. The proxy tells one lie. The others are the project's own liars.
+interface; that a void names its cheater when a forked verdict leaves seats stuck (only unit tests try that); how far a cheater sees
+ahead; and what a datagram without its tag costs. The proxy tells one lie. The others are the project's own liars.
 
 ## Runs since the roll
 
