@@ -30,3 +30,16 @@ fn a_seat_that_made_the_others_wait_is_named_with_its_charge() {
         );
     }
 }
+
+#[test]
+fn a_void_result_has_the_last_certified_standings_if_there_were_any() {
+    let void = |at_s| {
+        verified(&format!("{{ at_s = {at_s}, kind = 'lie', lie = 'equivocate', seats = [6] }}"))
+    };
+    let (said, statement) = void(5);
+    let ranking = statement["standings"]["ranking"].as_array().unwrap();
+    assert_eq!(ranking.len(), 8);
+    let ranking = Vec::from_iter(ranking.iter().map(Value::to_string)).join(" ");
+    assert_eq!(said[1], format!("standings: {ranking}, as certified at frame 240"));
+    assert_eq!(void(1).0[1], "standings: none were certified");
+}
