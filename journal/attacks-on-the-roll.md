@@ -2,7 +2,7 @@
 
 The adversary ([adversary.md](adversary.md)) had found nothing in 20,000 races with one key and 5,000 with three. Then six people who
 had written none of the code read the protocol and the library, one after the other, and attacked it in the simulator. They found
-twenty-nine ways in. Six of them let a single liar deny the result.
+thirty-one ways in. Six of them let a single liar deny the result.
 
 So a clean search says little about attacks that take a plan. Each of these needs two or three steps in order, and the first steps do
 no damage that a search could climb toward. The readers got there by asking of every number that a peer goes by: who supplies it?
@@ -21,6 +21,7 @@ each test there fails with its mend taken out. The rest needed a liar that the l
 | A fork just before the finish misleads three, and the liar votes for the end but endorses nothing (`fork-at-the-finish-and-no-endorsement`) | 1 | Only a peer with the same state endorsed a finish | So does one with a proof that explains the difference | 8 of 8, 0 of 8 |
 | When a seat crashes, the liar tells three that it had its input and the rest that it lacked it, in a run that no relay carries. The three wait for a cell that was never signed | 1 | Only decided frames were compared, and the three never decided one that differs | A peer that is stuck is sent the verdicts that it waits on, and so gets the proof | 15 of 18, 0 of 24 |
 | One liar is half heard from just before the finish, and two take turns to return and say nothing, which holds its window still | 3 | The finish waited for every window, however long | A window closes a second after it must have run out | 10 of 24, 0 of 24 |
+| One liar's last cells stop honest seats on both sides of another's return, and both are condemned. Those behind can't reach the second cut until the first is made | 3, or 2 and a crash | All condemned streams were cut in one ruling | Leaders take them one at a time | 41 of 48, 0 of 72 |
 | Each voter is given another seal, so that each refuses the others' cuts (`a-seal-for-each-voter`). One liar froze the race for 8 s with it | 2 | A seat's first seal counted, and a second was not passed on | Two seals cancel each other | 8 of 16, 0 of 32 |
 | Three condemned liars show their nine seals one at a time, each just too late for the round's leader: a freeze of 28 s | 3 | Any seal that was backed raised the cut | Those of condemned seats can raise a proposal, but make no voter refuse one | 3 of 16, 0 of 40 |
 | Liars complete each round's polka just as it ends, for a few honest seats and not the next leader. Those lock, and refuse what it proposes, for ever | 2 | A leader spoke at once | Once a polka has come to nothing, it first listens for every lock, as in Tendermint | 10 of 10, 0 of 80 |
@@ -93,7 +94,8 @@ supplies that number. The liar was uneven toward one juror, and then sent single
 can't tell a juror that is slow from one that has been made patient. What they do know is that the input was late for all six of them.
 So we deleted the rule. **A slow juror can again get a Wi-Fi seat charged**, but no liar can do so to a seat whose inputs are in time.
 
-**Another that we left.** Valid votes for ever later rounds, given to one rival to pass on, take its upload from 380 to 660 kbit/s, or 910
+**Two more that we left.** A burst that ends just before its readmission is not counted as a relapse, so a liar can return every 42 frames,
+for 1.8% stall. And valid votes for ever later rounds, given to one rival to pass on, take its upload from 380 to 660 kbit/s, or 910
 with three liars. On lines of 600 kbit/s that is 1.5% stall, or 4% with three. Nobody was benched.
 
 ## Two medians
@@ -114,3 +116,11 @@ it, every clock creeps toward the second foremost, so liars who draw one on are 
 
 We had earlier turned down following the second foremost clock *while* a seat is blamed, since two liars could then hold it ahead for
 good. One step for each charge has no such state.
+
+## Where this stands
+
+**No reader has yet come up empty.** The fourth and fifth each found attacks that need one liar. The sixth found none of those, and two that
+need two or three. Nine of all the finds are in how a cut is agreed, where each voter's own seal limits what it can accept. That is the part to
+redesign next, and a seventh reader should start there. The sixth left two leads that nobody has raced: cuts after the finish are charged to nobody,
+and may stretch a window past the 30 s after which peers give up; and a voter that its own seal has stopped can't reach a cut in a later
+return of the same stream.

@@ -86,6 +86,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `undone-in-a-hitch` | giving up the state as soon as a released frame is undone | `a_released_input_that_is_dropped_is_never_settled` |
 | `log-starved-by-relays` | the rulings for a seat that is out have the share of returning seats | `a_seat_that_is_out_is_told_the_rulings` |
 | none: an attack | closing every window after the finish | `a_window_that_neither_runs_out` |
+| none: an attack | cutting one stream at a time | `leaders_take_the_condemned_streams` |
 | none: an attack | auditing a peer that is stuck | `a_peer_that_is_stuck_is_sent_the_originals` |
 | none: attacks | a late polka, and a late seal | `after_a_polka_has_come_to_nothing`, `a_condemned_seats_seal_raises` |
 | `thin-lines-and-a-late-start`, `thin-lines-and-one-quits`, `thin-lines-and-mashing`, `thin-lines-and-three-restarts` | measuring the way out alone, a queue's rise, the line's speed, and telling skipped beats from loss | `only_a_queue_on_the_way_out`, `a_queue_shows_before`, `the_fastest_of_two_links`, `beats_that_were_skipped` |

@@ -1,6 +1,7 @@
 //! When verdicts can't decide a frame: which streams to complain of, and where to seal them.
 
 use super::Facts;
+use crate::protocol::agreement::LEADERLESS;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::roll::SeatState;
 use crate::protocol::ruling::Cut;
@@ -141,7 +142,13 @@ pub fn cuts(facts: &Facts, streams: impl Iterator<Item = (Seat, Term)>) -> Optio
     let is_short = (facts.in_touch() - view.unheeded).len() < facts.log().quorum();
     let unheeded =
         if is_short || round >= 3 && round % 2 == 1 { Seats::NONE } else { view.unheeded };
-    facts.seals().cuts(streams, &View { unheeded, ..view })
+    // A peer that one seal has stopped may be unable to reach the others' cut of a second stream, until
+    // the first is cut. So leaders take the streams one at a time, whichever seats lead.
+    let mut streams: Vec<_> = streams.collect();
+    if round >= LEADERLESS {
+        streams = vec![streams[(round + round / 8) as usize % streams.len()]];
+    }
+    facts.seals().cuts(streams.into_iter(), &View { unheeded, ..view })
 }
 
 /// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.

@@ -155,3 +155,14 @@ fn a_window_that_neither_runs_out_nor_starts_afresh_is_closed_a_second_late() {
     let closed = rig.node.attendance.history().windows_closed(Frame(110), seats("7"));
     assert_eq!(closed, Some(Frame(110 + 600 + 73)));
 }
+
+#[test]
+fn leaders_take_the_condemned_streams_one_at_a_time() {
+    let proposed = |round| {
+        let mut rig = Rig::racing(100);
+        rig.condemn(6).condemn(7).deliberate().seal("12345", 6, 100).seal("12345", 7, 100);
+        let gives_up = Vote { height: 1, round, ballot: Ballot::GiveUp };
+        rig.hear("12345", Message::Vote, gives_up).proposal()
+    };
+    assert_eq!([0, 1, 2].map(proposed), ["67", "6", "7"].map(|of| Some(cut(of, 100))));
+}
