@@ -84,7 +84,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `seal-on-a-term-left-behind`, `seal-beyond-a-gap` | seals that the others can't back | `a_term_that_nobody_follows`, `a_seal_names_nothing` |
 | none: attacks | backing a seal only by what is usable, blaming no juror, and waiting for no condemned leader | `a_seal_beyond_what_an_honest_one`, `a_stall_for_a_verdict_is_blamed`, and in the lab `one_liar_that_spoils_three_rounds` |
 | `undone-in-a-hitch` | giving up the state as soon as a released frame is undone | `a_released_input_that_is_dropped_is_never_settled` |
-| `log-starved-by-relays` | the rulings for a seat that is out have the share of returning seats | `a_seat_that_is_out_is_told_the_rulings` |
+| `log-starved-by-relays`, `log-starved-by-gossip` | rulings may use the share of returning seats | `rulings_go_when_other_shares_are_used_up` |
 | none: an attack | closing every window after the finish | `a_window_that_neither_runs_out` |
 | none: an attack | cutting one stream at a time | `leaders_take_the_condemned_streams` |
 | none: an attack | auditing a peer that is stuck | `a_peer_that_is_stuck_is_sent_the_originals` |

@@ -99,11 +99,13 @@ impl Network {
             *resend = Resend::default();
         }
         let (class, is_due) = (Class::of_sending(resend.sends, to), resend.is_due(answer_due, now));
-        // One that doesn't know that it is out asks for every relay, which uses up its own share.
+        // Nothing else is of use to a peer whose log is short. Liars can use up the share for gossip, and
+        // a seat that doesn't know that it is out uses up its own, by asking for every relay.
         let is_away = (supply.log.lineup().members() - supply.situation.racing).contains(to);
+        let is_pressing = is_away || class == Class::Gossip;
         for height in if is_due { lacked.start } else { *next }..lacked.end {
             let entry = Box::new(supply.log.entries()[height as usize].clone());
-            let class = if is_away && !self.scheduler.allows(class, packet) {
+            let class = if is_pressing && !self.scheduler.allows(class, packet) {
                 Class::Returning
             } else {
                 class

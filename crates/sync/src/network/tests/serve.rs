@@ -139,15 +139,20 @@ fn missing_rulings_go_in_order_as_the_line_allows_and_again_once_an_answer_is_ov
 }
 
 #[test]
-fn a_seat_that_is_out_is_told_the_rulings_although_its_own_share_is_used_up() {
-    let is_told = |mut rig: Rig| {
-        rig.rule(idle()).report("1", |its| its.height = 1).line_with_shares(-9000);
+fn rulings_go_when_other_shares_are_used_up_but_again_only_to_a_seat_that_is_out() {
+    let is_told = |rig: &mut Rig| {
+        rig.pass(ms(2000)).report("1", |its| its.height = 1).line_with_shares(-9000);
         for class in [Class::Gossip, Class::Bulk(seat(1))] {
             rig.network().scheduler.push_encoded(class, &mut Packet::default(), &[0; 500]);
         }
         rig.bulk().iter().any(|part| matches!(part, Part::Ruled(_)))
     };
-    assert_eq!([Rig::without("1", 100), Rig::racing(100)].map(is_told), [true, false]);
+    let thrice = |mut rig: Rig| {
+        rig.rule(idle());
+        [(); 3].map(|()| is_told(&mut rig))
+    };
+    assert_eq!(thrice(Rig::without("1", 100)), [true; 3]);
+    assert_eq!(thrice(Rig::racing(100)), [true, true, false]);
 }
 
 #[test]
