@@ -368,3 +368,51 @@ No race of the 890 had two results or two states, loaded an uncertified snapshot
     farthest seat was suspended twice and was still out at the finish. The likely cause is the proxy, which delays every link when
     it is kept waiting: for up to 63 and 158 ms in the last two, and it now reports that. The scenarios pass 40, 100 and 100 simulated
     races, and the last two pass 24 each under `skidline race`. The checks are unchanged.
+
+## A fifth audit, and a reading of the round's last changes
+
+By someone who wrote none of the library. All races ran as processes. The library changed three times meanwhile. In the "late" runs
+the peers shared four cores with about 100 busy loops.
+
+| seed, deck | races (proxied) | code | flagged |
+|---|---|---|---|
+| 9401, standard, 9402, attacks, 9403, homes, 9404, lines, and 9405, crowds | 216 (56) | `9bdb3a3` | none |
+| 9411, homes, and 9412, standard, which were meant to be late and were not | 18 (9) | `ddc5dd1` | 1, wrongly: finding 26 |
+| 9413, standard, 9414, homes, 9415, attacks, 9416, lines, and 9417, crowds | 208 (48) | `ddc5dd1` | none |
+| 9421, homes, and 9422, standard, late | 20 (11) | `ddc5dd1` | none |
+| 9441, standard | 96 (12) | `7fe2cf1` | 1: finding 28 |
+| 9442, attacks | 48 | `7fe2cf1` | 1, wrongly: finding 27 |
+| 9443, lines, and 9444, homes | 40 (19) | `7fe2cf1` | none |
+| 9445, homes, and 9446, standard, late | 18 (9) | `7fe2cf1` | none |
+| 9461, standard | 80 (10) | `8385711` | none |
+
+No race of the 744 had two results, loaded an uncertified snapshot, or removed a seat without grounds. In 36 of the 38 late races
+some peer's p99 of waking was 25 ms or more.
+
+26. **The audit misjudged when a glitch strikes.** It struck a guessed frame of a deaf seat, which loaded a snapshot before settling
+    that frame, so it struck again. The seat repaired itself. The mended check passes that record, and fails it with one later hash spoiled.
+27. **`false_term` can really equivocate.** After a cut, its decoys for the earlier term fell on frames that it had signed beyond that
+    cut. The proof holds and the race is rightly void, but the audit calls the liar framed. Neither the liar nor the check is changed.
+28. **A steady seat was cut with no liar, and this is not settled.** In `proxied-2` it reloaded and lost its last 36 inputs. It was woken
+    on time and signed on time, but the proxy was held up for 275 ms on an overloaded machine, and every seat stalled. That is
+    the likely cause, as in finding 25. The scenario passes 60 simulated races, and the check is unchanged.
+
+The threat model promises less than the design aimed at. It keeps an honest seat from being suspended against one liar, not three,
+and a liar that is late for four or fewer seats is not charged. The audit still lets no steady seat on a good line lose an input.
+
+| change | as strict? |
+|---|---|
+| `757617c`: a peer that was woken over 20 ms late is owed no progress | **No.** It also excused removing a steady seat, keeping a divergent one, and finishing despite an equivocation. Now only what is owed by a certain time lapses, and a test holds that |
+| `10c4629`: a flood that deafens four seats excuses a removal | **No.** A flood of any length did. Now it must last a window, and so must one that excuses timing out its victim |
+| `f3cdb8c`: a divergent liar that a void names need not be removed | **No.** Its inputs could go on counting. Now only the record of the removal is excused |
+| `4b797b8`: the test of charges has bursts of 8 frames, not 7 | **No.** It hid a liar that went uncharged. Since `7481671` bursts of 7 are charged in 20 of 20 races, and the test demands both |
+| `678c63c`, `1d83db7`, `7911957`: a hold by the machine excuses a lost input | **Looser than its reason.** One late wake-up anywhere makes every gap between inputs a hold. The exact rule fails sound races (finding 24), so it stays. Simulated races have no such excuse |
+| `ddc5dd1`: a seat on a poor line may reload in the last second | It excuses a needless reload, which a player may see. It excuses no wrong frame, and a test now holds that |
+| `b9ec020`: so may a process that was held | **Looser than its reason**, and made for a failure whose traces were lost. The wait for the result counts as a hold, so one late wake-up is enough. It excuses no wrong frame either, and stays |
+| The rest of `afdc288`, `6d051e0`, `2b16bb5`, `f99169d` and `87aa683` | Yes. Hitches, sleepers and returns in which no input counts are stricter. The new excuses for overlapping hitches, removals that are dated back and cuts at the finish are narrow |
+| `f1d499b`, `e4871c6`: a race that nobody comes to, and a new port on Windows | Yes: the first needs every seat absent, and on Linux a seat that may restart keeps its socket |
+| `2f98e1f`, `7481671`, `eb8f0b4`, and the digest in `f3cdb8c`: unit tests follow new rules | Yes: each pins both sides of its rule |
+| `29b6e6b`: the limits of `smooth` | Those that were raised on failing are back. `dropout`'s rejoin, at 1.65 s, and `beyond`'s lag, at 9.1, are still above the first 1.5 s and 8 |
+
+The tightened `check` passed CI's 600 searched races, and 180 of its drawn scenarios as processes (seeds 2, 9431, 9432 and 9451 to 9453).
+In the last 108 of those, 680 of 705 peers were woken over 20 ms late at the 99th percentile.
