@@ -22,6 +22,10 @@ attacks meet it but for one. The adversary (`adversary.md`) doesn't. Its worst f
 | `world`: later than that (`data/open-races/late-for-the-far.toml`) | **4.5%** | 158 ms | with a lag of **9.2**. It was 16% at a lag of 7.9, and other finds make the lag **11** |
 | `metro`: late for all, and by relay for one (`late-for-one.toml`) | 1.2% | 74 ms | was 8%. Lag is 7.9 |
 
+Those are old finds. Bred afresh against the present code, in 64 runs of 800 races of 12 s on `b9ec020`, the adversary still gets much more.
+The worst race of a run, at the median and in the worst run, had **9 and 15% stall on `metro`, and 23 and 44% on `world`**. The longest freezes were
+0.9 and 1.3 s, and the highest median lags 9.6 and 14.3. A race of 12 s makes one budget weigh five times as much as in a whole race. We did not run these for 60 s.
+
 Across the world one dropout stalls the worst screen for 14 to 28 refreshes, and 3% of 15 s is 27. To meet it, a seat would have
 to be banned after one honest crash. Less patience for a seat in debt changed nothing that we could measure, and nor did making
 it prove itself for longer.

@@ -176,6 +176,14 @@ seeds, and its finds were traced before the next. [found-races.md](found-races.m
 | `2b16bb5` | 35,200 | 7 | | 0 of 4,800 |
 | about `2193e27` | 36,000 | 7 | | 0 of 2,000 |
 | `f921dc2` | about 14,400 | 1 | | |
+| `0d7b2e9`, the first with overflow checks | about 5,000 | 3 panics, of two causes | | |
+| about `a8dab37` | 8,500 | 1 | 0 of 1,000 | 0 of 1,000 |
+| `d5f6898` | 20,000 | 1 | | |
+| `9bdb3a3` | 37,500 | 3 | | |
+| `ddc5dd1` | 100,000 | 2 | | |
+| `b9ec020` | | | 0 of 51,200 | 3 of 12,800 |
+| `278dc18` | 14,000 | 0 | | |
+| `8385711` | FINAL | | | |
 
 The rate stayed near 1 in 4,000 for a long time, while each find was mended. Displays, new ways of sending and the mends of the
 attacks all came in during those runs, and each brought failures of its own. No race of them all had two results.
@@ -204,3 +212,12 @@ crashed there. The default profile is optimised and checks, so `cargo run -- sea
 its game knows where the last is. It then reloads for nothing (`undone-just-after-the-finish`). We put off giving up the state until the undone
 frame had been settled (`9bdb3a3`). Within 26,500 races, two games came out of a hitch and settled frames that their nodes knew to be wrong.
 Taking frames back from the game would mend that too, but the reload is harmless, so we took the mend out and the checker allows it.
+
+**The log was starved, twice.** Rulings were sent after gossip and relays, and paid from the same shares of the uplink. On 500 kbit/s, two
+seats that had missed the start asked for every relay, and did not learn for 20 s that they were out. And three liars made up so much gossip
+that two honest seats got a cut a second late, ran out of frames, and were cut themselves. Rulings may now use the share of returning seats. Over
+fresh seeds of those scenarios, the broken races went from 3 of 24 to none, and from 48 of 300 to none.
+
+Two of those finds are still flagged, and are in `data/open-races`. In `spike-longer-than-the-window` the library is right: a seat with
+spikes of 396 ms on average drew one longer than its 3 s window, and traces don't show spikes. In `watcher-left-out-of-a-cut` a suspended seat,
+whose seal nobody waits for, had watched frames that a cut undid, and reloaded just as it was readmitted.
