@@ -391,6 +391,7 @@ some peer's p99 of waking was 25 ms or more.
 
 26. **The audit misjudged when a glitch strikes.** It struck a guessed frame of a deaf seat, which loaded a snapshot before settling
     that frame, so it struck again. The seat repaired itself. The mended check passes that record, and fails it with one later hash spoiled.
+    Someone else has read the change: it moves only the earliest moment of the glitch, and a wrong state after the repair still fails.
 27. **`false_term` can really equivocate.** After a cut, its decoys for the earlier term fell on frames that it had signed beyond that
     cut. The proof holds and the race is rightly void, but the audit calls the liar framed. Neither the liar nor the check is changed.
 28. **A steady seat was cut with no liar, and this is not settled.** In `proxied-2` it reloaded and lost its last 36 inputs. It was woken

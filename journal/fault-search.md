@@ -183,7 +183,7 @@ seeds, and its finds were traced before the next. [found-races.md](found-races.m
 | `ddc5dd1` | 100,000 | 2 | | |
 | `b9ec020` | | | 0 of 51,200 | 3 of 12,800 |
 | `278dc18` | 14,000 | 0 | | |
-| `8385711` | FINAL | | | |
+| `8385711` | 60,000 | 5 | | 0 of 12,800 |
 
 The rate stayed near 1 in 4,000 for a long time, while each find was mended. Displays, new ways of sending and the mends of the
 attacks all came in during those runs, and each brought failures of its own. No race of them all had two results.
@@ -218,6 +218,12 @@ seats that had missed the start asked for every relay, and did not learn for 20 
 that two honest seats got a cut a second late, ran out of frames, and were cut themselves. Rulings may now use the share of returning seats. Over
 fresh seeds of those scenarios, the broken races went from 3 of 24 to none, and from 48 of 300 to none.
 
-Two of those finds are still flagged, and are in `data/open-races`. In `spike-longer-than-the-window` the library is right: a seat with
-spikes of 396 ms on average drew one longer than its 3 s window, and traces don't show spikes. In `watcher-left-out-of-a-cut` a suspended seat,
-whose seal nobody waits for, had watched frames that a cut undid, and reloaded just as it was readmitted.
+Two of the last five finds were one bug, which is mended: with no rollback allowed, a returning seat simulated only two or three frames in a
+refresh. No long run has been made since. **These are still flagged**, and are in `data/open-races`.
+
+- In `spike-longer-than-the-window` and `outage-longer-than-the-window` the library seems right. A line whose troubles last under 400 ms on
+  average lost its seat in a window of 2 or 3 s, and traces don't show how long a spike or an outage was.
+- In `flooded-to-the-end` a flood deafens three seats. One of them settles an input that the rest have cut, never hears of it, and gives up.
+- In `paused-through-a-standstill` a seat that was paused for 11.9 s kept its place, in a race that stood still at its finish.
+- In `watcher-left-out-of-a-cut` a suspended seat, whose seal nobody waits for, had
+  watched frames that a cut undid, and reloaded just as it was readmitted.

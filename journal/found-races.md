@@ -74,7 +74,7 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `inputs-without-the-log-one-way` | staying behind through a silence, an old report and a single entry; believing the only seat heard | `a_peer_stays_behind_until_most`, `a_report_from_before_a_silence`, `one_longer_log_is_believed` |
 | `last-one-left-behind` | being level once no member ever said otherwise | `the_last_seat_left_is_level` |
 | `hung-while-cut-off` | timing a hung game by every beat | `a_game_has_hung_a_second_after_the_window` |
-| `slow-display-and-no-rollback` | the physics that a slow display is owed | `a_game_that_is_behind_gains`, `a_seat_that_is_out_gets_twice_the_physics` |
+| `slow-display-and-no-rollback`, `catching-up-with-no-rollback` | the physics that a slow display is owed | `a_game_that_is_behind_gains`, `a_seat_that_is_out_gets_twice_the_physics` |
 | `void-with-no-shared-standings` | a void without standings, proposed and accepted | `a_void_goes_without_its_standings` |
 | `fork-at-the-finish-and-no-endorsement` | endorsing with a proof | `a_finish_that_is_not_its_own` |
 | none: attacks | a removed seat's round trip, queue and relays | `the_round_trips_of_removed_seats`, `removed_seats_cannot_make_the_downlink`, `a_removed_seat_is_not_asked` |

@@ -130,11 +130,12 @@ impl<G: Game> Simulation<G> {
             self.screen.blank();
         } else if let Some(target) = self.screen.poll_target(now).or(catching_up) {
             self.behind = self.advance(target);
-            // However slow the display, the game must be able to gain on the race.
-            let is_out = self.status() == Status::Rejoining;
-            let owed = self.screen.frames_per_refresh().map_or(0, |frames| {
-                (frames / (usize::from(self.config.max_rollback) + 1)).max(is_out.into())
-            });
+            // However slow the display, the game must be able to gain on the race. A seat that is out
+            // gets at least two slices and six frames, however shallow the rollback.
+            let slice = usize::from(self.config.max_rollback) + 1;
+            let least = if self.status() == Status::Rejoining { (5 / slice).max(1) } else { 0 };
+            let owed =
+                self.screen.frames_per_refresh().map_or(0, |frames| (frames / slice).max(least));
             let mut slices = 0..owed;
             while self.behind && (slices.next().is_some() || has_time()) {
                 self.behind = self.advance(target);

@@ -406,8 +406,10 @@ fn a_process_that_nobody_can_admit_is_told_that_and_not_who_is_absent() {
 
 #[test]
 fn a_seat_that_is_out_gets_twice_the_physics_in_a_refresh_that_has_no_time_to_spare() {
-    let played = |away| {
-        let mut rig = Rig::lobby(life(seat(0)));
+    let played = |(away, max_rollback)| {
+        let mut setup = Setup::new(roster("field"), key(seat(0)), life(seat(0)));
+        setup.config.max_rollback = max_rollback;
+        let mut rig = Rig::set_up(setup);
         rig.simulation = rig.simulation.on(crate::Schedule::TwoThreads);
         rig.rule(start("01234567", rig.node.identity.setup())).race_to(99).lose(away);
         rig.hold("01234567", 140).clock_at(130).beat();
@@ -415,7 +417,7 @@ fn a_seat_that_is_out_gets_twice_the_physics_in_a_refresh_that_has_no_time_to_sp
         rig.exchange().simulation.tick(now, || false);
         rig.exchange().node.simulation.settled() - before
     };
-    assert_eq!(["7", "0"].map(played), [3, 6]);
+    assert_eq!([("7", 2), ("0", 2), ("0", 0)].map(played), [3, 6, 6]);
 }
 
 #[test]
