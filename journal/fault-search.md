@@ -185,7 +185,7 @@ seeds, and its finds were traced before the next. [found-races.md](found-races.m
 | `278dc18` | 14,000 | 0 | | |
 | `8385711` | 60,000 | 5 | | 0 of 12,800 |
 
-The rate stayed near 1 in 4,000 for a long time, while each find was mended. Displays, new ways of sending and the mends of the
+The last 240,000 had 12, or 1 in 20,000. The rate had stayed near 1 in 4,000 for a long time, while each find was mended. Displays, new ways of sending and the mends of the
 attacks all came in during those runs, and each brought failures of its own. No race of them all had two results.
 
 These were the finds on `c76921c`.
