@@ -318,7 +318,7 @@ impl Network {
         Seats::ALL.filter(|seat| self.fresh_report(seat).is_some_and(|its| test(seat, its)))
     }
 
-    /// The longest round trip that timeouts should allow for.
+    /// The round trip to the farthest of the nearest `quorum`, which is what timeouts allow for.
     pub fn quorum_round_trip(&self, quorum: usize) -> Duration {
         self.links.quorum_round_trip(quorum, self.now.session)
     }

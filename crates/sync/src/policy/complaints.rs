@@ -136,15 +136,16 @@ pub fn pressing<'a>(facts: &'a Facts) -> impl Iterator<Item = (Seat, Term)> + 'a
 
 /// The cuts that it would propose. A condemned seat votes for none below its own seal, and its vote may be needed.
 pub fn cuts(facts: &Facts, streams: impl Iterator<Item = (Seat, Term)>) -> Option<Vec<Cut>> {
-    let mut streams = streams.peekable();
-    streams.peek()?;
+    let mut streams: Vec<_> = streams.collect();
+    if streams.is_empty() {
+        return None;
+    }
     let (view, round) = (cut_view(facts), facts.consensus.instance().agreement().round());
     let is_short = (facts.in_touch() - view.unheeded).len() < facts.log().quorum();
     let unheeded =
         if is_short || round >= 3 && round % 2 == 1 { Seats::NONE } else { view.unheeded };
     // A peer that one seal has stopped may be unable to reach the others' cut of a second stream, until
     // the first is cut. So leaders take the streams one at a time, whichever seats lead.
-    let mut streams: Vec<_> = streams.collect();
     if round >= LEADERLESS {
         streams = vec![streams[(round + round / 8) as usize % streams.len()]];
     }

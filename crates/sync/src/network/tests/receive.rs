@@ -44,17 +44,20 @@ fn a_link_needs_less_redundancy_the_earlier_its_inputs_come() {
     );
 }
 
+/// What seat 1 is asked for, this many beats after a datagram of its inputs that begins with `first`.
+fn redundancy_after(first: Part, beats: usize) -> Redundancy {
+    let mut rig = Rig::racing(10);
+    let parts = [first, Part::Inputs(rig.field.claim(1, 12, &[(1, 20)]))];
+    let datagram = rig.datagram(1, life(seat(1)), &parts);
+    rig.node.receive(Time(0), Time(0), &datagram);
+    let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
+    (0..beats).for_each(|_| margin.beat());
+    margin.redundancy()
+}
+
 #[test]
 fn the_second_copy_of_a_beat_says_nothing_of_how_early_inputs_come() {
-    let redundancy = |first| {
-        let mut rig = Rig::racing(10);
-        let parts = [first, Part::Inputs(rig.field.claim(1, 12, &[(1, 20)]))];
-        let datagram = rig.datagram(1, life(seat(1)), &parts);
-        rig.node.receive(Time(0), Time(0), &datagram);
-        let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
-        margin.beat();
-        margin.redundancy()
-    };
+    let redundancy = |first| redundancy_after(first, 1);
     let firsts = [Part::Have(Vec::new()), Part::Extra];
     assert_eq!(firsts.map(redundancy), [Redundancy::Light, Redundancy::Double]);
 }
@@ -165,15 +168,7 @@ fn a_suspended_peer_does_not_offer_itself_while_its_own_queue_makes_it_late() {
 
 #[test]
 fn beats_that_were_skipped_are_not_taken_for_loss() {
-    let redundancy = |first| {
-        let mut rig = Rig::racing(10);
-        let parts = [first, Part::Inputs(rig.field.claim(1, 12, &[(1, 20)]))];
-        let datagram = rig.datagram(1, life(seat(1)), &parts);
-        rig.node.receive(Time(0), Time(0), &datagram);
-        let margin = &mut rig.network().links.get_mut(seat(1)).unwrap().margin;
-        (0..2).for_each(|_| margin.beat());
-        margin.redundancy()
-    };
+    let redundancy = |first| redundancy_after(first, 2);
     let told = [Part::Skipped, Part::Have(Vec::new())].map(redundancy);
     assert_eq!(told, [Redundancy::Light, Redundancy::Double]);
 }
