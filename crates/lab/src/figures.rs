@@ -17,6 +17,9 @@ use crate::trace::Entry;
 /// One frame, in microseconds.
 const T: f64 = 1e6 / FRAMES_PER_SECOND as f64;
 
+/// The most median lag of a seat that is not on a good line, in frames beyond the input delay.
+const POOR_LINE_LAG: f64 = 14.0;
+
 /// Something measured of a seat. A race's figure is that of its worst seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,6 +34,14 @@ pub enum Figure {
     SkipPercent,
     LagMedianFrames,
     LagP99Frames,
+    /// The median lag of the worst seat on a good line, which is what the limits on lag are for.
+    GoodLineLagFrames,
+    /// These two are of the worst steady seat that is not on a good line, where there is one.
+    PoorLineStallPercent,
+    PoorLineLagFrames,
+    /// These two are of the worst honest seat, whether a fault names it or not.
+    OutPercent,
+    UndoneFrames,
     UploadKbit,
     ResultWaitMs,
     /// Of the seats that a fault put out, not of the steady ones.
@@ -60,6 +71,11 @@ impl Figure {
             Figure::SkipPercent => "skip %",
             Figure::LagMedianFrames => "lag, median",
             Figure::LagP99Frames => "lag, p99",
+            Figure::GoodLineLagFrames => "lag, good line",
+            Figure::PoorLineStallPercent => "stall %, poor line",
+            Figure::PoorLineLagFrames => "lag, poor line",
+            Figure::OutPercent => "out %",
+            Figure::UndoneFrames => "undone frames",
             Figure::UploadKbit => "upload kbit/s",
             Figure::ResultWaitMs => "result wait ms",
             Figure::RejoinMs => "rejoin ms",
@@ -71,6 +87,14 @@ impl Figure {
     }
 }
 
+/// The median lag of one steady seat, and what decides its limit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lag {
+    pub frames: f64,
+    pub schedule: Schedule,
+    pub on_good_line: bool,
+}
+
 /// The figures of one race.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Figures {
@@ -78,8 +102,7 @@ pub struct Figures {
     pub worst: BTreeMap<Figure, f64>,
     /// The race's input delay, which is the lag that it is meant to have.
     pub input_delay: u8,
-    /// The median lag of each steady seat, and when its session ran.
-    pub lags: Vec<(Schedule, f64)>,
+    pub lags: Vec<Lag>,
     /// The pace of the fastest steady seat.
     pub top_pace: f64,
     /// The CPU of the average steady seat, in percent of one core.
@@ -112,9 +135,23 @@ impl Figures {
         };
         let mut cpu = Vec::new();
         let bystanders = race.scenario.map_or(race.steady(), |scenario| scenario.bystanders());
+        let good_lines = race.scenario.map_or(race.steady(), |scenario| scenario.on_good_lines());
         for life in race.steady().iter().filter_map(|seat| race.lives[seat].first()) {
+            let on_good_line = good_lines.contains(life.seat);
             for (figure, value) in measure(life) {
                 figures.note(figure, value);
+                match (figure, on_good_line) {
+                    (Figure::StallPercent, false) => {
+                        figures.note(Figure::PoorLineStallPercent, value)
+                    }
+                    (Figure::LagMedianFrames, false) => {
+                        figures.note(Figure::PoorLineLagFrames, value)
+                    }
+                    (Figure::LagMedianFrames, true) => {
+                        figures.note(Figure::GoodLineLagFrames, value)
+                    }
+                    _ => {}
+                }
                 match figure {
                     Figure::StallPercent if bystanders.contains(life.seat) => {
                         figures.note(Figure::BystanderStallPercent, value)
@@ -125,7 +162,8 @@ impl Figures {
                     Figure::Pace => figures.top_pace = figures.top_pace.max(value),
                     Figure::LagMedianFrames => {
                         let schedule = race.scenario.map(|it| it.schedule(life.seat));
-                        figures.lags.push((schedule.unwrap_or(Schedule::OnDemand), value))
+                        let schedule = schedule.unwrap_or(Schedule::OnDemand);
+                        figures.lags.push(Lag { frames: value, schedule, on_good_line })
                     }
                     Figure::CpuPercent => cpu.push(value),
                     _ => {}
@@ -135,6 +173,11 @@ impl Figures {
         figures.mean_cpu_percent =
             (!cpu.is_empty()).then(|| cpu.iter().sum::<f64>() / cpu.len() as f64);
         figures.note_rejoins(race);
+        for seat in race.scenario.map_or(race.seats, |scenario| scenario.honest()) {
+            out_percent(race, seat).into_iter().for_each(|it| figures.note(Figure::OutPercent, it));
+            let most = race.undone(seat).map(|undone| undone.shown).max().unwrap_or(0);
+            figures.note(Figure::UndoneFrames, most as f64);
+        }
         figures
     }
 
@@ -144,10 +187,11 @@ impl Figures {
             return Some("no steady seat raced");
         };
         let over = |on_display: bool, frames: f64| {
-            let mut lags = self.lags.iter().filter(|it| (it.0 != Schedule::OnDemand) == on_display);
-            lags.any(|it| it.1 > f64::from(self.input_delay) + frames)
+            let lags = self.lags.iter().filter(|it| it.on_good_line);
+            let mut lags = lags.filter(|it| (it.schedule != Schedule::OnDemand) == on_display);
+            lags.any(|it| it.frames > f64::from(self.input_delay) + frames)
         };
-        let has_display = over(true, f64::NEG_INFINITY);
+        let has_display = self.lags.iter().any(|it| it.schedule != Schedule::OnDemand);
         if self.lags.is_empty() || over(false, 0.5) {
             Some(if self.input_delay == 6 {
                 "median lag is over 6.5"
@@ -156,6 +200,8 @@ impl Figures {
             })
         } else if over(true, 2.1) {
             Some("median lag on a display is over the input delay plus 2.1")
+        } else if self[Figure::LagMedianFrames] > f64::from(self.input_delay) + POOR_LINE_LAG {
+            Some("median lag on a poor line is over the input delay plus 14")
         } else if !has_display && self[Figure::SkipPercent] > stall + 0.1 {
             Some("skip is over stall plus 0.1")
         } else if self[Figure::SkipPercent] > stall + 0.25 {
@@ -257,6 +303,14 @@ fn dropped_percent(race: &Evidence) -> f64 {
     let late: usize = raced.map(|line| (line.dropped & steady).len()).sum();
     100.0 * dropped.fold(late as f64, |sum, frames| sum + frames)
         / (f64::from(end.0) * steady.len() as f64).max(1.0)
+}
+
+/// `None` if no frame was settled.
+fn out_percent(race: &Evidence, seat: Seat) -> Option<f64> {
+    let last = race.last_frame().unwrap_or(race.history.reach());
+    let raced = || race.history.frames().map(|lines| lines[0]).filter(|line| line.frame <= last);
+    let (out, all) = (raced().filter(|line| line.inputs[seat].is_none()).count(), raced().count());
+    (all > 0).then(|| 100.0 * out as f64 / all as f64)
 }
 
 enum Rejoin {

@@ -321,6 +321,16 @@ impl Scenario {
         self.steady().filter(plain)
     }
 
+    /// The bystanders that have some other seat within the input delay and the rollback, one way,
+    /// jitter included.
+    pub fn on_good_lines(&self) -> Seats {
+        let (network, config) = (&self.network, self.config);
+        let reach = millis(f64::from(config.input_delay + config.max_rollback) * 1e3 / 60.0);
+        let apart = |a, b| network.delay(a, b).max(network.delay(b, a)) + millis(network.jitter_ms);
+        self.bystanders()
+            .filter(|seat| self.everyone().without(seat).iter().any(|it| apart(seat, it) <= reach))
+    }
+
     /// The seats that never start.
     pub fn absent(&self) -> Seats {
         self.named_by(|fault| fault.kind == FaultKind::Absent)

@@ -99,3 +99,52 @@ fn a_seat_with_a_line_of_its_own_is_no_bystander() {
         near(figures[Figure::BystanderFreezeMs], (1.0 + missed) * T / 1e3);
     }
 }
+
+#[test]
+fn out_is_of_the_worst_honest_seat_whether_a_fault_names_it_or_not() {
+    let out = |fault| {
+        let race = Fixture::new(fault, &[(3, 306, Some(930)), (5, 1000, Some(1100))]);
+        (0..8).fold(race, |race, it| race.with_drop(it, 3, 1500, 6)).figures()[Figure::OutPercent]
+    };
+    near(out("kind='kill', seats=[3], at_s=5.0, for_s=9.5"), 63_000.0 / f64::from(LAST + 1));
+    near(out("kind='lie', lie='yo_yo', seats=[3], at_s=5.0"), 10_000.0 / f64::from(LAST + 1));
+    near(Fixture::calm().figures()[Figure::OutPercent], 0.0);
+}
+
+#[test]
+fn undone_counts_the_frames_shown_from_a_wrong_one_up_to_the_next_load() {
+    let undone = |fault: &str| {
+        let show = |frame| Entry::Show { frame: Frame(frame), rollback: 0, work_us: 0 };
+        let ran_on = (306..311).flat_map(|frame| [crate::fixture::settle(frame, &[]), show(frame)]);
+        let race = Fixture::new(fault, &[(3, 306, Some(930))]);
+        race.insert(3, 305, ran_on.collect()).figures()[Figure::UndoneFrames]
+    };
+    near(undone("kind='kill', seats=[3], at_s=5.0, for_s=9.5"), 5.0);
+    near(undone("kind='glitch', seats=[3], at_s=5.0"), 0.0);
+    near(Fixture::calm().figures()[Figure::UndoneFrames], 0.0);
+}
+
+#[test]
+fn only_a_seat_that_is_not_on_a_good_line_may_lag_by_up_to_twenty_frames() {
+    let lagging = |keys: &str, frames: u64| {
+        let mut race = Fixture::calm().with_keys(keys);
+        for line in &mut race.record.traces[seat(2)] {
+            let is_show = matches!(line.entry, Entry::Show { .. });
+            line.t += u64::from(is_show) * (frames - 6) * 16_600;
+        }
+        race.figures()
+    };
+    let far = |ms| {
+        format!(
+            "network = {{ region = [0,0,1,0,0,0,0,0], delay_ms = [[0,{ms}],[{ms},0]], jitter_ms = 20 }}"
+        )
+    };
+    for poor in ["seat = [{ seat = 2, clump_ms = 9 }]", &far(114)] {
+        let figures = lagging(poor, 20);
+        assert_eq!(figures.stall_caveat(), None);
+        assert_eq!(figures[Figure::PoorLineLagFrames].round(), 20.0);
+        near(figures[Figure::GoodLineLagFrames], 6.0);
+        assert!(lagging(poor, 21).stall_caveat().is_some_and(|why| why.contains("poor line")));
+    }
+    assert_eq!(lagging(&far(113), 7).stall_caveat(), Some("median lag is over 6.5"));
+}

@@ -136,7 +136,7 @@ fn chronicle(story: &Story) -> Markup {
 
 fn figures(report: &Report) -> Markup {
     html! {
-        h3 { "Figures of the worst steady seat" }
+        h3 { "Figures, each of its worst seat" }
         dl.figures {
             @for (figure, value) in &report.figures.worst {
                 div { dt { (figure.label()) } dd { (short(*value)) } }

@@ -40,7 +40,7 @@ pub struct Tally {
     pub stall_caveats: BTreeMap<&'static str, usize>,
     /// The mean of the steady seats' median lags.
     pub mean_lag_frames: Mean,
-    /// The same, less the input delay, of those whose games have a display and a second thread.
+    /// The same, less the input delay, of those on good lines whose games have a display and a second thread.
     #[serde(skip)]
     display_lag: Mean,
     pub mean_dropped_percent: Mean,
@@ -124,10 +124,10 @@ impl Tally {
             Some(caveat) => *self.stall_caveats.entry(caveat).or_default() += 1,
             None => self.stall_stands += 1,
         }
-        for &(schedule, lag) in &figures.lags {
-            self.mean_lag_frames.add(lag);
-            if schedule == Schedule::TwoThreads {
-                self.display_lag.add(lag - f64::from(figures.input_delay));
+        for lag in &figures.lags {
+            self.mean_lag_frames.add(lag.frames);
+            if lag.on_good_line && lag.schedule == Schedule::TwoThreads {
+                self.display_lag.add(lag.frames - f64::from(figures.input_delay));
             }
         }
         self.mean_dropped_percent.add(figures.dropped_percent);
