@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use skidline_sync::{FRAMES_PER_SECOND, Time};
 
+use crate::Controls;
 use crate::dice::Dice;
 
 const PRESSES_PER_BAR: usize = 8;
@@ -35,9 +36,7 @@ impl Bot {
     /// Whether the button is down at `now`.
     pub fn button(&mut self, now: Time) -> bool {
         let Some(bar_frames) = self.bar_frames else { return false };
-        // Each bot has its own phase, or all would change their buttons at the same instants.
-        let micros = u128::from(now.0) + u128::from(Dice(self.seed).roll() as u32);
-        let frame = (micros * FRAMES_PER_SECOND as u128 / MICROS_PER_SECOND) as i64;
+        let frame = self.frame(now);
         let number = frame / bar_frames;
         self.bar.take_if(|(cached, _)| *cached != number);
         let (_, presses) = self.bar.get_or_insert_with(|| {
@@ -46,6 +45,21 @@ impl Bot {
             (number, draw_bar(dice, bar_frames))
         });
         presses.iter().any(|press| press.contains(&(frame % bar_frames)))
+    }
+
+    /// The button, and a stick of `stick_bits` that is somewhere else in every frame.
+    pub fn controls(&mut self, now: Time, stick_bits: u32) -> Controls {
+        // The lowest bit flips once a frame. The rest are noise, which no encoding can shorten.
+        let noise = Dice(self.seed ^ now.0).roll() as u32;
+        let stick = noise << 1 | self.frame(now) as u32 & 1;
+        let controls = Controls { button: self.button(now), stick };
+        Controls { stick: controls.stick_within(stick_bits), ..controls }
+    }
+
+    /// Each bot has its own phase, or all would change their buttons at the same instants.
+    fn frame(&self, now: Time) -> i64 {
+        let micros = u128::from(now.0) + u128::from(Dice(self.seed).roll() as u32);
+        (micros * FRAMES_PER_SECOND as u128 / MICROS_PER_SECOND) as i64
     }
 }
 

@@ -15,6 +15,7 @@
 mod ballast;
 mod bot;
 mod contact;
+mod controls;
 mod dice;
 mod kart;
 mod race;
@@ -22,6 +23,7 @@ mod rules;
 mod track;
 
 pub use bot::Bot;
+pub use controls::Controls;
 pub use kart::Kart;
 pub use race::Race;
 pub use rules::{Rules, Skidline};

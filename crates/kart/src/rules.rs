@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use skidline_sync::{FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Seat};
 
 use crate::dice::Dice;
-use crate::{Kart, METRE, PACE, Race, Track, ballast, contact};
+use crate::{Controls, Kart, METRE, PACE, Race, Track, ballast, contact};
 
 const MAX_SECONDS: u32 = 24 * 60 * 60;
 const MAX_STATE_BYTES: usize = 1 << 20;
@@ -22,8 +22,15 @@ pub struct Rules {
     pub seconds: u32,
     /// Incompressible extra state, which the inputs keep changing.
     pub state_bytes: usize,
+    /// How many bits of each input's [stick](Controls::stick) count, up to 32.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stick_bits: u32,
     /// Shapes the track and draws the grid.
     pub seed: u64,
+}
+
+fn is_zero(bits: &u32) -> bool {
+    *bits == 0
 }
 
 impl Rules {
@@ -96,7 +103,7 @@ impl Skidline {
 
 impl Game for Skidline {
     type State = Race;
-    type Input = bool;
+    type Input = Controls;
 
     fn rules(&self) -> String {
         serde_json::to_string(&self.rules).expect("plain numbers always encode")
@@ -111,16 +118,20 @@ impl Game for Skidline {
         Race { frame: Frame::START, dice, karts, ballast }
     }
 
-    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
+    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<Controls>]) {
         race.frame = frame;
         let leader = race.karts.iter().map(|kart| kart.distance).fold(i64::MIN, i64::max);
         let field_speed = self.field_speed(leader, frame);
         for (index, kart) in race.karts.iter_mut().enumerate() {
             let input = inputs.get(index).copied().flatten();
-            let input_code = input.map_or(2, u64::from);
-            race.dice.stir((kart.distance as u64) << 2 | input_code);
+            let button = input.map(|it| it.button);
+            race.dice.stir((kart.distance as u64) << 2 | button.map_or(2, u64::from));
+            if self.rules.stick_bits > 0 {
+                race.dice
+                    .stir(input.unwrap_or_default().stick_within(self.rules.stick_bits).into());
+            }
             let catch_up = (leader - kart.distance).min(FULL_CATCH_UP) * PACE / (4 * FULL_CATCH_UP);
-            kart.drive(&self.track, input == Some(true), field_speed + catch_up);
+            kart.drive(&self.track, button == Some(true), field_speed + catch_up);
             if kart.distance >= self.finish {
                 kart.finished.get_or_insert(frame);
             }

@@ -1,9 +1,9 @@
 //! Whole races, through the interface that a session uses.
 
-use skidline_kart::{Bot, Kart, Race, Rules, Skidline};
+use skidline_kart::{Bot, Controls, Kart, Race, Rules, Skidline};
 use skidline_sync::{Frame, Game, Hash, Time, check_determinism};
 
-const RULES: Rules = Rules { seats: 8, seconds: 60, state_bytes: 0, seed: 1 };
+const RULES: Rules = Rules { seats: 8, seconds: 60, state_bytes: 0, stick_bits: 0, seed: 1 };
 
 /// Chooses a seat's input from its index, its kart and the frame.
 type Players = Box<dyn FnMut(usize, &Kart, Frame) -> Option<bool>>;
@@ -22,7 +22,8 @@ impl Table {
     fn step(&mut self, players: &mut Players) {
         let frame = self.race.frame() + 1;
         let karts = self.race.karts().iter().enumerate();
-        let inputs: Vec<_> = karts.map(|(seat, kart)| players(seat, kart, frame)).collect();
+        let inputs: Vec<_> =
+            karts.map(|(seat, kart)| players(seat, kart, frame).map(Controls::from)).collect();
         self.game.step(&mut self.race, frame, &inputs);
     }
 
@@ -197,7 +198,19 @@ fn no_rollback_or_reload_changes_a_race() {
     let mut game = Skidline::new(Rules { seconds: 20, state_bytes: 4096, ..RULES });
     let last = check_determinism(&mut game, RULES.seats, u32::MAX, |frame, seat| {
         let turn = frame.0 as usize / (7 + seat.index());
-        (!turn.is_multiple_of(23)).then_some(turn.is_multiple_of(2))
+        (!turn.is_multiple_of(23)).then_some(turn.is_multiple_of(2).into())
     });
     assert!(last.unwrap() > Frame(1000));
+}
+
+#[test]
+fn the_state_depends_on_each_bit_of_the_stick_that_the_rules_have_and_on_no_other() {
+    for stick_bits in [0, 1, 16, 32] {
+        let after = |stick| {
+            let mut table = Table::new(Rules { stick_bits, ..RULES });
+            table.game.step(&mut table.race, Frame(0), &[Some(Controls { button: false, stick })]);
+            table.play(100, bots(1, 3.0)).saved()
+        };
+        assert!((0..32).all(|bit| (after(1 << bit) != after(0)) == (bit < stick_bits)));
+    }
 }

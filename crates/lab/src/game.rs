@@ -27,10 +27,11 @@ pub trait Playable: Game<State: Send> + Send + Sized + 'static {
     fn from_rules(rules: &str) -> Option<Self>;
 
     /// Who plays `seat`. By default it holds random bits, and changes them twice for each of the
-    /// scenario's `presses_per_s`.
+    /// scenario's `presses_per_s`, or in every frame if the scenario has `stick_bits`.
     fn bot(plan: &Plan, seat: Seat) -> Bot<Self> {
         let mut dice = plan.seed.dice("bot", seat.index());
-        let mean_hold = 0.5 / plan.scenario.game.presses_per_s.max(1e-6);
+        let game = &plan.scenario.game;
+        let mean_hold = if game.stick_bits > 0 { 0.0 } else { 0.5 / game.presses_per_s.max(1e-6) };
         let (mut bits, mut until) = (0, Time(0));
         Box::new(move |now, _| {
             if now >= until {
@@ -40,6 +41,11 @@ pub trait Playable: Game<State: Send> + Send + Sized + 'static {
             }
             Self::Input::from_bits(bits)
         })
+    }
+
+    /// The one bit that a trace keeps of an input. By default its parity, which any one wrong bit changes.
+    fn traced(input: Self::Input) -> bool {
+        input.to_bits().count_ones() % 2 == 1
     }
 
     /// Makes a state wrong, and says whether it has. By default the lab adds wrong bytes to the

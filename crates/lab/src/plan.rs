@@ -120,6 +120,7 @@ impl Plan {
             seats: self.seats(),
             seconds: self.scenario.seconds.round() as u32,
             state_bytes: self.scenario.game.state_bytes,
+            stick_bits: self.scenario.game.stick_bits,
             seed: self.seed.derive("game", 0).0,
         }
     }

@@ -62,6 +62,9 @@ pub struct GameSpec {
     pub state_bytes: usize,
     /// Each bot's mean rate of presses.
     pub presses_per_s: f64,
+    /// An analog stick beside the button, which each bot moves in every frame.
+    #[serde(skip_serializing_if = "is_default")]
+    pub stick_bits: u32,
     /// The game runs only at its display's refreshes; 0 is a game that runs whenever the session asks.
     #[serde(skip_serializing_if = "is_default")]
     pub display_hz: f64,
@@ -399,6 +402,7 @@ impl Default for GameSpec {
             step_us: 0,
             state_bytes: 0,
             presses_per_s: 3.0,
+            stick_bits: 0,
             display_hz: 0.0,
             one_thread: false,
         }

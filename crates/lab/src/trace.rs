@@ -15,11 +15,6 @@ pub use write::Writer;
 /// Each seat's button in one frame: `None` where its input does not count.
 pub type Inputs = PerSeat<Option<bool>>;
 
-/// What a trace keeps of an input: its parity, which any one wrong bit changes.
-pub(crate) fn button(bits: u64) -> bool {
-    bits.count_ones() % 2 == 1
-}
-
 /// One line of a trace.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Line {
@@ -56,8 +51,8 @@ pub enum Entry {
 }
 
 impl Entry {
-    /// The line for an event of a session's node, if it has one.
-    pub fn of_event(event: &Event<u64>) -> Option<Entry> {
+    /// The line for an event of a session's node, if it has one. `button` picks the bit to keep of an input.
+    pub fn of_event(event: &Event<u64>, button: fn(u64) -> bool) -> Option<Entry> {
         match *event {
             Event::Signed { frame, input, .. } => {
                 Some(Entry::Input { frame, value: button(input) })

@@ -60,6 +60,7 @@ impl Card {
             seats: self.players.len(),
             seconds: self.seconds,
             state_bytes: 0,
+            stick_bits: 0,
             seed,
         })
     }

@@ -26,7 +26,13 @@ impl Screen {
         let quit = Flag::on_interrupt()?.shared();
         let window = (!headless).then(|| Window::open(quit.clone())).transpose();
         let window = window.map_err(|error| anyhow!("{error}: add --headless to do without"))?;
-        let game = Skidline::new(Rules { seats: MAX_SEATS, seconds: 50, state_bytes: 0, seed: 0 });
+        let game = Skidline::new(Rules {
+            seats: MAX_SEATS,
+            seconds: 50,
+            state_bytes: 0,
+            stick_bits: 0,
+            seed: 0,
+        });
         let backdrop = Scene::new(game, Seat::new(0).expect("every race has a seat 0"));
         Ok(Screen { window, quit, enter: Arc::default(), backdrop, said: String::new() })
     }

@@ -56,7 +56,7 @@ pub fn drive(
         if driver.quits() {
             player.leave();
         }
-        let view = player.refresh(driver.button())?;
+        let view = player.refresh(driver.button().into())?;
         let status = view.status;
         pulse.take(status, view.is_new, now());
         scene.race.blend(view.previous, view.state, (view.fraction * 256.0) as u16);

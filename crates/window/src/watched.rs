@@ -1,12 +1,12 @@
 //! The kart game with a spectator, who keeps what the session tells it for the screen.
 
-use skidline_kart::{Race, Skidline};
+use skidline_kart::{Controls, Race, Skidline};
 use skidline_sync::{Event, Frame, Game, Seat};
 
 /// The game to give a session that [`drive`](crate::drive) will run.
 pub struct Watched {
     game: Skidline,
-    pub(crate) events: Vec<Event<bool>>,
+    pub(crate) events: Vec<Event<Controls>>,
 }
 
 impl Watched {
@@ -18,7 +18,7 @@ impl Watched {
 
 impl Game for Watched {
     type State = Race;
-    type Input = bool;
+    type Input = Controls;
 
     fn rules(&self) -> String {
         self.game.rules()
@@ -28,7 +28,7 @@ impl Game for Watched {
         self.game.start()
     }
 
-    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<bool>]) {
+    fn step(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<Controls>]) {
         self.game.step(race, frame, inputs);
     }
 
@@ -52,7 +52,7 @@ impl Game for Watched {
         self.game.finished_at(race, seat)
     }
 
-    fn notice(&mut self, event: Event<bool>) {
+    fn notice(&mut self, event: Event<Controls>) {
         self.events.push(event);
     }
 }

@@ -123,6 +123,8 @@ def scenario(seed, index, proxied):
         "network": network(rng),
         "fault": faults(rng, first, seconds, [kind for kind in TROUBLES if kind in deck]),
     }
+    if index % 8 == 3:
+        drawn["game"]["stick_bits"] = 16
     if not proxied:
         drawn["network"] |= rng.choice([{}, {"jitter_hold_ms": 50, "outage_every_s": 20, "outage_ms": 40}])
         wifi = rng.choice([{}, {"loss": 0.03, "spike_every_s": 10, "spike_ms": 100}])

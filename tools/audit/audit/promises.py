@@ -359,8 +359,7 @@ def replays_prove_the_inputs(race):
         yield f"the replays prove nothing from {race.roll.stopped}"
     for frame in range(race.statement["frame"] + 1) if race.finished else []:
         if frame in race.history and frame in race.roll.frames:
-            # The game's button is the lowest bit of whatever a liar signs.
-            proved = [v and (v if s in race.honest else v & 1) for s, v in enumerate(race.roll.frames[frame].inputs)]
+            proved = [v and race.traced(seat, v) for seat, v in enumerate(race.roll.frames[frame].inputs)]
             if race.history[frame]["inputs"] != proved:
                 yield f"the signed inputs and verdicts give {proved}, not {race.history[frame]}"
 

@@ -206,6 +206,11 @@ class Record:
     def roll(self):
         return Roll(self.log, self.signed)
 
+    def traced(self, seat, value):
+        """The button is the lowest bit. Above it an honest seat signs its stick and no more, and a liar anything."""
+        stick_bits = self.scenario.get("game", {}).get("stick_bits", 0)
+        return value if seat in self.honest and value >> 1 >> stick_bits else value & 1
+
     def racing(self, frame):
         return {seat for seat in SEATS if self.stint(seat, frame) is not None}
 

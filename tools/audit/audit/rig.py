@@ -143,7 +143,7 @@ class Rig:
         command = [self.binary, "peer", "--key", self.key(seat), "--roster", self.folder / "roster.json"]
         command += ["--data", self.data(seat), "--trace", self.folder / f"seat-{seat}.jsonl", "--listen", "127.0.0.1:0"]
         command += [f"--seconds={self.scenario['seconds']}", f"--state-bytes={game['state_bytes']}"]
-        command += [f"--presses-per-s={game['presses_per_s']}"]
+        command += [f"--presses-per-s={game['presses_per_s']}", f"--stick-bits={game.get('stick_bits', 0)}"]
         command += [f"--peer={other}={self.proxy.address(seat, other)}" for other in SEATS if other != seat]
         if seat in self.straced:
             command = [*STRACE, self.folder / f"syncs-{seat}", *command]

@@ -238,7 +238,7 @@ def settled_inputs_are_the_signed_ones(wire):
     for frame, settle in race.history.items():
         for seat in race.honest:
             terms = range(len(wire.decisions[0].terms[seat]))
-            values = {value for term in terms for value, _ in signed.get((seat, term, frame), ())}
+            values = {race.traced(seat, v) for term in terms for v, _ in signed.get((seat, term, frame), ())}
             # With two terms, the one that counted may be the one that only a `Same` carried.
             if len(terms) == len(values) == 1 and settle["inputs"][seat] not in {None, *values}:
                 yield f"seat {seat} signed another input for frame {frame}"

@@ -18,6 +18,10 @@ pub struct Settings {
     /// The bot's mean rate of presses.
     #[arg(long, default_value_t = GameSpec::default().presses_per_s)]
     presses_per_s: f64,
+    /// An analog stick of so many bits, which the bot moves in every frame. The same on every peer.
+    #[arg(long, default_value_t = 0)]
+    #[serde(default)]
+    stick_bits: u32,
     /// How long to wait for every seat before starting without some. At most 25, as a peer gives
     /// up on a race that has not begun after 30.
     #[arg(long, default_value_t = Config::default().lobby_wait.as_secs())]
@@ -32,8 +36,9 @@ pub struct Settings {
 impl Settings {
     /// The flags get the same checks as a scenario file.
     pub fn scenario(&self) -> Result<Scenario> {
-        let Settings { state_bytes, presses_per_s, display_hz, .. } = *self;
-        let game = GameSpec { state_bytes, presses_per_s, display_hz, ..GameSpec::default() };
+        let Settings { state_bytes, presses_per_s, stick_bits, display_hz, .. } = *self;
+        let game =
+            GameSpec { state_bytes, presses_per_s, stick_bits, display_hz, ..GameSpec::default() };
         let scenario = Scenario { seconds: self.seconds.into(), game, ..Scenario::default() };
         Ok(Scenario::parse(&scenario.to_toml())?)
     }
@@ -43,12 +48,14 @@ impl Settings {
     }
 
     /// The flags that give a `peer` these settings.
-    pub fn flags(&self) -> [String; 5] {
-        let Settings { seconds, state_bytes, presses_per_s, lobby_seconds, display_hz } = self;
+    pub fn flags(&self) -> [String; 6] {
+        let Settings { seconds, state_bytes, presses_per_s, stick_bits, lobby_seconds, display_hz } =
+            self;
         [
             format!("--seconds={seconds}"),
             format!("--state-bytes={state_bytes}"),
             format!("--presses-per-s={presses_per_s}"),
+            format!("--stick-bits={stick_bits}"),
             format!("--lobby-seconds={lobby_seconds}"),
             format!("--display-hz={display_hz}"),
         ]

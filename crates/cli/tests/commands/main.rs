@@ -11,6 +11,7 @@ mod orphans;
 mod race;
 mod records;
 mod replay;
+mod stick;
 mod verify;
 
 use std::fs;

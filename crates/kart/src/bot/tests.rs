@@ -29,3 +29,15 @@ fn the_button_depends_only_on_seed_and_time() {
         assert_eq!(often.button(now), Bot::new(1, 3.0).button(now));
     }
 }
+
+#[test]
+fn the_stick_moves_in_every_frame_and_uses_all_of_its_bits() {
+    for bits in [1, 2, 16, 32] {
+        let mut bot = Bot::new(7, 0.0);
+        let sticks =
+            Vec::from_iter((0..600).map(|n| bot.controls(Time(n * 1_000_000 / 60), bits).stick));
+        assert!(sticks.windows(2).all(|pair| pair[0] != pair[1]));
+        assert_eq!(sticks.iter().fold(0, |all, stick| all | stick), u32::MAX >> (32 - bits));
+    }
+    assert_eq!(Bot::new(7, 3.0).controls(Time(12345), 0).stick, 0);
+}

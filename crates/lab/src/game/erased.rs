@@ -17,6 +17,8 @@ pub(crate) type AnyBot = Box<dyn FnMut(Time, &AnyState) -> u64 + Send>;
 pub struct Maker {
     pub(crate) game: fn(&Plan) -> Box<dyn AnyGame>,
     pub(crate) bot: fn(&Plan, Seat) -> AnyBot,
+    /// As [`Playable::traced`], of the input that the game takes these bits for.
+    pub(crate) traced: fn(u64) -> bool,
 }
 
 impl Maker {
@@ -27,6 +29,7 @@ impl Maker {
                 let mut bot = G::bot(plan, seat);
                 Box::new(move |now, state| bot(now, state.of::<G>()).to_bits())
             },
+            traced: |bits| G::traced(G::Input::from_bits(bits)),
         }
     }
 }
@@ -34,8 +37,6 @@ impl Maker {
 /// A game whose inputs are their bits.
 pub(crate) trait AnyGame: Game<State = AnyState, Input = u64> + Send {
     fn spoil(&self, state: &mut AnyState, how: Spoilage);
-    /// The bits of the input that the game takes these for.
-    fn as_read(&self, bits: u64) -> u64;
 }
 
 pub(crate) struct AnyState {
@@ -88,10 +89,6 @@ impl<G: Playable> AnyGame for Erased<G> {
             let change = if let Spoilage::Flip(bit) = how { bit | 1 } else { 1 };
             state.taint = state.taint.wrapping_add(change);
         }
-    }
-
-    fn as_read(&self, bits: u64) -> u64 {
-        G::Input::from_bits(bits).to_bits()
     }
 }
 

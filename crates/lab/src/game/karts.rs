@@ -1,6 +1,6 @@
 //! The game of every race that names no other.
 
-use skidline_kart::{Race, Rules, Skidline};
+use skidline_kart::{Controls, Race, Rules, Skidline};
 use skidline_sync::Seat;
 
 use super::{Bot, Playable, Spoilage};
@@ -18,7 +18,12 @@ impl Playable for Skidline {
     fn bot(plan: &Plan, seat: Seat) -> Bot<Skidline> {
         let mut bot =
             skidline_kart::Bot::new(plan.bot_seed(seat), plan.scenario.game.presses_per_s);
-        Box::new(move |now, _| bot.button(now))
+        let stick_bits = plan.scenario.game.stick_bits;
+        Box::new(move |now, _| bot.controls(now, stick_bits))
+    }
+
+    fn traced(controls: Controls) -> bool {
+        controls.button
     }
 
     fn spoil(race: &mut Race, how: Spoilage) -> bool {

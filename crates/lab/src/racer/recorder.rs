@@ -11,7 +11,7 @@ use super::Machine;
 use crate::game::{AnyGame, AnyState, Spoilage};
 use crate::plan::Plan;
 use crate::seed::Dice;
-use crate::trace::{Entry, Line, button};
+use crate::trace::{Entry, Line};
 
 pub(super) struct Recorder<M> {
     pub machine: M,
@@ -22,6 +22,7 @@ pub(super) struct Recorder<M> {
     pub keeps_checkpoints: bool,
     pub checkpoint: Option<(Frame, Vec<u8>)>,
     game: Box<dyn AnyGame>,
+    traced: fn(u64) -> bool,
     checkpoint_interval: i32,
     step_cost: Duration,
     /// The newest frame simulated since the last load.
@@ -53,6 +54,7 @@ impl<M: Machine> Recorder<M> {
             keeps_checkpoints: false,
             checkpoint: None,
             game: (plan.game.game)(plan),
+            traced: plan.game.traced,
             checkpoint_interval: plan.config.checkpoint_interval.into(),
             step_cost: plan.scenario.step_cost(seat),
             newest: Frame::START,
@@ -147,7 +149,7 @@ impl<M: Machine> Game for Recorder<M> {
         self.game.save(state, &mut self.saved);
         let (mut counted, dropped) = ([None; MAX_SEATS], std::mem::take(&mut self.dropped));
         for (counted, input) in counted.iter_mut().zip(inputs) {
-            *counted = input.map(|bits| button(self.game.as_read(bits)));
+            *counted = input.map(self.traced);
         }
         dropped.iter().for_each(|seat| counted[seat.index()] = None);
         self.record(Entry::settle(frame, &counted, Hash::of(&self.saved)));

@@ -50,6 +50,7 @@ fn config(config: &ConfigSpec) -> Checked {
 fn game(game: &GameSpec) -> Checked {
     within("step_us", game.step_us.into(), STEP_US)?;
     within("state_bytes", game.state_bytes as f64, 0.0..=1024.0 * 1024.0)?;
+    within("stick_bits", game.stick_bits.into(), 0.0..=32.0)?;
     display(game.display_hz)?;
     within("presses_per_s", game.presses_per_s, 0.0..=1000.0)
 }

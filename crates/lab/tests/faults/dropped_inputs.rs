@@ -53,7 +53,7 @@ fn a_dropped_input_does_not_let_go_of_a_held_button() {
                 held_through += usize::from(last == Some(true));
             }
             last = inputs[seat(3)];
-            game.step(&mut state, frame, &inputs.0);
+            game.step(&mut state, frame, &inputs.0.map(|it| it.map(Into::into)));
             let mut saved = Vec::new();
             game.save(&state, &mut saved);
             assert_eq!(Hash::of(&saved), hash, "frame {frame}");

@@ -215,7 +215,7 @@ impl Race {
                         .iter()
                         .for_each(|it| inputs[it] = held[it.index()]);
                     held = std::array::from_fn(|at| inputs.0[at].or(held[at]));
-                    game.step(&mut state, frame, &inputs.0);
+                    game.step(&mut state, frame, &inputs.0.map(|it| it.map(Into::into)));
                 }
                 _ => {}
             }

@@ -6,13 +6,14 @@ use super::*;
 /// All round a lap, the followed kart is in the middle of the picture, in its own colour.
 #[test]
 fn the_camera_never_loses_the_players_kart() {
-    let mut game = Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, seed: 5 });
+    let mut game =
+        Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, stick_bits: 0, seed: 5 });
     let mut scene = Scene::new(game.clone(), Seat::new(4).unwrap());
     let mut bots: Vec<_> = (0..8).map(|seed| Bot::new(seed, 3.0)).collect();
     let mut painter = Painter::new();
     for frame in 0..1800 {
         let now = Time(frame as u64 * 16_667);
-        let inputs: Vec<_> = bots.iter_mut().map(|bot| Some(bot.button(now))).collect();
+        let inputs: Vec<_> = bots.iter_mut().map(|bot| Some(bot.controls(now, 0))).collect();
         game.step(&mut scene.race, Frame(frame), &inputs);
         if frame % 60 == 59 {
             let rows = painter.paint(&scene).chunks(WIDTH).skip(HEIGHT / 2);

@@ -3,7 +3,8 @@ use skidline_kart::Rules;
 use super::*;
 
 fn scene() -> Scene {
-    let game = Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, seed: 5 });
+    let game =
+        Skidline::new(Rules { seats: 8, seconds: 30, state_bytes: 0, stick_bits: 0, seed: 5 });
     Scene::new(game, Seat::new(0).unwrap())
 }
 
@@ -28,7 +29,7 @@ fn a_late_input_marks_its_seat_for_a_second() {
     scene.lag(seats(&[3]));
     for frame in 0..FRAMES_PER_SECOND {
         assert_eq!(Seats::ALL.filter(|seat| scene.is_lagging(seat)), seats(&[3]));
-        scene.game.step(&mut scene.race, Frame(frame), &[Some(false); 8]);
+        scene.game.step(&mut scene.race, Frame(frame), &[Some(false.into()); 8]);
     }
     assert!(Seats::ALL.iter().all(|seat| !scene.is_lagging(seat)));
 }

@@ -1,7 +1,7 @@
 //! The kart game, doing what GGRS requests.
 
 use ggrs::{GgrsRequest, InputStatus, PredictRepeatLast};
-use skidline_kart::{Race, Skidline};
+use skidline_kart::{Controls, Race, Skidline};
 use skidline_lab::plan::Plan;
 use skidline_sync::{FRAMES_PER_SECOND, Frame, Game, Seat};
 
@@ -69,7 +69,9 @@ impl Karts {
         }
         self.head = self.head.max(frame);
         if frame >= COUNTDOWN {
-            let counted = |&(down, status)| (status != InputStatus::Disconnected).then_some(down);
+            let counted = |&(down, status)| {
+                (status != InputStatus::Disconnected).then_some(Controls::from(down))
+            };
             let inputs: Vec<_> = inputs.iter().map(counted).collect();
             self.rules.step(&mut self.race, Frame(frame - COUNTDOWN), &inputs);
         }
