@@ -82,7 +82,8 @@ impl Node {
         self.identity.handle_recalled_start();
     }
 
-    /// Leaves the race so that nobody has to wait. Keep ticking: the ending comes within seconds.
+    /// Leaves the race without costing the rest their quorum. Stop drawing, but keep both halves ticking
+    /// for as long as [`wake`](Node::wake) asks: usually a second or two, and 20 s at most.
     pub fn leave(&mut self) {
         self.finish.handle_leaving(self.pacer.now());
         self.attendance.handle_leaving();

@@ -25,7 +25,7 @@ use crate::network::Network;
 use crate::pacer::Pacer;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::Log;
-use crate::protocol::mark::Term;
+use crate::protocol::mark::{Stance, Term};
 use crate::protocol::roll::SeatState;
 use crate::protocol::roll::history::History;
 use crate::protocol::seals::Seals;
@@ -135,6 +135,12 @@ impl Facts<'_> {
         let frames = sorted(self.racing().iter().filter_map(signed));
         let last = frames.len().saturating_sub(1);
         frames.get((last / 2).min(last.saturating_sub(self.lineup().liars()))).copied()
+    }
+
+    /// The seats whose newest marks say this of themselves.
+    pub fn standing(&self, stance: Stance) -> Seats {
+        let newest = |seat| Some(self.streams().followed(seat)?.newest_cell()?.mark.stance);
+        Seats::ALL.filter(|seat| newest(seat) == Some(stance))
     }
 
     /// Whether the stream exists, and is neither cut nor about to be.

@@ -61,7 +61,7 @@ impl SimulationProxy {
         self.signed(frame, reading)
     }
 
-    /// The input for a frame that is decided already, and would swallow a press. It may yet be decided anew.
+    /// The input of a leaver, or for a frame that is decided already and would swallow a press.
     pub fn poll_idle(&mut self, frame: Frame) -> u64 {
         self.signed(frame, self.controls.idle())
     }

@@ -2,6 +2,7 @@
 //!
 //! What only one estimator uses stays beside it. What every peer must have the same is in `protocol`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::FRAMES_PER_SECOND;
@@ -64,13 +65,17 @@ const _: () = {
 pub const LAST_WORD: Duration = Duration::from_millis(1500);
 /// How long a peer with the result in hand goes on trying to reach the last frame itself.
 pub const CATCH_UP: Duration = Duration::from_secs(3);
-/// How long a peer that is leaving stays to vote on its own removal.
-pub const LEAVING: Duration = Duration::from_secs(2);
+/// How long a leaver stays unless the log removes it: to be removed and to see who has just gone, and at most.
+pub const LEAVING: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(19);
 /// Ample time to rule on a window that has closed.
 pub const WINDOW_SLACK: Duration = Duration::from_secs(10);
 
 const _: () = {
     let round_trip = LONGEST_ROUND_TRIP.as_millis();
-    assert!(LEAVING.as_millis() > 3 * round_trip, "a verdict and a ruling take three at most");
-    assert!(WINDOW_SLACK.as_millis() > LAST_WORD.as_millis() + 3 * round_trip, "so does the end");
+    assert!(
+        LEAVING.start.as_millis() > IN_TOUCH.as_millis() + 3 * round_trip,
+        "so long a ruling takes"
+    );
+    assert!(LEAVING.end.as_millis() + round_trip < 20_000, "a leaver is gone within 20 s");
+    assert!(WINDOW_SLACK.as_millis() > LAST_WORD.as_millis() + 3 * round_trip, "and the end");
 };

@@ -131,9 +131,7 @@ def removals_have_grounds(race):
         for ruling in race.rulings_on(seat, "remove"):
             kinds = [fault["kind"] for fault, _, _ in race.spells(seat)]
             # A process that wakes up may still sign frames that were dropped before its suspension.
-            # One that was told to quit meanwhile reports that it is leaving, which counts as being unheard.
-            quits = [began for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"]
-            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < min([race.first_told(ruling), *quits])]
+            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < race.first_told(ruling)]
             signed = [e["t"] for e in inputs if e["frame"] < ruling["frame"]]
             since = max(signed, default=min(events[0]["t"] for _, events in race.lives))
             grounds = {
@@ -182,7 +180,7 @@ def removals_follow_from_the_marks(race):
             quorum, own = QUORUM[8 - gone], marks.get(seat, {})
             states = Counter(mark["state"] for mark in marks.values() if mark["state"] != own.get("state"))
             grounds = {
-                "left": own.get("stance") == "leaving",
+                "left": seat in frames[at].released,
                 "divergent": max(states.values(), default=0) >= quorum,
                 "timed_out": sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
                 or unheard_for(frames, at, seat, quorum) > 600,
@@ -190,9 +188,8 @@ def removals_follow_from_the_marks(race):
             if not grounds.get(decision["why"]):
                 yield f"the marks of frame {at} do not bear out {decision}"
     for frame in range(race.statement["frame"] - 1) if race.finished else []:
-        for seat, mark in frames[frame].marks.items() if frame in frames else []:
-            if mark["stance"] == "leaving" and seat in race.racing(frame + 1):
-                yield f"seat {seat} races on after leaving in frame {frame}"
+        for seat in frames[frame].released & race.racing(frame + 1) if frame in frames else []:
+            yield f"seat {seat} races on after leaving, though the rest could spare it in frame {frame}"
 
 
 # Promise 2.

@@ -13,6 +13,7 @@ from .signing import digest
 FIRST_FRAME, INTERVAL = -90, 120
 DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30]
 MOST_DROPS, MADE_UP_BY = 30, 4
+LONG_AFTER_A_WINDOW = 920
 BLANK = codec.MARK.read(bytes(18), 0)[0]
 
 
@@ -23,6 +24,7 @@ class Frame(NamedTuple):
     charged: list
     sitting_out: set
     divergent: set  # the seats whose marks have just differed for the second time running
+    released: set  # the leavers that the rest can do without from here on
 
 
 class Unproved(Exception):
@@ -50,6 +52,7 @@ class Roll:
         self.last = [(0, codec.MARK.write(BLANK))] * 8
         self.frames, self.digest = {}, bytes(16)
         self.budgets, self.differed, self.yet_to_count = Budgets(), set(), set()
+        self.leaving = {}  # the frame in which each leaver first said so
         try:
             for frame in count(FIRST_FRAME):
                 self.step(frame)
@@ -116,14 +119,27 @@ class Roll:
             self.arrears[seat] = max(0, self.arrears[seat] + (-1 if seat in counted else MADE_UP_BY))
         marks = {seat: read(self.last[seat][1]) for seat in self.active}
         inputs = [counted[seat][0] if seat in counted else None for seat in range(8)]
-        staying = self.members - {seat for seat, mark in marks.items() if mark["stance"] == "leaving"}
+        self.leaving = {seat: frame for seat, mark in marks.items() if mark["stance"] == "leaving"} | self.leaving
+        released = self.release(frame, set(counted))
+        staying = self.members - released
         self.budgets.step(frame, blame, staying, QUORUM[len(staying)])
         divergent = self.compare_states(frame, marks) if frame > INTERVAL and (frame + 1) % INTERVAL == 0 else set()
         charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
-        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, divergent)
+        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, divergent, released)
         for decision in self.log.records.get(frame, []):
             self.decide(decision["change"], decision["seat"], marks)
         self.jurors = counted.keys() & self.active.keys()
+
+    def release(self, frame, there):
+        """Who is merely heard is not followed here, so a removal long after a window is taken from the log."""
+        recorded = {it["seat"] for it in self.log.records.get(frame, []) if it["why"] == "left"}
+        released = set()
+        for seat in sorted(self.leaving.keys() & self.members):
+            waited, gone = frame - self.leaving[seat], released | {seat}
+            spared = len(there - gone) >= QUORUM[max(1, len(self.members - gone))]
+            if seat in recorded if waited >= LONG_AFTER_A_WINDOW else waited >= MOST_DROPS and spared:
+                released.add(seat)
+        return released
 
     def compare_states(self, frame, marks):
         """A suspension between two checkpoints does not clear a seat that differed at the first."""

@@ -8,6 +8,7 @@ mod dropped_inputs;
 mod ending;
 mod findings;
 mod late_inputs;
+mod leaving;
 mod overlaps;
 mod partitions;
 mod paths;

@@ -293,6 +293,11 @@ impl Link {
         self.far.as_ref().is_some_and(|far| far.left)
     }
 
+    /// Whether it has said that its race is over.
+    pub fn has_ended(&self) -> bool {
+        self.report().is_some_and(|its| its.need == Need::Nothing)
+    }
+
     pub fn round_trip(&self) -> Option<Duration> {
         self.far.as_ref()?.round_trip
     }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use super::{Facts, obstacles};
 use crate::finish::Ending;
 use crate::network::link::Link;
-use crate::protocol::packet::Need;
+use crate::protocol::mark::Stance;
 use crate::tuning::{CATCH_UP, LAST_WORD, LEAVING, LONGEST_ROUND_TRIP, WINDOW_SLACK};
-use crate::{Obstacle, Outcome, RaceResult, Why};
+use crate::{Obstacle, Outcome, RaceResult, Seats, Why};
 
 /// The statement that this peer has yet to sign, once it has seen the outcome for itself.
 pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
@@ -22,7 +22,6 @@ pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
 /// The ending, if its time has come.
 pub fn ending(facts: &Facts) -> Option<Ending> {
     let (finish, config) = (facts.finish, facts.identity.config());
-    let has_stayed = |since| facts.now - since >= LEAVING || !facts.log().started();
     // At the finish, nothing is certified or ruled while a window runs.
     let patience = config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK);
     let hopeless = finish.out_of_touch() >= config.quorum_wait || finish.fruitless() >= patience;
@@ -31,9 +30,25 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
         Some(Why::Left) => Some(Ending::Left),
         Some(why) => Some(Ending::Removed(why)),
         None => result(facts)
-            .or(finish.leaving_since().is_some_and(has_stayed).then_some(Ending::Left))
+            .or(may_go(facts).then_some(Ending::Left))
             .or(obstacles::hopeless_settings(facts).or(waited_out).map(Ending::NoQuorum)),
     }
+}
+
+/// Whether a leaver that the log has not removed may go all the same, and count as a crash.
+///
+/// It counts on no other leaver, so any number may do so at once.
+fn may_go(facts: &Facts) -> bool {
+    let Some(stayed) = facts.finish.leaving_since().map(|since| facts.now - since) else {
+        return false;
+    };
+    let leavers = facts.network.links().seats(Link::has_left) | facts.standing(Stance::Leaving);
+    let (rest, quorum) =
+        (facts.lineup().members().without(facts.me) - leavers, facts.log().quorum());
+    let is_spare = (rest & facts.racing() & facts.in_touch()).len() >= quorum;
+    let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
+    let never_met = !facts.log().started() && facts.in_touch().len() < quorum;
+    stayed >= LEAVING.end || stayed >= LEAVING.start && (is_spare || is_deserted || never_met)
 }
 
 /// A game that has hung can't race, and must not keep its seat.
@@ -51,13 +66,22 @@ pub fn others_can_rule(facts: &Facts) -> bool {
         || !facts.network.links().seats(has_ruled).is_empty()
 }
 
-/// Whether some member may still come for the result.
+/// Whether some member may still come for the result, or for the ruling that has removed this leaver.
 pub fn is_needed(facts: &Facts) -> bool {
     let Some((ending, at)) = facts.finish.ended() else { return true };
-    let has_ended = |link: &Link| link.report().is_some_and(|its| its.need == Need::Nothing);
     let others = facts.lineup().members().without(facts.me);
-    let stragglers = others - facts.network.links().seats(has_ended);
-    ending.result().is_some() && !stragglers.is_empty() && facts.now - at < ample_window(facts)
+    let stragglers = match ending {
+        Ending::Finished(_) | Ending::Void(_) => others,
+        Ending::Left => facts.network.reporting(|_, its| its.height < facts.log().height()),
+        _ => Seats::NONE,
+    };
+    // Those who stay will see to any that come back later.
+    let awaited = match facts.finish.leaving_since() {
+        Some(since) => facts.in_touch().filter(|_| facts.now - since < LEAVING.end),
+        None => others,
+    };
+    let stragglers = (stragglers & awaited & others) - facts.network.links().seats(Link::has_ended);
+    !stragglers.is_empty() && facts.now - at < ample_window(facts)
 }
 
 /// Whether there is nothing left to do for anyone, and its last datagrams have had time to get through.

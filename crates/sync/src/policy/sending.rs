@@ -13,8 +13,8 @@ use crate::{Seat, Seats};
 pub fn situation(facts: &Facts) -> Situation {
     let need = match () {
         () if facts.finish.ending().is_some() => Need::Nothing,
-        () if facts.finish.leaving_since().is_some() => Need::Leave,
         () if facts.recovery.is_needed() && !facts.has_failed_closed() => Need::Snapshot,
+        () if facts.finish.leaving_since().is_some() => Need::Leave,
         () => Need::Inputs,
     };
     Situation {

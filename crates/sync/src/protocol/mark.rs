@@ -45,7 +45,7 @@ pub enum Stance {
     Droppable,
     /// No juror is near enough for that. It is waited for longer, and a drop suspends it.
     Firm,
-    /// This is its last input.
+    /// Its player has left. It is droppable, and races on with idle inputs until it can be spared.
     Leaving,
 }
 

@@ -151,7 +151,7 @@ pub enum Need {
     Snapshot,
     /// It has ended.
     Nothing,
-    /// Its player has left, and it stays only to vote.
+    /// Its player has left, and it stays only while the rest need it.
     Leave,
 }
 

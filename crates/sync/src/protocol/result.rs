@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
+use crate::protocol::roll::Roll;
 use crate::protocol::signing::SigningContext;
 use crate::{Frame, Hash, Roster, Seat, Seats, Signature};
 
@@ -88,15 +89,20 @@ impl Statement {
     }
 }
 
-/// The game's ranking with removed seats last, the earliest lowest, unless they had already finished.
+/// The game's ranking with leavers and then removed seats last, the earliest removal lowest, unless they
+/// had already finished. `roll` is that of the last frame.
 pub(crate) fn final_ranking(
-    by_game: Vec<Seat>,
-    lineup: &Lineup,
+    mut by_game: Vec<Seat>,
+    (lineup, roll): (&Lineup, &Roll),
     finished_at: impl Fn(Seat) -> Option<Frame>,
 ) -> Vec<Seat> {
-    let unfinished = |&(gone, seat): &(Frame, Seat)| finished_at(seat).is_none_or(|at| at >= gone);
-    let last: Vec<_> =
-        lineup.removals().into_iter().filter(unfinished).map(|(_, seat)| seat).collect();
+    let unfinished = |seat, gone| finished_at(seat).is_none_or(|at| at >= gone);
+    // A leaver that is needed races on, and gains nothing by that.
+    let gave_up =
+        |seat| roll.left(seat).is_some_and(|it| it <= roll.frame() && unfinished(seat, it));
+    let is_last = |(gone, seat)| (gave_up(seat) || unfinished(seat, gone)).then_some(seat);
+    let last: Vec<_> = lineup.removals().into_iter().filter_map(is_last).collect();
+    by_game.sort_by_key(|&seat| gave_up(seat));
     by_game
         .into_iter()
         .filter(|seat| !last.contains(seat))

@@ -7,6 +7,7 @@ use crate::protocol::FrameInputs;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::Log;
 use crate::protocol::result::final_ranking;
+use crate::protocol::roll::Roll;
 use crate::{Change, Frame, Game, Hash, Input, InvalidResult, Outcome, RaceResult, Roster};
 use crate::{Seat, Statement, Why};
 
@@ -72,11 +73,11 @@ impl<G: Game> Replayed<G> {
             Outcome::Finished { frame, .. } => Some(frame),
             Outcome::Void { .. } => None,
         };
-        let inputs = merged.inputs(roster.seats(), conditions.roll_rules(), last)?;
+        let (inputs, roll) = merged.inputs(roster.seats(), conditions.roll_rules(), last)?;
         let game = make_game(&conditions.rules).ok_or(InvalidReplay::OtherGame)?;
         let (last, seats) = (Frame(inputs.len() as i32 - 1), roster.seats().len());
         let mut race = Replayed { game, statement, last, changes: changes(&log), seats, inputs };
-        race.run(conditions.state, log.lineup())?;
+        race.run(conditions.state, (log.lineup(), &roll))?;
         Ok(race)
     }
 
@@ -86,7 +87,7 @@ impl<G: Game> Replayed<G> {
         bits[..self.seats].iter().map(|bits| bits.map(G::Input::from_bits)).collect()
     }
 
-    fn run(&mut self, start: Hash, lineup: &Lineup) -> Result<(), InvalidReplay> {
+    fn run(&mut self, start: Hash, record: (&Lineup, &Roll)) -> Result<(), InvalidReplay> {
         let mut state = self.game.start();
         if Hash::of(&saved(&self.game, &state)) != start {
             return Err(InvalidReplay::OtherGame);
@@ -107,7 +108,7 @@ impl<G: Game> Replayed<G> {
         let finished_at = |seat| self.game.finished_at(&state, seat);
         if Hash::of(&saved(&self.game, &state)) != *hash {
             Err(other("state"))
-        } else if final_ranking(by_game, lineup, finished_at) != *ranking {
+        } else if final_ranking(by_game, record, finished_at) != *ranking {
             Err(other("ranking"))
         } else {
             Ok(())

@@ -58,13 +58,13 @@ impl<'a> MergedCells<'a> {
         }
     }
 
-    /// The inputs from frame 0 to `last` if the race has one, or else to where they end or fork.
+    /// The inputs from frame 0 to `last` if the race has one, or else to where they end or fork, and the roll there.
     pub fn inputs(
         &self,
         seats: Seats,
         rules: Rules,
         last: Option<Frame>,
-    ) -> Result<Vec<FrameInputs>, InvalidReplay> {
+    ) -> Result<(Vec<FrameInputs>, Roll), InvalidReplay> {
         let (mut roll, mut inputs) = (Roll::new(seats, self.lineup.starters()), Vec::new());
         while last.is_none_or(|last| roll.frame() < last) {
             let frame = roll.frame() + 1;
@@ -81,16 +81,16 @@ impl<'a> MergedCells<'a> {
                     // The last verdicts may be signed after the result, whose hash then shows what they were.
                     Fate::Unconfirmed(cell, _) if last.is_some() => Some(*cell),
                     Fate::Dropped => None,
-                    Fate::Unconfirmed(..) => return Ok(inputs),
+                    Fate::Unconfirmed(..) => return Ok((inputs, roll)),
                     Fate::Awaited(_) => {
-                        return self.hole(&roll, seat, frame, last).map_or(Ok(inputs), Err);
+                        return self.hole(&roll, seat, frame, last).map_or(Ok((inputs, roll)), Err);
                     }
                 };
             }
             roll.step(&cells, rules, &mut Vec::new());
             inputs.extend((frame.0 >= 0).then(|| roll.inputs()));
         }
-        Ok(inputs)
+        Ok((inputs, roll))
     }
 
     fn add(&mut self, claim: &Claim) {

@@ -74,11 +74,14 @@ fn a_mark_that_vouches_for_a_term_that_the_log_lacks_is_not_taken_in() {
 }
 
 #[test]
-fn a_seat_that_says_it_has_left_is_unheard_from_then_on() {
-    let mut rig = Rig::without("7", 100);
-    rig.report("7", |its| its.need = Need::Leave).report("1234567", |_| {});
-    rig.clock_at(101).node.sign_inputs();
-    assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("7"));
+fn a_leaver_is_heard_until_it_says_that_it_has_ended() {
+    let unheard = |need| {
+        let mut rig = Rig::without("7", 100);
+        rig.report("123456", |_| {}).report("7", |its| its.need = need);
+        rig.clock_at(101).node.sign_inputs();
+        rig.stream(0).newest_cell().unwrap().mark.unheard
+    };
+    assert_eq!([Need::Leave, Need::Nothing].map(unheard), [Seats::NONE, seats("7")]);
 }
 
 #[test]
@@ -87,21 +90,6 @@ fn one_liars_report_does_not_keep_a_seat_from_ending_a_standstill() {
     rig.admit(0, life(seat(0))).report("123456", |_| {}).report("7", holding(9999));
     (0..999).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true, true));
     assert!(rig.node.sign_inputs(), "it signs nothing, so the log can't name it");
-}
-
-#[test]
-fn a_seat_whose_relayed_stream_says_it_has_left_is_unheard_too() {
-    let mut rig = Rig::without("7", 100);
-    rig.admit(7, life(seat(7))).node.decide_frames();
-    let (term, mark) = (
-        rig.node.inputs.streams().followed_term(seat(7)),
-        Mark { stance: Stance::Leaving, ..firm() },
-    );
-    let claim = rig.field.claim(7, 120, &[(1, 40)]);
-    let claim = rig.field.reworded(&claim, |run| (run.term, run.marks[0].value) = (term, mark));
-    rig.report("123456", |_| {}).send(1, Part::Inputs(claim)).clock_at(101).node.sign_inputs();
-    assert_eq!(rig.held(7), 120);
-    assert_eq!(rig.stream(0).newest_cell().unwrap().mark.unheard, seats("7"));
 }
 
 #[test]

@@ -66,20 +66,41 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
 }
 
 #[test]
-fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_two_seconds() {
-    let mut rig = Rig::racing(100);
-    rig.clock_at(101).node.leave();
-    rig.node.sign_inputs();
-    assert_eq!(rig.stream(0).cell(Frame(107)).unwrap().mark.stance, Stance::Leaving);
-    assert_eq!([1999, 1].map(|wait| rig.ending_in(wait)), [None, Some(Ending::Left)]);
+fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_while_the_rest_need_it() {
+    for (in_touch, leavers, stay) in
+        [("12345", "", 2000), ("1234", "", 19_000), ("12345", "5", 19_000), ("", "1234567", 2000)]
+    {
+        let mut rig = Rig::racing(100);
+        rig.clock_at(101).node.leave();
+        rig.node.sign_inputs();
+        assert_eq!(rig.stream(0).cell(Frame(107)).unwrap().mark.stance, Stance::Leaving);
+        rig.pass(ms(stay - 1))
+            .report(in_touch, |_| {})
+            .report(leavers, |its| its.need = Need::Leave);
+        assert_eq!([0, 1].map(|wait| rig.ending_in(wait)), [None, Some(Ending::Left)]);
+    }
 
-    let mut lobby = Rig::lobby(REBORN);
-    lobby.node.leave();
-    assert_eq!(lobby.ending_in(0), Some(Ending::Left));
+    for (in_touch, ending) in [("1234", Some(Ending::Left)), ("12345", None)] {
+        let mut lobby = Rig::lobby(life(seat(0)));
+        lobby.node.leave();
+        assert_eq!(lobby.pass(ms(2000)).report(in_touch, |_| {}).ending_in(0), ending);
+    }
     let mut ruled = Rig::racing(100);
     ruled.rule(void(2)).node.leave();
     assert_eq!(ruled.ending_in(0), None);
     assert_eq!(Rig::racing(100).rule(remove(0, 150)).ending_in(0), Some(Ending::Left));
+}
+
+#[test]
+fn a_removed_leaver_stays_until_those_it_hears_have_the_ruling() {
+    let is_needed = |lacking: u32| {
+        let mut rig = Rig::racing(100);
+        rig.node.leave();
+        let height = rig.rule(remove(0, 150)).field.log.height();
+        assert!(rig.report("1", |its| its.height = height - lacking).ending_in(0).is_some());
+        policy::ending::is_needed(&rig.node.facts())
+    };
+    assert_eq!([0, 1].map(is_needed), [false, true]);
 }
 
 #[test]

@@ -132,8 +132,8 @@ fn a_cut_goes_on_without_a_seal_that_is_overdue() {
 #[test]
 fn a_removal_that_others_may_yet_record_is_not_told_as_a_suspension() {
     let mut rig = Rig::racing(100);
-    rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(130);
-    assert_eq!(rig.proposal(), Some(remove(7, 102)));
+    rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(160);
+    assert_eq!(rig.proposal(), Some(remove(7, 132)));
     assert_eq!(rig.told_without_a_quorum(1), 0);
 }
 
@@ -172,10 +172,10 @@ fn the_game_is_told_of_an_idle_input_since_its_frame_may_be_decided_anew() {
 #[test]
 fn a_peer_whose_game_has_hung_votes_on_its_own_removal_without_settling_it() {
     let mut rig = Rig::racing(100);
-    rig.say("0", 107, Mark { stance: Stance::Leaving, ..firm() }).hold("1234567", 120);
+    rig.say("0", 107, Mark { stance: Stance::Leaving, ..firm() }).hold("01234567", 150);
     assert_eq!(rig.proposal(), None);
     rig.node.leave();
-    assert_eq!(rig.proposal(), Some(remove(0, 108)));
+    assert_eq!(rig.proposal(), Some(remove(0, 138)));
 }
 
 #[test]
@@ -319,12 +319,12 @@ fn a_clock_that_a_cut_finds_waiting_goes_on_from_a_lead_past_the_cut() {
 fn a_void_tells_of_a_removal_as_a_suspension_and_of_nothing_from_the_fork_on() {
     let told = |fork| {
         let mut rig = Rig::racing(100);
-        rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(130);
+        rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(160);
         let [one, other] = [1, 2].map(|value| rig.field.claim(2, fork, &[(value, 1)]));
         rig.node.publish(Message::Proof(Proof::Inputs(one, other)));
         policy::proposals::unrecorded_decisions(&rig.node.facts()).first().map(|it| it.change)
     };
-    assert_eq!([101, 102].map(told), [None, Some(Change::Suspend)]);
+    assert_eq!([131, 132].map(told), [None, Some(Change::Suspend)]);
 }
 
 #[test]

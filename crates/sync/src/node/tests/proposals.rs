@@ -210,10 +210,10 @@ fn a_seat_that_leaves_is_removed_unless_the_race_had_finished() {
     let proposal = |frame| {
         let mut rig = Rig::racing(frame - 1);
         rig.say("7", frame, Mark { stance: Stance::Leaving, ..firm() })
-            .race_to(frame + 5)
+            .race_to(frame + 35)
             .proposal()
     };
-    assert_eq!([100, FINISH + 1].map(proposal), [Some(remove(7, 101)), None]);
+    assert_eq!([100, FINISH - 29].map(proposal), [Some(remove(7, 131)), None]);
 }
 
 #[test]

@@ -11,11 +11,11 @@ fn signing_stops_by_the_last_checkpoint_whose_vote_still_stands() {
 }
 
 #[test]
-fn a_seat_that_is_heard_in_two_ways_is_heard_and_one_that_leaves_in_two_has_left() {
+fn a_seat_that_is_heard_in_two_ways_is_heard_and_one_that_has_ended_is_not() {
     let mut rig = Rig::racing(100);
     rig.send(6, Part::Inputs(rig.field.claim(6, 110, &[(1, 20)])));
-    rig.say("7", 120, Mark { stance: Stance::Leaving, ..firm() });
-    rig.report("123456", |_| {}).report("7", |its| its.need = Need::Leave);
+    rig.hold("7", 120);
+    rig.report("123456", |_| {}).report("7", |its| its.need = Need::Nothing);
     assert_eq!(observation(&rig.node.facts()).unheard, seats("7"));
 }
 

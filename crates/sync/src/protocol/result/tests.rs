@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use crate::protocol::result::final_ranking;
-use crate::{InvalidResult, RaceResult, Standings, Statement};
+use crate::protocol::roll::Roll;
+use crate::{InvalidResult, RaceResult, Seats, Standings, Statement};
 
 fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
     let Field { log, context } = Field::after(rulings);
@@ -59,9 +60,11 @@ fn signatures_that_are_no_map_of_seats_are_malformed() {
 #[test]
 fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
     let field = Field::after(&[remove(1, 50), remove(0, 60)]);
+    let roll = Roll::new(Seats::ALL, Seats::ALL);
     let ranking = |finished: Option<i32>| {
         let finished_at = |it| finished.filter(|_| it == seat(1)).map(Frame);
-        let ranking = final_ranking(seats("012").iter().collect(), field.log.lineup(), finished_at);
+        let ranking =
+            final_ranking(seats("012").iter().collect(), (field.log.lineup(), &roll), finished_at);
         Vec::from_iter(ranking.into_iter().map(Seat::index))
     };
     assert_eq!([None, Some(50), Some(49)].map(ranking), [[2, 0, 1], [2, 0, 1], [1, 2, 0]]);

@@ -52,6 +52,11 @@ impl Race {
         self.drop("", frames)
     }
 
+    /// Runs until those seats have been removed.
+    fn leave(&mut self, by: &str) -> &mut Race {
+        self.say(by, stance(Stance::Leaving)).run(MOST_DROPS + 1)
+    }
+
     fn run_to(&mut self, frame: i32) -> &mut Race {
         self.run(frame - self.roll.frame().0)
     }
@@ -159,12 +164,35 @@ fn the_drop_that_would_suspend_a_seat_which_the_quorum_needs_is_not_made() {
 }
 
 #[test]
-fn a_seat_leaves_with_the_first_input_that_says_so_and_counts() {
+fn a_seat_leaves_half_a_second_after_the_first_input_that_says_so_and_counts() {
     let mut race = Race::full();
     assert_eq!(race.say("67", stance(Stance::Leaving)).drop("67", 2).decided(), []);
-    assert_eq!(race.run(1).decided(), [(6, 4, Why::Left), (7, 4, Why::Left)]);
+    race.run(1).say("7", stance(Stance::Droppable));
+    assert_eq!(race.run(MOST_DROPS).decided(), [(6, 34, Why::Left), (7, 34, Why::Left)]);
     assert_eq!((race.roll.played(), race.roll.quorum()), (Seats::ALL, 4));
     assert_eq!(race.say("012345", ready(7, 1)).run(9).roll.members(), seats("012345"));
+}
+
+#[test]
+fn leavers_go_only_as_far_as_those_whose_inputs_count_remain_a_quorum() {
+    let remain = |present, late, leavers| {
+        let mut race = Race::of(present);
+        race.say(leavers, stance(Stance::Leaving)).run(9).drop(late, 25).roll.members()
+    };
+    assert_eq!(remain("01234", "", "0"), Seats::ALL);
+    assert_eq!(remain("01234567", "567", "0"), Seats::ALL);
+    assert_eq!(remain("012345", "", "0123"), seats("234567"));
+    assert_eq!(remain("01234567", "", "01234567"), seats("7"));
+}
+
+#[test]
+fn seats_that_are_only_heard_take_over_from_a_leaver_well_after_a_window() {
+    let mut race = Race::of("01234");
+    assert_eq!(race.say("0", stance(Stance::Leaving)).run(RULES.window + 90).decided(), []);
+    while race.decisions.is_empty() && race.roll.frame().0 < 2 * RULES.window {
+        race.run(1);
+    }
+    assert_eq!(race.roll.members(), seats("1234567"));
 }
 
 #[test]
@@ -279,7 +307,7 @@ fn all_who_have_vouched_in_vain_are_remembered_and_believed_only_if_they_cannot_
 #[test]
 fn half_will_do_to_vouch_even_where_the_rest_cannot_all_be_liars() {
     let mut race = Race::of("0123456");
-    race.say("6", stance(Stance::Leaving)).run(1);
+    race.leave("6");
     assert_eq!(race.say("01", ready(7, 0)).run(1).roll.term(seat(7)), None);
     assert_eq!(race.say("2", ready(7, 0)).run(1).roll.term(seat(7)), Some(0));
 }

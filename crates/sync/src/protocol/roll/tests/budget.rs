@@ -42,7 +42,7 @@ fn three_liars_and_one_bad_link_can_charge_nobody() {
 #[test]
 fn the_blame_of_seats_that_have_left_does_not_make_up_a_quorum() {
     let mut race = Race::full();
-    race.blame("567", "0").run(999).say("3467", stance(Stance::Leaving)).run(1).decided();
+    race.blame("567", "0").run(999).leave("3467").decided();
     assert_eq!(race.roll.members(), seats("0125"));
     assert_eq!(race.run(9).roll.suspended(), Seats::NONE, "one liar of four has benched a seat");
 }
@@ -109,6 +109,6 @@ fn twice_the_wait_for_the_usual_seat_is_excused() {
 #[test]
 fn a_removed_seat_is_charged_nothing_more() {
     let mut race = Race::full();
-    race.say("7", stance(Stance::Leaving)).run(1).blame("0123456", "7").run(9);
+    race.leave("7").blame("0123456", "7").run(9);
     assert_eq!(race.roll.charged(), PerSeat([0; _]));
 }

@@ -174,7 +174,7 @@ fn a_cut_undoes_the_first_frame_that_it_changes_with_all_that_was_decided_since(
         assert_eq!(history, streams.history(60));
         undone.map(|frame| frame.0)
     };
-    let leaving = Streams::up_to(99).mark("7", 50, stance(Stance::Leaving));
+    let leaving = Streams::up_to(99).mark("7", 20, stance(Stance::Leaving));
     assert_eq!(
         [5, 49, 50].map(|last| undone(leaving.clone(), "7", last)),
         [Some(6), Some(50), None]
@@ -271,7 +271,7 @@ fn an_input_that_was_dropped_is_no_guess_at_the_next() {
 
 #[test]
 fn a_snapshot_has_the_decisions_up_to_its_frame_and_no_later_one() {
-    let history = Streams::up_to(99).mark("7", 50, stance(Stance::Leaving)).history(60);
+    let history = Streams::up_to(99).mark("7", 20, stance(Stance::Leaving)).history(60);
     let decisions = |frame| History::read(&history.save(Frame(frame)).unwrap()).unwrap().1.len();
     assert_eq!([49, 50].map(decisions), [0, 1]);
 }
