@@ -53,3 +53,38 @@ All in `sim`, in races of 14 s. Each has a test that failed without a fix, in
 - Seen once, in the cascade that the clock bug caused, and not since: with one seat racing and seven
   suspended, a quorum of suspended seats readmitted another from a frame that the racing seat had not
   promised. It settled frames that did not stand, dropped out and rejoined. Nothing rules that out yet.
+
+## Lies that never arrived
+
+A `lie` line in a liar's trace shows only that it tried. `churn` had been trying for a long time: its ballots were
+longer than the intake allows, and its checkpoint votes further ahead, so honest peers kept none of them and its tests
+could not fail for any reason but those two checks.
+
+So each lie now has a row in `crates/lab/tests/liars/arrival.rs`, which says what it must leave behind in an *honest* peer.
+Every race of those tests is held to the rows of its lies. One more test runs each lie alone, and then the same race
+with the liar asleep, in which the sign must not show. The table is a `match` with no wildcard.
+
+There were three ways to get the evidence. Lines of the library's log would need a new line for every way of taking a
+part in, and the tests would parse text. Receipts on the wire cost the library nothing, but a peer also gives one for what it has
+thrown away as stale. So the simulator shows a test each node just after each datagram, and `wire/insight.rs` has four more
+questions to ask it.
+
+| lie | what the table showed | now |
+|---|---|---|
+| `churn` | Nothing of it was kept, but for its give-ups. | It also sends the longest ballots allowed, and creeps through each interval with two checkpoint votes at a time. |
+| `bad_snapshot`, `stale_snapshot` | In two of their tests no false piece was ever hashed. A snapshot of one piece was fetched from a neighbour before the liar's answer had crossed the world. | They keep a false piece on its way to every seat that is silent, or has just voted a wrong state. |
+| `echo` | It had no join request to echo: a seat that is only dropped keeps its term, and never asks for another. | The victim restarts twice, and the liar asks in the second life's name as soon as it hears the third. |
+| `beg` | Three beggars are never sent a piece, because their old inputs take all the room first. | That is the library's doing, so either counts. |
+
+## Two keys against the first agreement
+
+Quorums of five among eight share two seats, so two liars can complete one for each half of the honest six. These are 20 races
+each (`skidline sim scenarios/findings/NAME.toml --races 20 --seed 7100`), on a healthy network, while peers still precommitted
+on the first polka that they saw.
+
+| scenario | the two rulings | what came of it |
+|---|---|---|
+| `cut-metro`, `cut-world` | two cuts of one stream | honest seats were removed as divergent in 40 of 40 |
+| `both-metro`, `both-world` | the same, and the liars sign with both sides from then on | two valid results in 37 of 40, and none in the other 3 |
+| `docket-metro` | a dismissal and an admission; the liars pull the plug 12 s later | no result in 20 of 20 |
+| `end-metro` | the finish and a void | both verified in 20 of 20 |

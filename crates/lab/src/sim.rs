@@ -13,7 +13,7 @@ mod station;
 use std::time::Duration;
 
 use skidline_sync::wire::CheckedSignatures;
-use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats, Time};
+use skidline_sync::{FRAMES_PER_SECOND, Node, PerSeat, Seat, Seats, Time};
 
 use crate::plan::Plan;
 use crate::record::Record;
@@ -80,6 +80,11 @@ impl<'a> Sim<'a> {
     /// Shows `tap` every datagram as it is sent, before the network model has its say.
     pub fn tap(&mut self, tap: impl FnMut(Packet) -> Passage + 'a) {
         self.post.tap = Some(Box::new(tap));
+    }
+
+    /// Shows `probe` every datagram that a process takes in, and its node just afterwards.
+    pub fn probe(&mut self, probe: impl FnMut(&Node, &[u8]) + 'a) {
+        self.post.probe = Some(Box::new(probe));
     }
 
     /// Does the next thing that is due. Returns false once the race is over or has hung.

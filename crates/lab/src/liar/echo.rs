@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use skidline_sync::wire::{Message, Part, Signed};
-use skidline_sync::{Life, PerSeat, Seat};
+use skidline_sync::wire::{Height, Message, Part};
+use skidline_sync::{PerSeat, Seat, Time, Wake};
 
 use super::forger::author;
 use super::{Cheat, Timer, Turn, claims};
@@ -16,40 +16,39 @@ const AT_ONCE: usize = 4;
 #[derive(Default)]
 pub(super) struct Echo {
     hoards: PerSeat<Hoard>,
-    repeat: Timer,
 }
 
 #[derive(Default)]
 struct Hoard {
-    /// The life that began the race. Its join requests are never passed on while it lasts.
-    life: Option<Life>,
-    outlived: bool,
+    /// The length of its log, by its last report.
+    height: Height,
+    /// What its present life has signed, and what those before it did.
+    fresh: Vec<Part>,
     requests: Vec<Part>,
     rest: Vec<Part>,
     echoes: usize,
+    repeat: Timer,
+}
+
+fn is_request(part: &Part) -> bool {
+    matches!(part, Part::Gossip(message) if matches!(**message, Message::JoinRequest(_)))
 }
 
 impl Hoard {
-    /// Says whether the session may hear `part` too.
-    fn keep(&mut self, part: &Part) -> bool {
-        let life = match part {
-            Part::Gossip(message) => match **message {
-                Message::JoinRequest(Signed { body, .. }) => Some(body.life),
-                _ => None,
-            },
-            _ => None,
-        };
-        self.outlived |= life.is_some() && life != self.life;
-        let pile = if life.is_some() { &mut self.requests } else { &mut self.rest };
-        if !self.outlived && !pile.contains(part) {
-            pile.push(part.clone());
+    /// A new life reports an empty log a round trip before it can ask to join. That is the time to
+    /// ask in the name of the last one.
+    fn handle_height(&mut self, height: Height) {
+        if std::mem::replace(&mut self.height, height) > 0 && height == 0 {
+            let (requests, rest): (Vec<_>, Vec<_>) = self.fresh.drain(..).partition(is_request);
+            self.requests.extend(requests);
+            self.rest.extend(rest);
+            (self.echoes, self.repeat) = Default::default();
         }
-        self.outlived || life.is_none()
     }
 
-    /// The join requests go in order, so that each is news. The rest go newest first.
+    /// The newest go first.
     fn next(&mut self) -> Vec<Part> {
-        let request = self.requests.iter().cycle().nth(self.echoes);
+        let request = self.requests.iter().rev().cycle().nth(self.echoes);
         let rest = self.rest.iter().rev().cycle().skip(self.echoes * AT_ONCE).take(AT_ONCE);
         self.echoes += 1;
         request.into_iter().chain(rest).cloned().collect()
@@ -57,9 +56,10 @@ impl Hoard {
 }
 
 impl Cheat for Echo {
-    fn hear(&mut self, turn: &mut Turn, _: Seat, parts: &mut Vec<Part>) {
-        for seat in turn.victims {
-            self.hoards[seat].life = turn.forger.log.lineup().terms(seat).first().map(|it| it.life);
+    /// Its session hears no victim ask to join, or it would pass that on.
+    fn hear(&mut self, turn: &mut Turn, from: Seat, parts: &mut Vec<Part>) {
+        if let Some(report) = turn.forger.reports[from] {
+            self.hoards[from].handle_height(report.height);
         }
         let heard = parts.len();
         parts.retain(|part| {
@@ -67,18 +67,27 @@ impl Cheat for Echo {
                 Part::Gossip(message) => author(message),
                 _ => claims::stream_of(part),
             };
-            let victim = signer.filter(|&seat| turn.victims.contains(seat));
-            victim.is_none_or(|seat| self.hoards[seat].keep(part))
+            let Some(victim) = signer.filter(|&seat| turn.victims.contains(seat)) else {
+                return true;
+            };
+            if !self.hoards[victim].fresh.contains(part) {
+                self.hoards[victim].fresh.push(part.clone());
+            }
+            !is_request(part)
         });
         *turn.attempts += (heard - parts.len()) as u64;
     }
 
     fn act(&mut self, turn: &mut Turn) {
-        if self.repeat.fires(turn.now, REPEAT) {
-            for hoard in self.hoards.0.iter_mut().filter(|hoard| hoard.outlived) {
+        for hoard in self.hoards.0.iter_mut().filter(|hoard| !hoard.rest.is_empty()) {
+            if hoard.repeat.fires(turn.now, REPEAT) {
                 let parts = hoard.next();
                 turn.outsiders().iter().for_each(|to| turn.send(to, parts.clone()));
             }
         }
+    }
+
+    fn wake(&self, _: Time) -> Option<Wake> {
+        Some(super::ON_DATAGRAM)
     }
 }

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use serde_json::json;
 use skidline_sync::wire::{Ballot, Decision, Message, Part, Ruling, Tally, Vote};
-use skidline_sync::{Change, Frame, Outcome, PerSeat, Seat, Seats, Why};
+use skidline_sync::{Change, Frame, Outcome, PerSeat, Seats, Why};
 
 use super::{Cheat, Timer, Turn, Versions, gossip, show};
 
@@ -35,15 +34,8 @@ fn end(turn: &Turn) -> Ruling {
 }
 
 fn endorsement(turn: &Turn) -> Option<Message> {
-    let Outcome::Finished { frame, hash, ranking } = outcome(turn) else { return None };
-    let removed: Vec<Seat> =
-        (turn.forger.seats() - turn.forger.log.lineup().members()).iter().collect();
-    let charged = Vec::from_iter(turn.forger.seats().iter().map(|seat| charged(turn)[seat]));
-    let statement = json!({
-        "charged": charged, "frame": frame, "hash": hash, "outcome": "finished",
-        "race": turn.forger.race(), "ranking": ranking, "removed": removed,
-    });
-    Some(Message::Endorsement(turn.forger.me, turn.forger.sign_text(&statement.to_string())))
+    let forger = turn.forger;
+    forger.endorsement(forger.me, &forger.suppose(forger.log.clone(), end(turn)))
 }
 
 impl BadResult {

@@ -1,14 +1,22 @@
 //! `bad_snapshot` and `stale_snapshot`: being the first to help a peer that needs a snapshot.
 //!
 //! The liar answers every datagram of such a peer at once, and claims to be the nearest, so as to
-//! be the one that is asked for the pieces.
+//! be the one that is asked for the pieces. A small snapshot is fetched in less time than that takes, so
+//! it also keeps a false first piece on its way to whoever may be about to need one.
+
+use std::time::Duration;
 
 use skidline_sync::wire::{Certificate, CheckpointCertificate, CheckpointVote};
 use skidline_sync::wire::{Message, Need, Part, PieceId, Snapshot};
-use skidline_sync::{Frame, Seat, Time, Wake};
+use skidline_sync::{Frame, PerSeat, Seat, Time, Wake};
 
 use super::position::claim_round_trip;
-use super::{Cheat, Letter, Turn};
+use super::{Cheat, Letter, Timer, Turn};
+
+/// Less than the shortest round trip.
+const UNASKED_EVERY: Duration = Duration::from_millis(10);
+/// It goes to a seat that has been silent for this long, and for this long to one that has voted a wrong state.
+const MOMENT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ware {
@@ -21,11 +29,20 @@ pub(super) struct Peddler {
     /// The state that it serves: the newest with a byte changed, or the oldest as it was.
     stock: Option<Snapshot>,
     offers: usize,
+    unasked: Timer,
+    /// The last checkpoint at which each seat differed, and when that was heard.
+    dissent: PerSeat<Option<(Frame, Time)>>,
 }
 
 impl Peddler {
     pub fn new(ware: Ware) -> Peddler {
-        Peddler { ware, stock: None, offers: 0 }
+        Peddler {
+            ware,
+            stock: None,
+            offers: 0,
+            unasked: Timer::default(),
+            dissent: PerSeat::default(),
+        }
     }
 
     fn offer(&mut self, turn: &Turn) -> Option<CheckpointCertificate> {
@@ -84,12 +101,38 @@ impl Cheat for Peddler {
                 Part::Ask(frame, ids) => {
                     answer.extend(ids.iter().filter_map(|&id| self.piece(*frame, id)));
                 }
+                Part::Gossip(message) => {
+                    if let (Message::Checkpoint(vote), Some(own)) =
+                        (&**message, turn.forger.checkpoint)
+                        && vote.body.checkpoint.frame == own.frame
+                        && vote.body.checkpoint != own
+                    {
+                        self.dissent[vote.seat] = Some((own.frame, turn.now));
+                    }
+                }
                 _ => {}
             }
             !matches!(part, Part::Ask(..))
         });
         if !answer.is_empty() {
             turn.send(from, answer);
+        }
+    }
+
+    fn act(&mut self, turn: &mut Turn) {
+        let (forger, now) = (turn.forger, turn.now);
+        if !self.unasked.fires(now, UNASKED_EVERY) {
+            return;
+        }
+        for to in turn.outsiders() {
+            let frame = match self.dissent[to].filter(|&(_, at)| now - at < MOMENT) {
+                Some((frame, _)) => Some(frame),
+                None if now - forger.heard[to] < MOMENT => None,
+                None => forger.newest_certificate.as_ref().map(|it| it.body.frame),
+            };
+            if let Some(top) = frame.and_then(|frame| self.top_piece(frame)) {
+                turn.send_past_uplink(to, vec![top]);
+            }
         }
     }
 
@@ -110,6 +153,6 @@ impl Cheat for Peddler {
     }
 
     fn wake(&self, _: Time) -> Option<Wake> {
-        Some(super::ON_DATAGRAM)
+        Some(Wake { at: self.unasked.0, on_datagram: true })
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use skidline_sync::{PerSeat, Seat, Time};
+use skidline_sync::{Node, PerSeat, Seat, Time};
 
 use crate::network::{Lane, Network, Queue};
 use crate::plan::Plan;
@@ -77,10 +77,12 @@ pub(super) struct Datagram {
 }
 
 type Tap<'a> = dyn FnMut(Packet) -> Passage + 'a;
+type Probe<'a> = dyn FnMut(&Node, &[u8]) + 'a;
 
 #[derive(Default)]
 pub(super) struct Post<'a> {
     pub tap: Option<Box<Tap<'a>>>,
+    pub probe: Option<Box<Probe<'a>>>,
     pub racing_since: Option<Time>,
     inboxes: PerSeat<Inbox>,
     downlinks: PerSeat<Option<Queue>>,

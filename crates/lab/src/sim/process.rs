@@ -197,6 +197,7 @@ impl Process {
             if let Some(sender) = self.racer.receive(datagram.due, &datagram.bytes) {
                 self.routes[sender] = datagram.source;
             }
+            post.probe.iter_mut().for_each(|probe| probe(self.racer.node(), &datagram.bytes));
             post.recycle(datagram.bytes);
             if self.busy_until() >= deadline {
                 return true;

@@ -2,22 +2,11 @@
 //! others only so much, and never their seats or the result.
 
 use skidline_lab::figures::Figure;
-use skidline_lab::plan::Plan;
-use skidline_lab::scenario::Scenario;
-use skidline_lab::seed::Seed;
-use skidline_lab::sim;
 
 use crate::race::{Race, seat};
 
 fn races(name: &str) -> impl Iterator<Item = Race> {
-    let path = format!("{}/../../scenarios/findings/{name}.toml", env!("CARGO_MANIFEST_DIR"));
-    let scenario = Scenario::load(path.as_ref()).unwrap();
-    (1..=3).map(move |seed| {
-        // Shown only if the test fails.
-        println!("seed {seed} of {}", scenario.name);
-        let plan = Plan::new(scenario.clone(), Seed(seed));
-        Race::checked(sim::run(&plan), plan)
-    })
+    Race::found(name, 1..=3)
 }
 
 fn costs_little(name: &str) {

@@ -1,12 +1,14 @@
-//! Every lie, alone and three together. In each race the checker must hold, and the traces must
-//! show that every liar really tried.
+//! Every lie, alone and three together. In each race the checker must hold, every liar must really
+//! have tried, and every lie must be seen to [arrive](arrival).
 
 mod adversary;
+mod arrival;
 mod attacks;
 mod findings;
 mod plans;
 mod race;
 mod returns;
+mod splits;
 mod streams;
 
 use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, removed_by, seat};

@@ -1,17 +1,21 @@
 //! A short simulated race with liars in it, and the questions that the tests ask of one.
 
+use std::ops::RangeInclusive;
+
 use skidline_kart::Skidline;
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::Record;
 use skidline_lab::report::Report;
-use skidline_lab::scenario::Scenario;
+use skidline_lab::scenario::{Lie, Scenario};
 use skidline_lab::seed::Seed;
-use skidline_lab::sim::{self, Finished, Packet, Passage, Sim};
+use skidline_lab::sim::{Finished, Packet, Passage, Sim};
 use skidline_lab::trace::Entry;
 use skidline_sync::wire::{LinkKey, Message, Part, Ruling, SigningContext};
 use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
 use skidline_sync::{Game, Seat, Seats};
+
+use crate::arrival::Arrivals;
 
 pub const NEAR: &str = "network = { delay_ms = [[15]], jitter_ms = 5, loss = 0.005 }";
 pub const FAR: &str = "network = { region = [0, 0, 0, 0, 1, 1, 1, 1], \
@@ -101,15 +105,45 @@ pub fn plan(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Plan {
 /// The key of each link, by sender and then receiver.
 pub fn link_keys(plan: &Plan) -> PerSeat<PerSeat<LinkKey>> {
     let context = SigningContext::new(plan.roster.clone());
-    let key = |from, to| LinkKey::pair(&context, &plan.keys[from], from, to).unwrap()[0].clone();
+    let key = |from, to| {
+        // A seat that the race lacks is given a key that nothing uses.
+        let to = if plan.roster.seats().contains(to) { to } else { seat(0) };
+        LinkKey::pair(&context, &plan.keys[from], from, to).unwrap()[0].clone()
+    };
     PerSeat::from_fn(|from| PerSeat::from_fn(|to| key(from, to)))
 }
 
 impl Race {
-    /// Runs a race, and demands that every promise held and every liar tried every lie.
+    /// Runs a race, and demands that every promise held and every lie was tried and arrived.
     pub fn run(keys: &str, seconds: u32, seed: u64, faults: &[&str]) -> Race {
-        let plan = plan(keys, seconds, seed, faults);
-        Race::checked(sim::run(&plan), plan)
+        Race::of(plan(keys, seconds, seed, faults))
+    }
+
+    /// The same for each of `seeds` of a file in `scenarios/findings`.
+    pub fn found(name: &str, seeds: RangeInclusive<u64>) -> impl Iterator<Item = Race> + use<> {
+        let path = format!("{}/../../scenarios/findings/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+        let scenario = Scenario::load(path.as_ref()).unwrap();
+        seeds.map(move |seed| {
+            // Shown only if the test fails.
+            println!("seed {seed} of {}", scenario.name);
+            Race::of(Plan::new(scenario.clone(), Seed(seed)))
+        })
+    }
+
+    fn of(plan: Plan) -> Race {
+        Race::tapped(plan, |_| Passage::Pass)
+    }
+
+    fn tapped(plan: Plan, tap: impl FnMut(Packet) -> Passage) -> Race {
+        let (mut arrivals, mut sim) = (Arrivals::new(&plan), Sim::new(&plan));
+        sim.tap(tap);
+        sim.probe(|node, datagram| arrivals.see(node, datagram));
+        let race = Race::checked(sim.finish(), plan);
+        // Its rules aim at anything, so each of its tests says for itself what must arrive.
+        let missing =
+            Vec::from_iter(arrivals.missing().into_iter().filter(|it| it.0 != Lie::Adversary));
+        assert_eq!(missing, [], "a lie did not arrive");
+        race
     }
 
     /// The same, showing `see` every part that is sent, with its sender.
@@ -136,12 +170,10 @@ impl Race {
     ) -> Race {
         let plan = plan(keys, seconds, seed, faults);
         let keys = link_keys(&plan);
-        let mut sim = Sim::new(&plan);
-        sim.tap(|packet| {
+        Race::tapped(plan, |packet| {
             let (_, mut parts) = keys[packet.from][packet.to].open(packet.bytes).unwrap();
             if parts.any(|part| banned(packet, &part)) { Passage::Drop } else { Passage::Pass }
-        });
-        Race::checked(sim.finish(), plan)
+        })
     }
 
     pub fn checked(Finished { record, hung }: Finished, plan: Plan) -> Race {

@@ -48,15 +48,16 @@ fn asking_for_everything_leaves_a_returning_seat_its_share() {
     }
 }
 
-/// Only the liar hears the first life ask to join. It passes those join requests on among the second life's.
+/// Only the liar hears the second life ask to join. It passes that join request on after the third life's.
 #[test]
 fn what_an_earlier_life_signed_neither_frames_a_seat_nor_keeps_it_out() {
     for it in settings() {
         let cut = "{ kind = 'cut', seats = [3], others = [0, 1, 2, 4, 5, 7], at_s = 1, for_s = 4 }";
         let kill = "{ kind = 'kill', seats = [3], at_s = 4.5, for_s = 1 }";
-        let deaf = lie("black_hole", ALONE, "at_s = 0.5, for_s = 4.5");
+        let early_kill = "{ kind = 'kill', seats = [3], at_s = 1.5, for_s = 0.2 }";
+        let deaf = lie("black_hole", ALONE, "at_s = 2.5, for_s = 2.5");
         let echo = it.lie("echo", "at_s = 0, others = [3]");
-        let race = it.survived(0, 12, &[&echo, &deaf, cut, kill]);
+        let race = it.survived(0, 12, &[&echo, &deaf, cut, early_kill, kill]);
         race.assert_back_by(seat(3), 660);
         let echoed = |entry: &Entry| matches!(entry, Entry::Lie { lie: Lie::Echo, attempts } if *attempts >= 10);
         assert!(race.entries(seat(6)).filter(|entry| echoed(entry)).count() > 10);

@@ -64,6 +64,10 @@ impl Fetch {
         &self.checkpoint
     }
 
+    pub fn shuns(&self, seat: Seat) -> bool {
+        self.windows[seat] == 0
+    }
+
     /// Whether too much has come, and is still coming, to start again on a newer snapshot.
     ///
     /// It must come from most of the peers `in_touch`. Liars alone could serve one that nobody else
@@ -84,7 +88,7 @@ impl Fetch {
         round_trip: impl Fn(Seat) -> Duration,
         now: Time,
     ) -> Vec<(Seat, Vec<PieceId>)> {
-        let servers = servers.filter(|seat| self.windows[seat] > 0);
+        let servers = servers.filter(|seat| !self.shuns(seat));
         let waiting = self.take_back(servers, now);
         let mut order: Vec<_> = servers.iter().collect();
         order.sort_by_key(|&seat| (self.failures[seat], round_trip(seat)));
