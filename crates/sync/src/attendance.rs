@@ -5,6 +5,7 @@ pub mod witness;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::log::Enacted;
 use crate::protocol::mark::Mark;
+use crate::protocol::presence::{Presence, Presences};
 use crate::protocol::roll::history::History;
 use crate::protocol::roll::verdict::Evidence;
 use crate::protocol::roll::{Roll, Rules};
@@ -12,7 +13,7 @@ use crate::protocol::ruling::Ruling;
 use crate::protocol::signing::encode;
 use crate::protocol::snapshot::Snapshot;
 use crate::tuning::ROLLS_KEPT;
-use crate::{Bytes, Config, Frame, Seat, Seats};
+use crate::{Bytes, Config, Frame, Seat, Seats, Time};
 use witness::{Observation, Witness};
 
 pub struct Attendance {
@@ -20,6 +21,7 @@ pub struct Attendance {
     starters: Seats,
     history: History,
     witness: Witness,
+    presences: Presences,
 }
 
 impl Attendance {
@@ -30,6 +32,7 @@ impl Attendance {
             starters: Seats::NONE,
             history,
             witness: Witness::new(me, config, rules),
+            presences: Presences::default(),
         }
     }
 
@@ -41,6 +44,14 @@ impl Attendance {
         &self.witness
     }
 
+    pub fn presences(&self) -> &Presences {
+        &self.presences
+    }
+
+    pub fn handle_presence(&mut self, seat: Seat, presence: Presence, now: Time) {
+        self.presences.handle_presence(seat, presence, now);
+    }
+
     /// Decides every frame up to `limit` that it can. Gives the first that it had to decide anew.
     pub fn handle_evidence(&mut self, evidence: &impl Evidence, limit: Frame) -> Option<Frame> {
         let undone = self.history.advance(evidence, limit);
@@ -49,17 +60,14 @@ impl Attendance {
     }
 
     /// Gives the first decided frame that the ruling undoes.
-    pub fn handle_ruling(&mut self, enacted: &Enacted, evidence: &impl Evidence) -> Option<Frame> {
+    pub fn handle_ruling(&mut self, enacted: &Enacted) -> Option<Frame> {
         match &enacted.ruling {
             Ruling::Start { .. } => {
                 self.starters = enacted.admitted.iter().map(|it| it.seat).collect();
                 self.go_back_to_start();
                 None
             }
-            Ruling::Cut(cuts) => {
-                self.history.handle_cut(cuts.iter().map(|cut| cut.last).min()?, evidence)
-            }
-            _ => None,
+            ruling => self.history.handle_strike(ruling.undoes_after()?),
         }
     }
 

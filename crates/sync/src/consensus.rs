@@ -4,10 +4,10 @@ pub mod instance;
 pub mod join_requests;
 pub mod standstill;
 
+use crate::protocol::halts::{Complaint, Halts};
 use crate::protocol::log::{Enacted, Entry, Log, Vote};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::{Height, Ruling};
-use crate::protocol::seals::{Complaint, Seals};
 use crate::protocol::signing::{Certificate, Signed};
 use crate::{Frame, Hash, Life, Roster, Seat, Signature, Time};
 use instance::Instance;
@@ -19,7 +19,7 @@ pub struct Consensus {
     life: Life,
     log: Log,
     instance: Instance,
-    seals: Seals<Signature>,
+    halts: Halts<Signature>,
     standstill: Standstill,
     join_requests: JoinRequests,
     /// This process began the race, or has since learned enough of it to vote.
@@ -27,14 +27,14 @@ pub struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(me: Seat, life: Life, roster: &Roster) -> Consensus {
+    pub fn new(me: Seat, life: Life, roster: &Roster, interval: i32) -> Consensus {
         let log = Log::new(roster);
         Consensus {
             me,
             life,
             instance: Instance::new(me, &log),
             log,
-            seals: Seals::new(me),
+            halts: Halts::new(me, interval),
             standstill: Standstill::default(),
             join_requests: JoinRequests::default(),
             caught_up: false,
@@ -49,8 +49,8 @@ impl Consensus {
         &self.instance
     }
 
-    pub fn seals(&self) -> &Seals<Signature> {
-        &self.seals
+    pub fn halts(&self) -> &Halts<Signature> {
+        &self.halts
     }
 
     pub fn standstill(&self) -> &Standstill {
@@ -65,7 +65,7 @@ impl Consensus {
         self.caught_up
     }
 
-    /// Takes in a checked message that is news. Gives any condemnation that it completes.
+    /// Takes in a checked message that is news. Gives any naming that it completes.
     pub fn handle_message(
         &mut self,
         message: Message,
@@ -75,20 +75,14 @@ impl Consensus {
             Message::JoinRequest(request) => self.join_requests.handle_request(request),
             Message::Complaint(Signed { seat, body, signature }) => {
                 let (members, quorum) = (self.log.lineup().members(), self.log.quorum());
-                return self.seals.handle_complaint((seat, body, signature), members, quorum);
+                return self.halts.handle_complaint((seat, body, signature), members, quorum);
             }
-            Message::Condemnation(Certificate { body, .. }) => {
-                self.seals.handle_condemnation(body.seat, body.term);
-            }
-            Message::Seal(Signed { seat, body, .. }) => {
-                if seat == self.me {
-                    self.standstill.handle_seal(now);
-                }
-                self.seals.handle_seal(seat, body);
-            }
-            Message::Vote(vote) => self.instance.handle_vote(vote),
-            Message::Polka(polka) => self.instance.handle_polka(polka),
-            Message::Checkpoint(_) | Message::Proof(_) | Message::Endorsement(..) => {}
+            Message::Naming(complaints) => self.halts.handle_naming(&complaints.body, now),
+            Message::Halt(halt) => self.halts.handle_halt(halt.seat, halt.body.after),
+            Message::Vote(vote) => self.instance.handle_vote(vote, now),
+            Message::Polka(polka) => self.instance.handle_polka(polka, now),
+            // Other components keep the rest.
+            _ => {}
         }
         None
     }
@@ -99,22 +93,16 @@ impl Consensus {
         assert!(is_next, "the log has no gap, and nothing follows its end");
         let enacted = self.log.append(entry)?;
         self.instance = Instance::new(self.me, &self.log);
-        match &enacted.ruling {
-            Ruling::Start { .. } => {
-                self.caught_up = self.log.lineup().admits(self.me, self.life);
-                // Liars choose who hears of the start late, too.
-                self.standstill.handle_upset();
-            }
-            Ruling::Cut(cuts) => cuts.iter().for_each(|cut| self.seals.handle_cut(cut)),
-            Ruling::Dismiss(_) => self.seals.handle_dismissal(),
-            Ruling::End(..) => self.seals.handle_end(),
-            _ => {}
+        if enacted.ruling.ends_turn() {
+            self.halts.handle_end_of_turn();
+        }
+        if let Ruling::Start { .. } = enacted.ruling {
+            self.caught_up = self.log.lineup().admits(self.me, self.life);
+            // Liars choose who hears of the start late, too.
+            self.standstill.handle_upset();
         }
         for admission in &enacted.admitted {
             self.join_requests.handle_admission(admission.seat, admission.term, now);
-            if admission.is_new_life {
-                self.seals.handle_new_life(admission.seat);
-            }
         }
         Some(enacted)
     }
@@ -127,11 +115,9 @@ impl Consensus {
     /// Takes a beat at which the frames up to `decided` are decided.
     pub fn handle_beat(&mut self, decided: Frame, has_quorum: bool, has_company: bool) {
         self.standstill.handle_beat(decided, has_quorum, has_company);
-    }
-
-    /// Takes a beat in which a seal may be holding up the race.
-    pub fn handle_cutting(&mut self) {
-        self.standstill.handle_upset();
+        if self.halts.is_stopped() {
+            self.standstill.handle_upset();
+        }
     }
 
     pub fn handle_other_setup(&mut self, seat: Seat, setup: Hash) {
@@ -150,8 +136,8 @@ impl Consensus {
         self.caught_up = true;
     }
 
-    /// The newest polka, if it has not been passed on.
-    pub fn poll_polka(&mut self) -> Option<Certificate<Vote>> {
+    /// A polka to pass on, and whether it is a rival.
+    pub fn poll_polka(&mut self) -> Option<(Certificate<Vote>, bool)> {
         self.instance.poll_polka()
     }
 }

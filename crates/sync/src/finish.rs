@@ -128,10 +128,12 @@ impl Finish {
         self.fruitless
     }
 
-    pub fn handle_beat(&mut self, now: Time, has_quorum: bool) {
+    /// Liars can draw a ruling out over many rounds, and that time `is_fruitful` all the same.
+    pub fn handle_beat(&mut self, now: Time, has_quorum: bool, is_fruitful: bool) {
         let elapsed = now - std::mem::replace(&mut self.last_beat, now);
         if has_quorum {
-            (self.out_of_touch, self.fruitless) = (Duration::ZERO, self.fruitless + elapsed);
+            self.out_of_touch = Duration::ZERO;
+            self.fruitless += if is_fruitful { Duration::ZERO } else { elapsed };
         } else {
             self.out_of_touch += elapsed;
         }
@@ -160,7 +162,7 @@ impl Finish {
     }
 
     pub fn handle_ruling(&mut self, enacted: &Enacted, log: &Log, identity: &Identity, now: Time) {
-        // Seats can be cut and brought back without end, in a race that hardly moves.
+        // Seats can be struck and brought back without end, in a race that hardly moves.
         let removes = enacted.decisions.iter().any(|it| it.change == Change::Remove);
         if removes || matches!(enacted.ruling, Ruling::Start { .. } | Ruling::End(..)) {
             self.handle_progress();

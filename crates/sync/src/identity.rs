@@ -38,9 +38,7 @@ impl Identity {
     }
 
     pub fn handle_ruling(&mut self, enacted: &Enacted) {
-        if enacted.height == 0 {
-            self.context.bind_to_start(&enacted.ruling);
-        }
+        self.context.bind_to(&enacted.ruling);
     }
 
     pub fn seat(&self) -> Seat {

@@ -232,10 +232,12 @@ impl Network {
     /// Delivers a checked message: at once if it is this peer's `own` to deliver, or else in a
     /// while to whoever still lacks it.
     pub fn handle_message(&mut self, slot: Slot, message: Message, own: bool) {
-        if let Message::Condemnation(complaints) = &message {
-            self.gossip.handle_condemnation(complaints.body.seat, self.me);
-        }
         self.gossip.post(slot, message, own, self.links.iter(), self.now.session);
+    }
+
+    /// Give-ups have moved this peer to a later round, and must move the rest too.
+    pub fn handle_new_round(&mut self) {
+        self.gossip.hasten_give_ups();
     }
 
     /// `from` has sent a message that it need not send again.

@@ -64,7 +64,12 @@ impl Node {
             network: Network::new(&identity, now),
             attendance: Attendance::new(me, roster.seats(), config, conditions.roll_rules()),
             inputs: Inputs::new(&identity, conditions),
-            consensus: Consensus::new(me, identity.life(), roster),
+            consensus: Consensus::new(
+                me,
+                identity.life(),
+                roster,
+                config.checkpoint_interval.into(),
+            ),
             checkpoints: Checkpoints::new(config.checkpoint_interval, start),
             recovery: Recovery::default(),
             finish: Finish::new(now.session),

@@ -81,12 +81,10 @@ impl Pacer {
     }
 
     /// Clocks stand still at different frames, as a liar feeds them, and three liars could then keep
-    /// the late ones from ever seeing a majority ahead. A cut gives them all one frame to go on from.
+    /// the late ones from ever seeing a majority ahead. A strike gives them all one frame to go on from.
     pub fn handle_ruling(&mut self, ruling: &Ruling) {
-        if let Ruling::Cut(cuts) = ruling
-            && let Some(last) = cuts.iter().map(|cut| cut.last).min()
-        {
-            self.clock.make_up(last + CLOCK_LEAD);
+        if let Ruling::Strike { after, .. } = *ruling {
+            self.clock.make_up(after + CLOCK_LEAD);
         }
     }
 
@@ -127,6 +125,11 @@ impl Pacer {
 
     pub fn beat(&self) -> Beat {
         self.beat
+    }
+
+    /// Whether the last beat brought a new frame.
+    pub fn is_running(&self) -> bool {
+        self.clock.is_running()
     }
 
     pub fn is_beat_due(&self) -> bool {

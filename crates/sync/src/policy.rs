@@ -2,10 +2,10 @@
 //!
 //! Every rule is a function of the [`Facts`], which can only be read. The node acts on the answers.
 
-pub mod complaints;
 pub mod diagnosis;
 pub mod ending;
 pub mod explain;
+pub mod halting;
 pub mod intake;
 pub mod obstacles;
 pub mod pacing;
@@ -23,15 +23,18 @@ use crate::identity::Identity;
 use crate::inputs::{AtHand, Inputs};
 use crate::network::Network;
 use crate::pacer::Pacer;
+use crate::protocol::agreement::Agreement;
+use crate::protocol::halts::Halts;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::Log;
 use crate::protocol::mark::{Stance, Term};
 use crate::protocol::roll::SeatState;
 use crate::protocol::roll::history::History;
-use crate::protocol::seals::Seals;
+use crate::protocol::ruling::Ruling;
 use crate::protocol::streams::Streams;
 use crate::proxy::SimulationProxy;
 use crate::recovery::Recovery;
+use crate::tuning::IN_TOUCH;
 use crate::{Frame, Outcome, Seat, Seats, Signature, Time};
 
 /// Every component of a node, to be read.
@@ -60,8 +63,12 @@ impl<'a> Facts<'a> {
         self.log().lineup()
     }
 
-    pub fn seals(&self) -> &'a Seals<Signature> {
-        self.consensus.seals()
+    pub fn agreement(&self) -> &'a Agreement<Ruling, Signature> {
+        self.consensus.instance().agreement()
+    }
+
+    pub fn halts(&self) -> &'a Halts<Signature> {
+        self.consensus.halts()
     }
 
     pub fn history(&self) -> &'a History {
@@ -73,7 +80,7 @@ impl<'a> Facts<'a> {
     }
 
     pub fn evidence(&self) -> AtHand<'a> {
-        self.inputs.evidence(self.lineup(), self.seals())
+        self.inputs.evidence(self.lineup())
     }
 }
 
@@ -121,7 +128,12 @@ impl Facts<'_> {
         self.lineup().members() & if self.is_admitted() { others.with(self.me) } else { others }
     }
 
-    /// The same, but for this peer, and for those of whom only inputs come. Those may be old.
+    /// Every member that can be timely. A process that has only just begun can't tell.
+    pub fn maybe_in_touch(&self) -> Seats {
+        if self.pacer.uptime() < IN_TOUCH { self.lineup().members() } else { self.in_touch() }
+    }
+
+    /// Those [in touch](Self::in_touch) but for this peer, and for those of whom only inputs come. Those may be old.
     pub fn heard_of(&self) -> Seats {
         let heard = self.network.heard(self.log());
         let reports = heard.iter().filter_map(|seat| self.network.fresh_report(seat));
@@ -143,15 +155,27 @@ impl Facts<'_> {
         Seats::ALL.filter(|seat| newest(seat) == Some(stance))
     }
 
-    /// Whether the stream exists, and is neither cut nor about to be.
-    pub fn is_open(&self, seat: Seat, term: Term) -> bool {
-        self.lineup().is_open(seat, term) && !self.seals().is_condemned(seat, term)
+    /// The last frame that anyone could decide from the cells that this peer holds.
+    pub fn sure(&self) -> Frame {
+        self.history().sure(&self.evidence())
+    }
+
+    /// Whether it may put its name to `frame` and all before it.
+    ///
+    /// An input that it took on trust is vouched for by any other honest signer. Among three there may be none.
+    pub fn may_sign_for(&self, frame: Frame) -> bool {
+        frame <= self.history().confirmed() || self.lineup().honest_in_quorum() >= 2
+    }
+
+    /// The multiple of the checkpoints' interval at or before `frame`.
+    pub fn checkpoint_before(&self, frame: Frame) -> Frame {
+        frame - frame.0.rem_euclid(self.history().rules().interval)
     }
 
     /// The term in which a suspended seat may come back.
     pub fn returning_term(&self, seat: Seat) -> Option<Term> {
         let term = self.streams().followed_term(seat);
         let suspended = matches!(self.history().roll().state(seat), SeatState::Suspended { .. });
-        (suspended && self.is_open(seat, term)).then_some(term)
+        (suspended && self.lineup().term(seat, term).is_some()).then_some(term)
     }
 }

@@ -5,24 +5,33 @@
 pub mod agreement;
 pub mod chain;
 pub mod checkpoint;
+pub mod halts;
 pub mod join_request;
 pub mod lineup;
 pub mod log;
 pub mod mark;
 pub mod message;
 pub mod packet;
+pub mod presence;
 pub mod proof;
 pub mod result;
 pub mod roll;
 pub mod ruling;
 pub mod run;
-pub mod seals;
 pub mod signing;
 pub mod snapshot;
 pub mod stream;
 pub mod streams;
 
+use std::time::Duration;
+
 use crate::{Frame, PerSeat};
+
+/// Δ. A seat is *timely* while what it holds reaches the other timely seats within this, directly or
+/// through them. Nobody measures it, so no liar has a say in it.
+pub const DELTA: Duration = Duration::from_millis(375);
+/// D, the time for a message to reach a timely seat and for its answer to come back.
+pub const GRACE: Duration = DELTA.saturating_mul(2);
 
 /// The race begins with a countdown. Its inputs are signed and sent like any other, so that clocks
 /// are in step and links are measured by frame 0.

@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::FRAMES_PER_SECOND;
-use crate::base::time::Micros;
+use crate::base::time::{FRAME, Micros};
+use crate::protocol::DELTA;
 use crate::protocol::mark::Deadlines;
 
 // How far ahead and how far back, in frames.
@@ -17,7 +18,7 @@ pub const CLOCK_LEAD: i32 = 60;
 pub const MOST_UNPLAYED: i32 = 1024;
 /// Inputs further ahead of the decided frame are not stored.
 pub const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
-/// Settled frames keep their rolls this long, to compare digests and to see what a cut undoes.
+/// Settled frames keep their rolls this long, to compare digests and to see what a strike undoes.
 pub const ROLLS_KEPT: i32 = 180;
 /// Settled inputs are kept this long for peers that fall behind.
 pub const INPUTS_KEPT: i32 = 15 * FRAMES_PER_SECOND;
@@ -30,7 +31,7 @@ pub const STALLED: i32 = 6;
 
 const _: () = {
     assert!(CLOCK_LEAD > Deadlines::LONGEST, "a stalled peer must get to sign its verdicts");
-    assert!(ROLLS_KEPT > CLOCK_LEAD + Deadlines::LONGEST, "what a cut can undo must be kept");
+    assert!(ROLLS_KEPT > CLOCK_LEAD + Deadlines::LONGEST, "what a strike can undo must be kept");
     assert!(LONG_REPLAY + CLOCK_LEAD < INPUTS_KEPT, "what is asked for must still be kept");
     assert!(INPUTS_KEPT < MOST_UNPLAYED && MOST_UNPLAYED < MOST_AHEAD, "a backlog must fit");
 };
@@ -38,7 +39,7 @@ const _: () = {
 // Links.
 
 /// A peer not heard for this long is out of touch, and a stream that hasn't grown no longer flows.
-pub const IN_TOUCH: Duration = Duration::from_millis(500);
+pub const IN_TOUCH: Duration = DELTA.saturating_add(FRAME);
 /// The most that inputs can lag a beat and still be shown in time, without raising the lag by half a frame.
 pub const TOLERANCE: Micros = Micros(15_100);
 /// A peer can claim any round trip, and is waited for by no more than this one.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skidline_sync::wire::{Cell, Cut, Decision, Height, Held, Message, Part, Round, Ruling, Seal};
+use skidline_sync::wire::{Cell, Decision, Halt, Height, Held, Message, Part, Round, Ruling};
 use skidline_sync::{Change, Frame, PerSeat, Seats, Why};
 
 use super::{Cheat, Letter, Timer, Turn, Versions, gossip, show};
@@ -39,9 +39,8 @@ impl Accuse {
             let decisions = vec![Decision::new(seat, Change::Remove, frame + 1, why)];
             Ruling::Record { frame, decisions }
         };
-        let cut = |seat| Cut { seat, term: turn.forger.terms[seat], last: frame };
         Some(match number % 3 {
-            0 => Ruling::Cut(accused.iter().map(cut).collect()),
+            0 => Ruling::Strike { after: frame, out: accused },
             1 => removal(Why::Divergent),
             _ => removal(Why::TimedOut),
         })
@@ -88,11 +87,9 @@ impl Cheat for Accuse {
     }
 
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if let Message::Seal(seal) = genuine
-            && self.accused(turn).contains(seal.body.seat)
-        {
-            let lower = turn.forger.sign(Seal { holds: seal.body.holds - DENIED, ..seal.body });
-            show(versions, Seats::ALL, Some(Message::Seal(lower)));
+        if let Message::Halt(halt) = genuine {
+            let lower = turn.forger.sign(Halt { after: halt.body.after - DENIED, ..halt.body });
+            show(versions, Seats::ALL, Some(Message::Halt(lower)));
         }
     }
 

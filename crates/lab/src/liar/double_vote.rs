@@ -4,8 +4,8 @@
 //! every honest disagreement is pushed toward two decisions. Where its own session speaks first,
 //! the victims are shown a rival.
 
-use skidline_sync::wire::{Ballot, Height, Message, Part, Round, Ruling, Seal, Signed, Vote};
-use skidline_sync::{Outcome, PerSeat, Seat, Time, Wake};
+use skidline_sync::wire::{Ballot, Halt, Height, Message, Part, Round, Ruling, Signed, Vote};
+use skidline_sync::{Frame, Outcome, PerSeat, Seat, Seats, Time, Wake};
 
 use super::forger::vote_in;
 use super::votes::wrong_vote;
@@ -21,11 +21,13 @@ pub(super) struct DoubleVote {
 fn rival(ruling: &Ruling) -> Ruling {
     let mut rival = ruling.clone();
     match &mut rival {
-        Ruling::Cut(cuts) => cuts.iter_mut().for_each(|cut| cut.last = cut.last - 1),
+        Ruling::Strike { after, .. } => *after = *after - 1,
         Ruling::Resume { frame, .. } | Ruling::Record { frame, .. } => *frame = *frame + 1,
         Ruling::End(Outcome::Finished { ranking, .. }, _) => ranking.reverse(),
         Ruling::Start { lives, .. } => lives.0.rotate_left(1),
-        Ruling::Admit(_) | Ruling::End(..) | Ruling::Dismiss(_) => return Ruling::Cut(Vec::new()),
+        Ruling::Admit(_) | Ruling::End(..) => {
+            return Ruling::Strike { after: Frame(0), out: Seats::NONE };
+        }
     }
     rival
 }
@@ -55,8 +57,8 @@ impl Cheat for DoubleVote {
                 };
                 ballot.map(|ballot| Message::Vote(forger.sign(Vote { ballot, ..*body })))
             }
-            Message::Seal(Signed { body, .. }) => {
-                Some(Message::Seal(forger.sign(Seal { holds: body.holds - 2, ..body })))
+            Message::Halt(Signed { body, .. }) => {
+                Some(Message::Halt(forger.sign(Halt { after: body.after - 2, ..body })))
             }
             Message::Checkpoint(Signed { body, .. }) => Some(wrong_vote(body, forger)),
             _ => return,

@@ -82,7 +82,7 @@ fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &F
     }
     let ready = |seat| {
         let term = insight.streams.followed_term(seat);
-        let open = insight.log.lineup().is_open(seat, term);
+        let open = insight.log.lineup().term(seat, term).is_some();
         let away = (others & roll.suspended()).contains(seat);
         (away && open && insight.due - signed[seat] <= IN_TIME).then_some(term)
     };

@@ -3,7 +3,7 @@
 //! Stamps have no origin, so the only time that a peer reports is the round trip. Half of that is
 //! taken off its inputs' arrival: a long one makes its clock seem ahead, and a short one behind.
 
-use skidline_sync::wire::{Held, Message, Part, Report, STAMP_US, Seal, Signed};
+use skidline_sync::wire::{Halt, Held, Message, Part, Report, STAMP_US, Signed};
 use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats};
 
 use super::{Cheat, Letter, Turn, Versions, show};
@@ -47,10 +47,10 @@ pub(super) fn claim_round_trip(own: &mut Report, theirs: &Report, stamps: u16) {
 
 impl Cheat for Misreport {
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
-        if let Message::Seal(Signed { body, .. }) = *genuine {
+        if let Message::Halt(Signed { body, .. }) = *genuine {
             turn.attempt();
-            let forged = turn.forger.sign(Seal { holds: body.holds + self.frames, ..body });
-            show(versions, Seats::ALL, Some(Message::Seal(forged)));
+            let forged = turn.forger.sign(Halt { after: body.after + self.frames, ..body });
+            show(versions, Seats::ALL, Some(Message::Halt(forged)));
         }
     }
 

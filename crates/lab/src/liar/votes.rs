@@ -74,7 +74,7 @@ impl Cheat for NoVotes {
             Part::Offer(Some(certificate)) => certificate.signers(),
             Part::Gossip(message) => match &**message {
                 Message::Polka(polka) => polka.signers(),
-                Message::Condemnation(complaints) => complaints.signers(),
+                Message::Naming(complaints) => complaints.signers(),
                 _ => Seats::NONE,
             },
             _ => Seats::NONE,

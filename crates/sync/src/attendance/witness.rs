@@ -61,10 +61,10 @@ pub struct Observation {
     pub unheard: Seats,
     /// This peer is in touch with a quorum. Otherwise it may be the one that is away.
     pub has_quorum: bool,
-    /// A cut, or a stall that has outlasted every deadline, may leave honest seats no frames to sign.
+    /// A halt, or a stall that has outlasted every deadline, may leave honest seats no frames to sign.
     pub held_up: bool,
-    /// The seats whose streams are condemned although they are heard, or not for the first time.
-    pub condemned: Seats,
+    /// The seats that are named although they are heard, or not for the first time.
+    pub named: Seats,
     /// The newest of this peer's own inputs that a juror has acknowledged.
     pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
@@ -78,7 +78,7 @@ pub struct Observation {
 struct Waits {
     /// No mark has blamed it for these yet.
     unblamed: i32,
-    /// Leniency has spared it these, of its present lateness. It pays for them if it is condemned.
+    /// Leniency has spared it these, of its present lateness. It pays for them if it is named.
     spared: i32,
 }
 
@@ -181,7 +181,7 @@ impl Witness {
             let (watch, age) = (&mut self.watches[seat], seen.due - seen.signed[seat]);
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
-            if seen.condemned.contains(seat) {
+            if seen.named.contains(seat) {
                 watch.waits.unblamed += std::mem::take(&mut watch.waits.spared);
             } else if age <= tolerance {
                 watch.waits.spared = 0;

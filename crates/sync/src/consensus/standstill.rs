@@ -1,19 +1,15 @@
-//! How long this peer has been stuck, and so when it complains and when it stops waiting for seals.
+//! How long this peer has been stuck, and so when it complains.
 //!
 //! These timers only ever decide when a peer speaks. What is settled takes a quorum.
 
-use std::time::Duration;
-
 use crate::protocol::ruling::Height;
 use crate::tuning::BACK_IN_STEP;
-use crate::{FRAMES_PER_SECOND, Frame, Time};
+use crate::{FRAMES_PER_SECOND, Frame};
 
 /// After a partition heals, everyone on its far side is overdue until their backlog has come.
 const RECONNECTING: i32 = FRAMES_PER_SECOND * 2 / 3;
 /// Beats after which waiting for more of the same is no use.
 const HOPELESS: i32 = 2 * FRAMES_PER_SECOND;
-/// What a seal, and all that it names, is given beyond two round trips.
-const SEAL_DUE: Duration = Duration::from_millis(700);
 
 const _: () = {
     assert!(RECONNECTING < HOPELESS, "a peer knows who is missing before it gives up on them");
@@ -27,11 +23,10 @@ pub struct Standstill {
     stuck: i32,
     /// Beats without a break in which a quorum's streams were in good time.
     in_company: i32,
-    sealed: Time,
     /// The decided frame when the log was found to be behind, until it is known to be level again, and
     /// the height that it must come to.
     behind: Option<(Frame, Height)>,
-    /// Beats until the last cut has blown over.
+    /// Beats until the last halt has blown over.
     aftermath: i32,
 }
 
@@ -46,12 +41,12 @@ impl Standstill {
         self.aftermath = (self.aftermath - 1).max(0);
     }
 
-    /// Takes the start, or a beat in which some stream is condemned.
+    /// Takes the start, or a beat in which some seat is named.
     pub fn handle_upset(&mut self) {
         self.aftermath = BACK_IN_STEP;
     }
 
-    /// Whether a cut may be what holds up a seat. Each seal stops its signer at another frame, as
+    /// Whether a halt may be what holds up a seat. Each peer halts at another frame, as
     /// liars choose, and one that is stopped early runs out of frames to sign.
     pub fn is_aftermath(&self) -> bool {
         self.aftermath > 0
@@ -71,10 +66,6 @@ impl Standstill {
         self.stuck = 0;
     }
 
-    pub fn handle_seal(&mut self, now: Time) {
-        self.sealed = now;
-    }
-
     /// Whether it has been in touch long enough to know who is missing.
     pub fn is_informed(&self) -> bool {
         self.in_touch >= RECONNECTING
@@ -86,10 +77,5 @@ impl Standstill {
 
     pub fn is_hopeless(&self) -> bool {
         self.stuck >= HOPELESS
-    }
-
-    /// Whether a cut goes on without the seals that are still missing.
-    pub fn are_seals_overdue(&self, now: Time, round_trip: Duration) -> bool {
-        self.is_informed() && now - self.sealed >= 2 * round_trip + SEAL_DUE
     }
 }

@@ -11,11 +11,11 @@ use super::link::Link;
 use super::resend::Resend;
 use super::scheduler::{Class, Scheduler};
 use crate::base::time::FRAME;
+use crate::protocol::DELTA;
 use crate::protocol::log::Enacted;
-use crate::protocol::mark::Term;
 use crate::protocol::message::{Message, MessageId};
 use crate::protocol::packet::{Packet, Part};
-use crate::protocol::ruling::{Height, Ruling};
+use crate::protocol::ruling::Height;
 use crate::protocol::signing::encode;
 use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
 
@@ -24,16 +24,15 @@ use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
 pub enum Topic {
     JoinRequest,
     Complaint(Seat),
-    Condemnation(Seat, Term),
-    Seal {
-        seat: Seat,
-        term: Term,
-        second: bool,
-    },
+    Naming(Seat),
+    Halt,
+    Presence,
     Prevote(Height),
     Precommit(Height),
     GiveUp(Height),
-    Polka(Height),
+    Polka {
+        is_rival: bool,
+    },
     /// Nobody is waiting for a `regular` one, unlike that of the last frame.
     Checkpoint {
         place: u32,
@@ -46,7 +45,8 @@ pub enum Topic {
 impl Topic {
     /// Whether someone is frozen, or soon will be, until it arrives.
     fn is_pressing(self) -> bool {
-        !matches!(self, Topic::Checkpoint { .. } | Topic::Condemnation(..) | Topic::Proof)
+        use Topic::*;
+        !matches!(self, Checkpoint { .. } | Naming(_) | Polka { .. } | Presence | Proof)
     }
 }
 
@@ -119,9 +119,15 @@ impl Gossip {
             _ => None,
         };
         let (mut lacking, mut deliveries) = (Seats::NONE, PerSeat::<Delivery>::default());
+        let replaced = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
         for link in links {
             let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
-            deliveries[link.seat] = Delivery { receipt, resend: Resend { sends: 0, since: now } };
+            // A liar could otherwise keep its word from being passed on, by replacing it again and again.
+            let waiting = replaced.filter(|post| !own && post.lacking.contains(link.seat));
+            let unsent =
+                waiting.map(|post| post.deliveries[link.seat].resend).filter(|it| it.sends == 0);
+            let resend = unsent.unwrap_or(Resend { sends: 0, since: now });
+            deliveries[link.seat] = Delivery { receipt, resend };
             if !receipts.early.contains(&receipt) {
                 lacking.insert(link.seat);
             }
@@ -130,7 +136,12 @@ impl Gossip {
             }
         }
         let encoded = encode(&Part::Gossip(Box::new(message)));
-        self.posts.retain(|post| (post.topic, post.seat) != (topic, seat));
+        // A naming stands for the complaints of the others.
+        let is_named = |of| topic == Topic::Naming(of);
+        self.posts.retain(|post| match post.topic {
+            Topic::Complaint(of) if is_named(of) && !post.own => false,
+            _ => (post.topic, post.seat) != (topic, seat),
+        });
         let posted = now;
         self.posts.push(Post { topic, seat, frame, id, encoded, own, posted, lacking, deliveries });
     }
@@ -146,33 +157,22 @@ impl Gossip {
 
     /// Takes down what the ruling has answered.
     pub fn handle_ruling(&mut self, enacted: &Enacted, me: Seat) {
-        let cuts = if let Ruling::Cut(cuts) = &enacted.ruling { &cuts[..] } else { &[] };
-        let is_cut = |seat, term| cuts.iter().any(|cut| (cut.seat, cut.term) == (seat, term));
-        self.posts.retain(|post| {
-            let admitted = enacted.admitted.iter().find(|it| it.seat == post.seat);
-            match post.topic {
-                Topic::JoinRequest => admitted.is_none(),
-                Topic::Complaint(_) | Topic::Condemnation(..) | Topic::Seal { .. }
-                    if matches!(enacted.ruling, Ruling::Dismiss(_)) =>
-                {
-                    false
-                }
-                Topic::Complaint(seat) => cuts.iter().all(|cut| cut.seat != seat),
-                Topic::Condemnation(seat, term) => !is_cut(seat, term),
-                Topic::Seal { seat, term, .. } => {
-                    !is_cut(seat, term) && admitted.is_none_or(|it| !it.is_new_life)
-                }
-                // Others may still lack this peer's, which is cheaper to send than the whole entry.
-                Topic::Precommit(height) => (height, post.seat) == (enacted.height, me),
-                Topic::Prevote(_) | Topic::GiveUp(_) | Topic::Polka(_) => false,
-                Topic::Checkpoint { .. } | Topic::Proof | Topic::Endorsement => true,
-            }
+        let undoes_after = enacted.ruling.undoes_after();
+        self.posts.retain(|post| match post.topic {
+            Topic::JoinRequest => enacted.admitted.iter().all(|it| it.seat != post.seat),
+            Topic::Complaint(_) | Topic::Naming(_) | Topic::Halt => !enacted.ruling.ends_turn(),
+            // Others may still lack this peer's, which is cheaper to send than the whole entry.
+            Topic::Precommit(height) => (height, post.seat) == (enacted.height, me),
+            Topic::Prevote(_) | Topic::GiveUp(_) | Topic::Polka { .. } => false,
+            Topic::Checkpoint { .. } => undoes_after.is_none() || post.frame <= undoes_after,
+            Topic::Presence | Topic::Proof | Topic::Endorsement => true,
         });
     }
 
-    /// The condemnation of `seat` stands for the complaints of the others.
-    pub fn handle_condemnation(&mut self, seat: Seat, me: Seat) {
-        self.posts.retain(|post| post.topic != Topic::Complaint(seat) || post.seat == me);
+    /// Delivers everyone's give-ups as if they were this peer's own. This keeps *rounds keep in step*.
+    pub fn hasten_give_ups(&mut self) {
+        let give_ups = self.posts.iter_mut().filter(|post| matches!(post.topic, Topic::GiveUp(_)));
+        give_ups.for_each(|post| post.own = true);
     }
 
     pub fn forget_votes_before(&mut self, oldest: Frame) {
@@ -227,7 +227,7 @@ impl Gossip {
 
     /// Adds what is due on `link`, this peer's own messages first, as far as the line has room.
     ///
-    /// Seals and votes go again in each of the next `repeats` beats.
+    /// Halts and votes go again in each of the next `repeats` beats.
     pub fn write(
         &mut self,
         link: &Link,
@@ -267,12 +267,14 @@ impl Post {
         let stagger = if regular { FRAME } else { Duration::ZERO };
         let turn = (link.seat.index() + MAX_SEATS - self.seat.index() - 1) % MAX_SEATS;
         let wait = match resend.sends {
+            // Most rulings are made in less time than this, and nobody needs it then.
+            0 if matches!(self.topic, Topic::Polka { .. }) => DELTA / 3,
             0 if first_hand => stagger * turn as u32,
             0 => answer_due + 3 * FRAME + stagger * MAX_SEATS as u32,
             // One loss shouldn't cost a round trip.
             sends if sends <= repeats && first_hand && self.topic.is_pressing() => FRAME * 3 / 4,
-            // A seal that stays lost for two round trips is left out, and its signer may have to rejoin.
-            ..12 if self.own && matches!(self.topic, Topic::Seal { .. }) => answer_due / 2,
+            // A halt that stays lost gets its signer struck.
+            ..12 if self.own && self.topic == Topic::Halt => answer_due / 2,
             _ => return resend.is_due(answer_due, now),
         };
         now - resend.since >= wait

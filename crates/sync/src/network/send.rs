@@ -25,7 +25,7 @@ const HEADERS: usize = 28;
 const IDLE_BEATS: u32 = 4;
 /// The streams that one peer can have relayed in a beat at the cost of everyone's redundancy.
 const RELAY_SHARE: usize = 2;
-/// Beats in which a frozen peer repeats its seal and votes: enough to outlast most outages.
+/// Beats in which a frozen peer repeats its halt and votes: enough to outlast most outages.
 const FROZEN_REPEATS: u32 = 5;
 /// Beats between two digests of the settled inputs, and two mentions of an address.
 const DIGEST_BEATS: u32 = 20;

@@ -14,7 +14,9 @@ impl Node {
         let before = self.simulation.released();
         if !halted && !self.simulation.is_over() {
             // Taking back a released frame costs a rejoin, so release none until the screen needs it.
+            // Stopping at a halt keeps *a strike undoes only the struck*.
             while self.simulation.released() < clock
+                && !self.consensus.halts().is_stopped()
                 && let Some(roll) = history.at(self.simulation.released() + 1)
             {
                 self.simulation

@@ -183,11 +183,13 @@ impl Node {
             Err(Declined::Early) => return,
             Err(Declined::Stale) => {}
             // This process has all that it signed itself. An earlier life's word must not pass for its own.
-            Ok((Topic::JoinRequest | Topic::Seal { .. }, seat)) if seat == self.seat() => {}
+            Ok((Topic::JoinRequest | Topic::Halt, seat)) if seat == self.seat() => {}
             Ok((topic, seat)) => {
                 let is_signed =
                     || intake::is_signed(&message, context, &self.consensus, &self.finish);
-                let has_room = self.network.gossip().may_replace(topic, seat, self.pacer.now());
+                // No liar can make polkas by itself.
+                let has_room = matches!(topic, Topic::Polka { .. })
+                    || self.network.gossip().may_replace(topic, seat, self.pacer.now());
                 if !(has_room && self.network.handle_check(from, is_signed)) {
                     return;
                 }
@@ -211,8 +213,7 @@ impl Node {
         if !intake::heeds_offer(&self.facts(), offer.as_ref()) {
             return;
         }
-        let newest = self.checkpoints.newest().map(|newest| newest.body.frame);
-        if let Some(certificate) = offer.filter(|offer| Some(offer.body.frame) > newest) {
+        if let Some(certificate) = offer.filter(|offer| self.checkpoints.is_news(offer)) {
             let (log, context) = (self.consensus.log(), self.identity.context());
             if !self.network.handle_check(from, || certificate.verify(log, context)) {
                 return;

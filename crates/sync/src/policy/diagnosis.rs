@@ -43,7 +43,7 @@ pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
     } else if is_left_behind(facts) && has_dropped_out(facts) {
         Some(Diagnosis::LeftBehind)
     } else if super::pacing::height_ahead(facts).is_some() {
-        // A cut that it has yet to hear of explains another state better than a fault of the game.
+        // A strike that it has yet to hear of explains another state better than a fault of the game.
         None
     } else {
         let frame = outvoted_at(facts).or_else(|| contradicted_at(facts));

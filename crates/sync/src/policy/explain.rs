@@ -7,12 +7,11 @@ use tracing::Level;
 use tracing::field::debug;
 
 use super::Facts;
+use crate::protocol::halts::Complaint;
 use crate::protocol::join_request::JoinRequest;
 use crate::protocol::log::Enacted;
 use crate::protocol::packet::claimed_sender;
-use crate::protocol::roll::verdict::{Evidence, Known};
 use crate::protocol::ruling::Ruling;
-use crate::protocol::seals::Complaint;
 use crate::replay::Conditions;
 use crate::{Ending, Event, Feed, Frame, Seat};
 
@@ -52,11 +51,7 @@ fn frame(facts: &Facts, frame: Frame) {
     let history = facts.history();
     let Some((before, roll)) = history.at(frame - 1).zip(history.at(frame)) else { return };
     for seat in roll.dropped() - before.dropped() {
-        let is_cut = |term| facts.evidence().cell(seat, term, frame) == Known::Cut;
-        let why = match before.term(seat).is_some_and(is_cut) {
-            true => "a ruling has cut its stream",
-            false => "no juror had it by the deadline",
-        };
+        let why = "no juror had it by the deadline";
         let (jurors, link) = (before.jurors().without(seat), facts.network.links().get(seat));
         let (silence, round_trip) = link.map(|it| (it.silence(facts.now), it.round_trip())).unzip();
         let (silence, round_trip) = (silence.map(debug), round_trip.flatten().map(debug));
@@ -81,7 +76,9 @@ pub fn ruling(facts: &Facts, Enacted { height, ruling, .. }: &Enacted) {
     match ruling {
         Ruling::Start { lives, .. } => log!(INFO, facts, seats = ?lives.present(), "started"),
         Ruling::Admit(it) => log!(INFO, facts, term = it.body.term, "seat {} admitted", it.seat),
-        Ruling::Cut(cuts) => log!(INFO, facts, ?cuts, "streams cut, as a quorum complained"),
+        Ruling::Strike { after, out } => {
+            log!(INFO, facts, ?out, "struck after {after}, as a quorum complained")
+        }
         _ => log!(DEBUG, facts, height, ?ruling),
     }
 }

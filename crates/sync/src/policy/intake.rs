@@ -8,14 +8,13 @@ use crate::finish::Finish;
 use crate::network::gossip::{Slot, Topic};
 use crate::protocol::agreement::Ballot;
 use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::halts::Turn;
 use crate::protocol::join_request::JoinRequest;
 use crate::protocol::log::Vote;
-use crate::protocol::mark::Term;
 use crate::protocol::message::Message;
 use crate::protocol::proof::Proof;
-use crate::protocol::ruling::{Docket, Height, Ruling};
+use crate::protocol::ruling::{Height, Ruling};
 use crate::protocol::run::Claim;
-use crate::protocol::seals::{Complaint, Seal};
 use crate::protocol::signing::{Certificate, Signed, SigningContext};
 use crate::protocol::stream::Fit;
 use crate::tuning::MOST_AHEAD;
@@ -70,9 +69,7 @@ pub fn weigh_claim(facts: &Facts, claim: &Claim) -> Worth {
 pub fn acknowledgement(facts: &Facts, juror: Seat) -> Option<Frame> {
     let (link, term) = facts.network.links().get(juror).zip(facts.history().roll().term(juror))?;
     let report = link.report()?;
-    // Marks beyond this peer's seal are here, but may not be read.
-    let is_good = !facts.seals().is_condemned(juror, term)
-        && link.is_life(facts.lineup().term(juror, term)?.life)
+    let is_good = link.is_life(facts.lineup().term(juror, term)?.life)
         && report.holds(juror, term)? <= facts.streams().get(juror, term)?.held();
     report.holds(facts.me, facts.inputs.own()?.term).filter(|_| is_good)
 }
@@ -86,43 +83,45 @@ pub fn heeds_offer(facts: &Facts, offer: Option<&CheckpointCertificate>) -> bool
 
 /// The slot of the gossip that a message would take.
 pub fn slot(facts: &Facts, message: &Message) -> Result<Slot, Declined> {
-    let (me, members, seals) = (facts.me, facts.lineup().members(), facts.seals());
+    let (me, members, halts) = (facts.me, facts.lineup().members(), facts.halts());
     match message {
         Message::JoinRequest(request) => join_request_slot(facts, request),
         Message::Vote(Signed { seat, body, .. }) => vote_slot(facts, *seat, body),
         Message::Polka(Certificate { body, .. }) => {
             at_height(facts, body.height)?;
-            let is_known = facts.consensus.instance().agreement().has_polka_in(body.round);
-            news(!is_known, Topic::Polka(body.height), me)
+            let is_new = |ruling| facts.agreement().is_new_polka(body.round, ruling);
+            news(body.ballot.value().is_some_and(is_new), Topic::Polka { is_rival: false }, me)
         }
         _ if !facts.log().started() => Err(Declined::Early),
         Message::Complaint(Signed { seat: by, body, .. }) => {
-            uncut(facts, body.seat, body.term, body.docket)?;
+            in_turn(facts, body.turn)?;
             early_if(is_premature(facts, body.checkpoint))?;
             let interval = facts.history().rules().interval;
             let fits = members.contains(*by) && body.checkpoint.0 % interval == 0;
             let recent = body.checkpoint >= facts.checkpoints.horizon() - interval;
-            news(fits && recent && seals.is_news(*by, body), Topic::Complaint(body.seat), *by)
+            let is_new = fits && recent && halts.is_new_complaint(*by, body);
+            news(is_new, Topic::Complaint(body.seat), *by)
         }
-        Message::Condemnation(complaints) => {
-            let Complaint { seat, term, docket, .. } = complaints.body;
-            uncut(facts, seat, term, docket)?;
+        Message::Naming(complaints @ Certificate { body, .. }) => {
+            in_turn(facts, body.turn)?;
             early_if(!facts.log().was_quorum(complaints.signers()))?;
-            news(!seals.is_condemned(seat, term), Topic::Condemnation(seat, term), me)
+            news(halts.is_new_naming(body), Topic::Naming(body.seat), me)
         }
-        &Message::Seal(Signed {
-            seat: by, body: seal @ Seal { seat, term, docket, .. }, ..
-        }) => {
-            uncut(facts, seat, term, docket)?;
-            early_if(!seals.is_condemned(seat, term))?;
-            let second = seals.seal(by, seat, term).is_some();
-            let is_news = members.contains(by) && seals.is_new_seal(by, &seal);
-            news(is_news, Topic::Seal { seat, term, second }, by)
+        &Message::Halt(Signed { seat, body, .. }) => {
+            in_turn(facts, body.turn)?;
+            early_if(!halts.is_stopped())?;
+            news(members.contains(seat) && halts.is_new_halt(seat, body.after), Topic::Halt, seat)
+        }
+        &Message::Presence(Signed { seat, body, .. }) => {
+            early_if(Some(body.term) > facts.lineup().latest(seat))?;
+            let is_new = facts.attendance.presences().is_news(seat, body);
+            news(members.contains(seat) && is_new, Topic::Presence, seat)
         }
         Message::Checkpoint(vote) => {
             let frame = vote.body.checkpoint.frame;
             early_if(is_premature(facts, frame))?;
-            let place = facts.checkpoints.place(vote).ok_or(Declined::Stale)?;
+            let stands = vote.body.height >= facts.log().height_for(frame);
+            let place = facts.checkpoints.place(vote).filter(|_| stands).ok_or(Declined::Stale)?;
             let regular = facts.history().rules().is_checkpoint(frame);
             Ok((Topic::Checkpoint { place, regular }, vote.seat))
         }
@@ -145,8 +144,9 @@ pub fn is_signed(
     match message {
         Message::JoinRequest(request) => context.check(request),
         Message::Complaint(complaint) => context.check(complaint),
-        Message::Condemnation(it) => context.check_quorum(it, it.signers(), 1),
-        Message::Seal(seal) => context.check(seal),
+        Message::Naming(it) => context.check_quorum(it, it.signers(), 1),
+        Message::Halt(halt) => context.check(halt),
+        Message::Presence(presence) => context.check(presence),
         Message::Vote(vote) => match vote.body.ballot.value() {
             Some(Ruling::Admit(it)) if consensus.join_requests().latest(it.seat) != Some(it) => {
                 context.check(it) && context.check(vote)
@@ -180,11 +180,10 @@ fn is_premature(facts: &Facts, frame: Frame) -> bool {
     frame > reached + facts.history().rules().interval
 }
 
-fn uncut(facts: &Facts, seat: Seat, term: Term, docket: Docket) -> Result<(), Declined> {
-    early_if(docket > facts.lineup().docket())?;
-    let record = facts.lineup().term(seat, term).ok_or(Declined::Early)?;
-    let is_open = record.cut.is_none() && facts.log().outcome().is_none();
-    if is_open && docket == facts.lineup().docket() { Ok(()) } else { Err(Declined::Stale) }
+fn in_turn(facts: &Facts, turn: Turn) -> Result<(), Declined> {
+    early_if(turn > facts.lineup().turn())?;
+    let is_open = turn == facts.lineup().turn() && facts.log().outcome().is_none();
+    if is_open { Ok(()) } else { Err(Declined::Stale) }
 }
 
 fn at_height(facts: &Facts, height: Height) -> Result<(), Declined> {
@@ -210,6 +209,6 @@ fn vote_slot(facts: &Facts, seat: Seat, vote: &Vote) -> Result<Slot, Declined> {
         Ballot::Precommit(_) => Topic::Precommit(height),
         Ballot::GiveUp => Topic::GiveUp(height),
     };
-    let is_news = facts.consensus.instance().agreement().is_news(seat, round, ballot);
+    let is_news = facts.agreement().is_news(seat, round, ballot);
     news(is_news && !ballot.value().is_some_and(Ruling::is_padded), topic, seat)
 }

@@ -48,7 +48,7 @@ pub fn deciding_limit(facts: &Facts) -> Option<Frame> {
     let simulation = facts.simulation;
     let limit =
         if simulation.is_over() { Frame::NEVER } else { simulation.settled() + MOST_UNPLAYED };
-    // A ruling that it lacks may cut a stream, and all that it decides from there would be undone.
+    // A ruling that it lacks may be a strike, and all that it decides from there would be undone.
     let behind = facts.consensus.standstill().behind();
     let limit = behind.map_or(limit, |(since, _)| limit.min(since + CLOCK_LEAD));
     // A new process can't tell a few stragglers from the race.
@@ -87,9 +87,9 @@ pub fn waiting_for(facts: &Facts) -> (Frame, Seats) {
 
 /// Whether someone may be frozen until this peer answers, so that no datagram should wait for a beat.
 pub fn is_urgent(facts: &Facts) -> bool {
-    let sealing = !facts.seals().condemned_seats().is_empty();
-    let agreeing =
-        facts.consensus.instance().is_under_way() || sealing || facts.simulation.is_over();
+    let agreeing = facts.agreement().is_under_way()
+        || facts.halts().is_stopped()
+        || facts.simulation.is_over();
     let starved = facts.pacer.wanted() - facts.history().frame()
         > facts.identity.config().max_rollback.into();
     (starved || agreeing || facts.recovery.is_needed()) && facts.finish.ending().is_none()

@@ -3,6 +3,9 @@
 use super::Facts;
 use crate::base::sorted;
 use crate::base::time::FRAME;
+use crate::checkpoints::Pending;
+use crate::protocol::GRACE;
+use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Report;
 use crate::protocol::run::MIN_RUN;
@@ -77,8 +80,7 @@ pub fn signing_term(facts: &Facts) -> Option<Term> {
         (Phase::Running | Phase::Over, Role::Suspended) => keeps_up(facts) && !is_held_up(facts),
         _ => false,
     };
-    (may_sign && facts.streams().followed_term(me) == term && facts.is_open(me, term))
-        .then_some(term)
+    (may_sign && facts.streams().followed_term(me) == term).then_some(term)
 }
 
 /// A process that has restarted catches up before it votes, unless there is no race left to see.
@@ -91,8 +93,23 @@ pub fn may_vote(facts: &Facts) -> bool {
     informed && facts.is_admitted() && facts.lineup().members().contains(facts.me)
 }
 
-pub fn may_vote_on_checkpoints(facts: &Facts) -> bool {
-    facts.is_admitted() && !facts.recovery.is_needed()
+pub fn may_vote_on_checkpoint(facts: &Facts) -> bool {
+    let is_ready = |next: &Checkpoint| facts.may_sign_for(next.frame);
+    facts.checkpoints.unvoted().is_some_and(is_ready)
+        && facts.is_admitted()
+        && !facts.recovery.is_needed()
+}
+
+/// Whether the certificate that a quorum's votes make can be believed, which keeps *a certificate stands*.
+///
+/// No strike can undo it if all but one have settled that far. Otherwise any that could has shown itself in time.
+pub fn may_believe(facts: &Facts, Pending { certificate, since }: &Pending) -> bool {
+    let (lineup, frame) = (facts.lineup(), certificate.body.frame);
+    let there = facts.maybe_in_touch();
+    let halted = facts.halts().halted(frame - 1) & facts.me.into();
+    let doubters = there.without(facts.me) - facts.checkpoints.voters_at(frame) | halted;
+    let has_waited = facts.now - *since > 2 * GRACE && !facts.halts().is_stopped();
+    doubters.len() < lineup.honest_in_quorum() || has_waited || facts.log().outcome().is_some()
 }
 
 /// Whether its physics is level with its history, and that is no further behind the racing peers
@@ -117,7 +134,7 @@ fn is_held_up(facts: &Facts) -> bool {
 }
 
 /// Whether a new process has a state, and holds what a quorum of the others held when it came.
-/// Its seals then cover all that a quorum may have settled with its last life among them.
+/// Its halts then cover all that a quorum may have settled with its last life among them.
 pub fn has_caught_up(facts: &Facts) -> bool {
     let (racing, streams) = (facts.racing(), facts.streams());
     let held = streams.held();

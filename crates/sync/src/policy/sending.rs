@@ -3,7 +3,6 @@
 use super::Facts;
 use crate::inputs::Follow;
 use crate::network::{Demand, Situation};
-use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::Need;
 use crate::protocol::roll::{Roll, SeatState};
@@ -50,12 +49,10 @@ fn awaited(facts: &Facts) -> Seats {
         return Seats::NONE;
     }
     let (history, lineup, held) = (facts.history(), facts.lineup(), facts.streams().held());
-    let unfinished = |seat| {
-        lineup.term(seat, facts.streams().followed_term(seat)).is_some_and(|record| {
-            // A restarted peer needs what its earlier life signed, too.
-            let own = (seat, record.life) == (facts.me, facts.identity.life());
-            !own && record.cut.is_none_or(|last| held[seat] < last)
-        })
+    // A restarted peer needs what its earlier life signed, too.
+    let is_anothers = |seat| {
+        let record = lineup.term(seat, facts.streams().followed_term(seat));
+        record.is_some_and(|record| (seat, record.life) != (facts.me, facts.identity.life()))
     };
     // A suspended seat that this peer can't hear must be able to show it that it is back.
     let heard: Seats = facts.network.fresh_reports().flat_map(|its| its.heard).collect();
@@ -63,7 +60,7 @@ fn awaited(facts: &Facts) -> Seats {
     let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.has_lost_state());
     let racing = facts.racing() | confirmed.map_or(Seats::NONE, Roll::jurors);
     let racing = racing.filter(|seat| held[seat] <= facts.pacer.due() + Deadlines::LONGEST);
-    (racing | facts.seals().condemned_seats() | returning & lineup.members()).filter(unfinished)
+    (racing | returning & lineup.members()).filter(is_anothers)
 }
 
 /// The term of `seat` that counts, or whose verdicts are still wanted, or else the one that may come to.
@@ -75,18 +72,12 @@ pub fn stream_to_follow(facts: &Facts, seat: Seat) -> Follow {
         return Follow { term: latest, from: oldest, needs: None };
     }
     let confirmed = history.at(history.confirmed()).unwrap_or(roll);
-    let condemned = facts.seals().condemned().find(|it| it.0 == seat).map(|it| it.1);
-    let (term, from, needs) = match (roll.state(seat), confirmed.state(seat), condemned) {
-        (SeatState::Active { term, since }, ..) => (term, since, next),
-        (_, SeatState::Active { term, since }, _) if seat != facts.me => (term, since, next),
-        // To propose the same cut as the others, it must hold what their seals name.
-        (.., Some(term)) => {
-            let sealed = facts.seals().seal(facts.me, seat, term);
-            (term, FIRST_FRAME, sealed.map_or(next, |holds| holds + 1))
-        }
-        _ => (latest, next, next),
+    let (term, from) = match (roll.state(seat), confirmed.state(seat)) {
+        (SeatState::Active { term, since }, _) => (term, since),
+        (_, SeatState::Active { term, since }) if seat != facts.me => (term, since),
+        _ => (latest, next),
     };
-    // It may have skipped that frame, before an undo or the condemnation.
+    // It may have skipped the next frame, before an undo.
     let signs = seat == facts.me && facts.inputs.own().is_some_and(|own| own.term == term);
-    Follow { term, from, needs: (!signs).then_some(needs) }
+    Follow { term, from, needs: (!signs).then_some(next) }
 }

@@ -1,23 +1,31 @@
-//! Agreement on one value, with rounds and locks as in Tendermint.
+//! Agreement on one value, with rounds and polkas as in Tendermint, and with time.
 //!
 //! The first two rounds have no leader: each peer prevotes what it sees for itself, which is nearly
-//! always the same thing, or will be a moment later. In later rounds the leader's prevote is the
-//! proposal. A quorum of prevotes is a *polka*; a peer that sees one for its round precommits, which
-//! locks it; a quorum of precommits decides.
+//! always the same thing. In later rounds the leader's prevote is the proposal. A quorum of prevotes
+//! is a *polka*, a peer that sees one for its round precommits, and a quorum of precommits decides.
 //!
-//! There are no clocks or signatures here. `S` stands for a signature that the caller has checked.
+//! Two quorums share only two seats, so two liars can be in both. Against those, **nobody decides
+//! while a dissent may still be on its way**. `docs/protocol.md` has the argument, and the names of
+//! the invariants that are used here.
+//!
+//! There are no signatures here. `S` stands for one that the caller has checked.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::GRACE;
+use crate::protocol::ruling::minority;
 use crate::protocol::signing::Certificate;
-use crate::{PerSeat, Seat, Seats};
+use crate::{PerSeat, Seat, Seats, Time};
 
 pub type Round = u32;
 
 /// The rounds without a leader. A leader may be dead, and that costs a whole round to find out.
-pub const LEADERLESS: Round = 2;
+const LEADERLESS: Round = 2;
+/// What a round is given beyond its crossings. Each later round gets this much more.
+const ROUND_SLACK: Duration = Duration::from_millis(120);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -43,10 +51,21 @@ pub trait Opinion<V> {
     fn proposal(&self) -> Option<V>;
     /// Whether it would go along with a leader who proposed `value`.
     fn accepts(&self, value: &V) -> bool;
+    /// The voters that it has heard within [`DELTA`](super::DELTA), directly or through another.
+    fn in_touch(&self) -> Seats;
+    /// How long a quorum takes to answer. Only the length of a round goes by this, and no safety.
+    fn round_trip(&self) -> Duration;
 }
 
 /// Each seat's vote in the highest round it is known to have voted in: all that needs keeping.
 type Votes<V, S> = PerSeat<Option<(Round, V, S)>>;
+
+/// A polka, and when this peer came to know it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Polka<V, S> {
+    prevotes: Certificate<V, S>,
+    seen: Time,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Agreement<V, S> {
@@ -56,11 +75,14 @@ pub struct Agreement<V, S> {
     /// Shifts the order of leaders, so that the same seat isn't always first.
     rotation: u32,
     round: Round,
+    entered: Time,
+    /// Since when in this round this peer has had a proposal, or known a polka.
+    under_way: Option<Time>,
     prevotes: Votes<V, S>,
-    /// This peer's own precommit is its lock.
     precommits: Votes<V, S>,
     given_up: PerSeat<Option<Round>>,
-    polkas: BTreeMap<Round, Certificate<V, S>>,
+    /// The first polka of each round, and at most one *rival*, which is for another value.
+    polkas: BTreeMap<Round, Vec<Polka<V, S>>>,
 }
 
 impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
@@ -71,6 +93,9 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
             quorum,
             rotation,
             round: 0,
+            // Round 0 has no round before it to wait for.
+            entered: Time(0),
+            under_way: None,
             prevotes: PerSeat::from_fn(|_| None),
             precommits: PerSeat::from_fn(|_| None),
             given_up: PerSeat::default(),
@@ -88,29 +113,30 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.voters.iter().nth(turn.checked_rem(self.voters.len())?)
     }
 
-    pub fn leads(&self) -> bool {
-        self.leader() == Some(self.me)
+    /// Whether this peer has a value to see through.
+    pub fn is_under_way(&self) -> bool {
+        self.under_way.is_some()
     }
 
-    /// Whether this round's prevotes are so split that those still to come from `hoped_for` can't
-    /// make a polka.
-    pub fn is_split(&self, hoped_for: Seats) -> bool {
-        let vote = |seat: Seat| {
-            self.prevotes[seat].as_ref().filter(|vote| vote.0 == self.round).map(|vote| &vote.1)
-        };
-        let voted = self.voters.filter(|seat| vote(seat).is_some());
-        let alike = |seat| voted.filter(|other| vote(other) == vote(seat)).len();
-        let most = voted.iter().map(alike).max().unwrap_or(0);
-        most < voted.len() && most + (hoped_for - voted).len() < self.quorum
+    /// Whether it is under way, and the voters have yet to lead twice each. An honest quorum needs no more.
+    pub fn is_promising(&self) -> bool {
+        self.is_under_way()
+            && (1..=2 * (LEADERLESS + self.voters.len() as Round)).contains(&self.round)
     }
 
-    /// The polka of the highest round.
-    pub fn polka(&self) -> Option<(Round, &Certificate<V, S>)> {
-        self.polkas.last_key_value().map(|(round, polka)| (*round, polka))
+    /// The highest round that has a polka, with that and any rival. The caller passes them on.
+    pub fn highest_polkas(&self) -> impl Iterator<Item = (Round, &Certificate<V, S>)> {
+        let highest = self.polkas.last_key_value().into_iter();
+        highest.flat_map(|(&round, polkas)| polkas.iter().map(move |it| (round, &it.prevotes)))
     }
 
-    pub fn has_polka_in(&self, round: Round) -> bool {
-        self.polkas.contains_key(&round)
+    /// Whether [`record_polka`](Self::record_polka) would keep a polka for `value`.
+    pub fn is_new_polka(&self, round: Round, value: &V) -> bool {
+        match self.polkas_of(round) {
+            [] => true,
+            [first] => first.prevotes.body != *value,
+            _ => false,
+        }
     }
 
     /// Whether [`record`](Self::record) would keep this ballot.
@@ -123,8 +149,8 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.voters.contains(seat) && latest < Some(round)
     }
 
-    /// Takes in a ballot, this peer's own included.
-    pub fn record(&mut self, seat: Seat, round: Round, ballot: Ballot<V>, signature: S) {
+    /// Takes in a ballot, this peer's own included. If give-ups move it on, the caller passes them on.
+    pub fn record(&mut self, seat: Seat, round: Round, ballot: Ballot<V>, signature: S, now: Time) {
         if !self.is_news(seat, round, &ballot) {
             return;
         }
@@ -132,7 +158,7 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
             Ballot::Prevote(value) => {
                 self.prevotes[seat] = Some((round, value, signature));
                 if let Some(polka) = self.tally(&self.prevotes, seat) {
-                    self.record_polka(round, polka);
+                    self.record_polka(round, polka, now);
                 }
             }
             Ballot::Precommit(value) => self.precommits[seat] = Some((round, value, signature)),
@@ -141,27 +167,36 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
                 let mut rounds = self.given_up.0;
                 rounds.sort_unstable();
                 if let Some(Some(abandoned)) = rounds.iter().rev().nth(self.quorum - 1) {
-                    self.round = self.round.max(abandoned.saturating_add(1));
+                    self.enter(abandoned.saturating_add(1), now);
                 }
             }
         }
     }
 
     /// Takes in a whole polka: a double voter may have completed it at one peer only.
-    pub fn record_polka(&mut self, round: Round, polka: Certificate<V, S>) {
-        self.polkas.entry(round).or_insert(polka);
-        self.round = self.round.max(round);
+    pub fn record_polka(&mut self, round: Round, prevotes: Certificate<V, S>, now: Time) {
+        if self.is_new_polka(round, &prevotes.body) {
+            self.polkas.entry(round).or_default().push(Polka { prevotes, seen: now });
+        }
+        self.enter(round, now);
+    }
+
+    /// Runs the round's timer, but only while this peer has a proposal or knows a polka.
+    pub fn handle_time(&mut self, now: Time, has_proposal: bool) {
+        let has_value = has_proposal || !self.polkas.is_empty();
+        self.under_way = has_value.then(|| self.under_way.unwrap_or(now));
     }
 
     /// The ballot to cast in the present round, if there is one. The caller signs and records it.
-    pub fn next(&self, opinion: &impl Opinion<V>, round_expired: bool) -> Option<Ballot<V>> {
-        let fresh = |ballot: &Ballot<V>| self.is_news(self.me, self.round, ballot);
-        let polka = self.polkas.get(&self.round);
-        let precommit = polka.map(|polka| Ballot::Precommit(polka.body.clone())).filter(fresh);
-        let may_prevote = self.prevotes[self.me].as_ref().is_none_or(|vote| vote.0 < self.round);
-        precommit
-            .or_else(|| may_prevote.then(|| self.choice(opinion)).flatten().map(Ballot::Prevote))
-            .or_else(|| round_expired.then_some(Ballot::GiveUp).filter(fresh))
+    pub fn next(&self, opinion: &impl Opinion<V>, now: Time) -> Option<Ballot<V>> {
+        if !self.is_under_way() && self.leader().is_none() {
+            return None;
+        }
+        let is_due = |ballot: &Ballot<V>| self.is_news(self.me, self.round, ballot);
+        let prevote = || self.to_prevote(opinion, now).map(Ballot::Prevote);
+        let precommit = || self.to_precommit(opinion, now).map(Ballot::Precommit).filter(is_due);
+        let give_up = || self.is_round_over(opinion, now).then_some(Ballot::GiveUp).filter(is_due);
+        prevote().or_else(precommit).or_else(give_up)
     }
 
     /// The decided value with its precommits, and their round.
@@ -171,25 +206,117 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         })
     }
 
-    fn choice(&self, opinion: &impl Opinion<V>) -> Option<V> {
-        let Some(leader) = self.leader().filter(|&leader| leader != self.me) else {
-            let backed = self.polka().map(|(_, polka)| polka.body.clone());
-            return backed.or_else(|| opinion.proposal()).filter(|value| self.lock_allows(value));
-        };
-        let (_, value, _) = self.prevotes[leader].as_ref().filter(|vote| vote.0 == self.round)?;
-        let backed = self.polkas.values().any(|polka| polka.body == *value);
-        (self.lock_allows(value) && (backed || opinion.accepts(value))).then(|| value.clone())
+    fn enter(&mut self, round: Round, now: Time) {
+        if round > self.round {
+            (self.round, self.entered, self.under_way) = (round, now, None);
+        }
     }
 
-    /// A value that a quorum precommitted may be decided. Its voters therefore prevote nothing
-    /// else, unless a later polka shows that it was not.
+    fn to_prevote(&self, opinion: &impl Opinion<V>, now: Time) -> Option<V> {
+        if self.prevotes[self.me].as_ref().is_some_and(|vote| vote.0 >= self.round) {
+            return None;
+        }
+        let value = match self.leader() {
+            Some(leader) if leader != self.me => {
+                let value = self.prevote_of(leader)?;
+                (self.is_backed(value, 0) || opinion.accepts(value)).then(|| value.clone())?
+            }
+            Some(_) if now - self.entered < self.listening() => return None,
+            _ => match self.highest_polkas().next() {
+                Some((_, polka)) => polka.body.clone(),
+                None => opinion.proposal()?,
+            },
+        };
+        (self.lock_allows(&value) && self.may_change_to(&value, now)).then_some(value)
+    }
+
+    /// Keeps *no dissent unheard*: either no rival can exist, or it has had time to come.
+    fn to_precommit(&self, opinion: &impl Opinion<V>, now: Time) -> Option<V> {
+        let [polka] = self.polkas_of(self.round) else { return None };
+        let has_waited = now - polka.seen > 2 * GRACE;
+        (has_waited || !self.is_doubted(polka, opinion.in_touch()))
+            .then(|| polka.prevotes.body.clone())
+    }
+
+    /// Whether liars could make a rival with those who prevoted otherwise, and those of `awaited` who have yet to.
+    fn is_doubted(&self, polka: &Polka<V, S>, awaited: Seats) -> bool {
+        let doubts = |seat| match self.prevote_of(seat) {
+            Some(value) => *value != polka.prevotes.body,
+            None => awaited.contains(seat),
+        };
+        let doubters = (self.voters - polka.prevotes.signers()).filter(doubts);
+        doubters.len() + minority(self.voters.len()) >= self.quorum
+    }
+
+    /// Keeps *a decision stays*: what has a polka may have been decided, unless a higher one shows that it was not.
+    ///
+    /// A polka that turns up later in the round is no lock, or liars could spoil every leader's turn with one.
     fn lock_allows(&self, value: &V) -> bool {
-        let Some((locked_in, locked, _)) = &self.precommits[self.me] else { return true };
-        let mut later = self.polkas.range(locked_in..).filter(|(round, _)| *round > locked_in);
-        // A precommit without its polka is an earlier life's, relayed back. Only the start can meet
-        // one, and its quorum allows for that. Keeping to it could block every round.
-        let inherited = !self.has_polka_in(*locked_in);
-        inherited || locked == value || later.any(|(_, polka)| polka.body == *value)
+        let in_time = |polkas: &[Polka<V, S>]| polkas[0].seen <= self.entered + GRACE;
+        let lock = self.polkas.iter().rev().find(|(_, polkas)| in_time(polkas));
+        lock.is_none_or(|(&round, _)| self.is_backed(value, round))
+    }
+
+    /// Keeps *a decision stays* too: someone may have precommitted this peer's last prevote without
+    /// waiting, and that polka may still be on its way.
+    fn may_change_to(&self, value: &V, now: Time) -> bool {
+        let Some((round, last, _)) = &self.prevotes[self.me] else { return true };
+        last == value || self.is_backed(value, *round) || now - self.entered >= GRACE
+    }
+
+    /// Whether `value` has a polka in round `since` or later. A late rival is none: the first may be decided by then.
+    fn is_backed(&self, value: &V, since: Round) -> bool {
+        self.polkas.range(since..).any(|(_, polkas)| {
+            let in_time = |polka: &&Polka<V, S>| polka.seen <= polkas[0].seen + GRACE;
+            polkas.iter().filter(in_time).any(|polka| polka.prevotes.body == *value)
+        })
+    }
+
+    /// How long the leader listens for everyone's lock before it speaks, once a polka has come to nothing.
+    /// The first two leaders don't, or one liar could have every ruling wait for that.
+    fn listening(&self) -> Duration {
+        let has_failed = self.highest_polkas().any(|(round, _)| round < self.round);
+        if has_failed && self.round >= LEADERLESS + 2 { 2 * GRACE } else { Duration::ZERO }
+    }
+
+    /// No invariant rests on this. Giving up too soon or too late costs only time.
+    fn is_round_over(&self, opinion: &impl Opinion<V>, now: Time) -> bool {
+        let Some(began) = self.under_way else { return false };
+        match self.polkas_of(self.round) {
+            // The next round has no leader and brings the rest round, which is quicker than waiting.
+            [polka] if self.round == 0 && self.is_doubted(polka, Seats::NONE) => true,
+            [polka] => now - polka.seen > 3 * GRACE,
+            [_, _, ..] => true,
+            [] => {
+                now - began >= self.time_for_a_polka(opinion) || self.is_split(opinion.in_touch())
+            }
+        }
+    }
+
+    fn time_for_a_polka(&self, opinion: &impl Opinion<V>) -> Duration {
+        let slack = ROUND_SLACK.saturating_mul(self.round.saturating_add(1)).min(4 * GRACE);
+        match self.leader() {
+            Some(leader) if !opinion.in_touch().contains(leader) => slack / 2,
+            _ if self.round == 0 => 2 * opinion.round_trip() + slack,
+            _ => self.listening() + GRACE + 2 * opinion.round_trip() + slack,
+        }
+    }
+
+    /// Whether this round's prevotes are so split that those still to come from `hoped_for` can't make a polka.
+    fn is_split(&self, hoped_for: Seats) -> bool {
+        let voted = self.voters.filter(|seat| self.prevote_of(seat).is_some());
+        let alike = |seat| voted.filter(|it| self.prevote_of(it) == self.prevote_of(seat)).len();
+        let most = voted.iter().map(alike).max().unwrap_or(0);
+        most < voted.len() && most + (hoped_for - voted).len() < self.quorum
+    }
+
+    /// What `seat` has prevoted in the present round.
+    fn prevote_of(&self, seat: Seat) -> Option<&V> {
+        self.prevotes[seat].as_ref().filter(|vote| vote.0 == self.round).map(|vote| &vote.1)
+    }
+
+    fn polkas_of(&self, round: Round) -> &[Polka<V, S>] {
+        self.polkas.get(&round).map_or(&[], Vec::as_slice)
     }
 
     /// A quorum that voted as `seat` did, if there is one.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::mark::Term;
-use super::signing::{Signable, SignedKind};
+use super::signing::{Binding, Signable, SignedKind};
 use crate::{Hash, Life};
 
 /// "This life is here, and would like this term."
@@ -21,7 +21,7 @@ impl Signable for JoinRequest {
         SignedKind::JoinRequest
     }
 
-    fn follows_start(&self) -> bool {
-        false
+    fn binding() -> Binding {
+        Binding::Nothing
     }
 }

@@ -1,16 +1,15 @@
 //! The lineup: what the log adds up to. It says who votes, and which life signs each stream.
 
-use crate::protocol::mark::{Cell, Term, Terms};
-use crate::protocol::roll::verdict::Known;
-use crate::protocol::ruling::{Cut, Docket, Ruling, quorum};
+use crate::protocol::halts::Turn;
+use crate::protocol::mark::Term;
+use crate::protocol::roll::Amendment;
+use crate::protocol::ruling::{Ruling, minority, quorum};
 use crate::{Change, Frame, Life, PerSeat, Seat, Seats};
 
 /// One term of a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TermRecord {
     pub life: Life,
-    /// The last frame of its stream, if that has been cut.
-    pub cut: Option<Frame>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -24,14 +23,15 @@ pub struct Lineup {
     recorded: Option<Frame>,
     /// In the order of the log, each with the frame it is gone from.
     removals: Vec<(Frame, Seat)>,
-    resumptions: Vec<(Frame, Terms)>,
-    docket: Docket,
+    /// In the order of the log and of their frames alike, each with the frame that it follows.
+    amendments: Vec<(Frame, Amendment)>,
+    turn: Turn,
 }
 
 impl Lineup {
     pub fn new(members: Seats) -> Lineup {
-        let (terms, starters, active, recorded, removals, resumptions, docket) = Default::default();
-        Lineup { terms, members, starters, active, recorded, removals, resumptions, docket }
+        let (terms, starters, active, recorded, removals, amendments, turn) = Default::default();
+        Lineup { terms, members, starters, active, recorded, removals, amendments, turn }
     }
 
     /// Every seat whose removal has not been recorded.
@@ -48,6 +48,11 @@ impl Lineup {
         self.members.len().saturating_sub(self.quorum())
     }
 
+    /// The fewest timely honest seats that any quorum has.
+    pub fn honest_in_quorum(&self) -> usize {
+        self.quorum() - minority(self.members.len())
+    }
+
     pub fn starters(&self) -> Seats {
         self.starters
     }
@@ -61,8 +66,17 @@ impl Lineup {
         self.recorded
     }
 
-    pub fn docket(&self) -> Docket {
-        self.docket
+    pub fn turn(&self) -> Turn {
+        self.turn
+    }
+
+    pub fn amendments(&self) -> &[(Frame, Amendment)] {
+        &self.amendments
+    }
+
+    /// The last frame that the log has named. No strike comes before it, so no ruling is ever undone.
+    pub fn floor(&self) -> Option<Frame> {
+        self.recorded.max(self.amendments.last().map(|&(after, _)| after))
     }
 
     pub fn terms(&self, seat: Seat) -> &[TermRecord] {
@@ -87,31 +101,6 @@ impl Lineup {
         self.terms[seat].last().is_some_and(|record| record.life == life)
     }
 
-    /// Whether the term exists and has not been cut.
-    pub fn is_open(&self, seat: Seat, term: Term) -> bool {
-        self.term(seat, term).is_some_and(|record| record.cut.is_none())
-    }
-
-    /// What a peer may make of one frame of a stream, given its own seal and the cell if it has it.
-    pub fn known<'a>(
-        &self,
-        (seat, term): (Seat, Term),
-        frame: Frame,
-        sealed: Option<Frame>,
-        cell: Option<&'a Cell>,
-    ) -> Known<'a> {
-        match self.term(seat, term).and_then(|record| record.cut) {
-            Some(last) if frame > last => Known::Cut,
-            None if sealed.is_some_and(|holds| frame > holds) => Known::Missing,
-            _ => cell.map_or(Known::Missing, Known::Held),
-        }
-    }
-
-    /// Who goes on after `frame`, if frames stood still there.
-    pub fn resumed(&self, frame: Frame) -> Option<&Terms> {
-        self.resumptions.iter().find(|(at, _)| *at == frame).map(|(_, terms)| terms)
-    }
-
     /// Each removed seat and the frame it is gone from, earliest first.
     pub fn removals(&self) -> Vec<(Frame, Seat)> {
         let mut removals = self.removals.clone();
@@ -120,7 +109,7 @@ impl Lineup {
     }
 
     pub fn apply(&mut self, ruling: &Ruling) {
-        let open = |life| TermRecord { life, cut: None };
+        let open = |life| TermRecord { life };
         match ruling {
             Ruling::Start { lives, .. } => {
                 self.starters = lives.present() & self.members;
@@ -132,21 +121,19 @@ impl Lineup {
             Ruling::Admit(request) if self.next_term(request.seat).is_some() => {
                 self.terms[request.seat].push(open(request.body.life));
             }
-            Ruling::Cut(cuts) => {
-                for &Cut { seat, term, last } in cuts {
-                    if let Some(record) = self.terms[seat].get_mut(usize::from(term)) {
-                        record.cut.get_or_insert(last);
-                    }
-                }
+            &Ruling::Strike { after, out } => {
+                self.amendments.push((after, Amendment::Strike(out)));
+                self.turn += 1;
             }
-            Ruling::Resume { frame, terms } => self.resumptions.push((*frame, *terms)),
+            &Ruling::Resume { frame, terms } => {
+                self.amendments.push((frame, Amendment::Resume(terms)));
+            }
             Ruling::Record { frame, decisions } => {
                 self.recorded = Some(*frame);
                 for decision in decisions {
                     self.record(decision.seat, decision.change, decision.frame);
                 }
             }
-            Ruling::Dismiss(frame) => self.docket = Some(*frame),
             Ruling::Admit(_) | Ruling::End(..) => {}
         }
     }

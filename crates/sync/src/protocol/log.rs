@@ -6,7 +6,7 @@ use crate::protocol::agreement::{Ballot, Round};
 use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::Term;
 use crate::protocol::ruling::{Decision, Height, Ruling, Tally, quorum, start_quorum};
-use crate::protocol::signing::{Certificate, Signable, SignedKind, SigningContext};
+use crate::protocol::signing::{Binding, Certificate, Signable, SignedKind, SigningContext};
 use crate::{Change, Frame, Life, Outcome, Roster, Seat, Seats, Why};
 
 /// A ballot in the agreement on one ruling.
@@ -22,8 +22,8 @@ impl Signable for Vote {
         SignedKind::Vote
     }
 
-    fn follows_start(&self) -> bool {
-        self.height > 0
+    fn binding() -> Binding {
+        Binding::Log
     }
 }
 
@@ -46,8 +46,6 @@ pub struct Admission {
     pub seat: Seat,
     pub term: Term,
     pub life: Life,
-    /// The seat's last term, if it had one, was another process's.
-    pub is_new_life: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -115,6 +113,13 @@ impl Log {
         self.members.get(height as usize).copied().unwrap_or(self.lineup.members())
     }
 
+    /// The least height at which a peer knows of every strike that bears on `frame`.
+    pub fn height_for(&self, frame: Frame) -> Height {
+        let bears = |entry: &Entry| entry.body.ballot.value().and_then(Ruling::undoes_after);
+        let last = self.entries.iter().rposition(|it| bears(it).is_some_and(|after| after < frame));
+        last.map_or(0, |last| last as Height + 1)
+    }
+
     /// The votes that the next ruling needs.
     pub fn quorum(&self) -> usize {
         if self.started() { self.lineup.quorum() } else { self.start_quorum }
@@ -139,10 +144,10 @@ impl Log {
             && self.is_quorum(entry, context)
     }
 
-    /// Appends an entry that is known to be the next, and binds `context` to it if it is the start.
+    /// Appends an entry that is known to be the next, and binds `context` to it.
     pub fn push(&mut self, entry: Entry, context: &mut SigningContext) {
-        if let Some(start) = self.append(entry).filter(|enacted| enacted.height == 0) {
-            context.bind_to_start(&start.ruling);
+        if let Some(enacted) = self.append(entry) {
+            context.bind_to(&enacted.ruling);
         }
     }
 
@@ -158,14 +163,8 @@ impl Log {
             _ => Seats::NONE,
         };
         let admission = |seat| {
-            let (record, earlier) = self.lineup.terms(seat).split_last()?;
-            let is_new_life = earlier.last().is_none_or(|last| last.life != record.life);
-            Some(Admission {
-                seat,
-                term: self.lineup.latest(seat)?,
-                life: record.life,
-                is_new_life,
-            })
+            let life = self.lineup.terms(seat).last()?.life;
+            Some(Admission { seat, term: self.lineup.latest(seat)?, life })
         };
         let admitted = seats.iter().filter_map(admission).collect();
         Some(Enacted { height, ruling, admitted, decisions: self.decisions(height) })

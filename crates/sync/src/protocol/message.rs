@@ -3,10 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::CheckpointVote;
+use super::halts::{Complaint, Halt};
 use super::join_request::JoinRequest;
 use super::log::Vote;
+use super::presence::Presence;
 use super::proof::Proof;
-use super::seals::{Complaint, Seal};
 use super::signing::{Certificate, Signed, encode};
 use crate::{Bytes, Seat, Signature};
 
@@ -15,14 +16,15 @@ pub enum Message {
     JoinRequest(Signed<JoinRequest>),
     Complaint(Signed<Complaint>),
     /// A quorum's complaints.
-    Condemnation(Certificate<Complaint>),
-    Seal(Signed<Seal>),
+    Naming(Certificate<Complaint>),
+    Halt(Signed<Halt>),
     Vote(Signed<Vote>),
     Polka(Certificate<Vote>),
     Checkpoint(Signed<CheckpointVote>),
     Proof(Proof),
     /// A signature on the result's statement.
     Endorsement(Seat, Signature),
+    Presence(Signed<Presence>),
 }
 
 pub type MessageId = Bytes<16>;

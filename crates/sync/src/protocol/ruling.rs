@@ -1,19 +1,19 @@
-//! Rulings: the short, agreed log of who votes, whose streams are cut, and how the race ended.
+//! Rulings: the short, agreed log of who votes, who is struck out, and how the race ended.
 //!
 //! No ruling names a future frame, so no vote holds up the race.
 
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::join_request::JoinRequest;
-use crate::protocol::mark::{Term, Terms};
+use crate::protocol::mark::Terms;
 use crate::protocol::signing::Signed;
-use crate::{Change, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Standings, Why};
+use crate::{Change, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Seats, Standings, Why};
 
 /// The number of rulings before the one in question. The start has height 0.
 pub type Height = u32;
 
-/// The frame of the last dismissal. Complaints and seals name it, and hold only until the next.
-pub type Docket = Option<Frame>;
+/// The most decisions in one record. With eight signatures it must still fit a datagram.
+pub const MOST_RECORDED: usize = 64;
 
 /// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -23,25 +23,34 @@ pub enum Ruling {
     Start { lives: PerSeat<Option<Life>>, setup: Hash },
     /// Gives the life that asked the seat's next term. It votes from here on, and may be vouched for.
     Admit(Signed<JoinRequest>),
-    /// Ends condemned streams.
-    Cut(Vec<Cut>),
+    /// Suspends named seats, if any, after a frame by which the rest have halted. It ends the turn.
+    Strike { after: Frame, out: Seats },
     /// Names who goes on after `frame`, at which fewer than a quorum were left active.
     Resume { frame: Frame, terms: Terms },
-    /// Copies what the roll decided in `frame`. That makes it final, and lets a result prove it.
+    /// Copies what the roll has decided up to `frame`. That makes it final, and lets a result prove it.
     Record { frame: Frame, decisions: Vec<Decision> },
     /// The last ruling.
     End(Outcome, Tally),
-    /// Voids every complaint and seal so far, as the race has gone on to this checkpoint. A liar could
-    /// otherwise keep a few honest complaints, and make them a quorum with its own when it liked.
-    Dismiss(Frame),
 }
 
 impl Ruling {
+    /// Whether it voids all complaints and halts.
+    pub fn ends_turn(&self) -> bool {
+        matches!(self, Ruling::Strike { .. } | Ruling::End(..))
+    }
+
+    /// The last frame that it leaves as it was, if anyone may have decided others.
+    pub fn undoes_after(&self) -> Option<Frame> {
+        match *self {
+            Ruling::Strike { after, out } if !out.is_empty() => Some(after),
+            _ => None,
+        }
+    }
+
     /// Whether it is longer than any that an honest peer would vote for.
     pub fn is_padded(&self) -> bool {
         match self {
-            Ruling::Cut(cuts) => cuts.len() > 2 * MAX_SEATS,
-            Ruling::Record { decisions, .. } => decisions.len() > 3 * MAX_SEATS,
+            Ruling::Record { decisions, .. } => decisions.len() > MOST_RECORDED,
             Ruling::End(outcome, Tally { standings, .. }) => {
                 matches!(outcome, Outcome::Finished { ranking, .. } if ranking.len() > MAX_SEATS)
                     || standings.as_ref().is_some_and(|it| it.ranking.len() > MAX_SEATS)
@@ -49,14 +58,6 @@ impl Ruling {
             _ => false,
         }
     }
-}
-
-/// The end of a stream. Its inputs after `last` are dropped, and its verdicts there read as "had".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Cut {
-    pub seat: Seat,
-    pub term: Term,
-    pub last: Frame,
 }
 
 /// A change to who is racing, from `frame` on.
@@ -89,6 +90,11 @@ pub struct Tally {
 /// Down to four seats, two quorums share two peers, so that one liar can't make both.
 pub fn quorum(members: usize) -> usize {
     if members < 4 { members / 2 + 1 } else { (members + 3) / 2 }
+}
+
+/// The most of `members` seats that may be liars, untimely or restarting, all together.
+pub fn minority(members: usize) -> usize {
+    members.saturating_sub(1) / 2
 }
 
 /// The votes needed for the start, unless the roster names first lives. A process that restarts

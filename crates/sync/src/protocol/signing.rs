@@ -13,19 +13,28 @@ pub use checked::CheckedSignatures;
 pub enum SignedKind {
     Run = 1,
     Vote = 2,
-    Seal = 3,
+    Halt = 3,
     CheckpointVote = 4,
     JoinRequest = 5,
     Complaint = 6,
+    Presence = 7,
+}
+
+/// What a signature is bound to, besides its race.
+pub enum Binding {
+    /// It may come before the start.
+    Nothing,
+    Start,
+    /// All the rulings so far, so that it is of no use in a log that has forked.
+    Log,
 }
 
 /// Something that a seat can sign.
 pub trait Signable: Serialize {
     fn kind() -> SignedKind;
 
-    /// Whether it is bound to the start ruling. Only what leads up to the start is not.
-    fn follows_start(&self) -> bool {
-        true
+    fn binding() -> Binding {
+        Binding::Start
     }
 }
 
@@ -57,6 +66,8 @@ pub struct SigningContext {
     race: Hash,
     /// The hash of the start ruling, which names every life. Zero until the start.
     start: Hash,
+    /// A running hash of the rulings, which begins as that of the start.
+    rulings: Hash,
     #[cfg(feature = "internals")]
     checked: Option<CheckedSignatures>,
     #[cfg(feature = "internals")]
@@ -70,6 +81,7 @@ impl SigningContext {
             roster,
             race,
             start: Hash::default(),
+            rulings: Hash::default(),
             #[cfg(feature = "internals")]
             checked: None,
             #[cfg(feature = "internals")]
@@ -86,8 +98,14 @@ impl SigningContext {
         self.race
     }
 
-    pub(crate) fn bind_to_start(&mut self, start: &impl Serialize) {
-        self.start = Hash::of(&encode(start));
+    /// Takes the log's next ruling.
+    pub(crate) fn bind_to(&mut self, ruling: &impl Serialize) {
+        if self.start == Hash::default() {
+            self.start = Hash::of(&encode(ruling));
+            self.rulings = self.start;
+        } else {
+            self.rulings = Hash::of(&encode(&(self.rulings, ruling)));
+        }
     }
 
     #[cfg(feature = "internals")]
@@ -149,8 +167,12 @@ impl SigningContext {
 
     /// The bytes that are signed. They can't be mistaken for a result, which begins with `{`.
     fn message<T: Signable>(&self, seat: Seat, body: &T) -> Vec<u8> {
-        let start = if body.follows_start() { self.start } else { Hash::default() };
-        encode(&(b"skidline/2", self.race, start, T::kind() as u8, seat, body))
+        let binding = match T::binding() {
+            Binding::Nothing => Hash::default(),
+            Binding::Start => self.start,
+            Binding::Log => self.rulings,
+        };
+        encode(&(b"skidline/2", self.race, binding, T::kind() as u8, seat, body))
     }
 }
 

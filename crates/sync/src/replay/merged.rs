@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashSet};
 use super::{InvalidReplay, Replay};
 use crate::protocol::FrameInputs;
 use crate::protocol::lineup::Lineup;
-use crate::protocol::mark::{Cell, Term, Terms};
-use crate::protocol::roll::verdict::{Evidence, Fate, Known, fate};
-use crate::protocol::roll::{Roll, Rules};
+use crate::protocol::mark::{Cell, Term};
+use crate::protocol::roll::history::amendments_after;
+use crate::protocol::roll::verdict::{Evidence, Fate, fate};
+use crate::protocol::roll::{Amendment, Roll, Rules};
 use crate::protocol::run::Claim;
 use crate::protocol::signing::{SigningContext, encode};
 use crate::{Frame, PerSeat, Seat, Seats};
@@ -20,13 +21,12 @@ pub struct MergedCells<'a> {
 }
 
 impl Evidence for MergedCells<'_> {
-    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_> {
-        let cell = self.cells.get(&(seat, term, frame)).and_then(Option::as_ref);
-        self.lineup.known((seat, term), frame, None, cell)
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
+        self.cells.get(&(seat, term, frame))?.as_ref()
     }
 
-    fn resumed(&self, frame: Frame) -> Option<&Terms> {
-        self.lineup.resumed(frame)
+    fn amendments(&self) -> &[(Frame, Amendment)] {
+        self.lineup.amendments()
     }
 
     fn own(&self) -> Option<(Seat, Term)> {
@@ -68,10 +68,8 @@ impl<'a> MergedCells<'a> {
         let (mut roll, mut inputs) = (Roll::new(seats, self.lineup.starters()), Vec::new());
         while last.is_none_or(|last| roll.frame() < last) {
             let frame = roll.frame() + 1;
-            if let Some(terms) = self.resumed(roll.frame()) {
-                roll.resume(terms, &mut Vec::new());
-            }
-            if roll.is_halted() {
+            amendments_after(roll.frame(), self).for_each(|it| roll.amend(it, &mut Vec::new()));
+            if roll.stands_still() {
                 break;
             }
             let mut cells = PerSeat::default();

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use skidline_sync::wire::{
-    Ballot, Cell, CheckpointVote, Cut, Deadlines, Decision, Held, JoinRequest,
+    Ballot, Cell, CheckpointVote, Deadlines, Decision, Halt, Held, JoinRequest,
 };
-use skidline_sync::wire::{Message, Part, PieceId, Report, Ruling, Seal, Signable, Signed, Term};
+use skidline_sync::wire::{Message, Part, PieceId, Report, Ruling, Signable, Signed, Term};
 use skidline_sync::wire::{Terms, Vote};
-use skidline_sync::{Change, Frame, Outcome, PerSeat, Seat, Why};
+use skidline_sync::{Change, Frame, Outcome, PerSeat, Seat, Seats, Why};
 
 use crate::liar::forger::Forger;
 use crate::liar::{claims, gossip};
@@ -32,8 +32,11 @@ pub enum PartKind {
     Piece,
     JoinRequest,
     Complaint,
-    Condemnation,
-    Seal,
+    #[serde(alias = "condemnation")]
+    Naming,
+    #[serde(alias = "seal")]
+    Halt,
+    Presence,
     Vote,
     Polka,
     Checkpoint,
@@ -113,9 +116,10 @@ impl PartKind {
         (Kind::Ask, &["Ask.0", "level", "index"]),
         (Kind::Piece, &["Piece.0", "level", "index", "Piece.2"]),
         (Kind::JoinRequest, &["life", "term", "setup"]),
-        (Kind::Complaint, &["body.seat", "term", "checkpoint"]),
-        (Kind::Condemnation, &["body.seat", "term", "checkpoint", "signatures"]),
-        (Kind::Seal, &["body.seat", "term", "holds"]),
+        (Kind::Complaint, &["body.seat", "turn", "checkpoint"]),
+        (Kind::Naming, &["body.seat", "turn", "checkpoint", "signatures"]),
+        (Kind::Halt, &["turn", "after"]),
+        (Kind::Presence, &["term", "count"]),
         (Kind::Vote, VOTE),
         (Kind::Polka, VOTE),
         (Kind::Checkpoint, CHECKPOINT),
@@ -136,11 +140,11 @@ impl PartKind {
     ];
     /// The kinds that a session sends all the time, and that can be altered without leaving a proof.
     pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
-    /// The kinds that the search makes up. A condemnation can be too, but only after a fault.
+    /// The kinds that the search makes up. A naming can be too, but only after a fault.
     pub(crate) const INVENTED: &[PartKind] = &[
         Kind::JoinRequest,
         Kind::Complaint,
-        Kind::Seal,
+        Kind::Halt,
         Kind::Vote,
         Kind::Checkpoint,
         Kind::Inputs,
@@ -164,8 +168,9 @@ impl PartKind {
             Part::Gossip(message) => match **message {
                 Message::JoinRequest(_) => Kind::JoinRequest,
                 Message::Complaint(_) => Kind::Complaint,
-                Message::Condemnation(_) => Kind::Condemnation,
-                Message::Seal(_) => Kind::Seal,
+                Message::Naming(_) => Kind::Naming,
+                Message::Halt(_) => Kind::Halt,
+                Message::Presence(_) => Kind::Presence,
                 Message::Vote(_) => Kind::Vote,
                 Message::Polka(_) => Kind::Polka,
                 Message::Checkpoint(_) => Kind::Checkpoint,
@@ -244,7 +249,8 @@ fn sign(mut part: Part, by: Option<Seat>, forger: &Forger) -> Part {
         Part::Gossip(message) => match &mut **message {
             Message::JoinRequest(it) => again(it, by, forger),
             Message::Complaint(it) => again(it, by, forger),
-            Message::Seal(it) => again(it, by, forger),
+            Message::Halt(it) => again(it, by, forger),
+            Message::Presence(it) => again(it, by, forger),
             Message::Vote(it) => again(it, by, forger),
             Message::Checkpoint(it) => again(it, by, forger),
             _ => {}
@@ -260,15 +266,10 @@ pub(super) fn invent(rule: &Rule, forger: &Forger) -> Option<Part> {
     let message = match rule.part {
         Kind::JoinRequest => Message::JoinRequest(request(forger)?),
         Kind::Complaint => Message::Complaint(forger.sign(forger.complaint(seat))),
-        Kind::Condemnation => Message::Condemnation(forger.condemnation(seat)?),
-        Kind::Seal => {
-            let (term, holds) = (forger.terms[seat], forger.held[seat]);
-            Message::Seal(forger.sign(Seal {
-                seat,
-                term,
-                holds,
-                docket: forger.log.lineup().docket(),
-            }))
+        Kind::Naming => Message::Naming(forger.naming(seat)?),
+        Kind::Halt => {
+            let turn = forger.log.lineup().turn();
+            Message::Halt(forger.sign(Halt { turn, after: forger.held[seat] }))
         }
         Kind::Vote => {
             let ballot = match rule.form % 3 {
@@ -308,15 +309,14 @@ fn request(forger: &Forger) -> Option<Signed<JoinRequest>> {
 fn ruling(rule: &Rule, forger: &Forger) -> Option<Ruling> {
     let (seat, frame) = (rule.about.iter().next().unwrap_or(forger.me), forger.front());
     let named = |seat| rule.about.contains(seat).then_some(forger.terms[seat]);
-    let cut = |seat| Cut { seat, term: forger.terms[seat], last: forger.held[seat] };
     let removal = Decision::new(seat, Change::Remove, frame, Why::TimedOut);
     Some(match rule.form / 3 % 7 {
         0 => Ruling::Admit(request(forger)?),
-        1 => Ruling::Cut(rule.about.iter().map(cut).collect()),
+        1 => Ruling::Strike { after: forger.held[seat], out: rule.about },
         2 => Ruling::Resume { frame, terms: Terms(PerSeat::from_fn(named)) },
         3 => Ruling::Record { frame, decisions: vec![removal] },
         4 => Ruling::End(Outcome::Void { cheater: seat }, forger.checkpoint?.tally()),
-        6 => Ruling::Dismiss(forger.checkpoint_before()),
+        6 => Ruling::Strike { after: frame, out: Seats::NONE },
         _ => {
             let (at, ranking) = (forger.checkpoint?, forger.seats().iter().collect());
             Ruling::End(Outcome::Finished { frame: at.frame, hash: at.state, ranking }, at.tally())

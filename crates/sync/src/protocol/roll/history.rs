@@ -5,8 +5,8 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
-use super::verdict::{Evidence, Fate, Waiting, count, fate};
-use super::{MOST_DROPS, Roll, Rules, SeatState};
+use super::verdict::{Evidence, Fate, Public, Waiting, count, fate};
+use super::{Amendment, MOST_DROPS, Roll, Rules, SeatState};
 use crate::protocol::FrameInputs;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::ruling::Decision;
@@ -21,8 +21,9 @@ pub struct History {
     rules: Rules,
     /// As each frame left it, newest last. Never empty. Boxed, since spare room would be large.
     rolls: VecDeque<Box<Roll>>,
-    /// The newest, with any seats that the log has resumed since.
+    /// The newest, with so many amendments that the log has made to it since.
     present: Roll,
+    amended: usize,
     /// Every decision since the start.
     decisions: Vec<Made>,
     /// The frames in which this peer's own input counted on trust, and no juror has yet signed for it.
@@ -36,6 +37,7 @@ impl History {
             rules,
             rolls: [roll.clone().into()].into(),
             present: roll,
+            amended: 0,
             decisions: Vec::new(),
             on_trust: VecDeque::new(),
             waiting: Waiting::default(),
@@ -56,9 +58,30 @@ impl History {
         self.present.frame()
     }
 
-    /// The last frame that rests on signed verdicts alone.
+    /// The last frame in which it has taken no input of its own on trust.
     pub fn confirmed(&self) -> Frame {
         self.on_trust.front().map_or(self.frame(), |&frame| frame - 1)
+    }
+
+    /// The last frame that anyone could decide from the cells that this peer holds.
+    ///
+    /// A juror decides a frame before it has signed its verdicts, so this can be a little further back.
+    pub fn sure(&self, evidence: &impl Evidence) -> Frame {
+        let first = (self.confirmed() - Deadlines::LONGEST).max(self.rolls[0].frame());
+        let is_last = |&frame: &Frame| {
+            let roll = self.before(frame + 1, evidence);
+            roll.is_none_or(|roll| count(&roll, &Public(evidence)).is_err())
+        };
+        (first.0..self.frame().0).map(Frame).find(is_last).unwrap_or(self.frame())
+    }
+
+    /// The roll that `frame` went by.
+    pub fn before(&self, frame: Frame, evidence: &impl Evidence) -> Option<Cow<'_, Roll>> {
+        let mut roll = Cow::Borrowed(self.at(frame - 1)?);
+        for amendment in amendments_after(frame - 1, evidence) {
+            roll.to_mut().amend(amendment, &mut Vec::new());
+        }
+        Some(roll)
     }
 
     pub fn at(&self, frame: Frame) -> Option<&Roll> {
@@ -92,7 +115,7 @@ impl History {
         PerSeat::from_fn(|seat| {
             let term = self.present.term(seat)?;
             let newest_first = (self.frame().0 + 1..=frame.0).rev().map(Frame);
-            let held = newest_first.filter_map(|at| evidence.cell(seat, term, at).held()).next();
+            let held = newest_first.filter_map(|at| evidence.cell(seat, term, at)).next();
             Some(held.unwrap_or(self.present.last_counted(seat).1).value)
         })
     }
@@ -105,16 +128,18 @@ impl History {
         self.waiting = Waiting::default();
         while self.frame() < limit {
             let mut decisions = Vec::new();
-            if let Some(terms) = evidence.resumed(self.frame()) {
-                self.present.resume(terms, &mut decisions);
+            for amendment in amendments_after(self.frame(), evidence).skip(self.amended) {
+                self.present.amend(amendment, &mut decisions);
+                self.amended += 1;
             }
             self.note(self.frame() + 1, &mut decisions);
-            if self.present.is_halted() {
+            if self.present.stands_still() {
                 break;
             }
             match count(&self.present, evidence) {
                 Ok(count) => {
                     self.present.step(&count.cells, self.rules, &mut decisions);
+                    self.amended = 0;
                     self.note(self.frame(), &mut decisions);
                     self.on_trust.extend(count.on_trust.then_some(self.frame()));
                     self.rolls.push_back(self.present.clone().into());
@@ -128,20 +153,9 @@ impl History {
         undone
     }
 
-    /// Takes the news that a stream was cut after `last`. If this peer had used more of it, and the
-    /// cut leaves a frame otherwise, gives that frame, and goes back to redo it.
-    pub fn handle_cut(&mut self, last: Frame, evidence: &impl Evidence) -> Option<Frame> {
-        let differs = |&frame: &Frame| {
-            let (Some(before), Some(after)) = (self.before(frame, evidence), self.at(frame)) else {
-                return false;
-            };
-            before.active().iter().any(|seat| match fate(&before, seat, evidence) {
-                Fate::Dropped => !after.dropped().contains(seat),
-                _ => after.dropped().contains(seat),
-            })
-        };
-        let first = (last - Deadlines::LONGEST).max(self.rolls[0].frame() + 1);
-        let undone = (first.0..=self.frame().0).map(Frame).find(differs)?;
+    /// Takes a strike. If this peer had decided the frame that follows `after`, gives it, and goes back to redo it.
+    pub fn handle_strike(&mut self, after: Frame) -> Option<Frame> {
+        let undone = self.at(after).and(self.at(after + 1))?.frame();
         self.undo(undone);
         Some(undone)
     }
@@ -186,15 +200,6 @@ impl History {
         self.decisions.extend(decisions.drain(..).map(|decision| (at, decision)));
     }
 
-    /// The roll that `frame` went by.
-    fn before(&self, frame: Frame, evidence: &impl Evidence) -> Option<Cow<'_, Roll>> {
-        let mut roll = Cow::Borrowed(self.at(frame - 1)?);
-        if let Some(terms) = evidence.resumed(frame - 1) {
-            roll.to_mut().resume(terms, &mut Vec::new());
-        }
-        Some(roll)
-    }
-
     fn confirm(&mut self, evidence: &impl Evidence) -> Option<Frame> {
         while let Some(&frame) = self.on_trust.front() {
             let before = self.before(frame, evidence).zip(evidence.own());
@@ -213,8 +218,13 @@ impl History {
     /// Forgets `frame`, whose forerunner is still kept, and all after it.
     fn undo(&mut self, frame: Frame) {
         self.rolls.truncate((frame - self.rolls[0].frame()) as usize);
-        self.present = Roll::clone(&self.rolls[self.rolls.len() - 1]);
+        (self.present, self.amended) = (Roll::clone(&self.rolls[self.rolls.len() - 1]), 0);
         self.decisions.retain(|&(at, _)| at < frame);
         self.on_trust.retain(|&trusted| trusted < frame);
     }
+}
+
+/// What the log does to the roll that `frame` leaves, in order.
+pub fn amendments_after(frame: Frame, evidence: &impl Evidence) -> impl Iterator<Item = Amendment> {
+    evidence.amendments().iter().filter(move |it| it.0 == frame).map(|&(_, amendment)| amendment)
 }

@@ -3,37 +3,21 @@
 //! Each juror says in its marks whether it had an input by its deadline. The input is dropped if
 //! every juror lacked it, and otherwise counts. So a juror that has it can settle it at once.
 
-use super::Roll;
-use crate::protocol::mark::{Cell, Deadlines, Term, Terms};
+use super::{Amendment, Roll};
+use crate::protocol::mark::{Cell, Deadlines, Term};
 use crate::{Frame, PerSeat, Seat, Seats};
-
-/// What is known of one frame of a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Known<'a> {
-    Held(&'a Cell),
-    /// It has not come, or lies beyond this peer's seal.
-    Missing,
-    /// The log has cut the stream before it.
-    Cut,
-}
-
-impl<'a> Known<'a> {
-    pub fn held(self) -> Option<&'a Cell> {
-        if let Known::Held(cell) = self { Some(cell) } else { None }
-    }
-}
 
 /// The streams and the log, as far as someone has them.
 pub trait Evidence {
-    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_>;
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell>;
 
     /// A frame after `frame`, which is held, before which the stream surely has no other cell and no gap.
     fn same_before(&self, _seat: Seat, _term: Term, frame: Frame) -> Frame {
         frame + 1
     }
 
-    /// Who goes on after `frame`, if frames stood still there.
-    fn resumed(&self, frame: Frame) -> Option<&Terms>;
+    /// The log's strikes and resumptions, each with the frame that it follows.
+    fn amendments(&self) -> &[(Frame, Amendment)];
 
     /// The stream that this peer signs. It will say that it had any input that it settles.
     fn own(&self) -> Option<(Seat, Term)>;
@@ -41,6 +25,27 @@ pub trait Evidence {
     /// Whether enough of `jurors` have let this peer know, unsigned, that its own input for `frame` came in time.
     fn is_acknowledged(&self, _jurors: Seats, _frame: Frame) -> bool {
         false
+    }
+}
+
+/// Evidence as anyone else would have it: signed cells alone, with no stream of this peer's own.
+pub struct Public<'a, E>(pub &'a E);
+
+impl<E: Evidence> Evidence for Public<'_, E> {
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
+        self.0.cell(seat, term, frame)
+    }
+
+    fn same_before(&self, seat: Seat, term: Term, frame: Frame) -> Frame {
+        self.0.same_before(seat, term, frame)
+    }
+
+    fn amendments(&self) -> &[(Frame, Amendment)] {
+        self.0.amendments()
+    }
+
+    fn own(&self) -> Option<(Seat, Term)> {
+        None
     }
 }
 
@@ -58,11 +63,8 @@ pub enum Fate<'a> {
 /// What becomes of the input of `seat`, which is active, in the frame after `roll`.
 pub fn fate<'a>(roll: &Roll, seat: Seat, evidence: &'a impl Evidence) -> Fate<'a> {
     let frame = roll.frame() + 1;
-    let cell = match roll.term(seat).map(|term| evidence.cell(seat, term, frame)) {
-        Some(Known::Held(cell)) => Some(cell),
-        Some(Known::Missing) => None,
-        Some(Known::Cut) | None => return Fate::Dropped,
-    };
+    let Some(term) = roll.term(seat) else { return Fate::Dropped };
+    let cell = evidence.cell(seat, term, frame);
     let counts = cell.map_or(Fate::Awaited(Seats::NONE), Fate::Counts);
     let jury = roll.jurors().without(seat);
     let own = evidence.own().filter(|&(me, term)| jury.contains(me) && roll.term(me) == Some(term));
@@ -90,21 +92,15 @@ pub fn fate<'a>(roll: &Roll, seat: Seat, evidence: &'a impl Evidence) -> Fate<'a
 }
 
 /// The verdict of `juror` on the input of `seat`: that of its first mark that judges so far.
-///
-/// One beyond a cut reads as "had", because the juror may have settled the input on the strength of it.
 fn had(roll: &Roll, juror: Seat, seat: Seat, evidence: &impl Evidence) -> Option<bool> {
     let (frame, term) = (roll.frame() + 1, roll.term(juror)?);
     let mut at = frame;
     while at <= frame + Deadlines::LONGEST {
-        match evidence.cell(juror, term, at) {
-            Known::Held(cell) if cell.mark.judges(at, seat) < frame => {
-                let due = frame + cell.mark.deadlines.of(seat);
-                at = due.min(evidence.same_before(juror, term, at));
-            }
-            Known::Held(cell) => return Some(!cell.mark.lacked.contains(seat)),
-            Known::Missing => return None,
-            Known::Cut => return Some(true),
+        let mark = &evidence.cell(juror, term, at)?.mark;
+        if mark.judges(at, seat) >= frame {
+            return Some(!mark.lacked.contains(seat));
         }
+        at = (frame + mark.deadlines.of(seat)).min(evidence.same_before(juror, term, at));
     }
     unreachable!("no deadline is longer than the longest")
 }

@@ -1,0 +1,124 @@
+//! When verdicts can't decide a frame: whom to complain of, where to halt, and which strike to vote for.
+
+use super::Facts;
+use crate::protocol::halts::{Complaint, Halt};
+use crate::protocol::mark::Term;
+use crate::protocol::ruling::Ruling;
+use crate::protocol::stream::Stream;
+use crate::tuning::STALLED;
+use crate::{Config, Frame, Seat, Seats};
+
+/// The age beyond the allowance at which a stream is overdue.
+/// Verdicts decide an input within a crossing of that, if they are going to.
+const OVERDUE: i32 = 16;
+
+/// The complaints that this peer has yet to sign.
+pub fn complaints(facts: &Facts) -> Vec<Complaint> {
+    let seats = if facts.halts().is_stopped() { holding_up_the_strike(facts) } else { lost(facts) };
+    if seats.is_empty() {
+        return Vec::new();
+    }
+    let (turn, checkpoint) = (facts.lineup().turn(), facts.checkpoint_before(facts.sure()));
+    let complaints = seats.iter().map(|seat| Complaint { turn, checkpoint, seat });
+    complaints.filter(|it| facts.halts().is_new_complaint(facts.me, it)).collect()
+}
+
+/// The halt that this peer has yet to sign.
+pub fn halt(facts: &Facts) -> Option<Halt> {
+    let halts = Some(facts.halts()).filter(|halts| halts.is_stopped())?;
+    let settled = facts.simulation.released().min(facts.history().frame());
+    // A frame that it took on trust may have to go, if no timely juror has signed for it by now.
+    let after = if halts.are_overdue(facts.now) { facts.sure() } else { facts.sure().max(settled) };
+    // This keeps *a certificate stands*.
+    let after = facts.checkpoints.backed().map_or(after, |backed| backed.max(after));
+    halts.is_new_halt(facts.me, after).then(|| Halt { turn: facts.lineup().turn(), after })
+}
+
+/// The strike that it would propose.
+pub fn strike(facts: &Facts) -> Option<Ruling> {
+    let (after, active) = strike_frame(facts)?;
+    let out = facts.halts().named(after) & active;
+    facts.halts().allow(after, out, active).then_some(Ruling::Strike { after, out })
+}
+
+pub fn accepts_strike(facts: &Facts, after: Frame, out: Seats) -> bool {
+    let is_placed = facts.lineup().floor() <= Some(after) && after <= facts.sure();
+    is_placed && active_after(facts, after).is_some_and(|it| facts.halts().allow(after, out, it))
+}
+
+/// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.
+pub fn has_company(facts: &Facts) -> bool {
+    let punctual = facts.in_touch() - facts.older_than(allowance(facts) + STALLED);
+    punctual.len() >= facts.log().quorum()
+}
+
+/// The frame that a strike would follow, once this peer is sure of it, and who is racing then.
+fn strike_frame(facts: &Facts) -> Option<(Frame, Seats)> {
+    let sure = facts.halts().is_stopped().then(|| facts.sure())?;
+    let after = facts.halts().latest(sure).max(facts.lineup().floor()).filter(|&it| it <= sure)?;
+    Some((after, active_after(facts, after)?))
+}
+
+fn active_after(facts: &Facts, frame: Frame) -> Option<Seats> {
+    Some(facts.history().before(frame + 1, &facts.evidence())?.active())
+}
+
+/// The racing seats that have not halted where this peer can follow. One in touch has its time first.
+fn holding_up_the_strike(facts: &Facts) -> Seats {
+    let Some((after, active)) = strike_frame(facts) else { return Seats::NONE };
+    let halts = facts.halts();
+    let awaited = if halts.are_overdue(facts.now) { Seats::NONE } else { facts.in_touch() };
+    let missing = active.without(facts.me) - halts.halted(after) - halts.named(after) - awaited;
+    if facts.consensus.standstill().is_informed() { missing } else { Seats::NONE }
+}
+
+/// The seats that have kept a frame undecided for too long.
+fn lost(facts: &Facts) -> Seats {
+    let (history, standstill) = (facts.history(), facts.consensus.standstill());
+    let crossing = || facts.attendance.witness().farthest(history.roll()).min(allowance(facts));
+    // After an outage on this side, far streams come back later than near ones, and later still with a gap.
+    let is_sound = || has_company(facts) && standstill.has_had_company(OVERDUE / 2);
+    let stuck_for = |frame: Frame| facts.pacer.due() - frame - allowance(facts);
+    if stuck_for(history.confirmed()) < OVERDUE / 2
+        || !(standstill.is_informed() && (is_sound() || standstill.is_hopeless()))
+    {
+        return Seats::NONE;
+    }
+    // A strike needs four crossings, and can't be ruled until the silent are out of touch. So where verdicts
+    // are no hope, far peers complain sooner than near ones, who have time to wait out a blip.
+    let (hopeless, hopeful) = (OVERDUE + 2 - crossing(), OVERDUE + crossing());
+    let silent = overdue(facts, followed(facts, facts.racing().without(facts.me)), hopeless);
+    let blocking = |frame, streams| {
+        let late = overdue(facts, streams, hopeless);
+        let is_ripe = late.len() >= 2 || stuck_for(frame) >= hopeful;
+        !late.is_empty() && is_ripe
+    };
+    // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
+    let doubts = history.doubts(&facts.evidence());
+    let doubted = overdue(facts, doubts.clone(), hopeless);
+    let waiting = followed(facts, history.waiting().streams & facts.racing());
+    // Seats that have fallen silent too would not halt, and one ruling can strike them all.
+    match blocking(history.confirmed(), doubts) || blocking(history.frame(), waiting) {
+        true => silent | doubted,
+        false => Seats::NONE,
+    }
+}
+
+/// The seats of those `streams` that are this many frames beyond the allowance.
+fn overdue(facts: &Facts, streams: Vec<(Seat, Term)>, frames: i32) -> Seats {
+    let due = facts.pacer.due() - (allowance(facts) + frames);
+    let held = |seat, term| facts.streams().get(seat, term).map(Stream::held);
+    let late = streams.into_iter().filter(|&(seat, term)| held(seat, term) <= Some(due));
+    let late: Seats = late.map(|(seat, _)| seat).collect();
+    let heard = facts.network.heard(facts.log()) | facts.network.flowing();
+    if facts.consensus.standstill().is_aftermath() { late - heard } else { late }
+}
+
+/// A smaller allowance than usual doesn't make links any shorter.
+fn allowance(facts: &Facts) -> i32 {
+    facts.pacer.allowance().max(Config::default().allowance())
+}
+
+fn followed(facts: &Facts, seats: Seats) -> Vec<(Seat, Term)> {
+    seats.iter().map(|seat| (seat, facts.streams().followed_term(seat))).collect()
+}

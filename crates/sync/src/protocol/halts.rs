@@ -1,0 +1,155 @@
+//! Halts and strikes: the way out when verdicts can't decide, as when two seats fall silent at once.
+//!
+//! A peer that is stuck for want of a seat *complains*, which binds it to nothing. A quorum of complaints
+//! *names* the seat, and is proof for anyone that the race is stopping. Each peer then *halts*: it says
+//! how far its game has come, and gives it no more. A *strike* suspends named seats after a frame by which
+//! all the others have halted, so it undoes nothing of theirs. That ends the *turn*, and frees everyone.
+//!
+//! More messages only ever allow more strikes, so nobody has a veto. There are no signatures here.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::DELTA;
+use crate::protocol::signing::{Certificate, Signable, SignedKind};
+use crate::{Frame, PerSeat, Seat, Seats, Time};
+
+/// The number of strikes in the log.
+pub type Turn = u32;
+
+/// "I am stuck for want of this seat."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Complaint {
+    pub turn: Turn,
+    /// The checkpoint before the frame, so that complaints about different stalls don't add up.
+    pub checkpoint: Frame,
+    pub seat: Seat,
+}
+
+impl Signable for Complaint {
+    fn kind() -> SignedKind {
+        SignedKind::Complaint
+    }
+}
+
+/// "My game settles no frame beyond `after` in this turn."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Halt {
+    pub turn: Turn,
+    pub after: Frame,
+}
+
+impl Signable for Halt {
+    fn kind() -> SignedKind {
+        SignedKind::Halt
+    }
+}
+
+/// All that has been said in one turn. `S` stands for a signature that the caller has checked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Halts<S> {
+    me: Seat,
+    /// The frames between two checkpoints.
+    interval: i32,
+    /// For each accused seat, the checkpoint of everyone's latest complaint.
+    complaints: PerSeat<PerSeat<Option<(Frame, S)>>>,
+    /// The latest checkpoint at which each seat has been named.
+    named: PerSeat<Option<Frame>>,
+    /// When this peer learned of the first naming.
+    since: Option<Time>,
+    /// Each seat's earliest halt.
+    halts: PerSeat<Option<Frame>>,
+}
+
+impl<S: Clone> Halts<S> {
+    pub fn new(me: Seat, interval: i32) -> Self {
+        let complaints = PerSeat::from_fn(|_| PerSeat::from_fn(|_| None));
+        let (named, since, halts) = Default::default();
+        Halts { me, interval, complaints, named, since, halts }
+    }
+
+    pub fn handle_end_of_turn(&mut self) {
+        *self = Halts::new(self.me, self.interval);
+    }
+
+    pub fn is_new_naming(&self, complaint: &Complaint) -> bool {
+        self.named[complaint.seat] < Some(complaint.checkpoint)
+    }
+
+    pub fn is_new_complaint(&self, by: Seat, complaint: &Complaint) -> bool {
+        let latest = self.complaints[complaint.seat][by].as_ref().map(|latest| latest.0);
+        self.is_new_naming(complaint) && latest < Some(complaint.checkpoint)
+    }
+
+    /// Takes in a complaint that [is new](Self::is_new_complaint). Gives any naming that it completes.
+    pub fn handle_complaint(
+        &mut self,
+        (by, complaint, signature): (Seat, Complaint, S),
+        members: Seats,
+        quorum: usize,
+    ) -> Option<Certificate<Complaint, S>> {
+        let complaints = &mut self.complaints[complaint.seat];
+        complaints[by] = Some((complaint.checkpoint, signature));
+        let alike = members.iter().filter_map(|by| {
+            let (_, signature) =
+                complaints[by].as_ref().filter(|it| it.0 == complaint.checkpoint)?;
+            Some((by, signature.clone()))
+        });
+        let signatures: Vec<_> = alike.collect();
+        (signatures.len() >= quorum).then_some(Certificate { body: complaint, signatures })
+    }
+
+    /// Takes in a naming that [is new](Self::is_new_naming).
+    pub fn handle_naming(&mut self, complaint: &Complaint, now: Time) {
+        self.named[complaint.seat] = Some(complaint.checkpoint);
+        self.since.get_or_insert(now);
+    }
+
+    /// Whether it is the first of `by`, or lets this peer accept a strike that it could not.
+    pub fn is_new_halt(&self, by: Seat, after: Frame) -> bool {
+        let is_in_the_way = |held| by == self.me || Some(held) > self.halts[self.me];
+        self.halts[by].is_none_or(|held| after < held && is_in_the_way(held))
+    }
+
+    /// Takes in a halt that [is new](Self::is_new_halt), this peer's own included.
+    pub fn handle_halt(&mut self, by: Seat, after: Frame) {
+        self.halts[by] = Some(after);
+    }
+
+    /// Whether anyone is named. Until the strike the game is then given no frame.
+    pub fn is_stopped(&self) -> bool {
+        self.since.is_some()
+    }
+
+    /// Whether a timely seat has had time to hear of the naming, to halt, and to send the cells up to its halt.
+    pub fn are_overdue(&self, now: Time) -> bool {
+        self.since.is_some_and(|since| now - since > 3 * DELTA)
+    }
+
+    /// The seats that may be struck after `frame`. A naming grows stale, since a liar can keep a few
+    /// honest complaints from a blip, and make them a quorum when it likes.
+    pub fn named(&self, frame: Frame) -> Seats {
+        Seats::ALL.filter(|seat| self.named[seat].is_some_and(|at| frame - at < 2 * self.interval))
+    }
+
+    /// Those whose games settle nothing beyond `frame`.
+    pub fn halted(&self, frame: Frame) -> Seats {
+        Seats::ALL.filter(|seat| self.halts[seat].is_some_and(|after| after <= frame))
+    }
+
+    /// The frame to strike after: that of the latest halt which this peer is `sure` of.
+    pub fn latest(&self, sure: Frame) -> Option<Frame> {
+        self.halts.0.into_iter().flatten().filter(|&after| after <= sure).max()
+    }
+
+    /// Whether this peer may vote to strike `out` after a frame that leaves `active` racing.
+    ///
+    /// Keeps *a strike undoes only the struck*. Its own halt is needed even if it is not racing, which
+    /// keeps *a certificate stands*.
+    pub fn allow(&self, after: Frame, out: Seats, active: Seats) -> bool {
+        let bound = (active - out).with(self.me);
+        (out - (self.named(after) & active)).is_empty() && (bound - self.halted(after)).is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,48 @@
+//! Presence: how a seat whose stream is not flowing shows those who can't hear it that it is there.
+//!
+//! Another's word would do for that, but then a liar could keep an absent friend's seat for it.
+
+use serde::{Deserialize, Serialize};
+
+use super::GRACE;
+use super::mark::Term;
+use super::signing::{Signable, SignedKind};
+use crate::{PerSeat, Seat, Seats, Time};
+
+/// "I am here." The count rises within a term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Presence {
+    pub term: Term,
+    pub count: u32,
+}
+
+impl Signable for Presence {
+    fn kind() -> SignedKind {
+        SignedKind::Presence
+    }
+}
+
+/// Each seat's newest, and when it came.
+#[derive(Debug, Default)]
+pub struct Presences(PerSeat<Option<(Presence, Time)>>);
+
+impl Presences {
+    pub fn is_news(&self, seat: Seat, presence: Presence) -> bool {
+        self.0[seat].is_none_or(|(newest, _)| newest < presence)
+    }
+
+    pub fn handle_presence(&mut self, seat: Seat, presence: Presence, now: Time) {
+        self.0[seat] = Some((presence, now));
+    }
+
+    /// What `me` is due to sign. One goes in each half of the time for which the others believe it.
+    pub fn next(&self, me: Seat, term: Term, now: Time) -> Option<Presence> {
+        let is_due = self.0[me].is_none_or(|(_, at)| now - at >= GRACE / 2);
+        let count = self.0[me].map_or(0, |(last, _)| last.count.saturating_add(1));
+        is_due.then_some(Presence { term, count })
+    }
+
+    pub fn present(&self, now: Time) -> Seats {
+        Seats::ALL.filter(|seat| self.0[seat].is_some_and(|(_, at)| now - at <= GRACE))
+    }
+}
