@@ -155,11 +155,6 @@ impl Facts<'_> {
         Seats::ALL.filter(|seat| newest(seat) == Some(stance))
     }
 
-    /// The last frame that anyone could decide from the cells that this peer holds.
-    pub fn sure(&self) -> Frame {
-        self.history().sure(&self.evidence())
-    }
-
     /// Whether it may put its name to `frame` and all before it.
     ///
     /// An input that it took on trust is vouched for by any other honest signer. Among three there may be none.

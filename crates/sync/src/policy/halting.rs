@@ -1,9 +1,8 @@
-//! When verdicts can't decide a frame: whom to complain of, where to halt, and which strike to vote for.
+//! When verdicts can't decide a frame: whom to complain of, and what the rules of halts are told.
 
 use super::Facts;
-use crate::protocol::halts::{Complaint, Halt};
+use crate::protocol::halts::{Complaint, Halt, Progress};
 use crate::protocol::mark::Term;
-use crate::protocol::ruling::Ruling;
 use crate::protocol::stream::Stream;
 use crate::tuning::STALLED;
 use crate::{Config, Frame, Seat, Seats};
@@ -12,10 +11,27 @@ use crate::{Config, Frame, Seat, Seats};
 /// Verdicts decide an input within a crossing of that, if they are going to.
 const OVERDUE: i32 = 16;
 
+impl Progress for Facts<'_> {
+    fn sure(&self) -> Frame {
+        self.history().sure(&self.evidence())
+    }
+
+    fn floor(&self) -> Option<Frame> {
+        self.lineup().floor()
+    }
+
+    fn active_after(&self, frame: Frame) -> Option<Seats> {
+        Some(self.history().before(frame + 1, &self.evidence())?.active())
+    }
+}
+
 /// The complaints that this peer has yet to sign.
 pub fn complaints(facts: &Facts) -> Vec<Complaint> {
-    let seats = if facts.halts().is_stopped() { holding_up_the_strike(facts) } else { lost(facts) };
-    if seats.is_empty() {
+    let seats = match facts.halts().is_stopped() {
+        true => facts.halts().missing(facts, facts.in_touch(), facts.now),
+        false => lost(facts),
+    };
+    if seats.is_empty() || !facts.consensus.standstill().is_informed() {
         return Vec::new();
     }
     let (turn, checkpoint) = (facts.lineup().turn(), facts.checkpoint_before(facts.sure()));
@@ -25,51 +41,15 @@ pub fn complaints(facts: &Facts) -> Vec<Complaint> {
 
 /// The halt that this peer has yet to sign.
 pub fn halt(facts: &Facts) -> Option<Halt> {
-    let halts = Some(facts.halts()).filter(|halts| halts.is_stopped())?;
     let settled = facts.simulation.released().min(facts.history().frame());
-    // A frame that it took on trust may have to go, if no timely juror has signed for it by now.
-    let after = if halts.are_overdue(facts.now) { facts.sure() } else { facts.sure().max(settled) };
-    // This keeps *a certificate stands*.
-    let after = facts.checkpoints.backed().map_or(after, |backed| backed.max(after));
-    halts.is_new_halt(facts.me, after).then(|| Halt { turn: facts.lineup().turn(), after })
-}
-
-/// The strike that it would propose.
-pub fn strike(facts: &Facts) -> Option<Ruling> {
-    let (after, active) = strike_frame(facts)?;
-    let out = facts.halts().named(after) & active;
-    facts.halts().allow(after, out, active).then_some(Ruling::Strike { after, out })
-}
-
-pub fn accepts_strike(facts: &Facts, after: Frame, out: Seats) -> bool {
-    let is_placed = facts.lineup().floor() <= Some(after) && after <= facts.sure();
-    is_placed && active_after(facts, after).is_some_and(|it| facts.halts().allow(after, out, it))
+    let after = facts.halts().due(facts, settled, facts.checkpoints.backed(), facts.now)?;
+    Some(Halt { turn: facts.lineup().turn(), after })
 }
 
 /// Whether a quorum's streams are in good time. If not, the fault may well be on this peer's own line.
 pub fn has_company(facts: &Facts) -> bool {
     let punctual = facts.in_touch() - facts.older_than(allowance(facts) + STALLED);
     punctual.len() >= facts.log().quorum()
-}
-
-/// The frame that a strike would follow, once this peer is sure of it, and who is racing then.
-fn strike_frame(facts: &Facts) -> Option<(Frame, Seats)> {
-    let sure = facts.halts().is_stopped().then(|| facts.sure())?;
-    let after = facts.halts().latest(sure).max(facts.lineup().floor()).filter(|&it| it <= sure)?;
-    Some((after, active_after(facts, after)?))
-}
-
-fn active_after(facts: &Facts, frame: Frame) -> Option<Seats> {
-    Some(facts.history().before(frame + 1, &facts.evidence())?.active())
-}
-
-/// The racing seats that have not halted where this peer can follow. One in touch has its time first.
-fn holding_up_the_strike(facts: &Facts) -> Seats {
-    let Some((after, active)) = strike_frame(facts) else { return Seats::NONE };
-    let halts = facts.halts();
-    let awaited = if halts.are_overdue(facts.now) { Seats::NONE } else { facts.in_touch() };
-    let missing = active.without(facts.me) - halts.halted(after) - halts.named(after) - awaited;
-    if facts.consensus.standstill().is_informed() { missing } else { Seats::NONE }
 }
 
 /// The seats that have kept a frame undecided for too long.
@@ -79,9 +59,7 @@ fn lost(facts: &Facts) -> Seats {
     // After an outage on this side, far streams come back later than near ones, and later still with a gap.
     let is_sound = || has_company(facts) && standstill.has_had_company(OVERDUE / 2);
     let stuck_for = |frame: Frame| facts.pacer.due() - frame - allowance(facts);
-    if stuck_for(history.confirmed()) < OVERDUE / 2
-        || !(standstill.is_informed() && (is_sound() || standstill.is_hopeless()))
-    {
+    if stuck_for(history.confirmed()) < OVERDUE / 2 || !(is_sound() || standstill.is_hopeless()) {
         return Seats::NONE;
     }
     // A strike needs four crossings, and can't be ruled until the silent are out of touch. So where verdicts

@@ -3,8 +3,6 @@
 use super::Facts;
 use crate::base::sorted;
 use crate::base::time::FRAME;
-use crate::checkpoints::Pending;
-use crate::protocol::GRACE;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Report;
@@ -98,18 +96,6 @@ pub fn may_vote_on_checkpoint(facts: &Facts) -> bool {
     facts.checkpoints.unvoted().is_some_and(is_ready)
         && facts.is_admitted()
         && !facts.recovery.is_needed()
-}
-
-/// Whether the certificate that a quorum's votes make can be believed, which keeps *a certificate stands*.
-///
-/// No strike can undo it if all but one have settled that far. Otherwise any that could has shown itself in time.
-pub fn may_believe(facts: &Facts, Pending { certificate, since }: &Pending) -> bool {
-    let (lineup, frame) = (facts.lineup(), certificate.body.frame);
-    let there = facts.maybe_in_touch();
-    let halted = facts.halts().halted(frame - 1) & facts.me.into();
-    let doubters = there.without(facts.me) - facts.checkpoints.voters_at(frame) | halted;
-    let has_waited = facts.now - *since > 2 * GRACE && !facts.halts().is_stopped();
-    doubters.len() < lineup.honest_in_quorum() || has_waited || facts.log().outcome().is_some()
 }
 
 /// Whether its physics is level with its history, and that is no further behind the racing peers

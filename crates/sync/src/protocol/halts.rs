@@ -7,10 +7,13 @@
 //!
 //! More messages only ever allow more strikes, so nobody has a veto. There are no signatures here.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::DELTA;
+use crate::protocol::ruling::Ruling;
 use crate::protocol::signing::{Certificate, Signable, SignedKind};
+use crate::protocol::{DELTA, GRACE};
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// The number of strikes in the log.
@@ -42,6 +45,16 @@ impl Signable for Halt {
     fn kind() -> SignedKind {
         SignedKind::Halt
     }
+}
+
+/// How far a peer has come.
+pub trait Progress {
+    /// The last frame that anyone could decide from the cells that it holds.
+    fn sure(&self) -> Frame;
+    /// The last frame that the log has named.
+    fn floor(&self) -> Option<Frame>;
+    /// Who is racing after `frame`.
+    fn active_after(&self, frame: Frame) -> Option<Seats>;
 }
 
 /// All that has been said in one turn. `S` stands for a signature that the caller has checked.
@@ -120,34 +133,80 @@ impl<S: Clone> Halts<S> {
         self.since.is_some()
     }
 
-    /// Whether a timely seat has had time to hear of the naming, to halt, and to send the cells up to its halt.
-    pub fn are_overdue(&self, now: Time) -> bool {
-        self.since.is_some_and(|since| now - since > 3 * DELTA)
-    }
-
     /// The seats that may be struck after `frame`. A naming grows stale, since a liar can keep a few
     /// honest complaints from a blip, and make them a quorum when it likes.
     pub fn named(&self, frame: Frame) -> Seats {
         Seats::ALL.filter(|seat| self.named[seat].is_some_and(|at| frame - at < 2 * self.interval))
     }
 
-    /// Those whose games settle nothing beyond `frame`.
-    pub fn halted(&self, frame: Frame) -> Seats {
-        Seats::ALL.filter(|seat| self.halts[seat].is_some_and(|after| after <= frame))
+    /// Where this peer has yet to halt, if its game has `settled` so far and a quorum has `backed` a checkpoint.
+    pub fn due(
+        &self,
+        progress: &impl Progress,
+        settled: Frame,
+        backed: Option<Frame>,
+        now: Time,
+    ) -> Option<Frame> {
+        let sure = self.is_stopped().then(|| progress.sure())?;
+        // A frame that it took on trust may have to go, if no timely juror has signed for it by now.
+        let after = if self.are_overdue(now) { sure } else { sure.max(settled) };
+        // This keeps *a certificate stands*.
+        Some(after).max(backed).filter(|&after| self.is_new_halt(self.me, after))
     }
 
-    /// The frame to strike after: that of the latest halt which this peer is `sure` of.
-    pub fn latest(&self, sure: Frame) -> Option<Frame> {
-        self.halts.0.into_iter().flatten().filter(|&after| after <= sure).max()
+    /// The racing seats that have not halted where this peer can follow. One in touch has its time first.
+    pub fn missing(&self, progress: &impl Progress, in_touch: Seats, now: Time) -> Seats {
+        let Some((after, active)) = self.place(progress) else { return Seats::NONE };
+        let awaited = if self.are_overdue(now) { Seats::NONE } else { in_touch };
+        active.without(self.me) - self.halted(after) - self.named(after) - awaited
     }
 
-    /// Whether this peer may vote to strike `out` after a frame that leaves `active` racing.
+    /// The strike that this peer would propose.
+    pub fn strike(&self, progress: &impl Progress) -> Option<Ruling> {
+        let (after, active) = self.place(progress)?;
+        let out = self.named(after) & active;
+        self.allow(progress, after, out).then_some(Ruling::Strike { after, out })
+    }
+
+    /// Whether this peer may vote to strike `out` after a frame.
     ///
     /// Keeps *a strike undoes only the struck*. Its own halt is needed even if it is not racing, which
     /// keeps *a certificate stands*.
-    pub fn allow(&self, after: Frame, out: Seats, active: Seats) -> bool {
-        let bound = (active - out).with(self.me);
-        (out - (self.named(after) & active)).is_empty() && (bound - self.halted(after)).is_empty()
+    pub fn allow(&self, progress: &impl Progress, after: Frame, out: Seats) -> bool {
+        let is_fair = |active: Seats| {
+            (out - (self.named(after) & active)).is_empty()
+                && ((active - out).with(self.me) - self.halted(after)).is_empty()
+        };
+        progress.floor() <= Some(after)
+            && progress.active_after(after).is_some_and(is_fair)
+            && after <= progress.sure()
+    }
+
+    /// Those who could yet vote to undo `frame`, if `unvoted` are in touch and have not vouched for it.
+    ///
+    /// Once its certificate has been known for `age`, any strike that could undo it has shown itself.
+    pub fn doubters(&self, frame: Frame, unvoted: Seats, age: Duration) -> Seats {
+        let has_waited = age > 2 * GRACE && !self.is_stopped();
+        let own = self.halted(frame - 1) & self.me.into();
+        if has_waited { Seats::NONE } else { unvoted.without(self.me) | own }
+    }
+
+    /// Whether a timely seat has had time to hear of the naming, to halt, and to send the cells up to its halt.
+    fn are_overdue(&self, now: Time) -> bool {
+        self.since.is_some_and(|since| now - since > 3 * DELTA)
+    }
+
+    /// Those whose games settle nothing beyond `frame`.
+    fn halted(&self, frame: Frame) -> Seats {
+        Seats::ALL.filter(|seat| self.halts[seat].is_some_and(|after| after <= frame))
+    }
+
+    /// The frame to strike after, which is that of the latest halt that this peer is sure of, and who is racing then.
+    fn place(&self, progress: &impl Progress) -> Option<(Frame, Seats)> {
+        let sure = self.is_stopped().then(|| progress.sure())?;
+        let latest = self.halts.0.into_iter().flatten().filter(|&after| after <= sure).max();
+        let after = latest.max(progress.floor()).filter(|&after| after <= sure)?;
+        Some((after, progress.active_after(after)?))
     }
 }
 
