@@ -49,14 +49,14 @@ pub fn start(present: &str, setup: Hash) -> Ruling {
     Ruling::Start { lives, setup }
 }
 
-/// Ends the first terms of `lost`.
-pub fn cut(lost: &str, last: i32) -> Ruling {
-    Ruling::Cut(seats(lost).iter().map(|seat| Cut { seat, term: 0, last: Frame(last) }).collect())
+/// Suspends `lost` after this frame.
+pub fn strike(lost: &str, after: i32) -> Ruling {
+    Ruling::Strike { after: Frame(after), out: seats(lost) }
 }
 
-/// A ruling that changes nothing.
+/// A ruling that changes nothing but the turn.
 pub fn idle() -> Ruling {
-    cut("", 0)
+    strike("", 0)
 }
 
 /// The record of a change that was decided in `frame`.
@@ -67,6 +67,15 @@ pub fn record(of: &str, change: Change, frame: i32, why: Why) -> Ruling {
 
 pub fn suspend(lost: &str, frame: i32) -> Ruling {
     record(lost, Change::Suspend, frame, Why::Late)
+}
+
+/// The record of a strike.
+pub fn struck(lost: &str, after: i32) -> Ruling {
+    let decision = |seat| Decision::new(seat, Change::Suspend, Frame(after + 1), Why::Late);
+    Ruling::Record {
+        frame: Frame(after + 1),
+        decisions: seats(lost).iter().map(decision).collect(),
+    }
 }
 
 pub fn void(cheater: usize) -> Ruling {

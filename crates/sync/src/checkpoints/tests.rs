@@ -1,5 +1,6 @@
 //! Checkpoint votes, certificates and convictions, with a checkpoint every 120 frames.
 
+use crate::Certified;
 use crate::checkpoints::Checkpoints;
 use crate::fixture::*;
 
@@ -7,7 +8,7 @@ fn after(field: &Field, votes: &[(&str, Checkpoint)]) -> Checkpoints {
     let mut checkpoints = Checkpoints::new(120, Snapshot::start(Vec::new()));
     for &(voters, checkpoint) in votes {
         for seat in seats(voters) {
-            checkpoints.handle_vote(field.checkpoint_vote(seat.index(), checkpoint), &field.log);
+            checkpoints.vote(field, seat.index(), checkpoint);
         }
     }
     checkpoints
@@ -44,10 +45,10 @@ fn the_fifth_vote_alike_certifies_and_the_sixth_is_no_news() {
     let field = Field::after(&[]);
     let mut checkpoints = after(&field, &[("0123", checkpoint(120, 1)), ("7", checkpoint(120, 2))]);
     assert_eq!(checkpoints.newest(), None);
-    let mut vote =
-        |by| checkpoints.handle_vote(field.checkpoint_vote(by, checkpoint(120, 1)), &field.log);
+    let mut vote = |by| checkpoints.vote(&field, by, checkpoint(120, 1));
     assert_eq!(vote(4).map(|it| (it.frame, it.signers)), Some((Frame(120), seats("01234"))));
     assert_eq!(vote(5), None);
+    assert_eq!(checkpoints.newest().unwrap().signers(), seats("012345"));
     assert_eq!(
         [-120, 0, 119, 240].map(|it| Rules::new(120, 0).is_checkpoint(Frame(it))),
         [false, false, false, true]
@@ -58,8 +59,7 @@ fn the_fifth_vote_alike_certifies_and_the_sixth_is_no_news() {
 fn four_certificates_are_kept_in_order_and_none_from_long_before_the_newest() {
     let (field, mut checkpoints) =
         (Field::after(&[]), Checkpoints::new(120, Snapshot::start(Vec::new())));
-    let mut certify =
-        |frame| checkpoints.handle_certificate(field.certificate("", checkpoint(frame, 1)));
+    let mut certify = |frame| checkpoints.believe(field.certificate("", checkpoint(frame, 1)));
     let news = [480, 120, 240, 360, 720, 600].map(|frame| certify(frame).is_some());
     assert_eq!(news, [true, false, true, true, true, true]);
     assert_eq!(checkpoints.horizon(), Frame(600));
@@ -106,7 +106,7 @@ fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
         (Field::after(&[]), Checkpoints::new(120, Snapshot::start(Vec::new())));
     let tallies = [Tally::default(), checkpoint(120, 1).tally(), checkpoint(240, 1).tally()];
     let backed = [120, 240, 360].map(|frame| {
-        checkpoints.handle_certificate(field.certificate("", checkpoint(frame, 1)));
+        checkpoints.believe(field.certificate("", checkpoint(frame, 1)));
         tallies.each_ref().map(|tally| checkpoints.backs(tally))
     });
     assert_eq!(backed, [[true, true, false], [false, true, true], [false, false, true]]);
@@ -117,6 +117,17 @@ fn a_tally_is_backed_only_by_one_of_the_last_two_certificates() {
 }
 
 impl Checkpoints {
+    /// Takes a vote, and believes any certificate at once.
+    fn vote(&mut self, field: &Field, by: usize, checkpoint: Checkpoint) -> Option<Certified> {
+        self.handle_vote(field.checkpoint_vote(by, checkpoint), &field.log, Time(0));
+        self.poll_believed(Frame::NEVER)
+    }
+
+    fn believe(&mut self, certificate: CheckpointCertificate) -> Option<Certified> {
+        self.handle_certificate(certificate, Time(0));
+        self.poll_believed(Frame::NEVER)
+    }
+
     pub fn snapshots_mut(&mut self) -> &mut super::Snapshots {
         &mut self.snapshots
     }
@@ -134,7 +145,18 @@ fn a_checkpoint_is_split_once_no_state_can_get_a_quorum_of_the_members_and_until
     assert_eq!(split(&by("012", "3456")), Some((Frame(240), seats("3456"))));
     for (certified, told) in [(120, told), (240, None), (360, None)] {
         let mut checkpoints = by("0123", "456");
-        checkpoints.handle_certificate(field.certificate("12345", checkpoint(certified, 3)));
+        checkpoints.believe(field.certificate("12345", checkpoint(certified, 3)));
         assert_eq!(split(&checkpoints), told);
     }
+}
+
+#[test]
+fn votes_on_a_frame_beyond_a_strike_count_only_if_their_signers_knew_of_it() {
+    let holds = |signed: &Field, frame, out| {
+        let known = Field::after(&[strike(out, 120)]);
+        signed.certificate("01234", checkpoint(frame, 1)).verify(&known.log, &known.context)
+    };
+    let (before, since) = (Field::after(&[]), Field::after(&[strike("7", 120)]));
+    assert!(holds(&before, 120, "7") && holds(&since, 240, "7") && holds(&before, 240, ""));
+    assert!(!holds(&before, 240, "7"));
 }

@@ -21,7 +21,7 @@ use crate::tuning::{IN_TOUCH, LONGEST_ROUND_TRIP};
 use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
 
 /// A datagram this many stamps behind the newest is dropped unread: half a second.
-const TOO_OLD: i32 = (IN_TOUCH.as_micros() as u64 / STAMP_US) as i32;
+const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
 /// What each report adds to the unloaded round trip.
 const CREEP: Duration = Duration::from_micros(8);
 /// A link with a shorter round trip has a beat to spare.

@@ -1,10 +1,10 @@
 //! One node, seat 0 of eight, put into each situation by hand. The test plays the other seats.
 //!
-//! A string of digits is a set of seats. This races to frame 100, has a quorum condemn the stream of
-//! seat 7 and seats 0 to 5 seal it there, and asks what the node would then propose:
+//! A string of digits is a set of seats. This races to frame 100, has a quorum name seat 7 and
+//! seats 0 to 6 halt there, and asks what the node would then propose:
 //!
 //! ```ignore
-//! assert_eq!(Rig::racing(100).condemn(7).seal("012345", 7, 100).proposal(), Some(cut("7", 100)));
+//! assert_eq!(Rig::racing(100).name(7).halt("0123456", 100).proposal(), Some(strike("7", 100)));
 //! ```
 //!
 //! Nothing happens by itself: a test calls the step of the tick that it is about. Helpers for one
@@ -12,9 +12,9 @@
 
 mod attacks;
 mod attend;
-mod complaints;
 mod ending;
 mod found;
+mod halting;
 mod intake;
 mod messages;
 mod permits;
@@ -73,6 +73,7 @@ impl Rig {
 
     pub fn started(life: Life) -> Rig {
         let mut rig = Rig::lobby(life);
+        rig.node.pacer.age(crate::tuning::IN_TOUCH);
         rig.rule(start("01234567", rig.node.identity.setup()));
         rig
     }
@@ -84,17 +85,23 @@ impl Rig {
         rig
     }
 
-    /// It has settled `frame`, the last before `away` are suspended. Their streams are cut.
+    /// It has settled `frame`, the last before `away` are suspended.
     pub fn without(away: &str, frame: i32) -> Rig {
         let mut rig = Rig::racing(frame - 1);
         rig.lose(away);
         rig
     }
 
-    /// Cuts the streams of `away`, settles the frame that suspends them, and records that.
+    /// Settles one more frame, strikes `away` after it, and records that.
     pub fn lose(&mut self, away: &str) -> &mut Rig {
         let frame = self.node.attendance.history().frame().0;
-        self.rule(cut(away, frame)).race_to(frame + 1).rule(suspend(away, frame + 1))
+        self.race_to(frame + 1).confirm(frame + 1);
+        self.rule(strike(away, frame + 1)).rule(struck(away, frame + 1))
+    }
+
+    /// Has one juror sign its verdicts up to `frame`.
+    fn confirm(&mut self, frame: i32) {
+        self.hold("1", frame + 2);
     }
 
     pub fn network(&mut self) -> &mut Network {
@@ -143,11 +150,11 @@ impl Rig {
     /// Runs the timers of the ending, as a beat does.
     pub fn keep_time(&mut self) {
         let has_quorum = self.node.facts().in_touch().len() >= self.field.log.quorum();
-        self.node.finish.handle_beat(self.now(), has_quorum);
+        self.node.finish.handle_beat(self.now(), has_quorum, false);
         self.node.notice_obstacle();
     }
 
-    /// Fills these seats' streams with inputs of 1, up to `frame` or their cuts. The marks are firm,
+    /// Fills these seats' streams with inputs of 1, up to `frame`. The marks are firm,
     /// so this peer takes its own inputs on trust. Use [`say`](Self::say) for any others.
     pub fn hold(&mut self, of: &str, frame: i32) -> &mut Rig {
         self.say(of, frame, firm())
@@ -157,12 +164,11 @@ impl Rig {
     pub fn say(&mut self, of: &str, frame: i32, mark: Mark) -> &mut Rig {
         for seat in seats(of) {
             let term = self.node.inputs.streams().followed_term(seat);
-            let Some(record) = self.field.log.lineup().term(seat, term) else { continue };
-            let last = record.cut.map_or(frame, |cut| frame.min(cut.0));
-            let stream = self.node.inputs.streams_mut().get_mut(seat, term).unwrap();
-            while stream.held().0 < last {
+            let stream = self.node.inputs.streams_mut().get_mut(seat, term);
+            let Some(stream) = stream else { continue };
+            while stream.held().0 < frame {
                 let claim =
-                    self.field.claim(seat.index(), last.min(stream.held().0 + 64), &[(1, 64)]);
+                    self.field.claim(seat.index(), frame.min(stream.held().0 + 64), &[(1, 64)]);
                 stream.extend(
                     self.field
                         .reworded(&claim, |run| (run.term, run.marks[0].value) = (term, mark)),
@@ -303,21 +309,27 @@ impl Rig {
         self.hear(by, Message::Vote, self.field.vote(Ballot::Prevote(ruling)))
     }
 
-    /// A quorum has complained of the first term of this seat.
-    pub fn condemn(&mut self, of: usize) -> &mut Rig {
-        self.hear("12345", Message::Complaint, complaint(of, self.node.checkpoints.horizon().0))
+    /// A quorum has complained of this seat.
+    pub fn name(&mut self, of: usize) -> &mut Rig {
+        let (facts, turn) = (self.node.facts(), self.field.log.lineup().turn());
+        let checkpoint = facts.checkpoint_before(facts.history().frame()).0;
+        self.hear("12345", Message::Complaint, Complaint { turn, ..complaint(of, checkpoint) })
     }
 
-    pub fn seal(&mut self, by: &str, of: usize, holds: i32) -> &mut Rig {
-        self.hear(
-            by,
-            Message::Seal,
-            Seal { seat: seat(of), term: 0, holds: Frame(holds), docket: None },
-        )
+    pub fn halt(&mut self, by: &str, after: i32) -> &mut Rig {
+        let turn = self.field.log.lineup().turn();
+        self.hear(by, Message::Halt, Halt { turn, after: Frame(after) })
     }
 
-    pub fn own_seal(&self, of: usize) -> Option<i32> {
-        self.node.consensus.seals().seal(seat(0), seat(of), 0).map(|holds| holds.0)
+    /// Where it halts, if it does.
+    pub fn own_halt(&mut self) -> Option<i32> {
+        let halts = self.deliberate().node.consensus.halts();
+        (-100..9999).find(|&frame| halts.halted(Frame(frame)).contains(seat(0)))
+    }
+
+    /// The seats that it would complain of.
+    pub fn accused(&self) -> Seats {
+        policy::halting::complaints(&self.node.facts()).iter().map(|it| it.seat).collect()
     }
 
     pub fn deliberate(&mut self) -> &mut Rig {
@@ -377,7 +389,7 @@ impl Rig {
 }
 
 pub fn complaint(of: usize, checkpoint: i32) -> Complaint {
-    Complaint { seat: seat(of), term: 0, checkpoint: Frame(checkpoint), docket: None }
+    Complaint { seat: seat(of), turn: 0, checkpoint: Frame(checkpoint) }
 }
 
 /// The seat and last frame of each claim among `parts`.

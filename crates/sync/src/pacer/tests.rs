@@ -12,6 +12,11 @@ impl Pacer {
         self.stopwatch.expect(self.now() + span);
     }
 
+    /// Makes it seem to have begun so much sooner.
+    pub fn age(&mut self, span: Duration) {
+        self.created = self.created - span;
+    }
+
     pub fn skip_beat(&mut self) {
         self.beat = self.beat.next();
     }

@@ -156,9 +156,13 @@ fn knows_the_newest(facts: &Facts, search: &Search) -> bool {
     });
     // Any quorum has an honest peer in it, and so do this many.
     let offers = (lineup.liars() + 1).min(lineup.members().len().saturating_sub(1));
-    has_own && (current & lineup.recorded_active()).len() >= lineup.quorum() - 1
-        || search.offered_by.len() >= offers
-        || search.first_offer.is_some_and(|first| facts.now - first >= FETCH_PATIENCE)
+    let is_current = has_own && (current & lineup.recorded_active()).len() >= lineup.quorum() - 1;
+    let has_waited = search.first_offer.is_some_and(|first| facts.now - first >= FETCH_PATIENCE);
+    // Liars can keep a newer one from being believed for most of the time.
+    match facts.checkpoints.pending() {
+        [] => is_current || search.offered_by.len() >= offers || has_waited,
+        _ => has_waited && newest.is_some(),
+    }
 }
 
 /// The way to the newest certified state. It is loaded only by a peer `sure` that it is the newest.

@@ -67,17 +67,22 @@ fn awaited(facts: &Facts) -> Seats {
 pub fn stream_to_follow(facts: &Facts, seat: Seat) -> Follow {
     let (history, oldest) = (facts.history(), facts.streams().needed_from());
     let (roll, next) = (history.roll(), history.frame() + 1);
-    let latest = facts.lineup().latest(seat).unwrap_or(0);
+    let (lineup, latest) = (facts.lineup(), facts.lineup().latest(seat).unwrap_or(0));
     if next < oldest {
         return Follow { term: latest, from: oldest, needs: None };
     }
-    let confirmed = history.at(history.confirmed()).unwrap_or(roll);
+    let confirmed = history.before(history.confirmed() + 1, &facts.evidence());
+    let confirmed = confirmed.as_deref().unwrap_or(roll);
     let (term, from) = match (roll.state(seat), confirmed.state(seat)) {
         (SeatState::Active { term, since }, _) => (term, since),
         (_, SeatState::Active { term, since }) if seat != facts.me => (term, since),
         _ => (latest, next),
     };
-    // It may have skipped the next frame, before an undo.
+    // A strike can take the race back, and call on any seat from there. Others can ask again for what they
+    // skipped, but a gap in this peer's own stream is for good. So it skips only what no strike can undo.
     let signs = seat == facts.me && facts.inputs.own().is_some_and(|own| own.term == term);
+    let certified = facts.checkpoints.newest().map(|newest| newest.body.frame);
+    let lasting = certified.max(lineup.floor()).map_or(oldest, |frame| oldest.max(frame + 1));
+    let from = if signs { from.min(lasting) } else { from };
     Follow { term, from, needs: (!signs).then_some(next) }
 }

@@ -136,9 +136,12 @@ impl Stream {
         }
     }
 
-    /// Waits for `frame` after all, if it was skipped. What came after the gap has to come again.
-    pub fn go_back_to(&mut self, frame: Frame) {
-        if (self.first..=self.held).contains(&frame) && self.cell(frame).is_none() {
+    /// Waits after all for any frame from `from` on that was skipped. What came after the gap has to come again.
+    pub fn go_back_to(&mut self, from: Frame) {
+        let from = from.max(self.first);
+        let mut later = self.changes.range(self.changes_until(from).saturating_sub(1)..);
+        let gap = later.find(|(_, cell)| cell.is_none()).map(|&(first, _)| first.max(from));
+        if let Some(frame) = gap.filter(|&frame| frame <= self.held) {
             self.held = frame - 1;
             self.changes.retain(|&(from, _)| from < frame);
             self.claims.retain(|claim| claim.last() < frame);

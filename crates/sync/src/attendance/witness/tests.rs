@@ -21,7 +21,7 @@ struct Stand {
     returning: PerSeat<Option<Term>>,
     unheard: Seats,
     has_quorum: bool,
-    condemned: Seats,
+    named: Seats,
     /// How old this peer's own stream is by the time a juror acknowledges it.
     own_age: i32,
     queued: bool,
@@ -45,7 +45,7 @@ impl Stand {
             returning: PerSeat::default(),
             unheard: Seats::NONE,
             has_quorum: true,
-            condemned: Seats::NONE,
+            named: Seats::NONE,
             own_age: 2 * USUAL,
             queued: false,
             busy: false,
@@ -76,7 +76,7 @@ impl Stand {
                 has_quorum,
                 acknowledged,
                 held_up: false,
-                condemned: self.condemned,
+                named: self.named,
                 busy: self.busy,
                 queued: self.queued,
             },
@@ -399,12 +399,12 @@ fn nobody_is_lacked_just_after_the_clock_has_jumped() {
 }
 
 #[test]
-fn a_seat_pays_for_what_leniency_spared_it_only_if_it_is_condemned() {
-    let blames = |condemned| {
+fn a_seat_pays_for_what_leniency_spared_it_only_if_it_is_named() {
+    let blames = |named| {
         let mut stand = Stand::usual();
         stand.witness.lenient_until = stand.due + 50;
         assert!(stand.pass(50, "7").iter().all(|mark| mark.blamed.is_empty()));
-        stand.condemned = seats(condemned);
+        stand.named = seats(named);
         let mut blamed: Vec<_> = stand.pass(99, "").iter().map(|mark| mark.blamed).collect();
         blamed.insert(0, Seats::NONE);
         blamed.dedup();

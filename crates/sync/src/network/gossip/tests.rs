@@ -23,10 +23,14 @@ fn sent_at(topic: Topic, own: bool, times: &[u64]) -> Vec<u64> {
 }
 
 #[test]
-fn a_peers_own_seal_is_resent_twice_as_often_as_other_gossip() {
-    let (seal, times) =
-        (Topic::Seal { seat: seat(7), term: 0, second: false }, [300, 313, 413, 414, 515]);
-    assert_eq!(sent_at(seal, true, &times), [300, 313, 414, 515]);
+fn a_peers_own_halt_is_resent_twice_as_often_as_other_gossip() {
+    let (halt, times) = (Topic::Halt, [300, 313, 413, 414, 515]);
+    assert_eq!(sent_at(halt, true, &times), [300, 313, 414, 515]);
     assert_eq!(sent_at(Topic::Prevote(1), true, &times), [300, 313, 515]);
-    assert_eq!(sent_at(seal, false, &times), [300, 515]);
+    assert_eq!(sent_at(halt, false, &times), [300, 515]);
+}
+
+#[test]
+fn a_polka_goes_well_within_delta_and_no_sooner_than_most_rulings_are_made() {
+    assert_eq!(sent_at(Topic::Polka { is_rival: false }, true, &[0, 124, 125, 140]), [125]);
 }

@@ -206,12 +206,6 @@ fn a_stream_that_has_gone_quiet_is_asked_of_some_peers_and_an_overdue_one_of_all
 }
 
 #[test]
-fn a_stream_that_has_been_cut_is_asked_for_up_to_the_cut() {
-    let asked = |last| awaiting_7(false).rule(cut("7", last)).relays_of_7().is_empty();
-    assert_eq!([100, 110].map(asked), [true, false]);
-}
-
-#[test]
 fn a_peer_whose_queue_is_full_asks_for_less_and_gets_every_other_beat() {
     let mut rig = awaiting_7(false);
     // The stamps of these datagrams hardly move, so each is later than the last.

@@ -34,7 +34,7 @@ fn a_peer_signs_only_an_outcome_that_it_saw_for_itself() {
     assert!(signs(&mut Rig::racing(120), own.clone()));
     assert!(!signs(&mut Rig::racing(121), own.clone()));
     assert!(!signs(&mut Rig::racing(120), finished(checkpoint(120, 9))));
-    assert!(!signs(Rig::racing(120).rule(cut("7", 100)), own));
+    assert!(!signs(Rig::racing(120).rule(strike("7", 100)), own));
     assert!(
         signs(Rig::racing(10).expose(2), void(2)) && !signs(Rig::racing(10).expose(3), void(2))
     );
@@ -138,7 +138,7 @@ fn a_short_wait_for_a_quorum_still_leaves_time_to_rule_on_a_window() {
         setup.config.quorum_wait = ms(1000);
         let mut rig = Rig::set_up(setup);
         let now = rig.pass(ms(wait)).now();
-        rig.node.finish.handle_beat(now, true);
+        rig.node.finish.handle_beat(now, true, false);
         rig.ending_in(0).is_some()
     };
     assert_eq!([19_999, 20_000].map(ends), [false, true]);
@@ -161,7 +161,10 @@ fn cuts_are_no_progress_but_removals_are() {
         }
         rig.ending_in(0)
     };
-    assert_eq!(ending(|of| cut(&of.to_string(), 100)), Some(Ending::NoQuorum(Obstacle::Undecided)));
+    assert_eq!(
+        ending(|of| strike(&of.to_string(), 100)),
+        Some(Ending::NoQuorum(Obstacle::Undecided))
+    );
     assert_eq!(ending(|of| remove(of, 100)), None);
 }
 

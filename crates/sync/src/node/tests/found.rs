@@ -76,7 +76,7 @@ fn a_peer_that_is_repairing_does_not_vote_on_a_state_that_it_knows_is_wrong() {
 #[test]
 fn a_void_tells_the_game_of_a_suspension_that_was_not_yet_recorded() {
     let mut rig = Rig::racing(99);
-    rig.rule(cut("7", 99)).race_to(130).rule(void(2));
+    rig.race_to(100).rule(strike("7", 100)).race_to(130).rule(void(2));
     let (seat, frame) = (seat(7), Frame(101));
     let told = Event::Ruled { seat, change: Change::Suspend, frame, why: Why::Late };
     assert_eq!(rig.events(|event| (*event == told).then_some(())).len(), 1);
@@ -94,42 +94,6 @@ fn a_peer_that_is_stuck_far_behind_asks_for_a_snapshot_with_no_certificate_in_si
 }
 
 #[test]
-fn frames_of_a_stream_that_were_skipped_are_asked_for_again_once_it_is_sealed() {
-    let mut rig = Rig::racing(100);
-    rig.hold("1234567", 104).say("0123456", 140, Mark { lacked: seats("7"), ..firm() });
-    assert!(rig.held(7) > 104, "a suspended seat's stream is followed from the present");
-    assert_eq!(rig.condemn(7).deliberate().own_seal(7), Some(104));
-    rig.node.decide_frames();
-    assert_eq!(rig.held(7), 104);
-}
-
-#[test]
-fn a_peer_that_has_to_rejoin_still_seals_its_own_stream() {
-    let mut rig = Rig::racing(100);
-    assert!(rig.rule(cut("7", 90)).node.recovery.has_lost_state());
-    assert_eq!(rig.condemn(0).deliberate().own_seal(0), Some(106));
-}
-
-#[test]
-fn a_record_waits_for_a_cut_only_until_it_is_overdue() {
-    let proposal = |frames| {
-        let mut rig = Rig::racing(100);
-        rig.rule(cut("7", 100)).race_to(101 + frames).condemn(6).proposal()
-    };
-    assert_eq!([2 * CLOCK_LEAD, 2 * CLOCK_LEAD + 1].map(proposal), [None, Some(suspend("7", 101))]);
-}
-
-#[test]
-fn a_cut_goes_on_without_a_seal_that_is_overdue() {
-    let proposal = |wait| {
-        let mut rig = Rig::racing(100);
-        rig.condemn(7).stand_still(60).deliberate().seal("12345", 7, 100);
-        rig.pass(ms(wait)).report("123456", |_| {}).proposal()
-    };
-    assert_eq!([100, 3000].map(proposal), [None, Some(cut("7", 100))]);
-}
-
-#[test]
 fn a_removal_that_others_may_yet_record_is_not_told_as_a_suspension() {
     let mut rig = Rig::racing(100);
     rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(160);
@@ -141,7 +105,7 @@ fn a_removal_that_others_may_yet_record_is_not_told_as_a_suspension() {
 fn no_unrecorded_change_is_told_once_any_peer_has_reported_a_longer_log() {
     let told = |height| {
         let mut rig = Rig::racing(99);
-        rig.rule(cut("7", 99)).race_to(130).told_without_a_quorum(height)
+        rig.race_to(100).rule(strike("7", 100)).race_to(130).told_without_a_quorum(height)
     };
     assert_eq!([2, 3].map(told), [1, 0]);
 }
@@ -151,7 +115,7 @@ fn a_peer_whose_log_is_behind_does_not_blame_its_game_for_another_state() {
     let repairs = |ahead| {
         let mut rig = Rig::racing(130);
         let rival = rig.report("1234567", |_| {}).report(ahead, |its| its.height = 9).rival(120);
-        rig.vouch("12345", rival).wants_snapshot()
+        rig.vouch("123456", rival).wants_snapshot()
     };
     assert_eq!(["123", "1234"].map(repairs), [true, false]);
 }
@@ -192,17 +156,6 @@ fn nobody_is_lacked_in_a_stall_that_has_outlasted_every_deadline() {
 }
 
 #[test]
-fn a_seal_is_no_earlier_than_the_return_of_its_seat() {
-    let mut rig = Rig::without("7", 100);
-    let ready = Mark { ready: vec![(seat(7), 1)].into(), ..firm() };
-    rig.admit(7, life(seat(7))).say("0123456", 110, ready);
-    let state = rig.node.attendance.history().roll().state(seat(7));
-    assert_eq!(state, SeatState::Active { term: 1, since: Frame(102) });
-    rig.hear("12345", Message::Complaint, Complaint { term: 1, ..complaint(7, 0) }).deliberate();
-    assert_eq!(rig.node.consensus.seals().seal(seat(0), seat(7), 1), Some(Frame(101)));
-}
-
-#[test]
 fn a_seat_that_waits_for_its_jurors_turns_firm_whatever_a_liar_acknowledges() {
     let mut rig = Rig::started(life(seat(0)));
     rig.say("0", 106, Mark::default()).say("1234567", 100, Mark::default());
@@ -211,28 +164,6 @@ fn a_seat_that_waits_for_its_jurors_turns_firm_whatever_a_liar_acknowledges() {
     (0..20).for_each(|_| rig.beat_at(102));
     rig.beat_at(103);
     assert_eq!(rig.own_mark().stance, Stance::Firm);
-}
-
-#[test]
-fn complaints_that_the_race_has_left_behind_are_dismissed_before_a_liar_can_add_its_own() {
-    let proposal =
-        |by, frame| Rig::racing(frame).hear(by, Message::Complaint, complaint(7, 0)).proposal();
-    assert_eq!(proposal("12", 130), Some(Ruling::Dismiss(Frame(120))));
-    assert_eq!([proposal("1", 130), proposal("12", 119)], [None, None]);
-
-    let mut rig = Rig::racing(130);
-    let accepted = |rig: &Rig| [0, 119, 120, 240].map(|at| rig.accepts(Ruling::Dismiss(Frame(at))));
-    assert_eq!(accepted(&rig), [false, false, true, false]);
-    assert_eq!(accepted(rig.condemn(7).deliberate()), [false; 4]);
-    assert!(rig.own_seal(7).is_some());
-    assert_eq!(accepted(rig.rule(Ruling::Dismiss(Frame(120)))), [false; 4]);
-    assert_eq!(rig.own_seal(7), None);
-    for (docket, taken) in [(None, false), (Some(Frame(240)), false), (Some(Frame(120)), true)] {
-        let kept = rig.field.certify(seats("12345"), Complaint { docket, ..complaint(7, 0) });
-        assert_eq!(rig.takes(Message::Condemnation(kept)), taken);
-    }
-    let old = Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None };
-    assert!(!rig.takes(Message::Seal(rig.field.sign(2, old))));
 }
 
 #[test]
@@ -267,7 +198,7 @@ fn a_report_from_before_a_silence_does_not_pass_for_news() {
         rig.report("1", |_| {}).pass(ms(silence)).send(1, Part::Extra);
         rig.node.network.fresh_report(seat(1)).is_some()
     };
-    assert_eq!([499, 500].map(is_fresh), [true, false]);
+    assert_eq!([391, 392].map(is_fresh), [true, false]);
 }
 
 #[test]
@@ -298,20 +229,20 @@ fn nobody_is_judged_for_a_second_after_the_start() {
 }
 
 #[test]
-fn a_condemned_seat_pays_for_leniency_only_if_it_is_heard() {
+fn a_named_seat_pays_for_leniency_only_if_it_is_heard() {
     let mut rig = Rig::racing(100);
-    rig.report("56", |_| {}).condemn(6).condemn(7);
-    assert_eq!(policy::signing::observation(&rig.node.facts()).condemned, seats("6"));
+    rig.report("56", |_| {}).name(6).name(7);
+    assert_eq!(policy::signing::observation(&rig.node.facts()).named, seats("6"));
 }
 
 #[test]
-fn a_clock_that_a_cut_finds_waiting_goes_on_from_a_lead_past_the_cut() {
+fn a_clock_that_a_strike_finds_waiting_goes_on_from_a_lead_past_the_strike() {
     let mut rig = Rig::racing(100);
     for _ in 0..120 {
         rig.pass(FRAME).beat();
     }
     assert_eq!(rig.node.pacer.frame().0, 100 + CLOCK_LEAD);
-    rig.rule(cut("7", 120)).hold("01234567", 140).pass(FRAME).beat();
+    rig.rule(strike("7", 120)).hold("01234567", 140).pass(FRAME).beat();
     assert_eq!(rig.node.pacer.frame().0, 120 + CLOCK_LEAD + 1);
 }
 
@@ -355,19 +286,16 @@ fn a_stream_that_this_peer_has_just_lacked_is_asked_for_urgently() {
 }
 
 #[test]
-fn a_suspended_seats_stream_is_asked_for_while_it_is_condemned_or_its_verdict_is_wanted() {
-    let is_awaited = |(deadline, condemned)| {
+fn a_suspended_seats_stream_is_asked_for_while_its_verdict_is_wanted() {
+    let is_awaited = |deadline| {
         let (mut rig, mut mark) = (Rig::started(life(seat(0))), firm());
         mark.deadlines.set(seat(0), deadline);
         rig.say("7", 90, mark).say("0123456", 92, mark);
         rig.say("0123456", 100, Mark { lacked: seats("7"), ..mark }).clock_at(100);
         assert_eq!(rig.node.facts().racing(), seats("0123456"));
-        if condemned {
-            rig.condemn(7);
-        }
         policy::sending::demand(&rig.node.facts()).awaited.contains(seat(7))
     };
-    assert_eq!([(2, false), (30, false), (2, true)].map(is_awaited), [false, true, true]);
+    assert_eq!([2, 30].map(is_awaited), [false, true]);
 }
 
 #[test]
@@ -474,26 +402,6 @@ fn a_height_that_only_liars_may_have_reported_is_not_waited_for() {
     assert!(rig.node.consensus.standstill().behind().is_some());
     rig.report("234", |_| {}).pass(FRAME).beat();
     assert!(rig.node.consensus.standstill().behind().is_none());
-}
-
-#[test]
-fn two_complaints_are_dismissed_after_a_removal_too() {
-    let mut rig = Rig::racing(130);
-    rig.hear("12", Message::Complaint, complaint(7, 0)).rule(remove(6, 50));
-    assert_eq!(rig.proposal(), Some(Ruling::Dismiss(Frame(120))));
-}
-
-#[test]
-fn a_condemned_seats_seal_raises_the_cut_only_if_its_vote_may_be_needed() {
-    let cut_among = |in_touch: &str| {
-        let mut rig = Rig::racing(10);
-        rig.pass(ms(600)).report(in_touch, |its| its.heard = Seats::NONE).condemn(7).deliberate();
-        let own = rig.own_seal(7).unwrap();
-        rig.hold("7", 30).seal(in_touch, 7, own).seal("7", 7, 30);
-        assert!(rig.accepts(cut("7", own)) && rig.accepts(cut("7", 30)));
-        rig.proposal() == Some(cut("7", 30))
-    };
-    assert_eq!(["1234", "123"].map(cut_among), [false, true]);
 }
 
 #[test]

@@ -44,17 +44,14 @@ fn an_offer_that_a_longer_log_might_make_a_quorum_is_no_forgery() {
 }
 
 #[test]
-fn a_complaint_under_a_later_dismissal_is_early_and_one_under_an_earlier_is_stale() {
+fn a_complaint_of_a_later_turn_is_early_and_one_of_an_earlier_is_stale() {
     let mut rig = Rig::racing(130);
-    rig.rule(Ruling::Dismiss(Frame(120)));
-    let slot = |docket| {
-        let complaint = rig.field.sign(2, Complaint { docket, ..complaint(7, 120) });
+    rig.rule(idle());
+    let slot = |turn| {
+        let complaint = rig.field.sign(2, Complaint { turn, ..complaint(7, 120) });
         intake::slot(&rig.node.facts(), &Message::Complaint(complaint))
     };
-    assert!(matches!(
-        [Some(Frame(240)), None].map(slot),
-        [Err(Declined::Early), Err(Declined::Stale)]
-    ));
+    assert!(matches!([2, 0].map(slot), [Err(Declined::Early), Err(Declined::Stale)]));
 }
 
 #[test]
@@ -62,14 +59,6 @@ fn a_complaint_after_the_end_is_stale() {
     let mut rig = Rig::racing(10);
     let complaint = Message::Complaint(rig.field.sign(2, complaint(7, 0)));
     assert!(!rig.rule(void(3)).takes(complaint));
-}
-
-#[test]
-fn the_report_of_a_condemned_juror_acknowledges_nothing() {
-    let mut rig = Rig::racing(100);
-    rig.report("67", |_| {}).condemn(7);
-    let acknowledged = [6, 7].map(|juror| intake::acknowledgement(&rig.node.facts(), seat(juror)));
-    assert_eq!(acknowledged, [Some(Frame(106)), None]);
 }
 
 #[test]

@@ -12,12 +12,7 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
         Message::JoinRequest(sign(rig, by, forge, rig.join_request_of(by))),
         Message::Vote(sign(rig, by, forge, rig.field.vote(Ballot::GiveUp))),
         Message::Complaint(sign(rig, by, forge, complaint(6, 0))),
-        Message::Seal(sign(
-            rig,
-            by,
-            forge,
-            Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None },
-        )),
+        Message::Halt(sign(rig, by, forge, Halt { turn: 0, after: Frame(9) })),
         Message::Checkpoint(sign(rig, by, forge, CheckpointVote { checkpoint, height })),
     ]
 }
@@ -26,7 +21,7 @@ fn each_kind(rig: &Rig, by: usize, forge: bool) -> [Message; 5] {
 fn nothing_forged_is_taken_in() {
     for forge in [false, true] {
         for message in each_kind(&Rig::racing(114), 2, forge) {
-            assert_eq!(Rig::racing(114).condemn(7).takes(message), !forge);
+            assert_eq!(Rig::racing(114).name(7).takes(message), !forge);
         }
     }
     let mut rig = Rig::racing(10);
@@ -38,7 +33,7 @@ fn nothing_forged_is_taken_in() {
 #[test]
 fn a_removed_seat_has_no_say_and_the_lobby_hears_only_join_requests_and_votes() {
     let mut rig = Rig::racing(10);
-    rig.condemn(7).rule(remove(2, 50));
+    rig.name(7).rule(remove(2, 50));
     assert_eq!(each_kind(&rig, 2, false).map(|message| rig.takes(message))[..4], [false; 4]);
     let mut rig = Rig::lobby(life(seat(0)));
     let taken = each_kind(&rig, 2, false).map(|message| rig.takes(message));
@@ -59,42 +54,40 @@ fn a_polka_is_a_quorum_of_prevotes_and_is_taken_once_a_round() {
 }
 
 #[test]
-fn a_complaint_is_of_an_uncut_stream_and_a_checkpoint_near_the_present() {
+fn a_complaint_is_of_this_turn_and_a_checkpoint_near_the_present() {
     let takes = |complaint| {
         let mut rig = Rig::racing(480);
-        rig.vouch("1234", rig.own(480)).rule(cut("6", 480));
+        rig.vouch("1234", rig.own(480));
         rig.takes(Message::Complaint(rig.field.sign(2, complaint)))
     };
     assert_eq!(
         [120, 240, 481, 600, 720].map(|at| takes(complaint(7, at))),
         [false, true, false, true, false]
     );
-    assert!(!takes(complaint(6, 480)) && !takes(Complaint { term: 1, ..complaint(7, 480) }));
+    assert!(!takes(Complaint { turn: 1, ..complaint(7, 480) }));
 }
 
 #[test]
-fn a_condemnation_takes_a_quorums_signatures_and_comes_before_any_seal() {
+fn a_naming_takes_a_quorums_signatures_and_comes_before_any_halt() {
     let mut rig = Rig::racing(10);
-    let seal = Message::Seal(
-        rig.field.sign(2, Seal { seat: seat(7), term: 0, holds: Frame(9), docket: None }),
-    );
+    let halt = Message::Halt(rig.field.sign(2, Halt { turn: 0, after: Frame(9) }));
     let [few, enough] = ["1234", "12345"].map(|by| rig.field.certify(seats(by), complaint(7, 0)));
     let mut forged = enough.clone();
     forged.signatures[4].1 = forged.signatures[3].1;
-    assert!(!rig.takes(Message::Condemnation(few)) && !rig.takes(Message::Condemnation(forged)));
-    assert!(!rig.takes(seal.clone()));
-    assert!(rig.takes(Message::Condemnation(enough)) && rig.takes(seal));
+    assert!(!rig.takes(Message::Naming(few)) && !rig.takes(Message::Naming(forged)));
+    assert!(!rig.takes(halt.clone()));
+    assert!(rig.takes(Message::Naming(enough)) && rig.takes(halt));
 }
 
 #[test]
-fn an_earlier_lifes_seal_or_join_request_does_not_pass_for_this_ones() {
+fn an_earlier_lifes_halt_or_join_request_does_not_pass_for_this_ones() {
     let mut rig = Rig::racing(10);
-    let seal = Seal { seat: seat(7), term: 0, holds: Frame(5), docket: None };
+    let halt = Halt { turn: 0, after: Frame(5) };
     let own = [
-        Message::Seal(rig.field.sign(0, seal)),
+        Message::Halt(rig.field.sign(0, halt)),
         Message::JoinRequest(rig.field.sign(0, rig.join_request_of(0))),
     ];
-    assert_eq!(own.map(|message| rig.condemn(7).takes(message)), [false; 2]);
+    assert_eq!(own.map(|message| rig.name(7).takes(message)), [false; 2]);
 }
 
 #[test]

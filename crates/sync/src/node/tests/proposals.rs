@@ -33,7 +33,9 @@ fn a_start_is_accepted_only_if_it_names_just_the_lives_that_asked() {
 fn a_void_needs_a_proof_and_a_proof_rules_out_all_else() {
     let mut rig = Rig::racing(10);
     let admission = rig.field.admission(7, REBORN, rig.node.identity.setup());
-    assert!(rig.accepts(admission.clone()) && !rig.accepts(void(2)) && !rig.accepts(cut("7", 10)));
+    assert!(
+        rig.accepts(admission.clone()) && !rig.accepts(void(2)) && !rig.accepts(strike("7", 10))
+    );
     rig.expose(2);
     assert!(rig.accepts(void(2)) && !rig.accepts(void(3)) && !rig.accepts(admission));
 }
@@ -192,20 +194,6 @@ fn a_seat_that_keeps_asking_to_join_goes_last_and_soon_has_to_wait() {
 }
 
 #[test]
-fn a_record_copies_what_the_roll_decided_in_one_settled_frame() {
-    let mut rig = Rig::racing(100);
-    rig.rule(cut("67", 100)).rule(cut("5", 101)).hold("012345", 110);
-    assert_eq!(rig.proposal(), None);
-    assert_eq!(rig.race_to(105).proposal(), Some(suspend("67", 101)));
-    assert!(rig.accepts(suspend("67", 101)));
-    for other in [suspend("7", 101), suspend("67", 100), suspend("5", 102), remove(7, 102)] {
-        assert!(!rig.accepts(other));
-    }
-    assert_eq!(rig.rule(suspend("67", 101)).proposal(), Some(suspend("5", 102)));
-    assert_eq!(rig.rule(suspend("5", 102)).proposal(), None);
-}
-
-#[test]
 fn a_seat_that_leaves_is_removed_unless_the_race_had_finished() {
     let proposal = |frame| {
         let mut rig = Rig::racing(frame - 1);
@@ -214,18 +202,6 @@ fn a_seat_that_leaves_is_removed_unless_the_race_had_finished() {
             .proposal()
     };
     assert_eq!([100, FINISH - 29].map(proposal), [Some(remove(7, 131)), None]);
-}
-
-#[test]
-fn a_cut_waits_for_the_seals_of_all_who_race_and_are_in_touch() {
-    assert_eq!(Rig::racing(100).condemn(7).seal("012345", 7, 100).proposal(), Some(cut("7", 100)));
-    let mut rig = Rig::racing(100);
-    rig.report("6", |_| {});
-    assert_eq!(rig.condemn(7).seal("012345", 7, 100).proposal(), None);
-    assert_eq!(rig.seal("6", 7, 103).proposal(), None, "it can't reach that far yet");
-    assert_eq!(rig.hold("7", 104).proposal(), Some(cut("7", 103)));
-    assert_eq!([102, 104, 105].map(|last| rig.accepts(cut("7", last))), [false, true, false]);
-    assert!(!rig.accepts(cut("67", 103)) && !rig.accepts(idle()));
 }
 
 #[test]
@@ -244,4 +220,30 @@ fn frames_that_stand_still_go_on_with_seats_whose_next_input_is_here() {
     assert_eq!(rig.race_to(110).catch_up(), 100);
     assert_eq!(rig.rule(resume(100, "7", 1)).catch_up(), 110);
     assert!(!rig.accepts(resume(110, "6", 1)));
+}
+
+#[test]
+fn a_record_copies_what_the_roll_decided_in_one_settled_frame() {
+    let mut rig = Rig::racing(100);
+    rig.rule(strike("67", 100)).rule(strike("5", 101)).hold("012345", 110);
+    assert_eq!(rig.proposal(), None);
+    assert_eq!(rig.race_to(105).proposal(), Some(struck("67", 100)));
+    assert!(rig.accepts(struck("67", 100)));
+    for other in [struck("7", 100), struck("67", 99), struck("5", 101), remove(7, 102)] {
+        assert!(!rig.accepts(other));
+    }
+    assert_eq!(rig.rule(struck("67", 100)).proposal(), Some(struck("5", 101)));
+    assert_eq!(rig.rule(struck("5", 101)).proposal(), None);
+}
+
+#[test]
+fn a_backlog_of_decisions_goes_in_one_record_a_second_after_a_checkpoint() {
+    let recorded = |settled| {
+        let mut rig = Rig::racing(100);
+        rig.rule(strike("7", 100)).rule(strike("6", 110)).rule(strike("5", 130)).race_to(settled);
+        let Some(Ruling::Record { frame, decisions }) = rig.proposal() else { panic!() };
+        assert!(rig.accepts(struck("7", 100)));
+        (frame.0, decisions.len())
+    };
+    assert_eq!([179, 180, FINISH].map(recorded), [(101, 1), (111, 2), (131, 3)]);
 }

@@ -30,12 +30,8 @@ fn inputs_are_signed_the_input_delay_ahead_in_runs_that_others_accept() {
 
 #[test]
 fn nothing_is_signed_by_a_peer_that_has_no_open_term_or_no_state() {
-    let stops: [fn(&mut Rig); 4] = [
-        |rig| _ = rig.expose(2),
-        |rig| _ = rig.rule(cut("0", 106)),
-        |rig| rig.node.recovery.handle_lost_state(),
-        |rig| _ = rig.condemn(0),
-    ];
+    let stops: [fn(&mut Rig); 2] =
+        [|rig| _ = rig.expose(2), |rig| rig.node.recovery.handle_lost_state()];
     for stop in stops {
         let mut rig = Rig::racing(100);
         stop(&mut rig);
@@ -44,13 +40,6 @@ fn nothing_is_signed_by_a_peer_that_has_no_open_term_or_no_state() {
     let mut reborn = Rig::started(REBORN);
     reborn.node.recovery = Default::default();
     assert!(!reborn.clock_at(110).node.sign_inputs());
-}
-
-#[test]
-fn nothing_is_settled_beyond_this_peers_seal() {
-    let mut rig = Rig::racing(100);
-    rig.condemn(7).seal("0", 7, 104);
-    assert_eq!(rig.hold("01234567", 140).clock_at(130).catch_up(), 104);
 }
 
 #[test]
@@ -69,14 +58,6 @@ fn one_call_simulates_one_frame_more_than_the_deepest_rollback() {
     let mut rig = Rig::racing(100);
     rig.hold("01234567", 140).clock_at(130).exchange().simulation.advance(Frame(130));
     assert_eq!(rig.simulation.view().frame, Frame(103));
-}
-
-#[test]
-fn a_run_of_a_later_term_names_it_and_keeps_what_the_player_pressed() {
-    let mut rig = Rig::without("0", 100);
-    assert_eq!(signs_up_to(rig.admit(0, life(seat(0))).clock_at(104)), 110);
-    assert_eq!(rig.stream(0).newest().unwrap().term(), 1);
-    assert_eq!([105, 106].map(|at| rig.stream(0).cell(Frame(at)).unwrap().value), [1, 0]);
 }
 
 #[test]

@@ -33,6 +33,7 @@ impl Rig {
 
     /// Takes the next step toward a snapshot, and lets the simulation load one.
     pub fn recover(&mut self) -> &mut Rig {
+        self.node.believe_certificates();
         self.node.recover();
         self.exchange()
     }
@@ -51,7 +52,8 @@ impl Rig {
     }
 
     pub fn offer(&mut self, from: &str, of: Option<&Snapshot>) -> &mut Rig {
-        let offer = Part::Offer(of.map(|it| self.field.certificate("12345", it.checkpoint).into()));
+        let offer =
+            Part::Offer(of.map(|it| self.field.certificate("1234567", it.checkpoint).into()));
         self.report(from, |_| {});
         seats(from).iter().for_each(|from| _ = self.send(from.index(), offer.clone()));
         self
@@ -100,7 +102,7 @@ fn an_offer_counts_only_with_a_quorum_and_only_for_a_peer_in_need() {
     let fetches = |mut rig: Rig, signers, height| {
         let offer = Part::Offer(Some(rig.field.certificate(signers, checkpoint(120, 1)).into()));
         rig.report("1", |its| its.height = height).send(1, offer);
-        rig.node.checkpoints.newest().is_some()
+        rig.node.checkpoints.backed().is_some()
     };
     assert!(fetches(Rig::restarted(), "12345", 2) && fetches(Rig::restarted(), "12345", 3));
     assert!(!fetches(Rig::restarted(), "1234", 2) && !fetches(Rig::restarted(), "1234", 3));
@@ -129,7 +131,7 @@ fn a_snapshot_is_loaded_only_after_enough_offers_to_include_an_honest_one_or_a_w
 #[test]
 fn nothing_is_loaded_by_a_seat_still_racing_or_from_a_start_with_other_settings() {
     let mut rig = Rig::racing(100);
-    assert_eq!(rig.rule(cut("7", 90)).offer("1234", None).loads(), []);
+    assert_eq!(rig.rule(strike("7", 90)).offer("1234", None).loads(), []);
     assert_eq!(rig.rule(suspend("0", 106)).loads(), [(-1, Rejoin)]);
 
     let mut rig = Rig::lobby(REBORN);
@@ -145,7 +147,7 @@ fn nothing_is_loaded_by_a_seat_still_racing_or_from_a_start_with_other_settings(
 fn a_peers_own_snapshot_will_do_at_once_if_a_quorum_is_not_far_past_it() {
     let loads = |from, signed: i32, height| {
         let mut rig = Rig::racing(10);
-        rig.agree_at(120).race_to(130).rule(cut("07", 125)).rule(suspend("07", 126));
+        rig.agree_at(120).race_to(130).rule(strike("07", 125)).rule(suspend("07", 126));
         let held = Held::new(&held_but(signed, "", 0));
         rig.report(from, |its| (its.held, its.height) = (held, height)).loads() == [(120, Rejoin)]
     };
@@ -254,14 +256,14 @@ fn a_repair_replays_in_place_of_fetching_a_big_state_if_it_still_has_the_inputs(
 }
 
 #[test]
-fn only_a_member_that_has_no_term_to_sign_in_asks_to_join() {
+fn only_a_member_that_the_log_does_not_admit_asks_to_join() {
     let requests = |rig: &mut Rig| {
         rig.deliberate().node.consensus.join_requests().latest(seat(0)).map(|it| it.body.term)
     };
     assert_eq!(requests(Rig::racing(100).rule(suspend("0", 100))), None);
     assert_eq!(
         [requests(&mut Rig::without("0", 100)), requests(&mut Rig::restarted())],
-        [Some(1); 2]
+        [None, Some(1)]
     );
     assert_eq!(requests(Rig::restarted().admit(0, REBORN)), None);
     assert_eq!(requests(Rig::restarted().rule(remove(0, 60))), None);
@@ -313,7 +315,7 @@ fn a_state_loaded_beyond_the_inputs_held_waits_for_no_older_ones() {
 #[test]
 fn a_state_given_up_to_rejoin_is_not_reported_as_divergent() {
     let (mut rig, right) = (Rig::racing(120), snapshot(120, 99));
-    rig.rule(cut("0", 100)).offer("1234", Some(&right)).recover();
+    rig.rule(strike("0", 100)).offer("1234", Some(&right)).recover();
     assert_eq!(rig.serve_all(&right).loads(), [(120, Rejoin)]);
     rig.node.notice_divergence();
     assert_eq!(rig.node.last_divergence(), None);
@@ -376,4 +378,14 @@ fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
         sent,
         [(seat(3), vec![Part::Ask(Frame(120), vec![PieceId { level: 0, index: 0 }])])]
     );
+}
+
+#[test]
+fn nothing_is_loaded_while_the_certificate_that_was_offered_is_in_doubt() {
+    let mut rig = Rig::restarted();
+    let offer = Part::Offer(Some(rig.field.certificate("12345", checkpoint(120, 1)).into()));
+    rig.report("1234567", |_| {});
+    (1..=4).for_each(|from| _ = rig.send(from, offer.clone()));
+    assert_eq!((rig.loads(), rig.fetching()), (vec![], None));
+    assert_eq!(rig.pass(ms(1501)).report("1234567", |_| {}).fetching(), Some(120));
 }

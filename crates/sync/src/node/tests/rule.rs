@@ -24,28 +24,25 @@ fn only_the_admitted_life_of_a_member_votes() {
 #[test]
 fn a_ruling_that_undoes_a_settled_frame_sends_this_peer_to_rejoin() {
     let rejoins = |mut rig: Rig, ruling| rig.rule(ruling).node.recovery.has_lost_state();
-    assert_eq!([99, 100].map(|last| rejoins(Rig::racing(100), cut("7", last))), [true, false]);
-    assert!(!rejoins(Rig::racing(-20), cut("7", -30)));
+    assert_eq!([99, 100].map(|last| rejoins(Rig::racing(100), strike("7", last))), [true, false]);
+    assert!(!rejoins(Rig::racing(-20), strike("7", -30)));
     assert!(Rig::started(REBORN).node.recovery.has_lost_state());
 }
 
 #[test]
 fn the_game_is_told_of_a_change_once_it_is_recorded() {
     let mut rig = Rig::racing(100);
-    assert_eq!(ruled(rig.rule(cut("7", 100)).race_to(110)), []);
-    rig.rule(suspend("7", 101)).rule(remove(6, 115));
+    assert_eq!(ruled(rig.race_to(101).rule(strike("7", 101)).race_to(110)), []);
+    rig.rule(struck("7", 101)).rule(remove(6, 115));
     assert_eq!(ruled(&rig), [(7, Change::Suspend, 102), (6, Change::Remove, 115)]);
 }
 
 #[test]
-fn a_peer_seals_on_a_condemned_stream_unless_it_knows_of_a_cheat() {
+fn a_peer_halts_once_a_seat_is_named_unless_it_knows_of_a_cheat() {
     let mut rig = Rig::racing(100);
-    assert_eq!(
-        rig.hear("1234", Message::Complaint, complaint(7, 0)).deliberate().own_seal(7),
-        None
-    );
-    assert_eq!(rig.condemn(7).deliberate().own_seal(7), Some(100));
-    assert_eq!(Rig::racing(100).expose(2).condemn(7).deliberate().own_seal(7), None);
+    assert_eq!(rig.hear("1234", Message::Complaint, complaint(7, 0)).own_halt(), None);
+    assert_eq!(rig.name(7).own_halt(), Some(100));
+    assert_eq!(Rig::racing(100).expose(2).name(7).own_halt(), None);
 }
 
 #[test]
@@ -55,8 +52,7 @@ fn a_peer_complains_only_when_long_stuck_and_sure_that_the_fault_is_not_its_own(
         rig.hold(coming, 160).clock_at(clock).report(in_touch, |_| {});
         let has_quorum = rig.node.facts().in_touch().len() >= 5;
         (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), has_quorum, true));
-        let seals = &rig.deliberate().node.consensus.seals();
-        Seats::ALL.filter(|of| !seals.is_news(seat(0), &complaint(of.index(), 0)))
+        rig.accused()
     };
     assert_eq!(complains("012345", "1234", 60, 150), seats("67"));
     assert_eq!(complains("012345", "1234", 60, 110), Seats::NONE);
@@ -78,9 +74,9 @@ fn after_an_outage_of_its_own_a_peer_gives_far_streams_time_to_come_back() {
         for beat in 0..60 {
             rig.node.consensus.handle_beat(Frame(100), true, beat >= 60 - beats_since);
         }
-        !rig.deliberate().node.consensus.seals().is_news(seat(0), &complaint(7, 0))
+        rig.accused().contains(seat(7))
     };
-    assert_eq!([16, 17].map(complains), [false, true]);
+    assert_eq!([8, 9].map(complains), [false, true]);
 }
 
 #[test]
@@ -97,7 +93,7 @@ fn a_polka_is_passed_on_and_a_ruling_leaves_only_this_peers_precommit_in_the_gos
     ];
     rig.hear("2", Message::Complaint, complaint(7, 0));
     assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [true; 4]);
-    rig.rule(idle());
+    rig.admit(7, REBORN);
     assert_eq!(ids.map(|id| rig.node.network.gossip().has(&id)), [false, false, true, true]);
 }
 
@@ -123,20 +119,18 @@ fn a_polka_is_posted_once_so_that_its_wait_before_being_passed_on_can_end() {
     let mut rig = Rig::racing(100);
     rig.prevote("12345", idle()).node.deliberate();
     rig.pass(ms(100)).node.deliberate();
-    assert!(rig.node.network.gossip().may_replace(Topic::Polka(1), seat(0), rig.now()));
-}
-
-#[test]
-fn a_seal_claims_no_more_than_the_verdicts_on_settled_inputs_can_need() {
-    let holds = Rig::racing(100).hold("7", 500).condemn(7).deliberate().own_seal(7);
-    assert_eq!(holds, Some(100 + Deadlines::LONGEST));
+    assert!(rig.node.network.gossip().may_replace(
+        Topic::Polka { is_rival: false },
+        seat(0),
+        rig.now()
+    ));
 }
 
 #[test]
 fn a_race_that_ends_without_a_quorum_tells_of_an_unrecorded_change_only_if_no_other_can_be_ruled() {
     let told = |(in_touch, hears)| {
         let mut rig = Rig::racing(99);
-        rig.rule(cut("7", 99)).race_to(130);
+        rig.race_to(100).rule(strike("7", 100)).race_to(130);
         rig.pass(ms(31_000)).report(in_touch, |its| its.heard = seats(hears)).keep_time();
         rig.node.conclude();
         assert!(matches!(rig.node.ending(), Some(crate::Ending::NoQuorum(_))));
@@ -148,34 +142,18 @@ fn a_race_that_ends_without_a_quorum_tells_of_an_unrecorded_change_only_if_no_ot
 
 #[test]
 fn a_peer_whose_frames_were_undone_may_vote_on_them_again() {
-    let voted = |last| Rig::racing(130).rule(cut("7", last)).node.checkpoints.voted().0;
+    let voted = |last| Rig::racing(130).rule(strike("7", last)).node.checkpoints.voted().0;
     assert_eq!([119, 125, 130].map(voted), [119, 120, 120]);
 }
 
 #[test]
-fn the_end_frees_a_seal_so_that_a_straggler_can_reach_the_last_frame() {
-    let mut rig = Rig::racing(100);
-    rig.condemn(7).deliberate().hold("01234567", 110).node.decide_frames();
-    assert_eq!(rig.node.attendance.history().frame(), Frame(100));
-    let outcome = crate::Outcome::Finished {
-        frame: Frame(110),
-        hash: crate::Hash::default(),
-        ranking: vec![],
-    };
-    rig.rule(Ruling::End(outcome, Default::default())).condemn(7).deliberate().node.decide_frames();
-    assert_eq!(rig.node.attendance.history().frame(), Frame(110));
-}
-
-#[test]
-fn a_seat_that_is_heard_is_not_complained_of_until_a_second_after_a_cut() {
+fn a_seat_that_is_heard_is_not_complained_of_until_a_second_after_a_halt() {
     let complains = |beats| {
         let mut rig = Rig::racing(100);
         rig.hold("012345", 160).clock_at(150).report("123456", |_| {});
-        rig.condemn(1).node.consensus.handle_cutting();
-        rig.rule(cut("1", 160));
+        rig.name(1).stand_still(1).rule(idle());
         (0..beats).for_each(|_| rig.node.consensus.handle_beat(Frame(100), true, true));
-        let seals = &rig.deliberate().node.consensus.seals();
-        Seats::ALL.filter(|of| !seals.is_news(seat(0), &complaint(of.index(), 0)))
+        rig.accused()
     };
     assert_eq!([59, 60].map(complains), ["7", "67"].map(seats));
 }

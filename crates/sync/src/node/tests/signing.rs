@@ -6,7 +6,7 @@ use crate::policy::signing::{limit, observation};
 
 #[test]
 fn signing_stops_by_the_last_checkpoint_whose_vote_still_stands() {
-    let limit = |last| limit(&Rig::racing(130).rule(cut("7", last)).node.facts()).0;
+    let limit = |last| limit(&Rig::racing(130).rule(strike("7", last)).node.facts()).0;
     assert_eq!([119, 120].map(limit), [209, 329]);
 }
 

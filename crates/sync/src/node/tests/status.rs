@@ -10,7 +10,7 @@ fn the_status_follows_the_race() {
     assert_eq!(racing, [Status::Countdown, Status::Countdown, Status::Racing, Status::Finishing]);
     assert_eq!(Rig::racing(10).expose(2).node.status(), Status::Finishing);
     assert_eq!(Rig::without("0", 10).node.status(), Status::Rejoining);
-    assert_eq!(Rig::racing(10).rule(cut("7", 5)).node.status(), Status::Rejoining);
+    assert_eq!(Rig::racing(10).rule(strike("7", 5)).node.status(), Status::Rejoining);
 }
 
 #[test]

@@ -63,7 +63,7 @@ fn an_admission_gives_the_seat_a_new_term_and_takes_the_vote_from_its_last_life(
     let lineup = field.log.lineup();
     assert!(lineup.admits(seat(7), reborn) && !lineup.admits(seat(7), life(seat(7))));
     assert_eq!((lineup.latest(seat(7)), lineup.next_term(seat(7))), (Some(1), Some(2)));
-    assert_eq!([0, 1, 2].map(|term| lineup.is_open(seat(7), term)), [true, true, false]);
+    assert_eq!([0, 1, 2].map(|term| lineup.term(seat(7), term).is_some()), [true, true, false]);
 }
 
 #[test]
@@ -76,19 +76,6 @@ fn a_seat_that_has_had_every_term_gets_no_more() {
 }
 
 #[test]
-fn a_seal_hides_cells_until_the_cut_and_the_first_cut_stands() {
-    let cell = Cell::default();
-    let known = |rulings: &[_]| {
-        let lineup = Field::after(rulings).log.lineup().clone();
-        [10, 11, 13].map(|at| lineup.known((seat(7), 0), Frame(at), Some(Frame(10)), Some(&cell)))
-    };
-    let held = Known::Held(&cell);
-    assert_eq!(known(&[]), [held, Known::Missing, Known::Missing]);
-    assert_eq!(known(&[cut("7", 12)]), [held, held, Known::Cut]);
-    assert_eq!(known(&[cut("7", 12), cut("7", 5)]), [held, held, Known::Cut]);
-}
-
-#[test]
 fn records_say_who_races_and_who_went_when() {
     let back = record("6", Change::Readmit, 20, Why::Returned);
     let field =
@@ -96,4 +83,12 @@ fn records_say_who_races_and_who_went_when() {
     let lineup = field.log.lineup();
     assert_eq!((lineup.recorded_active(), lineup.members()), (seats("012346"), seats("012346")));
     assert_eq!(lineup.removals(), [(Frame(11), seat(5)), (Frame(50), seat(7))]);
+}
+
+#[test]
+fn no_strike_comes_before_a_frame_that_the_log_has_named() {
+    let floor = |rulings: &[_]| Field::after(rulings).log.lineup().floor().map(|it| it.0);
+    assert_eq!(floor(&[]), None);
+    assert_eq!(floor(&[strike("7", 10), suspend("6", 20)]), Some(20));
+    assert_eq!(floor(&[suspend("6", 20), strike("", 30)]), Some(30));
 }

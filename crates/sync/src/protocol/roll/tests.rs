@@ -285,26 +285,6 @@ fn a_seat_comes_back_once_half_of_those_racing_vouch_for_one_term() {
 }
 
 #[test]
-fn three_who_have_vouched_in_vain_bring_nobody_back_again_but_others_do() {
-    let mut race = Race::of("012345");
-    assert_eq!(race.say("012", ready(7, 0)).run(1).decided(), [(7, 2, Why::Returned)]);
-    assert_eq!(race.drop("7", MOST_DROPS).run(9).decided(), [(7, 32, Why::Late)]);
-    assert_eq!(race.say("345", ready(7, 1)).run(1).roll.term(seat(7)), Some(1));
-}
-
-#[test]
-fn all_who_have_vouched_in_vain_are_remembered_and_believed_only_if_they_cannot_all_be_liars() {
-    let mut race = Race::of("012345");
-    let mut brings_back = |by| {
-        race.say("012345", |mark| mark.ready = Terms::default()).say(by, ready(7, 0)).run(1);
-        let is_back = race.roll.active().contains(seat(7));
-        race.drop("7", MOST_DROPS);
-        is_back
-    };
-    assert_eq!(["012", "013", "013", "0123"].map(&mut brings_back), [true, true, false, true]);
-}
-
-#[test]
 fn half_will_do_to_vouch_even_where_the_rest_cannot_all_be_liars() {
     let mut race = Race::of("0123456");
     race.leave("6");
@@ -332,14 +312,14 @@ fn a_seat_comes_back_with_its_hands_off_and_no_arrears() {
 fn frames_stand_still_below_a_quorum_until_the_log_names_who_goes_on() {
     let (mut race, terms) = (Race::of("012345"), vec![(seat(0), 9), (seat(5), 1)].into());
     race.drop("5", MOST_DROPS).decided();
-    race.roll.resume(&terms, &mut race.decisions);
-    assert!(!race.roll.is_halted() && race.decided().is_empty());
+    race.roll.amend(Amendment::Resume(terms), &mut race.decisions);
+    assert!(!race.roll.stands_still() && race.decided().is_empty());
 
-    assert!(race.drop("4", MOST_DROPS).roll.is_halted());
-    race.roll.resume(&terms, &mut race.decisions);
+    assert!(race.drop("4", MOST_DROPS).roll.stands_still());
+    race.roll.amend(Amendment::Resume(terms), &mut race.decisions);
     assert_eq!(race.decided(), [(4, 61, Why::Late), (5, 61, Why::Returned)]);
     assert_eq!([0, 5].map(|of| race.roll.term(seat(of))), [Some(0), Some(1)]);
-    assert!(!race.roll.is_halted());
+    assert!(!race.roll.stands_still());
 }
 
 #[test]
@@ -378,7 +358,31 @@ fn a_seat_that_is_resumed_just_as_it_went_out_is_no_juror_and_has_a_new_window()
     let mut race = Race::full();
     let roll = &mut race.say("01234", unheard("7")).run(5).roll;
     seats("4567").iter().for_each(|seat| roll.suspend(seat, &mut Vec::new()));
-    roll.resume(&vec![(seat(7), 1)].into(), &mut Vec::new());
+    roll.amend(Amendment::Resume(vec![(seat(7), 1)].into()), &mut Vec::new());
     assert_eq!((roll.active(), roll.jurors()), (seats("01237"), seats("0123")));
     assert!(!roll.is_unheard(seat(7)));
+}
+
+#[test]
+fn each_return_in_vain_doubles_the_time_before_those_who_can_all_be_liars_are_believed_again() {
+    let gaps = |by| {
+        let mut race = Race::of("012345");
+        race.say(by, ready(7, 0));
+        for _ in 0..3500 {
+            race.drop("7", 1);
+        }
+        let returns = race.decided().into_iter().filter(|it| it.2 == Why::Returned);
+        let frames: Vec<_> = returns.map(|it| it.1).collect();
+        frames.windows(2).map(|it| it[1] - it[0] - 1).take(5).collect::<Vec<_>>()
+    };
+    assert_eq!(gaps("012"), [150, 300, 600, 1200, 1200]);
+    assert_eq!(gaps("0123"), [75; 5]);
+}
+
+#[test]
+fn marks_that_vouched_for_a_seat_before_its_strike_do_not_bring_it_back() {
+    let mut race = Race::of("0123456");
+    race.say("0123456", ready(7, 0)).run(5).decided();
+    race.roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
+    assert_eq!(race.run(99).decided(), [(7, 6, Why::Late), (7, 78, Why::Returned)]);
 }

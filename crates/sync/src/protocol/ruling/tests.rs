@@ -4,6 +4,7 @@ use crate::fixture::seat;
 #[test]
 fn quorums_are_those_of_the_protocol() {
     assert_eq!([8, 7, 6, 5, 4, 3, 2, 1].map(quorum), [5, 5, 4, 4, 3, 2, 2, 1]);
+    assert_eq!([8, 7, 6, 5, 4, 3, 2, 1].map(minority), [3, 3, 2, 2, 1, 1, 0, 0]);
     assert_eq!([8, 7, 6, 5, 4, 3, 2].map(start_quorum), [6, 5, 5, 4, 4, 3, 2]);
 }
 
@@ -21,10 +22,9 @@ fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
         ..Tally::default()
     };
     let lengths = [
-        longest(&|length| Ruling::Cut(vec![Cut { seat, term: 0, last: frame }; length])),
         longest(&|length| Ruling::Record { frame, decisions: vec![decision; length] }),
         longest(&|length| Ruling::End(finished(length), Tally::default())),
         longest(&|length| Ruling::End(Outcome::Void { cheater: seat }, stood(length))),
     ];
-    assert_eq!(lengths, [16, 24, 8, 8].map(Some));
+    assert_eq!(lengths, [64, 8, 8].map(Some));
 }

@@ -57,13 +57,13 @@ fn a_signature_is_bound_to_its_seat_body_race_and_start() {
 }
 
 #[test]
-fn only_join_requests_and_votes_on_the_start_are_good_both_before_and_after_it() {
+fn only_join_requests_are_good_both_before_and_after_it() {
     let (before, after) = (Field::lobby(), Field::after(&[]));
     let setup = Hash::default();
     let request = JoinRequest { life: life(seat(1)), term: 0, setup };
     assert!(before.context.check(&after.sign(1, request)));
     let vote = |height| after.sign(1, Vote { height, round: 0, ballot: Ballot::GiveUp });
-    assert_eq!([0, 1, 2].map(|height| before.context.check(&vote(height))), [true, false, false]);
+    assert_eq!([0, 1, 2].map(|height| before.context.check(&vote(height))), [false; 3]);
 }
 
 #[test]
@@ -108,17 +108,24 @@ fn a_shared_secret_is_the_same_at_both_ends_and_nobody_elses() {
 }
 
 #[test]
-fn a_complaint_does_not_pass_for_a_seal() {
-    let field = Field::after(&[]);
-    let Signed { seat, signature, .. } =
-        field.sign(1, Complaint { seat: seat(7), term: 0, checkpoint: Frame(120), docket: None });
-    let body = Seal { seat: crate::fixture::seat(7), term: 0, holds: Frame(120), docket: None };
-    assert!(!field.context.check(&Signed { seat, body, signature }));
-}
-
-#[test]
 fn a_run_of_one_start_is_no_run_of_another() {
     let (claim, mut again) = (Field::after(&[]).claim(1, 10, &[(1, 8)]), Field::lobby());
     again.rule(start("0123456", Hash::default()));
     assert!(claim.verify(&Field::after(&[]).context) && !claim.verify(&again.context));
+}
+
+#[test]
+fn a_presence_does_not_pass_for_a_halt_with_the_same_bytes() {
+    let (field, presence) = (Field::after(&[]), Presence { term: 0, count: 2 });
+    let (Signed { seat, signature, .. }, body) =
+        (field.sign(1, presence), Halt { turn: 0, after: Frame(1) });
+    assert_eq!(encode(&presence), encode(&body));
+    assert!(!field.context.check(&Signed { seat, body, signature }));
+}
+
+#[test]
+fn a_vote_counts_only_after_the_rulings_that_its_signer_knew() {
+    let [one, other] = ["6", "7"].map(|out| Field::after(&[strike(out, 9), idle()]));
+    let vote = one.sign(1, one.vote(Ballot::GiveUp));
+    assert!(one.context.check(&vote) && !other.context.check(&vote));
 }

@@ -6,30 +6,26 @@ use super::*;
 use crate::fixture::Dice;
 use crate::protocol::mark::Deadlines;
 use crate::protocol::roll::history::History;
-use crate::protocol::roll::verdict::{Evidence, Known, Waiting};
+use crate::protocol::roll::verdict::{Evidence, Waiting};
 
 /// Every seat's first term. Unless a mark is changed, it judges two frames back and had everything.
 #[derive(Clone)]
 struct Streams {
     held: PerSeat<i32>,
-    cuts: PerSeat<Option<i32>>,
     changed: BTreeMap<(Seat, i32), Cell>,
     usual: Cell,
-    resumed: Option<(i32, Terms)>,
+    amendments: Vec<(Frame, Amendment)>,
     me: Option<Seat>,
     acknowledged: i32,
 }
 
 impl Evidence for Streams {
-    fn cell(&self, seat: Seat, term: Term, Frame(at): Frame) -> Known<'_> {
-        match () {
-            () if term == 0 && self.cuts[seat].is_some_and(|last| at > last) => Known::Cut,
-            () if term == 0 && at > self.held[seat] => Known::Missing,
-            () => Known::Held(self.changed.get(&(seat, at)).unwrap_or(&self.usual)),
-        }
+    fn cell(&self, seat: Seat, term: Term, Frame(at): Frame) -> Option<&Cell> {
+        let is_held = term > 0 || at <= self.held[seat];
+        is_held.then(|| self.changed.get(&(seat, at)).unwrap_or(&self.usual))
     }
-    fn resumed(&self, frame: Frame) -> Option<&Terms> {
-        self.resumed.as_ref().filter(|(at, _)| *at == frame.0).map(|(_, terms)| terms)
+    fn amendments(&self) -> &[(Frame, Amendment)] {
+        &self.amendments
     }
     fn own(&self) -> Option<(Seat, Term)> {
         self.me.map(|me| (me, 0))
@@ -41,13 +37,12 @@ impl Evidence for Streams {
 
 impl Streams {
     fn up_to(frame: i32) -> Streams {
-        let (cuts, changed, usual, resumed, me) = Default::default();
+        let (changed, usual, amendments, me) = Default::default();
         Streams {
             held: PerSeat([frame; _]),
-            cuts,
             changed,
             usual,
-            resumed,
+            amendments,
             me,
             acknowledged: i32::MIN,
         }
@@ -58,8 +53,13 @@ impl Streams {
         self
     }
 
-    fn cut(mut self, of: &str, last: i32) -> Streams {
-        seats(of).iter().for_each(|seat| self.cuts[seat] = Some(last));
+    fn strike(mut self, of: &str, after: i32) -> Streams {
+        self.amendments.push((Frame(after), Amendment::Strike(seats(of))));
+        self
+    }
+
+    fn resume(mut self, of: usize, after: i32) -> Streams {
+        self.amendments.push((Frame(after), Amendment::Resume(vec![(seat(of), 1)].into())));
         self
     }
 
@@ -137,16 +137,6 @@ fn a_seat_whose_last_input_was_dropped_is_no_juror() {
 }
 
 #[test]
-fn beyond_a_cut_an_input_is_dropped_and_a_verdict_reads_as_had() {
-    assert_eq!(
-        [9, 10].map(|last| Streams::up_to(12).cut("7", last).dropped()),
-        [Some(seats("7")), COUNTS]
-    );
-    let dropped = |last| Streams::up_to(12).lacked_by("0123456").cut("6", last).dropped();
-    assert_eq!([11, 12].map(dropped), [COUNTS, Some(seats("7"))]);
-}
-
-#[test]
 fn an_owner_waits_for_a_juror_unless_it_is_firm_or_acknowledged_and_then_may_be_undone() {
     let streams = Streams::up_to(11).seen_by(7);
     assert_eq!(streams.dropped(), None);
@@ -165,24 +155,6 @@ fn an_owner_waits_for_a_juror_unless_it_is_firm_or_acknowledged_and_then_may_be_
 }
 
 #[test]
-fn a_cut_undoes_the_first_frame_that_it_changes_with_all_that_was_decided_since() {
-    let undone = |streams: Streams, of, last| {
-        let mut history = streams.history(60);
-        let streams = streams.cut(of, last);
-        let undone = history.handle_cut(Frame(last), &streams);
-        history.advance(&streams, Frame(60));
-        assert_eq!(history, streams.history(60));
-        undone.map(|frame| frame.0)
-    };
-    let leaving = Streams::up_to(99).mark("7", 20, stance(Stance::Leaving));
-    assert_eq!(
-        [5, 49, 50].map(|last| undone(leaving.clone(), "7", last)),
-        [Some(6), Some(50), None]
-    );
-    assert_eq!(undone(Streams::up_to(99).lacked_by("0123456"), "6", 11), Some(10));
-}
-
-#[test]
 fn a_missing_input_is_guessed_to_be_the_newest_that_is_held() {
     let mut streams = Streams::up_to(12).hold("7", 13);
     streams.changed.entry((seat(7), 13)).or_default().value = 5;
@@ -192,9 +164,9 @@ fn a_missing_input_is_guessed_to_be_the_newest_that_is_held() {
 
 #[test]
 fn a_saved_history_goes_on_as_the_original_does_even_from_a_standstill() {
-    let halted = Streams::up_to(99).cut("4567", 10);
+    let halted = Streams::up_to(99).strike("4567", 40);
     assert_eq!(halted.history(90).frame(), Frame(40));
-    let streams = Streams { resumed: Some((40, vec![(seat(7), 1)].into())), ..halted };
+    let streams = halted.resume(7, 40);
     let original = streams.history(90);
     assert_eq!((original.frame(), original.decisions().len()), (Frame(90), 5));
     for frame in [20, 40, 41].map(Frame) {
@@ -236,7 +208,7 @@ fn onlookers_who_hold_different_parts_of_any_streams_never_decide_a_frame_differ
             mark.lacked = Seats::ALL.filter(|of| dice.below(20) < 2 * of.index() as i32 + 5);
             Seats::ALL.iter().for_each(|of| mark.deadlines.set(of, dice.below(33)));
         }
-        streams.cuts[seat(dice.below(8) as usize)] = Some(dice.below(99));
+        streams = streams.strike(&dice.below(8).to_string(), dice.below(99));
         let (whole, mut history) = (streams.history(80), streams.history(-9));
         streams.held = PerSeat([-5; _]);
         while history.frame() < whole.frame() {
@@ -277,16 +249,6 @@ fn a_snapshot_has_the_decisions_up_to_its_frame_and_no_later_one() {
 }
 
 #[test]
-fn a_cut_can_undo_the_first_frame_after_a_standstill() {
-    let resumed = Some((FIRST_FRAME.0 - 1, vec![(seat(7), 0)].into()));
-    let streams = Streams { resumed, ..Streams::up_to(99) };
-    let mut history = History::new(RULES, Roll::new(Seats::ALL, seats("0123")));
-    history.advance(&streams, Frame(0));
-    let undone = history.handle_cut(FIRST_FRAME - 1, &streams.cut("7", FIRST_FRAME.0 - 1));
-    assert_eq!(undone, Some(FIRST_FRAME));
-}
-
-#[test]
 fn an_input_that_was_taken_on_trust_stays_in_doubt_when_a_later_frame_is_undone() {
     let mut streams = Streams::up_to(20).seen_by(7);
     streams.usual.mark.stance = Stance::Firm;
@@ -294,6 +256,39 @@ fn an_input_that_was_taken_on_trust_stays_in_doubt_when_a_later_frame_is_undone(
     let mut history = streams.history(20);
     let doubted: Seats = history.doubts(&streams).iter().map(|&(juror, _)| juror).collect();
     assert_eq!((history.confirmed(), doubted), (Frame(-10), seats("0123456")));
-    assert_eq!(history.handle_cut(Frame(15), &streams.cut("6", 15)), Some(Frame(16)));
+    assert_eq!(history.handle_strike(Frame(15)), Some(Frame(16)));
     assert_eq!(history.confirmed(), Frame(-10));
+}
+
+#[test]
+fn a_strike_undoes_all_that_was_decided_after_its_frame() {
+    let undone = |after| {
+        let streams = Streams::up_to(99).mark("7", 20, stance(Stance::Leaving));
+        let (mut history, streams) = (streams.history(60), streams.strike("7", after));
+        let undone = history.handle_strike(Frame(after));
+        history.advance(&streams, Frame(70));
+        assert_eq!(history, streams.history(70));
+        undone.map(|frame| frame.0)
+    };
+    assert_eq!([5, 59, 60].map(undone), [Some(6), Some(60), None]);
+}
+
+#[test]
+fn each_ruling_on_one_frame_is_applied_once_and_in_order_whenever_it_comes() {
+    let (mut streams, mut history) = (Streams::up_to(10), Streams::up_to(99).history(10));
+    let rulings: [fn(Streams) -> Streams; 3] =
+        [|it| it.strike("4567", 10), |it| it.resume(7, 10), |it| it.strike("7", 10)];
+    for ruling in rulings {
+        streams = ruling(streams);
+        (0..2).for_each(|_| _ = history.advance(&streams, Frame(99)));
+    }
+    assert_eq!((history.roll().active(), history.decisions().len()), (seats("0123"), 6));
+}
+
+#[test]
+fn a_juror_is_sure_of_a_frame_only_once_the_verdicts_on_it_are_signed() {
+    let sure = |streams: Streams| streams.history(10).sure(&streams).0;
+    let streams = Streams::up_to(10).hold("1", 12).seen_by(0);
+    assert_eq!(streams.history(10).frame(), Frame(10));
+    assert_eq!([sure(streams.clone()), sure(streams.hold("0", 12))], [8, 10]);
 }

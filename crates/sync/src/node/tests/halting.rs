@@ -1,0 +1,218 @@
+//! Just when a peer complains, where it halts, and what a halt holds back.
+
+use super::*;
+use crate::policy::halting::has_company;
+
+impl Rig {
+    /// The seats that it complains of when frame `due` is to be signed, with `in_touch` heard for `beats`.
+    fn accuses(&mut self, due: i32, in_touch: &str, beats: i32) -> Seats {
+        self.clock_at(due - 6).report(in_touch, |_| {}).stand_still(beats).accused()
+    }
+}
+
+/// Seat 7 has signed nothing since frame 100, and seat 6 nothing since `last`.
+fn stuck(last: i32) -> Rig {
+    let mut rig = Rig::racing(100);
+    rig.hold("012345", 160).hold("6", last);
+    rig
+}
+
+#[test]
+fn a_complaint_waits_for_the_allowance_and_16_frames_and_a_crossing() {
+    assert_eq!([131, 132].map(|due| stuck(160).accuses(due, "12345", 60)), ["", "7"].map(seats));
+}
+
+#[test]
+fn a_complaint_waits_until_this_peer_has_been_in_touch_for_two_thirds_of_a_second() {
+    let accused = |beats| stuck(160).accuses(150, "12345", beats);
+    assert_eq!([39, 40].map(accused), ["", "7"].map(seats));
+}
+
+#[test]
+fn a_juror_whose_verdict_is_waited_for_is_complained_of_only_once_its_own_stream_is_overdue() {
+    let accused = |last| {
+        let (mut rig, mut patient) = (Rig::started(life(seat(0))), Mark::default());
+        patient.deadlines.set(seat(7), Deadlines::LONGEST);
+        rig.say("7", 100, Mark::default()).say("6", last, patient).hold("012345", 102);
+        rig.say("012345", 160, Mark { lacked: seats("7"), ..firm() }).accuses(140, "123456", 60)
+    };
+    assert_eq!([122, 123].map(accused), ["67", "7"].map(seats));
+}
+
+#[test]
+fn company_is_a_quorum_of_streams_that_have_not_stalled_the_screen_for_long() {
+    let has = |clock| has_company(&stuck(160).clock_at(clock).report("1234", |_| {}).node.facts());
+    assert_eq!([167, 168].map(has), [true, false]);
+}
+
+#[test]
+fn a_complaint_is_signed_once() {
+    let mut rig = stuck(160);
+    assert_eq!(rig.accuses(150, "12345", 60), seats("7"));
+    let signed = rig.deliberate().node.public_key_operations();
+    assert_eq!(rig.deliberate().node.public_key_operations(), signed);
+}
+
+#[test]
+fn a_first_return_goes_before_a_strike_only_when_voters_are_short() {
+    let admits = |(in_touch, returns)| {
+        let mut rig = Rig::racing(100);
+        (0..returns).for_each(|_| _ = rig.admit(6, REBORN));
+        rig.hold("0123456", 110)
+            .report(in_touch, |_| {})
+            .name(7)
+            .halt("0123456", 100)
+            .ask_to_join("6");
+        matches!(rig.proposal().unwrap(), Ruling::Admit(_))
+    };
+    assert_eq!([("12345", 0), ("123457", 0), ("12345", 1)].map(admits), [true, false, false]);
+}
+
+#[test]
+fn a_stall_is_hopeless_after_two_seconds_at_one_frame_and_until_a_snapshot_is_loaded() {
+    let mut rig = Rig::racing(100);
+    assert!(!rig.stand_still(120).node.consensus.standstill().is_hopeless());
+    assert!(rig.stand_still(1).node.consensus.standstill().is_hopeless());
+    rig.node.consensus.handle_load();
+    assert!(!rig.node.consensus.standstill().is_hopeless());
+}
+
+#[test]
+fn two_silent_seats_are_complained_of_sooner_and_together() {
+    let accused = |(due, last)| stuck(last).accuses(due, "12345", 60);
+    assert_eq!(
+        [(117, 100), (118, 100), (150, 132), (150, 133)].map(accused),
+        ["", "67", "67", "7"].map(seats)
+    );
+}
+
+/// It has settled frame 100, holds the verdicts on that, and has halted for seat 7.
+fn halted() -> Rig {
+    let mut rig = Rig::racing(100);
+    rig.hold("0123456", 110).stand_still(60).name(7).deliberate();
+    rig
+}
+
+#[test]
+fn a_halted_peer_goes_on_deciding_but_settles_nothing_until_the_turn_ends() {
+    let end = Outcome::Finished { frame: Frame(110), hash: Hash::default(), ranking: vec![] };
+    for ruling in [idle(), strike("7", 100), Ruling::End(end, Tally::default())] {
+        let mut rig = halted();
+        assert_eq!(rig.hold("01234567", 120).admit(6, REBORN).clock_at(110).catch_up(), 100);
+        assert_eq!(rig.node.attendance.history().frame(), Frame(120));
+        assert_eq!(rig.rule(ruling).catch_up(), 110);
+    }
+}
+
+#[test]
+fn a_strike_is_after_the_latest_halt_once_this_peer_is_sure_of_that() {
+    let mut rig = halted();
+    assert_eq!(rig.halt("12345", 100).proposal(), None);
+    assert_eq!(rig.halt("6", 103).proposal(), None, "it can't reach that far yet");
+    assert_eq!(rig.hold("7", 104).proposal(), Some(strike("7", 103)));
+    assert_eq!([102, 104, 105].map(|after| rig.accepts(strike("7", after))), [false, true, false]);
+    assert!(!rig.accepts(strike("67", 103)) && !rig.accepts(strike("", 103)));
+}
+
+#[test]
+fn a_strike_undoes_nothing_that_the_log_has_recorded() {
+    let mut rig = halted();
+    rig.halt("123456", 100).hold("7", 104).rule(suspend("", 102));
+    assert_eq!(rig.proposal(), Some(strike("7", 102)));
+    assert!(!rig.accepts(strike("7", 101)));
+}
+
+#[test]
+fn a_seat_whose_halt_is_missing_or_out_of_reach_has_its_time_if_it_is_in_touch() {
+    let accused = |(wait, in_touch)| {
+        let mut rig = halted();
+        rig.halt("1234", 100).halt("5", 999).pass(ms(wait)).report(in_touch, |_| {}).accused()
+    };
+    let cases = [(1125, "123456"), (1126, "123456"), (400, "12345")];
+    assert_eq!(cases.map(accused), ["", "56", "6"].map(seats));
+}
+
+#[test]
+fn a_peer_halts_at_what_it_took_on_trust_until_a_timely_verdict_would_have_come() {
+    let mut rig = Rig::racing(100);
+    assert_eq!(rig.name(7).own_halt(), Some(100));
+    assert_eq!(rig.pass(ms(1126)).own_halt(), Some(98));
+}
+
+#[test]
+fn a_peer_halts_no_earlier_than_a_checkpoint_that_a_quorum_has_voted_for() {
+    let mut rig = Rig::racing(114);
+    rig.report("1234567", |_| {}).vouch("12345", checkpoint(120, 1));
+    assert_eq!((rig.name(7).own_halt(), rig.node.checkpoints.newest()), (Some(120), None));
+}
+
+#[test]
+fn a_certificate_that_two_doubt_is_believed_only_after_a_time_in_which_nobody_was_named() {
+    let believes = |(voters, wait, is_named)| {
+        let mut rig = Rig::racing(130);
+        rig.report("1234567", |_| {});
+        rig.vouch(voters, rig.own(120));
+        if is_named {
+            rig.name(7);
+        }
+        rig.pass(ms(wait)).report("1234567", |_| {}).node.believe_certificates();
+        rig.node.checkpoints.newest().is_some()
+    };
+    let cases = [
+        ("123456", 0, true),
+        ("12345", 1500, false),
+        ("12345", 1501, false),
+        ("12345", 1501, true),
+    ];
+    assert_eq!(cases.map(believes), [true, false, true, false]);
+}
+
+#[test]
+fn a_strike_takes_with_it_the_votes_on_what_it_undoes() {
+    let mut rig = Rig::racing(114);
+    rig.report("1234567", |_| {}).vouch("12345", checkpoint(120, 1));
+    let old = Message::Checkpoint(rig.field.checkpoint_vote(6, checkpoint(120, 1)));
+    assert_eq!(rig.rule(strike("7", 114)).node.checkpoints.backed(), None);
+    assert!(!rig.takes(old) && rig.node.checkpoints.voters_at(Frame(120)).is_empty());
+}
+
+#[test]
+fn frames_of_a_stream_that_were_skipped_are_asked_for_again_once_a_strike_goes_back() {
+    let mut rig = Rig::without("7", 100);
+    rig.hold("7", 110).hold("0123456", 140).hold("7", 150);
+    assert_eq!(rig.rule(strike("456", 101)).held(7), 110);
+}
+
+#[test]
+fn a_suspended_seat_leaves_no_gap_in_its_stream_after_the_last_frame_that_is_final() {
+    let mut rig = Rig::without("0", 100);
+    rig.hold("1234567", 140).clock_at(138).catch_up();
+    assert!(rig.node.sign_inputs());
+    assert!((101..=144).all(|frame| rig.stream(0).cell(Frame(frame)).is_some()));
+}
+
+#[test]
+fn a_seat_that_only_others_hear_is_heard_by_its_signed_presence_and_not_by_their_word() {
+    let mut rig = Rig::without("7", 100);
+    let is_heard = |rig: &mut Rig| {
+        rig.report("123456", |its| its.heard = Seats::ALL);
+        !policy::signing::observation(&rig.node.facts()).unheard.contains(seat(7))
+    };
+    assert!(!is_heard(rig.pass(ms(1000))));
+    let presence = Message::Presence(rig.field.sign(7, Presence { term: 0, count: 3 }));
+    assert!(rig.takes(presence.clone()) && is_heard(rig.pass(GRACE)));
+    rig.pass(ms(1)).takes(presence);
+    assert!(!is_heard(&mut rig), "one that comes again is no news");
+}
+
+#[test]
+fn a_seat_signs_its_presence_only_while_it_is_out_and_someone_does_not_hear_it() {
+    let signs = |(away, hears)| {
+        let mut rig = Rig::without(away, 100);
+        rig.report("1234", |its| its.heard = Seats::ALL)
+            .report("56", |its| its.heard = seats(hears));
+        rig.report("7", |its| its.heard = Seats::ALL);
+        policy::signing::presence(&rig.node.facts()).is_some()
+    };
+    assert_eq!([("0", "1"), ("0", "01"), ("7", "1")].map(signs), [true, false, false]);
+}
