@@ -84,12 +84,13 @@ static class Program
 
     static IPEndPoint Address(string text) => new IPEndPoint(IPAddress.Parse(text.Split(':')[0]), int.Parse(text.Split(':')[1]));
 
-    static void Row(Peer peer)
+    static Statement Row(Peer peer)
     {
         ulong pull = 0;
         float drawn = 0;
+        var refresh = new Refresh();
         // In Unity, this is Update.
-        for (var refresh = new Refresh(); !refresh.Done; Thread.Sleep(16))
+        for (; !refresh.Done; Thread.Sleep(16))
         {
             refresh = peer.Refresh(pull);
             float from = Rowing.Distance(peer.Previous, peer.Seat), to = Rowing.Distance(peer.Current, peer.Seat);
@@ -97,6 +98,9 @@ static class Program
             pull = Rower(refresh.Frame, peer.Seat);
         }
         Console.WriteLine($"rowed {drawn:F0}, and sent {peer.Stats().SentBytes} bytes");
+        if (refresh.Unsaved) Console.Write(peer.Unsaved());
+        if (!peer.ResultJson().EndsWith("}\n")) throw new Exception("the result's file is cut short");
+        return peer.Result();
     }
 
     static int Main(string[] args)
@@ -109,13 +113,16 @@ static class Program
         // A matchmaker would collect the lives, and hand out the roster.
         Console.WriteLine($"life {Race.DrawLife()}");
         while (!File.Exists(options.RosterPath)) Thread.Sleep(16);
+        Statement result;
         try
         {
-            using (var peer = new Peer(new Rowing(), options)) Row(peer);
+            using (var peer = new Peer(new Rowing(), options)) result = Row(peer);
         }
-        catch (SkidlineException error) when (error.Code == Code.AlreadyOver) { }
+        catch (SkidlineException error) when (error.Code == Code.AlreadyOver)
+        {
+            result = Race.Verify(Path.Combine(options.DataPath, "result.json"), options.RosterPath);
+        }
 
-        var result = Race.Verify(Path.Combine(options.DataPath, "result.json"), options.RosterPath);
         var hash = string.Concat(result.Hash.Select(part => part.ToString("x2")));
         Console.WriteLine($"verified: frame {result.Frame}, hash {hash}, ranking {string.Join(" ", result.Ranking.Take(result.Seats))}");
         return result.Finished ? 0 : 1;

@@ -77,12 +77,17 @@ static void race(SkidlinePeer peer) {
     check(skidline_peer_seat(peer, &seat));
     uint64_t pull = 0;
     double drawn = 0;
-    for (SkidlineRefresh refresh = {0}; !refresh.done; wait_for_the_display()) {
+    SkidlineRefresh refresh = {0};
+    for (; !refresh.done; wait_for_the_display()) {
         River before, now;
         check(skidline_peer_refresh(peer, pull, &before, &now, sizeof now, &refresh));
         drawn = before.distance[seat] + (now.distance[seat] - before.distance[seat]) * refresh.fraction;
         pull = rower(NULL, refresh.frame, seat);
     }
+    char unsaved[1024];
+    size_t needed;
+    check(skidline_peer_unsaved(peer, unsaved, sizeof unsaved, &needed));
+    if (refresh.unsaved) fputs(unsaved, stdout);
     SkidlineStats stats;
     check(skidline_peer_stats(peer, &stats));
     printf("rowed %.0f, and sent %llu bytes\n", drawn, (unsigned long long)stats.sent_bytes);
@@ -104,17 +109,19 @@ int main(int argc, char **argv) {
     while (access(options.roster_path, R_OK) != 0) wait_for_the_display();
 
     SkidlinePeer peer;
+    SkidlineStatement result;
     SkidlineCode joined = skidline_peer_join(&game, &options, &peer);
     if (joined != SKIDLINE_CODE_ALREADY_OVER) {
         check(joined);
         race(peer);
+        check(skidline_peer_result(peer, &result));
         check(skidline_peer_free(peer));
+    } else {
+        char result_path[4096];
+        snprintf(result_path, sizeof result_path, "%s/result.json", options.data_path);
+        check(skidline_verify(result_path, options.roster_path, &result));
     }
 
-    char result_path[4096];
-    snprintf(result_path, sizeof result_path, "%s/result.json", options.data_path);
-    SkidlineStatement result;
-    check(skidline_verify(result_path, options.roster_path, &result));
     printf("verified: frame %d, hash ", result.frame);
     for (size_t at = 0; at < sizeof result.hash; at++) printf("%02x", result.hash[at]);
     printf(", ranking");

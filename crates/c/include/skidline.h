@@ -85,9 +85,9 @@ typedef enum {
   SKIDLINE_STATUS_REJOINING,
   // The result is being agreed.
   SKIDLINE_STATUS_FINISHING,
-  // The race was run to the end, and the result is on disk.
+  // The race was run to the end, and skidline_peer_result has the result.
   SKIDLINE_STATUS_FINISHED,
-  // Someone cheated, and the result that proves it is on disk.
+  // Someone cheated, and that result proves it.
   SKIDLINE_STATUS_VOID,
   // A quorum ruled this seat out. There is no result, as for the two below.
   SKIDLINE_STATUS_REMOVED,
@@ -190,7 +190,7 @@ typedef struct {
   // A file like {"race": "NAME", "keys": ["HEX", ...], "addresses": ["IP:PORT", ...]}.
   // A ranked race should also have "first_lives": see skidline_draw_life.
   const char *roster_path;
-  // The folder that gets result.json. It is made if need be.
+  // The folder that gets result.json. It is made if need be, and the race goes on without it.
   const char *data_path;
   // Optional: the "IP:PORT" to listen on, if not this seat's in the roster.
   const char *listen;
@@ -215,6 +215,9 @@ typedef struct {
   float fraction;
   // Nothing is left to do. It comes a little after the end, as a peer stays for stragglers.
   bool done;
+  // The disk has refused something, or is late with it: see skidline_peer_unsaved. If not, and
+  // the race has ended, all of it is safely on disk.
+  bool unsaved;
 } SkidlineRefresh;
 
 // A public key as a roster has it: 64 hex digits, and a zero.
@@ -332,6 +335,20 @@ SkidlineCode skidline_default_config(SkidlineConfig *out);
 SkidlineCode skidline_verify(const char *result_path,
                              const char *roster_path,
                              SkidlineStatement *out);
+
+// Checks the result that the peer holds once its status is FINISHED or VOID. It needs no disk.
+SkidlineCode skidline_peer_result(SkidlinePeer peer, SkidlineStatement *out);
+
+// Gives the text of that result's file, to send to whoever counts results.
+//
+// `text` gets at most `size` bytes, with a zero at the end, and `needed` the size of it all.
+// To ask only for that, give a size of 0.
+SkidlineCode skidline_peer_result_json(SkidlinePeer peer, char *text, size_t size, size_t *needed);
+
+// Says what is not saved and why, a line for each file. Show it whenever a refresh says `unsaved`.
+//
+// The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_peer_unsaved(SkidlinePeer peer, char *text, size_t size, size_t *needed);
 
 // Gives the figures. Cheap enough for every frame.
 SkidlineCode skidline_peer_stats(SkidlinePeer peer, SkidlineStats *out);

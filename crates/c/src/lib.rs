@@ -16,5 +16,6 @@ mod handles;
 mod lives;
 mod peer;
 mod race;
+mod result;
 mod stats;
 mod transport;

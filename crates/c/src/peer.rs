@@ -23,7 +23,7 @@ pub struct Options {
     /// A file like {"race": "NAME", "keys": ["HEX", ...], "addresses": ["IP:PORT", ...]}.
     /// A ranked race should also have "first_lives": see skidline_draw_life.
     pub roster_path: *const c_char,
-    /// The folder that gets result.json. It is made if need be.
+    /// The folder that gets result.json. It is made if need be, and the race goes on without it.
     pub data_path: *const c_char,
     /// Optional: the "IP:PORT" to listen on, if not this seat's in the roster.
     pub listen: *const c_char,
@@ -50,9 +50,9 @@ pub enum Status {
     Rejoining,
     /// The result is being agreed.
     Finishing,
-    /// The race was run to the end, and the result is on disk.
+    /// The race was run to the end, and skidline_peer_result has the result.
     Finished,
-    /// Someone cheated, and the result that proves it is on disk.
+    /// Someone cheated, and that result proves it.
     Void,
     /// A quorum ruled this seat out. There is no result, as for the two below.
     Removed,
@@ -89,6 +89,9 @@ pub struct Refresh {
     pub fraction: f32,
     /// Nothing is left to do. It comes a little after the end, as a peer stays for stragglers.
     pub done: bool,
+    /// The disk has refused something, or is late with it: see skidline_peer_unsaved. If not, and
+    /// the race has ended, all of it is safely on disk.
+    pub unsaved: bool,
 }
 
 /// Joins a race, or after a crash rejoins it. Refresh straight away.
@@ -114,8 +117,7 @@ unsafe fn join(game: Game, options: Options) -> Result<Peer, Failure> {
         true => sync::Config::default(),
         false => unsafe { read(options.config, "config") }?.into(),
     };
-    let data = DataFolder::open(unsafe { path(options.data_path, "data_path") }?);
-    let data = data.map_err(|it| Code::Io.of(it))?;
+    let data = DataFolder::new(unsafe { path(options.data_path, "data_path") }?);
     let threads = if options.one_thread { Threads::One } else { Threads::Two };
     with_life(file.roster.first_life(seat), |life| {
         let setup = Setup { config, ..Setup::new(file.roster.clone(), key, life) };
@@ -187,7 +189,8 @@ pub unsafe extern "C" fn skidline_peer_refresh(
             }
         }
         let status = Status::of(view.status, player.ending());
-        Ok(Refresh { status, frame: view.frame.0, fraction: view.fraction, done: player.is_done() })
+        let (done, unsaved) = (player.is_done(), !player.unsaved().is_empty());
+        Ok(Refresh { status, frame: view.frame.0, fraction: view.fraction, done, unsaved })
     };
     unsafe { fill(out, || handles::with(peer, refresh)) }
 }

@@ -211,6 +211,56 @@ fn so_do_c_sharp_peers_over_their_own_transport_on_two_threads_or_one() {
     });
 }
 
+/// All four seats are `program`, and the last has a data folder that can't be made.
+fn row_without_a_disk(
+    folder: &Path,
+    addresses: [SocketAddr; 4],
+    program: impl Fn(usize, [String; 3]) -> Command,
+) {
+    let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
+    let rowers = [0, 1, 2, 3].map(|seat| {
+        let data = if seat == 3 { "3.key/data".into() } else { seat.to_string() };
+        let files = [format!("{seat}.key"), "roster.json".into(), data];
+        Rower::start(program(seat, files).current_dir(folder))
+    });
+    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let roster = roster.with_first_lives(&rowers.each_ref().map(|it| it.life)).unwrap();
+    let roster = RosterFile { roster, addresses: addresses.map(Some).into() };
+    roster.write(&folder.join("draft")).unwrap();
+    std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
+
+    let [first, .., last] = rowers.map(Rower::said);
+    assert_eq!(first.lines().last(), last.lines().last());
+    assert!(last.contains("verified: ") && last.contains("the result is not saved: 3.key/data"));
+    assert_eq!(last.matches("is not saved").count(), 3);
+}
+
+#[test]
+#[ignore = "needs a C compiler"]
+fn a_c_peer_with_no_disk_is_warned_and_has_the_result() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = compile("examples/race.c", "libskidline_c.a", folder.path());
+    row_without_a_disk(folder.path(), [7100, 7101, 7102, 7103].map(address), |_, files| {
+        let mut command = Command::new(&program);
+        command.args(files);
+        command
+    });
+}
+
+#[test]
+#[ignore = "needs Mono"]
+fn so_is_a_c_sharp_peer() {
+    let folder = tempfile::tempdir().unwrap();
+    let mono = compile_sharp("csharp/Rowing.cs", folder.path());
+    let addresses = [7110, 7111, 7112, 7113].map(address);
+    row_without_a_disk(folder.path(), addresses, |seat, files| {
+        let mut command = mono();
+        command.args(files).arg(addresses[seat].to_string());
+        command.args(addresses.map(|it| it.to_string()));
+        command
+    });
+}
+
 #[test]
 #[ignore = "needs a C compiler"]
 fn misuse_and_panics_come_back_as_errors() {

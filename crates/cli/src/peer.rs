@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use skidline_lab::trace::Outcome;
 use skidline_net::{Peer, Transport, now};
 use skidline_sync::{Ending, Tick};
-use skidline_terminal::Flag;
+use skidline_terminal::{Flag, Warnings};
 
 use crate::system::{sit_out_pause, watch_pauses};
 pub use by_hand::{PeerArgs, by_hand};
@@ -31,16 +31,16 @@ trait Hooks<T> {
     fn after_tick(&mut self, _racer: &Traced, _tick: &Tick) -> Result<()> {
         Ok(())
     }
-    /// The race is over for this seat, and any result is on disk.
+    /// The race is over for this seat, and any result is on disk or has been warned of.
     fn ended(&mut self, _outcome: Outcome, _ending: &Ending) {}
 }
 
-/// Races and lingers, leaving politely when `quit` is raised.
+/// Races and lingers, leaving politely when `quit` is raised. Says whether the trace is whole.
 fn drive<T: Transport>(
     mut peer: Peer<Traced, T>,
     quit: &Flag,
     hooks: &mut impl Hooks<T>,
-) -> Result<()> {
+) -> Result<bool> {
     let Some(mut driver) = peer.session_mut().racer.split_off(RealMachine) else {
         return talk(peer, quit, hooks);
     };
@@ -64,23 +64,28 @@ fn talk<T: Transport>(
     mut peer: Peer<Traced, T>,
     quit: &Flag,
     hooks: &mut impl Hooks<T>,
-) -> Result<()> {
+) -> Result<bool> {
     let mut was_paused = watch_pauses()?;
     let mut lateness = Lateness::new();
-    let mut ended = false;
+    let (mut warnings, mut told, mut ended) = (Warnings::default(), false, false);
     loop {
         if quit.take() {
             peer.session_mut().racer.leave();
         }
         hooks.before_tick(&mut peer)?;
-        let tick = peer.tick().context("the socket or the data folder failed")?;
+        let tick = peer.tick().context("the socket failed")?;
         hooks.after_tick(peer.session(), &tick)?;
-        if !ended && let Some(ending) = peer.ending().cloned() {
+        warnings.update(peer.unsaved());
+        // Whoever reads an `end` may look for the result, so a slow disk gets all of its time first.
+        if !ended && peer.ending().is_some() && !peer.is_saving() {
             ended = true;
-            peer.session_mut().end(&lateness).inspect(|&outcome| hooks.ended(outcome, &ending));
+            peer.session_mut().end(&lateness);
         }
-        peer.session_mut().trace.check()?;
-        let Some(wake) = tick.wake else { return Ok(()) };
+        if !told && let Some((ending, end)) = peer.ending().zip(peer.session().racer.end()) {
+            told = true;
+            hooks.ended(end.outcome, ending);
+        }
+        let Some(wake) = tick.wake else { return Ok(peer.session_mut().trace.close()) };
         let due = wake.at.max(now());
         if peer.session().racer.has_one_thread() {
             thread::sleep(wake.at - now());

@@ -5,9 +5,10 @@
 
 mod line;
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::thread;
 use std::time::Duration;
 
@@ -17,9 +18,9 @@ use skidline_lab::plan::Plan;
 use skidline_lab::record::race_name;
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
-use skidline_net::{DataFolder, Player, Threads, fresh_life, now};
+use skidline_net::{DataFolder, Player, Threads, fresh_life, now, unless_stuck};
 use skidline_sync::{PerSeat, Seat, Setup};
-use skidline_terminal::{Flag, say, warn};
+use skidline_terminal::{Flag, Warnings, never_wait_to_print, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 use skidline_workbench::run::make_room;
 
@@ -30,6 +31,9 @@ use line::Line;
 const SECONDS: f64 = 60.0;
 /// How long the launcher's thread sleeps at most.
 const POLL: Duration = Duration::from_millis(50);
+/// How long to wait for the disk, before a race and after it.
+const DISK_PATIENCE: Duration = Duration::from_secs(5);
+const NO_FOLDER: &str = "can't make a folder for the bots";
 
 #[derive(clap::Args)]
 pub struct PlayArgs {
@@ -48,6 +52,7 @@ pub struct PlayArgs {
 }
 
 pub fn play(args: PlayArgs) -> Result<ExitCode> {
+    never_wait_to_print();
     let scenario = match &args.scenario {
         Some(path) => Scenario::load(path)?,
         None => Scenario { seconds: SECONDS, ..Scenario::built_in() },
@@ -58,9 +63,11 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
     ensure!(scenario.everyone().contains(seat), "the scenario has no seat {seat}");
     let seed = Seed(args.seed.unwrap_or_else(|| u64::from_le_bytes(fresh_life().0)));
     let mut window = Window::open(Flag::on_interrupt()?.shared())?;
-    let scratch = tempfile::tempdir().context("can't make a folder for the race")?;
-    let out = args.out.as_deref().unwrap_or(scratch.path());
-    make_room(out)?;
+    let mut scratch = None;
+    let out = match args.out.filter(|out| is_usable(out)) {
+        Some(out) => out,
+        None => scratch.insert(tempfile::tempdir().context(NO_FOLDER)?).path().into(),
+    };
 
     for race in 0.. {
         let plan = Plan::new(scenario.clone(), seed.of_race(race));
@@ -74,6 +81,17 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The bots learn their race from files, so a folder that takes none is passed over.
+fn is_usable(out: &Path) -> bool {
+    let folder = out.to_owned();
+    let tried = unless_stuck(DISK_PATIENCE, move || {
+        make_room(&folder).map_err(io::Error::other)?;
+        tempfile::tempfile_in(folder)?.write_all(b"room")
+    });
+    let out = out.display();
+    tried.inspect_err(|error| warn!("warning: the races are not saved: {out}: {error}")).is_ok()
 }
 
 /// The title screen.
@@ -96,30 +114,33 @@ fn run(window: &mut Window, plan: &Plan, scene: &mut Scene, folder: &Path) -> Re
     let (roster, key) = (plan.roster.clone(), plan.keys[scene.seat].clone());
     let setup =
         Setup { config: plan.config.clone(), ..Setup::new(roster, key, plan.life(scene.seat, 0)) };
-    let data = DataFolder::open(&orders.data)?;
+    let data = DataFolder::new(&orders.data);
     let (game, line) = (Watched::new(scene.game.clone()), Line::new(plan, &orders, socket)?);
     let player = Player::start(game, setup, line, data, Threads::Two)?;
 
-    let stop = AtomicBool::new(false);
-    let key = thread::scope(|scope| {
-        let bots = scope.spawn(|| launch_bots(heat, &stop));
-        let key = window.race(player, scene);
-        stop.store(true, Ordering::Relaxed);
-        bots.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
-        anyhow::Ok(key?)
-    })?;
+    let ((racing, stop), (closed, closing)) = (channel(), channel());
+    thread::Builder::new().spawn(move || closed.send(launch_bots(heat, &stop)))?;
+    let key = window.race(player, scene);
+    drop(racing);
     if let Stage::Over(verdict) = &scene.stage {
         say!("{}", verdict.to_text(&scene.names));
     }
-    Ok(key)
+    Warnings::default().update(&scene.unsaved);
+    let closed = closing.recv_timeout(DISK_PATIENCE).context("the disk has not answered");
+    if let Err(error) = closed.flatten() {
+        warn!("warning: the race's folder is not saved in full: {error:#}");
+    }
+    Ok(key?)
 }
 
-/// Starts the bots and their faults, and ends whatever is left of them at `stop`.
-fn launch_bots(mut heat: Heat, stop: &AtomicBool) -> Result<()> {
+/// Starts the bots and their faults, and ends whatever is left of them once `stop` is hung up.
+fn launch_bots(mut heat: Heat, stop: &Receiver<()>) -> Result<()> {
     let (mut spawner, bulletins) = Spawner::new()?;
-    while !stop.load(Ordering::Relaxed) {
+    while stop.try_recv() == Err(TryRecvError::Empty) {
         while heat.next_step().is_some_and(|at| at <= now()) {
-            heat.step(&mut spawner)?;
+            if let Err(error) = heat.step(&mut spawner) {
+                warn!("warning: a bot or a fault did not start: {error:#}");
+            }
         }
         for (who, trouble) in spawner.reap() {
             heat.exited(who.seat);

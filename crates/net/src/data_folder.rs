@@ -3,22 +3,32 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use skidline_sync::{Divergence, Hash, RaceResult, Roster, Statement};
+use skidline_sync::{Divergence, Frame, Hash, RaceResult, Roster, Statement};
 
-use crate::FileError;
+use crate::{FileError, unless_stuck};
+
+/// How long a new process waits to learn what an earlier one left. It looks twice, and must not miss the lobby.
+pub(crate) const LOOKING: Duration = Duration::from_secs(1);
 
 /// The folder where one peer keeps the result and the replay of one race, and a note that it has begun.
 ///
 /// After a [`Divergence`] it also has `diverged-FRAME.own` and `diverged-FRAME.certified`.
+/// A disk that is slow, stuck, full or read-only never holds up the race: see [`Unsaved`](crate::Unsaved).
 #[derive(Clone, Debug)]
 pub struct DataFolder(PathBuf);
 
 impl DataFolder {
-    /// Opens the folder, making it if need be.
+    /// The folder at `path`, which a peer makes if need be, and races without if it must.
+    pub fn new(path: impl Into<PathBuf>) -> DataFolder {
+        DataFolder(path.into())
+    }
+
+    /// Makes it now, for a program that would rather not race than not save.
     pub fn open(path: &Path) -> Result<DataFolder, FileError> {
         fs::create_dir_all(path).map_err(FileError::about("data folder", path))?;
-        Ok(DataFolder(path.into()))
+        Ok(DataFolder::new(path))
     }
 
     /// Where the result is, or will be.
@@ -31,32 +41,56 @@ impl DataFolder {
         self.0.join("inputs.replay")
     }
 
-    /// The result that an earlier process saved, if it verifies.
+    /// What the result that an earlier process saved proves, if it verifies.
     pub fn saved_result(&self, roster: &Roster) -> Option<Statement> {
-        let json = fs::read_to_string(self.result_path()).ok()?;
-        RaceResult::from_json(&json).ok()?.verify(roster).ok()
+        self.read_result()?.verify(roster).ok()
     }
 
-    pub(crate) fn save_divergence(&self, divergence: &Divergence) -> io::Result<()> {
-        let path = |whose| self.0.join(format!("diverged-{}.{whose}", divergence.frame));
-        fs::write(path("own"), &divergence.own)?;
-        divergence.certified.iter().try_for_each(|state| fs::write(path("certified"), state))
+    /// The result in the folder, unchecked, if the disk gives one within a second.
+    pub fn read_result(&self) -> Option<RaceResult> {
+        let path = self.result_path();
+        let json = unless_stuck(LOOKING, move || read_plain_file(&path)).ok()?;
+        RaceResult::from_json(str::from_utf8(&json).ok()?).ok()
     }
 
-    /// Stores the result so that a power cut leaves all of it or none, and on return all of it.
-    pub(crate) fn save(&self, result: &RaceResult) -> io::Result<()> {
-        let partial = self.0.join("result.json.partial");
-        let mut file = File::create(&partial)?;
-        file.write_all(result.to_json().as_bytes())?;
-        file.sync_all()?;
-        fs::rename(partial, self.result_path())?;
-        self.sync()
+    pub(crate) fn divergence_path(&self, frame: Frame, whose: &str) -> PathBuf {
+        self.0.join(format!("diverged-{frame}.{whose}"))
     }
 
     /// An empty file that says that this race has begun. A folder may be used again for another.
     pub(crate) fn start_note_path(&self, roster: &Roster) -> PathBuf {
         let race = Hash::of(roster.race().as_bytes()).to_string();
         self.0.join(format!("begun-{}", &race[..16]))
+    }
+
+    pub(crate) fn save_start_note(&self, path: &Path) -> io::Result<()> {
+        self.write(path, &[])?;
+        self.sync()
+    }
+
+    pub(crate) fn save_divergence(&self, divergence: &Divergence) -> io::Result<()> {
+        let path = |whose| self.divergence_path(divergence.frame, whose);
+        self.write(&path("own"), &divergence.own)?;
+        divergence.certified.iter().try_for_each(|state| self.write(&path("certified"), state))?;
+        self.sync()
+    }
+
+    /// Stores the result so that a power cut leaves all of it or none, and on return all of it.
+    pub(crate) fn save_result(&self, json: &str) -> io::Result<()> {
+        let partial = self.0.join("result.json.partial");
+        self.write(&partial, json.as_bytes())?;
+        fs::rename(partial, self.result_path())?;
+        self.sync()
+    }
+
+    pub(crate) fn make(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.0)
+    }
+
+    /// Makes a file in the folder, and the folder if need be.
+    pub(crate) fn create(&self, path: &Path) -> io::Result<File> {
+        self.make()?;
+        File::create(path)
     }
 
     /// Makes the names in the folder outlast a power cut.
@@ -70,4 +104,15 @@ impl DataFolder {
         }
         Ok(())
     }
+
+    fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.create(path)?;
+        file.write_all(bytes)?;
+        file.sync_all()
+    }
+}
+
+/// A device or a pipe in a file's place may have no end.
+pub(crate) fn read_plain_file(path: &Path) -> io::Result<Vec<u8>> {
+    if path.metadata()?.is_file() { fs::read(path) } else { Ok(Vec::new()) }
 }

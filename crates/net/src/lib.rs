@@ -1,19 +1,23 @@
 #![doc = include_str!("../README.md")]
 #![deny(missing_docs)]
 
+mod chore;
 mod clock;
 mod data_folder;
 mod file_error;
 mod join;
+mod keeper;
 mod keys;
 mod peer;
 mod player;
 mod replay_file;
 mod roster_file;
-mod start_note;
+mod spool;
 mod transport;
 mod udp;
+mod unsaved;
 
+pub use chore::unless_stuck;
 pub use clock::now;
 pub use data_folder::DataFolder;
 pub use file_error::FileError;
@@ -22,5 +26,7 @@ pub use keys::{create_key, fresh_key, fresh_life, read_key};
 pub use peer::{Endpoint, Peer};
 pub use player::{Player, Threads};
 pub use roster_file::RosterFile;
+pub use spool::Spool;
 pub use transport::{Arrival, Transport};
 pub use udp::{Route, Udp};
+pub use unsaved::{DataFile, Unsaved};

@@ -4,16 +4,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
-use skidline_sync::{
-    Divergence, Ending, Frame, Node, PerSeat, Roster, Seat, Status, Tick, Time, Wake,
-};
+use skidline_sync::{Divergence, Ending, Node, PerSeat, Roster, Seat, Status, Tick, Time, Wake};
 
-use crate::replay_file::ReplayFile;
-use crate::start_note::StartNote;
-use crate::{DataFolder, Transport, now};
+use crate::keeper::Keeper;
+use crate::{DataFolder, Transport, Unsaved, now};
 
 /// How long one tick may spend reading datagrams before the game gets its turn.
 const DRAIN_BUDGET: Duration = Duration::from_millis(2);
+/// How often to look whether the result is on the disk, while the game waits for its ending.
+const ASK_THE_DISK: Duration = Duration::from_millis(2);
 
 /// What a [`Peer`] drives: a [`Node`], or a wrapper that records or disturbs one.
 pub trait Endpoint {
@@ -77,47 +76,38 @@ impl Endpoint for Node {
 pub struct Peer<E, T> {
     session: E,
     transport: T,
-    data: DataFolder,
-    replay: ReplayFile,
-    start: StartNote,
+    keeper: Keeper,
     /// The roster's deadline for the start, in Unix time, until it passes or the lobby is over.
     start_by: Option<Duration>,
-    /// The race is over, and its result, if it has one, is on disk.
-    saved: bool,
-    /// The frame of the last divergence that was saved.
-    diverged: Option<Frame>,
+    /// The race is over, and the disk has answered or has had its time.
+    has_ended: bool,
 }
 
 impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// Joins the parts. The session must have been made with the time of [`now`].
+    ///
+    /// It waits up to a second for the disk to say whether the race has begun before. Nothing else here ever does.
     pub fn new(mut session: E, transport: T, data: DataFolder) -> Self {
-        let start = StartNote::new(&data, session.roster());
-        if start.is_on_disk() {
+        let (keeper, has_begun) = Keeper::new(data, session.roster());
+        if has_begun {
             session.recall_start();
         }
-        let replay = ReplayFile::new(data.replay_path());
         let start_by = session.roster().start_by().map(Duration::from_secs);
-        Peer { session, transport, data, replay, start, start_by, saved: false, diverged: None }
+        Peer { session, transport, keeper, start_by, has_ended: false }
     }
 
     /// Takes in what has arrived, advances the race, and sends.
     ///
     /// Go on until [`Tick::wake`] is `None`: after the end a peer lingers for stragglers.
-    /// It fails only if the socket is broken or the disk can't take the result or the note
-    /// of the start, or at the very last if the replay could not be written.
+    /// It fails only if the socket is broken.
     pub fn tick(&mut self) -> io::Result<Tick> {
         self.mind_the_deadline();
         let backlog = self.drain()?;
         let mut outbox = Outbox(&mut self.transport);
         let mut tick = self.session.tick(now(), move |to, bytes| outbox.send(to, bytes));
         self.transport.relocate(|seat, known| self.session.locate(seat, known));
-        self.replay.append(&self.session.take_replay());
         self.start_by.take_if(|_| tick.status != Status::Lobby);
-        self.start.follow(tick.status)?;
-        self.save()?;
-        if tick.wake.is_none() {
-            self.replay.check()?;
-        }
+        self.save(&mut tick);
         if backlog && let Some(wake) = &mut tick.wake {
             wake.at = now();
         }
@@ -129,9 +119,20 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         self.transport.wait(wake)
     }
 
-    /// How the race ended, once any result is safely on disk.
+    /// How the race ended. It waits up to 3 s for the disk. From then on, whatever is not
+    /// [`unsaved`](Peer::unsaved) is synced, and outlasts a power cut.
     pub fn ending(&self) -> Option<&Ending> {
-        self.session.ending().filter(|_| self.saved)
+        self.session.ending().filter(|_| self.has_ended)
+    }
+
+    /// What the disk has refused, or is late with. The race goes on, and the ending has the result.
+    pub fn unsaved(&self) -> &[Unsaved] {
+        self.keeper.unsaved()
+    }
+
+    /// Whether the result is with a slow disk. The peer stays for that, up to 10 s after the race.
+    pub fn is_saving(&self) -> bool {
+        self.keeper.awaits_result()
     }
 
     /// The session.
@@ -152,7 +153,7 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
     /// A clock that reads before 1970 can't show that there is still time.
     fn mind_the_deadline(&mut self) {
         let passed = |by: &mut Duration| UNIX_EPOCH.elapsed().ok().is_none_or(|now| now > *by);
-        if self.start_by.take_if(passed).is_some() {
+        if self.start_by.take_if(passed).is_some() || self.keeper.poll_start_note() {
             self.session.recall_start();
         }
     }
@@ -176,22 +177,17 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         }
     }
 
-    fn save(&mut self) -> io::Result<()> {
-        if let Some(divergence) = self.session.last_divergence()
-            && self.diverged.replace(divergence.frame) != Some(divergence.frame)
-        {
-            // These files are for debugging, and not worth ending a race for.
-            if let Err(error) = self.data.save_divergence(divergence) {
-                tracing::warn!(target: "skidline", %error, "the diverged states were not saved");
-            }
+    /// Gives the disk its work, and keeps the peer ticking while an answer is worth waiting for.
+    fn save(&mut self, tick: &mut Tick) {
+        self.keeper.handle_status(tick.status);
+        self.keeper.handle_replay(&self.session.take_replay());
+        self.session.last_divergence().inspect(|it| self.keeper.handle_divergence(it));
+        let ending = self.session.ending().inspect(|it| self.keeper.handle_ending(it));
+        self.has_ended |= self.keeper.poll();
+        if ending.is_some() && !self.has_ended || self.is_saving() {
+            let soon = Wake { at: now() + ASK_THE_DISK, on_datagram: false };
+            tick.wake = Some(tick.wake.map_or(soon, |wake| wake.or(soon)));
         }
-        if let Some(ending) = self.session.ending().filter(|_| !self.saved) {
-            // First, because a process that finds the result does not race again.
-            self.replay.sync();
-            ending.result().map(|result| self.data.save(result)).transpose()?;
-            self.saved = true;
-        }
-        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use skidline_sync::{
 };
 use sync_wrapper::SyncWrapper;
 
-use crate::{DataFolder, JoinError, Peer, Transport, now};
+use crate::{DataFolder, JoinError, Peer, Transport, Unsaved, now};
 
 /// How long one refresh may go on catching up, beyond the physics that any refresh may need.
 const CATCH_UP: Duration = Duration::from_millis(4);
@@ -46,6 +46,7 @@ struct Standing {
     waiting_for: (Frame, Seats),
     obstacle: Option<Obstacle>,
     ending: Option<Ending>,
+    unsaved: Vec<Unsaved>,
     done: bool,
 }
 
@@ -147,9 +148,14 @@ impl<G: Game> Player<G> {
         self.line.get_mut().send(Order::Leave);
     }
 
-    /// How the race ended, once any result is safely on disk.
+    /// How the race ended. By then its result is safely on disk, or among the [`unsaved`](Player::unsaved).
     pub fn ending(&self) -> Option<&Ending> {
         self.standing.ending.as_ref()
+    }
+
+    /// What the disk has refused, or is late with. Show it: no disk ever holds up or ends a race.
+    pub fn unsaved(&self) -> &[Unsaved] {
+        &self.standing.unsaved
     }
 
     /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers.
@@ -242,9 +248,11 @@ impl<T: Transport> Talker<T> {
         let wake = self.peer.tick()?.wake;
         let ending = self.peer.ending().filter(|_| !self.told_ending).cloned();
         self.told_ending |= ending.is_some();
+        let unsaved = self.peer.unsaved().to_vec();
         let node = self.peer.session_mut();
         let (stats, waiting_for, obstacle) = (node.stats(), node.waiting_for(), node.obstacle());
-        let standing = Standing { stats, waiting_for, obstacle, ending, done: wake.is_none() };
+        let standing =
+            Standing { stats, waiting_for, obstacle, ending, unsaved, done: wake.is_none() };
         let heard = self.bulletins.send((node.poll_feed(), standing)).is_ok();
         Ok(wake.filter(|_| heard))
     }

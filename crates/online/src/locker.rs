@@ -2,14 +2,17 @@
 //!
 //! A process holds a lock on its folder, and the system lets go of it in a crash. So `join` finds
 //! the seat that was lost, while two players on one machine never share a key.
+//! A disk that is stuck, full or read-only costs only that: the player is warned, and races.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_net::{FileError, RosterFile, create_key, read_key};
+use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
 use skidline_sync::SecretKey;
+use skidline_terminal::warn;
 
 use crate::card::Card;
 use crate::ticket::Secret;
@@ -19,6 +22,8 @@ const HEAT: &str = "heat-";
 const CARD: &str = "card";
 /// An empty file: the race has ended for this seat, with a result or without.
 const OVER: &str = "over";
+/// How long to wait for the disk. The other players wait a good deal longer for this one.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
@@ -30,30 +35,32 @@ pub enum Role {
 pub struct Locker {
     folder: PathBuf,
     pub key: SecretKey,
-    _lock: File,
+    /// The last race in which this or an earlier process got as far as the start.
+    last: Option<Heat>,
+    _lock: Option<File>,
 }
 
 /// One race, and the folder with its card, roster and result.
+#[derive(Clone)]
 pub struct Heat {
     pub card: Card,
     pub folder: PathBuf,
-}
-
-impl Heat {
-    pub fn is_over(&self) -> bool {
-        self.folder.join(OVER).exists()
-    }
-
-    pub fn close(&self) -> Result<()> {
-        Ok(fs::write(self.folder.join(OVER), "")
-            .map_err(FileError::about("folder", &self.folder))?)
-    }
+    pub is_over: bool,
 }
 
 impl Locker {
     /// Takes the first folder of this ticket that suits `role` and that no process has.
-    pub fn open(data: &Path, secret: &Secret, role: Role) -> Result<Locker> {
+    pub fn open(data: &Path, secret: &Secret, role: Role) -> Locker {
         let race = data.join(secret.name());
+        let its = race.clone();
+        on_disk(move || Locker::take(its, role)).unwrap_or_else(|error| {
+            warn!("warning: your key is not saved, so you can't rejoin after a crash: {error}");
+            let key = fresh_key();
+            Locker { folder: race.join(key.public().to_string()), key, last: None, _lock: None }
+        })
+    }
+
+    fn take(race: PathBuf, role: Role) -> Result<Locker> {
         let numbered = |kind: &'static str| {
             (1..).map(move |n| format!("{kind}-{n}")).map(|name| race.join(name))
         };
@@ -74,7 +81,8 @@ impl Locker {
             if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
                 let key = folder.join("key");
                 let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
-                return Ok(Locker { folder, key, _lock: lock });
+                let last = last_heat(&folder).map(Heat::read).transpose()?;
+                return Ok(Locker { folder, key, last, _lock: Some(lock) });
             }
         }
         anyhow::bail!("another process is hosting this race")
@@ -84,35 +92,66 @@ impl Locker {
         self.folder.ends_with(HOST)
     }
 
-    /// The last race in which this or an earlier process got as far as the start.
-    pub fn last_heat(&self) -> Result<Option<Heat>> {
-        let Some(folder) = last_heat(&self.folder) else { return Ok(None) };
-        let path = folder.join(CARD);
-        let read = || anyhow::Ok(postcard::from_bytes(&fs::read(&path)?)?);
-        Ok(Some(Heat { card: read().with_context(|| path.display().to_string())?, folder }))
+    pub fn last_heat(&self) -> Option<Heat> {
+        self.last.clone()
     }
 
-    /// Stores the next race's card, whole or not at all, and its roster for `skidline verify`.
-    pub fn keep(&self, card: Card) -> Result<Heat> {
-        let folder = self.folder.join(format!("{HEAT}{}", card.heat));
-        ensure!(!folder.join(CARD).exists(), "the host offers a race that has been run");
+    /// Takes the card of the next race.
+    pub fn keep(&mut self, card: Card) -> Result<Heat> {
+        let is_new = self.last.as_ref().is_none_or(|last| last.card.heat < card.heat);
+        ensure!(is_new, "the host offers a race that has been run");
         let roster = RosterFile { roster: card.roster()?, addresses: Vec::new() };
-        let write = || {
-            fs::create_dir_all(&folder)?;
-            roster.write(&folder.join("roster.json"))?;
-            let mut file = tempfile::NamedTempFile::new_in(&folder)?;
-            file.write_all(&postcard::to_stdvec(&card)?)?;
-            file.as_file().sync_all()?;
-            file.persist(folder.join(CARD))?;
-            // Windows can't sync a folder.
-            if cfg!(unix) {
-                [&folder, &self.folder].iter().try_for_each(|it| File::open(it)?.sync_all())?;
-            }
-            anyhow::Ok(())
-        };
-        write().with_context(|| format!("can't keep the card in {}", folder.display()))?;
-        Ok(Heat { card, folder })
+        let folder = self.folder.join(format!("{HEAT}{}", card.heat));
+        let heat = Heat { card, folder, is_over: false };
+        let its = heat.clone();
+        if let Err(error) = on_disk(move || its.write(&roster)) {
+            let folder = heat.folder.display();
+            warn!(
+                "warning: the roster is not saved, so you can't rejoin after a crash: {folder}: {error}"
+            );
+        }
+        Ok(self.last.insert(heat).clone())
     }
+
+    /// The last race has ended for this seat.
+    pub fn close(&mut self) {
+        let Some(heat) = &mut self.last else { return };
+        heat.is_over = true;
+        let path = heat.folder.join(OVER);
+        if let Err(error) = on_disk(move || Ok(fs::write(path, "")?)) {
+            let folder = heat.folder.display();
+            warn!("warning: the note that this race is over is not saved: {folder}: {error}");
+        }
+    }
+}
+
+impl Heat {
+    fn read(folder: PathBuf) -> Result<Heat> {
+        let path = folder.join(CARD);
+        let read = || anyhow::Ok(postcard::from_bytes(&fs::read(&path)?)?);
+        let card = read().with_context(|| path.display().to_string())?;
+        Ok(Heat { card, is_over: folder.join(OVER).exists(), folder })
+    }
+
+    /// Stores the card, whole or not at all, and the roster for `skidline verify`.
+    fn write(&self, roster: &RosterFile) -> Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        roster.write(&self.folder.join("roster.json"))?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
+        file.write_all(&postcard::to_stdvec(&self.card)?)?;
+        file.as_file().sync_all()?;
+        file.persist(self.folder.join(CARD))?;
+        // Windows can't sync a folder.
+        if cfg!(unix) {
+            File::open(self.folder.join("roster.json"))?.sync_all()?;
+            self.folder.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())?;
+        }
+        Ok(())
+    }
+}
+
+fn on_disk<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> io::Result<T> {
+    unless_stuck(PATIENCE, || work().map_err(|error| io::Error::other(format!("{error:#}"))))
 }
 
 /// The folder of the latest race in `locker` that has its card.

@@ -123,6 +123,7 @@ impl HostArgs {
 }
 
 fn main() -> ExitCode {
+    skidline_terminal::never_wait_to_print();
     skidline_terminal::log_if_asked();
     let done = match Command::parse() {
         Command::Host(args) => host(args),
@@ -134,7 +135,7 @@ fn main() -> ExitCode {
 fn host(args: HostArgs) -> Result<()> {
     let (mut relay, secret, data) = (args.relay()?, Secret::draw()?, args.player.data()?);
     let mut screen = Screen::open(args.player.headless)?;
-    let locker = Locker::open(&data, &secret, Role::Host)?;
+    let mut locker = Locker::open(&data, &secret, Role::Host);
     let mut node = Node::bind(&locker.key, &relay)?;
     if !args.no_relay && !node.reach_relay(RELAY_PATIENCE) {
         ensure!(
@@ -157,7 +158,8 @@ fn host(args: HostArgs) -> Result<()> {
             lobby.reopen(me.clone());
         }
         let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { break };
-        if !race::run(&node, &locker.key, &locker.keep(card)?, me.life, &mut screen)? {
+        let heat = locker.keep(card)?;
+        if !race::run(&node, &mut locker, &heat, me.life, &mut screen)? {
             break;
         }
     }
@@ -167,14 +169,14 @@ fn host(args: HostArgs) -> Result<()> {
 fn join(args: JoinArgs) -> Result<()> {
     let (ticket, data) = (args.ticket.parse::<Ticket>()?, args.player.data()?);
     let mut screen = Screen::open(args.player.headless)?;
-    let locker =
-        Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest })?;
+    let mut locker =
+        Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest });
     let node = Node::bind(&locker.key, &ticket.relay())?;
     for _ in 0..args.player.races() {
         let life = fresh_life();
-        let heat = match locker.last_heat()? {
+        let heat = match locker.last_heat() {
             // With the card from an earlier process, the host is not needed.
-            Some(heat) if !heat.is_over() => heat,
+            Some(heat) if !heat.is_over => heat,
             _ if locker.is_the_hosts() => {
                 say!("The lobby ended with the host's first process: host anew to race again.");
                 break;
@@ -189,7 +191,7 @@ fn join(args: JoinArgs) -> Result<()> {
                 locker.keep(card)?
             }
         };
-        if !race::run(&node, &locker.key, &heat, life, &mut screen)? {
+        if !race::run(&node, &mut locker, &heat, life, &mut screen)? {
             break;
         }
     }

@@ -8,11 +8,11 @@ use anyhow::{Context, Result};
 use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
 use skidline_net::{DataFolder, Player, Threads, now};
-use skidline_sync::{Config, Life, RaceResult, Roster, Seats, SecretKey, Setup};
-use skidline_terminal::say;
+use skidline_sync::{Config, Life, Roster, Seats, Setup};
+use skidline_terminal::{Warnings, say};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
-use crate::locker::Heat;
+use crate::locker::{Heat, Locker};
 use crate::screen::Screen;
 
 /// Longer than usual, because connections are still being made.
@@ -24,27 +24,29 @@ const PRESSES_PER_S: f64 = 3.0;
 /// Returns whether the player is still there for another race.
 pub fn run(
     node: &Node,
-    key: &SecretKey,
+    locker: &mut Locker,
     heat: &Heat,
     life: Life,
     screen: &mut Screen,
 ) -> Result<bool> {
-    let Heat { card, folder } = heat;
-    let (roster, data) = (card.roster()?, DataFolder::open(folder)?);
+    let (Heat { card, folder, .. }, key) = (heat, locker.key.clone());
+    let (roster, data) = (card.roster()?, DataFolder::new(folder));
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), ..Scene::new(card.game(), seat) };
     if let Some(verdict) = saved_verdict(&data, &roster, &scene) {
         say!("{}", verdict.to_text(&scene.names));
-        return heat.close().map(|()| true);
+        locker.close();
+        return Ok(true);
     }
-    say!("You have seat {seat}. The roster and the result are kept in {}", folder.display());
+    say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
     let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
     let mesh = Mesh::new(node, &roster, &addresses)?;
     let links = mesh.links();
     let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
-    let setup = Setup { config, ..Setup::new(roster, key.clone(), life) };
+    let setup = Setup { config, ..Setup::new(roster, key, life) };
     let player = Player::start(Watched::new(card.game()), setup, mesh, data, Threads::Two)?;
+    let mut warnings = Warnings::default();
     match &mut screen.window {
         Some(window) => {
             scene.prompt = "ENTER  race again          ESC  quit".into();
@@ -56,6 +58,7 @@ pub fn run(
                 bot,
                 quit: &screen.quit,
                 links,
+                warnings: &mut warnings,
                 news_told: 0,
                 status_told: String::new(),
             };
@@ -68,12 +71,13 @@ pub fn run(
     if let Stage::Over(verdict) = &scene.stage {
         say!("{}", verdict.to_text(&scene.names));
     }
-    heat.close()?;
+    warnings.update(&scene.unsaved);
+    locker.close();
     Ok(!screen.quit.load(Ordering::Relaxed))
 }
 
 fn saved_verdict(data: &DataFolder, roster: &Roster, scene: &Scene) -> Option<Verdict> {
-    let result = RaceResult::from_json(&std::fs::read_to_string(data.result_path()).ok()?).ok()?;
+    let result = data.read_result()?;
     Some(Verdict::of_result(&result, roster, &scene.names)).filter(|verdict| verdict.verified)
 }
 
@@ -82,6 +86,7 @@ struct Headless<'a> {
     bot: Bot,
     quit: &'a AtomicBool,
     links: Arc<Links>,
+    warnings: &'a mut Warnings,
     news_told: usize,
     status_told: String,
 }
@@ -97,6 +102,7 @@ impl Driver for Headless<'_> {
 
     fn see(&mut self, scene: &Scene) -> std::io::Result<()> {
         scene.news[self.news_told..].iter().for_each(|(_, news)| say!("{news}"));
+        self.warnings.update(&scene.unsaved);
         self.news_told = scene.news.len();
         let status = match &scene.stage {
             Stage::Waiting(reason) => reason.clone(),

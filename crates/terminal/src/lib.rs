@@ -8,18 +8,19 @@
 
 mod flag;
 mod log;
+mod stream;
+mod warnings;
 
 use std::fmt::{Arguments, Display};
-use std::io::{self, ErrorKind, Write};
+use std::io::ErrorKind;
 use std::process::ExitCode;
-use std::sync::OnceLock;
 
 pub use flag::Flag;
 pub use log::log_if_asked;
 pub use signal_hook::consts::SIGINT;
-
-/// Why standard output takes no more.
-static OUTPUT_ERROR: OnceLock<io::Error> = OnceLock::new();
+pub use stream::never_wait_to_print;
+use stream::{ERR, OUT};
+pub use warnings::Warnings;
 
 /// As `println!`, but it never panics.
 #[macro_export]
@@ -35,30 +36,29 @@ macro_rules! warn {
 
 /// As [`say!`], with no newline added.
 pub fn to_stdout(text: Arguments) {
-    if let Err(error) = io::stdout().write_fmt(text) {
-        let _only_the_first = OUTPUT_ERROR.set(error);
-    }
+    OUT.print(text.to_string().as_bytes());
 }
 
 /// As [`warn!`], with no newline added.
 pub fn to_stderr(text: Arguments) {
-    let _nowhere_to_report_it = io::stderr().write_fmt(text);
+    ERR.print(text.to_string().as_bytes());
 }
 
 /// Whether a line has failed to reach standard output.
 pub fn is_unheard() -> bool {
-    OUTPUT_ERROR.get().is_some()
+    OUT.error.get().is_some()
 }
 
 /// The end of `main`. An error gets one line and status 2, as does output lost to a full disk.
 pub fn exit_status(done: Result<ExitCode, impl Display>) -> ExitCode {
-    let problem = match (done, OUTPUT_ERROR.get()) {
-        (Err(error), _) => format!("{error:#}").replace('\n', " "),
-        (_, Some(error)) if error.kind() != ErrorKind::BrokenPipe => {
-            format!("standard output: {error}")
-        }
-        (Ok(status), _) => return status,
+    OUT.drain();
+    let lost = OUT.error.get().filter(|error| error.kind() != ErrorKind::BrokenPipe);
+    let status = match (done, lost) {
+        (Err(error), _) => Err(format!("{error:#}").replace('\n', " ")),
+        (_, Some(error)) => Err(format!("standard output: {error}")),
+        (Ok(status), _) => Ok(status),
     };
-    warn!("skidline: {problem}");
-    ExitCode::from(2)
+    let status = status.inspect_err(|problem| warn!("skidline: {problem}"));
+    ERR.drain();
+    status.unwrap_or(ExitCode::from(2))
 }

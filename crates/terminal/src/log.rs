@@ -1,5 +1,7 @@
 //! The libraries' log, for whoever asks for it.
 
+use std::io::{self, Write};
+
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -13,7 +15,19 @@ pub fn log_if_asked() {
     let Ok(filter) = ours.or_else(|_| asked.parse()) else {
         return crate::warn!("skidline: SKIDLINE_LOG is no level, and no list of TARGET=LEVEL");
     };
-    // Its own complaint of a closed pipe would panic.
-    let lines = tracing_subscriber::fmt::layer().log_internal_errors(false);
-    tracing_subscriber::registry().with(lines.with_writer(std::io::stderr)).with(filter).init();
+    let lines = tracing_subscriber::fmt::layer().with_writer(|| Log);
+    tracing_subscriber::registry().with(lines).with(filter).init();
+}
+
+struct Log;
+
+impl Write for Log {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        crate::ERR.print(line);
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

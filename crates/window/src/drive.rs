@@ -79,6 +79,7 @@ pub fn drive(
 }
 
 fn update(scene: &mut Scene, player: &mut Player<Watched>, pulse: &Pulse) {
+    scene.unsaved = player.unsaved().into();
     if player.view().is_new {
         let stats = player.stats();
         let round_trips = PerSeat(stats.links.0.map(|link| link?.round_trip));

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use skidline_kart::{Race, Skidline};
+use skidline_net::Unsaved;
 use skidline_sync::{
     Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Obstacle, Outcome, PerSeat,
     RaceResult, Roster, Seat, Seats, Why,
@@ -31,6 +32,8 @@ pub struct Scene {
     pub news: Vec<(Frame, String)>,
     /// How the network is doing, in a live race.
     pub readout: Option<Readout>,
+    /// What the disk has not taken.
+    pub unsaved: Vec<Unsaved>,
     /// What is laid over the track.
     pub stage: Stage,
     /// What the keys do, shown under a lobby or a result.
@@ -98,6 +101,7 @@ impl Scene {
             lagged: PerSeat::default(),
             news: Vec::new(),
             readout: None,
+            unsaved: Vec::new(),
             stage: Stage::Racing,
             prompt: "ESC  quit".into(),
         }

@@ -61,7 +61,7 @@ fn race<M>(
 ) -> Result {
     let mut app = App::new();
     app.add_plugins((plugins, game::plugin)).add_systems(Last, quit);
-    let (roster, data) = (roster.clone(), DataFolder::open(data)?);
+    let (roster, data) = (roster.clone(), DataFolder::new(data));
     let mut ticket = Some((key, socket, data));
     // Not before the app runs: the others would wait while its window opens.
     app.add_systems(Startup, move |world: &mut World| -> Result {
@@ -103,6 +103,7 @@ fn conclude(session: Res<Session<Controls>>, hits: Res<Hits>) -> Result {
     if session.is_done() {
         let result = session.ending().and_then(|ending| ending.result());
         let outcome = result.map(|result| result.verify(session.roster())).transpose()?;
+        session.unsaved().iter().for_each(|warning| eprintln!("warning: {warning}"));
         println!("scores {:?}, verified {:?}", hits.0, outcome.map(|it| it.outcome));
     }
     Ok(())

@@ -76,6 +76,11 @@ namespace Skidline
         public static extern Code skidline_peer_refresh(
             ulong peer, ulong input, byte* previous, byte* current, UIntPtr size, out Refresh refresh);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_read_controls(ulong peer, ulong input);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_result(ulong peer, out Statement statement);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_peer_result_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_peer_unsaved(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_seat(ulong peer, out byte seat);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_stats(ulong peer, out Stats stats);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);

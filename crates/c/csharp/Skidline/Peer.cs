@@ -62,6 +62,19 @@ namespace Skidline
         /// <summary>Takes the controls between two refreshes, so that a press that is over by the next is not lost.</summary>
         public void ReadControls(ulong input) => Native.Check(Native.skidline_peer_read_controls(handle, input));
 
+        /// <summary>What the result proves, once the status is Finished or Void. It needs no disk.</summary>
+        public Statement Result()
+        {
+            Native.Check(Native.skidline_peer_result(handle, out var statement));
+            return statement;
+        }
+
+        /// <summary>The text of that result's file, to send to whoever counts results.</summary>
+        public string ResultJson() => Text(Native.skidline_peer_result_json);
+
+        /// <summary>What is not saved and why, a line for each file. Show it whenever a refresh says Unsaved.</summary>
+        public string Unsaved() => Text(Native.skidline_peer_unsaved);
+
         public Stats Stats()
         {
             Native.Check(Native.skidline_peer_stats(handle, out var stats));
@@ -85,6 +98,18 @@ namespace Skidline
             if (handle != 0) Native.Check(Native.skidline_peer_free(handle));
             handle = 0;
             callbacks.Dispose();
+        }
+
+        delegate Code TextCall(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
+
+        string Text(TextCall call)
+        {
+            Native.Check(call(handle, null, UIntPtr.Zero, out var size));
+            fixed (byte* text = new byte[(int)size])
+            {
+                Native.Check(call(handle, text, size, out size));
+                return Native.Text(text);
+            }
         }
 
         Code Join(Options options)

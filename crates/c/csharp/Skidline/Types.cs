@@ -52,6 +52,7 @@ namespace Skidline
         public int Frame;
         public float Fraction;
         [MarshalAs(UnmanagedType.U1)] public bool Done;
+        [MarshalAs(UnmanagedType.U1)] public bool Unsaved;
     }
 
     public struct LinkStats

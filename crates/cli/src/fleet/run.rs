@@ -87,13 +87,14 @@ impl Entrant {
         Ok(Entrant { race, process, data, out, seat })
     }
 
-    /// Passes on how the race ended, which the peer says once any result is safely on disk.
+    /// Passes on how the race ended, which the peer says once any result is on disk, or has been warned of.
     fn watch(mut self) -> Result<()> {
         for line in BufReader::new(self.process.stdout.take().expect("it was piped")).lines() {
             self.keep(self.data.result_path(), result_file(self.seat))?;
             say!("{}: {}", self.race, line?);
         }
         let status = self.process.wait()?;
+        self.keep(self.data.result_path(), result_file(self.seat))?;
         self.keep(self.data.replay_path(), replay_file(self.seat))?;
         ensure!(status.success(), "{}: the peer ended with {status}", self.race);
         Ok(())

@@ -11,7 +11,7 @@ use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, fresh_life, read_key};
 use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Tick};
-use skidline_terminal::{Flag, SIGINT, say, warn};
+use skidline_terminal::{Flag, SIGINT, never_wait_to_print, say, warn};
 use skidline_workbench::verify::describe;
 
 use super::traced::{TraceFile, Traced};
@@ -52,6 +52,7 @@ fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
 }
 
 pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
+    never_wait_to_print();
     args.launcher.map(die_with).transpose()?;
     let quit = Flag::on(&[SIGINT])?;
     let (key, file) = (read_key(&args.key)?, RosterFile::read(&args.roster)?);
@@ -67,16 +68,16 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     let listen = args.listen.or(file.address(seat));
     let listen = listen.context("the roster has no address for this seat, so give --listen")?;
     let socket = UdpSocket::bind(listen).with_context(|| format!("can't listen on {listen}"))?;
-    let data = DataFolder::open(&args.data)?;
-    let trace = TraceFile::start(&args.trace, clock_name())?;
+    let data = DataFolder::new(&args.data);
+    let trace = TraceFile::start(&args.trace, clock_name());
 
     if let Some(statement) = data.saved_result(roster) {
-        trace.end_at_once(&statement)?;
+        trace.end_at_once(&statement);
         say!("{}", describe(&statement));
     } else {
         let udp = Udp::new(socket, file.routes(&pinned))?;
-        let peer = Peer::new(Traced::new(&plan, seat, 0, fresh_life(), trace)?, udp, data.clone());
-        drive(peer, &quit, &mut Announcer { data, roster, told: None })?;
+        let peer = Peer::new(Traced::new(&plan, seat, 0, fresh_life(), trace)?, udp, data);
+        drive(peer, &quit, &mut Announcer { roster, told: None })?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -90,9 +91,8 @@ fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<
     Ok(plan)
 }
 
-/// Prints what holds up the race, and how it ended, as the disk has it.
+/// Prints what holds up the race, and how it ended.
 struct Announcer<'a> {
-    data: DataFolder,
     roster: &'a Roster,
     told: Option<Obstacle>,
 }
@@ -107,8 +107,9 @@ impl Hooks<Udp> for Announcer<'_> {
     }
 
     fn ended(&mut self, outcome: Outcome, ending: &Ending) {
-        match self.data.saved_result(self.roster) {
-            Some(statement) => say!("{}", describe(&statement)),
+        match ending.result().map(|result| result.verify(self.roster)) {
+            Some(Ok(statement)) => say!("{}", describe(&statement)),
+            Some(Err(problem)) => say!("{outcome}; no valid result: {problem}"),
             None => say!("{outcome}; no result: {ending}"),
         }
     }

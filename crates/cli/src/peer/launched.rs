@@ -11,7 +11,7 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Udp, fresh_life, now};
 use skidline_sync::{Frame, Tick, Time};
-use skidline_terminal::Flag;
+use skidline_terminal::{Flag, never_wait_to_print};
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, drive};
@@ -23,6 +23,7 @@ use crate::system::{Cues, die_with, listen_for_cues, take_over};
 const REPORT_EVERY: i32 = 60;
 
 pub fn launched() -> Result<ExitCode> {
+    never_wait_to_print();
     let orders = std::env::var(ORDERS).context("only `skidline race` starts this command")?;
     let orders: Orders = serde_json::from_str(&orders)?;
     die_with(orders.launcher_pid)?;
@@ -30,12 +31,11 @@ pub fn launched() -> Result<ExitCode> {
     let Who { seat, restarts, .. } = orders.who;
     let Cues { quit, read_faults } = listen_for_cues()?;
     let mut launcher = LauncherLink::new(&orders, read_faults);
-    let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None)?;
+    let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None);
     let plan = Plan::new(scenario(&orders)?, Seed(orders.seed));
-    let data = DataFolder::open(&orders.data)?;
+    let data = DataFolder::new(&orders.data);
     if let Some(statement) = data.saved_result(&plan.roster) {
-        trace.end_at_once(&statement)?;
-        return Ok(ExitCode::SUCCESS);
+        return Ok(status(trace.end_at_once(&statement)));
     }
 
     let udp = Udp::new(take_over(orders.listen)?, orders.routes())?;
@@ -47,8 +47,12 @@ pub fn launched() -> Result<ExitCode> {
     let mut peer = Peer::new(racer, holder, data);
     launcher.read_faults(&mut peer)?;
     launcher.report(News::Ready)?;
-    drive(peer, &quit, &mut launcher)?;
-    Ok(ExitCode::SUCCESS)
+    drive(peer, &quit, &mut launcher).map(status)
+}
+
+/// A race can't be judged from part of a trace, so the launcher has to know.
+fn status(is_traced: bool) -> ExitCode {
+    if is_traced { ExitCode::SUCCESS } else { ExitCode::from(2) }
 }
 
 fn scenario(orders: &Orders) -> Result<Scenario> {

@@ -1,58 +1,74 @@
 //! The racer as a [`Peer`](skidline_net::Peer) drives it, with its trace file.
 //!
-//! No datagram leaves before the lines that led to it are written. So whatever another seat saw of
-//! this one is in its trace even after SIGKILL, for one write in each tick that sends.
+//! While the disk keeps up, no datagram leaves before the lines that led to it are written. So
+//! whatever another seat saw of this one is in its trace even after SIGKILL, for one write in each
+//! tick that sends. A disk that doesn't keep up is not waited for: see [`Spool`].
 
-use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use skidline_lab::plan::Plan;
 use skidline_lab::racer::{Racer, Setup};
-use skidline_lab::trace::{End, Entry, Line, Outcome, Writer};
-use skidline_net::{Endpoint, FileError, now};
+use skidline_lab::trace::{End, Entry, Line, Outcome, Writer, open_to_append};
+use skidline_net::{Endpoint, Spool, now};
 use skidline_sync::{Divergence, Ending, Life, Roster, Seat, Statement, Tick, Time};
+use skidline_terminal::warn;
 
 use super::machine::{Lateness, RealMachine};
 use crate::impaired::Stamper;
 use crate::system::{cpu_time, peak_rss_kb};
 
-/// A trace file that keeps its first error until asked, as a tick has no way to return one.
+/// How long a process that is ending waits for the disk to take the rest of its trace.
+const LAST_LINES: Duration = Duration::from_secs(5);
+
+/// A trace file. If the disk fails it ends early, and the race goes on.
 pub struct TraceFile {
     path: PathBuf,
-    writer: Writer,
-    error: Option<io::Error>,
+    writer: Writer<Spool>,
+    spool: Spool,
+    has_warned: bool,
 }
 
 impl TraceFile {
     /// Opens it, and adds this process's `start`.
-    pub fn start(path: &Path, clock: Option<String>) -> Result<TraceFile> {
-        let writer = Writer::append(path).map_err(FileError::about("trace", path))?;
-        let mut trace = TraceFile { path: path.into(), writer, error: None };
+    pub fn start(path: &Path, clock: Option<String>) -> TraceFile {
+        let its = path.to_owned();
+        let spool = Spool::new(move || open_to_append(&its));
+        let writer = Writer::new(spool.clone());
+        let mut trace = TraceFile { path: path.into(), writer, spool, has_warned: false };
         trace.write(&Line { t: now().0, entry: Entry::Start { clock } });
-        trace.check()?;
-        Ok(trace)
+        trace
     }
 
-    /// Adds the `end` of a process that found the result in its data folder.
-    pub fn end_at_once(mut self, statement: &Statement) -> Result<()> {
+    /// Adds the `end` of a process that found the result in its data folder. Gives as [`close`](Self::close).
+    pub fn end_at_once(mut self, statement: &Statement) -> bool {
         let (outcome, cpu_us) = (Outcome::of(statement), cpu_time().as_micros() as u64);
         let end = End { outcome, sent_bytes: 0, cpu_us, wake_late_us: None, rss_kb: None };
         self.write(&Line { t: now().0, entry: Entry::End(end) });
-        self.check()
+        self.close()
     }
 
-    pub fn check(&mut self) -> Result<()> {
-        Ok(self.error.take().map_or(Ok(()), Err).map_err(FileError::about("trace", &self.path))?)
+    /// Says whether all of it was written, and warns if not.
+    pub fn close(&mut self) -> bool {
+        self.flush();
+        self.spool.drain(LAST_LINES).map_err(|error| self.warn(error)).is_ok()
     }
 
-    fn write(&mut self, line: &Line) {
-        self.error = self.error.take().or(self.writer.write(line).err());
+    pub fn write(&mut self, line: &Line) {
+        self.writer.write(line).expect("a spool never fails");
     }
 
     fn flush(&mut self) {
-        self.error = self.error.take().or(self.writer.flush().err());
+        self.writer.flush().expect("a spool never fails");
+        self.spool.progress().map_or_else(|error| self.warn(error), drop);
+    }
+
+    fn warn(&mut self, error: std::io::Error) {
+        if !std::mem::replace(&mut self.has_warned, true) {
+            warn!("warning: the trace is not saved: {}: {error}", self.path.display());
+        }
     }
 }
 
@@ -76,15 +92,15 @@ impl Traced {
     }
 
     /// Writes the `end` line, if the race is over.
-    pub fn end(&mut self, lateness: &Lateness) -> Option<Outcome> {
+    pub fn end(&mut self, lateness: &Lateness) {
+        let Some(end) = self.racer.end() else { return };
         let end = End {
             cpu_us: cpu_time().as_micros() as u64,
             wake_late_us: Some(lateness.summary()),
             rss_kb: peak_rss_kb(),
-            ..self.racer.end()?
+            ..end
         };
         self.trace.write(&Line { t: now().0, entry: Entry::End(end) });
-        Some(end.outcome)
     }
 }
 

@@ -2,11 +2,14 @@
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::mpsc::{Receiver, channel};
+use std::thread;
 use std::time::Duration;
 
 use skidline_lab::network::{Lane, Network, Queue};
 use skidline_lab::plan::Plan;
-use skidline_net::{Arrival, Transport, Udp, now};
+use skidline_lab::record::FaultLine;
+use skidline_net::{Arrival, Transport, Udp};
 use skidline_sync::{Seat, Time, Wake};
 
 use crate::impaired::{Holder, Stamper};
@@ -18,8 +21,7 @@ const READ_FAULTS_EVERY: Duration = Duration::from_millis(15);
 pub struct Line {
     stamper: Stamper,
     holder: Holder,
-    faults: FaultLog,
-    next_read: Time,
+    faults: Receiver<Vec<FaultLine>>,
 }
 
 impl Line {
@@ -30,10 +32,20 @@ impl Line {
         Ok(Line {
             stamper: Stamper::new(network, Time(orders.launched_us)),
             holder: Holder::new(udp, downlink, Time(orders.launched_us)),
-            faults: FaultLog::of(orders),
-            next_read: now(),
+            faults: watch(FaultLog::of(orders))?,
         })
     }
+}
+
+/// Reads the faults on a thread of its own, since they are on a disk.
+fn watch(mut log: FaultLog) -> io::Result<Receiver<Vec<FaultLine>>> {
+    let (sender, receiver) = channel();
+    thread::Builder::new().spawn(move || {
+        while sender.send(log.fresh_lines().unwrap_or_default()).is_ok() {
+            thread::sleep(READ_FAULTS_EVERY);
+        }
+    })?;
+    Ok(receiver)
 }
 
 impl Transport for Line {
@@ -48,12 +60,9 @@ impl Transport for Line {
     }
 
     fn receive(&mut self, deliver: impl FnMut(Arrival<SocketAddr>)) -> io::Result<bool> {
-        if now() >= self.next_read {
-            self.next_read = now() + READ_FAULTS_EVERY;
-            for line in self.faults.fresh_lines()? {
-                self.stamper.apply(&line);
-                self.holder.apply(&line);
-            }
+        for line in self.faults.try_iter().flatten() {
+            self.stamper.apply(&line);
+            self.holder.apply(&line);
         }
         self.holder.receive(deliver)
     }

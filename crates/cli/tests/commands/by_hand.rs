@@ -13,7 +13,7 @@ pub fn host() -> Ipv4Addr {
 }
 
 /// Keys and a roster for seats that listen on `ports`.
-fn enrol(ports: &[u16]) -> Bench {
+pub fn enrol(ports: &[u16]) -> Bench {
     enrol_with(ports, "")
 }
 

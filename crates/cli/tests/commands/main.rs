@@ -5,6 +5,7 @@
 mod bad_input;
 mod by_hand;
 mod closed_pipe;
+mod disks;
 mod fleet;
 mod log;
 mod orphans;

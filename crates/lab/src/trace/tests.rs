@@ -63,7 +63,7 @@ fn a_restarted_writer_begins_on_a_new_line() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("seat-0.jsonl");
     std::fs::write(&path, &INPUT[..9]).unwrap();
-    let mut writer = Writer::append(&path).unwrap();
+    let mut writer = Writer::new(open_to_append(&path).unwrap());
     writer.write(&Line { t: 1, entry: Entry::Start { clock: None } }).unwrap();
     assert_eq!(std::fs::read_to_string(&path).unwrap(), format!("{}\n{START}\n", &INPUT[..9]));
 }

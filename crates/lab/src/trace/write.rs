@@ -16,24 +16,28 @@ const BUFFER: usize = 8192;
 ///
 /// `input`, `show`, `wait`, `drop` and `settle` wait for [`flush`](Writer::flush) or a full buffer. Every other
 /// line goes out at once, with all before it.
-pub struct Writer {
-    out: File,
+pub struct Writer<W: Write> {
+    out: W,
     waiting: Vec<u8>,
 }
 
-impl Writer {
-    /// Opens or creates a trace to add to, closing the torn line that a killed process may have left.
-    pub fn append(path: &Path) -> io::Result<Writer> {
-        let mut file = File::options().read(true).append(true).create(true).open(path)?;
-        let mut last = [b'\n'];
-        if file.metadata()?.len() > 0 {
-            file.seek(SeekFrom::End(-1))?;
-            file.read_exact(&mut last)?;
-        }
-        if last != [b'\n'] {
-            file.write_all(b"\n")?;
-        }
-        Ok(Writer { out: file, waiting: Vec::with_capacity(BUFFER + 256) })
+/// Opens or creates a trace to add to, closing the torn line that a killed process may have left.
+pub fn open_to_append(path: &Path) -> io::Result<File> {
+    let mut file = File::options().read(true).append(true).create(true).open(path)?;
+    let mut last = [b'\n'];
+    if file.metadata()?.len() > 0 {
+        file.seek(SeekFrom::End(-1))?;
+        file.read_exact(&mut last)?;
+    }
+    if last != [b'\n'] {
+        file.write_all(b"\n")?;
+    }
+    Ok(file)
+}
+
+impl<W: Write> Writer<W> {
+    pub fn new(out: W) -> Writer<W> {
+        Writer { out, waiting: Vec::with_capacity(BUFFER + 256) }
     }
 
     /// Adds one line.
@@ -58,7 +62,7 @@ impl Writer {
     }
 }
 
-impl Drop for Writer {
+impl<W: Write> Drop for Writer<W> {
     fn drop(&mut self) {
         // Whoever cares about the error has called `flush`.
         let _ = self.flush();

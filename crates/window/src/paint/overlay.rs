@@ -38,6 +38,11 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene) {
             result(canvas, scene, verdict);
         }
     }
+    if !scene.unsaved.is_empty() {
+        let files = Vec::from_iter(scene.unsaved.iter().map(|it| it.file.to_string()));
+        let warning = format!("NOT SAVED: {}", files.join(", "));
+        canvas.text((MIDDLE, HEIGHT as f32 - 10.0), &warning, Type::centred(18, RED));
+    }
 }
 
 fn curtain(canvas: &mut Canvas, scene: &Scene) {

@@ -1,0 +1,186 @@
+//! Keeps a race in its data folder. Once the race runs, nothing here waits for the disk.
+//!
+//! Each file has a thread of its own, so that one which is stuck holds up no other.
+
+use std::io;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use skidline_sync::{Divergence, Ending, Frame, Roster, Status};
+
+use crate::chore::Chore;
+use crate::data_folder::LOOKING;
+use crate::replay_file::ReplayFile;
+use crate::{DataFile, DataFolder, Spool, Unsaved};
+
+/// How long the disk may take over anything before the player is warned, and the ending is given regardless.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long the result waits for the replay to be synced.
+const REPLAY_FIRST: Duration = Duration::from_secs(1);
+/// How long after the ending a peer stays for a result that the disk has yet to take.
+const LAST_CHANCE: Duration = Duration::from_secs(10);
+/// A longer gap between two polls is taken for a pause.
+const PAUSE: Duration = Duration::from_millis(250);
+
+pub(crate) struct Keeper {
+    folder: DataFolder,
+    note: PathBuf,
+    /// The search for an earlier process's note, until the disk answers.
+    looking: Option<Chore<bool>>,
+    has_begun: bool,
+    replay: Spool,
+    /// The frame of the last divergence that was given to the disk.
+    diverged: Option<Frame>,
+    /// What the disk has yet to confirm, or has refused.
+    savings: Vec<Saving>,
+    ended_at: Option<Duration>,
+    /// How long this process has run. A pause stops the threads that write too, so it doesn't count.
+    clock: Duration,
+    last_poll: Instant,
+    unsaved: Vec<Unsaved>,
+}
+
+struct Saving {
+    warning: Unsaved,
+    since: Duration,
+    chore: Chore<()>,
+}
+
+impl Keeper {
+    /// Also says whether the race has begun before, if the disk answers soon.
+    pub fn new(folder: DataFolder, roster: &Roster) -> (Keeper, bool) {
+        let (note, replay) = (folder.start_note_path(roster), ReplayFile::new(folder.clone()));
+        let (its, sought) = (folder.clone(), note.clone());
+        let look = move || its.make().map(|()| sought.exists());
+        let mut keeper = Keeper {
+            folder,
+            note,
+            looking: Some(Chore::begin(look)),
+            has_begun: false,
+            replay: Spool::new(|| Ok(replay)),
+            diverged: None,
+            savings: Vec::new(),
+            ended_at: None,
+            clock: Duration::ZERO,
+            last_poll: Instant::now(),
+            unsaved: Vec::new(),
+        };
+        let found = keeper.look(LOOKING);
+        (keeper, found)
+    }
+
+    /// Whether a slow disk has just said that the race has begun before.
+    pub fn poll_start_note(&mut self) -> bool {
+        self.look(Duration::ZERO)
+    }
+
+    /// Writes the note as the lobby ends. See [`Node::recall_start`](skidline_sync::Node::recall_start).
+    pub fn handle_status(&mut self, status: Status) {
+        // A peer that ends straight from the lobby has raced no frame, and may yet start afresh.
+        if !self.has_begun && !matches!(status, Status::Lobby | Status::Ended) {
+            self.has_begun = true;
+            let note = self.note.clone();
+            self.save(DataFile::StartNote, note.clone(), move |it| it.save_start_note(&note));
+        }
+    }
+
+    pub fn handle_replay(&mut self, lines: &[u8]) {
+        self.replay.push(lines);
+    }
+
+    /// States can be big, so while one is with the disk the next is passed over.
+    pub fn handle_divergence(&mut self, divergence: &Divergence) {
+        if self.diverged.replace(divergence.frame) == Some(divergence.frame) {
+            return;
+        }
+        if !self.is_saving(DataFile::Divergence) {
+            self.savings.retain(|it| it.warning.file != DataFile::Divergence);
+            let (path, own) =
+                (self.folder.divergence_path(divergence.frame, "own"), divergence.clone());
+            self.save(DataFile::Divergence, path, move |it| it.save_divergence(&own));
+        } else {
+            tracing::warn!(target: "skidline", frame = %divergence.frame, "a diverged state is not saved");
+        }
+    }
+
+    /// Call it once the replay has its last lines.
+    pub fn handle_ending(&mut self, ending: &Ending) {
+        if self.ended_at.is_some() {
+            return;
+        }
+        self.ended_at = Some(self.clock);
+        self.replay.push_flush();
+        if let Some(result) = ending.result() {
+            let (json, replay) = (result.to_json(), self.replay.clone());
+            self.save(DataFile::Result, self.folder.result_path(), move |folder| {
+                // First, because a process that finds the result does not race again.
+                let _reported_elsewhere = replay.drain(REPLAY_FIRST);
+                folder.save_result(&json)
+            });
+        }
+    }
+
+    /// Takes in what the disk has answered. Says whether the ending may be given: that is when
+    /// everything is either on the disk or among the [`unsaved`](Self::unsaved).
+    pub fn poll(&mut self) -> bool {
+        let polled = std::mem::replace(&mut self.last_poll, Instant::now());
+        self.clock += (self.last_poll - polled).min(PAUSE);
+        self.savings.retain_mut(|Saving { warning, chore, .. }| {
+            let answer = warning.error.is_none().then(|| chore.wait(Duration::ZERO)).flatten();
+            let Some(answer) = answer else { return true };
+            warning.error = answer.err().map(|error| error.to_string());
+            warning.error.is_some()
+        });
+        let has_waited = self.ended_at.is_some_and(|at| self.clock - at >= PATIENCE);
+        let is_late = |busy_for: Duration| has_waited || busy_for >= PATIENCE;
+        let replay = self.replay.progress();
+        let is_idle = !matches!(replay, Ok(Some(_)))
+            && self.savings.iter().all(|it| it.warning.error.is_some());
+
+        let worrying = |it: &&Saving| it.warning.error.is_some() || is_late(self.clock - it.since);
+        let mut unsaved =
+            Vec::from_iter(self.savings.iter().filter(worrying).map(|it| it.warning.clone()));
+        if !matches!(replay, Ok(busy_for) if !busy_for.is_some_and(is_late)) {
+            let (path, error) = (self.folder.replay_path(), replay.err().map(|it| it.to_string()));
+            unsaved.push(Unsaved { file: DataFile::Replay, path, error });
+        }
+        for warning in unsaved.iter().filter(|it| !self.unsaved.contains(it)) {
+            tracing::warn!(target: "skidline", "{warning}");
+        }
+        self.unsaved = unsaved;
+        has_waited || self.ended_at.is_some() && is_idle
+    }
+
+    pub fn unsaved(&self) -> &[Unsaved] {
+        &self.unsaved
+    }
+
+    /// Whether the result is with the disk, and still worth staying for.
+    pub fn awaits_result(&self) -> bool {
+        self.is_saving(DataFile::Result)
+            && self.ended_at.is_some_and(|at| self.clock - at < LAST_CHANCE)
+    }
+
+    fn is_saving(&self, file: DataFile) -> bool {
+        self.savings.iter().any(|it| it.warning.file == file && it.warning.error.is_none())
+    }
+
+    fn look(&mut self, patience: Duration) -> bool {
+        let Some(answer) = self.looking.as_ref().and_then(|it| it.wait(patience)) else {
+            return false;
+        };
+        self.looking = None;
+        answer.unwrap_or(false)
+    }
+
+    fn save(
+        &mut self,
+        file: DataFile,
+        path: PathBuf,
+        work: impl FnOnce(DataFolder) -> io::Result<()> + Send + 'static,
+    ) {
+        let (folder, warning) = (self.folder.clone(), Unsaved { file, path, error: None });
+        let chore = Chore::begin(|| work(folder));
+        self.savings.push(Saving { warning, since: self.clock, chore });
+    }
+}

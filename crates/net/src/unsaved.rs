@@ -1,0 +1,47 @@
+//! The warning that something is not on the disk.
+
+use std::fmt;
+use std::path::PathBuf;
+
+/// One of the things that a peer keeps in its [`DataFolder`](crate::DataFolder).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum DataFile {
+    /// The note that the race has begun. Without it a restarted peer could help to start it again.
+    StartNote,
+    /// The signed inputs.
+    Replay,
+    /// The signed result. The [`Ending`](skidline_sync::Ending) has it all the same.
+    Result,
+    /// The states of the last [`Divergence`](skidline_sync::Divergence).
+    Divergence,
+}
+
+/// Something that the disk has not taken. Show it to the player. The race goes on regardless.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unsaved {
+    /// What it is.
+    pub file: DataFile,
+    /// Where it should be.
+    pub path: PathBuf,
+    /// What went wrong. With `None` the disk has not answered, and may yet.
+    pub error: Option<String>,
+}
+
+impl fmt::Display for DataFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            DataFile::StartNote => "the note that stops a second start",
+            DataFile::Replay => "the replay",
+            DataFile::Result => "the result",
+            DataFile::Divergence => "the diverged state",
+        })
+    }
+}
+
+impl fmt::Display for Unsaved {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let why = self.error.as_deref().unwrap_or("the disk has not answered");
+        write!(f, "{} is not saved: {}: {why}", self.file, self.path.display())
+    }
+}
