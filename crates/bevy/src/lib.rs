@@ -9,7 +9,7 @@ mod snapshot;
 
 use std::marker::PhantomData;
 
-use bevy_app::{App, Plugin, RunFixedMainLoop, RunFixedMainLoopSystems};
+use bevy_app::{App, Last, MainScheduleOrder, Plugin, RunFixedMainLoop, RunFixedMainLoopSystems};
 use bevy_ecs::prelude::*;
 
 pub use game::{PlayerInputs, Players, RollbackGame, RollbackInput, SessionEvent};
@@ -18,7 +18,8 @@ pub use session::{LocalInput, ReadInputs, Session};
 pub use simulation::{RollbackFrame, RollbackSchedule, RollbackStartup, Scoreboard};
 pub use snapshot::{RollbackId, Saved, Snapshot};
 
-/// Refreshes the [`Session`] resource, if there is one, once in each update of the app.
+/// Refreshes the [`Session`] resource, if there is one, once in each update of the app, and leaves its race
+/// politely before the app exits.
 #[derive(Default)]
 pub struct SkidlinePlugin<I>(PhantomData<I>);
 
@@ -29,6 +30,8 @@ impl<I: RollbackInput> Plugin for SkidlinePlugin<I> {
         app.init_schedule(ReadInputs)
             .init_resource::<LocalInput<I>>()
             .add_message::<SessionEvent<I>>()
-            .add_systems(RunFixedMainLoop, refresh);
+            .add_systems(RunFixedMainLoop, refresh)
+            .add_systems(session::BeforeExit, session::hold_exit::<I>);
+        app.world_mut().resource_mut::<MainScheduleOrder>().insert_after(Last, session::BeforeExit);
     }
 }

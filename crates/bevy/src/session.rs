@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use bevy_app::AppExit;
 use bevy_ecs::prelude::*;
 use bevy_ecs::schedule::ScheduleLabel;
 use skidline_net::Player;
@@ -19,6 +20,10 @@ pub struct ReadInputs;
 pub struct LocalInput<I: RollbackInput>(pub I);
 
 /// Insert it to race. Remove it once it [is done](Player::is_done), and its entities go too.
+///
+/// To quit the race call [`leave`](Player::leave). Its entities go at once, and the plugin refreshes it
+/// unseen while the rest need its vote. An [`AppExit`] does that too, and is held back until it is done.
+/// Removing it sooner is as polite, but blocks the app for up to 20 s.
 #[derive(Resource)]
 pub struct Session<I: RollbackInput>(pub Player<RollbackGame<I>>);
 
@@ -50,10 +55,36 @@ pub fn refresh<I: RollbackInput>(
         return Ok(());
     };
     let state = session.refresh(input)?.state.clone();
+    if session.has_left() {
+        if shown.take().is_some() {
+            despawn_all_but(&[], world);
+        }
+        return Ok(());
+    }
     let news = session.game_mut().take_news();
     if !shown.replace(state.clone()).is_some_and(|shown| Arc::ptr_eq(&shown, &state)) {
         state.restore(world);
     }
     news.into_iter().for_each(|news| news.announce(world));
     Ok(())
+}
+
+/// Runs after all else in an update, so that it sees every [`AppExit`] before the runner does.
+#[derive(ScheduleLabel, Clone, Debug, PartialEq, Eq, Hash)]
+pub struct BeforeExit;
+
+/// Leaves the race when the app wants to exit, and lets it do so once nobody needs this seat.
+pub fn hold_exit<I: RollbackInput>(
+    session: Option<ResMut<Session<I>>>,
+    mut exits: ResMut<Messages<AppExit>>,
+    mut held: Local<Option<AppExit>>,
+) {
+    match session.filter(|session| !session.is_done()) {
+        Some(mut session) if !exits.is_empty() => {
+            session.leave();
+            *held = exits.drain().chain(held.take()).max_by_key(AppExit::is_error);
+        }
+        Some(_) => {}
+        None => exits.extend(held.take()),
+    }
 }

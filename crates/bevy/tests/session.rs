@@ -5,12 +5,13 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bevy_app::App;
+use bevy_app::{App, AppExit, Last};
 use bevy_ecs::prelude::*;
 use serde::{Deserialize, Serialize};
 use skidline_bevy::*;
 use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, fresh_life, now};
-use skidline_sync::{Config, Roster, Seat, SecretKey, Setup, Time, Wake};
+use skidline_sync::{Config, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
+use tempfile::TempDir;
 
 type Queue = Arc<Mutex<VecDeque<(Time, Vec<u8>)>>>;
 
@@ -90,12 +91,11 @@ fn watch(
     heard.0.extend(lit.read().cloned());
 }
 
-#[test]
-fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
-    let (folder, keys) = (tempfile::tempdir().unwrap(), [fresh_key(), fresh_key()]);
+fn duel(folder: &TempDir) -> [App; 2] {
+    let keys = [fresh_key(), fresh_key()];
     let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
     let queues = [Queue::default(), Queue::default()];
-    let mut apps = [0, 1].map(|seat| {
+    [0, 1].map(|seat| {
         let mut app = App::new();
         app.add_plugins(SkidlinePlugin::<bool>::default()).init_resource::<Heard>();
         app.rollback_component::<Spark>().rollback_message::<Lit>();
@@ -109,8 +109,43 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
         let data = DataFolder::open(&folder.path().join(seat.to_string())).unwrap();
         app.insert_resource(Session(Player::start(game, setup, link, data, Threads::One).unwrap()));
         app
+    })
+}
+
+fn session(app: &App) -> &Session<bool> {
+    app.world().resource()
+}
+
+#[test]
+fn an_app_that_exits_leaves_the_race_first_and_shows_nothing_more() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mut leaver, mut other] = duel(&folder);
+    leaver.add_systems(Last, |session: Res<Session<bool>>, mut exit: MessageWriter<AppExit>| {
+        if session.view().frame.0 >= 20 && !session.has_left() {
+            exit.write(AppExit::from_code(7));
+        }
     });
-    while !apps.iter().all(|app| app.world().resource::<Session<bool>>().is_done()) {
+    while !session(&other).is_done() {
+        if leaver.should_exit().is_none() {
+            let had_left = session(&leaver).has_left();
+            leaver.update();
+            let sparks = leaver.world_mut().query::<&Spark>().iter(leaver.world()).count();
+            assert!(!had_left || sparks == 0);
+        }
+        other.update();
+        std::thread::sleep(Duration::from_millis(7));
+    }
+    assert_eq!(leaver.should_exit(), Some(AppExit::from_code(7)));
+    assert_eq!(session(&leaver).ending(), Some(&Ending::Left));
+    let result = session(&other).ending().unwrap().result().unwrap();
+    assert_eq!(result.verify(session(&other).roster()).unwrap().removed, [session(&leaver).seat()]);
+}
+
+#[test]
+fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut apps = duel(&folder);
+    while !apps.iter().all(|app| session(app).is_done()) {
         apps.iter_mut().for_each(App::update);
         std::thread::sleep(Duration::from_millis(7));
     }

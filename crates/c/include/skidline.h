@@ -319,11 +319,18 @@ SkidlineCode skidline_peer_read_controls(SkidlinePeer peer, uint64_t input);
 // `text` gets at most `size` bytes, with a zero at the end. 128 are enough.
 SkidlineCode skidline_peer_reason(SkidlinePeer peer, char *text, size_t size);
 
-// Leaves the race so that nobody has to wait. Keep refreshing until done.
+// Leaves the race, and returns at once. Close the game's screen: settled and notice are not called again.
+//
+// The rest may need this seat's vote, and so its physics: usually for a second or two, and 20 s at
+// most. Keep refreshing until done, or free the peer, which does that for you.
 SkidlineCode skidline_peer_leave(SkidlinePeer peer);
 
-// Stops the peer's thread, and frees it. Before it is done, the others take that for a crash.
+// Frees the peer. Before it is done, this leaves politely and blocks while the rest need it, running
+// the game's physics. So close the window first, or call it on another thread and join that before exit.
 SkidlineCode skidline_peer_free(SkidlinePeer peer);
+
+// Frees the peer at once, as at a second Ctrl-C. Before it is done, the others take that for a crash.
+SkidlineCode skidline_peer_abandon(SkidlinePeer peer);
 
 // Draws a secret key into a new file that only its owner can read.
 SkidlineCode skidline_create_key(const char *key_path, SkidlinePublicKey *out);

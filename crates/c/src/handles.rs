@@ -60,11 +60,13 @@ pub fn tell(handle: Peer, call: impl FnOnce(&mut Player<Game>)) -> Code {
     guard(|| with(handle, call))
 }
 
-pub fn free(handle: Peer) -> Result<(), Failure> {
-    match find(handle)?.try_lock() {
-        Ok(mut player) => drop(player.take()),
-        Err(TryLockError::Poisoned(broken)) => drop(broken.into_inner().take()),
+/// Hands the player to `end`, unless it is broken: its game is then not run again.
+pub fn free(handle: Peer, end: fn(Player<Game>)) -> Result<(), Failure> {
+    let (player, end) = match find(handle)?.try_lock() {
+        Ok(mut player) => (player.take(), end),
+        Err(TryLockError::Poisoned(broken)) => (broken.into_inner().take(), Player::abandon as _),
         Err(TryLockError::WouldBlock) => return Err(busy()),
-    }
-    peers().1.remove(&handle).map(drop).ok_or_else(unknown)
+    };
+    peers().1.remove(&handle);
+    player.map(end).ok_or_else(unknown)
 }

@@ -219,14 +219,24 @@ pub unsafe extern "C" fn skidline_peer_reason(peer: Peer, text: *mut c_char, siz
     guard(|| handles::with(peer, explain))
 }
 
-/// Leaves the race so that nobody has to wait. Keep refreshing until done.
+/// Leaves the race, and returns at once. Close the game's screen: settled and notice are not called again.
+///
+/// The rest may need this seat's vote, and so its physics: usually for a second or two, and 20 s at
+/// most. Keep refreshing until done, or free the peer, which does that for you.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_leave(peer: Peer) -> Code {
     handles::tell(peer, Player::leave)
 }
 
-/// Stops the peer's thread, and frees it. Before it is done, the others take that for a crash.
+/// Frees the peer. Before it is done, this leaves politely and blocks while the rest need it, running
+/// the game's physics. So close the window first, or call it on another thread and join that before exit.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_free(peer: Peer) -> Code {
-    guard(|| handles::free(peer))
+    guard(|| handles::free(peer, drop))
+}
+
+/// Frees the peer at once, as at a second Ctrl-C. Before it is done, the others take that for a crash.
+#[unsafe(no_mangle)]
+pub extern "C" fn skidline_peer_abandon(peer: Peer) -> Code {
+    guard(|| handles::free(peer, Player::abandon))
 }

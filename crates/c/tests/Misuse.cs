@@ -1,6 +1,7 @@
 // What a callback throws comes back to the caller, from whichever thread. Run in an empty folder.
 
 using System;
+using System.Collections.Concurrent;
 using System.IO;
 using System.Threading;
 using Skidline;
@@ -16,6 +17,9 @@ sealed class Counter : Game
     public override void Step(Span<byte> state, int frame, ReadOnlySpan<SeatInput> inputs) => state.Fill(Count(frame));
     public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats) => new byte[] { 0, 1 }.CopyTo(seats);
     public override bool IsOver(ReadOnlySpan<byte> state) => false;
+
+    public bool SawRemoval;
+    public override void Notice(RaceEvent news) => SawRemoval |= news.Kind == EventKind.Removed;
 }
 
 sealed class Unplugged : ITransport
@@ -30,6 +34,20 @@ sealed class Unplugged : ITransport
     }
 
     public int Receive(Span<byte> room) => int.MaxValue; // An endless flood of datagrams that are too long.
+}
+
+sealed class Pipe : ITransport
+{
+    public ConcurrentQueue<byte[]> In, Out;
+
+    public void Send(int seat, ReadOnlySpan<byte> datagram) => Out.Enqueue(datagram.ToArray());
+
+    public int Receive(Span<byte> room)
+    {
+        if (!In.TryDequeue(out var datagram)) return 0;
+        datagram.CopyTo(room);
+        return datagram.Length;
+    }
 }
 
 static class Misuse
@@ -47,6 +65,23 @@ static class Misuse
     }
 
     static void Check(Func<int, byte> count) => Race.CheckDeterminism(new Counter { Count = count }, 9, (frame, seat) => 0);
+
+    // The other duellist can record a removal only with the leaver's vote.
+    static void DisposingLeavesPolitely()
+    {
+        ConcurrentQueue<byte[]> there = new ConcurrentQueue<byte[]>(), back = new ConcurrentQueue<byte[]>();
+        Func<string, Pipe, Options> seat = (name, pipe) =>
+            new Options { KeyPath = name + ".key", RosterPath = "roster.json", DataPath = name, Transport = pipe };
+        Counter leaving = new Counter(), staying = new Counter();
+        var leaver = new Peer(leaving, seat("zürich", new Pipe { In = back, Out = there }));
+        var stayer = new Peer(staying, seat("other", new Pipe { In = there, Out = back }));
+        for (; leaver.Refresh(0).Frame < 9; Thread.Sleep(8)) stayer.Refresh(0);
+        var thread = leaver.DisposeInBackground();
+        while (!staying.SawRemoval && !stayer.Refresh(0).Done) Thread.Sleep(8);
+        leaver.Dispose();
+        Expect(staying.SawRemoval && !leaving.SawRemoval && !thread.IsAlive);
+        stayer.Abandon();
+    }
 
     static void Main()
     {
@@ -79,5 +114,6 @@ static class Misuse
         disposed.Dispose();
         disposed.Dispose();
         Expect(Throws<SkidlineException>(() => disposed.Refresh(0)).Code == Code.BadHandle);
+        DisposingLeavesPolitely();
     }
 }

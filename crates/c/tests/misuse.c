@@ -139,8 +139,9 @@ static void bad_calls(void) {
     expect(meddled > 0, "calls from a callback");
     all_refuse(SKIDLINE_CODE_BROKEN, peer);
     EXPECT(OK, skidline_peer_free(peer));
-    EXPECT(OK, skidline_peer_free(other));
+    EXPECT(OK, skidline_peer_abandon(other));
     EXPECT(BAD_HANDLE, skidline_peer_free(peer));
+    EXPECT(BAD_HANDLE, skidline_peer_abandon(other));
     all_refuse(SKIDLINE_CODE_BAD_HANDLE, peer);
     all_refuse(SKIDLINE_CODE_BAD_HANDLE, 0);
 }

@@ -44,7 +44,7 @@ enum Command {
     Sim(run::RunArgs),
     /// Draws random networks, faults and lies, and holds each simulated race to every promise.
     Search(search::SearchArgs),
-    /// Runs one peer, with a bot at the button. Ctrl-C leaves the race politely.
+    /// Runs one peer, with a bot at the button. Ctrl-C leaves the race politely, and a second ends it at once.
     Peer(peer::PeerArgs),
     /// Runs many races across several hosts, with one seat of every race on each.
     #[command(subcommand)]

@@ -31,6 +31,7 @@ trait Hooks<T> {
     fn after_tick(&mut self, _racer: &Traced, _tick: &Tick) -> Result<()> {
         Ok(())
     }
+    fn leaving(&mut self) {}
     /// The race is over for this seat, and any result is on disk or has been warned of.
     fn ended(&mut self, _outcome: Outcome, _ending: &Ending) {}
 }
@@ -68,8 +69,11 @@ fn talk<T: Transport>(
     let mut was_paused = watch_pauses()?;
     let mut lateness = Lateness::new();
     let (mut warnings, mut told, mut ended) = (Warnings::default(), false, false);
+    let mut left = false;
     loop {
-        if quit.take() {
+        if !left && quit.is_raised() {
+            left = true;
+            hooks.leaving();
             peer.session_mut().racer.leave();
         }
         hooks.before_tick(&mut peer)?;

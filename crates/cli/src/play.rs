@@ -20,7 +20,7 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Player, Threads, fresh_life, now, unless_stuck};
 use skidline_sync::{PerSeat, Seat, Setup};
-use skidline_terminal::{Flag, Warnings, never_wait_to_print, say, warn};
+use skidline_terminal::{Flag, SIGINT, SIGTERM, Warnings, never_wait_to_print, say, warn};
 use skidline_window::{BOT_NAMES, Key, Scene, Stage, Watched, Window};
 use skidline_workbench::run::make_room;
 
@@ -62,7 +62,7 @@ pub fn play(args: PlayArgs) -> Result<ExitCode> {
     let seat = seat.context("the scenario has a fault for every seat: choose one with --seat")?;
     ensure!(scenario.everyone().contains(seat), "the scenario has no seat {seat}");
     let seed = Seed(args.seed.unwrap_or_else(|| u64::from_le_bytes(fresh_life().0)));
-    let mut window = Window::open(Flag::on_interrupt()?.shared())?;
+    let mut window = Window::open(Flag::to_leave(&[SIGINT, SIGTERM])?.shared())?;
     let mut scratch = None;
     let out = match args.out.filter(|out| is_usable(out)) {
         Some(out) => out,

@@ -3,6 +3,7 @@
 
 mod chore;
 mod clock;
+mod closing;
 mod data_folder;
 mod file_error;
 mod join;
@@ -19,6 +20,7 @@ mod unsaved;
 
 pub use chore::unless_stuck;
 pub use clock::now;
+pub use closing::Closing;
 pub use data_folder::DataFolder;
 pub use file_error::FileError;
 pub use join::JoinError;

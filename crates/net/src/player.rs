@@ -6,8 +6,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use skidline_sync::{
-    Ending, Feed, Feedback, Frame, Game, Node, Obstacle, Roster, Schedule, Seat, Seats, Session,
-    Setup, Simulation, Stats, View, Wake,
+    Ending, Feed, Feedback, Frame, Game, Input, Node, Obstacle, Roster, Schedule, Seat, Seats,
+    Session, Setup, Simulation, Stats, View, Wake,
 };
 use sync_wrapper::SyncWrapper;
 
@@ -15,6 +15,8 @@ use crate::{DataFolder, JoinError, Peer, Transport, Unsaved, now};
 
 /// How long one refresh may go on catching up, beyond the physics that any refresh may need.
 const CATCH_UP: Duration = Duration::from_millis(4);
+/// The time between two refreshes of a leaver, which has no display.
+const UNSEEN_REFRESH: Duration = Duration::from_millis(8);
 
 /// Where the half of a [`Player`] that talks to the others runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,7 +31,7 @@ pub enum Threads {
 /// One player's end of a race. Start with [`Player::join`], and call [`refresh`](Player::refresh).
 ///
 /// The game is only ever called from there, so neither it nor its state need be `Send`.
-/// Dropping it stops its thread. Before it [is done](Player::is_done), the others take that for a crash.
+/// Dropping it before it [is done](Player::is_done) leaves politely, and blocks as [`close`](Player::close) does.
 pub struct Player<G: Game> {
     simulation: Simulation<G>,
     seat: Seat,
@@ -113,6 +115,12 @@ impl<G: Game> Player<G> {
     /// peer. If the calls stop for over a second or so the player drops out, and after
     /// [`rejoin_window`](skidline_sync::Config::rejoin_window) leaves. It fails as [`Peer::tick`] does.
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
+        let refreshed = self.run(input);
+        self.standing.done |= refreshed.is_err();
+        refreshed.map(|()| self.view())
+    }
+
+    fn run(&mut self, input: G::Input) -> io::Result<()> {
         let began = now();
         self.simulation.handle_refresh(began, input);
         self.send_feedback();
@@ -129,7 +137,7 @@ impl<G: Game> Player<G> {
         let deadline = now() + CATCH_UP;
         self.simulation.tick(began, || now() < deadline);
         self.send_feedback();
-        Ok(self.view())
+        Ok(())
     }
 
     /// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
@@ -143,9 +151,40 @@ impl<G: Game> Player<G> {
         self.simulation.view()
     }
 
-    /// Leaves the race so that nobody has to wait. Go on refreshing: the ending comes within seconds.
+    /// Leaves the race. Close the game's screen at once: it is told of no more frames or events.
+    ///
+    /// The rest may need this seat's vote, and so its physics: usually for a second or two, and 20 s at
+    /// most. Go on refreshing until it [is done](Player::is_done), or [`close`](Player::close) or drop it.
     pub fn leave(&mut self) {
+        self.simulation.mute();
         self.line.get_mut().send(Order::Leave);
+    }
+
+    /// Whether it has been told to [`leave`](Player::leave).
+    pub fn has_left(&self) -> bool {
+        self.simulation.is_muted()
+    }
+
+    /// [Leaves](Player::leave), and refreshes until it is done. That blocks, so close any window first.
+    pub fn close(&mut self) -> io::Result<()> {
+        self.stay_until(|| false)
+    }
+
+    /// Stops at once, as at a second Ctrl-C. The others take it for a crash, which may cost them the result.
+    pub fn abandon(mut self) {
+        self.line.get_mut().stop();
+    }
+
+    /// Leaves, and refreshes until it is done, has failed or `gives_up`. Its node is then stopped.
+    pub(crate) fn stay_until(&mut self, gives_up: impl Fn() -> bool) -> io::Result<()> {
+        self.leave();
+        let mut stayed = Ok(());
+        while !self.is_done() && self.line.get_mut().node.is_some() && !gives_up() {
+            thread::sleep(UNSEEN_REFRESH);
+            stayed = self.refresh(G::Input::from_bits(0)).map(drop);
+        }
+        self.line.get_mut().stop();
+        stayed
     }
 
     /// How the race ended. By then its result is safely on disk, or among the [`unsaved`](Player::unsaved).
@@ -158,7 +197,8 @@ impl<G: Game> Player<G> {
         &self.standing.unsaved
     }
 
-    /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers.
+    /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers, or
+    /// once a refresh has failed.
     pub fn is_done(&self) -> bool {
         self.standing.done
     }
@@ -203,6 +243,15 @@ impl<G: Game> Player<G> {
     }
 }
 
+impl<G: Game> Drop for Player<G> {
+    fn drop(&mut self) {
+        // A game that has panicked is not run again.
+        if !thread::panicking() {
+            let _nobody_to_tell = self.close();
+        }
+    }
+}
+
 impl Line {
     /// A node that has stopped needs no orders, and [`receive`](Line::receive) says why it has.
     fn send(&self, order: Order) {
@@ -218,14 +267,18 @@ impl Line {
         }
         Ok(bulletin.ok())
     }
-}
 
-impl Drop for Line {
-    fn drop(&mut self) {
+    fn stop(&mut self) {
         self.send(Order::Stop);
         if let Some(Place::Thread(thread)) = self.node.take() {
             let _ = thread.join();
         }
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.stop();
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use skidline_kart::{Rules, Skidline};
 use skidline_sync::{MAX_SEATS, Seat};
-use skidline_terminal::{Flag, is_unheard, say};
+use skidline_terminal::{Flag, SIGINT, SIGTERM, is_unheard, say};
 use skidline_window::{Key, Scene, Stage, Window};
 
 const POLL: Duration = Duration::from_millis(20);
@@ -23,7 +23,7 @@ pub struct Screen {
 
 impl Screen {
     pub fn open(headless: bool) -> Result<Screen> {
-        let quit = Flag::on_interrupt()?.shared();
+        let quit = Flag::to_leave(&[SIGINT, SIGTERM])?.shared();
         let window = (!headless).then(|| Window::open(quit.clone())).transpose();
         let window = window.map_err(|error| anyhow!("{error}: add --headless to do without"))?;
         let game = Skidline::new(Rules {

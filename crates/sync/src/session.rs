@@ -54,8 +54,9 @@ impl<G: Game> Session<G> {
         (view.frame > Frame::START).then_some((view.frame, view.state))
     }
 
-    /// As [`Node::leave`].
+    /// As [`Node::leave`] and [`Simulation::mute`].
     pub fn leave(&mut self) {
+        self.simulation.mute();
         self.node.leave();
     }
 

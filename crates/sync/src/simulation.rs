@@ -56,6 +56,7 @@ pub struct Simulation<G: Game> {
     outlook: Outlook,
     /// The last call left physics undone.
     behind: bool,
+    muted: bool,
     screen: Screen,
     showing: Showing,
     news: Vec<News>,
@@ -74,6 +75,7 @@ impl<G: Game> Simulation<G> {
             decided: VecDeque::new(),
             outlook: Outlook { guesses: Vec::new(), clock, halted: false, status },
             behind: false,
+            muted: false,
             screen: Screen::new(None),
             showing: Showing::Same,
             news: Vec::new(),
@@ -104,12 +106,23 @@ impl<G: Game> Simulation<G> {
         self.news.push(News::Controls(Reading { bits: input.to_bits(), at: now }));
     }
 
+    /// For a player who has left. The physics runs on, but [`Game::settled`] and [`Game::notice`] are not called again.
+    pub fn mute(&mut self) {
+        self.muted = true;
+    }
+
+    /// Whether it has been [muted](Self::mute).
+    pub fn is_muted(&self) -> bool {
+        self.muted
+    }
+
     /// Takes the node's news, and tells the game of any events. It runs no physics.
     pub fn handle_feed(&mut self, feed: Feed) {
         for cue in feed.cues {
             match cue {
                 Cue::Decided(decided) => self.decided.push_back(decided),
                 Cue::Load(load) => self.load(load),
+                Cue::Notice(_) if self.muted => {}
                 Cue::Notice(event) => self.game.notice(event.map_input(G::Input::from_bits)),
                 Cue::Beat(frame, at) => self.screen.handle_beat(frame, at),
                 Cue::Complete(frame, wait) => self.screen.handle_inputs(frame, wait.0),
@@ -222,7 +235,12 @@ impl<G: Game> Simulation<G> {
                 self.rolled_back_frames += undone as u64;
             }
             let dropped = self.decided.front().map_or(Seats::NONE, |it| it.dropped);
-            let limits = Limits { target, frontier: settled + self.decided.len() as i32, dropped };
+            let limits = Limits {
+                target,
+                frontier: settled + self.decided.len() as i32,
+                dropped,
+                muted: self.muted,
+            };
             match self.timeline.advance(&mut self.game, limits, inputs, &mut budget) {
                 Progress::Settled => self.settled(),
                 Progress::Guessed => {}
@@ -252,7 +270,9 @@ impl<G: Game> Simulation<G> {
         self.decided.clear();
         self.behind = true;
         self.report_finish();
-        self.game.notice(Event::Loaded { snapshot: certified, why });
+        if !self.muted {
+            self.game.notice(Event::Loaded { snapshot: certified, why });
+        }
     }
 
     fn report_finish(&mut self) {

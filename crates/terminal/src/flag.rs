@@ -16,6 +16,20 @@ impl Flag {
         Flag::on(&[SIGINT, SIGTERM])
     }
 
+    /// Raised by any of `signals`, to leave a race. While it is raised, the next ends the process at once.
+    pub fn to_leave(signals: &[i32]) -> io::Result<Flag> {
+        let raised = Arc::default();
+        for &signal in signals {
+            signal_hook::flag::register_conditional_shutdown(
+                signal,
+                128 + signal,
+                Arc::clone(&raised),
+            )?;
+            signal_hook::flag::register(signal, Arc::clone(&raised))?;
+        }
+        Ok(Flag(raised))
+    }
+
     /// Raised by any of `signals`, which then do nothing else.
     pub fn on(signals: &[i32]) -> io::Result<Flag> {
         let raised = Arc::default();
@@ -28,6 +42,11 @@ impl Flag {
     /// The flag itself, for code that knows nothing of signals.
     pub fn shared(&self) -> Arc<AtomicBool> {
         self.0.clone()
+    }
+
+    /// Whether it is raised. It stays so.
+    pub fn is_raised(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
     }
 
     /// Lowers it, and says whether it was raised.

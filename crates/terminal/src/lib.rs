@@ -17,7 +17,7 @@ use std::process::ExitCode;
 
 pub use flag::Flag;
 pub use log::log_if_asked;
-pub use signal_hook::consts::SIGINT;
+pub use signal_hook::consts::{SIGINT, SIGTERM};
 pub use stream::never_wait_to_print;
 use stream::{ERR, OUT};
 pub use warnings::Warnings;
@@ -42,6 +42,11 @@ pub fn to_stdout(text: Arguments) {
 /// As [`warn!`], with no newline added.
 pub fn to_stderr(text: Arguments) {
     ERR.print(text.to_string().as_bytes());
+}
+
+/// Tells a player who has left a race why the program has yet to end.
+pub fn explain_stay() {
+    warn!("leaving: staying on while the others need this vote, 20 s at most. Ctrl-C ends it now");
 }
 
 /// Whether a line has failed to reach standard output.

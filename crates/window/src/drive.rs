@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use skidline_net::{Player, now};
-use skidline_sync::{Event, FRAMES_PER_SECOND, PerSeat, Seats, Status, Time};
+use skidline_sync::{Ending, Event, FRAMES_PER_SECOND, PerSeat, Seats, Status, Time};
 
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
@@ -20,6 +20,8 @@ pub trait Driver {
     fn button(&mut self) -> bool;
     /// Whether they want to leave the race.
     fn quits(&mut self) -> bool;
+    /// They have left, and are shown nothing more.
+    fn close(&mut self) {}
     /// Shows one refresh.
     fn see(&mut self, scene: &Scene) -> io::Result<()>;
 }
@@ -54,7 +56,8 @@ pub fn drive(
     while !player.is_done() {
         metronome.wait();
         if driver.quits() {
-            player.leave();
+            driver.close();
+            return see_out(player, scene);
         }
         let view = player.refresh(driver.button().into())?;
         let status = view.status;
@@ -75,6 +78,18 @@ pub fn drive(
         }
         driver.see(scene)?;
     }
+    Ok(())
+}
+
+/// Stays on, unseen, for as long as the rest need this seat.
+fn see_out(mut player: Player<Watched>, scene: &mut Scene) -> io::Result<()> {
+    if player.ending().is_none() {
+        skidline_terminal::explain_stay();
+    }
+    player.close()?;
+    scene.unsaved = player.unsaved().into();
+    let ending = player.ending().unwrap_or(&Ending::Left);
+    scene.stage = Stage::Over(Verdict::of_ending(ending, player.roster(), &scene.names));
     Ok(())
 }
 

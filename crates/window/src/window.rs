@@ -23,7 +23,8 @@ pub enum Key {
 
 /// The game's window. Some systems insist that it is used from the main thread.
 pub struct Window {
-    window: minifb::Window,
+    /// Gone once its player has left a race, since the process may stay on for a while.
+    window: Option<minifb::Window>,
     painter: Painter,
     keys: Arc<Keyboard>,
     metronome: Metronome,
@@ -71,7 +72,12 @@ impl Window {
         window.set_target_fps(0);
         let keys = Arc::new(Keyboard { quit, ..Keyboard::default() });
         window.set_input_callback(Box::new(Listener(keys.clone())));
-        Ok(Window { window, painter: Painter::new(), keys, metronome: Metronome::new() })
+        Ok(Window {
+            window: Some(window),
+            painter: Painter::new(),
+            keys,
+            metronome: Metronome::new(),
+        })
     }
 
     /// Draws `scene` and lets a frame's time pass.
@@ -120,10 +126,11 @@ impl Window {
     }
 
     fn draw(&mut self, scene: &Scene) -> io::Result<Option<Key>> {
+        let Some(window) = &mut self.window else { return Ok(Some(Key::Quit)) };
         let pixels = self.painter.paint(scene);
-        self.window.update_with_buffer(pixels, WIDTH, HEIGHT).map_err(io::Error::other)?;
+        window.update_with_buffer(pixels, WIDTH, HEIGHT).map_err(io::Error::other)?;
         let start = self.keys.enter_hit.swap(false, Relaxed).then_some(Key::Start);
-        self.keys.quit.fetch_or(!self.window.is_open(), Relaxed);
+        self.keys.quit.fetch_or(!window.is_open(), Relaxed);
         Ok(self.keys.quit.load(Relaxed).then_some(Key::Quit).or(start))
     }
 }
@@ -142,6 +149,10 @@ impl Driver for Person<'_> {
 
     fn quits(&mut self) -> bool {
         self.window.keys.quit.load(Relaxed)
+    }
+
+    fn close(&mut self) {
+        (self.window.window, self.key) = (None, Some(Key::Quit));
     }
 
     fn see(&mut self, scene: &Scene) -> io::Result<()> {

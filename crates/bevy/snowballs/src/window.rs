@@ -1,7 +1,6 @@
 //! The window: the keyboard, and sprites for whatever the plugin puts in the app's world.
 
 use bevy::prelude::*;
-use bevy::window::WindowCloseRequested;
 use skidline_bevy::{LocalInput, ReadInputs, RollbackId, Session};
 use skidline_sync::Seat;
 
@@ -11,12 +10,11 @@ const NAMES: [&str; 8] = ["red", "green", "violet", "amber", "cyan", "pink", "li
 
 pub fn plugin(app: &mut App) {
     let window = Window { title: "Snowballs".into(), resolution: (840, 640).into(), ..default() };
-    let window =
-        WindowPlugin { primary_window: Some(window), close_when_requested: false, ..default() };
+    let window = WindowPlugin { primary_window: Some(window), ..default() };
     app.add_plugins(DefaultPlugins.set(window))
         .add_systems(Startup, scenery)
         .add_systems(ReadInputs, read_keys)
-        .add_systems(Update, ((dress, place).chain(), splash, fade, caption, leave));
+        .add_systems(Update, ((dress, place).chain(), splash, fade, caption));
 }
 
 fn colour(seat: Seat) -> Color {
@@ -89,9 +87,4 @@ fn caption(session: Res<Session<Controls>>, hits: Res<Hits>, mut text: Single<&m
     let left = (FRAMES - session.view().frame.0) / 60;
     let (me, status) = (NAMES[session.seat().index()], session.view().status);
     text.0 = format!("You are {me}: arrows run, space throws.\n{status:?}   {left} s{scores}");
-}
-
-/// Nobody has to wait for a player who says goodbye.
-fn leave(mut closed: MessageReader<WindowCloseRequested>, mut session: ResMut<Session<Controls>>) {
-    closed.read().for_each(|_| session.leave());
 }

@@ -50,6 +50,8 @@ namespace Skidline
         public ITransport Transport;
         public Func<int, int, ulong> Inputs;
 
+        public bool HasThrown => Volatile.Read(ref thrown) != null;
+
         public Callbacks(Game game)
         {
             this.game = game;

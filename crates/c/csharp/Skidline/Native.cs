@@ -86,5 +86,6 @@ namespace Skidline
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_reason(ulong peer, byte* text, UIntPtr size);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_leave(ulong peer);
         [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_free(ulong peer);
+        [DllImport(Library, CallingConvention = C)] public static extern Code skidline_peer_abandon(ulong peer);
     }
 }

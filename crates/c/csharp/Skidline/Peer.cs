@@ -1,4 +1,5 @@
 using System;
+using System.Threading;
 
 namespace Skidline
 {
@@ -17,6 +18,7 @@ namespace Skidline
         readonly Callbacks callbacks;
         readonly byte[] previous, current;
         ulong handle;
+        Thread leaver;
 
         /// <summary>Joins a race, or after a crash rejoins it. Refresh straight away.</summary>
         public Peer(Game game, Options options)
@@ -32,7 +34,7 @@ namespace Skidline
             }
             catch
             {
-                Dispose();
+                Abandon();
                 throw;
             }
         }
@@ -89,15 +91,50 @@ namespace Skidline
             return Native.Text(text);
         }
 
-        /// <summary>Leaves the race so that nobody has to wait. Keep refreshing until Done.</summary>
+        /// <summary>
+        /// Leaves the race, and returns at once. Close the game's screen: Settled and Notice are not called again. The rest may
+        /// need this seat for up to 20 s, so keep refreshing until Done, or dispose of the peer.
+        /// </summary>
         public void Leave() => Native.Check(Native.skidline_peer_leave(handle));
 
-        /// <summary>Before the peer is done, the others take this for a crash.</summary>
+        /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 20 s at most.</summary>
         public void Dispose()
         {
-            if (handle != 0) Native.Check(Native.skidline_peer_free(handle));
+            leaver?.Join();
+            if (handle != 0 && !callbacks.HasThrown)
+            {
+                Native.Check(Native.skidline_peer_free(handle));
+                handle = 0;
+            }
+            Abandon();
+        }
+
+        /// <summary>
+        /// Disposes of it on another thread, where the game's physics and any transport then run. It is a foreground thread, so a
+        /// plain .NET program waits for it before it exits. Dispose waits for it too.
+        /// </summary>
+        public Thread DisposeInBackground()
+        {
+            if (leaver != null) return leaver;
+            var peer = handle;
+            if (callbacks.HasThrown) Abandon();
+            else if (peer != 0) Leave();
             handle = 0;
-            callbacks.Dispose();
+            leaver = new Thread(() =>
+            {
+                Native.skidline_peer_free(peer);
+                callbacks.Dispose();
+            }) { Name = "skidline leaver" };
+            leaver.Start();
+            return leaver;
+        }
+
+        /// <summary>Disposes of it at once, unless it is leaving in the background. The others take that for a crash.</summary>
+        public void Abandon()
+        {
+            if (handle != 0) Native.Check(Native.skidline_peer_abandon(handle));
+            handle = 0;
+            if (leaver == null) callbacks.Dispose();
         }
 
         delegate Code TextCall(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);

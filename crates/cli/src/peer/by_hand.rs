@@ -54,7 +54,7 @@ fn pin(text: &str) -> Result<(Seat, SocketAddr)> {
 pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     never_wait_to_print();
     args.launcher.map(die_with).transpose()?;
-    let quit = Flag::on(&[SIGINT])?;
+    let quit = Flag::to_leave(&[SIGINT])?;
     let (key, file) = (read_key(&args.key)?, RosterFile::read(&args.roster)?);
     let roster = &file.roster;
     let seat = roster.seat_of(&key.public());
@@ -104,6 +104,10 @@ impl Hooks<Udp> for Announcer<'_> {
             obstacle.inspect(|obstacle| warn!("waiting: {obstacle}"));
         }
         Ok(())
+    }
+
+    fn leaving(&mut self) {
+        skidline_terminal::explain_stay();
     }
 
     fn ended(&mut self, outcome: Outcome, ending: &Ending) {

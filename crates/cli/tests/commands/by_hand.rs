@@ -104,6 +104,31 @@ fn ctrl_c_leaves_politely_and_the_rest_finish() {
 }
 
 #[test]
+fn a_leaver_stays_for_a_crashed_seats_window_unless_it_is_interrupted_again() {
+    let stay = |ports: &[u16], interrupts_again: bool| {
+        let bench = enrol(ports);
+        let [stayer, leaver, crasher] = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 14"));
+        wait_until("seat 2 races", || !bench.events("seat-2.jsonl", "show").is_empty());
+        crasher.signal(Signal::SIGKILL);
+        leaver.signal(Signal::SIGINT);
+        wait_until("seat 1 has voted on a checkpoint", || {
+            !bench.events("seat-0.jsonl", "checkpoint").is_empty()
+        });
+        if interrupts_again {
+            leaver.signal(Signal::SIGINT);
+            assert_eq!(leaver.finish().status.code(), Some(130));
+            assert!(bench.events("seat-1.jsonl", "end").is_empty());
+        } else {
+            assert!(leaver.ok().contains("left") && stayer.ok().contains("removed 2 1"));
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| stay(&[7081, 7082, 7083], false));
+        stay(&[7084, 7085, 7086], true);
+    });
+}
+
+#[test]
 fn a_proxy_stays_on_the_link_though_it_sends_from_another_port() {
     let bench = enrol(&[7021, 7022]);
     let peers = [0, 1].map(|seat| {

@@ -46,6 +46,7 @@ pub fn add(draw: &mut Draw, scenario: &mut Scenario) {
             let minority = trouble.draw.seats(everyone, players - quorum(everyone));
             trouble.crashes("minority", minority, 6)
         }
+        10 => trouble.leaving(),
         11 if players > 2 => trouble.shrinking(),
         17.. if most_liars > 1 => {
             let count = trouble.draw.count(2, most_liars);
@@ -93,6 +94,25 @@ impl Trouble<'_> {
             self.crashes("", members, 2);
         }
         "shrinking"
+    }
+
+    /// Up to as many seats crash as a quorum can spare. From then on others leave politely, all but one at most.
+    fn leaving(&mut self) -> &'static str {
+        let spare = self.everyone.len() - quorum(self.everyone);
+        let count = if self.draw.chance(0.7) { spare } else { self.draw.count(0, spare) };
+        let crashed = self.draw.seats(self.everyone, count);
+        self.schedule(Fault::new(FaultKind::Kill, crashed));
+        let mut quit = Fault { kind: FaultKind::Quit, ..self.faults[0].clone() };
+        let count = self.draw.count(1, (self.everyone - crashed).len() - 1);
+        for seat in self.draw.seats(self.everyone - crashed, count) {
+            if !quit.at_finish && self.draw.chance(0.6) {
+                let gap = self.draw.within(&[(0.0, 0.1), (0.0, 1.0), (0.0, self.window_s / 2.0)]);
+                (quit.at_start, quit.at_s) = (false, Some(rounded(quit.at_s.unwrap_or(0.0) + gap)));
+            }
+            self.faults.push(Fault { seats: seat.into(), ..quit.clone() });
+        }
+        self.faults.retain(|fault| !fault.seats.is_empty());
+        "leaving"
     }
 
     /// Lies and crashes together, within what can be survived: one liar while four seats remain, or

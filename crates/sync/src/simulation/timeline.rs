@@ -16,6 +16,8 @@ pub struct Limits {
     pub frontier: Frame,
     /// Whose inputs were dropped in the next frame to settle.
     pub dropped: Seats,
+    /// The game is not told of what is settled.
+    pub muted: bool,
 }
 
 /// What one unit of work did.
@@ -121,7 +123,7 @@ impl<G: Game> Timeline<G> {
             *budget = left;
         }
         if settling {
-            self.settle(game, inputs(self.settled + 1), limits.dropped);
+            self.settle(game, inputs(self.settled + 1), limits);
             Progress::Settled
         } else {
             self.guess(game, inputs(self.head() + 1));
@@ -129,7 +131,7 @@ impl<G: Game> Timeline<G> {
         }
     }
 
-    fn settle(&mut self, game: &mut G, inputs: FrameInputs, dropped: Seats) {
+    fn settle(&mut self, game: &mut G, inputs: FrameInputs, Limits { dropped, muted, .. }: Limits) {
         self.settled = self.settled + 1;
         let typed = &typed::<G>(&inputs)[..self.seats];
         match self.guesses.pop_front() {
@@ -142,10 +144,12 @@ impl<G: Game> Timeline<G> {
                 game.step(&mut self.state, self.settled, typed);
             }
         }
-        if !dropped.is_empty() {
+        if !dropped.is_empty() && !muted {
             game.notice(Event::Dropped { frame: self.settled, seats: dropped });
         }
-        game.settled(self.settled, typed, &self.state);
+        if !muted {
+            game.settled(self.settled, typed, &self.state);
+        }
         self.over = game.ranking(&self.state).is_some();
         if self.over {
             self.guesses.clear();

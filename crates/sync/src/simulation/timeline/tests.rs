@@ -18,8 +18,12 @@ impl Run {
 
     /// Gives the settled frame, the head and what is left of the budget.
     fn advance(&mut self, target: i32, frontier: i32, change: i32, mut budget: u32) -> [i32; 3] {
-        let limits =
-            Limits { target: Frame(target), frontier: Frame(frontier), dropped: Seats::NONE };
+        let limits = Limits {
+            target: Frame(target),
+            frontier: Frame(frontier),
+            dropped: Seats::NONE,
+            muted: false,
+        };
         while let Progress::Settled | Progress::Guessed =
             self.0.advance(&mut self.1, limits, inputs(change), &mut budget)
         {}

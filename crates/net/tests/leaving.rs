@@ -1,0 +1,130 @@
+//! Every way to be rid of a player is polite, but for `abandon`.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::thread;
+use std::time::Duration;
+
+use skidline_net::{DataFolder, Player, RosterFile, Threads, Udp, fresh_key, fresh_life};
+use skidline_sync::{
+    Config, Ending, Frame, Game, Outcome, Roster, Seat, Seats, Setup, Statement, Status,
+};
+use tempfile::TempDir;
+
+/// The lowest seat wins after five seconds. It keeps the last frame that it was told is final.
+struct Stroll {
+    seats: usize,
+    heard: Frame,
+}
+
+impl Game for Stroll {
+    type State = i32;
+    type Input = bool;
+
+    fn start(&mut self) -> i32 {
+        0
+    }
+    fn step(&mut self, frames: &mut i32, _: Frame, _: &[Option<bool>]) {
+        *frames += 1;
+    }
+    fn save(&self, frames: &i32, out: &mut Vec<u8>) {
+        out.extend(frames.to_le_bytes());
+    }
+    fn load(&self, bytes: &[u8]) -> Option<i32> {
+        bytes.try_into().ok().map(i32::from_le_bytes)
+    }
+    fn ranking(&self, frames: &i32) -> Option<Vec<Seat>> {
+        (*frames >= 300).then(|| Seats::first(self.seats).iter().collect())
+    }
+    fn settled(&mut self, frame: Frame, _: &[Option<bool>], _: &i32) {
+        self.heard = frame;
+    }
+}
+
+fn players<const N: usize>(folder: &TempDir, threads: Threads) -> [Player<Stroll>; N] {
+    let seats = [(); N].map(|()| (fresh_key(), UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let roster = RosterFile {
+        roster: Roster::new("stroll", &seats.each_ref().map(|it| it.0.public())).unwrap(),
+        addresses: seats.iter().map(|it| it.1.local_addr().ok()).collect(),
+    };
+    seats.map(|(key, socket)| {
+        let data = DataFolder::open(&folder.path().join(key.public().to_string())).unwrap();
+        let udp = Udp::new(socket, roster.routes(&BTreeMap::new())).unwrap();
+        let config = Config { rejoin_window: Duration::from_secs(2), ..Config::default() };
+        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, fresh_life()) };
+        Player::start(Stroll { seats: N, heard: Frame::START }, setup, udp, data, threads).unwrap()
+    })
+}
+
+fn play(mut player: Player<Stroll>, until: impl Fn(&Player<Stroll>) -> bool) -> Player<Stroll> {
+    while !until(&player) {
+        assert!(!player.is_done(), "it ended too soon: {:?}", player.ending());
+        player.refresh(true).unwrap();
+        thread::sleep(Duration::from_millis(8));
+    }
+    player
+}
+
+fn play_to(player: Player<Stroll>, frame: i32) -> Player<Stroll> {
+    play(player, |it| it.view().frame >= Frame(frame))
+}
+
+fn result(player: Player<Stroll>) -> (Vec<usize>, Statement) {
+    let player = play(player, Player::is_done);
+    let result = player.ending().and_then(Ending::result).expect("a result");
+    let statement = result.verify(player.roster()).unwrap();
+    let Outcome::Finished { ranking, .. } = &statement.outcome else { panic!() };
+    (ranking.iter().map(|seat| seat.index()).collect(), statement)
+}
+
+#[test]
+fn a_duellist_who_is_dropped_leaves_politely_and_the_other_wins() {
+    for threads in [Threads::Two, Threads::One] {
+        let folder = tempfile::tempdir().unwrap();
+        let [leaver, other] = players(&folder, threads);
+        thread::scope(|scope| {
+            scope.spawn(|| drop(play_to(leaver, 30)));
+            assert_eq!(result(other).0, [1, 0]);
+        });
+    }
+}
+
+#[test]
+fn a_leaver_votes_a_crashed_seat_out_before_it_goes_and_its_game_hears_nothing_of_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let [leaver, crasher, other] = players(&folder, Threads::Two);
+    thread::scope(|scope| {
+        scope.spawn(|| play_to(crasher, 10).abandon());
+        scope.spawn(|| {
+            let mut leaver = play_to(leaver, 40);
+            let heard = leaver.game().heard;
+            leaver.close().unwrap();
+            assert_eq!((leaver.ending(), leaver.game().heard), (Some(&Ending::Left), heard));
+            assert!(leaver.view().frame > heard + 60);
+        });
+        assert_eq!(result(other).0, [2, 0, 1]);
+    });
+}
+
+#[test]
+fn a_player_closes_in_the_background_even_in_the_lobby() {
+    let folder = tempfile::tempdir().unwrap();
+    let [leaver, other] = players(&folder, Threads::Two);
+    assert_eq!(leaver.view().status, Status::Lobby);
+    let closing = leaver.close_in_background().unwrap();
+    let (ranking, statement) = result(other);
+    assert_eq!((ranking, statement.removed.len()), (vec![1, 0], 1));
+    assert_eq!(closing.wait().unwrap(), Some(Ending::Left));
+}
+
+#[test]
+fn a_duellist_who_abandons_its_stay_gives_no_win() {
+    let folder = tempfile::tempdir().unwrap();
+    let [quitter, other] = players(&folder, Threads::Two);
+    thread::scope(|scope| {
+        scope.spawn(|| play_to(quitter, 30).close_in_background().unwrap().abandon());
+        let other = play(other, |it| it.obstacle().is_some() && it.view().frame > Frame(0));
+        assert_eq!(other.ending(), None);
+        other.abandon();
+    });
+}
