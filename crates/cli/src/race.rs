@@ -5,7 +5,7 @@ pub mod floor;
 
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use skidline_lab::figures::Figure;
 use skidline_lab::record::race_name;
 use skidline_lab::report::Summary;
@@ -42,6 +42,8 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
         }
     };
     let plans: Vec<_> = (0..run.races).map(|race| run.plan(race)).collect();
+    let has_twins = plans.iter().any(|plan| !plan.scenario.twinned().is_empty());
+    ensure!(!has_twins, "views: only `sim` can give a seat several processes");
     #[cfg(target_os = "linux")]
     let floor = args.floor.then(|| floor::Floor::start(&plans)).transpose()?;
     let Some(troubles) = launcher::run(plans, folder, &interrupt)? else {

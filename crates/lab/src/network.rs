@@ -22,7 +22,7 @@ use rand_xoshiro::SplitMix64;
 use skidline_sync::{MAX_SEATS, PerSeat, Seat, Seats, Time};
 
 use crate::plan::Plan;
-use crate::scenario::{Fault, FaultKind, millis};
+use crate::scenario::{Fault, millis};
 use crate::seed::Dice;
 use clumps::Clumps;
 pub use queue::Queue;
@@ -133,10 +133,7 @@ impl Network {
         self.faults[index].1 = on;
         let active = || self.faults.iter().filter(|(_, on)| *on).map(|(fault, _)| fault);
         for to in Seats::ALL {
-            let delays = |fault: &&Fault| {
-                fault.kind == FaultKind::Delay
-                    && (fault.seats.contains(self.from) || fault.seats.contains(to))
-            };
+            let delays = |fault: &&Fault| fault.delays(self.from, to);
             self.links[to].cut = active().any(|fault| fault.cuts(self.from, to));
             self.links[to].fault_delay = active().filter(delays).map(Fault::span).sum();
         }

@@ -10,6 +10,7 @@ mod rule;
 mod setting;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod validate;
 
 use std::path::{Path, PathBuf};
@@ -317,11 +318,11 @@ impl Scenario {
 
     /// The steady seats whose tables, if they have any, give them nothing but a clock or a display.
     pub fn bystanders(&self) -> Seats {
-        let plain = |seat| {
-            SeatSpec { clock_ppm: 0.0, display_hz: None, ..self.seat(seat) }
-                == SeatSpec::plain(seat)
-        };
-        self.steady().filter(plain)
+        self.steady().filter(|seat| self.has_plain_line(seat))
+    }
+
+    fn has_plain_line(&self, seat: Seat) -> bool {
+        SeatSpec { clock_ppm: 0.0, display_hz: None, ..self.seat(seat) } == SeatSpec::plain(seat)
     }
 
     /// The bystanders that have some other seat within the input delay and the rollback, one way,

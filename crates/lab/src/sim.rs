@@ -5,24 +5,30 @@
 //! is busy for as long as its work is charged.
 
 mod batch;
+mod breach;
 mod faults;
 mod post;
 mod process;
 mod station;
+mod views;
 
 use std::time::Duration;
 
 use skidline_sync::wire::CheckedSignatures;
-use skidline_sync::{FRAMES_PER_SECOND, Node, PerSeat, Seat, Seats, Time};
+use skidline_sync::{FRAMES_PER_SECOND, Node, PerSeat, Seats, Time};
 
 use crate::plan::Plan;
+use crate::racer::{Book, Twin};
 use crate::record::Record;
 use crate::timetable::Timetable;
+pub(crate) use batch::run_judged;
 pub use batch::{RunError, run_many, run_one};
+pub use breach::{Breach, Ledger};
 use post::Post;
 pub use post::{Packet, Passage};
 pub use process::VirtualMachine;
 use station::Station;
+use views::Host;
 
 /// Runs one race to its end.
 pub fn run(plan: &Plan) -> Finished {
@@ -33,6 +39,9 @@ pub fn run(plan: &Plan) -> Finished {
 #[derive(Clone, Debug)]
 pub struct Finished {
     pub record: Record,
+    /// What the further twins left, from number 1 on.
+    pub twins: Vec<Record>,
+    pub ledger: Ledger,
     /// The seats whose processes were still running long after the race should have ended.
     pub hung: Seats,
 }
@@ -43,10 +52,14 @@ pub struct Sim<'a> {
     now: Time,
     limit: Time,
     timetable: Timetable,
-    stations: PerSeat<Station>,
+    stations: Vec<(Host, Station)>,
     post: Post<'a>,
     checked: CheckedSignatures,
-    record: Record,
+    /// For each number of a twin. The race's own is the first.
+    records: Vec<Record>,
+    honest: Seats,
+    twinned: Seats,
+    ledger: Ledger,
     /// Some peer has settled the last frame.
     finished: bool,
 }
@@ -63,17 +76,23 @@ impl<'a> Sim<'a> {
             now: Time(0),
             limit: time_limit(plan),
             timetable,
-            stations: PerSeat::default(),
+            stations: stations(plan),
             post: Post::new(plan),
             checked: CheckedSignatures::default(),
-            record: Record::new(plan.roster.clone(), Some(plan.scenario.to_toml())),
+            records: vec![
+                Record::new(plan.roster.clone(), Some(plan.scenario.to_toml()));
+                plan.scenario.twins()
+            ],
+            honest: plan.scenario.honest(),
+            twinned: plan.scenario.twinned(),
+            ledger: Ledger::default(),
             finished: false,
         }
     }
 
     /// Has the record keep each seat's replay. That changes nothing in the race.
     pub fn with_replays(mut self) -> Sim<'a> {
-        self.record.replays = Some(PerSeat::default());
+        self.records[0].replays = Some(PerSeat::default());
         self
     }
 
@@ -89,8 +108,10 @@ impl<'a> Sim<'a> {
 
     /// Does the next thing that is due. Returns false once the race is over or has hung.
     fn step(&mut self) -> bool {
-        let due = |(seat, station): (Seat, &Station)| Some((station.due(&self.post, seat)?, seat));
-        let wake_up = self.stations.iter().filter_map(due).min();
+        let due = |(index, (host, station)): (usize, &(Host, Station))| {
+            Some((station.due(&self.post, *host)?, index))
+        };
+        let wake_up = self.stations.iter().enumerate().filter_map(due).min();
         let next = self.timetable.due().into_iter().chain(wake_up.map(|(at, _)| at)).min();
         if next.is_some_and(|next| self.post.queue_next(next)) {
             return true;
@@ -101,9 +122,10 @@ impl<'a> Sim<'a> {
                 self.now = self.now.max(at);
                 self.take_step();
             }
-            (_, Some((at, seat))) if at <= self.limit => {
+            (_, Some((at, index))) if at <= self.limit => {
                 self.now = self.now.max(at);
-                self.wake(seat);
+                self.wake(index);
+                return !self.has_only_twins_left();
             }
             _ => return false,
         }
@@ -113,16 +135,26 @@ impl<'a> Sim<'a> {
     /// Runs the rest of the race.
     pub fn finish(mut self) -> Finished {
         while self.step() {}
-        let hung = self
-            .plan
-            .roster
-            .seats()
-            .filter(|seat| self.stations[seat].due(&self.post, seat).is_some());
-        Finished { record: self.record, hung }
+        let running = self.stations.iter().filter(|(host, it)| it.due(&self.post, *host).is_some());
+        let running = running.map(|(host, _)| host.seat).collect();
+        let hung = if self.has_only_twins_left() { Seats::NONE } else { running };
+        Finished { record: self.records.remove(0), twins: self.records, ledger: self.ledger, hung }
     }
 
-    fn wake(&mut self, seat: Seat) {
-        let news = self.stations[seat].wake(self.now, seat, &mut self.post, &mut self.record);
+    /// Twins that were left behind would wait long for a quorum, and the rest would linger for them.
+    /// Nothing can come of that once every honest process has ended, so it is not run.
+    fn has_only_twins_left(&self) -> bool {
+        let is_racing =
+            |(host, it): &(Host, Station)| !self.twinned.contains(host.seat) && it.is_racing();
+        !self.twinned.is_empty()
+            && !self.stations.iter().any(is_racing)
+            && !self.timetable.expects_a_process()
+    }
+
+    fn wake(&mut self, index: usize) {
+        let (Host { seat, twin }, ref mut station) = self.stations[index];
+        let ledger = self.honest.contains(seat).then_some(&mut self.ledger);
+        let news = station.wake(self.now, seat, &mut self.post, &mut self.records[twin], ledger);
         // A wake-up that began later can end sooner.
         if news.showed && self.post.racing_since.is_none_or(|since| news.at < since) {
             self.post.racing_since = Some(news.at);
@@ -133,6 +165,19 @@ impl<'a> Sim<'a> {
             self.timetable.finished(news.at);
         }
     }
+}
+
+/// A machine for each seat, and one for each further twin.
+fn stations(plan: &Plan) -> Vec<(Host, Station)> {
+    let (scenario, mut stations) = (&plan.scenario, Vec::new());
+    for seat in plan.roster.seats() {
+        let book = scenario.twinned().contains(seat).then(Book::default);
+        for twin in 0..if book.is_some() { scenario.twins() } else { 1 } {
+            let station = Station::new(book.clone().map(|it| Twin::new(scenario, seat, twin, it)));
+            stations.push((Host { seat, twin }, station));
+        }
+    }
+    stations
 }
 
 /// Far longer than the race can take: many times its length, its faults, and every timeout.

@@ -35,7 +35,7 @@ pub struct SearchArgs {
     seed: u64,
     /// How many seats every race has [default: any number from 2 to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(2..=8))]
-    #[arg(conflicts_with = "adversary")]
+    #[arg(conflicts_with = "bases")]
     seats: Option<u8>,
     /// The folder to leave the scenario of each failure in, instead of printing it.
     #[arg(long, value_name = "DIR")]

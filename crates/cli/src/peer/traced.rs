@@ -87,7 +87,7 @@ impl Traced {
         life: Life,
         trace: TraceFile,
     ) -> Result<Traced> {
-        let setup = Setup { seat, restarts, life, checked: None };
+        let setup = Setup { seat, restarts, life, checked: None, twin: None };
         Ok(Traced { racer: Racer::new(plan, setup, RealMachine)?, trace, stamper: None })
     }
 

@@ -58,12 +58,15 @@ impl Gene {
 }
 
 impl Adversary {
-    pub fn new(rules: &[Rule], me: Seat) -> Adversary {
+    pub fn new(rules: &[Rule], me: Seat, twin: usize) -> Adversary {
         let gene = |rule: &Rule| {
             let (window, wares, repeat) = Default::default();
             Gene { rule: rule.clone(), window, wares, repeat }
         };
-        let genes = rules.iter().filter(|rule| rule.by.is_none_or(|by| by == me)).map(gene);
+        let is_mine = |rule: &&Rule| {
+            rule.by.is_none_or(|by| by == me) && rule.twin.is_none_or(|number| number == twin)
+        };
+        let genes = rules.iter().filter(is_mine).map(gene);
         Adversary { genes: genes.collect(), held: Vec::new(), kept: BTreeMap::new() }
     }
 
@@ -187,6 +190,6 @@ impl Cheat for Adversary {
     fn wake(&self, now: Time) -> Option<Wake> {
         let on_datagram = self.genes.iter().any(|gene| gene.rule.cue.is_some());
         let at = self.held.iter().map(|held| held.0).fold(now + REPEAT, Time::min);
-        Some(Wake { at, on_datagram })
+        (!self.genes.is_empty()).then_some(Wake { at, on_datagram })
     }
 }

@@ -50,6 +50,7 @@ pub(super) struct Mail {
     /// That of the last datagram heard, and how many the liar has slipped in beside such ones.
     incoming: Option<Header>,
     slipped: u32,
+    copied: u32,
 }
 
 impl Mail {
@@ -58,7 +59,13 @@ impl Mail {
             let [outgoing, incoming] = LinkKey::pair(context, key, me, seat)?;
             Some(Link { outgoing, incoming, header: None, last_sent: Vec::new() })
         };
-        Mail { links: PerSeat::from_fn(link), held: Vec::new(), incoming: None, slipped: 0 }
+        Mail {
+            links: PerSeat::from_fn(link),
+            held: Vec::new(),
+            incoming: None,
+            slipped: 0,
+            copied: 0,
+        }
     }
 
     pub fn open_incoming(&self, datagram: &[u8]) -> Option<(Header, Vec<Part>)> {
@@ -79,9 +86,19 @@ impl Mail {
     /// A datagram for the liar's own session, which seems to be one that the last had overtaken.
     /// Its stamp falls between two of that peer's beats.
     pub fn slip_in(&mut self, part: &Part) -> Option<Vec<u8>> {
-        let last = self.incoming?;
         self.slipped += 1;
-        let header = Header { stamp: last.stamp.wrapping_sub(16 + self.slipped % 64), ..last };
+        self.overtaken_by(16 + self.slipped % 64, part)
+    }
+
+    /// The same for a twin, which may hear nobody for long. It has more stamps than a link remembers.
+    pub fn slip_in_copy(&mut self, part: &Part) -> Option<Vec<u8>> {
+        self.copied += 1;
+        self.overtaken_by(80 + self.copied % 160, part)
+    }
+
+    fn overtaken_by(&self, stamps: u32, part: &Part) -> Option<Vec<u8>> {
+        let last = self.incoming?;
+        let header = Header { stamp: last.stamp.wrapping_sub(stamps), ..last };
         self.reseal_incoming(&header, std::slice::from_ref(part))
     }
 

@@ -22,6 +22,9 @@ impl Scenario {
         self.faults.retain_mut(|fault| {
             fault.seats = all_new(fault.seats);
             fault.others = fault.others.take().map(|it| it.into_iter().filter_map(new).collect());
+            for seats in fault.views.iter_mut().chain(&mut fault.hears) {
+                *seats = seats.iter().copied().filter_map(new).collect();
+            }
             fault.rules.retain(|rule| rule.by.is_none_or(|by| kept.contains(&by)));
             for rule in &mut fault.rules {
                 (rule.to, rule.about) = (all_new(rule.to), all_new(rule.about));

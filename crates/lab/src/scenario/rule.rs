@@ -18,6 +18,8 @@ pub struct Rule {
     pub to: Seats,
     /// The one liar that follows it. Left out, the whole gang does.
     pub by: Option<Seat>,
+    /// The one twin of each liar that follows it. Left out, they all do.
+    pub twin: Option<usize>,
     /// Its window first opens this long after the fault begins.
     #[serde(default, skip_serializing_if = "is_default")]
     pub from_ms: u32,
@@ -39,6 +41,27 @@ pub struct Rule {
     /// Made to every part that the rule alters or sends.
     #[serde(default, rename = "edit", skip_serializing_if = "Vec::is_empty")]
     pub edits: Vec<Edit>,
+}
+
+impl Rule {
+    /// A rule with every other key left out.
+    pub fn new(action: Action, part: PartKind) -> Rule {
+        Rule {
+            action,
+            part,
+            to: Seats::NONE,
+            by: None,
+            twin: None,
+            from_ms: 0,
+            for_ms: None,
+            every_ms: None,
+            cue: None,
+            ms: 0,
+            about: Seats::NONE,
+            form: 0,
+            edits: Vec::new(),
+        }
+    }
 }
 
 /// What a rule does while its window is open.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use skidline_sync::{MAX_SEATS, Seats};
 
 use super::{
-    ConfigSpec, Fault, FaultKind, GameSpec, NetworkSpec, Scenario, ScenarioError, SeatSpec,
+    ConfigSpec, Fault, FaultKind, GameSpec, Lie, NetworkSpec, Scenario, ScenarioError, SeatSpec,
 };
 
 type Checked = Result<(), ScenarioError>;
@@ -120,6 +120,13 @@ fn fault(fault: &Fault, everyone: Seats) -> Checked {
     let is_lie = fault.kind == FaultKind::Lie;
     require("lie", !is_lie || fault.lie.is_some(), "is missing")?;
     require("lie", is_lie || fault.lie.is_none(), "needs kind = \"lie\"")?;
+    let may_have_twins = fault.lie == Some(Lie::Adversary);
+    require("views", may_have_twins || fault.views.is_empty(), "needs lie = \"adversary\"")?;
+    require("views", fault.views.len() <= MAX_SEATS, "has more twins than a race has seats")?;
+    require("hears", fault.hears.len() <= fault.views.len(), "has more twins than views")?;
+    for (key, lists) in [("views", &fault.views), ("hears", &fault.hears)] {
+        require(key, lists.iter().flatten().all(|&seat| everyone.contains(seat)), NO_SUCH_SEAT)?;
+    }
     require("others", (fault.others() & fault.seats).is_empty(), "repeats one of seats")?;
     within("for_s", fault.for_s.unwrap_or(0.0), SECONDS)?;
     within("ms", fault.ms.unwrap_or(0.0), MILLISECONDS)?;

@@ -6,12 +6,15 @@
 mod breed;
 mod damage;
 mod genes;
+mod scenes;
 
 use std::collections::BTreeMap;
 
+use skidline_sync::MAX_SEATS;
+
 use super::draw::Draw;
 use crate::plan::Plan;
-use crate::scenario::{Action, PartKind, Scenario};
+use crate::scenario::{Action, Fault, PartKind, Scenario};
 use crate::seed::Seed;
 use breed::Genome;
 pub use damage::{Cost, Damage, Harm};
@@ -19,7 +22,9 @@ pub use damage::{Cost, Damage, Harm};
 /// One generation. It is fixed, so that nothing depends on the number of cores.
 const GENERATION: usize = 100;
 /// The share of races that begin afresh, once there are parents.
-const NEWCOMERS: f64 = 0.25;
+const NEWCOMERS: f64 = 0.4;
+/// The share of parents that are drawn from the races with a breach, once there are any.
+const FOLLOW_UPS: f64 = 0.5;
 
 /// One race that has been run.
 #[derive(Clone, Debug)]
@@ -35,9 +40,11 @@ pub struct Trial {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Niche {
-    /// The base, and what the race came to.
-    Course(usize, Option<Harm>, damage::Course),
-    /// Something that one of its rules does.
+    /// The number of seats, whether the race was calm, and what it came to.
+    Course(usize, bool, Option<Harm>, damage::Course),
+    /// The base of a calm race.
+    Base(usize),
+    /// Something that one of the rules of a calm race does.
     Trick(Action, PartKind),
 }
 
@@ -56,19 +63,18 @@ impl Search {
         Search { seed, bases, liars, races: 0, elites: BTreeMap::new() }
     }
 
-    /// Short races on one continent and on four. With few liars, also one in which a seat restarts.
-    pub fn usual_bases(liars: usize) -> Vec<Scenario> {
+    /// Short races on one continent and on four, of every size at which the liars are a minority.
+    /// Half of them have eight seats, unless `seats` gives the size.
+    pub fn usual_bases(liars: usize, seats: Option<usize>) -> Vec<Scenario> {
         let metro = include_str!("../../../../scenarios/metro.toml");
         let world = include_str!("../../../../scenarios/world.toml");
-        let restart =
-            "\n[[fault]]\nkind = 'kill'\nseats = [4]\nat_s = 3\nfor_s = 1\ndisk = 'empty'";
-        let short = |name: &str, text: &str| {
+        let sizes = (2 * liars + 1..=MAX_SEATS).filter(|&size| seats.is_none_or(|it| it == size));
+        let base = |text: &str, size: usize| {
             let scenario = Scenario::parse(text).expect("the project's scenarios are valid");
-            Scenario { name: name.into(), weight: 1.0, seconds: 12.0, ..scenario }
+            let weight = if size == MAX_SEATS { MAX_SEATS - 2 * liars - 1 } else { 1 } as f64;
+            Scenario { weight, seconds: 8.0, ..scenario }.among(size, Seed(size as u64))
         };
-        let mut bases = vec![short("metro", metro), short("world", world)];
-        bases.extend((liars < 3).then(|| short("restart", &format!("{metro}{restart}"))));
-        bases
+        sizes.flat_map(|size| [base(metro, size), base(world, size)]).collect()
     }
 
     /// Breeds up to `most` races, has `run` give the damage of each in order, and learns from them.
@@ -103,7 +109,7 @@ impl Search {
         let [mother, father] = [(); 2].map(|()| self.parent(draw));
         let mut child = mother.genome.clone();
         let mut inherited = mother.damage.harm;
-        if draw.chance(0.3) {
+        if draw.chance(0.3) && mother.plan.seats() == father.plan.seats() {
             child.cross(draw, &father.genome);
             inherited = inherited.max(father.damage.harm);
         }
@@ -113,7 +119,12 @@ impl Search {
 
     /// The worse of two, by the cost that the first is kept for.
     fn parent(&self, draw: &mut Draw) -> &Trial {
-        let elites = Vec::from_iter(&self.elites);
+        let mut elites = Vec::from_iter(&self.elites);
+        // One breach is often a step from a worse one.
+        let has_breach = |it: &Trial| matches!(it.damage.harm, Some(Harm::Breach(_)));
+        if draw.chance(FOLLOW_UPS) && self.elites.values().any(has_breach) {
+            elites.retain(|(_, trial)| has_breach(trial));
+        }
         let [(&(_, cost), first), (_, second)] = [(); 2].map(|()| draw.one_of(&elites));
         if second.damage[cost] > first.damage[cost] { second } else { first }
     }
@@ -122,13 +133,14 @@ impl Search {
         let Trial { genome, damage, .. } = trial;
         let tricks = genome.rules.iter().map(|rule| Niche::Trick(rule.action, rule.part));
         // A race that does harm is bred from, but must not take over the niches of the others.
-        let tricks = tricks.filter(|_| damage.harm.is_none());
-        let course = Niche::Course(genome.base, damage.harm, damage.course);
+        let tricks = tricks.chain([Niche::Base(genome.base)]);
+        let tricks = tricks.filter(|_| damage.harm.is_none() && damage.is_calm);
+        let seats = trial.plan.scenario.players;
+        let course = Niche::Course(seats, damage.is_calm, damage.harm, damage.course);
         for niche in tricks.chain([course]) {
             for cost in Cost::ALL {
-                // Each rule has to earn its place.
-                let merit =
-                    |it: &Trial| it.damage[cost] * 0.97_f64.powi(it.genome.rules.len() as i32);
+                // Each gene has to earn its place.
+                let merit = |it: &Trial| it.damage[cost] * 0.97_f64.powi(it.genome.len() as i32);
                 if self.elites.get(&(niche, cost)).is_none_or(|elite| merit(trial) > merit(elite)) {
                     self.elites.insert((niche, cost), trial.clone());
                 }
@@ -137,23 +149,23 @@ impl Search {
     }
 }
 
-/// Leaves out whatever rules and edits it can while `fails` still holds. The seed stays.
+/// Leaves out whatever faults, rules and edits it can while `fails` still holds. The seed stays.
 pub fn shrink(mut plan: Plan, fails: impl Fn(&Plan) -> bool) -> Plan {
-    let Some(fault) = plan.scenario.faults.len().checked_sub(1) else { return plan };
-    for index in (0..plan.scenario.faults[fault].rules.len()).rev() {
-        let edits = plan.scenario.faults[fault].rules[index].edits.len();
-        for edit in [None].into_iter().chain((0..edits).rev().map(Some)) {
-            let mut smaller = plan.clone();
-            let rules = &mut smaller.scenario.faults[fault].rules;
-            match edit {
-                Some(edit) => drop(rules[index].edits.remove(edit)),
-                None => drop(rules.remove(index)),
+    let attempt = |plan: &mut Plan, change: &dyn Fn(&mut Vec<Fault>)| {
+        let mut smaller = plan.clone();
+        change(&mut smaller.scenario.faults);
+        fails(&smaller).then(|| *plan = smaller).is_some()
+    };
+    for fault in (0..plan.scenario.faults.len()).rev() {
+        if attempt(&mut plan, &|faults| drop(faults.remove(fault))) {
+            continue;
+        }
+        for rule in (0..plan.scenario.faults[fault].rules.len()).rev() {
+            if attempt(&mut plan, &|faults| drop(faults[fault].rules.remove(rule))) {
+                continue;
             }
-            if fails(&smaller) {
-                plan = smaller;
-                if edit.is_none() {
-                    break;
-                }
+            for edit in (0..plan.scenario.faults[fault].rules[rule].edits.len()).rev() {
+                attempt(&mut plan, &|faults| drop(faults[fault].rules[rule].edits.remove(edit)));
             }
         }
     }

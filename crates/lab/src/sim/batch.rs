@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::{panic, thread};
 
-use super::Sim;
+use super::{Breach, Ledger, Sim};
 use crate::check::{Promise, Violation};
 use crate::plan::Plan;
 use crate::record::{BadFile, race_name};
@@ -65,6 +65,15 @@ pub fn run_many(
 
 /// Runs and checks race number `race` of a run.
 pub fn run_one(race: usize, plan: &Plan, out: Option<&Path>) -> Result<Report, RunError> {
+    run_judged(race, plan, out).map(|(report, ..)| report)
+}
+
+/// The same, with the worst breach among the report's violations, and the honest logs.
+pub(crate) fn run_judged(
+    race: usize,
+    plan: &Plan,
+    out: Option<&Path>,
+) -> Result<(Report, Option<Breach>, Ledger), RunError> {
     let run = || match out {
         Some(_) => Sim::new(plan).with_replays().finish(),
         None => super::run(plan),
@@ -75,12 +84,19 @@ pub fn run_one(race: usize, plan: &Plan, out: Option<&Path>) -> Result<Report, R
         seed: plan.seed.0,
     })?;
     if let Some(out) = out {
-        finished.record.write(&out.join(race_name(race)))?;
+        let folder = out.join(race_name(race));
+        finished.record.write(&folder)?;
+        for (number, record) in (1..).zip(&finished.twins) {
+            record.write(&folder.join(format!("twin-{number}")))?;
+        }
     }
     let mut report = Report::of(&finished.record)?;
     report.verdict.violations.extend((finished.hung & plan.scenario.honest()).iter().map(|seat| {
         let what = "its process was still running at the simulator's time limit".into();
         Violation { promise: Promise::Ending, seat: Some(seat), frame: None, what }
     }));
-    Ok(report)
+    let (breaches, violations): (Vec<_>, Vec<_>) = finished.breaches(plan).into_iter().unzip();
+    report.verdict.violations.splice(..0, violations);
+    report.verdict.violations.sort_by_key(|violation| violation.promise);
+    Ok((report, breaches.into_iter().max(), finished.ledger))
 }

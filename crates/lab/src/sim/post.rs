@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use skidline_sync::{Node, PerSeat, Seat, Time};
 
+use super::views::{Host, Views};
 use crate::network::{Lane, Network, Queue};
 use crate::plan::Plan;
+use crate::scenario::Fault;
 
 /// A socket's buffer as Linux gives it when asked for more than its default limit.
 const SOCKET_BYTES: usize = 2 * 212_992;
@@ -73,18 +75,23 @@ pub(super) struct Datagram {
     number: u64,
     pub source: Address,
     destination: Address,
+    /// Which of the twins there it is for.
+    twin: usize,
     pub bytes: Vec<u8>,
 }
 
 type Tap<'a> = dyn FnMut(Packet) -> Passage + 'a;
 type Probe<'a> = dyn FnMut(&Node, &[u8]) + 'a;
 
-#[derive(Default)]
 pub(super) struct Post<'a> {
     pub tap: Option<Box<Tap<'a>>>,
     pub probe: Option<Box<Probe<'a>>>,
     pub racing_since: Option<Time>,
-    inboxes: PerSeat<Inbox>,
+    views: Views,
+    /// For each number of a twin.
+    inboxes: Vec<PerSeat<Inbox>>,
+    /// How often each seat has moved.
+    moves: PerSeat<u32>,
     downlinks: PerSeat<Option<Queue>>,
     /// On their way to a downlink's queue, which must take them in the order they get there.
     approaching: BinaryHeap<Reverse<Datagram>>,
@@ -95,7 +102,6 @@ pub(super) struct Post<'a> {
 
 #[derive(Default)]
 struct Inbox {
-    moves: u32,
     in_flight: BinaryHeap<Reverse<Datagram>>,
     socket: VecDeque<Datagram>,
     socket_bytes: usize,
@@ -103,10 +109,22 @@ struct Inbox {
 
 impl Post<'_> {
     pub fn new(plan: &Plan) -> Self {
-        Post { downlinks: PerSeat::from_fn(|seat| Queue::downlink(plan, seat)), ..Post::default() }
+        Post {
+            tap: None,
+            probe: None,
+            racing_since: None,
+            views: Views::new(&plan.scenario),
+            inboxes: (0..plan.scenario.twins()).map(|_| PerSeat::default()).collect(),
+            moves: PerSeat::default(),
+            downlinks: PerSeat::from_fn(|seat| Queue::downlink(plan, seat)),
+            approaching: BinaryHeap::new(),
+            count: 0,
+            spare: Vec::new(),
+        }
     }
 
-    pub fn set_fault(&mut self, now: Time, index: usize, on: bool) {
+    pub fn set_fault(&mut self, now: Time, index: usize, fault: &Fault, on: bool) {
+        self.views.set_fault(index, fault, on);
         self.downlinks.0.iter_mut().flatten().for_each(|queue| queue.set_fault(now, index, on));
     }
 
@@ -118,7 +136,9 @@ impl Post<'_> {
         let Reverse(datagram) = PeekMut::pop(next);
         let (seat, len) = (datagram.destination.seat, datagram.bytes.len());
         match self.downlinks[seat].as_mut().and_then(|queue| queue.pass(datagram.due, len)) {
-            Some(due) => self.inboxes[seat].in_flight.push(Reverse(Datagram { due, ..datagram })),
+            Some(due) => self.inboxes[datagram.twin][seat]
+                .in_flight
+                .push(Reverse(Datagram { due, ..datagram })),
             None => self.recycle(datagram.bytes),
         }
         true
@@ -140,19 +160,26 @@ impl Post<'_> {
         &mut self,
         now: Time,
         sent: Time,
-        from: Seat,
+        from: Host,
         destination: Address,
         Outgoing { lane, to, bytes }: Outgoing,
         network: &mut Network,
     ) {
+        if !self.views.tells(from, to) {
+            return self.recycle(bytes);
+        }
         let racing_for = self.racing_since.map(|since| sent - since);
-        let packet = Packet { sent, racing_for, from, to, bytes: &bytes };
+        let packet = Packet { sent, racing_for, from: from.seat, to, bytes: &bytes };
         let passage = self.tap.as_mut().map_or(Passage::Pass, |tap| tap(packet));
         let mut carry = |lane, bytes: &[u8]| {
             for delivery in network.send(sent, to, bytes.len(), lane) {
-                let mut copy = self.copy(bytes);
-                delivery.damage(&mut copy);
-                self.launch(delivery.due, from, destination, copy);
+                for twin in 0..self.inboxes.len() {
+                    if self.views.hears(Host { seat: to, twin }, from) {
+                        let mut copy = self.copy(bytes);
+                        delivery.damage(&mut copy);
+                        self.launch(delivery.due, from.seat, (destination, twin), copy);
+                    }
+                }
             }
         };
         if passage != Passage::Drop {
@@ -163,58 +190,64 @@ impl Post<'_> {
         }
         self.recycle(bytes);
         // Or datagrams would pile up without limit for a seat that never reads.
-        self.land(now, destination.seat);
+        (0..self.inboxes.len()).for_each(|twin| self.land(now, Host { seat: to, twin }));
     }
 
-    /// When the next datagram for `seat` arrives, or arrived.
-    pub fn next_arrival(&self, seat: Seat) -> Option<Time> {
-        let inbox = &self.inboxes[seat];
+    /// When the next datagram for `host` arrives, or arrived.
+    pub fn next_arrival(&self, host: Host) -> Option<Time> {
+        let inbox = &self.inboxes[host.twin][host.seat];
         let next = inbox.socket.front().or_else(|| inbox.in_flight.peek().map(|next| &next.0));
         next.map(|datagram| datagram.due)
     }
 
-    /// Takes the oldest datagram from the socket of `seat`.
-    pub fn receive(&mut self, now: Time, seat: Seat) -> Option<Datagram> {
-        self.land(now, seat);
-        let inbox = &mut self.inboxes[seat];
+    /// Takes the oldest datagram from the socket of `host`.
+    pub fn receive(&mut self, now: Time, host: Host) -> Option<Datagram> {
+        self.land(now, host);
+        let inbox = &mut self.inboxes[host.twin][host.seat];
         let datagram = inbox.socket.pop_front()?;
         inbox.socket_bytes -= datagram.bytes.len() + SOCKET_OVERHEAD;
         Some(datagram)
     }
 
     /// Loses what has arrived so far: a new process has a new socket.
-    pub fn clear_socket(&mut self, now: Time, seat: Seat) {
-        while let Some(datagram) = self.receive(now, seat) {
+    pub fn clear_socket(&mut self, now: Time, host: Host) {
+        while let Some(datagram) = self.receive(now, host) {
             self.recycle(datagram.bytes);
         }
     }
 
     /// Gives `seat` a new address. Whatever goes to an older one is lost.
     pub fn move_house(&mut self, seat: Seat) {
-        self.inboxes[seat].moves += 1;
+        self.moves[seat] += 1;
     }
 
     fn address(&self, seat: Seat) -> Address {
-        Address { seat, moves: self.inboxes[seat].moves }
+        Address { seat, moves: self.moves[seat] }
     }
 
-    fn launch(&mut self, due: Time, from: Seat, destination: Address, bytes: Vec<u8>) {
+    fn launch(
+        &mut self,
+        due: Time,
+        from: Seat,
+        (destination, twin): (Address, usize),
+        bytes: Vec<u8>,
+    ) {
         self.count += 1;
         let (number, source) = (self.count, self.address(from));
-        let datagram = Datagram { due, number, source, destination, bytes };
+        let datagram = Datagram { due, number, source, destination, twin, bytes };
         match self.downlinks[destination.seat] {
             Some(_) => self.approaching.push(Reverse(datagram)),
-            None => self.inboxes[destination.seat].in_flight.push(Reverse(datagram)),
+            None => self.inboxes[twin][destination.seat].in_flight.push(Reverse(datagram)),
         }
     }
 
     /// Moves what has arrived by `now` into the socket, as far as it fits.
-    fn land(&mut self, now: Time, seat: Seat) {
-        let inbox = &mut self.inboxes[seat];
+    fn land(&mut self, now: Time, Host { seat, twin }: Host) {
+        let inbox = &mut self.inboxes[twin][seat];
         while let Some(next) = inbox.in_flight.peek_mut().filter(|next| next.0.due <= now) {
             let Reverse(datagram) = PeekMut::pop(next);
             let filled = inbox.socket_bytes + datagram.bytes.len() + SOCKET_OVERHEAD;
-            if datagram.destination.moves == inbox.moves && filled <= SOCKET_BYTES {
+            if datagram.destination.moves == self.moves[seat] && filled <= SOCKET_BYTES {
                 inbox.socket_bytes = filled;
                 inbox.socket.push_back(datagram);
             } else {

@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use skidline_sync::{PerSeat, Seat, Tick, Time, Wake};
+use skidline_sync::{PerSeat, Tick, Time, Wake};
 
 use super::post::{Address, Outgoing, Post};
+use super::views::Host;
 use crate::network::Network;
 use crate::plan::Plan;
-use crate::racer::{Driver, Machine, Racer, Setup};
+use crate::racer::{Driver, Machine, Racer, Setup, Twin};
 use crate::record::FaultLine;
 use crate::seed::{Dice, exponential};
 
@@ -69,9 +70,11 @@ pub(super) struct Process {
     pub racer: Racer<VirtualMachine>,
     /// Its trace has its `end`, and it only lingers.
     pub ended: bool,
+    /// How many entries of its log the ledger has seen.
+    pub logged: usize,
     machine: VirtualMachine,
     game: Option<GameThread>,
-    seat: Seat,
+    host: Host,
     network: Network,
     /// Where it believes each seat lives.
     routes: PerSeat<Address>,
@@ -110,15 +113,17 @@ impl Process {
             (setup.seat, VirtualMachine::at(now), VirtualMachine::at(now));
         let (network, scheduler) =
             (Network::new(plan, seat, setup.restarts), Scheduler::new(plan, &setup));
+        let host = Host { seat, twin: setup.twin.as_ref().map_or(0, Twin::number) };
         let mut racer =
             Racer::new(plan, setup, machine.clone()).expect("a plan's keys are in its roster");
         let game = racer.split_off(thread.clone());
         Process {
             racer,
             ended: false,
+            logged: 0,
             machine,
             game: game.map(|driver| GameThread { driver, machine: thread, due: now }),
-            seat,
+            host,
             network,
             routes: PerSeat::from_fn(Address::original),
             leads: PerSeat::default(),
@@ -177,9 +182,9 @@ impl Process {
             let (Outgoing { lane, to, .. }, route) = (&outgoing, self.routes[outgoing.to]);
             if let Some(lead) = self.leads[*to] {
                 let copy = Outgoing { lane: *lane, to: *to, bytes: post.copy(&outgoing.bytes) };
-                post.send(now, sent, self.seat, Address::of(*to, lead), copy, &mut self.network);
+                post.send(now, sent, self.host, Address::of(*to, lead), copy, &mut self.network);
             }
-            post.send(now, sent, self.seat, route, outgoing, &mut self.network);
+            post.send(now, sent, self.host, route, outgoing, &mut self.network);
         }
         self.leads = PerSeat::from_fn(|it| self.racer.locate(it, Some(self.routes[it].socket())));
         self.wake = tick.wake.unwrap_or(self.wake);
@@ -193,7 +198,7 @@ impl Process {
     /// Reads datagrams until there are none or the budget is spent. Says whether it was spent.
     fn drain(&mut self, now: Time, post: &mut Post) -> bool {
         let deadline = now + DRAIN_BUDGET;
-        while let Some(datagram) = post.receive(now, self.seat) {
+        while let Some(datagram) = post.receive(now, self.host) {
             if let Some(sender) = self.racer.receive(datagram.due, &datagram.bytes) {
                 self.routes[sender] = datagram.source;
             }

@@ -1,18 +1,21 @@
-//! One seat's simulated machine: a disk, and at most one process.
+//! One seat's simulated machine, or one of its twins': a disk, and at most one process.
 
 use skidline_sync::wire::CheckedSignatures;
 use skidline_sync::{RaceResult, Seat, Status, Time};
 
+use super::Ledger;
 use super::post::Post;
 use super::process::Process;
+use super::views::Host;
 use crate::plan::Plan;
-use crate::racer::Setup;
+use crate::racer::{Setup, Twin};
 use crate::record::{FaultLine, Record};
 use crate::scenario::{Disk, FaultKind};
 use crate::trace::{End, Entry, Line, Outcome};
 
 #[derive(Default)]
 pub(super) struct Station {
+    twin: Option<Twin>,
     process: Option<Box<Process>>,
     /// How many processes it has had.
     lives: usize,
@@ -33,10 +36,19 @@ pub(super) struct News {
 }
 
 impl Station {
+    pub fn new(twin: Option<Twin>) -> Station {
+        Station { twin, ..Station::default() }
+    }
+
     /// When its process next runs, if it has one that isn't paused. That may be overdue.
-    pub fn due(&self, post: &Post, seat: Seat) -> Option<Time> {
+    pub fn due(&self, post: &Post, host: Host) -> Option<Time> {
         let process = self.process.as_ref().filter(|_| self.pauses == 0)?;
-        Some(process.due(post.next_arrival(seat)))
+        Some(process.due(post.next_arrival(host)))
+    }
+
+    /// Whether it has a process that has yet to end.
+    pub fn is_racing(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.ended)
     }
 
     /// Starts a process. One that finds a valid result on the disk reports it and ends.
@@ -58,7 +70,8 @@ impl Station {
             return trace.push(Line { t: now.0, entry: Entry::End(end) });
         }
         let life = plan.life(seat, restarts);
-        let setup = Setup { seat, restarts, life, checked: Some(checked.clone()) };
+        let setup =
+            Setup { seat, restarts, life, checked: Some(checked.clone()), twin: self.twin.clone() };
         let mut process = Process::new(now, plan, setup);
         if self.start_note.is_some() {
             process.racer.recall_start();
@@ -68,7 +81,14 @@ impl Station {
     }
 
     /// Runs the process, which is [due](Station::due).
-    pub fn wake(&mut self, now: Time, seat: Seat, post: &mut Post, record: &mut Record) -> News {
+    pub fn wake(
+        &mut self,
+        now: Time,
+        seat: Seat,
+        post: &mut Post,
+        record: &mut Record,
+        ledger: Option<&mut Ledger>,
+    ) -> News {
         let process = self.process.as_mut().expect("only a process is ever due");
         if process.refresh(now) {
             return News { at: now, showed: false, finished: false };
@@ -76,6 +96,10 @@ impl Station {
         let tick = process.run(now, post);
         let (at, racer) = (process.busy_until(), &mut process.racer);
         record.traces[seat].extend(racer.lines());
+        if let Some(ledger) = ledger {
+            let log = racer.log();
+            ledger.note(seat, log, std::mem::replace(&mut process.logged, log.entries().len()));
+        }
         if let Some(replays) = &mut record.replays {
             replays[seat].extend(racer.take_replay());
         }

@@ -64,7 +64,7 @@ impl Race {
     pub fn tapped(plan: &Plan, tap: impl FnMut(Packet) -> Passage) -> Race {
         let mut sim = Sim::new(plan);
         sim.tap(tap);
-        let Finished { record, hung } = sim.finish();
+        let Finished { record, hung, .. } = sim.finish();
         let report = Report::of(&record).unwrap();
         // Shown if any later assertion fails.
         println!("# seed {}\n{}", plan.seed.0, plan.scenario.to_toml());

@@ -10,6 +10,7 @@ mod race;
 mod returns;
 mod splits;
 mod streams;
+mod twins;
 
 use race::{ALONE, FAR, GANGS, NEAR, Race, THREE, lie, removed_by, seat};
 use skidline_lab::figures::Figure;

@@ -176,7 +176,7 @@ impl Race {
         })
     }
 
-    pub fn checked(Finished { record, hung }: Finished, plan: Plan) -> Race {
+    pub fn checked(Finished { record, hung, .. }: Finished, plan: Plan) -> Race {
         let race = Race { report: Report::of(&record).unwrap(), record, plan };
         assert!(race.report.verdict.all_held(), "{}", race.report.verdict);
         assert_eq!(hung, Seats::NONE);

@@ -14,7 +14,7 @@ use super::{SearchArgs, announce, save};
 use crate::{Plan, Playable};
 
 /// Of each harm, this many finds are cut down and shown.
-const MOST_SHOWN: usize = 10;
+const MOST_SHOWN: usize = 5;
 /// A race that is cut down must still cost this share of what it did.
 const NEARLY: f64 = 0.95;
 
@@ -24,14 +24,14 @@ struct Finds {
     voids: usize,
     /// How many races did each harm, and the first that didn't inherit it.
     harms: BTreeMap<Harm, (usize, Vec<Trial>)>,
-    /// For each base.
+    /// For each base, among the races that nothing but lies befell.
     worst: BTreeMap<(String, Cost), Trial>,
 }
 
 impl Finds {
     fn add(&mut self, trial: Trial) {
         self.voids += usize::from(trial.damage.is_void);
-        for cost in Cost::ALL {
+        for cost in Cost::ALL.into_iter().filter(|_| trial.damage.is_calm) {
             let key = (trial.plan.scenario.name.clone(), cost);
             if self.worst.get(&key).is_none_or(|it| trial.damage[cost] > it.damage[cost]) {
                 self.worst.insert(key, trial.clone());
@@ -49,9 +49,10 @@ impl Finds {
 pub fn search<G: Playable>(args: &SearchArgs) -> Result<ExitCode> {
     let (races, liars) = (args.races.get(), usize::from(args.liars));
     let bases = match &args.bases[..] {
-        [] => Search::usual_bases(liars),
+        [] => Search::usual_bases(liars, args.seats.map(usize::from)),
         files => Scenario::load_all(files)?,
     };
+    ensure!(!bases.is_empty(), "--seats: {liars} liars are no minority of so few");
     for base in &bases {
         ensure!(base.steady().len() > liars, "{}: too few steady seats for the liars", base.name);
     }
@@ -64,13 +65,14 @@ pub fn search<G: Playable>(args: &SearchArgs) -> Result<ExitCode> {
     }
     show_harms::<G>(args, &finds)?;
     show_costs::<G>(args, &finds)?;
-    say!("{races} races, {} void with a liar named", finds.voids);
-    finds.harms.iter().for_each(|(harm, (count, _))| say!("{count} with {harm}"));
-    if finds.harms.is_empty() {
-        say!("none with a denied result, a broken promise or a benched rival");
-        return Ok(ExitCode::SUCCESS);
-    }
-    Ok(ExitCode::FAILURE)
+    let counts = finds.harms.iter().rev().map(|(harm, (count, shown))| {
+        format!("{count} with {harm} (first in race {})", shown[0].race)
+    });
+    let is_clean = finds.harms.is_empty();
+    let found = if is_clean { "nothing found".into() } else { Vec::from_iter(counts).join(", ") };
+    let (seed, voids) = (args.seed, finds.voids);
+    say!("{races} races, liars {liars}, seed {seed}, {voids} void with a liar named: {found}");
+    Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn damage<G: Playable>(plan: &Plan) -> Damage {
@@ -103,7 +105,7 @@ fn show_costs<G: Playable>(args: &SearchArgs, finds: &Finds) -> Result<()> {
                 std::fs::create_dir_all(&folder)?;
                 say!("    {}", save(&folder, trial.race, &plan, &line)?.display());
             }
-            None => say!("\n{}", &genome[genome.rfind("[[fault]]").unwrap_or(0)..]),
+            None => say!("\n{}", &genome[genome.find("[[fault]]").unwrap_or(0)..]),
         }
     }
     Ok(())

@@ -3,12 +3,14 @@
 use skidline_sync::{Seat, Seats};
 
 use super::genes::Table;
+use super::scenes::Scene;
 use crate::plan::Plan;
 use crate::scenario::{Fault, FaultKind, Lie, Rule, Scenario};
 use crate::search::draw::Draw;
 use crate::seed::Seed;
 
 const MOST_RULES: usize = 10;
+const MOST_SCENES: usize = 6;
 
 /// All that sets one race of the search apart.
 #[derive(Clone, Debug)]
@@ -16,7 +18,11 @@ pub(super) struct Genome {
     /// The index of its scenario.
     pub base: usize,
     pub rules: Vec<Rule>,
+    scenes: Vec<Scene>,
     gang: Seats,
+    spare: Seats,
+    /// How many processes each liar has in its scenes. With one there are no scenes.
+    twins: usize,
     /// Whether it begins in the lobby.
     at_start: bool,
     seed: Seed,
@@ -24,13 +30,20 @@ pub(super) struct Genome {
 
 impl Genome {
     pub fn random(draw: &mut Draw, bases: &[Scenario], liars: usize, seed: Seed) -> Genome {
-        let base = draw.count(0, bases.len() - 1);
-        let (gang, at_start) = (draw.seats(bases[base].steady(), liars), draw.chance(0.15));
-        let mut genome = Genome { base, rules: Vec::new(), gang, at_start, seed };
+        let base = by_weight(draw, bases);
+        let (steady, players) = (bases[base].steady(), bases[base].players);
+        let (gang, at_start) = (draw.seats(steady, liars), draw.chance(0.15));
+        let faulty = players - steady.len() + liars;
+        let spare = draw.seats(steady - gang, ((players - 1) / 2).saturating_sub(faulty));
+        let (twins, rules, scenes) = (draw.one_of(&[1, 2, 2, 2, 2, 3]), Vec::new(), Vec::new());
+        let mut genome = Genome { base, rules, scenes, gang, spare, twins, at_start, seed };
         let table = genome.table(draw, bases);
-        for _ in 0..draw.count(1, 4) {
+        if twins > 1 {
+            (0..draw.one_of(&[1, 2, 2, 3, 4])).for_each(|_| genome.add_scene(draw, table));
+        }
+        for _ in 0..if twins > 1 { draw.one_of(&[0, 0, 1]) } else { draw.count(1, 4) } {
             let rule = table.rule(draw);
-            genome.rules.extend(draw.chance(0.3).then(|| table.twin(draw, &rule)));
+            genome.rules.extend(draw.chance(0.3).then(|| table.counterpart(draw, &rule)));
             genome.rules.push(rule);
         }
         genome
@@ -44,7 +57,14 @@ impl Genome {
             rules: self.rules.clone(),
             ..Fault::new(FaultKind::Lie, self.gang)
         });
+        let rivals = scenario.everyone() - self.gang;
+        self.scenes.iter().for_each(|scene| scene.stage(&mut scenario, rivals));
         Plan::new(scenario, self.seed)
+    }
+
+    /// How many genes it has.
+    pub fn len(&self) -> usize {
+        self.rules.len() + self.scenes.len()
     }
 
     /// Takes over some rules of `other`, with the two gangs changing places in them.
@@ -67,11 +87,16 @@ impl Genome {
             self.seed = seed;
         }
         let base = draw.count(0, bases.len() - 1);
-        if draw.chance(0.1) && (self.gang - bases[base].steady()).is_empty() {
+        let seats = |base: usize| (bases[base].players, bases[base].steady());
+        if draw.chance(0.2) && seats(base) == seats(self.base) {
             self.base = base;
         }
         let table = self.table(draw, bases);
         for _ in 0..draw.one_of(&[1, 1, 2, 3]) {
+            if self.twins > 1 && draw.chance(0.75) {
+                self.mutate_scenes(draw, table);
+                continue;
+            }
             let index = draw.count(0, self.rules.len().saturating_sub(1));
             let Some(rule) = self.rules.get(index).cloned() else {
                 self.rules.push(table.rule(draw));
@@ -80,7 +105,7 @@ impl Genome {
             match draw.count(0, 9) {
                 0 | 1 => self.rules.push(table.rule(draw)),
                 2 => self.rules.push(Table { from_ms: rule.from_ms, ..table }.rule(draw)),
-                3 => self.rules.push(table.twin(draw, &rule)),
+                3 => self.rules.push(table.counterpart(draw, &rule)),
                 4 => drop(self.rules.remove(index)),
                 _ => table.nudge(draw, &mut self.rules[index]),
             }
@@ -90,11 +115,38 @@ impl Genome {
         }
     }
 
+    fn mutate_scenes(&mut self, draw: &mut Draw, table: Table) {
+        let index = draw.count(0, self.scenes.len() - 1);
+        match draw.count(0, 9) {
+            0..=2 if self.scenes.len() < MOST_SCENES => self.add_scene(draw, table),
+            0..=3 if self.scenes.len() > 1 => drop(self.scenes.remove(index)),
+            _ => table.restage(draw, &mut self.scenes[index]),
+        }
+    }
+
+    fn add_scene(&mut self, draw: &mut Draw, table: Table) {
+        let first = self.scenes.get(draw.count(0, self.scenes.len()));
+        let scene = match first {
+            Some(first) => table.sequel(draw, first),
+            None => table.scene(draw),
+        };
+        self.scenes.push(scene);
+    }
+
     fn table(&self, draw: &mut Draw, bases: &[Scenario]) -> Table {
         let base = &bases[self.base];
-        let all = base.steady() | base.named_by(|_| true);
         let race_ms = (base.seconds * 1e3) as u32;
         let from_ms = draw.count(0, race_ms as usize / 2) as u32;
-        Table { gang: self.gang, rivals: all - self.gang, race_ms, from_ms }
+        let Genome { gang, spare, twins, .. } = *self;
+        Table { gang, rivals: base.everyone() - gang, spare, twins, race_ms, from_ms }
     }
+}
+
+fn by_weight(draw: &mut Draw, bases: &[Scenario]) -> usize {
+    let mut left = draw.between(0.0, 1.0) * bases.iter().map(|base| base.weight).sum::<f64>();
+    let is_drawn = |base: &Scenario| {
+        left -= base.weight;
+        left < 0.0
+    };
+    bases.iter().position(is_drawn).unwrap_or(0)
 }

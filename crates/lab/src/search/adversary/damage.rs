@@ -3,21 +3,22 @@
 use std::fmt;
 use std::ops::Index;
 
-use skidline_sync::wire::quorum;
 use skidline_sync::{Outcome, Seats};
 
+use crate::check::Promise;
 use crate::figures::Figure;
 use crate::plan::Plan;
 use crate::report::Report;
-use crate::sim::run_one;
+use crate::scenario::{FaultKind, Scenario};
+use crate::sim::{Breach, Ledger, run_judged};
 
 /// What no liar may be able to do, from bad to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
-    /// A steady seat was suspended or removed, or had an input dropped.
+    /// With the network left alone, a steady seat was suspended or had an input dropped.
     BenchedRival,
     BrokenPromise,
-    DeniedResult,
+    Breach(Breach),
     Panic,
 }
 
@@ -26,7 +27,11 @@ impl fmt::Display for Harm {
         f.pad(match self {
             Harm::BenchedRival => "a benched rival",
             Harm::BrokenPromise => "a broken promise",
-            Harm::DeniedResult => "a denied result",
+            Harm::Breach(Breach::DeniedResult) => "a denied result",
+            Harm::Breach(Breach::RemovedRival) => "a removed rival",
+            Harm::Breach(Breach::FalseVoid) => "an honest key named",
+            Harm::Breach(Breach::ForkedLog) => "a forked log",
+            Harm::Breach(Breach::TwoResults) => "two results",
             Harm::Panic => "a panic",
         })
     }
@@ -48,16 +53,27 @@ impl Cost {
     }
 }
 
-/// Roughly how a race went: its suspensions, up to three, and whether anyone was removed.
-pub(super) type Course = (usize, bool);
+/// Roughly how a race went. The search keeps races of every course, so that it goes on to new ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Course {
+    is_void: bool,
+    has_removal: bool,
+    held: [bool; Promise::ALL.len()],
+    /// These three are counted in powers of two.
+    suspensions: u32,
+    rulings: u32,
+    rounds: u32,
+}
 
 /// The damage of one race. A void that names a liar is none.
 #[derive(Clone, Debug, Default)]
 pub struct Damage {
     pub harm: Option<Harm>,
-    /// The harm in detail, a line for each thing.
+    /// The harm in detail: a line or two for each promise that broke.
     pub details: String,
     pub is_void: bool,
+    /// Nothing but lies befell the race, so its costs are the liars' doing.
+    pub is_calm: bool,
     costs: [f64; 3],
     pub(super) course: Course,
 }
@@ -72,19 +88,35 @@ impl Index<Cost> for Damage {
 impl Damage {
     /// Runs the race.
     pub fn of(plan: &Plan) -> Damage {
-        match run_one(0, plan, None) {
-            Ok(report) => Damage::reported(&report, plan.scenario.steady(), plan.roster.seats()),
+        match run_judged(0, plan, None) {
+            Ok((report, breach, ledger)) => {
+                Damage::reported(&report, breach, &ledger, &plan.scenario)
+            }
             Err(_) => Damage { harm: Some(Harm::Panic), ..Damage::default() },
         }
     }
 
-    fn reported(report: &Report, steady: Seats, all: Seats) -> Damage {
+    fn reported(
+        report: &Report,
+        breach: Option<Breach>,
+        ledger: &Ledger,
+        scenario: &Scenario,
+    ) -> Damage {
+        let steady = scenario.steady();
+        let is_calm = scenario.faults.iter().all(|fault| fault.kind == FaultKind::Lie);
+        let is_hindered =
+            scenario.faults.iter().any(|it| matches!(it.kind, FaultKind::Delay | FaultKind::Cut));
         let Report { statement, verdict, figures, .. } = report;
         let is_void =
             statement.as_ref().is_some_and(|it| matches!(it.outcome, Outcome::Void { .. }));
         let removed: Seats = statement.iter().flat_map(|it| it.removed.iter().copied()).collect();
-        let mut details: String = verdict.violations.iter().map(|it| format!("{it}\n")).collect();
-        let benched = !is_void && (figures.dropped_percent > 0.0 || !(removed & steady).is_empty());
+        let first =
+            |promise| verdict.violations.iter().filter(move |it| it.promise == promise).take(2);
+        let shown = Promise::ALL.into_iter().flat_map(first);
+        let mut details: String = shown.map(|it| format!("{it}\n")).collect();
+        let benched = !is_void
+            && !is_hindered
+            && (figures.dropped_percent > 0.0 || !(removed & steady).is_empty());
         if benched {
             details += &format!(
                 "{:.3}% of the steady seats' inputs did not count, and {} of them were removed\n",
@@ -92,8 +124,8 @@ impl Damage {
                 (removed & steady).len()
             );
         }
-        let harm = if statement.is_none() && steady.len() >= quorum(all.len()) {
-            Some(Harm::DeniedResult)
+        let harm = if let Some(breach) = breach {
+            Some(Harm::Breach(breach))
         } else if !verdict.all_held() {
             Some(Harm::BrokenPromise)
         } else {
@@ -101,8 +133,15 @@ impl Damage {
         };
         let measured = |cost: Cost| figures.worst.get(&cost.figure()).filter(|_| !is_void).copied();
         let costs = Cost::ALL.map(|cost| measured(cost).unwrap_or(0.0));
-        let course =
-            if is_void { (0, false) } else { (figures.suspensions.min(3), figures.removals > 0) };
-        Damage { harm, details, is_void, costs, course }
+        let bits = |count: usize| (usize::BITS - count.leading_zeros()).min(4);
+        let course = Course {
+            is_void,
+            held: Promise::ALL.map(|promise| verdict.held(promise)),
+            has_removal: figures.removals > 0,
+            suspensions: bits(figures.suspensions),
+            rulings: bits(ledger.height()),
+            rounds: bits(ledger.most_rounds as usize),
+        };
+        Damage { harm, details, is_void, is_calm, costs, course }
     }
 }

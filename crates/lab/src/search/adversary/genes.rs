@@ -19,19 +19,22 @@ const ACTIONS: &[Action] = {
 pub(super) struct Table {
     pub gang: Seats,
     pub rivals: Seats,
+    /// The rivals that may also be held up, cut off or restarted, and leave the faulty a minority.
+    pub spare: Seats,
+    pub twins: usize,
     pub race_ms: u32,
     /// A moment that many rules share, since tricks work together.
     pub from_ms: u32,
 }
 
 /// Each power of two in the range is as likely as the next.
-fn scale(draw: &mut Draw, low: u32, high: u32) -> u32 {
+pub(super) fn scale(draw: &mut Draw, low: u32, high: u32) -> u32 {
     let bits = |value: u32| (u32::BITS - value.leading_zeros()) as usize;
     let top = (1_usize << draw.count(bits(low), bits(high))) - 1;
     (draw.count(top / 2, top) as u32).clamp(low, high)
 }
 
-fn near(draw: &mut Draw, value: u32) -> u32 {
+pub(super) fn near(draw: &mut Draw, value: u32) -> u32 {
     (f64::from(value) * draw.between(0.6, 1.5)).round() as u32
 }
 
@@ -74,14 +77,10 @@ impl Table {
         let timed = matches!(action, Action::Hold | Action::Bunch | Action::Replay)
             || (action, part) == (Action::Invent, PartKind::Mark);
         let mut rule = Rule {
-            action,
-            part,
             to: self.audience(draw),
             by: (self.gang.len() > 1 && draw.chance(0.3)).then(|| draw.seat(self.gang)),
+            twin: (self.twins > 1 && draw.chance(0.6)).then(|| draw.count(0, self.twins - 1)),
             from_ms: self.from_ms,
-            for_ms: None,
-            every_ms: None,
-            cue: None,
             ms: if timed { scale(draw, 15, 2000) } else { 0 },
             about: if edits > 0 || action == Action::Invent {
                 self.subject(draw)
@@ -90,23 +89,24 @@ impl Table {
             },
             form: if action == Action::Invent { draw.count(0, 255) as u8 } else { 0 },
             edits: (0..edits).filter_map(|_| edit(draw, part)).collect(),
+            ..Rule::new(action, part)
         };
         self.time(draw, &mut rule);
         rule
     }
 
     /// The same, told differently to the seats that `rule` leaves out.
-    pub fn twin(self, draw: &mut Draw, rule: &Rule) -> Rule {
-        let mut twin = Rule { to: self.rivals - rule.to, ..rule.clone() };
-        if twin.to.is_empty() {
-            twin.to = self.audience(draw);
+    pub fn counterpart(self, draw: &mut Draw, rule: &Rule) -> Rule {
+        let mut other = Rule { to: self.rivals - rule.to, ..rule.clone() };
+        if other.to.is_empty() {
+            other.to = self.audience(draw);
         }
         match rule.action {
-            Action::Hold | Action::Bunch => twin.ms = scale(draw, 15, 2000),
-            Action::Drop | Action::Ignore => self.time(draw, &mut twin),
-            _ => twin.edits = Vec::from_iter(edit(draw, rule.part)),
+            Action::Hold | Action::Bunch => other.ms = scale(draw, 15, 2000),
+            Action::Drop | Action::Ignore => self.time(draw, &mut other),
+            _ => other.edits = Vec::from_iter(edit(draw, rule.part)),
         }
-        twin
+        other
     }
 
     /// Changes one thing about `rule`.
@@ -148,7 +148,7 @@ impl Table {
         rule.cue = draw.chance(0.2).then(|| any_kind(draw));
     }
 
-    fn audience(self, draw: &mut Draw) -> Seats {
+    pub fn audience(self, draw: &mut Draw) -> Seats {
         let all = self.rivals.len();
         let any = draw.count(1, all.max(1));
         let count = draw.one_of(&[1, any, any, all.saturating_sub(1), all, all]);
