@@ -85,9 +85,9 @@ typedef enum {
   SKIDLINE_STATUS_REJOINING,
   // The result is being agreed.
   SKIDLINE_STATUS_FINISHING,
-  // The race was run to the end, and the result is on disk.
+  // The race was run to the end, and skidline_peer_result has the result.
   SKIDLINE_STATUS_FINISHED,
-  // Someone cheated, and the result that proves it is on disk.
+  // Someone cheated, and that result proves it.
   SKIDLINE_STATUS_VOID,
   // A quorum ruled this seat out. There is no result, as for the two below.
   SKIDLINE_STATUS_REMOVED,
@@ -190,7 +190,7 @@ typedef struct {
   // A file like {"race": "NAME", "keys": ["HEX", ...], "addresses": ["IP:PORT", ...]}.
   // A ranked race should also have "first_lives": see skidline_draw_life.
   const char *roster_path;
-  // The folder that gets result.json. It is made if need be.
+  // The folder that gets result.json. It is made if need be, and the race goes on without it.
   const char *data_path;
   // Optional: the "IP:PORT" to listen on, if not this seat's in the roster.
   const char *listen;
@@ -215,6 +215,9 @@ typedef struct {
   float fraction;
   // Nothing is left to do. It comes a little after the end, as a peer stays for stragglers.
   bool done;
+  // The disk has refused something, or is late with it: see skidline_peer_unsaved. If not, and
+  // the race has ended, all of it is safely on disk.
+  bool unsaved;
 } SkidlineRefresh;
 
 // A public key as a roster has it: 64 hex digits, and a zero.
@@ -316,11 +319,18 @@ SkidlineCode skidline_peer_read_controls(SkidlinePeer peer, uint64_t input);
 // `text` gets at most `size` bytes, with a zero at the end. 128 are enough.
 SkidlineCode skidline_peer_reason(SkidlinePeer peer, char *text, size_t size);
 
-// Leaves the race so that nobody has to wait. Keep refreshing until done.
+// Leaves the race, and returns at once. Close the game's screen: settled and notice are not called again.
+//
+// The rest may need this seat's vote, and so its physics: usually for a second or two, and 20 s at
+// most. Keep refreshing until done, or free the peer, which does that for you.
 SkidlineCode skidline_peer_leave(SkidlinePeer peer);
 
-// Stops the peer's thread, and frees it. Before it is done, the others take that for a crash.
+// Frees the peer. Before it is done, this leaves politely and blocks while the rest need it, running
+// the game's physics. So close the window first, or call it on another thread and join that before exit.
 SkidlineCode skidline_peer_free(SkidlinePeer peer);
+
+// Frees the peer at once, as at a second Ctrl-C. Before it is done, the others take that for a crash.
+SkidlineCode skidline_peer_abandon(SkidlinePeer peer);
 
 // Draws a secret key into a new file that only its owner can read.
 SkidlineCode skidline_create_key(const char *key_path, SkidlinePublicKey *out);
@@ -332,6 +342,20 @@ SkidlineCode skidline_default_config(SkidlineConfig *out);
 SkidlineCode skidline_verify(const char *result_path,
                              const char *roster_path,
                              SkidlineStatement *out);
+
+// Checks the result that the peer holds once its status is FINISHED or VOID. It needs no disk.
+SkidlineCode skidline_peer_result(SkidlinePeer peer, SkidlineStatement *out);
+
+// Gives the text of that result's file, to send to whoever counts results.
+//
+// `text` gets at most `size` bytes, with a zero at the end, and `needed` the size of it all.
+// To ask only for that, give a size of 0.
+SkidlineCode skidline_peer_result_json(SkidlinePeer peer, char *text, size_t size, size_t *needed);
+
+// Says what is not saved and why, a line for each file. Show it whenever a refresh says `unsaved`.
+//
+// The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_peer_unsaved(SkidlinePeer peer, char *text, size_t size, size_t *needed);
 
 // Gives the figures. Cheap enough for every frame.
 SkidlineCode skidline_peer_stats(SkidlinePeer peer, SkidlineStats *out);

@@ -23,7 +23,7 @@ pub struct Options {
     /// A file like {"race": "NAME", "keys": ["HEX", ...], "addresses": ["IP:PORT", ...]}.
     /// A ranked race should also have "first_lives": see skidline_draw_life.
     pub roster_path: *const c_char,
-    /// The folder that gets result.json. It is made if need be.
+    /// The folder that gets result.json. It is made if need be, and the race goes on without it.
     pub data_path: *const c_char,
     /// Optional: the "IP:PORT" to listen on, if not this seat's in the roster.
     pub listen: *const c_char,
@@ -50,9 +50,9 @@ pub enum Status {
     Rejoining,
     /// The result is being agreed.
     Finishing,
-    /// The race was run to the end, and the result is on disk.
+    /// The race was run to the end, and skidline_peer_result has the result.
     Finished,
-    /// Someone cheated, and the result that proves it is on disk.
+    /// Someone cheated, and that result proves it.
     Void,
     /// A quorum ruled this seat out. There is no result, as for the two below.
     Removed,
@@ -89,6 +89,9 @@ pub struct Refresh {
     pub fraction: f32,
     /// Nothing is left to do. It comes a little after the end, as a peer stays for stragglers.
     pub done: bool,
+    /// The disk has refused something, or is late with it: see skidline_peer_unsaved. If not, and
+    /// the race has ended, all of it is safely on disk.
+    pub unsaved: bool,
 }
 
 /// Joins a race, or after a crash rejoins it. Refresh straight away.
@@ -114,8 +117,7 @@ unsafe fn join(game: Game, options: Options) -> Result<Peer, Failure> {
         true => sync::Config::default(),
         false => unsafe { read(options.config, "config") }?.into(),
     };
-    let data = DataFolder::open(unsafe { path(options.data_path, "data_path") }?);
-    let data = data.map_err(|it| Code::Io.of(it))?;
+    let data = DataFolder::new(unsafe { path(options.data_path, "data_path") }?);
     let threads = if options.one_thread { Threads::One } else { Threads::Two };
     with_life(file.roster.first_life(seat), |life| {
         let setup = Setup { config, ..Setup::new(file.roster.clone(), key, life) };
@@ -187,7 +189,8 @@ pub unsafe extern "C" fn skidline_peer_refresh(
             }
         }
         let status = Status::of(view.status, player.ending());
-        Ok(Refresh { status, frame: view.frame.0, fraction: view.fraction, done: player.is_done() })
+        let (done, unsaved) = (player.is_done(), !player.unsaved().is_empty());
+        Ok(Refresh { status, frame: view.frame.0, fraction: view.fraction, done, unsaved })
     };
     unsafe { fill(out, || handles::with(peer, refresh)) }
 }
@@ -216,14 +219,24 @@ pub unsafe extern "C" fn skidline_peer_reason(peer: Peer, text: *mut c_char, siz
     guard(|| handles::with(peer, explain))
 }
 
-/// Leaves the race so that nobody has to wait. Keep refreshing until done.
+/// Leaves the race, and returns at once. Close the game's screen: settled and notice are not called again.
+///
+/// The rest may need this seat's vote, and so its physics: usually for a second or two, and 20 s at
+/// most. Keep refreshing until done, or free the peer, which does that for you.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_leave(peer: Peer) -> Code {
     handles::tell(peer, Player::leave)
 }
 
-/// Stops the peer's thread, and frees it. Before it is done, the others take that for a crash.
+/// Frees the peer. Before it is done, this leaves politely and blocks while the rest need it, running
+/// the game's physics. So close the window first, or call it on another thread and join that before exit.
 #[unsafe(no_mangle)]
 pub extern "C" fn skidline_peer_free(peer: Peer) -> Code {
-    guard(|| handles::free(peer))
+    guard(|| handles::free(peer, drop))
+}
+
+/// Frees the peer at once, as at a second Ctrl-C. Before it is done, the others take that for a crash.
+#[unsafe(no_mangle)]
+pub extern "C" fn skidline_peer_abandon(peer: Peer) -> Code {
+    guard(|| handles::free(peer, Player::abandon))
 }

@@ -13,7 +13,7 @@ pub fn host() -> Ipv4Addr {
 }
 
 /// Keys and a roster for seats that listen on `ports`.
-fn enrol(ports: &[u16]) -> Bench {
+pub fn enrol(ports: &[u16]) -> Bench {
     enrol_with(ports, "")
 }
 
@@ -101,6 +101,31 @@ fn ctrl_c_leaves_politely_and_the_rest_finish() {
     let said = peers.map(Running::ok);
     assert!(said[0].contains("removed 4"), "{said:?}");
     assert_eq!(bench.events("seat-4.jsonl", "end")[0]["outcome"], "left");
+}
+
+#[test]
+fn a_leaver_stays_for_a_crashed_seats_window_unless_it_is_interrupted_again() {
+    let stay = |ports: &[u16], interrupts_again: bool| {
+        let bench = enrol(ports);
+        let [stayer, leaver, crasher] = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 14"));
+        wait_until("seat 2 races", || !bench.events("seat-2.jsonl", "show").is_empty());
+        crasher.signal(Signal::SIGKILL);
+        leaver.signal(Signal::SIGINT);
+        wait_until("seat 1 has voted on a checkpoint", || {
+            !bench.events("seat-0.jsonl", "checkpoint").is_empty()
+        });
+        if interrupts_again {
+            leaver.signal(Signal::SIGINT);
+            assert_eq!(leaver.finish().status.code(), Some(130));
+            assert!(bench.events("seat-1.jsonl", "end").is_empty());
+        } else {
+            assert!(leaver.ok().contains("left") && stayer.ok().contains("removed 2 1"));
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| stay(&[7081, 7082, 7083], false));
+        stay(&[7084, 7085, 7086], true);
+    });
 }
 
 #[test]
