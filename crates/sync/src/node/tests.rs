@@ -324,7 +324,8 @@ impl Rig {
     /// Where it halts, if it does.
     pub fn own_halt(&mut self) -> Option<i32> {
         let halts = self.deliberate().node.consensus.halts();
-        (-100..9999).find(|&frame| halts.halted(Frame(frame)).contains(seat(0)))
+        let is_new = |&frame: &i32| halts.is_new_halt(seat(0), Frame(frame));
+        (-100..9999).find(|frame| !is_new(frame))
     }
 
     /// The seats that it would complain of.

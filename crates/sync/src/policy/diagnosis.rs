@@ -159,9 +159,9 @@ fn knows_the_newest(facts: &Facts, search: &Search) -> bool {
     let is_current = has_own && (current & lineup.recorded_active()).len() >= lineup.quorum() - 1;
     let has_waited = search.first_offer.is_some_and(|first| facts.now - first >= FETCH_PATIENCE);
     // Liars can keep a newer one from being believed for most of the time.
-    match facts.checkpoints.pending() {
-        [] => is_current || search.offered_by.len() >= offers || has_waited,
-        _ => has_waited && newest.is_some(),
+    match facts.checkpoints.has_pending() {
+        false => is_current || search.offered_by.len() >= offers || has_waited,
+        true => has_waited && newest.is_some(),
     }
 }
 

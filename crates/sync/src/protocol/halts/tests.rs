@@ -2,6 +2,21 @@
 
 use crate::fixture::*;
 
+/// It is sure of this frame, and these seats are racing.
+struct At(i32, &'static str);
+
+impl Progress for At {
+    fn sure(&self) -> Frame {
+        Frame(self.0)
+    }
+    fn floor(&self) -> Option<Frame> {
+        None
+    }
+    fn active_after(&self, _: Frame) -> Option<Seats> {
+        Some(seats(self.1))
+    }
+}
+
 fn complaint(of: usize, checkpoint: i32) -> Complaint {
     Complaint { turn: 0, checkpoint: Frame(checkpoint), seat: seat(of) }
 }
@@ -31,7 +46,7 @@ fn it_takes_a_quorum_of_members_at_one_checkpoint_to_name_a_seat() {
 #[test]
 fn a_strike_needs_every_other_racing_seat_and_the_voter_to_have_halted_by_its_frame() {
     let allows =
-        |halts: &[_], out, active| halted(halts).allow(Frame(130), seats(out), seats(active));
+        |halts: &[_], out, active| halted(halts).allow(&At(130, active), Frame(130), seats(out));
     assert!(allows(&[("012", 125), ("3", 130)], "7", "01237"));
     assert!(!allows(&[("012", 125), ("3", 131)], "7", "01237"));
     assert!(!allows(&[("012", 125)], "37", "01237"), "seat 3 is not named");
@@ -51,8 +66,6 @@ fn a_halt_is_replaced_only_by_an_earlier_one_and_only_while_it_is_in_the_way() {
     let is_new = |(by, after)| halts.is_new_halt(seat(by), Frame(after));
     let cases = [(3, 999), (2, 139), (2, 141), (1, 129), (0, 129)];
     assert_eq!(cases.map(is_new), [true, true, false, false, true]);
-    assert_eq!(
-        [129, 139, 140].map(|it| halts.latest(Frame(it))),
-        [None, Some(Frame(130)), Some(Frame(140))]
-    );
+    let proposed = [129, 139, 140].map(|sure| halts.strike(&At(sure, "017")));
+    assert_eq!(proposed, [None, Some(strike("7", 130)), Some(strike("7", 140))]);
 }
