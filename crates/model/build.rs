@@ -7,24 +7,14 @@ use std::{env, fs, io};
 const SOURCE: &str = "../sync/src/protocol";
 
 /// Each mutant's name, some code with `$` for an expression in it, that expression, and its stand-in.
-const MUTANTS: [[&str; 4]; 11] = [
-    ["no_lock", "$ || later", "locked == value", "true"],
-    ["cut_lacked", "Known::Cut => return $", "Some(true)", "Some(false)"],
-    ["cut_abstains", "Some(true) => $,", "return counts", ABSTAIN],
-    ["seal_ignored", "sealed.is_some_and(|holds| $)", "frame > holds", "false"],
+const MUTANTS: &[[&str; 4]] = &[
+    ["no_lock", "lock.is_none_or(|(&round, _)| $)", "self.is_backed(value, round)", "true"],
     ["one_lacked", "_ if $ => Fate::Dropped", "undecided.is_empty()", "undecided != jury"],
     ["own_word", "&& $\n", "had(roll, me, seat, evidence) != Some(false)", "true"],
-    ["lowest_cut", "fold(holds[self.me]?, $)", "Frame::max", "Frame::min"],
-    ["unbacked_seal", "is_some_and(|holds| $)", "holds <= last", "true"],
-    ["cut_unnoticed", "$.iter().any(|seat| match", "before.active()", "Seats::NONE"],
     ["blind_trust", "self.on_trust.extend($.then_some", "count.on_trust", "false"],
-    ["no_resumption", "let named = if $ {", "self.is_halted()", "false"],
+    ["strike_unnoticed", "self.at(after).and($)?", "self.at(after + 1)", "None"],
+    ["no_resumption", "Resume(terms) if $ =>", "self.stands_still()", "false"],
 ];
-
-/// Passes over a juror whose "had" comes of a cut, unless all the others are cut as well.
-const ABSTAIN: &str = "
-    let is_cut = |by| evidence.cell(by, roll.term(by).unwrap(), frame + 2) == Known::Cut;
-    if !is_cut(juror) || jury.iter().all(is_cut) { return counts }";
 
 /// A file as an inline module, without its tests and with `children` in place of their declarations.
 fn module(file: &str, children: &[&str]) -> io::Result<String> {
@@ -41,15 +31,18 @@ fn module(file: &str, children: &[&str]) -> io::Result<String> {
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed={SOURCE}");
     let mut source = format!("pub {}", module("roll", &["budget", "history", "verdict"])?);
-    for name in ["agreement", "lineup", "seals"] {
+    for name in ["agreement", "halts"] {
         source += &module(name, &[])?;
     }
+    // The log hands the roll the library's own.
+    source = source.replace("pub enum Amendment {", "enum Replaced {");
+    source = source.replace("mod budget {", "use skidline_sync::wire::Amendment;\nmod budget {");
     source = source.replace("crate::protocol::roll::", "$ROLL");
     for path in ["mark::", "ruling::", "signing::", ""] {
         source = source.replace(&format!("crate::protocol::{path}"), "skidline_sync::wire::");
     }
     source = source.replace("crate::", "skidline_sync::").replace("$ROLL", "crate::code::roll::");
-    for [name, code, sound, damaged] in MUTANTS {
+    for &[name, code, sound, damaged] in MUTANTS {
         let either = format!("(if crate::is({name:?}) {{ {damaged} }} else {{ {sound} }})");
         let original = code.replace('$', sound);
         if source.matches(&original).count() != 1 {

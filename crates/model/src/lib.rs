@@ -9,7 +9,6 @@ pub mod check;
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Agreement, Ballot, Complaint, Evidence, History, Holding, Known, Lineup, Opinion, Roll,
-        Rules, Seal, Seals, View,
+        Agreement, Ballot, Complaint, Evidence, Halts, History, Opinion, Progress, Roll, Rules,
     };
 }

@@ -12,10 +12,9 @@ use model::check;
 
 #[allow(unused, clippy::all)]
 mod code {
-    use skidline_sync::wire::{Cut, Ruling, quorum};
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::roll::{Roll, Rules, history::History, verdict::*};
-    pub use self::{agreement::*, lineup::*, seals::*};
+    pub use self::{agreement::*, halts::*};
 }
 
 use check::{Case, Claim, Findings, Vote, search, walk};
@@ -45,21 +44,16 @@ macro_rules! mutants {
     )*};
 }
 
-/// Seat 0's input is late, and the stream of seat 2, which judges it, may be cut.
-fn cut_juror(claim: Claim) -> Findings {
+/// Seat 0's input is late, and seat 2, which judges it, may be struck.
+fn struck_juror(claim: Claim) -> Findings {
     search(Case::of(3).late(&[0]).suspects(&[2]).only(claim))
 }
 
 mutants! {
     no_lock breaks OneRuling in |_| Vote::of(4, 3).search();
-    cut_lacked breaks HadCounts in cut_juror;
-    cut_abstains breaks HadCounts in cut_juror;
-    seal_ignored breaks SealersStand in cut_juror;
-    lowest_cut breaks SealersStand in cut_juror;
-    one_lacked breaks OneRoll in cut_juror;
-    own_word breaks OneRoll in cut_juror;
-    cut_unnoticed breaks OneRoll in cut_juror;
+    one_lacked breaks HadCounts in struck_juror;
+    own_word breaks OneRoll in struck_juror;
+    strike_unnoticed breaks OneRoll in struck_juror;
     blind_trust breaks OneRoll in |claim| search(Case::of(3).late(&[0]).firm(&[0]).only(claim));
-    unbacked_seal breaks NoDeadlock in |claim| walk(Case::wild(4).liar(3).only(claim), 0..100);
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
 }

@@ -9,13 +9,15 @@ fn a_late_input_has_one_fate_whatever_the_liar_says() {
 }
 
 #[test]
-fn a_late_seat_is_cut() {
-    search(Case::of(3).late(&[0]).suspects(&[0]).mortal(&[0])).assert_sound(&[Drop, Cut, LeftOut]);
+fn a_late_seat_is_struck() {
+    search(Case::of(3).late(&[0]).suspects(&[0]).mortal(&[0]))
+        .assert_sound(&[Drop, Strike, Undone]);
 }
 
 #[test]
-fn a_juror_is_cut() {
-    search(Case::of(3).late(&[0]).suspects(&[2]).mortal(&[2])).assert_sound(&[Drop, Cut, LeftOut]);
+fn a_juror_is_struck() {
+    search(Case::of(3).late(&[0]).suspects(&[2]).mortal(&[2]))
+        .assert_sound(&[Drop, Strike, Undone]);
 }
 
 #[test]
@@ -25,25 +27,25 @@ fn a_juror_dies_while_a_firm_seat_goes_on_trust() {
 
 #[test]
 fn a_juror_restarts() {
-    search(Case::of(3).late(&[0]).suspects(&[0]).reborn(&[2])).assert_sound(&[Drop, Cut]);
+    search(Case::of(3).late(&[0]).suspects(&[0]).reborn(&[2])).assert_sound(&[Drop, Strike]);
 }
 
 #[test]
 fn three_seats_meet_everything() {
-    walk(Case::wild(3), 0..300).assert_sound(&[Drop, LeftOut, Betrayal, Readmission, Resumption]);
+    walk(Case::wild(3), 0..300).assert_sound(&[Drop, Undone, Betrayal, Readmission, Resumption]);
 }
 
 #[test]
 fn four_seats_meet_everything() {
-    walk(Case::wild(4).liar(3), 0..200).assert_sound(&[Drop, LeftOut, Betrayal, Readmission]);
+    walk(Case::wild(4).liar(3), 0..200).assert_sound(&[Drop, Undone, Betrayal, Readmission]);
 }
 
 #[test]
 fn five_seats_meet_everything() {
-    walk(Case::wild(5).liar(4), 0..200).assert_sound(&[Drop, LeftOut, Readmission]);
+    walk(Case::wild(5).liar(4), 0..200).assert_sound(&[Drop, Undone, Readmission]);
 }
 
 #[test]
 fn eight_seats_meet_everything() {
-    walk(Case::wild(8).liar(7), 0..40).assert_sound(&[Drop, Cut]);
+    walk(Case::wild(8).liar(7), 0..40).assert_sound(&[Drop, Strike]);
 }

@@ -1,13 +1,12 @@
 //! The calm: the liar falls silent, all that the living hold is delivered, and every timer runs out.
 
-use std::collections::BTreeSet;
-
 use itertools::Itertools;
-use skidline_sync::wire::Term;
-use skidline_sync::{Frame, Seat, Seats};
+use skidline_sync::wire::Ruling;
+use skidline_sync::{Frame, Seats};
 
-use super::code::{Complaint, Holding, Seals, View};
-use super::peer::Peer;
+use super::code::{Halts, Progress};
+use super::log::{INTERVAL, OVERDUE};
+use super::peer::AtHand;
 use super::stream::{NOTHING, StreamId};
 use super::world::{Action, World, plain_mark};
 use super::{Case, Claim};
@@ -51,7 +50,7 @@ impl Calm {
         for me in world.alive() {
             let peer = &world.peers[&me];
             let (own, ceiling) = (peer.own(), peer.history.frame() + self.lead);
-            if peer.is_open(own) && world.signed(own) < ceiling {
+            if world.signed(own) < ceiling {
                 busy = true;
                 while world.signed(own) < ceiling.min(due) {
                     world.apply(case, plain_mark(case, me));
@@ -74,61 +73,55 @@ impl World {
         }
     }
 
-    /// How much of a stream is still to be had. The voters of a cut are taken to have kept it.
-    fn reach(&self, id @ (seat, term): StreamId) -> Frame {
-        let cut = self.lineup.term(seat, term).and_then(|record| record.cut);
-        let held = self.alive().iter().map(|me| self.peers[&me].held(id));
-        held.fold(cut.unwrap_or(NOTHING), Frame::max)
+    /// How much of a stream is still to be had. The voters of a strike are taken to have passed on theirs.
+    fn reach(&self, id: StreamId) -> Frame {
+        let passed_on = self.passed_on.get(&id).copied().unwrap_or(NOTHING);
+        self.alive().iter().map(|me| self.peers[&me].held(id)).fold(passed_on, Frame::max)
     }
 
-    /// Has everyone seal the condemned streams and vote. Says whether that came to a ruling.
+    /// Has everyone halt for any naming, and vote. Says whether that came to a ruling.
     fn deliberate(&mut self, case: &Case) -> bool {
-        let alive = self.alive();
-        let condemned: BTreeSet<_> =
-            alive.iter().flat_map(|me| self.peers[&me].seals.condemned()).collect();
-        for (me, &id) in alive.iter().cartesian_product(&condemned) {
-            self.peer_mut(me).seal(id);
+        for (me, named) in self.alive().iter().cartesian_product(self.named.iter().collect_vec()) {
+            self.halt(me, named);
         }
-        let peers = || alive.iter().map(|me| self.peers[&me].as_ref());
-        let proposals = peers().flat_map(|peer| {
-            let seals = self.seals_at(peer, alive);
-            let cuts = seals.cuts(seals.condemned(), &view(peer, alive)).unwrap_or_default();
-            let frame = peer.history.frame();
-            let others = [Action::Resume(frame, peer.returning(frame + 1)), Action::Admit(peer.me)];
-            cuts.into_iter().map(Action::Cut).chain(others)
-        });
-        let accepts = |peer, cut: &_| self.seals_at(peer, alive).accepts(cut, &view(peer, alive));
-        let carried = proposals.collect_vec().into_iter().find(|proposal| match proposal {
-            Action::Cut(cut) => peers().filter(|it| accepts(it, cut)).count() >= case.quorum(),
-            Action::Resume(frame, terms) => self.resumers(*frame, terms).len() >= case.quorum(),
-            _ => self.allows(case, *proposal),
+        let carried = self.alive().iter().find_map(|me| {
+            let peer = &self.peers[&me];
+            let strike = self.halts_at(peer, Seats::NONE).strike(&AtHand(peer, &self.streams));
+            let (frame, terms) = (peer.history.frame(), peer.returning(peer.history.frame() + 1));
+            match strike {
+                Some(Ruling::Strike { after, out })
+                    if self.strikers(Seats::NONE, after, out).len() >= case.quorum() =>
+                {
+                    Some(Action::Strike(after, out))
+                }
+                _ => (self.resumers(frame, &terms).len() >= case.quorum())
+                    .then_some(Action::Resume(frame, terms)),
+            }
         });
         carried.map(|ruling| self.apply(case, ruling)).is_some()
     }
 
-    /// Condemns the streams that a quorum is stuck for want of. Says whether there were any.
+    /// Names the seats that a quorum is stuck for want of, or makes halts overdue. Says whether that was news.
     fn complain(&mut self, case: &Case) -> bool {
-        let first = self.alive().iter().next().expect("a quorum is alive");
-        let (mut tally, mut condemned) = (Seals::new(first), Vec::new());
+        let (before, alive) = ((self.named, self.halts), self.alive());
+        let first = alive.iter().next().expect("a quorum is alive");
+        let mut tally = Halts::new(first, INTERVAL.into());
+        alive.iter().for_each(|me| self.yield_unsure(me));
+        let mut named = Seats::NONE;
         for peer in self.peers.values().filter(|peer| peer.alive) {
-            let (frame, lost) = peer.lost(&self.streams);
-            let checkpoint = frame - frame.0.rem_euclid(peer.history.rules().interval);
-            for id @ (seat, term) in lost.into_iter().filter(|&id| peer.is_open(id)) {
-                let complaint = (peer.me, Complaint { seat, term, checkpoint, docket: None }, ());
-                let proof = tally.handle_complaint(complaint, case.seats, case.quorum());
-                condemned.extend(proof.map(|_| id));
+            let at_hand = AtHand(peer, &self.streams);
+            let accused = match peer.halts.is_stopped() {
+                true => self.halts_at(peer, Seats::NONE).missing(&at_hand, alive, OVERDUE),
+                false => peer.lost(&self.streams),
+            };
+            for seat in accused {
+                let complaint = (peer.me, peer.complaint(seat, at_hand.sure()), ());
+                if tally.handle_complaint(complaint, case.seats, case.quorum()).is_some() {
+                    named.insert(seat);
+                }
             }
         }
-        condemned.iter().for_each(|&id| self.peer_mut(first).seal(id));
-        !condemned.is_empty()
-    }
-}
-
-fn view(peer: &Peer, awaited: Seats) -> View<impl Fn(Seat, Term) -> Holding> {
-    View {
-        awaited,
-        unheeded: Seats::NONE,
-        held: |seat, term| peer.held((seat, term)).into(),
-        passed: peer.history.frame(),
+        self.named = self.named | named;
+        before != (self.named, self.halts)
     }
 }

@@ -13,12 +13,12 @@ pub const SOON: i32 = 2;
 #[derive(Clone, Debug)]
 pub struct Case {
     pub(super) seats: Seats,
-    /// Sign any marks and seals, show them to anyone, and vote for everything.
+    /// Sign any marks and halts, show them to anyone, and vote for everything.
     pub(super) liars: Seats,
     /// Their first inputs reach nobody until a run delivers them.
     pub(super) late: Seats,
     pub(super) firm: Seats,
-    /// Their streams may be condemned at any time, whether or not anyone is stuck.
+    /// May be named at any time, whether or not anyone is stuck.
     pub(super) suspects: Seats,
     /// May crash, while a quorum of honest seats is left.
     pub(super) mortal: Seats,

@@ -1,12 +1,10 @@
 //! What must always hold, and what must come about in some run so that this is not an empty boast.
 
-use itertools::Itertools;
 use skidline_sync::wire::{FIRST_FRAME, Ruling};
-use skidline_sync::{Change, Frame, Seat, Seats};
+use skidline_sync::{Change, Frame, Seat};
 
 use super::Case;
-use super::code::Roll;
-use super::peer::Peer;
+use super::peer::{AtHand, Peer};
 use super::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,14 +12,12 @@ pub enum Claim {
     /// No two peers can decide different rulings.
     OneRuling,
     /// Peers that know the same rulings have the same rolls, as far as neither goes on trust. So a
-    /// peer that a cut leaves out notices, and so does one whose trust was misplaced.
+    /// peer that a strike undoes notices, and so does one whose trust was misplaced.
     OneRoll,
-    /// A peer goes back only on frames that it took on trust, or for a cut that left its seal out.
-    SealersStand,
-    /// An input that is not beyond a cut is dropped only if every honest juror lacked it.
+    /// A racing peer goes back only on frames that it took on trust, or for a strike of its own seat.
+    OnlyTheStruckGoBack,
+    /// An input is dropped only if every honest juror lacked it.
     HadCounts,
-    /// What a quorum has decided, the liar included, is never decided otherwise.
-    QuorumStands,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
 }
@@ -29,9 +25,9 @@ pub enum Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Sight {
     Drop,
-    Cut,
-    /// A cut makes a peer go back.
-    LeftOut,
+    Strike,
+    /// A strike makes a peer go back.
+    Undone,
     /// A peer's own input is dropped after it has counted it on trust.
     Betrayal,
     Readmission,
@@ -44,12 +40,10 @@ pub enum Sight {
 impl World {
     /// Holds the claims against a world in which the history of `seat` has changed.
     pub fn check(&mut self, case: &Case, seat: Seat) {
-        self.certify(case, seat);
         let peer = &self.peers[&seat];
         let verdicts = [
             (Claim::HadCounts, self.drops_are_fair(case, peer)),
             (Claim::OneRoll, self.peers.values().all(|other| agree(peer, other))),
-            (Claim::QuorumStands, self.peers.values().all(|peer| self.keeps_certified(peer))),
         ];
         verdicts.into_iter().for_each(|(claim, holds)| self.require(case, claim, holds));
     }
@@ -60,7 +54,7 @@ impl World {
 
     pub fn sights(&self) -> impl Iterator<Item = Sight> {
         let ruled = self.log.iter().filter_map(|entry| match entry.ruling {
-            Ruling::Cut(_) => Some(Sight::Cut),
+            Ruling::Strike { .. } => Some(Sight::Strike),
             Ruling::Resume { .. } => Some(Sight::Resumption),
             _ => None,
         });
@@ -72,33 +66,12 @@ impl World {
         ruled.chain(decided.flatten())
     }
 
-    /// Notes the last frame of this peer's for which a quorum could sign a checkpoint.
-    fn certify(&mut self, case: &Case, seat: Seat) {
-        let history = &self.peers[&seat].history;
-        let signers = |roll: &Roll| -> Seats {
-            let alike = |peer: &&Peer| peer.digest(roll.frame()) == Some(roll.digest());
-            self.peers.values().map(AsRef::as_ref).filter(alike).map(|peer| peer.me).collect()
-        };
-        let mut rolls = (0..).map_while(|back| history.at(history.frame() - back));
-        let newest = rolls.find(|roll| case.carries(signers(roll)));
-        self.certified.extend(newest.map(|roll| (roll.frame(), roll.digest())));
-    }
-
-    fn keeps_certified(&self, peer: &Peer) -> bool {
-        let mut reached = self.certified.iter().filter(|it| it.0 <= peer.history.confirmed());
-        peer.height < self.log.len() || reached.all(|&(at, digest)| peer.digest(at) == Some(digest))
-    }
-
     fn drops_are_fair(&self, case: &Case, peer: &Peer) -> bool {
-        let frames = (FIRST_FRAME.0 - 1..=peer.history.frame().0).map(Frame);
-        frames.filter_map(|at| peer.history.at(at)).tuple_windows().all(|(before, after)| {
-            let frame = after.frame();
-            // A seat that was resumed for this frame has no term before it, and is let off.
-            let uncut = |seat| {
-                let record = before.term(seat).and_then(|term| peer.lineup.term(seat, term));
-                record.is_some_and(|record| record.cut.is_none_or(|last| frame <= last))
-            };
-            after.dropped().filter(uncut).iter().all(|seat| {
+        (FIRST_FRAME.0..=peer.history.frame().0).map(Frame).all(|frame| {
+            let dropped = peer.history.at(frame).expect("it forgets nothing").dropped();
+            dropped.iter().all(|seat| {
+                let before = peer.history.before(frame, &AtHand(peer, &self.streams));
+                let before = before.expect("it forgets nothing");
                 let jury = (before.jurors().without(seat) - case.liars).iter();
                 let mut streams = jury.filter_map(|by| Some((by, before.term(by)?)));
                 streams.all(|id| self.streams[&id].lacked.contains(&(seat, frame)))

@@ -2,81 +2,95 @@
 
 use std::sync::Arc;
 
-use skidline_sync::wire::{Cut, JoinRequest, Ruling, Signed, Terms};
-use skidline_sync::{Bytes, Frame, Hash, Life, Seat, Seats};
+use skidline_sync::wire::{JoinRequest, Ruling, Signed, Terms};
+use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Seat, Seats, Time};
 
-use super::code::{Seal, Seals, View};
-use super::peer::Peer;
+use super::code::{Halts, Progress};
+use super::peer::{AtHand, Peer};
+use super::stream::NOTHING;
 use super::world::World;
 use super::{Case, Claim};
+
+/// No run gets as far as a checkpoint.
+pub const INTERVAL: u16 = 120;
+/// When each peer learns of a naming, and a moment at which every halt is overdue.
+pub const NAMED: Time = Time(0);
+pub const OVERDUE: Time = Time(100_000_000);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub ruling: Ruling,
-    /// The peers for which it must undo nothing.
-    spared: Seats,
+    /// The frames that it must not undo at the seats which race on.
+    kept: PerSeat<Option<Frame>>,
+}
+
+/// The ruling that starts a race with everyone in it.
+pub fn start() -> Ruling {
+    Ruling::Start { lives: PerSeat::from_fn(|_| Some(Life::default())), setup: Hash::default() }
 }
 
 impl World {
-    /// The peers that would accept `cut`, once they had fetched the stream and the seals of `awaited`.
-    pub fn cutters(&self, cut: &Cut, awaited: Seats) -> Seats {
-        let held = |seat, term| self.signed((seat, term)).into();
+    pub fn is_in_turn(&self, peer: &Peer) -> bool {
+        peer.lineup.turn() == self.lineup.turn()
+    }
+
+    pub fn halt(&mut self, me: Seat, named: Seat) {
+        self.named.insert(named);
+        if !self.peers[&me].halts.is_stopped() {
+            let naming = self.peers[&me].complaint(named, NOTHING);
+            self.peer_mut(me).halts.handle_naming(&naming, NAMED);
+            self.kept[me] = Some(self.peers[&me].released);
+            self.sign_halt(me, NAMED);
+        }
+    }
+
+    /// Only a seat that is not timely, or was on trust, has anything to give up.
+    pub fn yield_unsure(&mut self, me: Seat) {
+        if let Some(after) = self.sign_halt(me, OVERDUE) {
+            self.kept[me] = self.kept[me].min(Some(after));
+        }
+    }
+
+    /// What `peer` knows once it has every naming and honest halt, and the earliest that `liars` can sign.
+    pub fn halts_at(&self, peer: &Peer, liars: Seats) -> Halts<()> {
+        let mut halts = peer.halts.clone();
+        self.named.iter().for_each(|it| halts.handle_naming(&peer.complaint(it, NOTHING), NAMED));
+        liars.iter().for_each(|by| halts.handle_halt(by, NOTHING));
+        for by in self.halts.present().without(peer.me) {
+            self.halts[by].into_iter().for_each(|after| halts.handle_halt(by, after));
+        }
+        halts
+    }
+
+    /// The peers that would strike `out` after a frame.
+    pub fn strikers(&self, liars: Seats, after: Frame, out: Seats) -> Seats {
         self.voters(|peer| {
-            let view = View {
-                awaited,
-                unheeded: peer.seals.condemned_seats(),
-                held,
-                passed: peer.history.frame(),
-            };
-            self.seals_at(peer, awaited).accepts(cut, &view)
+            peer.halts.is_stopped()
+                && self.halts_at(peer, liars).allow(&AtHand(peer, &self.streams), after, out)
         })
+    }
+
+    pub fn strike(&mut self, case: &Case, after: Frame, out: Seats) {
+        let voters = self.strikers(case.liars, after, out);
+        let held = |id| voters.iter().map(|it| self.peers[&it].held(id)).fold(NOTHING, Frame::max);
+        let most = |id| self.passed_on.get(&id).map_or(held(id), |&earlier| held(id).max(earlier));
+        self.passed_on = self.streams.keys().map(|&id| (id, most(id))).collect();
+        self.rule(Ruling::Strike { after, out });
     }
 
     /// The peers that would let `terms` go on after `frame`.
     pub fn resumers(&self, frame: Frame, terms: &Terms) -> Seats {
-        self.voters(|peer| {
-            let (roll, ready) = (peer.history.roll(), peer.returning(frame + 1));
-            (roll.is_halted() && roll.frame() == frame)
-                && (roll.active() | terms.0.present()).len() >= roll.quorum()
-                && terms.iter().all(|(seat, term)| ready.0[seat] == Some(term))
-        })
-    }
-
-    /// What `peer` knows of seals once it has heard from `sealers`.
-    pub fn seals_at(&self, peer: &Peer, sealers: Seats) -> Seals<()> {
-        let mut seals = peer.seals.clone();
-        for sealer in sealers.iter().map(|by| &self.peers[&by]) {
-            for id @ (seat, term) in peer.seals.condemned() {
-                if let Some(holds) = sealer.sealed(id) {
-                    seals.handle_seal(sealer.me, Seal { seat, term, holds, docket: None });
-                }
-            }
-        }
-        seals
-    }
-
-    /// A cut spares its voters. If they have waited for every seal, it spares all but the condemned.
-    pub fn cut(&mut self, case: &Case, cut: Cut) {
-        let mut spared = self.cutters(&cut, Seats::NONE);
-        if case.carries(self.cutters(&cut, self.alive())) {
-            let condemned = self.peers.values().flat_map(|peer| peer.seals.condemned());
-            spared = spared | (self.alive() - condemned.map(|(seat, _)| seat).collect());
-        }
-        self.rule(Ruling::Cut(vec![cut]), spared);
-    }
-
-    pub fn admit(&mut self, seat: Seat) {
-        let term = self.lineup.next_term(seat).expect("no run uses up the terms");
-        let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
-        self.streams.insert((seat, term), Arc::default());
-        self.rule(Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) }), Seats::NONE);
+        self.voters(|peer| peer.accepts_resumption(frame, terms))
     }
 
     /// The new life first catches up with the fewest honest seats that could have admitted it.
     pub fn restart(&mut self, case: &Case, seat: Seat) {
-        self.admit(seat);
-        self.restarted = true;
-        let mut peer = Peer::new(seat, &self.lineup, self.log.len());
+        let term = self.lineup.next_term(seat).expect("no run uses up the terms");
+        let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
+        self.streams.insert((seat, term), Arc::default());
+        self.rule(Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) }));
+        (self.restarted, self.kept[seat]) = (true, None);
+        let mut peer = Peer::new(seat, &self.lineup, self.log.len(), INTERVAL);
         for voter in self.alive().without(seat).iter().take(case.quorum() - case.liars.len()) {
             self.streams.keys().for_each(|&id| peer.hear(id, self.peers[&voter].held(id)));
         }
@@ -84,19 +98,40 @@ impl World {
         self.attend(case, seat);
     }
 
-    pub fn rule(&mut self, ruling: Ruling, spared: Seats) {
+    pub fn rule(&mut self, ruling: Ruling) {
         self.lineup.apply(&ruling);
-        self.log.push(Entry { ruling, spared });
+        let mut kept = PerSeat::default();
+        if ruling.ends_turn() {
+            (self.named, self.halts) = Default::default();
+            kept = std::mem::take(&mut self.kept);
+        }
+        self.log.push(Entry { ruling, kept });
     }
 
     pub fn enact(&mut self, case: &Case, me: Seat) {
         let peer = Arc::make_mut(self.peers.get_mut(&me).expect("the seat is honest"));
-        let (Entry { ruling, spared }, confirmed) =
-            (&self.log[peer.height], peer.history.confirmed());
-        let undone = peer.enact(ruling, &self.streams).is_some_and(|frame| frame <= confirmed);
-        self.require(case, Claim::SealersStand, !(undone && spared.contains(me)));
+        let Entry { ruling, kept } = &self.log[peer.height];
+        let (released, has_halted) = (peer.released, peer.halts.is_stopped());
+        let undone = peer.enact(ruling).filter(|&frame| frame <= released);
+        if let Some(frame) = undone {
+            // What follows a frame that it is not sure of, it may have worked out wrongly.
+            let at_hand = AtHand(peer, &self.streams);
+            let before = peer.history.at(frame - 1).filter(|_| frame - 1 <= at_hand.sure());
+            let races_on = before.is_some_and(|roll| roll.term(me) == Some(peer.term))
+                && at_hand.active_after(frame - 1).is_some_and(|active| active.contains(me));
+            let has_yielded = has_halted && kept[me] < Some(frame);
+            self.require(case, Claim::OnlyTheStruckGoBack, !races_on || has_yielded);
+        }
         self.attend(case, me);
         self.check(case, me);
+    }
+
+    fn sign_halt(&mut self, me: Seat, now: Time) -> Option<Frame> {
+        let peer = &self.peers[&me];
+        let after = peer.halts.due(&AtHand(peer, &self.streams), peer.released, None, now)?;
+        self.peer_mut(me).halts.handle_halt(me, after);
+        self.halts[me] = Some(self.halts[me].map_or(after, |earlier| earlier.min(after)));
+        Some(after)
     }
 
     fn voters(&self, accepts: impl Fn(&Peer) -> bool) -> Seats {

@@ -1,12 +1,12 @@
-//! One life of an honest seat: the library's `History`, `Lineup` and `Seals`, wired as a session does.
+//! One life of an honest seat: the library's `History`, `Lineup` and `Halts`, wired as a node does.
 
 use std::collections::BTreeMap;
 
-use skidline_sync::wire::{Deadlines, Mark, Ruling, Stance, Term, Terms};
-use skidline_sync::{Bytes, Frame, PerSeat, Seat, Seats};
+use skidline_sync::wire::{Amendment, Cell, Deadlines, Lineup, Mark, Ruling, Stance, Term, Terms};
+use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::Sight;
-use super::code::{Evidence, History, Known, Lineup, Roll, Rules, Seal, Seals};
+use super::code::{Complaint, Evidence, Halts, History, Progress, Roll, Rules};
 use super::stream::{NOTHING, Stream, StreamId, Streams};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -15,10 +15,12 @@ pub struct Peer {
     pub term: Term,
     pub alive: bool,
     pub history: History,
-    /// How many rulings it knows, and what they add up to.
+    /// How many rulings it knows after the start, and what they add up to.
     pub height: usize,
     pub lineup: Lineup,
-    pub seals: Seals<()>,
+    pub halts: Halts<()>,
+    /// The last frame that its game has been given.
+    pub released: Frame,
     /// How far each juror has given its unsigned word.
     pub acknowledged: PerSeat<Option<Frame>>,
     pub went_back: Option<Sight>,
@@ -27,18 +29,31 @@ pub struct Peer {
     counted: PerSeat<Frame>,
 }
 
-struct AtHand<'a>(&'a Peer, &'a Streams);
+/// The cells that a peer holds.
+pub struct AtHand<'a>(pub &'a Peer, pub &'a Streams);
 
-impl Evidence for AtHand<'_> {
-    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Known<'_> {
-        let (AtHand(peer, streams), id) = (self, (seat, term));
-        let cell =
-            streams.get(&id).filter(|_| frame <= peer.held(id)).and_then(|it| it.cell(frame));
-        peer.lineup.known(id, frame, peer.sealed(id), cell)
+impl Progress for AtHand<'_> {
+    fn sure(&self) -> Frame {
+        self.0.history.sure(self)
     }
 
-    fn resumed(&self, frame: Frame) -> Option<&Terms> {
-        self.0.lineup.resumed(frame)
+    fn floor(&self) -> Option<Frame> {
+        self.0.lineup.floor()
+    }
+
+    fn active_after(&self, frame: Frame) -> Option<Seats> {
+        Some(self.0.history.before(frame + 1, self)?.active())
+    }
+}
+
+impl Evidence for AtHand<'_> {
+    fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
+        let (AtHand(peer, streams), id) = (self, (seat, term));
+        streams.get(&id).filter(|_| frame <= peer.held(id))?.cell(frame)
+    }
+
+    fn amendments(&self) -> &[(Frame, Amendment)] {
+        self.0.lineup.amendments()
     }
 
     fn own(&self) -> Option<StreamId> {
@@ -52,16 +67,17 @@ impl Evidence for AtHand<'_> {
 
 impl Peer {
     /// A life that knows the log so far, and nothing of any stream.
-    pub fn new(me: Seat, lineup: &Lineup, height: usize) -> Peer {
+    pub fn new(me: Seat, lineup: &Lineup, height: usize, interval: u16) -> Peer {
         let roll = Roll::new(lineup.members(), lineup.starters());
         Peer {
             me,
             term: lineup.latest(me).expect("it has been admitted"),
             alive: true,
-            history: History::new(Rules::new(120, 10_000), roll),
+            history: History::new(Rules::new(interval, 10_000), roll),
             height,
             lineup: lineup.clone(),
-            seals: Seals::new(me),
+            halts: Halts::new(me, interval.into()),
+            released: NOTHING,
             acknowledged: PerSeat::default(),
             went_back: None,
             held: BTreeMap::new(),
@@ -77,22 +93,9 @@ impl Peer {
         self.held.get(&id).copied().unwrap_or(NOTHING)
     }
 
-    pub fn sealed(&self, (seat, term): StreamId) -> Option<Frame> {
-        self.seals.seal(self.me, seat, term)
-    }
-
-    pub fn digest(&self, frame: Frame) -> Option<Bytes<16>> {
-        self.history.at(frame).map(Roll::digest)
-    }
-
     /// The stream of `seat` that counts, or else the one that may come to.
     pub fn followed(&self, seat: Seat) -> StreamId {
         (seat, self.history.roll().term(seat).or(self.lineup.latest(seat)).unwrap_or(0))
-    }
-
-    /// Whether the stream exists, and is neither cut nor about to be.
-    pub fn is_open(&self, (seat, term): StreamId) -> bool {
-        self.lineup.is_open(seat, term) && !self.seals.is_condemned(seat, term)
     }
 
     /// The suspended seats whose streams it holds up to `frame`.
@@ -100,18 +103,27 @@ impl Peer {
         let suspended = self.history.roll().suspended();
         Terms(PerSeat::from_fn(|seat| {
             let id = self.followed(seat);
-            (suspended.contains(seat) && self.is_open(id) && self.held(id) >= frame).then_some(id.1)
+            (suspended.contains(seat) && self.held(id) >= frame).then_some(id.1)
         }))
     }
 
-    /// The streams that it is stuck for want of, and the last frame that it has without them.
-    pub fn lost(&self, streams: &Streams) -> (Frame, Vec<StreamId>) {
+    /// Whether it would let `terms` go on after `frame`.
+    pub fn accepts_resumption(&self, frame: Frame, terms: &Terms) -> bool {
+        let (roll, ready) = (self.history.roll(), self.returning(frame + 1));
+        (roll.stands_still() && roll.frame() == frame)
+            && (roll.active() | terms.0.present()).len() >= roll.quorum()
+            && terms.iter().all(|(seat, term)| ready.0[seat] == Some(term))
+    }
+
+    /// The seats that it is stuck for want of.
+    pub fn lost(&self, streams: &Streams) -> Seats {
         let doubts = self.history.doubts(&AtHand(self, streams));
-        if !doubts.is_empty() {
-            return (self.history.confirmed(), doubts);
-        }
-        let waiting = self.history.waiting().streams.iter();
-        (self.history.frame(), waiting.map(|seat| self.followed(seat)).collect())
+        self.history.waiting().streams | doubts.iter().map(|&(seat, _)| seat).collect()
+    }
+
+    pub fn complaint(&self, seat: Seat, sure: Frame) -> Complaint {
+        let checkpoint = sure - sure.0.rem_euclid(self.history.rules().interval);
+        Complaint { turn: self.lineup.turn(), checkpoint, seat }
     }
 
     pub fn hear(&mut self, id: StreamId, frame: Frame) {
@@ -128,10 +140,11 @@ impl Peer {
         self.hear(self.own(), own.signed());
     }
 
-    pub fn seal(&mut self, id @ (seat, term): StreamId) {
-        self.seals.handle_condemnation(seat, term);
-        let holds = self.sealed(id).unwrap_or(self.held(id));
-        self.seals.handle_seal(self.me, Seal { seat, term, holds, docket: None });
+    /// Gives its game the decided frames up to `clock`, unless it has stopped.
+    pub fn release(&mut self, clock: Frame) {
+        if !self.halts.is_stopped() {
+            self.released = self.released.max(self.history.frame().min(clock));
+        }
     }
 
     /// Decides what it can, up to `limit`. Gives any frame that it went back to.
@@ -141,27 +154,24 @@ impl Peer {
         for seat in Seats::ALL {
             self.counted[seat] = self.counted[seat].max(self.history.roll().last_counted(seat).0);
         }
-        undone
+        self.go_back(undone)
     }
 
     /// Takes the next ruling. Gives any frame that it went back to.
-    pub fn enact(&mut self, ruling: &Ruling, streams: &Streams) -> Option<Frame> {
+    pub fn enact(&mut self, ruling: &Ruling) -> Option<Frame> {
         self.height += 1;
         self.lineup.apply(ruling);
-        match ruling {
-            Ruling::Admit(request) if request.seat == self.me => {
-                (self.term, self.acknowledged) = (request.body.term, PerSeat::default());
-                None
-            }
-            Ruling::Cut(cuts) => {
-                cuts.iter().for_each(|cut| self.seals.handle_cut(cut));
-                let last = cuts.iter().map(|cut| cut.last).min()?;
-                let undone = self.consult(streams, |history, it| history.handle_cut(last, it));
-                self.went_back = undone.map(|_| Sight::LeftOut).or(self.went_back);
-                undone
-            }
-            _ => None,
+        if ruling.ends_turn() {
+            self.halts.handle_end_of_turn();
         }
+        let undone = self.history.handle_strike(ruling.undoes_after()?);
+        self.went_back = undone.map(|_| Sight::Undone).or(self.went_back);
+        self.go_back(undone)
+    }
+
+    fn go_back(&mut self, undone: Option<Frame>) -> Option<Frame> {
+        self.released = undone.map_or(self.released, |frame| self.released.min(frame - 1));
+        undone
     }
 
     /// Lends the history the rest of this peer as its evidence.

@@ -1,18 +1,19 @@
 //! The exhaustive model. It goes breadth first, so the run that it tells of is about the shortest.
 //!
 //! To stay small, it gives a peer only streams that it is waiting for, has everyone learn of a
-//! ruling at once, and keeps to the shortest deadline.
+//! ruling at once, keeps to the shortest deadline, and leaves a second strike to the calm.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use itertools::Itertools;
-use skidline_sync::wire::{Cut, Mark};
+use skidline_sync::wire::Mark;
 use skidline_sync::{Frame, Seats};
 use stateright::{Checker, Model, Property};
 
 use super::calm::Calm;
 use super::case::{OPENING, SOON};
+use super::stream::NOTHING;
 use super::world::{Action, World, plain_mark};
 use super::{Case, Claim, Findings, Sight, THREADS, tell};
 
@@ -59,7 +60,7 @@ impl Model for Search {
         let frames = |first: Frame, id| (first.0..=world.signed(id).0).map(Frame);
         for peer in world.peers.values() {
             let (me, history) = (peer.me, &peer.history);
-            let trusting = history.confirmed() < history.frame();
+            let trusting = history.confirmed() < history.frame() || peer.halts.is_stopped();
             for seat in if trusting { case.seats } else { history.waiting().streams } {
                 let id = peer.followed(seat);
                 actions.extend(frames(OPENING + (SOON - 1), id).map(|to| Action::Hear(me, id, to)));
@@ -67,16 +68,17 @@ impl Model for Search {
                     actions.push(Action::Acknowledge(me, seat));
                 }
             }
-            actions.extend(case.suspects.iter().map(|seat| Action::Seal(me, (seat, 0))));
+            if world.lineup.turn() == 0 {
+                actions.extend(case.suspects.iter().map(|seat| Action::Halt(me, seat)));
+            }
             actions.extend([Action::Crash(me), Action::Restart(me)]);
             actions.extend((peer.term == 0).then(|| plain_mark(case, me)));
         }
         for lacked in (case.late - case.liars).iter().powerset().map(Seats::from_iter) {
             actions.push(Action::Lie(Mark { lacked, ..Mark::default() }));
         }
-        for seat in case.suspects {
-            let cuts = frames(OPENING - 1, (seat, 0)).map(|last| Cut { seat, term: 0, last });
-            actions.extend(cuts.map(Action::Cut));
+        for out in world.named.iter().powerset().map(Seats::from_iter) {
+            actions.extend((NOTHING.0..=case.last.0).map(|it| Action::Strike(Frame(it), out)));
         }
         actions.retain(|&action| world.allows(case, action));
     }

@@ -2,19 +2,26 @@
 //!
 //! The state is only what has been said, not who has heard it. For each step a voter is built anew
 //! from its own words and any selection of the others'. That allows all that loss, delay, reordering
-//! and crashes can do, and more, since it may even forget what it heard.
+//! and crashes can do, and more, since it may even forget what it heard. Time is of no help to it:
+//! every wait is over, and the only polkas that came in time to lock it are those that it precommitted.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use itertools::{Itertools, iproduct};
 use skidline_sync::wire::{Certificate, Round, quorum};
-use skidline_sync::{PerSeat, Seat, Seats};
+use skidline_sync::{PerSeat, Seat, Seats, Time};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::code::{Agreement, Ballot, Opinion};
 use super::{Claim, Findings, Sight, THREADS, tell};
 
 type Say = (Round, Ballot<bool>);
+
+/// Three moments, further apart than any wait.
+const EARLY: Time = Time(0);
+const LATE: Time = Time(100_000_000);
+const NOW: Time = Time(200_000_000);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Vote {
@@ -49,6 +56,14 @@ impl Opinion<bool> for Proposal {
     fn accepts(&self, _: &bool) -> bool {
         true
     }
+
+    fn in_touch(&self) -> Seats {
+        Seats::NONE
+    }
+
+    fn round_trip(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 impl Vote {
@@ -73,7 +88,7 @@ impl Vote {
         Seats::first(self.seats)
     }
 
-    /// The first seat lies. It leads round 1, and an honest seat leads round 2.
+    /// The first seat lies. It leads round 2, and an honest seat leads round 3.
     fn honest(&self) -> Seats {
         self.voters() - Seats::first(1)
     }
@@ -83,7 +98,7 @@ impl Vote {
     }
 
     fn blank(&self, me: Seat) -> Agreement<bool, ()> {
-        Agreement::new(me, self.voters(), self.quorum, 0)
+        Agreement::new(me, self.voters(), self.quorum, self.seats as u32 - 1)
     }
 
     fn signers(&self, said: &Said, say: &Say) -> Seats {
@@ -97,14 +112,14 @@ impl Vote {
         let mut onlooker = self.blank(self.last());
         self.signers(said, &say)
             .iter()
-            .for_each(|by| onlooker.record(by, say.0, say.1.clone(), ()));
+            .for_each(|by| onlooker.record(by, say.0, say.1.clone(), (), EARLY));
         onlooker
     }
 
     fn polkas(&self, said: &Said) -> Vec<(Round, Certificate<bool, ()>)> {
         let polka = |(round, value)| {
             let onlooker = self.shown(said, (round, Ballot::Prevote(value)));
-            onlooker.polka().map(|(round, polka)| (round, polka.clone()))
+            onlooker.highest_polkas().next().map(|(round, polka)| (round, polka.clone()))
         };
         iproduct!(0..self.rounds, [false, true]).filter_map(polka).collect()
     }
@@ -119,21 +134,25 @@ impl Vote {
         let (mut alone, mut says) = (self.blank(me), BTreeSet::new());
         let (locks, others): (Vec<_>, Vec<_>) = (self.polkas(said).into_iter())
             .partition(|(round, it)| said.by[me].contains(&(*round, Ballot::Precommit(it.body))));
-        locks.into_iter().for_each(|(round, polka)| alone.record_polka(round, polka));
-        said.by[me].iter().for_each(|(round, ballot)| alone.record(me, *round, ballot.clone(), ()));
+        locks.into_iter().for_each(|(round, polka)| alone.record_polka(round, polka, EARLY));
+        said.by[me]
+            .iter()
+            .for_each(|(round, ballot)| alone.record(me, *round, ballot.clone(), (), EARLY));
         let rounds = said.by[me].last().map_or(0, |say| say.0)..self.rounds;
         for (polkas, round, value) in iproduct!(others.iter().powerset(), rounds, [false, true]) {
             let mut voter = alone.clone();
-            polkas.into_iter().for_each(|(round, polka)| voter.record_polka(*round, polka.clone()));
             for (last, by) in iproduct!(round.checked_sub(1), self.voters()) {
-                voter.record(by, last, Ballot::GiveUp, ());
+                voter.record(by, last, Ballot::GiveUp, (), EARLY);
             }
+            polkas.into_iter().for_each(|(round, it)| voter.record_polka(*round, it.clone(), LATE));
             let (round, proposal) = (voter.round(), Ballot::Prevote(value));
             let proposers = self.signers(said, &(round, proposal.clone())).without(me);
             if let Some(leader) = voter.leader().filter(|&leader| proposers.contains(leader)) {
-                voter.record(leader, round, proposal, ());
+                voter.record(leader, round, proposal, (), LATE);
             }
-            says.extend(voter.next(&Proposal(value), false).map(|ballot| (round, ballot)));
+            voter.handle_time(LATE, true);
+            let next = voter.next(&Proposal(value), NOW).filter(|it| *it != Ballot::GiveUp);
+            says.extend(next.map(|ballot| (round, ballot)));
         }
         says
     }

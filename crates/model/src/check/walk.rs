@@ -3,12 +3,11 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use skidline_sync::wire::{Cut, Deadlines, MOST_DROPS, Mark, Stance, Terms};
-use skidline_sync::{Bytes, Frame, PerSeat, Seat, Seats};
+use skidline_sync::wire::{Deadlines, MOST_DROPS, Mark, Stance, Terms};
+use skidline_sync::{Bytes, PerSeat, Seat, Seats};
 
 use super::calm::Calm;
 use super::case::SOON;
-use super::code::Seal;
 use super::stream::NOTHING;
 use super::world::{Action, World};
 use super::{Case, Claim, Findings, tell};
@@ -61,11 +60,11 @@ fn shorten(case: &Case, mut run: Vec<Action>, claim: Claim) -> Vec<Action> {
 /// Each run has its own odds. With even ones, no seat would ever be late for everyone at once.
 struct Dice {
     rng: Rng,
-    /// Seldom heard, and now and then condemned.
+    /// Seldom heard, and now and then named.
     slow: Seats,
     suspects: Seats,
     firm: Seats,
-    /// One in this many tries at a crash, a restart or a condemnation is made.
+    /// One in this many tries at a crash, a restart or a naming is made.
     rarity: u32,
 }
 
@@ -81,23 +80,22 @@ impl Dice {
     fn action(&mut self, case: &Case, world: &World) -> Action {
         let me = self.seat(case.seats - case.liars);
         let (peer, seat) = (&world.peers[&me], self.seat(case.seats));
-        let id @ (_, term) = (seat, self.rng.u8(..=world.lineup.latest(seat).unwrap_or(0)));
-        let frame = Frame(self.rng.i32(NOTHING.0..=world.signed(id).0));
+        let id = (seat, self.rng.u8(..=world.lineup.latest(seat).unwrap_or(0)));
         let rare = self.rng.u32(..self.rarity) == 0;
-        let condemned = world.peers.values().any(|peer| peer.seals.is_condemned(seat, term));
         let halted_at = peer.history.frame();
         match self.rng.u32(..16 + 4 * case.seats.len() as u32) {
             0..=2 => Action::Sign(me, self.deadlines(SOON + 1), self.stance(me)),
             3 => Action::Lie(self.lie(case, world)),
             4 => Action::Acknowledge(me, seat),
-            5..=7 if condemned || rare && self.suspects.contains(seat) => Action::Seal(me, id),
-            8 => Action::FalseSeal(
-                me,
-                Seal { seat, term, holds: frame + self.rng.i32(0..4), docket: None },
-            ),
-            9..=11 => Action::Cut(Cut { seat, term, last: frame }),
+            5..=7 if world.named.contains(seat) || rare && self.suspects.contains(seat) => {
+                Action::Halt(me, seat)
+            }
+            8 if rare => Action::Yield(me),
+            9..=11 if !world.named.is_empty() => {
+                let after = world.halts[seat].unwrap_or(NOTHING) + self.rng.i32(-1..=1);
+                Action::Strike(after, world.named.filter(|_| self.rng.u32(..4) > 0))
+            }
             12 => Action::Resume(halted_at, peer.returning(halted_at + 1)),
-            13 => Action::Admit(me),
             14 if rare && self.rng.u32(..8) == 0 => Action::Crash(me),
             15 if rare && self.rng.u32(..8) == 0 => Action::Restart(me),
             _ if self.rng.u32(..8) == 0 => Action::Enact(me),
@@ -126,7 +124,7 @@ impl Dice {
         let mut some = || Seats::ALL.filter(|_| self.rng.bool());
         let (lacked, blamed, unheard, vouched) = (some(), some(), some(), some());
         let expired = some();
-        let term = |seat| self.rng.u8(..=world.lineup.next_term(seat).unwrap_or(0));
+        let term = |seat| self.rng.u8(..=world.lineup.latest(seat).unwrap_or(0));
         let terms = PerSeat::from_fn(term);
         let ready = Terms(PerSeat::from_fn(|seat| vouched.contains(seat).then_some(terms[seat])));
         let seat = self.seat(case.seats);

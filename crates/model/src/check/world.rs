@@ -1,14 +1,13 @@
 //! The world: what has been signed and ruled, what each honest peer has of it, and what can happen next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skidline_sync::wire::{Cut, Deadlines, FIRST_FRAME, Mark, Ruling, Stance, Terms};
-use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Seat, Seats};
+use skidline_sync::wire::{Deadlines, FIRST_FRAME, Lineup, Mark, Ruling, Stance, Terms};
+use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::case::{OPENING, SOON};
-use super::code::{Lineup, Seal};
-use super::log::Entry;
+use super::log::{Entry, INTERVAL, start};
 use super::peer::Peer;
 use super::stream::{StreamId, Streams};
 use super::{Case, Claim};
@@ -21,19 +20,17 @@ pub enum Action {
     Sign(Seat, Deadlines, Stance),
     /// Gets a juror's unsigned word on how far it holds the peer's stream.
     Acknowledge(Seat, Seat),
-    /// Learns that a stream is condemned, and seals it.
-    Seal(Seat, StreamId),
+    /// Learns that a seat is named, and halts.
+    Halt(Seat, Seat),
+    /// Has waited so long for a strike that it gives up the frames which it is not sure of.
+    Yield(Seat),
     /// Learns the next ruling.
     Enact(Seat),
     Crash(Seat),
     Restart(Seat),
-    /// Is given a new term, since its last was cut.
-    Admit(Seat),
-    /// Is shown a seal by the liar.
-    FalseSeal(Seat, Seal),
     /// The liar signs its next frame.
     Lie(Mark),
-    Cut(Cut),
+    Strike(Frame, Seats),
     Resume(Frame, Terms),
 }
 
@@ -47,8 +44,13 @@ pub struct World {
     /// No frame after this one is decided.
     pub limit: Frame,
     pub restarted: bool,
-    /// Frames that a quorum has decided alike.
-    pub certified: BTreeSet<(Frame, Bytes<16>)>,
+    /// In the present turn: who is named, and the earliest halt of each honest seat.
+    pub named: Seats,
+    pub halts: PerSeat<Option<Frame>>,
+    /// The last frame that each honest seat has released in this turn, and has not given up.
+    pub kept: PerSeat<Option<Frame>>,
+    /// What the voters of the strikes so far held.
+    pub passed_on: BTreeMap<StreamId, Frame>,
     pub broken: Option<Claim>,
 }
 
@@ -56,9 +58,8 @@ impl World {
     /// Everyone has signed all that comes before the verdicts on the opening frame.
     pub fn new(case: &Case) -> World {
         let mut lineup = Lineup::new(case.seats);
-        let lives = PerSeat::from_fn(|_| Some(Life::default()));
-        lineup.apply(&Ruling::Start { lives, setup: Hash::default() });
-        let peer = |me| (me, Arc::new(Peer::new(me, &lineup, 0)));
+        lineup.apply(&start());
+        let peer = |me| (me, Arc::new(Peer::new(me, &lineup, 0, INTERVAL)));
         let mut world = World {
             streams: case.seats.iter().map(|seat| ((seat, 0), Arc::default())).collect(),
             peers: (case.seats - case.liars).iter().map(peer).collect(),
@@ -66,7 +67,10 @@ impl World {
             lineup,
             limit: case.last,
             restarted: false,
-            certified: BTreeSet::new(),
+            named: Seats::NONE,
+            halts: PerSeat::default(),
+            kept: PerSeat::default(),
+            passed_on: BTreeMap::new(),
             broken: None,
         };
         for frame in (FIRST_FRAME.0..OPENING.0 + SOON).map(Frame) {
@@ -102,16 +106,15 @@ impl World {
                 peer.lineup.term(seat, term).is_some()
                     && (peer.held(id) + 1..=self.signed(id)).contains(&frame)
             }),
-            Action::Sign(me, ..) => {
-                peer(me).is_some_and(|it| it.is_open(it.own()) && has_more(it.own()))
-            }
+            Action::Sign(me, ..) => peer(me).is_some_and(|it| has_more(it.own())),
             Action::Acknowledge(me, juror) => peer(me).is_some_and(|peer| {
                 case.acknowledges && self.word(peer, juror) > peer.acknowledged[juror]
             }),
-            Action::Seal(me, id @ (seat, term)) => {
-                case.suspects.contains(seat)
-                    && self.lineup.is_open(seat, term)
-                    && peer(me).is_some_and(|peer| peer.is_open(id))
+            Action::Halt(me, seat) => {
+                case.suspects.contains(seat) && peer(me).is_some_and(|it| self.is_in_turn(it))
+            }
+            Action::Yield(me) => {
+                peer(me).is_some_and(|peer| self.is_in_turn(peer) && peer.halts.is_stopped())
             }
             Action::Enact(me) => peer(me).is_some_and(|peer| peer.height < self.log.len()),
             Action::Crash(me) => {
@@ -122,17 +125,8 @@ impl World {
                     && !self.restarted
                     && case.carries(others(me))
             }
-            Action::Admit(me) => peer(me).is_some_and(|peer| {
-                self.lineup.latest(me) == Some(peer.term) && !peer.lineup.is_open(me, peer.term)
-            }),
-            Action::FalseSeal(me, seal) => {
-                !case.liars.is_empty()
-                    && peer(me).is_some_and(|peer| peer.seals.is_condemned(seal.seat, seal.term))
-            }
             Action::Lie(_) => case.liars.iter().any(|liar| has_more((liar, 0))),
-            Action::Cut(cut) => [Seats::NONE, self.alive()]
-                .into_iter()
-                .any(|awaited| case.carries(self.cutters(&cut, awaited))),
+            Action::Strike(after, out) => case.carries(self.strikers(case.liars, after, out)),
             Action::Resume(frame, terms) => case.carries(self.resumers(frame, &terms)),
         }
     }
@@ -157,21 +151,18 @@ impl World {
                 self.peer_mut(me).acknowledged[juror] = word;
                 self.apply(case, Action::Hear(me, id, self.signed(id)));
             }
-            Action::Seal(me, id) => self.peer_mut(me).seal(id),
+            Action::Halt(me, seat) => self.halt(me, seat),
+            Action::Yield(me) => self.yield_unsure(me),
             Action::Enact(me) => self.enact(case, me),
             Action::Crash(me) => self.peer_mut(me).alive = false,
             Action::Restart(me) => self.restart(case, me),
-            Action::Admit(me) => self.admit(me),
-            Action::FalseSeal(me, seal) => {
-                case.liars.iter().for_each(|by| self.peer_mut(me).seals.handle_seal(by, seal));
-            }
             Action::Lie(mark) => {
                 for liar in case.liars {
                     Arc::make_mut(self.streams.entry((liar, 0)).or_default()).sign(mark);
                 }
             }
-            Action::Cut(cut) => self.cut(case, cut),
-            Action::Resume(frame, terms) => self.rule(Ruling::Resume { frame, terms }, Seats::NONE),
+            Action::Strike(after, out) => self.strike(case, after, out),
+            Action::Resume(frame, terms) => self.rule(Ruling::Resume { frame, terms }),
         }
     }
 
@@ -179,8 +170,13 @@ impl World {
         let peer = Arc::make_mut(self.peers.get_mut(&me).expect("the seat is honest"));
         let before = (peer.history.frame(), peer.history.confirmed());
         let undone = peer.attend(&self.streams, self.limit);
+        peer.release(Frame::NEVER);
         if undone.is_some() || before != (peer.history.frame(), peer.history.confirmed()) {
-            self.require(case, Claim::SealersStand, undone.is_none_or(|frame| frame > before.1));
+            self.require(
+                case,
+                Claim::OnlyTheStruckGoBack,
+                undone.is_none_or(|frame| frame > before.1),
+            );
             self.check(case, me);
         }
     }
