@@ -48,7 +48,7 @@ fn manoeuvre(table: &mut Table, liar: &mut Liar, choice: u8, detail: u8) {
 /// Every honest seat that had no trouble of its own has the one result, which blames none of them.
 pub fn judge(table: &Table, phase: Phase) {
     let troubled =
-        if phase == Phase::Sealed { Seats::NONE.with(seat(1)).with(seat(2)) } else { Seats::NONE };
+        if phase == Phase::Halted { Seats::NONE.with(seat(1)).with(seat(2)) } else { Seats::NONE };
     let log = table.sessions[0].node().insight().log.entries();
     let mut statements = table.honest().map(|session| {
         let result = session.ending().and_then(Ending::result);

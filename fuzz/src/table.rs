@@ -29,8 +29,8 @@ pub enum Phase {
     Lobby,
     Countdown,
     Racing,
-    /// Seats 1 and 2 have died at once, and the rest have begun to seal.
-    Sealed,
+    /// Seats 1 and 2 have died at once, and the rest have begun to halt.
+    Halted,
     /// Seat 1 has restarted, and needs a snapshot.
     Rejoining,
     Finishing,
@@ -39,7 +39,7 @@ pub enum Phase {
 impl Phase {
     pub const ALL: [Phase; 6] = {
         use Phase::*;
-        [Lobby, Countdown, Racing, Sealed, Rejoining, Finishing]
+        [Lobby, Countdown, Racing, Halted, Rejoining, Finishing]
     };
 }
 
@@ -90,7 +90,7 @@ impl Table {
     /// A race in `phase`, with the fewest seats that have a quorum without the last.
     pub fn at(phase: Phase) -> Table {
         let seats = match phase {
-            Phase::Sealed => 8,
+            Phase::Halted => 8,
             Phase::Lobby | Phase::Rejoining => 6,
             _ => 4,
         };
@@ -101,14 +101,14 @@ impl Table {
                 table.run_until(|table| table.sessions[0].node().insight().log.started())
             }
             Phase::Finishing => table.run_to(FINISH - 2),
-            Phase::Racing | Phase::Sealed | Phase::Rejoining => table.run_to(Frame(110)),
+            Phase::Racing | Phase::Halted | Phase::Rejoining => table.run_to(Frame(110)),
         }
-        if phase == Phase::Sealed {
+        if phase == Phase::Halted {
             table.dead = Seats::NONE.with(seat(1)).with(seat(2));
             let ear = Liar::new(&table);
-            let is_seal =
-                |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Seal(_)));
-            table.run_until(|table| ear.overheard(table).iter().any(is_seal));
+            let is_halt =
+                |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Halt(_)));
+            table.run_until(|table| ear.overheard(table).iter().any(is_halt));
         }
         if phase == Phase::Rejoining {
             table.dead.insert(seat(1));

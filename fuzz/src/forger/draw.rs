@@ -25,8 +25,9 @@ pub enum Kind {
     Piece,
     JoinRequest,
     Complaint,
-    Condemnation,
-    Seal,
+    Naming,
+    Halt,
+    Presence,
     Vote,
     Polka,
     Checkpoint,
@@ -41,10 +42,10 @@ pub enum Kind {
 
 impl Kind {
     #[rustfmt::skip]
-    pub const ALL: [Kind; 23] = {
+    pub const ALL: [Kind; 24] = {
         use Kind::*;
         [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
-         Condemnation, Seal, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk, Fragment,
+         Naming, Halt, Presence, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk, Fragment,
          Address]
     };
 }
@@ -83,10 +84,11 @@ impl Draw<'_, '_> {
             Kind::Address => Part::Address(self.seat(), ([self.byte(); 4], 9).into()),
             Kind::JoinRequest => gossip(Message::JoinRequest(liar.sign(self.ask_to_join()))),
             Kind::Complaint => gossip(Message::Complaint(liar.sign(self.complaint()))),
-            Kind::Condemnation => gossip(Message::Condemnation(self.certificate(Self::complaint))),
-            Kind::Seal => {
-                let Cut { seat, term, last: holds } = self.cut();
-                gossip(Message::Seal(liar.sign(Seal { seat, term, holds, docket: self.docket() })))
+            Kind::Naming => gossip(Message::Naming(self.certificate(Self::complaint))),
+            Kind::Halt => gossip(Message::Halt(liar.sign(self.halt()))),
+            Kind::Presence => {
+                let (term, count) = (self.term(liar.seat), self.number(0) as u32);
+                gossip(Message::Presence(liar.sign(Presence { term, count })))
             }
             Kind::Vote => gossip(Message::Vote(liar.sign(self.vote()))),
             Kind::Polka => gossip(Message::Polka(self.certificate(Self::vote))),
@@ -242,16 +244,15 @@ impl Draw<'_, '_> {
     fn complaint(&mut self) -> Complaint {
         let (seat, frame) = (self.seat(), self.frame());
         let checkpoint = self.near(frame - frame.0.rem_euclid(INTERVAL.into()));
-        Complaint { seat, term: self.term(seat), checkpoint, docket: self.docket() }
+        Complaint { seat, checkpoint, turn: self.turn() }
     }
 
-    fn docket(&mut self) -> Option<Frame> {
-        if self.byte() < 224 { self.insight().log.lineup().docket() } else { Some(self.frame()) }
+    fn turn(&mut self) -> Turn {
+        if self.byte() < 224 { self.insight().log.lineup().turn() } else { self.number(1) as Turn }
     }
 
-    fn cut(&mut self) -> Cut {
-        let seat = self.seat();
-        Cut { seat, term: self.term(seat), last: self.near(self.insight().streams.held()[seat]) }
+    fn halt(&mut self) -> Halt {
+        Halt { turn: self.turn(), after: self.near(self.insight().history.frame()) }
     }
 
     fn decision(&mut self) -> Decision {
@@ -297,7 +298,7 @@ impl Draw<'_, '_> {
     fn ruling(&mut self) -> Ruling {
         let (seats, seat) = (self.seats(), self.seat());
         match self.below(8) {
-            7 => Ruling::Dismiss(self.complaint().checkpoint),
+            7 => Ruling::Strike { after: self.frame(), out: Seats::NONE },
             0 => Ruling::Admit(Signed {
                 seat: if self.byte() < 192 { self.liar.seat } else { seat },
                 ..self.liar.sign(self.ask_to_join())
@@ -306,13 +307,13 @@ impl Draw<'_, '_> {
                 let lives = PerSeat::from_fn(|it| seats.contains(it).then(|| first_life(it)));
                 Ruling::Start { lives, setup: self.setup() }
             }
-            2 => Ruling::Cut((0..self.number(1) % 20).map(|_| self.cut()).collect()),
+            2 => Ruling::Strike { after: self.halt().after, out: seats },
             3 => Ruling::Resume {
                 frame: self.near(self.insight().history.roll().frame()),
                 terms: self.terms(),
             },
             4 => {
-                let decisions = (0..self.number(1) % 30).map(|_| self.decision()).collect();
+                let decisions = (0..self.number(1) % 80).map(|_| self.decision()).collect();
                 Ruling::Record { frame: self.frame(), decisions }
             }
             5 => Ruling::End(Outcome::Void { cheater: seat }, self.tally()),
