@@ -101,6 +101,14 @@ fn three_are_killed_and_a_fourth_leaves_once_their_windows_have_closed() {
     }
 }
 
+/// So does a seat look that crashed a little earlier, but had signed further ahead than the leaver.
+#[test]
+fn a_crash_that_shows_only_after_the_leave_is_survived_too() {
+    let faults = "{ at_s = 2, kind = 'quit', seats = [4] }, { at_s = 2.3, kind = 'kill', seats = [0, 3, 6] }";
+    Exodus::with_result(&plan(6, faults));
+    plans("findings/three-killed-one-leaves", 2).for_each(|plan| drop(Exodus::with_result(&plan)));
+}
+
 #[test]
 fn a_leaver_goes_as_soon_as_a_crashed_seat_is_back() {
     let faults = "{ at_s = 2, kind = 'kill', seats = [0, 3] }, \
