@@ -29,8 +29,8 @@ const SWEEP: Duration = Duration::from_millis(100);
 
 /// Runs the races to their end, recording them under `out`, or returns `None` if interrupted.
 ///
-/// Returns a line for each process that crashed and each race that hung.
-pub fn run(plans: Vec<Plan>, out: &Path, interrupt: &Flag) -> Result<Option<Vec<String>>> {
+/// Returns the race and a line for each process that crashed and each race that hung.
+pub fn run(plans: Vec<Plan>, out: &Path, interrupt: &Flag) -> Result<Option<Vec<(usize, String)>>> {
     let (spawner, bulletins) = Spawner::new()?;
     let mut progress = Progress::new(plans.len());
     let mut plans = plans.into_iter().enumerate().peekable();
@@ -68,7 +68,7 @@ struct Field {
     spawner: Spawner,
     heats: BTreeMap<usize, Heat>,
     over: usize,
-    troubles: Vec<String>,
+    troubles: Vec<(usize, String)>,
 }
 
 impl Field {
@@ -86,12 +86,11 @@ impl Field {
     fn sweep(&mut self) -> Result<()> {
         for (who, trouble) in self.spawner.reap() {
             self.heats.entry(who.race).and_modify(|heat| heat.exited(who.seat));
-            let name = race_name(who.race);
-            self.troubles.extend(trouble.map(|how| format!("{name}: seat {} {how}", who.seat)));
+            self.troubles.extend(trouble.map(|how| (who.race, format!("seat {} {how}", who.seat))));
         }
         for (race, heat) in self.heats.extract_if(.., |_, heat| heat.is_over() || heat.has_hung()) {
             if !heat.is_over() {
-                self.troubles.push(format!("{}: hung, and was stopped", race_name(race)));
+                self.troubles.push((race, "hung, and was stopped".into()));
             }
             heat.close(&mut self.spawner)?;
             self.over += 1;

@@ -1,6 +1,7 @@
 //! `peer`, and the processes of `race`: the lab's racer on a real socket and a real clock.
 
 mod by_hand;
+mod holds;
 mod launched;
 mod machine;
 mod settings;
@@ -8,16 +9,18 @@ mod traced;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
 use anyhow::{Context, Result};
-use skidline_lab::trace::Outcome;
+use skidline_lab::trace::{Line, Outcome};
 use skidline_net::{Peer, Transport, now};
 use skidline_sync::{Ending, Tick};
 use skidline_terminal::{Flag, Warnings};
 
-use crate::system::{sit_out_pause, watch_pauses};
+use crate::system::{sit_out_pause, thread_cpu_time, watch_pauses};
 pub use by_hand::{PeerArgs, by_hand};
+use holds::Holds;
 pub use launched::launched;
 use machine::{Lateness, RealMachine};
 pub use settings::Settings;
@@ -42,19 +45,25 @@ fn drive<T: Transport>(
     quit: &Flag,
     hooks: &mut impl Hooks<T>,
 ) -> Result<bool> {
+    let (tell, game_holds) = mpsc::channel();
     let Some(mut driver) = peer.session_mut().racer.split_off(RealMachine) else {
-        return talk(peer, quit, hooks);
+        return talk(peer, quit, hooks, &game_holds);
     };
     let done = AtomicBool::new(false);
     thread::scope(|scope| {
         scope.spawn(|| {
+            let mut holds = Holds::new(now(), thread_cpu_time);
             while let Some(at) = driver.next_refresh().filter(|_| !done.load(Relaxed)) {
+                let at_work = holds.handle_sleep(now(), at);
                 thread::sleep(at - now());
                 sit_out_pause();
+                for line in at_work.into_iter().chain(holds.handle_wake(now())) {
+                    tell.send(line).expect("the receiver outlives this thread");
+                }
                 driver.refresh();
             }
         });
-        let talked = catch_unwind(AssertUnwindSafe(|| talk(peer, quit, hooks)));
+        let talked = catch_unwind(AssertUnwindSafe(|| talk(peer, quit, hooks, &game_holds)));
         done.store(true, Relaxed);
         talked.unwrap_or_else(|panic| resume_unwind(panic))
     })
@@ -65,8 +74,10 @@ fn talk<T: Transport>(
     mut peer: Peer<Traced, T>,
     quit: &Flag,
     hooks: &mut impl Hooks<T>,
+    game_holds: &Receiver<Line>,
 ) -> Result<bool> {
     let mut was_paused = watch_pauses()?;
+    let mut holds = Holds::new(peer.session().trace.started, thread_cpu_time);
     let mut lateness = Lateness::new();
     let (mut warnings, mut told, mut ended) = (Warnings::default(), false, false);
     let mut left = false;
@@ -90,15 +101,19 @@ fn talk<T: Transport>(
             hooks.ended(end.outcome, ending);
         }
         let Some(wake) = tick.wake else { return Ok(peer.session_mut().trace.close()) };
-        let due = wake.at.max(now());
+        let asleep = now();
+        let (due, at_work) = (wake.at.max(asleep), holds.handle_sleep(asleep, wake.at));
         if peer.session().racer.has_one_thread() {
             thread::sleep(wake.at - now());
         } else {
             peer.wait(wake)?;
         }
         // Being stopped is a fault of the scenario, not of the machine's scheduler.
-        if !was_paused() {
-            lateness.record(due, now());
+        let (is_fault, woken) = (was_paused(), now());
+        if !is_fault {
+            lateness.record(due, woken);
         }
+        let held = at_work.into_iter().chain(holds.handle_wake(woken)).chain(game_holds.try_iter());
+        held.filter(|_| !ended).for_each(|line| peer.session_mut().trace.write(&line));
     }
 }

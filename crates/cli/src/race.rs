@@ -3,14 +3,16 @@
 #[cfg(target_os = "linux")]
 pub mod floor;
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use skidline_lab::figures::Figure;
 use skidline_lab::record::race_name;
 use skidline_lab::report::Summary;
 use skidline_terminal::{Flag, say, warn};
-use skidline_workbench::findings::Findings;
+use skidline_workbench::findings::{Findings, point_at, scratch_folder};
 use skidline_workbench::run::{Run, RunArgs};
 
 use crate::launcher;
@@ -33,13 +35,10 @@ pub struct RaceArgs {
 pub fn race(args: RaceArgs) -> Result<ExitCode> {
     let run = Run::prepare(args.run)?;
     let interrupt = Flag::on_interrupt()?;
-    let scratch;
-    let folder = match &run.out {
-        Some(out) => out,
-        None => {
-            scratch = tempfile::tempdir().context("can't make a folder for the traces")?;
-            scratch.path()
-        }
+    let mut scratch = None;
+    let folder = &match &run.out {
+        Some(out) => out.clone(),
+        None => scratch.insert(scratch_folder()?).path().to_owned(),
     };
     let plans: Vec<_> = (0..run.races).map(|race| run.plan(race)).collect();
     let has_twins = plans.iter().any(|plan| !plan.scenario.twinned().is_empty());
@@ -52,12 +51,22 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
     };
 
     let folders: Vec<_> = (0..run.races).map(|race| folder.join(race_name(race))).collect();
-    let findings = Findings::read(&folders)?;
+    let findings = Findings::read(&folders);
+    let mut failed = BTreeSet::from_iter(troubles.iter().map(|&(race, _)| race));
+    // A record that can't be read is a failure too, and its error names the file.
+    failed.extend(findings.as_ref().map_or((0..run.races).collect(), |it| it.broken.clone()));
+    if let Some(scratch) = scratch.as_mut().filter(|_| !failed.is_empty()) {
+        scratch.disable_cleanup(true);
+        let mut passed = folders.iter().enumerate().filter(|(race, _)| !failed.contains(race));
+        passed.try_for_each(|(_, folder)| fs::remove_dir_all(folder))?;
+    }
+    let findings = findings?;
     let status = findings.announce(run.out.as_deref())?;
     #[cfg(target_os = "linux")]
     floor.map(|floor| floor.announce(&findings.summary)).transpose()?;
     warn_of_overload(&findings.summary);
-    troubles.iter().for_each(|trouble| warn!("skidline: {trouble}"));
+    troubles.iter().for_each(|(race, what)| warn!("skidline: {}: {what}", race_name(*race)));
+    point_at(folder, &failed);
     Ok(if troubles.is_empty() { status } else { ExitCode::FAILURE })
 }
 

@@ -3,23 +3,20 @@
 mod certificates;
 mod ending;
 mod inputs;
-mod owed;
 mod rejoin;
+mod removals;
 mod result;
 mod rollback;
 mod state;
-mod survivors;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use owed::has_good_line;
 use std::fmt;
 
 use serde::Serialize;
 use skidline_sync::{Frame, Seat};
 
 use crate::evidence::Evidence;
-use owed::Owed;
 
 /// The five promises, and the rule for how a race ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -93,17 +90,16 @@ pub struct Verdict {
 
 impl Verdict {
     pub(crate) fn of(race: &Evidence) -> Verdict {
-        let (owed, timely) = (Owed::new(race), Owed::in_time(race));
         let mut violations = Vec::new();
         for promise in Promise::ALL {
             let found = &mut Found { promise, violations: &mut violations };
             match promise {
-                Promise::State => state::check(race, &owed, &timely, found),
+                Promise::State => state::check(race, found),
                 Promise::Rollback => rollback::check(race, found),
-                Promise::Inputs => inputs::check(race, &owed, &timely, found),
-                Promise::Rejoin => rejoin::check(race, &owed, &timely, found),
+                Promise::Inputs => inputs::check(race, found),
+                Promise::Rejoin => rejoin::check(race, found),
                 Promise::Result => result::check(race, found),
-                Promise::Ending => ending::check(race, &owed, &timely, found),
+                Promise::Ending => ending::check(race, found),
             }
         }
         Verdict { violations }

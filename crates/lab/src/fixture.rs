@@ -7,7 +7,7 @@ use skidline_sync::{Outcome, SecretKey, Statement};
 use crate::check::Verdict;
 use crate::evidence::{Evidence, Results, Verified};
 use crate::figures::Figures;
-use crate::record::{FaultLine, Record};
+use crate::record::{FaultLine, Outage, Record};
 use crate::scenario::{Onset, Scenario};
 use crate::trace::{self, End, Entry, Line, Ruling};
 
@@ -115,6 +115,22 @@ impl Fixture {
             }
             _ => {}
         })
+    }
+
+    /// The seat's whole line is out for so long from when `frame` is shown.
+    pub fn with_outage(mut self, index: usize, frame: i32, ms: u64) -> Fixture {
+        self.record.outages.push(Outage {
+            t: time(frame),
+            us: ms * 1000,
+            seat: seat(index),
+            to: None,
+        });
+        self
+    }
+
+    /// The operating system holds the seat for so long, until `frame` is shown.
+    pub fn with_hold(self, index: usize, frame: i32, ms: u64) -> Fixture {
+        self.insert(index, frame, vec![Entry::Held { us: ms * 1000 }])
     }
 
     pub fn edit_results(mut self, change: impl FnMut(&mut Verified)) -> Fixture {

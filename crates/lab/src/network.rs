@@ -15,6 +15,7 @@ mod spells;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -22,6 +23,7 @@ use rand_xoshiro::SplitMix64;
 use skidline_sync::{MAX_SEATS, PerSeat, Seat, Seats, Time};
 
 use crate::plan::Plan;
+use crate::record::Outage;
 use crate::scenario::{Fault, millis};
 use crate::seed::Dice;
 use clumps::Clumps;
@@ -186,6 +188,26 @@ impl Network {
     fn chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.dice.random::<f64>() < probability
     }
+}
+
+/// Every outage and spike of a race from its launch until `now`, in order, on the machine's clock.
+pub fn outages(plan: &Plan, launched: Time, now: Time) -> Vec<Outage> {
+    let mut all = Vec::new();
+    let mut add = |spells: Spells, seat, to| {
+        let outage =
+            |it: Range<u64>| Outage { t: launched.0 + it.start, us: it.end - it.start, seat, to };
+        all.extend(spells.until(Time(0) + (now - launched)).map(outage));
+    };
+    for seat in plan.roster.seats() {
+        let Access { outages, spikes, .. } = Access::new(plan, seat);
+        add(outages, seat, None);
+        add(spikes, seat, None);
+        for to in plan.roster.seats().without(seat) {
+            add(Link::new(plan, seat, to).outages, seat, Some(to));
+        }
+    }
+    all.sort_by_key(|outage| outage.t);
+    all
 }
 
 impl Access {

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{PerSeat, Roster, Seat};
 
@@ -12,6 +13,7 @@ use crate::trace::{self, Line};
 pub const ROSTER_FILE: &str = "roster.json";
 pub const SCENARIO_FILE: &str = "scenario.toml";
 pub const FAULTS_FILE: &str = "faults.jsonl";
+pub const OUTAGES_FILE: &str = "outages.jsonl";
 /// An empty file: see [`Record::played`].
 pub const PLAYED_FILE: &str = "played";
 
@@ -49,6 +51,7 @@ pub struct Record {
     /// A person had a seat. That seat has no trace, and the person may have ended the race at any time.
     pub played: bool,
     pub faults: Vec<FaultLine>,
+    pub outages: Vec<Outage>,
     /// Empty for a seat that never started.
     pub traces: PerSeat<Vec<Line>>,
     /// The text of each result file.
@@ -69,6 +72,18 @@ pub struct FaultLine {
     pub clock: Option<String>,
 }
 
+/// An outage or a spike of the scenario's network, as it was drawn: one line of `outages.jsonl`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// When it began.
+    pub t: u64,
+    pub us: u64,
+    pub seat: Seat,
+    /// The far end, if it was of one directed link and not of the seat's whole line.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub to: Option<Seat>,
+}
+
 /// A file that can't be read, written or understood.
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {problem}", path.display())]
@@ -86,8 +101,8 @@ impl BadFile {
 impl Record {
     /// A race in which nothing has happened yet.
     pub fn new(roster: Roster, scenario: Option<String>) -> Record {
-        let (faults, traces, results) = Default::default();
-        Record { roster, scenario, played: false, faults, traces, results, replays: None }
+        let (faults, outages, traces, results) = Default::default();
+        Record { roster, scenario, played: false, faults, outages, traces, results, replays: None }
     }
 
     /// Reads one race's folder. Only the roster must be there.
@@ -98,7 +113,8 @@ impl Record {
         let scenario = read_file(&folder.join(SCENARIO_FILE), String::from_utf8)?;
         let mut record = Record::new(roster, scenario);
         record.played = folder.join(PLAYED_FILE).exists();
-        record.faults = read_file(&folder.join(FAULTS_FILE), parse_faults)?.unwrap_or_default();
+        record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
+        record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
         for seat in record.roster.seats() {
             let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
             record.traces[seat] = trace.unwrap_or_default();
@@ -116,6 +132,7 @@ impl Record {
         put(SCENARIO_FILE, self.scenario.as_deref().map(str::as_bytes))?;
         put(PLAYED_FILE, self.played.then_some(&[]))?;
         put(FAULTS_FILE, Some(self.faults.iter().map(json_line).collect::<String>().as_bytes()))?;
+        write_outages(folder, &self.outages)?;
         for (seat, lines) in self.traces.iter() {
             let mut trace = Vec::new();
             lines.iter().for_each(|line| line.encode(&mut trace));
@@ -126,6 +143,12 @@ impl Record {
         }
         Ok(())
     }
+}
+
+/// Leaves no file for a race that had none.
+pub fn write_outages(folder: &Path, outages: &[Outage]) -> Result<(), BadFile> {
+    let text: String = outages.iter().map(json_line).collect();
+    write_file(&folder.join(OUTAGES_FILE), Some(text.as_bytes()).filter(|it| !it.is_empty()))
 }
 
 /// The races under `folder`, in order. It may be a run's folder or one race's.
@@ -160,7 +183,7 @@ fn remove_diverged_states(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn parse_faults(bytes: Vec<u8>) -> Result<Vec<FaultLine>, serde_json::Error> {
+fn parse_lines<T: DeserializeOwned>(bytes: Vec<u8>) -> Result<Vec<T>, serde_json::Error> {
     serde_json::Deserializer::from_slice(&bytes).into_iter().collect()
 }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 use skidline_sync::wire::CheckedSignatures;
 use skidline_sync::{FRAMES_PER_SECOND, Node, PerSeat, Seats, Time};
 
+use crate::network;
 use crate::plan::Plan;
 use crate::racer::{Book, Twin};
 use crate::record::Record;
@@ -138,6 +139,7 @@ impl<'a> Sim<'a> {
         let running = self.stations.iter().filter(|(host, it)| it.due(&self.post, *host).is_some());
         let running = running.map(|(host, _)| host.seat).collect();
         let hung = if self.has_only_twins_left() { Seats::NONE } else { running };
+        self.records[0].outages = network::outages(self.plan, Time(0), self.now);
         Finished { record: self.records.remove(0), twins: self.records, ledger: self.ledger, hung }
     }
 

@@ -44,6 +44,8 @@ pub enum Entry {
     Drop { seat: Seat, frame: Frame, frames: u32 },
     /// A snapshot replaced the seat's own state.
     Load { snapshot: Certified, why: LoadReason },
+    /// The operating system has kept a thread of the process from running for this long, until now.
+    Held { us: u64 },
     /// The seat tried this lie so many more times.
     Lie { lie: Lie, attempts: u64 },
     /// The process is done racing.

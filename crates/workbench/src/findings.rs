@@ -1,18 +1,22 @@
 //! What a run comes to, for every command that ends in a verdict on races.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rayon::prelude::*;
-use skidline_lab::record::race_index;
+use skidline_lab::record::{race_index, race_name};
 use skidline_lab::report::{Report, Summary};
 use skidline_terminal::say;
+use tempfile::TempDir;
 
 use crate::verify::describe;
 
 pub struct Findings {
     pub summary: Summary,
+    /// The races that broke a promise.
+    pub broken: BTreeSet<usize>,
     /// The report of the race, if there was just one.
     pub only: Option<Report>,
 }
@@ -22,11 +26,13 @@ impl Findings {
     pub fn read(folders: &[PathBuf]) -> Result<Findings> {
         let reports = folders.par_iter().map(|folder| Report::read(folder));
         let mut reports = reports.collect::<Result<Vec<_>, _>>()?;
-        let mut summary = Summary::default();
+        let (mut summary, mut broken) = (Summary::default(), BTreeSet::new());
         for (folder, report) in folders.iter().zip(&reports) {
-            summary.add(race_index(folder).unwrap_or(0), report);
+            let race = race_index(folder).unwrap_or(0);
+            summary.add(race, report);
+            broken.extend((!report.verdict.all_held()).then_some(race));
         }
-        Ok(Findings { summary, only: reports.pop().filter(|_| folders.len() == 1) })
+        Ok(Findings { summary, broken, only: reports.pop().filter(|_| folders.len() == 1) })
     }
 
     /// Prints them, writes `summary.json` if there is a folder for it, and gives the exit status.
@@ -45,4 +51,17 @@ impl Findings {
     pub fn status(&self) -> ExitCode {
         if self.summary.all_held() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
+}
+
+/// A folder for the traces of a run that was given none. It is deleted unless the run fails.
+pub fn scratch_folder() -> Result<TempDir> {
+    let folder = tempfile::Builder::new().prefix("skidline-").tempdir();
+    folder.context("can't make a folder for the traces")
+}
+
+/// Says where the traces of the races that `failed` are.
+pub fn point_at(folder: &Path, failed: &BTreeSet<usize>) {
+    let Some(&first) = failed.first() else { return };
+    let (all, first) = (folder.display(), folder.join(race_name(first)));
+    say!("\nThe traces of the races that failed are in {all}, the first in {}", first.display());
 }

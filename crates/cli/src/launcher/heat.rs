@@ -7,8 +7,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use skidline_lab::network;
 use skidline_lab::plan::Plan;
-use skidline_lab::record::{FAULTS_FILE, FaultLine, PLAYED_FILE, Record};
+use skidline_lab::record::{FAULTS_FILE, FaultLine, PLAYED_FILE, Record, write_outages};
 use skidline_lab::scenario::FaultKind;
 use skidline_lab::timetable::{Step, Timetable};
 use skidline_net::now;
@@ -32,6 +33,7 @@ pub struct Heat {
     /// The newest frame reported shown.
     shown: Option<Frame>,
     finished: bool,
+    launched: Time,
     last_news: Time,
 }
 
@@ -63,7 +65,17 @@ impl Heat {
         let awaited = plan.roster.seats() - plan.scenario.absent();
         let timetable = Timetable::new(&plan, launched);
         let (shown, finished, last_news) = (None, false, launched);
-        Ok(Heat { plan, folder, stations, timetable, awaited, shown, finished, last_news })
+        Ok(Heat {
+            plan,
+            folder,
+            stations,
+            timetable,
+            awaited,
+            shown,
+            finished,
+            launched,
+            last_news,
+        })
     }
 
     /// Leaves `seat` to a person, and gives the caller what its process would have been given.
@@ -134,6 +146,7 @@ impl Heat {
 
     /// Ends what is left of it, such as a process that is paused for good.
     pub fn close(self, spawner: &mut Spawner) -> Result<()> {
+        write_outages(&self.folder, &network::outages(&self.plan, self.launched, now()))?;
         let closed = self.stations.into_iter().try_for_each(|station| station.close(spawner));
         closed.with_context(|| self.folder.display().to_string())
     }

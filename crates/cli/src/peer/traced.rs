@@ -29,6 +29,7 @@ pub struct TraceFile {
     writer: Writer<Spool>,
     spool: Spool,
     has_warned: bool,
+    pub started: Time,
 }
 
 impl TraceFile {
@@ -37,8 +38,9 @@ impl TraceFile {
         let its = path.to_owned();
         let spool = Spool::new(move || open_to_append(&its));
         let writer = Writer::new(spool.clone());
-        let mut trace = TraceFile { path: path.into(), writer, spool, has_warned: false };
-        trace.write(&Line { t: now().0, entry: Entry::Start { clock } });
+        let mut trace =
+            TraceFile { path: path.into(), writer, spool, has_warned: false, started: now() };
+        trace.write(&Line { t: trace.started.0, entry: Entry::Start { clock } });
         trace
     }
 

@@ -22,6 +22,11 @@ pub fn cpu_time() -> Duration {
     ClockId::CLOCK_PROCESS_CPUTIME_ID.now().expect("every Unix has this clock").into()
 }
 
+/// The same of the calling thread.
+pub fn thread_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every Unix has this clock").into()
+}
+
 /// Makes sure that this process doesn't outlive its parent, `launcher`.
 pub fn die_with(launcher: u32) -> Result<()> {
     // SIGKILL ends even a stopped process. Elsewhere, the next bulletin finds the pipe broken.

@@ -88,3 +88,8 @@ pub fn raise_limits() {}
 pub(super) fn limit_behind(_error: &io::Error) -> Option<&'static str> {
     None
 }
+
+/// The whole process's stands in for it, so a hold may be missed while another thread is busy.
+pub fn thread_cpu_time() -> Duration {
+    cpu_time()
+}

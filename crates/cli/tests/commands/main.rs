@@ -7,6 +7,7 @@ mod by_hand;
 mod closed_pipe;
 mod disks;
 mod fleet;
+mod held;
 mod log;
 mod orphans;
 mod race;

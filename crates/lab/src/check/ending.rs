@@ -1,41 +1,33 @@
 //! How a race ends: with a result whenever one is owed, void only for a real lie, and nobody hung.
 
-use std::time::Duration;
-
 use skidline_sync::{Outcome, Seat};
 
-use super::Found;
-use super::owed::Owed;
-use super::survivors::gave_up_in_touch;
-use crate::evidence::{Befell, Evidence};
+use super::{Found, removals};
+use crate::evidence::{Evidence, FOREVER, Life, RULING, SECOND, Us, us};
 use crate::scenario::FaultKind;
-use crate::trace::Outcome::{Finished, Left, Removed, Void};
+use crate::trace::Outcome::{Left, NoQuorum, Removed};
 
-pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
-    match race.statement().map(|statement| &statement.outcome) {
-        Some(&Outcome::Void { cheater }) if !race.liars.contains(cheater) => {
-            found.add(cheater, None, "is named as the cheater, but never lied");
-        }
-        None if timely.result => {
-            found.add(None, race.history.reach(), "no result, though a quorum stayed in touch");
-        }
-        None => {
-            if let Some(seats) = gave_up_in_touch(race, owed) {
-                let what = format_args!("no result, though the quorum {seats:?} ended up in touch");
-                found.add(None, race.history.reach(), what);
-            }
-        }
-        Some(_) => {}
+/// A process outlasts this long without a quorum, with some seconds to spare.
+const PATIENCE: Us = 25 * SECOND;
+/// Ample time to be handed a result.
+const HANDED_OVER: Us = 2 * SECOND;
+
+pub fn check(race: &Evidence, found: &mut Found) {
+    if let Some(&Outcome::Void { cheater }) = race.statement().map(|it| &it.outcome)
+        && !race.liars.contains(cheater)
+    {
+        found.add(cheater, None, "is named as the cheater, but never lied");
     }
     if race.scenario.is_none() && race.all_lives().next().is_none() {
         found.add(None, None, "no seat left a trace");
     }
     for seat in race.seats - race.liars {
-        seat_ends(race, timely, seat, found);
+        seat_ends(race, seat, found);
+        race.lives[seat].iter().for_each(|life| gives_up_only_if_it_must(race, life, found));
     }
 }
 
-fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
+fn seat_ends(race: &Evidence, seat: Seat, found: &mut Found) {
     let last_life = race.lives[seat].last();
     let shown = last_life.and_then(|life| life.shows().last()).map(|(_, frame)| frame);
     let mut faults = race.faults_naming(seat);
@@ -56,26 +48,37 @@ fn seat_ends(race: &Evidence, owed: &Owed, seat: Seat, found: &mut Found) {
         }
         return;
     };
-    let has_result = matches!(end.outcome, Finished | Void);
     if end.outcome == Removed && !race.rulings.removed().contains(seat) {
         found.add(seat, shown, "ended removed, but no ruling removes it");
-    } else if end.outcome == Left && !by_hand && !is_made_to_leave(race, seat) {
+    } else if end.outcome == Left && !by_hand && !removals::has_left(race, seat) {
         found.add(seat, shown, "ended left, but was never told to quit");
-    } else if owed.result && owed.well_connected.contains(seat) && !has_result {
-        let what = format_args!("ended {}, though steady and well connected", end.outcome);
-        found.add(seat, shown, what);
     }
 }
 
-/// A game that hangs for longer than the window leaves, as if it had been told to quit. Hitches
-/// that overlap are one hang.
-fn is_made_to_leave(race: &Evidence, seat: Seat) -> bool {
-    let of_kind = |kind| race.faults_naming(seat).filter(move |it| it.fault.kind == kind);
-    let hung = of_kind(FaultKind::Hitch).any(|first| {
-        let after = |it: &Befell| Some(Duration::from_micros(it.began?.t - first.began?.t));
-        let joined = of_kind(FaultKind::Hitch).filter(|it| first.covers(it));
-        let mut spans = joined.map(|it| Some(after(&it)? + it.lasted()?)).chain([first.lasted()]);
-        spans.any(|span| span.is_none_or(|span| span > race.config.window()))
-    });
-    hung || of_kind(FaultKind::Quit).next().is_some()
+/// So a race ends with a result whenever a timely quorum is there, and everyone in it has that result.
+fn gives_up_only_if_it_must(race: &Evidence, life: &Life, found: &mut Found) {
+    let Some((t, _)) = life.end.filter(|(_, end)| end.outcome == NoQuorum) else { return };
+    let (time, seat) = (&race.timeliness, life.seat);
+    let lived = race.clocks.at(life, life.lines[0].t)..race.clocks.at(life, t);
+    let timely = time.spells(|it| it.timely.contains(seat)).within(lived.clone());
+    let undecided = timely.within(-FOREVER..time.decided);
+    // A quorum that is there for too short a time to rule gives no new hope.
+    let hope =
+        undecided.iter().rfind(|it| it.end - it.start >= RULING).map_or(lived.start, |it| it.end);
+    let alone = lived.end - hope - undecided.within(hope..FOREVER).total();
+    let lingering = time.decided..time.decided + us(race.config.window());
+    // Nobody stays on for a seat that has had the result once.
+    let is_awaited = race.results[seat].is_none();
+    let what = if is_awaited && timely.within(lingering).longest() >= HANDED_OVER {
+        "ended no_quorum, though in touch with those who had the result".into()
+    } else if alone < PATIENCE && time.honest.contains(seat) {
+        let lack = if race.statement().is_none() { "no result" } else { "ended no_quorum" };
+        format!(
+            "{lack}, though it had been without a timely quorum for only {:.1} s",
+            alone as f64 / 1e6
+        )
+    } else {
+        return;
+    };
+    found.add(seat, life.shows().last().map(|(_, frame)| frame), what);
 }

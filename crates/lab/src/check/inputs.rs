@@ -4,32 +4,31 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use skidline_sync::{Change, Frame, Seat, Seats};
+use skidline_sync::{Change, Frame, Seat};
 
 use super::Found;
-use super::owed::{Owed, begun_by, faults_of};
-use crate::evidence::{Evidence, Life, Settled, TWO_SECONDS};
-use crate::scenario::{FaultKind, Lie};
+use crate::evidence::{Evidence, Life, Moment, SECOND, Settled, TWO_SECONDS, Us};
+use crate::scenario::Lie;
 use crate::trace::{Entry, Outcome, Ruling};
 
-/// In frames: before the machine holds a process, the inputs that may yet need sending again.
-const IN_FLIGHT: i32 = 2;
-/// And after it, the time in which what the hold has cost is dropped or charged.
-const CAUGHT_UP: i32 = 12;
+/// The time after a seat's trouble in which what that has cost is dropped or charged.
+const CAUGHT_UP: Us = SECOND;
+/// Ample time for a proof of equivocation to get round.
+const PROVED: Us = 2 * SECOND;
 
-pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, found: &mut Found) {
     race.all_lives().for_each(|life| same_rulings(race, life, found));
     removal_is_final(race, found);
     dropped_as_ruled(race, found);
     same_drops(race, found);
     race.all_lives().for_each(|life| drops_come_first(life, found));
-    timely.untouchable.iter().for_each(|seat| never_benched(race, seat, found));
     for seat in race.seats - race.liars {
+        loses_nothing_while_calm(race, seat, found);
         settled_as_signed(race, seat, found);
         restarts_wait(race, &race.lives[seat], found);
     }
     if let Some(last) = race.last_frame() {
-        equivocation_voids(race, owed, last, found);
+        equivocation_voids(race, last, found);
     }
 }
 
@@ -107,17 +106,29 @@ fn same_drops(race: &Evidence, found: &mut Found) {
     }
 }
 
-fn never_benched(race: &Evidence, seat: Seat, found: &mut Found) {
-    let holds: Vec<_> = race.lives[seat].iter().flat_map(Life::holds).collect();
-    let is_unexplained = |frame: Frame| {
-        !holds.iter().any(|hold| (hold.start - IN_FLIGHT..=hold.end + CAUGHT_UP).contains(&frame))
+/// On a wired line, a seat's inputs stop counting only when something has just befallen it.
+fn loses_nothing_while_calm(race: &Evidence, seat: Seat, found: &mut Found) {
+    let time = &race.timeliness;
+    if !time.is_wired(seat) {
+        return;
+    }
+    let troubles = time.when(|it| !(it.calm - it.upset).contains(seat));
+    // The frames that a screen had only guessed may lack inputs that were still on their way.
+    let guessed = i32::from(race.config.max_rollback).max(2);
+    let at_risk = |it: Range<Us>| {
+        time.shown.at(it.start) - guessed..=time.signed.at(it.end + CAUGHT_UP).max(Frame(0))
     };
-    let mut put_out = race.rulings.about(seat).filter(|ruling| ruling.kind != Change::Readmit);
-    let mut dropped = unsplit(race).flatten().filter(|line| line.dropped.contains(seat));
-    if let Some(ruling) = put_out.find(|it| it.kind == Change::Remove || is_unexplained(it.frame)) {
-        found.add(seat, ruling.frame, "was put out, though steady and on a good line");
-    } else if let Some(line) = dropped.find(|line| is_unexplained(line.frame)) {
-        found.add(seat, line.frame, "lost an input, though steady and on a good line");
+    let at_risk = Vec::from_iter(troubles.iter().map(at_risk));
+    let is_unexplained = |frame: &Frame| !at_risk.iter().any(|frames| frames.contains(frame));
+    let put_out = race.rulings.about(seat).filter(|ruling| ruling.kind != Change::Readmit);
+    // One that is already out may be so again, or be removed.
+    let was_racing =
+        |frame: &Frame| race.history.at(*frame - 1).iter().all(|it| it.inputs[seat].is_some());
+    let mut lost = race.history.gaps(seat).into_iter().map(|frames| frames.start);
+    if let Some(frame) = put_out.map(|it| it.frame).filter(was_racing).find(is_unexplained) {
+        found.add(seat, frame, "was put out, though steady and on a good line");
+    } else if let Some(frame) = lost.find(is_unexplained) {
+        found.add(seat, frame, "lost an input, though steady and on a good line");
     }
 }
 
@@ -228,32 +239,41 @@ fn restarts_wait(race: &Evidence, lives: &[Life], found: &mut Found) {
     }
 }
 
-/// At the very finish the outcome may be agreed before the proof gets round. Otherwise it is void.
-fn equivocation_voids(race: &Evidence, owed: &Owed, last: Frame, found: &mut Found) {
-    let Some(scenario) = race.scenario else { return };
-    let present =
-        |seat, frame| !race.rulings.out_during(seat, frame - TWO_SECONDS, frame + TWO_SECONDS);
+/// A race that was finished at `last` should have been void if two seats could compare two inputs.
+fn equivocation_voids(race: &Evidence, last: Frame, found: &mut Found) {
+    let time = &race.timeliness;
+    let witnesses = |at: Us| {
+        let (first, last) = (time.shown.at(at) - TWO_SECONDS, time.shown.at(at) + TWO_SECONDS);
+        let in_touch = |it: &Moment| it.unhindered - it.missed | it.timely - it.struck;
+        time.throughout(at..at + PROVED, in_touch)
+            .filter(|it| !race.rulings.out_during(it, first, last))
+    };
     let split = race.history.split;
-    let witnesses = race.history.at(split).iter();
-    let witnesses = witnesses.filter(|l| owed.steady.contains(l.seat) && present(l.seat, split));
-    let mut sides = witnesses.map(|line| line.inputs);
-    if split + TWO_SECONDS / 2 < last && sides.next().is_some_and(|a| sides.any(|b| a != b)) {
-        found.add(None, split, "steady seats settled different inputs, yet the race is not void");
+    if split <= last {
+        let witnesses = witnesses(time.shown.time_of(split));
+        let lines = race.history.at(split).iter().filter(|line| witnesses.contains(line.seat));
+        let mut sides = lines.map(|line| line.inputs);
+        if sides.next().is_some_and(|a| sides.any(|b| a != b)) {
+            found.add(
+                None,
+                split,
+                "steady seats settled different inputs, yet the race is not void",
+            );
+        }
     }
     // Nobody need have settled both inputs: that both were sent is enough.
-    for fault in race.faults().filter(|befell| befell.began.is_some()).map(|befell| befell.fault) {
-        let equivocates = fault.kind == FaultKind::Lie && fault.lie == Some(Lie::Equivocate);
-        let Some(frame) = begun_by(fault).filter(|&by| equivocates && by + TWO_SECONDS < last)
-        else {
-            continue;
-        };
-        // After stalls the race is behind the scenario's clock, so any earlier frame may be the one.
-        let reachable = |seat| !race.rulings.out_during(seat, Frame(0), frame + TWO_SECONDS);
-        let steady: Seats = owed.well_connected.filter(reachable);
+    for (on, fault) in time.spells_of(Lie::Equivocate) {
+        let at = on.start.max(time.began);
+        let (frame, witnesses) = (time.signed.at(at), witnesses(at));
         let both_sides =
-            !(steady & fault.others()).is_empty() && !(steady - fault.others()).is_empty();
-        let sent = |&liar: &Seat| faults_of(scenario, liar).count() == 1 && reachable(liar);
-        if let Some(liar) = fault.seats.iter().find(sent).filter(|_| both_sides) {
+            !(witnesses & fault.others()).is_empty() && !(witnesses - fault.others()).is_empty();
+        let sent = |&liar: &Seat| {
+            race.faults_naming(liar).count() == 1
+                && !race.rulings.out_during(liar, Frame(0), frame + TWO_SECONDS)
+        };
+        if let Some(liar) =
+            fault.seats.iter().find(sent).filter(|_| both_sides && frame + TWO_SECONDS < last)
+        {
             found.add(liar, frame, "equivocated by this frame, yet the race is not void");
         }
     }

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
-use super::{Found, has_good_line};
+use super::Found;
 use crate::evidence::{Evidence, Life};
 use crate::trace::Entry;
 
@@ -70,16 +70,13 @@ fn may_load(
     let diverged = race.unsound.contains(seat) || race.history.split <= settled;
     // One that is held up after signing its last input is left behind without any ruling.
     let near_the_end = race.history.reach() <= settled + interval || race.last_frame() == Some(to);
-    let held_up = !race.steady().contains(seat) || race.held_up.contains(seat);
-    let straggler = why == LoadReason::Rejoin && near_the_end && held_up;
+    let straggler = why == LoadReason::Rejoin && near_the_end && race.held_up.contains(seat);
     // A poor line can do the same. It may skip to the result, or be suspended just after the finish, unrecorded.
     let skips = race.last_frame() == Some(to) && to > settled;
     let is_late = why == LoadReason::Rejoin
         && race.last_frame().is_some_and(|last| last - settled <= FINISHING);
-    let is_poor = race.scenario.is_some_and(|it| !has_good_line(it, seat));
-    let mut holds = race.lives[seat].iter().flat_map(Life::holds);
-    let was_held = holds.any(|hold| hold.end + FINISHING >= settled);
-    let straggler = straggler || (skips || is_late) && (is_poor || was_held);
+    let is_poor = race.scenario.is_some() && !race.timeliness.is_wired(seat);
+    let straggler = straggler || (skips || is_late) && is_poor;
     let outnumbered = why == LoadReason::Repair && is_outnumbered(race, seat, settled);
     let unrecorded = settled >= race.recorded() && race.history.fell_out_near(seat, settled);
     // What a seat has settled since it came back stands, so it can only need to catch up. A resumption

@@ -2,21 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats, Why};
+use skidline_sync::{Certified, Change, Frame, Seat, Seats};
 
-use super::owed::{Owed, begun_by, faults_of, loading_time};
-use super::{Found, certificates};
-use crate::evidence::{Evidence, Life, quorum};
-use crate::scenario::{FaultKind, Lie};
+use super::{Found, certificates, removals};
+use crate::evidence::{Evidence, FOREVER, Life, Moment, SECOND, TWO_SECONDS, quorum};
+use crate::scenario::Lie;
 use crate::trace::Entry;
 
-pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, found: &mut Found) {
     same_states(race, found);
-    checkpoints(race, timely, found);
-    if owed.steady_quorum {
+    checkpoints(race, found);
+    if race.scenario.is_some() && !race.outvoted {
         divergent_are_removed(race, found);
     }
-    sound_are_kept(race, owed, timely, found);
+    removals::have_grounds(race, found);
 }
 
 fn same_states(race: &Evidence, found: &mut Found) {
@@ -35,7 +34,7 @@ fn checkpoint(entry: &Entry) -> Option<&Certified> {
     if let Entry::Checkpoint(certified) = entry { Some(certified) } else { None }
 }
 
-fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
+fn checkpoints(race: &Evidence, found: &mut Found) {
     let mut certified_at = BTreeMap::new();
     for life in race.all_lives() {
         for (certified, removed) in certificates::held_by(life, checkpoint) {
@@ -50,12 +49,16 @@ fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
         }
     }
     let interval = race.config.checkpoint();
-    // The race never waits for a certificate, so the last one may be cut short by the result.
-    let before = race.last_frame().map_or(Frame(0), |last| last - interval);
-    for frame in checkpoints_before(race, before.min(race.history.split)) {
-        let near = |seat| race.rulings.out_during(seat, frame - interval, frame + interval);
-        let voters = owed.steady.filter(|seat| !near(seat));
-        if voters.len() >= quorum(race.seats) && !certified_at.contains_key(&frame) {
+    // Nobody waits for a certificate, so one is owed only if the race went on for long enough.
+    let (time, last) = (&race.timeliness, race.last_frame().unwrap_or(race.history.reach()));
+    let owed = checkpoints_before(race, (last - TWO_SECONDS).min(race.history.split));
+    for frame in owed.filter(|frame| !certified_at.contains_key(frame)) {
+        let racing = race
+            .seats
+            .filter(|it| !race.rulings.out_during(it, frame - interval, frame + interval));
+        let can_certify = |it: &Moment| ((it.calm & racing) - it.upset).len() >= quorum(it.members);
+        let at = time.shown.time_of(frame);
+        if time.spells(can_certify).cover(at..at + 2 * SECOND) {
             found.add(None, frame, "nobody holds this checkpoint");
         }
     }
@@ -76,11 +79,9 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
             // can tell who is wrong.
             let racing = |&it: &Seat| !race.rulings.out_during(it, first_bad, third);
             let sound = (race.seats - race.unsound - race.liars).iter().filter(racing);
-            // A void may come between the roll's removal of its cheater and the record of that.
-            let is_named =
-                race.statement().is_some_and(|it| it.outcome == Outcome::Void { cheater: seat });
-            let counts = race.history.at(third).iter().any(|line| line.inputs[seat].is_some());
-            third + if is_named && !counts { interval } else { 0 } <= reach
+            // The race may end between a removal and the report of it.
+            let races = race.history.at(third).iter().any(|line| line.racing().contains(seat));
+            third + if races { 0 } else { interval } <= reach
                 && sound.count() >= quorum(members_at(race, first_bad))
                 && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
@@ -119,31 +120,9 @@ fn stays_wrong(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
 
 /// Whether the seat lies about `checkpoint` and all after it. Its own trace can't be asked.
 fn keeps_lying(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
-    race.faults().any(|befell| {
-        let fault = befell.fault;
-        fault.seats.contains(seat)
-            && fault.kind == FaultKind::Lie
-            && matches!(fault.lie, Some(Lie::BadHash | Lie::NoVotes))
-            && fault.lasts().is_none()
-            && begun_by(fault).is_some_and(|frame| frame < checkpoint)
+    let time = &race.timeliness;
+    let mut lies = [Lie::BadHash, Lie::NoVotes].into_iter().flat_map(|lie| time.spells_of(lie));
+    lies.any(|(on, fault)| {
+        fault.seats.contains(seat) && on.end >= FOREVER / 2 && time.signed.at(on.start) < checkpoint
     })
-}
-
-fn sound_are_kept(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
-    let Some(scenario) = race.scenario else { return };
-    let repairable = timely.steady_quorum && loading_time(scenario).as_secs() < 1;
-    let glitched_once = |seat| faults_of(scenario, seat).map(|f| f.kind).eq([FaultKind::Glitch]);
-    let sound = if owed.steady_quorum { owed.fit - race.unsound - race.liars } else { Seats::NONE };
-    for removal in race.rulings.removals() {
-        let seat = removal.seat;
-        if owed.well_connected.contains(seat) {
-            found.add(seat, removal.frame, "was removed, though steady and well connected");
-        } else if removal.why == Some(Why::TimedOut) && owed.heard.contains(seat) {
-            found.add(seat, removal.frame, "was timed out, though it was heard throughout");
-        } else if repairable && timely.fit.contains(seat) && glitched_once(seat) {
-            found.add(seat, removal.frame, "was removed for one glitch, instead of repaired");
-        } else if removal.why == Some(Why::Divergent) && sound.contains(seat) {
-            found.add(seat, removal.frame, "was removed as divergent, though its game was sound");
-        }
-    }
 }

@@ -380,7 +380,7 @@ fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_histor
     let blinked = format!("{GONE}\nkind='pause', seats=[0,1,2], at_s=1.0, for_s=0.1");
     let blinked = no_result(Fixture::new(&blinked, &[(3, 306, None)]));
     assert!(miscounts(leave_out(blinked, 8, 306)), "a short pause keeps no quorum apart");
-    let shaky = format!("{GONE}\nkind='cut', seats=[0,1,2], others=[4], at_s=1.0");
+    let shaky = format!("{GONE}\nkind='cut', seats=[0,1,2], at_s=1.0");
     let shaky = || no_result(Fixture::new(&shaky, &[(3, 306, None)]));
     assert!(!miscounts(leave_out(shaky(), 8, 306)), "no quorum may have met again");
     assert!(miscounts(leave_out(shaky(), 8, 305)) && miscounts(leave_out(shaky(), 7, 900)));
@@ -455,11 +455,14 @@ fn promise_3_a_restart_signs_only_once_caught_up_and_counts_only_once_readmitted
 }
 
 #[test]
-fn promise_3_equivocation_voids_the_race_except_at_the_finish() {
+fn promise_3_equivocation_voids_the_race() {
     holds(voided(equivocated(600), 7));
     breaks(equivocated(600), "frame 600: steady seats settled different inputs");
     breaks(Fixture::new(&lie("equivocate", 10.0), &[]), "equivocated by this frame");
-    holds(equivocated(LAST - 5));
+    breaks(equivocated(LAST - 5), "steady seats settled different inputs");
+    let cut_off = format!("{}\nkind='cut', seats=[0], at_s=40.1", lie("equivocate", 40.0));
+    let unheard = Fixture::new(&cut_off, &[]).edit(0, settled_input(LAST - 5, 7, flip));
+    holds(unheard.edit(0, wrong_state(LAST - 5..=LAST)));
     breaks(voided(equivocated(600), 7).edit(1, wrong_state(599..=599)), "frame 599: settled state");
 }
 
@@ -476,27 +479,37 @@ fn promise_4_only_certified_snapshots_are_loaded() {
 fn promise_4_back_in_time_is_readmitted() {
     let removed = || Fixture::new(BACK_IN_TIME, &[(3, 306, None)]);
     breaks(removed(), "seat 3, frame 306: was removed, though away for only 9.5 s");
-    breaks(
-        (0..8).fold(removed(), |race, index| race.without(index, is_removal)),
-        "never readmitted",
-    );
+    breaks((0..8).fold(removed(), |race, index| race.without(index, is_removal)), "is still out");
 }
 
 #[test]
-fn promise_4_a_later_suspension_is_excused_only_after_a_real_return() {
-    // The fault ends at frame 870, and the seat's last suspension lasts to the finish.
-    let flagged = |outs: &[fixture::Out]| {
-        let race = Fixture::new(BACK_IN_TIME, outs);
+fn promise_4_no_seat_is_out_for_longer_than_its_trouble_and_the_time_to_rejoin() {
+    // The fault ends at frame 870, and the new process starts 20 frames before it is readmitted.
+    let flagged = |race: Fixture| {
         let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
-        race.verdict().to_string().contains("never readmitted")
+        race.with_keys(SPIKY).verdict().to_string().contains("is still out")
     };
-    assert!(!flagged(&[(3, 306, Some(930)), (3, 1300, None)]));
-    assert!(flagged(&[(3, 1300, None)]), "put out late, and never let back");
-    assert!(flagged(&[(3, 100, Some(250)), (3, 1300, None)]), "let back only before the fault");
-    assert!(flagged(&[(3, 306, Some(930)), (3, 1100, None)]), "out again soon after the fault");
-    assert!(flagged(&[(3, 306, Some(1290)), (3, 1300, None)]), "let back in name only");
+    let after_a_kill = |outs: &[fixture::Out]| flagged(Fixture::new(BACK_IN_TIME, outs));
+    assert!(!after_a_kill(&[(3, 306, Some(930))]));
+    assert!(after_a_kill(&[(3, 306, Some(930)), (3, 1300, None)]), "out again, and for good");
+    assert!(after_a_kill(&[(3, 1300, None)]), "put out late, and never let back");
+    assert!(
+        after_a_kill(&[(3, 100, Some(250)), (3, 1300, None)]),
+        "let back only before the fault"
+    );
+    assert!(
+        after_a_kill(&[(3, 306, Some(930)), (3, 1100, None)]),
+        "out again soon after the fault"
+    );
+    assert!(after_a_kill(&[(3, 306, Some(930)), (3, 940, None)]), "let back in name only");
     let removed = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930)), (3, 1300, None)]);
-    breaks(removed, "was removed, though away for only");
+    breaks(removed, "seat 3, frame 1300: was removed, though");
+
+    assert!(!flagged(following(306, 600)) && flagged(following(306, 620)), "no fault names it");
+    assert!(!flagged(following(306, 720).with_outage(3, 300, 2000)));
+    assert!(flagged(following(306, 740).with_outage(3, 300, 2000)));
+    assert!(!flagged(following(306, 720).with_hold(3, 420, 2000)));
+    assert!(flagged(following(306, 740).with_hold(3, 420, 2000)));
 }
 
 #[test]
@@ -506,7 +519,7 @@ fn promise_4_only_a_seat_beyond_the_reach_of_half_the_others_may_stay_out() {
             "network = {{ region = {regions}, delay_ms = [[0, {ms}], [{ms}, 0]] }}"
         ));
         let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
-        race.verdict().to_string().contains("never readmitted")
+        race.verdict().to_string().contains("is still out")
     };
     let (four, five) = ("[1, 1, 1, 1, 0, 0, 0, 0]", "[1, 1, 1, 1, 1, 0, 0, 0]");
     assert!(!flagged(four, 134));
@@ -530,35 +543,27 @@ fn promise_3_a_steady_seat_on_a_good_line_loses_no_input_and_is_never_put_out() 
 }
 
 #[test]
-fn promise_3_only_a_hold_by_the_machine_just_then_excuses_a_steady_seat() {
-    // The seat does nothing for `gap_ms` after it signs frame `after`, and was once woken `late_ms` late.
-    let held = |mut race: Fixture, after: i32, gap_ms: u64, late_ms: u64| {
-        let began = time(after - 6);
-        let resumes = began + gap_ms * 1000;
-        for line in &mut race.record.traces[seat(3)] {
-            if (began + 1..resumes).contains(&line.t) {
-                line.t = resumes;
-            }
-            if let Entry::End(end) = &mut line.entry {
-                end.wake_late_us = Some(crate::trace::WakeLate { p99: 0, max: late_ms * 1000 });
-            }
-        }
-        race
+fn promise_3_a_hold_by_the_machine_excuses_just_what_a_pause_does() {
+    let lost = |race: Fixture| {
+        let race = (0..8).fold(race, |race, it| race.with_drop(it, 3, 500, 1));
+        race.verdict().to_string().contains("seat 3, frame 500: lost an input")
     };
-    let dropped = || (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
-    holds(held(dropped(), 499, 80, 65));
-    for (after, gap_ms, late_ms) in [(499, 80, 16), (499, 33, 65), (483, 80, 65), (503, 80, 65)] {
-        breaks(held(dropped(), after, gap_ms, late_ms), "seat 3, frame 500: lost an input");
+    for (until, is_near) in [(430, false), (440, true), (500, true), (507, true), (510, false)] {
+        let at_s = f64::from(until) / 60.0 - 0.1;
+        let paused = Fixture::new(&format!("kind='pause', seats=[3], at_s={at_s}, for_s=0.1"), &[]);
+        assert_eq!(lost(paused), !is_near, "a pause until frame {until}");
+        assert_eq!(
+            lost(Fixture::calm().with_hold(3, until, 100)),
+            !is_near,
+            "a hold until {until}"
+        );
     }
-    let benched = || {
-        let mut race = Fixture::new("", &[(3, 306, Some(420))]);
-        let restarts =
-            |it: &crate::trace::Line| it.t > 0 && it.entry == Entry::Start { clock: None };
-        race.record.traces[seat(3)].retain(|line| !restarts(line));
-        race
-    };
-    holds(held(benched(), 290, 200, 190));
-    breaks(held(benched(), 290, 200, 16), "seat 3, frame 306: was put out");
+    assert!(lost(Fixture::calm().with_hold(2, 500, 100)), "another seat was held");
+    assert!(!following(306, 420).with_hold(3, 320, 400).verdict().to_string().contains("put out"));
+    breaks(following(306, 420), "seat 3, frame 306: was put out");
+
+    let removed = |ms| Fixture::new("", &[(3, 306, None)]).with_hold(3, 305, ms).verdict();
+    assert!(removed(4000).to_string().contains("was removed, though away for only 4.0 s"));
 }
 
 #[test]
@@ -587,10 +592,10 @@ fn a_busy_machine_excuses_no_wrong_answer() {
     breaks(busy(Fixture::new("", &[(2, 500, None)])), "was removed, though steady");
     breaks(busy(Fixture::new(&lie("bad_hash", 5.0), &[])), "seat 7, frame 600: still races");
     breaks(busy(equivocated(300)), "yet the race is not void");
-    breaks(busy(no_result(Fixture::calm())), "ended up in touch");
+    breaks(busy(no_result(Fixture::calm())), "no result, though");
     let away = |s| busy(Fixture::new(&format!("{GONE}, for_s={s}"), &[(3, 306, None)]));
     breaks(away("8.0"), "was removed, though away for only 8.0 s");
-    assert!(away("8.1").verdict().held(Promise::Rejoin));
+    breaks(away("10.0"), "was removed, though away for only 10.0 s");
 }
 
 #[test]
@@ -599,9 +604,9 @@ fn promise_1_only_a_flood_that_lasts_a_window_excuses_a_removal() {
         let flood = format!("{}, others=[0,1,2,3], for_s={for_s:.1}", lie("flood", 5.0));
         let race = Fixture::new(&flood, &[(4, 500, None)]);
         let verdict = race.with_keys("network.downlink_kbit = 2000").verdict();
-        verdict.to_string().contains("was removed, though steady")
+        verdict.to_string().contains("seat 4, frame 500: was removed, though")
     };
-    assert!(flagged(9.0) && !flagged(10.0));
+    assert!(flagged(9.0) && flagged(10.0) && !flagged(10.1));
 }
 
 #[test]
@@ -635,7 +640,8 @@ fn promise_1_a_seat_that_is_heard_is_never_timed_out() {
     assert!(!flagged(DOWNLOAD, "downlink_kbit = 1000, queue_ms = 1100"), "its queue is too long");
     assert!(!flagged("", "step_us = 20000, loss = 0.5"), "it may have gone unheard");
     assert!(!flagged(GONE, "step_us = 20000"), "it was killed");
-    assert!(!flagged("kind='cut', seats=[0], at_s=5.0", "step_us = 20000"), "a cut names it");
+    assert!(flagged("kind='cut', seats=[0], at_s=5.0", "step_us = 20000"), "the rest hear it");
+    assert!(!flagged("kind='cut', seats=[3], at_s=5.0", "step_us = 20000"), "it is cut off");
 }
 
 #[test]
@@ -662,23 +668,15 @@ fn promise_3_no_lie_excuses_leaving_out_an_honest_input() {
 
 #[test]
 fn promise_4_an_outage_that_runs_on_into_a_fault_counts_toward_the_window() {
-    let flagged_after = |faults: &str, outages: f64, cut, heard: bool| {
-        let race = Fixture::new(faults, &[(3, cut, None)]);
-        let is_ruling = |entry: &Entry| matches!(entry, Entry::Ruling(_));
-        let suspension = race.record.traces[seat(0)].iter().find(|line| is_ruling(&line.entry));
-        let told = Vec::from_iter(suspension.filter(|_| heard).map(|line| line.entry.clone()));
-        let mut race = race.without(3, is_ruling).insert(3, cut - 2, told);
-        *race.record.scenario.as_mut().unwrap() +=
-            &format!("\nseat = [{{ seat = 3, outage_every_s = {outages:.1}, outage_ms = 100 }}]");
+    let flagged_after = |faults: &str, frame, ms| {
+        let race = Fixture::new(faults, &[(3, 306, None)]).with_outage(3, frame, ms);
         race.verdict().to_string().contains("was removed, though away")
     };
-    let flagged = |outages, cut, heard| flagged_after(BACK_IN_TIME, outages, cut, heard);
-    assert!(!flagged(5.0, 260, false));
-    assert!(flagged(5.0, 170, false), "no outage of its line lasts that long");
-    let brief = "kind='pause', seats=[3], at_s=5.0, for_s=1.0";
-    let later = format!("{brief}\nkind='pause', seats=[3], at_s=20.0, for_s=9.5");
-    assert!(flagged_after(&later, 5.0, 260, false), "it ran on into the brief fault only");
-    assert!(flagged(5.0, 280, false) && flagged(0.0, 260, false) && flagged(5.0, 260, true));
+    assert!(!flagged_after(BACK_IN_TIME, 260, 700));
+    assert!(flagged_after(BACK_IN_TIME, 280, 400), "the two together are within the window");
+    assert!(flagged_after(BACK_IN_TIME, 200, 700), "it was heard in between");
+    assert!(flagged_after("kind='pause', seats=[3], at_s=5.0, for_s=1.0", 260, 700));
+    assert!(flagged_after("", 300, 10_000) && !flagged_after("", 300, 10_200));
 }
 
 #[test]
@@ -737,11 +735,88 @@ fn a_result_is_owed_exactly_while_a_quorum_stays_in_touch() {
     assert!(owed("kind='cut', seats=[0,1,2,3], at_s=5.0, for_s=20.0"));
     assert!(!owed("kind='cut', seats=[0,1,2,3], at_s=5.0"));
     assert!(owed("kind='absent', seats=[0,1]"));
-    // Five don't start, so they sign nothing.
-    let five = no_result(Fixture::new("kind='absent', seats=[0,1,2]", &[]));
-    let five =
-        (0..8).fold(five, |race, index| race.without(index, |e| matches!(e, Entry::Input { .. })));
-    assert!(!five.verdict().to_string().contains("no result, though"));
+}
+
+#[test]
+fn five_must_start_if_the_roster_names_their_lives_and_otherwise_six() {
+    let owed = |absent: &str, names_lives: bool| {
+        let mut race = no_result(Fixture::new(&format!("kind='absent', seats={absent}"), &[]));
+        if names_lives {
+            let lives = [skidline_sync::Bytes([1; 8]); 8];
+            race.record.roster = race.record.roster.with_first_lives(&lives).unwrap();
+        }
+        // They don't start, so they sign nothing.
+        let race =
+            (0..8).fold(race, |race, index| race.without(index, |e| matches!(e, Input { .. })));
+        race.verdict().to_string().contains("no result, though")
+    };
+    assert!(owed("[0,1]", false) && !owed("[0,1,2]", false));
+    assert!(owed("[0,1,2]", true) && !owed("[0,1,2,3]", true));
+}
+
+/// Each of `seats` ends `left` soon after it is told to quit, at `frame`.
+fn leaving(race: Fixture, seats: &[usize], frame: i32) -> Fixture {
+    seats.iter().fold(race, |mut race, &index| {
+        race.record.traces[seat(index)].retain(|line| line.t <= time(frame + 10));
+        race.insert(index, frame + 10, vec![fixture::end(Left)])
+    })
+}
+
+#[test]
+fn a_polite_leaver_counts_toward_the_quorum_and_a_seat_that_vanishes_does_not() {
+    let owed = |crashed: &str, kind: &str, going: &[usize], later: &str| {
+        let faults = format!(
+            "kind='kill', seats={crashed}, at_s=5.0\nkind='{kind}', seats={going:?}, at_s=6.0\n{later}"
+        );
+        let race = no_result(Fixture::new(&faults, &[]));
+        let race = if kind == "quit" { leaving(race, going, 360) } else { race };
+        race.verdict().to_string().contains("no result, though")
+    };
+    assert!(owed("[0]", "quit", &[1, 2, 3], "") && !owed("[0]", "kill", &[1, 2, 3], ""));
+    assert!(owed("[0,1,2]", "quit", &[3], "") && owed("[0]", "quit", &[1, 2, 3, 4, 5, 6], ""));
+    assert!(!owed("[0,1,2,3]", "quit", &[4], ""), "there was no quorum with it either");
+    assert!(
+        !owed("[0,1]", "quit", &[3], "kind='kill', seats=[4], at_s=8.0"),
+        "it had gone by then"
+    );
+}
+
+#[test]
+fn a_leaver_that_is_not_removed_was_needed_to_the_end_and_ranks_below_all_who_stayed() {
+    let flagged = |crash: &str, outs: &[fixture::Out], leaver: usize| {
+        let race =
+            Fixture::new(&format!("kind='quit', seats=[{leaver}], at_s=26.0\n{crash}"), outs);
+        race.verdict().to_string().contains("yet not removed")
+    };
+    let crash = "kind='kill', seats=[0,1,2], at_s=24.0";
+    let outs = [0, 1, 2].map(|index| (index, 1446, None));
+    assert!(!flagged(crash, &outs, 7));
+    assert!(flagged(crash, &outs, 6) && flagged("", &[], 7));
+}
+
+#[test]
+fn nobody_gives_up_soon_after_a_quorum_was_there_or_while_others_hand_out_the_result() {
+    let gave_up = |faults: &str, frame: i32| {
+        let mut race = Fixture::new(faults, &[]).without(2, |entry| matches!(entry, End(_)));
+        race.results[seat(2)] = None;
+        race.insert(2, frame, vec![fixture::end(NoQuorum)]).verdict().to_string()
+    };
+    let cut = |for_s: f64| format!("kind='cut', seats=[2], at_s=39.0, for_s={for_s:.1}");
+    assert!(gave_up(&cut(60.0), 60 * 63).contains("without a timely quorum for only 24.0 s"));
+    assert!(!gave_up(&cut(60.0), 60 * 65).contains("ended no_quorum"));
+    assert!(gave_up(&cut(5.0), 60 * 70).contains("in touch with those who had the result"));
+    assert!(!gave_up(&cut(12.0), 60 * 70).contains("ended no_quorum"), "they had all gone");
+}
+
+#[test]
+fn a_quorum_owes_just_as_much_after_faults_that_are_over() {
+    let faults = "kind='pause', seats=[4,5,6,7], at_s=1.0, for_s=0.1\nkind='kill', seats=[1], at_s=2.0, for_s=0.5";
+    breaks(Fixture::new(faults, &[(4, 500, None)]), "seat 4, frame 500: was removed, though");
+    let certified = certificate(480, |held| *held = certified(360));
+    breaks(Fixture::new(faults, &[]).edit_all(certified), "frame 480: nobody holds");
+    let gone = format!("{faults}\nkind='kill', seats=[3], at_s=5.0");
+    breaks(Fixture::new(&gone, &[]), "seat 3, frame 300: was away for 12 s");
+    breaks(no_result(Fixture::new(&gone, &[])), "seat 3, frame 300: was away for 12 s");
 }
 
 #[test]
@@ -771,7 +846,7 @@ fn a_hung_game_is_owed_a_removal_unless_it_was_restarted_meanwhile() {
         let race = Fixture::new(&faults, &[(3, out, Some(out + 90))]);
         race.verdict().to_string().contains("yet not removed")
     };
-    assert!(kept(2) && !kept(3) && !kept(12));
+    assert!(kept(2) && kept(3) && !kept(12));
 }
 
 #[test]
@@ -791,9 +866,9 @@ fn a_quit_counts_from_when_a_paused_process_wakes() {
 fn a_result_is_owed_to_a_quorum_that_is_in_touch_through_relays() {
     let faults =
         "kind='kill', seats=[1,5,6], at_s=5.0\nkind='cut', seats=[0], others=[3], at_s=5.0";
-    breaks(no_result(Fixture::new(faults, &[])), "the quorum {0, 2, 3, 4, 7} ended up in touch");
+    breaks(no_result(Fixture::new(faults, &[])), "ending, seat 0, frame 2410: no result, though");
     let killed_afterwards = format!("{faults}\nkind='kill', seats=[0], at_s=90.0");
-    breaks(no_result(Fixture::new(&killed_afterwards, &[])), "ended up in touch");
+    breaks(no_result(Fixture::new(&killed_afterwards, &[])), "no result, though");
 }
 
 #[test]
@@ -802,7 +877,7 @@ fn moving_is_no_excuse_for_seats_that_were_admitted_again() {
          kind='kill', seats=[0,3], at_s=5.0, for_s=1.0, new_address=true\n\
          kind='cut', seats=[0], others=[2,4,7], at_s=5.0";
     let race = Fixture::new(faults, &[(0, 306, Some(420)), (3, 306, Some(420))]);
-    breaks(no_result(race), "ended up in touch");
+    breaks(no_result(race), "no result, though");
 }
 
 #[test]
@@ -813,7 +888,7 @@ fn every_seat_ends_as_it_should() {
     );
     breaks(Fixture::calm().edit(2, ends(Removed)), "no ruling removes it");
     breaks(Fixture::calm().edit(2, ends(Left)), "never told to quit");
-    breaks(Fixture::calm().edit(2, ends(NoQuorum)), "ended no_quorum, though steady");
+    breaks(Fixture::calm().edit(2, ends(NoQuorum)), "seat 2, frame 2410: ended no_quorum, though");
     breaks(voided(Fixture::calm(), 7), "ending, seat 7: is named as the cheater");
     breaks(voided(equivocated(600), 0), "ending, seat 0: is named as the cheater");
 }
@@ -860,5 +935,5 @@ fn the_limits_follow_the_config() {
     breaks(rejoined().with_keys("config.rejoin_window_s = 4"), "away for 6 s or more");
     let removed =
         || Fixture::new("kind='kill', seats=[3], at_s=5.0, for_s=15.0", &[(3, 306, None)]);
-    breaks(removed().with_keys("config.rejoin_window_s = 20"), "though away for only 15.0 s");
+    breaks(removed().with_keys("config.rejoin_window_s = 20"), "was removed, though away for only");
 }

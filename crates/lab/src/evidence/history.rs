@@ -1,6 +1,7 @@
 //! The standing history: which `settle` lines stand, and what they say that each frame was.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use skidline_sync::{Change, Frame, Hash, PerSeat, Seat, Seats};
 
@@ -19,7 +20,7 @@ pub struct Settled<'a> {
 }
 
 impl Settled<'_> {
-    fn racing(&self) -> Seats {
+    pub fn racing(&self) -> Seats {
         self.inputs.present() | self.dropped
     }
 }
@@ -76,6 +77,14 @@ impl<'a> History<'a> {
     pub fn at(&self, frame: Frame) -> &[Settled<'a>] {
         let from = self.lines.partition_point(|line| line.frame < frame);
         &self.lines[from..self.lines.partition_point(|line| line.frame <= frame)]
+    }
+
+    /// Each run of frames in which the seat's input did not count, as long as there is one history.
+    pub fn gaps(&self, seat: Seat) -> Vec<Range<Frame>> {
+        let lines = self.frames().map(|lines| lines[0]).take_while(|it| it.frame < self.split);
+        let lost = Vec::from_iter(lines.filter(|it| it.inputs[seat].is_none()).map(|it| it.frame));
+        let runs = lost.chunk_by(|&frame, &next| next == frame + 1);
+        runs.map(|run| run[0]..run[run.len() - 1] + 1).collect()
     }
 
     /// Whether the seat was dropped for good near `frame`, in a race that broke off.

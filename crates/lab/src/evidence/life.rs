@@ -1,8 +1,6 @@
 //! The part of a seat's trace that one process wrote.
 
-use std::ops::Range;
-
-use skidline_sync::{FRAMES_PER_SECOND, Frame, Seat, Seats};
+use skidline_sync::{Frame, Seat, Seats};
 
 use crate::trace::{End, Entry, Line, Ruling};
 
@@ -81,20 +79,6 @@ impl<'a> Life<'a> {
             Entry::Input { frame, value } => Some((line.t, frame, value)),
             _ => None,
         })
-    }
-
-    /// The frames that a real process was due to sign while the operating system held its node. It signed
-    /// nothing for over two frames, on a machine that woke it over a frame late. A simulated one has none.
-    pub fn holds(&self) -> Vec<Range<Frame>> {
-        const FRAME_US: u64 = 1_000_000 / FRAMES_PER_SECOND as u64;
-        let was_late = |end: &End| end.wake_late_us.is_some_and(|late| late.max > FRAME_US);
-        let Some((ended, _)) = self.end.filter(|(_, end)| was_late(end)) else { return Vec::new() };
-        let nexts = self.inputs().skip(1).map(|(t, ..)| t).chain([ended]);
-        let hold = |((t, frame, _), next): ((u64, Frame, bool), u64)| {
-            let gap = next.saturating_sub(t);
-            (gap > 2 * FRAME_US).then(|| frame..frame + (gap / FRAME_US) as i32)
-        };
-        self.inputs().zip(nexts).filter_map(hold).collect()
     }
 
     pub fn last_settled(&self) -> Option<Frame> {

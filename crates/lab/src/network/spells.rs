@@ -31,13 +31,23 @@ impl Spells {
         }
     }
 
-    /// The end of the spell that `at` falls in, if any. No later call may ask about before `now`.
-    pub fn end_of(&mut self, now: Time, at: Time) -> Option<Time> {
-        while self.drawn_until <= at.0 {
+    /// All that begin by `at`.
+    pub fn until(mut self, at: Time) -> impl Iterator<Item = Range<u64>> {
+        self.draw(at);
+        self.drawn.into_iter().filter(move |spell| spell.start <= at.0)
+    }
+
+    fn draw(&mut self, until: Time) {
+        while self.drawn_until <= until.0 {
             let start = self.drawn_until + exponential(&mut self.dice, self.mean_gap_us);
             self.drawn_until = start + exponential(&mut self.dice, self.mean_length_us);
             self.drawn.push_back(start..self.drawn_until);
         }
+    }
+
+    /// The end of the spell that `at` falls in, if any. No later call may ask about before `now`.
+    pub fn end_of(&mut self, now: Time, at: Time) -> Option<Time> {
+        self.draw(at);
         while self.drawn.front().is_some_and(|spell| spell.end <= now.0) {
             self.drawn.pop_front();
         }

@@ -3,12 +3,11 @@
 //! Unlike the checks, this takes in what liars wrote. Machines' clocks are lined up by the frames
 //! that they showed.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
-use crate::evidence::{Evidence, Life};
+use crate::evidence::{Clocks, Evidence, Life, SECOND, Us};
 use crate::record::{FaultLine, Record};
 use crate::scenario::{Fault, FaultKind, Scenario};
 use crate::trace::{Entry, Ruling};
@@ -45,10 +44,9 @@ impl<'a> Story<'a> {
     pub fn new(record: &'a Record, scenario: Option<&'a Scenario>) -> Story<'a> {
         let race = Evidence::new(record, scenario);
         let lives = PerSeat::from_fn(|seat| Life::split(seat, &record.traces[seat]));
-        let origins = origins(lives.0.iter().flatten());
+        let clocks = Clocks::new(lives.0.iter().flatten());
         let moments = |life: &Life<'a>| {
-            let origin = origins[&life.clock];
-            life.lines.iter().map(move |line| (line.t as f64 / 1e6 - origin, &line.entry))
+            Vec::from_iter(life.lines.iter().map(|it| (seconds(clocks.at(life, it.t)), &it.entry)))
         };
         let lanes: PerSeat<Vec<_>> =
             PerSeat::from_fn(|seat| lives[seat].iter().flat_map(moments).collect());
@@ -64,7 +62,7 @@ impl<'a> Story<'a> {
         Story {
             seats: race.seats,
             liars: race.liars,
-            faults: spells(&race, &origins),
+            faults: spells(&race, &clocks),
             rulings: race.rulings.log.iter().map(heard).collect(),
             absences: absences.collect(),
             drops: race.seats.iter().flat_map(|seat| drops(&race, seat)).collect(),
@@ -89,28 +87,12 @@ fn drops(race: &Evidence, seat: Seat) -> Vec<(Seat, Range<Frame>)> {
     stretches.map(|it| (seat, it[0]..it[it.len() - 1] + 1)).collect()
 }
 
-/// For each clock, its reading at frame 0. One that showed nothing counts from its first line.
-fn origins<'a: 'b, 'b>(
-    lives: impl Iterator<Item = &'b Life<'a>>,
-) -> BTreeMap<Option<&'a str>, f64> {
-    let mut best = BTreeMap::new();
-    for life in lives {
-        let (t, frame) = life.shows().next().unwrap_or((life.lines[0].t, Frame::NEVER));
-        let known = best.entry(life.clock).or_insert((frame, t));
-        *known = (frame, t).min(*known);
-    }
-    let origin = |frame: Frame, t| {
-        t as f64 / 1e6 - if frame == Frame::NEVER { 0.0 } else { f64::from(frame.0) * T }
-    };
-    best.into_iter().map(|(clock, (frame, t))| (clock, origin(frame, t))).collect()
+fn seconds(time: Us) -> f64 {
+    time as f64 / SECOND as f64
 }
 
-fn spells<'a>(race: &Evidence<'a>, origins: &BTreeMap<Option<&str>, f64>) -> Vec<Spell<'a>> {
-    let sole = origins.values().next().filter(|_| origins.len() == 1);
-    let time = |line: &FaultLine| {
-        let origin = line.clock.as_deref().map_or(sole, |clock| origins.get(&Some(clock)))?;
-        Some(line.t as f64 / 1e6 - origin)
-    };
+fn spells<'a>(race: &Evidence<'a>, clocks: &Clocks) -> Vec<Spell<'a>> {
+    let time = |line: &FaultLine| clocks.of_fault(line).map(seconds);
     let spells = race.faults().filter_map(|befell| {
         let (fault, from) = (befell.fault, time(befell.began?)?);
         let once = matches!(fault.kind, FaultKind::Quit | FaultKind::Clock | FaultKind::Glitch);

@@ -58,7 +58,7 @@ fn start_after_tear(row: &[u8]) -> Option<Line> {
 
 /// `None` for an event that this version doesn't know.
 fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
-    const KNOWN: [&str; 11] = [
+    const KNOWN: [&str; 12] = [
         "start",
         "input",
         "show",
@@ -68,6 +68,7 @@ fn parse_line(row: &[u8]) -> Result<Option<Line>, String> {
         "ruling",
         "drop",
         "load",
+        "held",
         "lie",
         "end",
     ];
@@ -106,6 +107,7 @@ struct Fields<'a> {
     kind: Option<Change>,
     seat: Option<Seat>,
     why: Option<String>,
+    us: Option<u64>,
     lie: Option<Lie>,
     attempts: Option<u64>,
     outcome: Option<Outcome>,
@@ -150,6 +152,7 @@ impl Fields<'_> {
                 frames: needed(self.frames, "frames")?,
             },
             "load" => Entry::Load { snapshot: self.certified()?, why: self.why::<LoadReason>()? },
+            "held" => Entry::Held { us: needed(self.us, "us")? },
             "lie" => Entry::Lie {
                 lie: needed(self.lie, "lie")?,
                 attempts: needed(self.attempts, "attempts")?,

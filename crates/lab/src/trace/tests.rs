@@ -19,6 +19,7 @@ fn every_event_is_written_as_documented_and_read_back() {
 {"t":6,"ev":"ruling","kind":"suspend","seat":2,"frame":0,"why":"no_show"}
 {"t":6,"ev":"drop","seat":2,"frame":9,"frames":3}
 {"t":7,"ev":"load","frame":-1,"hash":"HASH","signers":[0,7],"why":"rejoin"}
+{"t":7,"ev":"held","us":90000}
 {"t":8,"ev":"end","outcome":"no_quorum","sent_bytes":9,"cpu_us":10}
 {"t":8,"ev":"end","outcome":"void","sent_bytes":9,"cpu_us":10,"wake_late_us":{"p99":1,"max":2},"rss_kb":3}
 "#;

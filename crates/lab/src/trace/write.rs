@@ -99,6 +99,7 @@ impl Line {
                 json.ev("drop").field("seat", seat).frame(*frame).field("frames", frames)
             }
             Entry::Load { snapshot, why } => json.ev("load").certified(snapshot).field("why", why),
+            Entry::Held { us } => json.ev("held").field("us", us),
             Entry::Lie { lie, attempts } => {
                 json.ev("lie").field("lie", lie).field("attempts", attempts)
             }

@@ -5,6 +5,7 @@ use std::collections::{HashSet, VecDeque};
 
 use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
+use skidline_lab::record::FaultLine;
 use skidline_lab::scenario::Lie;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
@@ -133,7 +134,9 @@ fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Finished, Script) {
 fn survives_script(plan: Plan, script: Script) {
     let mut finished = run_with_script(&plan, seat(6), script);
     // The checker must not take the script's speaker for steady, but should still read its trace.
-    let unsteady = "\n[[fault]]\nkind = 'clock'\nseats = [6]\nat_s = 0\nms = 1\n";
+    let unsteady = "\n[[fault]]\nkind = 'transfer'\nseats = [6]\nat_start = true\n";
+    let fault = plan.scenario.faults.len();
+    finished.record.faults.push(FaultLine { t: 0, fault, on: true, clock: None });
     finished.record.scenario.as_mut().unwrap().push_str(unsteady);
     let race = Race::checked(finished, plan);
     race.assert_finished_by_all_honest();

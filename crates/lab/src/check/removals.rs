@@ -1,0 +1,213 @@
+//! Who may be removed and who must be: nobody honest without grounds, and everybody who is gone.
+
+use std::ops::Range;
+
+use skidline_sync::{Frame, Outcome, Seat, Seats, Why};
+
+use super::{Found, Promise};
+use crate::evidence::{
+    Evidence, FOREVER, GRACE, LEAVER_STAYS, Life, Moment, RULING, SECOND, Spans, UNAWARE, Us,
+    frames, us,
+};
+use crate::scenario::{FaultKind, Scenario};
+use crate::trace::{self, Entry, Ruling};
+
+/// A seat that is in touch for this long between two absences has been heard.
+const HEARD: Us = SECOND / 2;
+/// How much longer than its window a seat may be away, since a real signal takes a moment.
+const SIGNAL_SLACK: Us = SECOND / 10;
+
+/// A removal that lacks grounds breaks promise 4 if the seat had been away, and otherwise promise 1.
+pub fn have_grounds(race: &Evidence, found: &mut Found) {
+    let Some(scenario) = race.scenario.filter(|_| !race.outvoted) else { return };
+    for removal in race.rulings.removals().filter(|it| scenario.honest().contains(it.seat)) {
+        if let Some((promise, what)) = objection(race, scenario, removal)
+            && promise == found.promise
+        {
+            found.add(removal.seat, removal.frame, what);
+        }
+    }
+}
+
+fn objection(race: &Evidence, scenario: &Scenario, removal: &Ruling) -> Option<(Promise, String)> {
+    let (time, seat) = (&race.timeliness, removal.seat);
+    let before = -FOREVER..reported(race, removal);
+    let absences = time.when(|it| it.missed.contains(seat)).within(before.clone());
+    // An absence from which it came back, and raced on, is no ground any more.
+    let raced = time.shown.time_of(removal.frame - UNAWARE);
+    let absences = absences.joined_if(|_, gap| gap < HEARD);
+    let away = Spans::from_iter(absences.iter().filter(|it| it.end > raced)).longest();
+    let befell = |kind| {
+        let own =
+            time.faults.iter().filter(move |it| it.1.kind == kind && it.1.seats.contains(seat));
+        own.map(|(on, _)| on.start).filter(|at| before.contains(at))
+    };
+    let timed_out = away > us(race.config.window()) + SIGNAL_SLACK;
+    let left = has_left(race, seat);
+    let divergent = match Vec::from_iter(befell(FaultKind::Glitch))[..] {
+        [] => false,
+        [once] => !could_repair(race, scenario, seat, once..before.end),
+        _ => true,
+    };
+    let has_grounds = match removal.why {
+        Some(Why::TimedOut) => timed_out || left,
+        Some(Why::Left) => left,
+        Some(Why::Divergent) => divergent,
+        _ => timed_out || left || divergent,
+    };
+    let what = match removal.why {
+        _ if has_grounds => return None,
+        Some(Why::Divergent) if !race.unsound.contains(seat) => {
+            "was removed as divergent, though its game was sound"
+        }
+        Some(Why::Divergent) | None if race.unsound.contains(seat) => {
+            "was removed for one glitch, instead of repaired"
+        }
+        _ if away > 0 => {
+            let what = format!("was removed, though away for only {:.1} s", away as f64 / 1e6);
+            return Some((Promise::Rejoin, what));
+        }
+        Some(Why::TimedOut) => "was timed out, though it was heard throughout",
+        _ => "was removed, though steady and well connected",
+    };
+    Some((Promise::State, what.into()))
+}
+
+/// When anybody first told of it.
+fn reported(race: &Evidence, ruling: &Ruling) -> Us {
+    let tellings = race.all_lives().flat_map(|life| {
+        let lines = life.lines.iter().filter(|line| line.entry == Entry::Ruling(*ruling));
+        lines.map(|line| race.clocks.at(life, line.t))
+    });
+    tellings.min().unwrap_or(FOREVER)
+}
+
+/// Whether the seat was told to quit, or its game hung for longer than the window.
+pub fn has_left(race: &Evidence, seat: Seat) -> bool {
+    let own = |kind| {
+        race.timeliness
+            .faults
+            .iter()
+            .filter(move |it| it.1.kind == kind && it.1.seats.contains(seat))
+    };
+    let held = race.lives[seat].iter().flat_map(|life| {
+        life.lines.iter().filter_map(move |line| match line.entry {
+            Entry::Held { us } => {
+                Some(race.clocks.at(life, line.t.saturating_sub(us))..race.clocks.at(life, line.t))
+            }
+            _ => None,
+        })
+    });
+    let hangs = Spans::from_iter(own(FaultKind::Hitch).map(|it| it.0.clone()).chain(held));
+    own(FaultKind::Quit).next().is_some() || hangs.longest() > us(race.config.window())
+}
+
+/// Whether the seat was calm all that time, and can load a snapshot in half the time between two checkpoints.
+fn could_repair(race: &Evidence, scenario: &Scenario, seat: Seat, during: Range<Us>) -> bool {
+    2 * loading_time(scenario) < frames(race.config.checkpoint())
+        && race.timeliness.throughout(during, |it| it.calm).contains(seat)
+}
+
+/// How long a seat may need to fetch a snapshot, at a quarter of one uplink.
+pub fn loading_time(scenario: &Scenario) -> Us {
+    let bytes_per_s = scenario.network.uplink_kbit.min(1000.0) * 125.0 / 4.0;
+    (scenario.game.state_bytes as f64 / bytes_per_s.max(1.0) * SECOND as f64) as Us
+}
+
+/// A seat that a timely quorum can't have heard for longer than its window is removed.
+pub fn gone_are_removed(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
+    let (time, window) = (&race.timeliness, us(race.config.window()));
+    let silences = time.when(|it| it.silent.contains(seat)).within(time.began..FOREVER);
+    let quorum = time.quorum();
+    let mut silences = silences.iter().flat_map(|it| Vec::from_iter(quorum.within(it).iter()));
+    let is_overdue = |silence: &Range<Us>| {
+        // The result waits for the window of a kart that has not crossed the line.
+        let had_not_finished = race.last_frame().is_some_and(|last| {
+            time.shown.at(silence.start) < nobody_finished_before(scenario, last)
+        });
+        let stayed_on = time.decided - silence.start < LEAVER_STAYS && saw_the_race_out(race, seat);
+        had_not_finished
+            && !stayed_on
+            && silence.end - silence.start + SIGNAL_SLACK >= window + GRACE
+            || silence.end.min(time.decided) - silence.start >= window + RULING
+    };
+    if let Some(silence) = silences.find(is_overdue) {
+        let seconds = (window + GRACE) as f64 / 1e6;
+        let what =
+            format_args!("was away for {seconds} s or more from about here, yet not removed");
+        found.add(seat, time.shown.at(silence.start).max(Frame(0)), what);
+    }
+}
+
+/// Whether the seat quit while another was missing, so that it may have been needed to the end, and
+/// ranks below all who stayed.
+fn saw_the_race_out(race: &Evidence, seat: Seat) -> bool {
+    let Some(Outcome::Finished { ranking, .. }) = race.statement().map(|it| &it.outcome) else {
+        return false;
+    };
+    let time = &race.timeliness;
+    let quits = time.faults.iter().filter(|(_, it)| it.kind == FaultKind::Quit);
+    let Some((quit, _)) = quits.clone().find(|(_, it)| it.seats.contains(seat)) else {
+        return false;
+    };
+    let gone = race.rulings.removed() | quits.flat_map(|(_, it)| it.seats).collect();
+    let missing = time.ever(quit.start..time.decided, |it| it.members - it.unhindered);
+    let lost_inputs =
+        |other| race.history.gaps(other).iter().any(|it| it.end > time.shown.at(quit.start));
+    (!missing.without(seat).is_empty() || race.seats.without(seat).iter().any(lost_inputs))
+        && ranking.iter().skip_while(|&&it| it != seat).all(|&it| gone.contains(it))
+}
+
+/// One that is removed, and gets back in touch while the race is still on, is told so.
+pub fn removed_are_told(race: &Evidence, removal: &Ruling, found: &mut Found) {
+    let (time, seat) = (&race.timeliness, removal.seat);
+    let racing = reported(race, removal)..time.shown.time_of(Frame::NEVER);
+    let back = time.spells(|it: &Moment| it.reachable.contains(seat)).within(racing);
+    let Some(due) = back.iter().find(|it| it.end - it.start >= RULING).map(|it| it.start + RULING)
+    else {
+        return;
+    };
+    let is_over = |life: &Life| {
+        life.end.is_some_and(|(t, end)| match end.outcome {
+            trace::Outcome::Removed | trace::Outcome::Left => true,
+            trace::Outcome::NoQuorum => race.clocks.at(life, t) < due,
+            _ => false,
+        })
+    };
+    if !race.lives[seat].iter().any(is_over) {
+        found.add(
+            seat,
+            time.shown.at(due),
+            "came back too late, and was not told that it was removed",
+        );
+    }
+}
+
+/// A frame before which no kart has crossed the line. Traces don't say when each one did.
+fn nobody_finished_before(scenario: &Scenario, last: Frame) -> Frame {
+    Frame(((scenario.seconds * 60.0).ceil() as i32).min(last.0) / 3 * 2)
+}
+
+pub fn ranked_last(race: &Evidence, scenario: &Scenario, found: &mut Found) {
+    let Some(Outcome::Finished { frame, ranking, .. }) = race.statement().map(|s| &s.outcome)
+    else {
+        return;
+    };
+    let mut earlier = Seats::NONE;
+    for removal in race.rulings.removals() {
+        earlier.insert(removal.seat);
+        let below = ranking.iter().skip_while(|&&seat| seat != removal.seat);
+        // One that was ruled on later, but cut no later, may rank either way.
+        let mut outlasted = below.filter(|&&seat| {
+            let cut = race.rulings.removed_at(seat).unwrap_or(Frame::NEVER);
+            !earlier.contains(seat) && cut > removal.frame
+        });
+        if let Some(other) = outlasted.next()
+            && removal.frame < nobody_finished_before(scenario, *frame)
+        {
+            let what =
+                format_args!("was removed, yet ranks above seat {other}, which outlasted it");
+            found.add(removal.seat, removal.frame, what);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What the scenario's lines and machines can do, with given faults on.
+
+use skidline_sync::{Seat, Seats};
+
+use super::{SECOND, Us, frames, us};
+use crate::scenario::{Direction, Fault, FaultKind, Lie, Scenario, millis};
+
+/// What a timely seat holds reaches the others within this.
+pub const DELTA: Us = 375_000;
+/// A machine that wakes a peer later than this once in a hundred times can't keep it in a race.
+pub const WORKABLE_WAKE_MS: f64 = 20.0;
+/// The least download that carries a race.
+const WORKABLE_KBIT: f64 = 600.0;
+/// The most that one flood brings: 5,000 of the longest datagrams a second.
+const FLOOD_KBIT: f64 = 50_000.0;
+
+/// What is sure of one directed link, worst first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Link {
+    /// Nothing gets through.
+    #[default]
+    Cut,
+    /// Nothing is sure.
+    Unsure,
+    /// Something keeps getting through, though it may be slow.
+    Heard,
+    /// All that the race needs gets through within [`DELTA`].
+    Timely,
+}
+
+pub struct Lines<'a> {
+    scenario: &'a Scenario,
+    /// Their lines lose little enough that they are always heard.
+    audible: Seats,
+    /// Their lines and machines also keep up with a race.
+    pub workable: Seats,
+    /// Their inputs also come in time for over half of the seats, their own included.
+    pub near: Seats,
+    /// Their lines are like those of the public scenarios' wired players, or better.
+    pub wired: Seats,
+}
+
+impl<'a> Lines<'a> {
+    /// If the outages are not `recorded`, a line is sure only if they are too brief to matter.
+    pub fn new(scenario: &'a Scenario, recorded: bool) -> Lines<'a> {
+        let all = scenario.everyone();
+        let audible =
+            all.filter(|it| is_audible(scenario, it) && (recorded || is_seldom_out(scenario, it)));
+        let workable = audible.filter(|seat| keeps_up(scenario, seat));
+        let near = workable.filter(|seat| 2 * within_reach(scenario, seat).len() > all.len());
+        let wired = near.filter(|seat| is_wired(scenario, seat));
+        Lines { scenario, audible, workable, near, wired }
+    }
+
+    pub fn link(&self, from: Seat, to: Seat, faults: &[&Fault]) -> Link {
+        let (scenario, both) = (self.scenario, Seats::from(from).with(to));
+        let delays = |it: &&&Fault| it.kind == FaultKind::Delay && !(it.seats & both).is_empty();
+        let delayed: Us = faults.iter().filter(delays).map(|it| us(it.span())).sum();
+        let queue = |seat, way| {
+            let is_full = faults.iter().any(|it| it.fills(seat, way));
+            if is_full { us(scenario.queue(seat)) } else { 0 }
+        };
+        let queued = queue(from, Direction::Out) + queue(to, Direction::In);
+        let takes = usual_delay(scenario, from, to) + delayed;
+        if faults.iter().any(|it| it.cuts(from, to)) {
+            Link::Cut
+        } else if !(both - self.audible).is_empty()
+            || self.is_flooded(to, faults)
+            || delayed > 0 && takes > DELTA
+        {
+            Link::Unsure
+        } else if (both - self.workable).is_empty() && takes + queued <= DELTA {
+            Link::Timely
+        } else {
+            Link::Heard
+        }
+    }
+
+    /// Whether a flood fills the seat's downlink before the library sees a byte of it.
+    pub fn is_flooded(&self, seat: Seat, faults: &[&Fault]) -> bool {
+        let floods = faults.iter().filter(|it| it.lie == Some(Lie::Flood));
+        let floods = floods.filter(|it| it.others().contains(seat));
+        let flooders: usize = floods.map(|it| it.seats.len()).sum();
+        let needed_kbit = WORKABLE_KBIT + FLOOD_KBIT * flooders as f64;
+        flooders > 0 && self.scenario.downlink_kbit(seat).is_some_and(|kbit| kbit < needed_kbit)
+    }
+}
+
+/// The input delay and the rollback: how long an input can take without stalling anyone.
+fn allowance(scenario: &Scenario) -> Us {
+    frames((scenario.config.input_delay + scenario.config.max_rollback).into())
+}
+
+/// One way, with the jitter and the sender's clumps.
+pub fn usual_delay(scenario: &Scenario, from: Seat, to: Seat) -> Us {
+    let network = &scenario.network;
+    // Some datagram soon draws less jitter, unless a link keeps its draw for longer than an input can wait.
+    let is_kept = us(millis(network.jitter_hold_ms)) > allowance(scenario);
+    let jitter_ms = network.jitter_ms * if is_kept { 1.0 } else { 0.5 };
+    us(network.delay(from, to) + millis(jitter_ms + scenario.seat(from).clump_ms))
+}
+
+/// The seats to which the inputs of `seat` usually come in time, and whose answers do.
+fn within_reach(scenario: &Scenario, seat: Seat) -> Seats {
+    let network = &scenario.network;
+    scenario.everyone().filter(|other| {
+        let longer_back = network.delay(other, seat).saturating_sub(network.delay(seat, other));
+        other == seat || usual_delay(scenario, seat, other) + us(longer_back) <= allowance(scenario)
+    })
+}
+
+fn loss(scenario: &Scenario, seat: Seat) -> f64 {
+    scenario.network.loss + scenario.network.corrupt + scenario.seat(seat).loss
+}
+
+fn is_audible(scenario: &Scenario, seat: Seat) -> bool {
+    loss(scenario, seat) <= 0.2
+        && scenario.seat(seat).uplink_trace.is_none()
+        && us(scenario.queue(seat)) <= SECOND
+}
+
+fn is_seldom_out(scenario: &Scenario, seat: Seat) -> bool {
+    let (network, own) = (&scenario.network, scenario.seat(seat));
+    let brief = |every_s: f64, ms: f64| every_s == 0.0 || ms <= (every_s * 100.0).min(500.0);
+    brief(network.outage_every_s, network.outage_ms)
+        && brief(own.outage_every_s, own.outage_ms)
+        && brief(own.spike_every_s, own.spike_ms)
+}
+
+fn keeps_up(scenario: &Scenario, seat: Seat) -> bool {
+    let own = scenario.seat(seat);
+    own.uplink_kbit.unwrap_or(scenario.network.uplink_kbit) >= 400.0
+        && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= WORKABLE_KBIT)
+        && own.downlink_trace.is_none()
+        && scenario.queue(seat) >= millis(20.0)
+        && scenario.machine.wake_late_ms <= WORKABLE_WAKE_MS
+        && own.clock_ppm.abs() <= 5000.0
+        && scenario.step_cost(seat) <= millis(5.0)
+}
+
+fn is_wired(scenario: &Scenario, seat: Seat) -> bool {
+    let (network, own) = (&scenario.network, scenario.seat(seat));
+    within_reach(scenario, seat) == scenario.everyone()
+        && loss(scenario, seat) <= 0.05
+        && (network.outage_every_s == 0.0 || network.outage_ms <= 2.5 * network.outage_every_s)
+        && own.outage_every_s + own.spike_every_s + own.clump_ms == 0.0
+        && own.uplink_kbit.unwrap_or(network.uplink_kbit) >= 1000.0
+        && scenario.downlink_kbit(seat).is_none_or(|kbit| kbit >= 1000.0)
+        && scenario.machine.wake_late_ms <= 5.0
+}
