@@ -1,13 +1,13 @@
 //! Promise 1: one state at every checkpoint. Whoever stays divergent is removed, and nobody sound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use skidline_sync::{Certified, Change, Frame, Seat, Seats};
+use skidline_sync::{Certified, Change, Frame, Hash, Seat, Seats};
 
 use super::{Found, certificates, removals};
-use crate::evidence::{Evidence, FOREVER, Life, Moment, SECOND, TWO_SECONDS, quorum};
-use crate::scenario::Lie;
-use crate::trace::Entry;
+use crate::evidence::{Evidence, FOREVER, Life, Moment, SECOND, Settled, TWO_SECONDS, quorum};
+use crate::scenario::{Fault, FaultKind, Lie};
+use crate::trace::{Entry, Line};
 
 pub fn check(race: &Evidence, found: &mut Found) {
     same_states(race, found);
@@ -19,15 +19,45 @@ pub fn check(race: &Evidence, found: &mut Found) {
 }
 
 fn same_states(race: &Evidence, found: &mut Found) {
+    let spoiled = HashSet::<_>::from_iter(race.all_lives().flat_map(|life| spoiled(race, life)));
     for lines in race.history.frames().take_while(|lines| lines[0].frame < race.history.split) {
-        let mut sound = lines.iter().filter(|line| !race.unsound.contains(line.seat));
-        let Some(first) = sound.next() else { continue };
-        for line in sound.filter(|line| line.hash != first.hash) {
+        let Some(first) = race.history.state(lines[0].frame) else { continue };
+        let differs = |it: &&Settled| {
+            it.hash != first.hash && !spoiled.contains(&(it.seat, it.frame, *it.hash))
+        };
+        for line in lines.iter().filter(differs) {
             let (ours, seat, theirs) = (line.hash, first.seat, first.hash);
             let what = format_args!("settled state {ours:?}, but seat {seat} settled {theirs:?}");
             found.add(line.seat, line.frame, what);
         }
     }
+}
+
+/// The states that a process settled from a `glitch` or a `diverge` until the `load` that follows it.
+fn spoiled(race: &Evidence, life: &Life) -> Vec<(Seat, Frame, Hash)> {
+    let at = |line: &Line| race.clocks.at(life, line.t);
+    let spoils = |it: &Fault| {
+        matches!(it.kind, FaultKind::Glitch | FaultKind::Diverge) && it.seats.contains(life.seat)
+    };
+    let faults = race
+        .timeliness
+        .faults
+        .iter()
+        .filter(|(on, it)| spoils(it) && on.end >= at(&life.lines[0]) - SECOND);
+    // The game feels the end of the fault, or a glitch, only once it simulates again.
+    let felt = Vec::from_iter(faults.map(|(on, _)| {
+        let settles =
+            |it: &&Line| matches!(it.entry, Entry::Settle { .. }) && at(it) > on.end + SECOND;
+        on.start..=life.lines.iter().find(settles).map_or(FOREVER, at)
+    }));
+    let mut is_spoiled = false;
+    let states = life.lines.iter().filter_map(|line| {
+        is_spoiled &= !matches!(line.entry, Entry::Load { .. });
+        is_spoiled |= felt.iter().any(|it| it.contains(&at(line)));
+        let Entry::Settle { frame, hash, .. } = line.entry else { return None };
+        is_spoiled.then_some((life.seat, frame, hash))
+    });
+    states.collect()
 }
 
 fn checkpoint(entry: &Entry) -> Option<&Certified> {
@@ -56,8 +86,10 @@ fn checkpoints(race: &Evidence, found: &mut Found) {
         let racing = race
             .seats
             .filter(|it| !race.rulings.out_during(it, frame - interval, frame + interval));
-        let can_certify = |it: &Moment| ((it.calm & racing) - it.upset).len() >= quorum(it.members);
         let at = time.shown.time_of(frame);
+        // A vote counts among the members that its signer knew of.
+        let members = time.ever(at - 2 * SECOND..at + 1, |it| it.members);
+        let can_certify = |it: &Moment| ((it.calm & racing) - it.upset).len() >= quorum(members);
         if time.spells(can_certify).cover(at..at + 2 * SECOND) {
             found.add(None, frame, "nobody holds this checkpoint");
         }

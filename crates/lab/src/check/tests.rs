@@ -156,6 +156,18 @@ fn promise_1_a_glitch_must_be_repaired() {
 }
 
 #[test]
+fn promise_1_a_glitched_state_may_be_wrong_only_from_the_glitch_to_the_repair() {
+    let wrong_at = |frame| {
+        let repair = vec![Load { snapshot: certified(480), why: LoadReason::Repair }];
+        Fixture::new(GLITCH, &[]).edit(3, wrong_state(frame..=frame)).insert(3, 480, repair)
+    };
+    holds(wrong_at(300));
+    holds(wrong_at(479));
+    breaks(wrong_at(299), "seat 3, frame 299: settled state");
+    breaks(wrong_at(481), "seat 3, frame 481: settled state");
+}
+
+#[test]
 fn promise_1_the_divergent_must_be_out_by_the_third_checkpoint() {
     let diverges = |out| {
         let race = Fixture::new("kind='diverge', seats=[7], at_s=5.0", &[(7, out, None)]);
