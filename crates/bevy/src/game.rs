@@ -120,11 +120,7 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
     }
 
     fn standings(&self, state: &Arc<Snapshot>) -> Vec<Seat> {
-        let Scoreboard { standings, over, .. } = scoreboard(state);
-        let named = Seats::from_iter(standings.iter().copied());
-        let whole = named == self.seats && standings.len() == named.len();
-        assert!(whole || standings.is_empty() && !over, "the standings must name each seat once");
-        standings.clone()
+        scoreboard(state).standings.clone()
     }
 
     fn finished_at(&self, state: &Arc<Snapshot>, seat: Seat) -> Option<Frame> {

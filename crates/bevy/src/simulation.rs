@@ -34,7 +34,8 @@ pub struct RollbackFrame(pub Frame);
 /// How the race stands, as the rollback schedule writes it. It is always part of the state.
 #[derive(Resource, Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scoreboard {
-    /// Every seat once, leader first. It may be empty until the race is over.
+    /// Every seat once, leader first. It may be empty until the race is over. Anything else is never
+    /// signed: the plugin's system fails with a [`BadRanking`](skidline_sync::BadRanking).
     pub standings: Vec<Seat>,
     /// By seat, the frame in which it crossed the line. It keeps its place if it drops out later.
     pub finished_at: [Option<Frame>; MAX_SEATS],

@@ -162,3 +162,28 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
     });
     assert!(first.len() > 10 && first == second);
 }
+
+#[test]
+#[should_panic = "seat 1 is missing from the game's ranking"]
+fn a_scoreboard_that_leaves_out_a_seat_fails_the_plugins_system() {
+    let (folder, keys) = (tempfile::tempdir().unwrap(), [fresh_key(), fresh_key()]);
+    let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let queues = [Queue::default(), Queue::default()];
+    let end = |players: Res<Players>, mut board: ResMut<Scoreboard>| {
+        (board.standings, board.over) = (players.0.iter().take(1).collect(), true);
+    };
+    let mut apps = [0, 1].map(|seat| {
+        let mut app = App::new();
+        app.add_plugins(SkidlinePlugin::<bool>::default()).add_systems(RollbackSchedule, end);
+        let game = RollbackGame::<bool>::new(app.world_mut(), 2);
+        let setup = Setup::new(roster.clone(), keys[seat].clone(), fresh_life());
+        let link = Slow { from: queues[seat].clone(), to: queues[1 - seat].clone() };
+        let data = DataFolder::new(folder.path().join(seat.to_string()));
+        app.insert_resource(Session(Player::start(game, setup, link, data, Threads::One).unwrap()));
+        app
+    });
+    while apps.iter().all(|app| app.world().resource::<Session<bool>>().ending().is_none()) {
+        apps.iter_mut().for_each(App::update);
+        std::thread::sleep(Duration::from_millis(7));
+    }
+}

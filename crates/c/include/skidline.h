@@ -128,7 +128,8 @@ typedef struct {
   void (*start)(void *user, void *state);
   // Simulates a frame, with an input for each seat. It may be rolled back, so play no sounds.
   void (*step)(void *user, void *state, int32_t frame, const SkidlineInput *inputs);
-  // False until the race is over. Then it writes every seat once, winner first.
+  // False until the race is over. Then it writes every seat once, winner first. Anything else
+  // is never signed: the call fails as BROKEN, and skidline_last_error names the mistake.
   bool (*ranking)(void *user, const void *state, uint8_t *seats);
   // Optional: the frame in which a seat crossed the line, or SKIDLINE_NO_FRAME. It keeps its
   // place if it drops out after that.

@@ -2,7 +2,7 @@
 
 use std::ffi::c_void;
 
-use skidline_sync::{self as sync, Frame, Seat, Seats};
+use skidline_sync::{self as sync, BadRanking, Frame, Seat, Seats};
 
 use crate::boundary::{Code, Failure, guard, read};
 use crate::event::Event;
@@ -13,6 +13,8 @@ const _: () = assert!(MAX_SEATS == sync::MAX_SEATS);
 /// Stands for no frame at all.
 pub const NO_FRAME: i32 = -1;
 const LARGEST_STATE: usize = 1 << 28;
+/// Stands in a ranking wherever the game writes no seat.
+const UNWRITTEN: u8 = u8::MAX;
 
 /// What one seat does in one frame.
 #[repr(C)]
@@ -48,7 +50,8 @@ pub struct Game {
             inputs: *const Input,
         ),
     >,
-    /// False until the race is over. Then it writes every seat once, winner first.
+    /// False until the race is over. Then it writes every seat once, winner first. Anything else
+    /// is never signed: the call fails as BROKEN, and skidline_last_error names the mistake.
     pub ranking: Option<
         unsafe extern "C" fn(user: *mut c_void, state: *const c_void, seats: *mut u8) -> bool,
     >,
@@ -98,11 +101,14 @@ impl Game {
         Err(Code::BadArgument.of(problem))
     }
 
-    fn ranked(&self, seats: [u8; MAX_SEATS]) -> Vec<Seat> {
-        let ranked = seats[..self.seats].iter().filter_map(|&seat| Seat::new(seat.into()));
-        let whole = ranked.clone().collect::<Seats>() == Seats::first(self.seats);
-        assert!(whole, "the game's ranking does not have every seat once");
-        ranked.collect()
+    /// A seat can't hold every byte, so this can't be left to the session. The boundary catches the panic.
+    fn ranked(&self, what: &'static str, seats: [u8; MAX_SEATS]) -> Vec<Seat> {
+        let written =
+            Vec::from_iter(seats.into_iter().take(self.seats).filter(|&it| it != UNWRITTEN));
+        if let Err(mistake) = BadRanking::check(what, &written, Seats::first(self.seats)) {
+            panic!("{mistake}");
+        }
+        written.iter().filter_map(|&seat| Seat::new(seat.into())).collect()
     }
 
     fn zeroed(&self) -> Vec<Block> {
@@ -150,16 +156,16 @@ impl sync::Game for Game {
     }
 
     fn ranking(&self, state: &Vec<Block>) -> Option<Vec<Seat>> {
-        let (ranking, mut seats) = (self.ranking.expect("checked"), [u8::MAX; MAX_SEATS]);
+        let (ranking, mut seats) = (self.ranking.expect("checked"), [UNWRITTEN; MAX_SEATS]);
         unsafe { ranking(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) }
-            .then(|| self.ranked(seats))
+            .then(|| self.ranked("ranking", seats))
     }
 
     fn standings(&self, state: &Vec<Block>) -> Vec<Seat> {
         let Some(standings) = self.standings else { return Vec::new() };
-        let mut seats = [u8::MAX; MAX_SEATS];
+        let mut seats = [UNWRITTEN; MAX_SEATS];
         unsafe { standings(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) };
-        self.ranked(seats)
+        self.ranked("standings", seats)
     }
 
     fn finished_at(&self, state: &Vec<Block>, seat: Seat) -> Option<Frame> {

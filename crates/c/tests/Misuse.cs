@@ -15,8 +15,9 @@ sealed class Counter : Game
     public override ulong Buttons => 0;
     public override void Start(Span<byte> state) => state.Fill(Count(Race.NoFrame));
     public override void Step(Span<byte> state, int frame, ReadOnlySpan<SeatInput> inputs) => state.Fill(Count(frame));
-    public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats) => new byte[] { 0, 1 }.CopyTo(seats);
-    public override bool IsOver(ReadOnlySpan<byte> state) => false;
+    public override void Rank(ReadOnlySpan<byte> state, Span<byte> seats) => (Ranking ?? new byte[] { 0, 1 }).CopyTo(seats);
+    public override bool IsOver(ReadOnlySpan<byte> state) => Ranking != null;
+    public byte[] Ranking;
 
     public bool SawRemoval;
     public override void Notice(RaceEvent news) => SawRemoval |= news.Kind == EventKind.Removed;
@@ -83,12 +84,19 @@ static class Misuse
         stayer.Abandon();
     }
 
+    static string Mistake(params byte[] ranking) => Throws<SkidlineException>(
+        () => Race.CheckDeterminism(new Counter { Ranking = ranking }, 9, (frame, seat) => 0)).Message;
+
     static void Main()
     {
         byte calls = 0;
         Check(frame => 7);
         Throws<DivideByZeroException>(() => Check(frame => (byte)(9 / (frame - 3))));
         Expect(Throws<SkidlineException>(() => Check(frame => calls++)).Code == Code.Invalid);
+
+        Expect(Mistake(1).StartsWith("seat 0 is missing"));
+        Expect(Mistake(1, 1).StartsWith("seat 1 is repeated"));
+        Expect(Mistake(0, 9).StartsWith("seat 9 is not in this race"));
 
         var keys = $"\"{Race.CreateKey("zürich.key")}\", \"{Race.CreateKey("other.key")}\"";
         File.WriteAllText("roster.json", $"{{\"race\": \"misuse\", \"keys\": [{keys}]}}");

@@ -135,7 +135,7 @@ static void bad_calls(void) {
         nanosleep(&(struct timespec){.tv_nsec = 5000000}, NULL);
     }
     EXPECT(BROKEN, code);
-    SAYS("every seat once");
+    SAYS("seat 0 is repeated in the game's ranking, which must have every seat once");
     expect(meddled > 0, "calls from a callback");
     all_refuse(SKIDLINE_CODE_BROKEN, peer);
     EXPECT(OK, skidline_peer_free(peer));

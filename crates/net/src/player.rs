@@ -111,6 +111,8 @@ impl<G: Game> Player<G> {
 
     /// Takes the controls as they are now, runs the physics that is due, and says what to draw.
     ///
+    /// If the game gives a [`BadRanking`](skidline_sync::BadRanking), that is the error, and the player is out of the race.
+    ///
     /// Call it once at each refresh, at any rate, until it [is done](Player::is_done). It waits for no
     /// peer. If the calls stop for over a second or so the player drops out, and after
     /// [`rejoin_window`](skidline_sync::Config::rejoin_window) leaves. It fails as [`Peer::tick`] does.
@@ -136,6 +138,10 @@ impl<G: Game> Player<G> {
         }
         let deadline = now() + CATCH_UP;
         self.simulation.tick(began, || now() < deadline);
+        if let Some(mistake) = self.simulation.mistake() {
+            self.line.get_mut().send(Order::Stop);
+            return Err(io::Error::new(io::ErrorKind::InvalidData, mistake));
+        }
         self.send_feedback();
         Ok(())
     }

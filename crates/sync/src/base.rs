@@ -7,6 +7,7 @@ pub mod divergence;
 pub mod game;
 pub mod least;
 pub mod obstacle;
+pub mod ranking;
 pub mod roster;
 pub mod seat;
 pub mod stats;

@@ -234,7 +234,7 @@ impl Game for Diary {
         (state.len() >= self.frames).then(|| Seats::ALL.iter().collect())
     }
     fn standings(&self, _: &Vec<u8>) -> Vec<Seat> {
-        vec![seat(3), seat(0)]
+        [3, 0, 1, 2, 4, 5, 6, 7].map(seat).into()
     }
     fn finished_at(&self, _: &Vec<u8>, _: Seat) -> Option<Frame> {
         self.crossed

@@ -36,6 +36,7 @@ impl<G: Game> Session<G> {
     ///
     /// Datagrams go to `send` in the order they should be sent, and it is dropped before any physics
     /// is run. One call simulates at most one frame more than the deepest rollback.
+    /// It panics if the game gives a [`BadRanking`](crate::BadRanking).
     pub fn tick(&mut self, now: Time, input: G::Input, send: impl FnMut(Seat, &[u8])) -> Tick {
         let Session { node, simulation } = self;
         simulation.handle_input(now, input);
@@ -43,6 +44,7 @@ impl<G: Game> Session<G> {
         node.tick(now, send);
         simulation.handle_feed(node.poll_feed());
         let show = simulation.tick(now, || false);
+        simulation.mistake().inspect(|mistake| panic!("{mistake}"));
         node.handle_feedback(simulation.poll_feedback());
         let wake = node.wake().map(|wake| simulation.wake(now).map_or(wake, |own| wake.or(own)));
         Tick { show, status: simulation.status(), wake }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use crate::base::game::saved;
 use crate::feed::{Cue, Decided, Feed, Feedback, Load, News, Outlook, Placings, Reading};
-use crate::{Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake};
+use crate::{
+    BadRanking, Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake,
+};
 use display::Display;
 use screen::{Screen, Showing};
 use timeline::{Limits, Progress, Timeline};
@@ -60,6 +62,7 @@ pub struct Simulation<G: Game> {
     screen: Screen,
     showing: Showing,
     news: Vec<News>,
+    mistake: Option<BadRanking>,
     rollbacks: u64,
     rolled_back_frames: u64,
 }
@@ -79,6 +82,7 @@ impl<G: Game> Simulation<G> {
             screen: Screen::new(None),
             showing: Showing::Same,
             news: Vec::new(),
+            mistake: None,
             rollbacks: 0,
             rolled_back_frames: 0,
         }
@@ -206,6 +210,11 @@ impl<G: Game> Simulation<G> {
         Stats { stalls, stalled_frames, rollbacks, rolled_back_frames, ..of_node }
     }
 
+    /// The impossible ranking that the game has given, if any. Nothing more is simulated: stop the node.
+    pub fn mistake(&self) -> Option<BadRanking> {
+        self.mistake
+    }
+
     /// The game.
     pub fn game(&self) -> &G {
         &self.game
@@ -218,12 +227,9 @@ impl<G: Game> Simulation<G> {
 
     /// Says whether there is work left over.
     pub(crate) fn advance(&mut self, target: Frame) -> bool {
-        if self.outlook.halted {
-            return false;
-        }
         let mut budget = u32::from(self.config.max_rollback) + 1;
         let mut checked = false;
-        loop {
+        while !self.outlook.halted && self.mistake.is_none() {
             let settled = self.timeline.settled();
             let known = || {
                 self.decided.iter().map(|it| it.inputs).chain(self.outlook.guesses.iter().copied())
@@ -242,24 +248,29 @@ impl<G: Game> Simulation<G> {
                 muted: self.muted,
             };
             match self.timeline.advance(&mut self.game, limits, inputs, &mut budget) {
-                Progress::Settled => self.settled(),
+                Progress::Settled => self.mistake = self.settled().err(),
                 Progress::Guessed => {}
                 Progress::Idle => return false,
                 Progress::Spent => return true,
             }
         }
+        false
     }
 
-    fn settled(&mut self) {
+    fn settled(&mut self) -> Result<(), BadRanking> {
         self.decided.pop_front();
         let (frame, state) = (self.timeline.settled(), self.timeline.settled_state());
         let is_checkpoint =
             frame.0 > 0 && frame.0 % i32::from(self.config.checkpoint_interval) == 0;
         if is_checkpoint || self.timeline.is_over() {
-            let standings = self.game.standings(state);
+            let (finish, standings) = (self.finish()?, self.game.standings(state));
+            if !standings.is_empty() {
+                BadRanking::check("standings", &standings, self.seats)?;
+            }
             self.news.push(News::Saved { frame, state: saved(&self.game, state), standings });
-            self.report_finish();
+            self.news.extend(finish);
         }
+        Ok(())
     }
 
     fn load(&mut self, Load { snapshot, certified, why }: Load) {
@@ -269,18 +280,19 @@ impl<G: Game> Simulation<G> {
         self.timeline.load(&self.game, certified.frame, state);
         self.decided.clear();
         self.behind = true;
-        self.report_finish();
+        self.mistake = self.mistake.or(self.finish().map(|it| self.news.extend(it)).err());
         if !self.muted {
             self.game.notice(Event::Loaded { snapshot: certified, why });
         }
     }
 
-    fn report_finish(&mut self) {
+    fn finish(&self) -> Result<Option<News>, BadRanking> {
         let state = self.timeline.settled_state();
-        let Some(ranking) = self.game.ranking(state) else { return };
+        let Some(ranking) = self.game.ranking(state) else { return Ok(None) };
+        BadRanking::check("ranking", &ranking, self.seats)?;
         let finished_at = |seat| self.game.finished_at(state, seat);
         let finished_at =
             PerSeat::from_fn(|it| self.seats.contains(it).then(|| finished_at(it))?);
-        self.news.push(News::Finished(Placings { ranking, finished_at }));
+        Ok(Some(News::Finished(Placings { ranking, finished_at })))
     }
 }

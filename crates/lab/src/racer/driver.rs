@@ -117,6 +117,7 @@ impl<M: Machine> Driver<M> {
         self.feeds.drain(..).for_each(|feed| self.simulation.handle_feed(feed));
         let has_time = || self.display.is_some() && machine.now() < resumed + CATCH_UP;
         let show = self.simulation.tick(self.clock.read(began), has_time);
+        self.simulation.mistake().inspect(|mistake| panic!("{mistake}"));
         self.longest_since_show = self.longest_since_show.max(self.now() - woken);
         if let Some(frame) = show {
             let at = self.display.as_ref().map_or(self.now(), |display| display.last(began));

@@ -78,10 +78,10 @@ pub trait Game {
     /// The reverse of [`save`](Game::save). Only ever given bytes that a quorum has certified.
     fn load(&self, bytes: &[u8]) -> Option<Self::State>;
 
-    /// Every seat, winner first, once the race is over; `None` until then.
+    /// Every seat, winner first, once the race is over; `None` until then. Any other list is a [`BadRanking`](crate::BadRanking).
     fn ranking(&self, state: &Self::State) -> Option<Vec<Seat>>;
 
-    /// Every seat, leader first, as the race stands. A void result records the last certified.
+    /// Every seat, leader first, as the race stands, or none at all. A void result records the last certified.
     fn standings(&self, _state: &Self::State) -> Vec<Seat> {
         Vec::new()
     }

@@ -10,7 +10,7 @@ use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::roll::Roll;
 use crate::protocol::signing::SigningContext;
-use crate::{Frame, Hash, Roster, Seat, Seats, Signature};
+use crate::{BadRanking, Frame, Hash, Roster, Seat, Seats, Signature};
 
 /// How a race ended.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -192,10 +192,8 @@ impl RaceResult {
         }
         match statement.outcome {
             Outcome::Finished { ref ranking, .. } => {
-                let ranked: Seats = ranking.iter().copied().collect();
-                if ranked != roster.seats() || ranked.len() != ranking.len() {
-                    return Err(InvalidResult::BadRanking);
-                }
+                BadRanking::check("ranking", ranking, roster.seats())
+                    .or(Err(InvalidResult::BadRanking))?;
             }
             Outcome::Void { cheater } => {
                 let proof = self.proof.as_ref().filter(|proof| proof.cheater() == cheater);

@@ -102,7 +102,10 @@ fn a_void_says_how_the_race_stood_at_its_last_certified_checkpoint() {
     rig.vouch("1234", rig.own(120)).expose(2);
     let Some(Ruling::End(outcome, tally)) = rig.proposal() else { panic!() };
     let standings = tally.standings.clone().unwrap();
-    assert_eq!((standings.frame, standings.ranking), (Frame(120), vec![seat(3), seat(0)]));
+    assert_eq!(
+        (standings.frame, standings.ranking),
+        (Frame(120), [3, 0, 1, 2, 4, 5, 6, 7].map(seat).into())
+    );
     assert!(rig.accepts(Ruling::End(outcome.clone(), tally)));
     assert!(!rig.accepts(Ruling::End(outcome, rig.own(240).tally())));
 }
