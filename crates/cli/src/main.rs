@@ -53,7 +53,7 @@ enum Command {
     Check(check::CheckArgs),
     /// Draws recorded races as one HTML page: verdicts, figures, and why each player froze.
     Report(report::ReportArgs),
-    /// Checks a result offline, trusting the roster alone.
+    /// Checks a result offline, trusting the roster alone, or holds two of one race against each other.
     Verify(verify::VerifyArgs),
     /// Runs a race again from its signed inputs, and confirms its result.
     Replay(replay::ReplayArgs),

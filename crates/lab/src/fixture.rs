@@ -68,8 +68,9 @@ impl Fixture {
         let signers = Seats::ALL - removed.iter().copied().collect();
         let ranking = signers.iter().chain(removed.iter().rev().copied()).collect();
         let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
-        let (charged, standings) = (vec![0; 8], None);
-        let statement = Statement { race: "race".into(), removed, outcome, charged, standings };
+        let (charged, lives, standings) = (vec![0; 8], vec![None; 8], None);
+        let statement =
+            Statement { race: "race".into(), removed, outcome, charged, lives, standings };
         let result = Verified { text: "agreed".into(), statement, signers, cuts: Vec::new() };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results }

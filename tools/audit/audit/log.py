@@ -109,6 +109,7 @@ class Log:
         outcome, fields = codec.variant(self.outcome)
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
         facts = {**fields, "outcome": outcome, "race": self.binding.name, "removed": removed}
+        facts["lives"] = [terms[-1].life if terms else None for terms in self.terms]
         facts |= {name: value for name, value in self.tally.items() if value}
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
 

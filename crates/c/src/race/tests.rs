@@ -11,6 +11,7 @@ fn a_void_statement_has_its_charges_and_its_standings() {
         removed: Vec::new(),
         outcome: Outcome::Void { cheater: second },
         charged: vec![0, 15],
+        lives: vec![None; 2],
         standings: Some(Standings { frame: Frame(240), hash: Hash::default(), ranking }),
     });
     assert_eq!((told.finished, told.cheater, told.frame, told.seats), (false, 1, 240, 2));

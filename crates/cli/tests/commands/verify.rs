@@ -1,7 +1,11 @@
-//! What `verify` says of a valid result, beyond the outcome.
+//! What `verify` says of a valid result, beyond the outcome, and of two results.
 
-use serde_json::Value;
+use serde_json::{Value, json};
+use skidline_net::RosterFile;
+use skidline_sync::wire::{Ballot, Certificate, JoinRequest, Log, Ruling, SigningContext, Vote};
+use skidline_sync::{Bytes, Frame, Hash, Outcome, PerSeat, Roster, Seat, Seats, SecretKey};
 
+use crate::Bench;
 use crate::replay::simulated;
 
 /// What `verify` prints after its first line, and the statement.
@@ -42,4 +46,63 @@ fn a_void_result_has_the_last_certified_standings_if_there_were_any() {
     let ranking = Vec::from_iter(ranking.iter().map(Value::to_string)).join(" ");
     assert_eq!(said[1], format!("standings: {ranking}, as certified at frame 240"));
     assert_eq!(void(1).0[1], "standings: none were certified");
+}
+
+fn key(seat: Seat) -> SecretKey {
+    SecretKey::from_seed([seat.into(); 32])
+}
+
+/// A result that `signers` voted for and endorsed, and in which `restarted` has a new life.
+fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) -> String {
+    let (mut log, mut context) = (Log::new(roster), SigningContext::new(roster.clone()));
+    let signers = Seats::from_iter(signers.into_iter().filter_map(Seat::new));
+    let mut rule = |context: &mut SigningContext, ruling, voters: Seats| {
+        let body = Vote { height: log.height(), round: 0, ballot: Ballot::Precommit(ruling) };
+        let sign = |seat| (seat, context.sign(&key(seat), seat, body.clone()).signature);
+        log.push(Certificate { signatures: voters.iter().map(sign).collect(), body }, context);
+    };
+    let (lives, setup) = (PerSeat([Some(Bytes([1; _])); _]), Hash::default());
+    rule(&mut context, Ruling::Start { lives, setup }, Seats::ALL);
+    if let Some(seat) = restarted {
+        let request = JoinRequest { life: Bytes([2; _]), term: 1, setup };
+        let admission = Ruling::Admit(context.sign(&key(seat), seat, request));
+        rule(&mut context, admission, signers.without(seat).with(Seat::new(2).unwrap()));
+    }
+    let ranking = signers.iter().chain(Seats::ALL - signers).collect();
+    let outcome = Outcome::Finished { frame: Frame(9), hash: setup, ranking };
+    rule(&mut context, Ruling::End(outcome, Default::default()), signers);
+
+    let statement = log.statement(roster).unwrap();
+    let sign = |seat: Seat| (seat.to_string(), json!(key(seat).sign(statement.as_bytes())));
+    let signatures = Value::from_iter(signers.iter().map(sign));
+    json!({ "statement": statement, "signatures": signatures, "log": log.entries() }).to_string()
+}
+
+#[test]
+fn two_results_that_conflict_name_the_keys_that_lied_and_not_one_that_restarted() {
+    let (bench, keys) = (Bench::new(), PerSeat::from_fn(|seat| key(seat).public()).0);
+    let roster = Roster::new("fork", &keys).unwrap();
+    bench.write("a", &signed_result(&roster, [0, 1, 2, 3, 4], None));
+    bench.write("b", &signed_result(&roster, [3, 4, 5, 6, 7], None));
+    bench.write("restart", &signed_result(&roster, [3, 4, 5, 6, 7], Seat::new(4)));
+    bench.write("forged", &bench.read("b").replace("[3,4,5", "[4,3,5"));
+    RosterFile { roster, addresses: Vec::new() }.write(&bench.path("roster")).unwrap();
+
+    let named = |files: &str| {
+        let output = bench.start(&format!("verify {files} --roster roster")).finish();
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(output.status.code() == Some(1) && said.contains("\nconflict: "), "{said}");
+        Vec::from_iter((0..8).filter(|&seat| said.contains(&keys[seat].to_string())))
+    };
+    assert_eq!(named("a b"), [3, 4]);
+    assert_eq!(named("a restart"), [2, 3]);
+    bench.fails("verify a forged --roster roster", 1, "invalid: forged");
+    bench.fails("verify a missing --roster roster", 2, "missing");
+}
+
+#[test]
+fn the_results_of_two_honest_peers_agree() {
+    let results = "out/race-0000/seat-0.result.json out/race-0000/seat-7.result.json";
+    let said = simulated(4, "").ok(&format!("verify {results} --roster out/race-0000/roster.json"));
+    assert!(said.ends_with("valid: the two agree\n"), "{said}");
 }

@@ -1,5 +1,7 @@
 //! The result: a statement that a quorum signed, and all that is needed to check it from the roster.
 
+mod conflict;
+
 use std::collections::BTreeMap;
 
 use serde::de::{MapAccess, Visitor};
@@ -10,7 +12,8 @@ use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::roll::Roll;
 use crate::protocol::signing::SigningContext;
-use crate::{BadRanking, Frame, Hash, Roster, Seat, Seats, Signature};
+use crate::{BadRanking, Frame, Hash, Life, Roster, Seat, Seats, Signature};
+pub use conflict::Conflict;
 
 /// How a race ended.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,6 +57,8 @@ pub struct Statement {
     pub outcome: Outcome,
     /// For each seat, the refreshes that a quorum of the others missed for want of its inputs.
     pub charged: Vec<u32>,
+    /// For each seat, the one process that may sign this: its last to be admitted, if any was.
+    pub lives: Vec<Option<Life>>,
     /// For a void race, how it stood at its last certified checkpoint, if it had one.
     pub standings: Option<Standings>,
 }
@@ -64,7 +69,9 @@ impl Statement {
         let (outcome, tally) = log.end()?;
         let charged = roster.seats().iter().map(|seat| tally.charged[seat]).collect();
         let (outcome, standings) = (outcome.clone(), tally.standings.clone());
-        Some(Statement { race: roster.race().into(), removed, outcome, charged, standings })
+        let life = |seat| Some(log.lineup().terms(seat).last()?.life);
+        let (race, lives) = (roster.race().into(), roster.seats().iter().map(life).collect());
+        Some(Statement { race, removed, outcome, charged, lives, standings })
     }
 
     /// The one text that every signer signs: compact JSON with its keys in order.
@@ -72,7 +79,7 @@ impl Statement {
         use serde_json::json;
         let mut fields =
             BTreeMap::from([("race", json!(self.race)), ("removed", json!(self.removed))]);
-        fields.insert("charged", json!(self.charged));
+        fields.extend([("charged", json!(self.charged)), ("lives", json!(self.lives))]);
         fields.extend(self.standings.as_ref().map(|standings| ("standings", json!(standings))));
         match &self.outcome {
             Outcome::Finished { frame, hash, ranking } => fields.extend([
