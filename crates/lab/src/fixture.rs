@@ -7,7 +7,7 @@ use skidline_sync::{Outcome, SecretKey, Statement};
 use crate::check::Verdict;
 use crate::evidence::{Evidence, Results, Verified};
 use crate::figures::Figures;
-use crate::record::{FaultLine, Record};
+use crate::record::{FaultLine, Outage, Record};
 use crate::scenario::{Onset, Scenario};
 use crate::trace::{self, End, Entry, Line, Ruling};
 
@@ -68,8 +68,9 @@ impl Fixture {
         let signers = Seats::ALL - removed.iter().copied().collect();
         let ranking = signers.iter().chain(removed.iter().rev().copied()).collect();
         let outcome = Outcome::Finished { frame: Frame(LAST), hash: state(LAST), ranking };
-        let (charged, standings) = (vec![0; 8], None);
-        let statement = Statement { race: "race".into(), removed, outcome, charged, standings };
+        let (charged, lives, standings) = (vec![0; 8], vec![None; 8], None);
+        let statement =
+            Statement { race: "race".into(), removed, outcome, charged, lives, standings };
         let result = Verified { text: "agreed".into(), statement, signers, cuts: Vec::new() };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results }
@@ -115,6 +116,22 @@ impl Fixture {
             }
             _ => {}
         })
+    }
+
+    /// The seat's whole line is out for so long from when `frame` is shown.
+    pub fn with_outage(mut self, index: usize, frame: i32, ms: u64) -> Fixture {
+        self.record.outages.push(Outage {
+            t: time(frame),
+            us: ms * 1000,
+            seat: seat(index),
+            to: None,
+        });
+        self
+    }
+
+    /// The operating system holds the seat for so long, until `frame` is shown.
+    pub fn with_hold(self, index: usize, frame: i32, ms: u64) -> Fixture {
+        self.insert(index, frame, vec![Entry::Held { us: ms * 1000 }])
     }
 
     pub fn edit_results(mut self, change: impl FnMut(&mut Verified)) -> Fixture {

@@ -1,29 +1,31 @@
 //! Promise 1: one state at every checkpoint. Whoever stays divergent is removed, and nobody sound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use skidline_sync::{Certified, Change, Frame, Outcome, Seat, Seats, Why};
+use skidline_sync::{Certified, Change, Frame, Hash, Seat, Seats};
 
-use super::owed::{Owed, begun_by, faults_of, loading_time};
-use super::{Found, certificates};
-use crate::evidence::{Evidence, Life, quorum};
-use crate::scenario::{FaultKind, Lie};
-use crate::trace::Entry;
+use super::{Found, certificates, removals};
+use crate::evidence::{Evidence, FOREVER, Life, Moment, SECOND, Settled, TWO_SECONDS, quorum};
+use crate::scenario::{Fault, FaultKind, Lie};
+use crate::trace::{Entry, Line};
 
-pub fn check(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
+pub fn check(race: &Evidence, found: &mut Found) {
     same_states(race, found);
-    checkpoints(race, timely, found);
-    if owed.steady_quorum {
+    checkpoints(race, found);
+    if race.scenario.is_some() && !race.outvoted {
         divergent_are_removed(race, found);
     }
-    sound_are_kept(race, owed, timely, found);
+    removals::have_grounds(race, found);
 }
 
 fn same_states(race: &Evidence, found: &mut Found) {
+    let spoiled = HashSet::<_>::from_iter(race.all_lives().flat_map(|life| spoiled(race, life)));
     for lines in race.history.frames().take_while(|lines| lines[0].frame < race.history.split) {
-        let mut sound = lines.iter().filter(|line| !race.unsound.contains(line.seat));
-        let Some(first) = sound.next() else { continue };
-        for line in sound.filter(|line| line.hash != first.hash) {
+        let Some(first) = race.history.state(lines[0].frame) else { continue };
+        let differs = |it: &&Settled| {
+            it.hash != first.hash && !spoiled.contains(&(it.seat, it.frame, *it.hash))
+        };
+        for line in lines.iter().filter(differs) {
             let (ours, seat, theirs) = (line.hash, first.seat, first.hash);
             let what = format_args!("settled state {ours:?}, but seat {seat} settled {theirs:?}");
             found.add(line.seat, line.frame, what);
@@ -31,11 +33,38 @@ fn same_states(race: &Evidence, found: &mut Found) {
     }
 }
 
+/// The states that a process settled from a `glitch` or a `diverge` until the `load` that follows it.
+fn spoiled(race: &Evidence, life: &Life) -> Vec<(Seat, Frame, Hash)> {
+    let at = |line: &Line| race.clocks.at(life, line.t);
+    let spoils = |it: &Fault| {
+        matches!(it.kind, FaultKind::Glitch | FaultKind::Diverge) && it.seats.contains(life.seat)
+    };
+    let faults = race
+        .timeliness
+        .faults
+        .iter()
+        .filter(|(on, it)| spoils(it) && on.end >= at(&life.lines[0]) - SECOND);
+    // The game feels the end of the fault, or a glitch, only once it simulates again.
+    let felt = Vec::from_iter(faults.map(|(on, _)| {
+        let settles =
+            |it: &&Line| matches!(it.entry, Entry::Settle { .. }) && at(it) > on.end + SECOND;
+        on.start..=life.lines.iter().find(settles).map_or(FOREVER, at)
+    }));
+    let mut is_spoiled = false;
+    let states = life.lines.iter().filter_map(|line| {
+        is_spoiled &= !matches!(line.entry, Entry::Load { .. });
+        is_spoiled |= felt.iter().any(|it| it.contains(&at(line)));
+        let Entry::Settle { frame, hash, .. } = line.entry else { return None };
+        is_spoiled.then_some((life.seat, frame, hash))
+    });
+    states.collect()
+}
+
 fn checkpoint(entry: &Entry) -> Option<&Certified> {
     if let Entry::Checkpoint(certified) = entry { Some(certified) } else { None }
 }
 
-fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
+fn checkpoints(race: &Evidence, found: &mut Found) {
     let mut certified_at = BTreeMap::new();
     for life in race.all_lives() {
         for (certified, removed) in certificates::held_by(life, checkpoint) {
@@ -50,12 +79,18 @@ fn checkpoints(race: &Evidence, owed: &Owed, found: &mut Found) {
         }
     }
     let interval = race.config.checkpoint();
-    // The race never waits for a certificate, so the last one may be cut short by the result.
-    let before = race.last_frame().map_or(Frame(0), |last| last - interval);
-    for frame in checkpoints_before(race, before.min(race.history.split)) {
-        let near = |seat| race.rulings.out_during(seat, frame - interval, frame + interval);
-        let voters = owed.steady.filter(|seat| !near(seat));
-        if voters.len() >= quorum(race.seats) && !certified_at.contains_key(&frame) {
+    // Nobody waits for a certificate, so one is owed only if the race went on for long enough.
+    let (time, last) = (&race.timeliness, race.last_frame().unwrap_or(race.history.reach()));
+    let owed = checkpoints_before(race, (last - TWO_SECONDS).min(race.history.split));
+    for frame in owed.filter(|frame| !certified_at.contains_key(frame)) {
+        let racing = race
+            .seats
+            .filter(|it| !race.rulings.out_during(it, frame - interval, frame + interval));
+        let at = time.shown.time_of(frame);
+        // A vote counts among the members that its signer knew of.
+        let members = time.ever(at - 2 * SECOND..at + 1, |it| it.members);
+        let can_certify = |it: &Moment| ((it.calm & racing) - it.upset).len() >= quorum(members);
+        if time.spells(can_certify).cover(at..at + 2 * SECOND) {
             found.add(None, frame, "nobody holds this checkpoint");
         }
     }
@@ -76,11 +111,9 @@ fn divergent_are_removed(race: &Evidence, found: &mut Found) {
             // can tell who is wrong.
             let racing = |&it: &Seat| !race.rulings.out_during(it, first_bad, third);
             let sound = (race.seats - race.unsound - race.liars).iter().filter(racing);
-            // A void may come between the roll's removal of its cheater and the record of that.
-            let is_named =
-                race.statement().is_some_and(|it| it.outcome == Outcome::Void { cheater: seat });
-            let counts = race.history.at(third).iter().any(|line| line.inputs[seat].is_some());
-            third + if is_named && !counts { interval } else { 0 } <= reach
+            // The race may end between a removal and the report of it.
+            let races = race.history.at(third).iter().any(|line| line.racing().contains(seat));
+            third + if races { 0 } else { interval } <= reach
                 && sound.count() >= quorum(members_at(race, first_bad))
                 && !race.rulings.out_during(seat, first_bad - interval, third)
                 && (stays_wrong(race, seat, first_bad) || keeps_lying(race, seat, first_bad))
@@ -119,31 +152,9 @@ fn stays_wrong(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
 
 /// Whether the seat lies about `checkpoint` and all after it. Its own trace can't be asked.
 fn keeps_lying(race: &Evidence, seat: Seat, checkpoint: Frame) -> bool {
-    race.faults().any(|befell| {
-        let fault = befell.fault;
-        fault.seats.contains(seat)
-            && fault.kind == FaultKind::Lie
-            && matches!(fault.lie, Some(Lie::BadHash | Lie::NoVotes))
-            && fault.lasts().is_none()
-            && begun_by(fault).is_some_and(|frame| frame < checkpoint)
+    let time = &race.timeliness;
+    let mut lies = [Lie::BadHash, Lie::NoVotes].into_iter().flat_map(|lie| time.spells_of(lie));
+    lies.any(|(on, fault)| {
+        fault.seats.contains(seat) && on.end >= FOREVER / 2 && time.signed.at(on.start) < checkpoint
     })
-}
-
-fn sound_are_kept(race: &Evidence, owed: &Owed, timely: &Owed, found: &mut Found) {
-    let Some(scenario) = race.scenario else { return };
-    let repairable = timely.steady_quorum && loading_time(scenario).as_secs() < 1;
-    let glitched_once = |seat| faults_of(scenario, seat).map(|f| f.kind).eq([FaultKind::Glitch]);
-    let sound = if owed.steady_quorum { owed.fit - race.unsound - race.liars } else { Seats::NONE };
-    for removal in race.rulings.removals() {
-        let seat = removal.seat;
-        if owed.well_connected.contains(seat) {
-            found.add(seat, removal.frame, "was removed, though steady and well connected");
-        } else if removal.why == Some(Why::TimedOut) && owed.heard.contains(seat) {
-            found.add(seat, removal.frame, "was timed out, though it was heard throughout");
-        } else if repairable && timely.fit.contains(seat) && glitched_once(seat) {
-            found.add(seat, removal.frame, "was removed for one glitch, instead of repaired");
-        } else if removal.why == Some(Why::Divergent) && sound.contains(seat) {
-            found.add(seat, removal.frame, "was removed as divergent, though its game was sound");
-        }
-    }
 }
