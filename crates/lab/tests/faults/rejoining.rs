@@ -26,7 +26,7 @@ fn binding(part: &Part) -> Option<Seat> {
     match &**message {
         Message::Vote(vote) => Some(vote.seat),
         Message::Complaint(complaint) => Some(complaint.seat),
-        Message::Seal(seal) => Some(seal.seat),
+        Message::Halt(halt) => Some(halt.seat),
         Message::Checkpoint(vote) => Some(vote.seat),
         Message::Endorsement(seat, _) => Some(*seat),
         _ => None,
