@@ -69,7 +69,8 @@ const VOTE: &[&str] = &[
     "height",
     "round",
     "frame",
-    "last",
+    "after",
+    "out",
     "term",
     "terms",
     "life",
@@ -78,7 +79,6 @@ const VOTE: &[&str] = &[
     "change",
     "why",
     "decisions",
-    "cut",
     "hash",
     "ranking",
     "cheater",
@@ -137,13 +137,15 @@ impl PartKind {
         "blamed",
         "unheard",
         "expired",
+        "out",
     ];
     /// The kinds that a session sends all the time, and that can be altered without leaving a proof.
     pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
-    /// The kinds that the search makes up. A naming can be too, but only after a fault.
+    /// The kinds that the search makes up. A naming takes honest complaints, which twins can bring about.
     pub(crate) const INVENTED: &[PartKind] = &[
         Kind::JoinRequest,
         Kind::Complaint,
+        Kind::Naming,
         Kind::Halt,
         Kind::Vote,
         Kind::Checkpoint,
