@@ -99,7 +99,6 @@ fn delays_that_add_up_to_too_much_leave_their_seats_untimely() {
 }
 
 #[test]
-#[ignore = "the agreement is safe against one liar of four or more only"]
 fn every_race_in_which_twins_once_did_harm_keeps_every_promise() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/liars/found");
     let files: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();

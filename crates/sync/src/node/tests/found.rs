@@ -247,15 +247,16 @@ fn a_clock_that_a_strike_finds_waiting_goes_on_from_a_lead_past_the_strike() {
 }
 
 #[test]
-fn a_void_tells_of_a_removal_as_a_suspension_and_of_nothing_from_the_fork_on() {
-    let told = |fork| {
+fn a_void_tells_of_a_removal_as_a_suspension_and_of_nothing_beyond_its_own_certified_state() {
+    let told = |certified: fn(&Rig) -> Checkpoint| {
         let mut rig = Rig::racing(100);
-        rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(160);
-        let [one, other] = [1, 2].map(|value| rig.field.claim(2, fork, &[(value, 1)]));
-        rig.node.publish(Message::Proof(Proof::Inputs(one, other)));
+        rig.say("7", 101, Mark { stance: Stance::Leaving, ..firm() }).race_to(250);
+        let checkpoint = certified(&rig);
+        rig.vouch("123456", checkpoint).expose(2);
         policy::proposals::unrecorded_decisions(&rig.node.facts()).first().map(|it| it.change)
     };
-    assert_eq!([131, 132].map(told), [None, Some(Change::Suspend)]);
+    assert_eq!([told(|rig| rig.own(120)), told(|rig| rig.rival(240))], [None, None]);
+    assert_eq!(told(|rig| rig.own(240)), Some(Change::Suspend));
 }
 
 #[test]
