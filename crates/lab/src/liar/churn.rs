@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use skidline_sync::wire::{
-    Ballot, CheckpointVote, Decision, Height, Message, Ruling, Snapshot, Vote,
+    Ballot, CheckpointVote, Decision, Halt, Height, Message, Presence, Ruling, Snapshot, Vote,
 };
 use skidline_sync::{Change, Frame, Seats, Why};
 
@@ -45,6 +45,13 @@ impl Churn {
         rulings.flat_map(move |it| forger.votes_for(height, round, &it)).chain([give_up])
     }
 
+    /// A presence, and a halt that is earlier than its last. That is heeded while the race is stopped.
+    fn asides(&self, forger: &Forger) -> [Message; 2] {
+        let (term, count) = (forger.terms[forger.me], self.count);
+        let halt = Halt { turn: forger.log.lineup().turn(), after: Frame::NEVER - count as i32 };
+        [Message::Presence(forger.sign(Presence { term, count })), Message::Halt(forger.sign(halt))]
+    }
+
     /// A vote replaces those on earlier frames of its interval. So it creeps through each interval
     /// for as long as that is kept, from when the race is one interval short of it.
     fn checkpoint_votes(&self, forger: &Forger) -> impl Iterator<Item = Message> {
@@ -69,7 +76,10 @@ impl Cheat for Churn {
         let forger = turn.forger;
         if forger.is_racing() && self.repeat.fires(turn.now, Self::EVERY) {
             self.count += 1;
-            let messages = self.ballots(forger).chain(self.checkpoint_votes(forger));
+            let messages = self
+                .ballots(forger)
+                .chain(self.checkpoint_votes(forger))
+                .chain(self.asides(forger));
             let parts = Vec::from_iter(messages.map(gossip));
             turn.victims.iter().for_each(|to| turn.send_past_uplink(to, parts.clone()));
         }
@@ -78,7 +88,7 @@ impl Cheat for Churn {
     /// A true vote on a checkpoint would close its interval.
     fn forge(&mut self, _: &mut Turn, genuine: &Message, versions: &mut Versions) {
         let closes = matches!(genuine, Message::Checkpoint(_)) && self.lead > 0;
-        if closes || matches!(genuine, Message::Vote(_)) {
+        if closes || matches!(genuine, Message::Vote(_) | Message::Halt(_)) {
             show(versions, Seats::ALL, None);
         }
     }

@@ -1,7 +1,9 @@
-//! `frame_ahead` and `frame_behind`: every position, acknowledgement and time is off by some frames.
+//! `frame_ahead`, `frame_behind` and `bloated`: positions, acknowledgements and times that are off.
 //!
 //! Stamps have no origin, so the only time that a peer reports is the round trip. Half of that is
 //! taken off its inputs' arrival: a long one makes its clock seem ahead, and a short one behind.
+
+use std::time::Duration;
 
 use skidline_sync::wire::{Halt, Held, Message, Part, Report, STAMP_US, Signed};
 use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats};
@@ -64,6 +66,31 @@ impl Cheat for Misreport {
                 _ => continue,
             }
             turn.attempt();
+        }
+    }
+}
+
+/// Tells the victims that their datagrams queue, ever longer, so that they take their own uplinks to be full.
+pub(super) struct Bloated;
+
+impl Bloated {
+    const FIRST_TRIP: Duration = Duration::from_millis(300);
+    /// A round trip that stays as it is would soon pass for the line's own.
+    const GROWTH: u32 = 20;
+    const RISE: u8 = 200;
+}
+
+impl Cheat for Bloated {
+    fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
+        let theirs = turn.forger.reports[letter.to].filter(|_| turn.victims.contains(letter.to));
+        let trip = Self::FIRST_TRIP + turn.on_for.unwrap_or_default() / Self::GROWTH;
+        let stamps = (trip.as_micros() as i64 / STAMP_US as i64).min(LONGEST_TRIP);
+        for part in &mut letter.parts {
+            if let (Part::Report(report), Some(theirs)) = (part, &theirs) {
+                claim_round_trip(report, theirs, stamps as u16);
+                report.rise = Self::RISE;
+                turn.attempt();
+            }
         }
     }
 }

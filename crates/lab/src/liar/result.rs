@@ -35,7 +35,7 @@ fn end(turn: &Turn) -> Ruling {
 
 fn endorsement(turn: &Turn) -> Option<Message> {
     let forger = turn.forger;
-    forger.endorsement(forger.me, &forger.suppose(forger.log.clone(), end(turn)))
+    forger.endorsement(forger.me, &forger.branch().then(end(turn)))
 }
 
 impl BadResult {

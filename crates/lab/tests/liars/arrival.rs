@@ -175,6 +175,20 @@ fn aim(lie: Lie) -> Aim {
             "at_s = 1, rule = [{ action = 'alter', part = 'report', to = [0], \
             edit = [{ field = 'height', change = 'add', value = 1000 }] }]",
         ),
+        Lie::Bait => Aim::new(&[("honest seats halt just before a checkpoint", Kept(halts_short))])
+            .by("[2, 5]")
+            .keys("at_s = 1, frames = 240, ms = 420"),
+        Lie::Undo => Aim::new(&[(
+            "a strike has a polka, and a later frame a quorum's votes",
+            State(is_undoing),
+        )])
+        .by("[2, 5, 7]")
+        .keys("at_s = 1, others = [3, 6], frames = 360, ms = 620")
+        .during(&["{ kind = 'delay', seats = [3, 6], at_s = 1, for_s = 7, ms = 280 }"]),
+        Lie::Bloated => Aim::new(&[(
+            "its report of a long queue is kept",
+            State(|at| at.reports(|_, its| its.rise >= 200)),
+        )]),
         Lie::SplitLog | Lie::SplitCut | Lie::SplitBoth | Lie::SplitDocket | Lie::SplitEnd => {
             Aim::new(&[two_faced, split]).by("[2, 5]")
         }
@@ -415,6 +429,23 @@ fn is_honest_split(at: &Moment, part: &Part) -> bool {
     let Some(it) = vote(part).filter(|it| !at.is_liar(it.seat)) else { return false };
     let mut before = at.kept.iter().filter_map(vote);
     before.any(|other| !at.is_liar(other.seat) && are_contrary(&other.body, &it.body))
+}
+
+fn halts_short(at: &Moment, part: &Part) -> bool {
+    let Some(Message::Halt(it)) = message(part) else { return false };
+    !at.is_liar(it.seat) && it.body.after.0 % at.frames() > at.frames() - 30
+}
+
+fn is_undoing(at: &Moment) -> bool {
+    let frame = Frame(at.frames());
+    let strikers = at.kept.iter().filter_map(vote).filter(|it| {
+        matches!(it.body.ballot, Ballot::Prevote(Ruling::Strike { after, out }) if after < frame && !(out & at.fault.seats).is_empty())
+    });
+    let votes = || at.kept.iter().filter_map(checkpoint).filter(|(_, it)| it.frame == frame);
+    let lies = votes().find(|&(by, _)| at.is_liar(by)).map(|(_, it)| it);
+    let certifiers = votes().filter(|&(_, it)| Some(it) == lies).map(|(by, _)| by);
+    Seats::from_iter(strikers.map(|it| it.seat)).len() >= 5
+        && Seats::from_iter(certifiers).len() >= 5
 }
 
 fn is_early_finish(at: &Moment, part: &Part) -> bool {

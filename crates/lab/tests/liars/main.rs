@@ -8,6 +8,7 @@ mod findings;
 mod plans;
 mod race;
 mod returns;
+mod seams;
 mod splits;
 mod streams;
 mod twins;

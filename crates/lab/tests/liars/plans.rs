@@ -83,13 +83,13 @@ fn assert_kept_complaints_cut_nobody(gang: &str, blip: &str, more: &[String]) {
         rule("drop", "relayed", ALL, &["for_ms = 3900"]),
         rule("drop", "complaint", ALL, &[]),
         rule("ignore", "complaint", ALL, &[]),
-        rule("invent", "condemnation", ALL, &["about = [2]", "from_ms = 8000", "for_ms = 100"]),
+        rule("invent", "naming", ALL, &["about = [2]", "from_ms = 8000", "for_ms = 100"]),
     ];
     let mut signers = Seats::NONE;
     let faults = [&*adversary(gang, &[&rules, more].concat()), blip];
     let race = Race::watch(METRO, 11, 1, &faults, |_, part| {
         if let Part::Gossip(message) = part
-            && let Message::Condemnation(it) = &**message
+            && let Message::Naming(it) = &**message
         {
             signers = it.signers();
         }
@@ -145,7 +145,7 @@ fn one_liar_that_spoils_three_rounds_of_its_own_cut_freezes_the_race_only_briefl
         rule("invent", "join_request", "[3, 4, 5]", &["from_ms = 2416, for_ms = 20"]),
         rule("invent", "join_request", "[0, 1]", &["from_ms = 2430, for_ms = 20", &other_life]),
         rule("invent", "vote", ALL, &["from_ms = 3200, for_ms = 100", &edit("round", "set", 1)]),
-        rule("invent", "condemnation", ALL, &["from_ms = 2800, for_ms = 100, about = [2]"]),
+        rule("invent", "naming", ALL, &["from_ms = 2800, for_ms = 100, about = [2]"]),
     ];
     rules.extend(["complaint", "seal"].map(|part| rule("drop", part, ALL, &[])));
     rules.extend(["vote", "join_request", "polka"].map(|part| rule("ignore", part, ALL, &[deaf])));

@@ -9,31 +9,26 @@ fn finishes(names: &[&str]) {
 }
 
 #[test]
-#[ignore = "two keys can still fork the log"]
 fn two_ends_for_one_stream_remove_nobody() {
     finishes(&["cut-metro", "cut-world"]);
 }
 
 #[test]
-#[ignore = "two keys can still fork the log"]
 fn signing_with_both_sides_to_the_end_gives_one_result() {
     finishes(&["both-metro", "both-world"]);
 }
 
 #[test]
-#[ignore = "two keys can still fork the log"]
 fn a_fork_that_no_screen_shows_cannot_be_kept_to_deny_the_result() {
     finishes(&["docket-metro"]);
 }
 
 #[test]
-#[ignore = "two keys can still fork the log"]
 fn a_finish_and_a_void_are_never_both_ruled() {
     Race::found("end-metro", 1..=3).for_each(|race| race.assert_one_result_at_all_honest());
 }
 
 #[test]
-#[ignore = "two keys can still fork the log"]
 fn splitting_again_and_again_gives_one_result() {
     for (network, gang) in [NEAR, FAR].into_iter().flat_map(|it| [(it, "[2, 5]"), (it, THREE)]) {
         Race::run(network, 20, 1, &[&lie("split_log", gang, "at_s = 1")])
