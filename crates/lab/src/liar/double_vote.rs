@@ -38,6 +38,7 @@ impl Cheat for DoubleVote {
             parts.iter().filter_map(vote_in)
         {
             if let Some(ruling) = ballot.value().filter(|_| !turn.gang.contains(seat))
+                && height == turn.forger.log.height()
                 && self.flattered[seat] < Some((height, round))
             {
                 self.flattered[seat] = Some((height, round));

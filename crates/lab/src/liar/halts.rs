@@ -103,8 +103,6 @@ pub(super) struct Undo {
     /// The latest of the racers' halts, and this liar's votes for the strike that they want.
     halt: Option<Halt>,
     votes: Vec<Part>,
-    /// Those who have voted on the checkpoint.
-    voters: Seats,
     repeat: Timer,
 }
 
@@ -113,8 +111,8 @@ impl Undo {
     const DEAF: Duration = Duration::from_secs(8);
 
     pub fn new(checkpoint: Frame, hold: Duration) -> Undo {
-        let (began, halt, votes, voters, repeat) = Default::default();
-        Undo { checkpoint, hold, began, halt, votes, voters, repeat }
+        let (began, halt, votes, repeat) = Default::default();
+        Undo { checkpoint, hold, began, halt, votes, repeat }
     }
 
     fn silent(turn: &Turn) -> Seat {
@@ -129,9 +127,6 @@ impl Undo {
         match message {
             Message::Halt(it) if it.body.after < self.checkpoint => {
                 self.halt = self.halt.max(Some(it.body))
-            }
-            Message::Checkpoint(it) if it.body.checkpoint.frame == self.checkpoint => {
-                self.voters.insert(it.seat);
             }
             Message::Vote(it) if self.votes.is_empty() => {
                 if let Ballot::Prevote(strike @ Ruling::Strike { after, .. }) = &it.body.ballot
@@ -167,9 +162,7 @@ impl Cheat for Undo {
         }
         let mut parts = vec![complaint(turn, silent, self.checkpoint)];
         parts.extend(self.halt.map(|halt| gossip(Message::Halt(forger.sign(halt)))));
-        // The strike is completed only once the certificate has been.
-        let is_certified = (turn.victims - self.voters).is_empty();
-        parts.extend(self.votes.iter().filter(|_| is_certified).cloned());
+        parts.extend(self.votes.iter().cloned());
         (turn.outsiders() - turn.victims)
             .iter()
             .for_each(|to| turn.send_past_uplink(to, parts.clone()));

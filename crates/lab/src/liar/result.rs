@@ -76,6 +76,9 @@ impl Cheat for BadResult {
             parts.extend(endorsement(turn).map(gossip));
             if self.certify.fires(turn.now, CERTIFY_EVERY) {
                 parts.extend(self.certificate(turn));
+                // Another of its lies may have taken its place in this round.
+                let next = forger.votes_for(forger.log.height(), forger.round() + 1, &end);
+                parts.splice(0..0, next.map(gossip));
             }
             turn.outsiders().iter().for_each(|to| turn.send(to, parts.clone()));
         }

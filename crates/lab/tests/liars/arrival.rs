@@ -134,9 +134,10 @@ fn aim(lie: Lie) -> Aim {
         )]),
         Lie::ManyLives => Aim::new(&[("requests of two of its lives are kept", Kept(is_new_life))]),
         Lie::Whisper | Lie::TakeTurns => Aim::new(&[asks]),
+        // A void can come too soon for either.
         Lie::YoYo => Aim::new(&[
-            late,
-            ("the roll readmits it, unless the race is void first", State(is_readmitted)),
+            (late.0, State(|at| is_lacked(at) || is_void(at))),
+            ("the roll readmits it", State(|at| is_readmitted(at) || is_void(at))),
         ]),
         Lie::Beg => Aim::new(&[
             ("it is sent pieces or old inputs", Answer(is_alms)),
@@ -184,7 +185,7 @@ fn aim(lie: Lie) -> Aim {
         )])
         .by("[2, 5, 7]")
         .keys("at_s = 1, others = [3, 6], frames = 360, ms = 620")
-        .during(&["{ kind = 'delay', seats = [3, 6], at_s = 1, for_s = 7, ms = 280 }"]),
+        .during(&["{ kind = 'delay', seats = [3, 6], at_s = 1, for_s = 6.5, ms = 280 }"]),
         Lie::Bloated => Aim::new(&[(
             "its report of a long queue is kept",
             State(|at| at.reports(|_, its| its.rise >= 200)),
@@ -320,10 +321,13 @@ fn is_unheard(at: &Moment) -> bool {
     at.is_racing() && at.fault.others().contains(at.me()) && at.liars().any(is_lost)
 }
 
+fn is_void(at: &Moment) -> bool {
+    matches!(at.insight.log.outcome(), Some(Outcome::Void { .. }))
+}
+
 fn is_readmitted(at: &Moment) -> bool {
     let mut decisions = at.insight.history.decisions().iter();
-    let is_void = matches!(at.insight.log.outcome(), Some(Outcome::Void { .. }));
-    is_void || decisions.any(|(_, it)| it.change == Change::Readmit && at.is_liar(it.seat))
+    decisions.any(|(_, it)| it.change == Change::Readmit && at.is_liar(it.seat))
 }
 
 fn marks_expired(at: &Moment) -> bool {

@@ -236,7 +236,7 @@ fn double_votes_during_a_dropout_give_one_history() {
     }
 }
 
-/// Seals that claim too much hold up a suspension for seconds, while inputs go on. Seats that were
+/// Halts that claim too much hold up a suspension for seconds, while inputs go on. Seats that were
 /// kept from voting were then called divergent.
 #[test]
 fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
@@ -254,7 +254,7 @@ fn a_long_hearing_makes_no_honest_seat_seem_divergent() {
 }
 
 /// The returning seat had no room on its uplink for the inputs that everyone was waiting for, and
-/// the liars' seals left too few to suspend it.
+/// the liars' halts left too few to suspend it.
 #[test]
 fn a_seat_that_returns_to_a_frozen_race_gets_its_backlog_through() {
     let world = include_str!("../../../../scenarios/world.toml");

@@ -112,9 +112,9 @@ fn kept_complaints_cut_nobody_after_one_of_the_liars_has_left() {
     assert_kept_complaints_cut_nobody(GANG, TWO_GO_DEAF, &[rule("alter", "mark", ALL, &keys)]);
 }
 
-/// The seals rose in the order of the leaders, so that each one's cut was refused by those after it.
+/// Its halts rise in the order of the leaders. With seals, each one's ruling was then refused by those after it.
 #[test]
-fn one_liar_with_a_seal_for_each_voter_freezes_the_race_only_briefly() {
+fn one_liar_with_a_halt_for_each_voter_freezes_the_race_only_briefly() {
     let mut rules = vec![
         rule("drop", "inputs", ALL, &["from_ms = 100", "for_ms = 410"]),
         rule("invent", "mark", ALL, &["ms = 1500", "from_ms = 100", "for_ms = 3000"]),
@@ -122,8 +122,8 @@ fn one_liar_with_a_seal_for_each_voter_freezes_the_race_only_briefly() {
     ];
     rules.extend(["vote", "polka", "ruled"].map(|part| rule("drop", part, ALL, &[])));
     for (step, to) in (0..).zip([2, 3, 4, 6, 7, 0, 1]) {
-        let higher = edit("holds", "add", 12 + 2 * step);
-        rules.push(rule("alter", "seal", &format!("[{to}]"), &[&higher]));
+        let higher = edit("after", "add", 12 + 2 * step);
+        rules.push(rule("alter", "halt", &format!("[{to}]"), &[&higher]));
     }
     let crash = "{ kind = 'kill', seats = [0], at_s = 1, for_s = 1 }";
     for seed in 1..=3 {
@@ -134,7 +134,7 @@ fn one_liar_with_a_seal_for_each_voter_freezes_the_race_only_briefly() {
 
 /// Two join requests split the leaderless rounds, a late vote made the leaders listen, and the liar led next.
 #[test]
-fn one_liar_that_spoils_three_rounds_of_its_own_cut_freezes_the_race_only_briefly() {
+fn one_liar_that_spoils_three_rounds_of_its_own_strike_freezes_the_race_only_briefly() {
     let (early, deaf) = ("from_ms = 150, for_ms = 750", "from_ms = 2300");
     let other_life = edit("life", "set", 1);
     let mut rules = vec![
@@ -147,7 +147,7 @@ fn one_liar_that_spoils_three_rounds_of_its_own_cut_freezes_the_race_only_briefl
         rule("invent", "vote", ALL, &["from_ms = 3200, for_ms = 100", &edit("round", "set", 1)]),
         rule("invent", "naming", ALL, &["from_ms = 2800, for_ms = 100, about = [2]"]),
     ];
-    rules.extend(["complaint", "seal"].map(|part| rule("drop", part, ALL, &[])));
+    rules.extend(["complaint", "halt"].map(|part| rule("drop", part, ALL, &[])));
     rules.extend(["vote", "join_request", "polka"].map(|part| rule("ignore", part, ALL, &[deaf])));
     let liar = lie("adversary", "[2]", &format!("at_start = true, rule = [{}]", rules.join(", ")));
     for seed in 1..=3 {
