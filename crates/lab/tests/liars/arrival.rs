@@ -584,27 +584,37 @@ fn lies() -> impl Iterator<Item = (Lie, String)> {
     lies.map(|lie| (lie, serde_json::to_string(&lie).unwrap().replace('"', "")))
 }
 
+/// What is wrong with the signs of one lie, in a race with it and in the same race without.
+fn faults_of(it: Lie, name: &str) -> Vec<String> {
+    let network = "network = { delay_ms = [[15]], jitter_ms = 5 }";
+    let Aim { signs, gang, keys, trouble } = aim(it);
+    let mut plan = plan(network, 8, 1, &[&[&*lie(name, gang, keys)], &trouble[..]].concat());
+    let missing = |plan: &Plan| {
+        let (mut arrivals, mut sim) = (Arrivals::new(plan), Sim::new(plan));
+        sim.probe(|node, datagram| arrivals.see(node, datagram));
+        sim.finish();
+        arrivals.missing()
+    };
+    let mut faults =
+        Vec::from_iter(missing(&plan).iter().map(|it| format!("{name} misses: {}", it.1)));
+    // The liar never gets round to it.
+    plan.scenario.faults[0].at_s = Some(1000.0);
+    if !missing(&plan).contains(&(it, signs[0].0)) {
+        faults.push(format!("{name} isn't needed for: {}", signs[0].0));
+    }
+    faults
+}
+
 #[test]
 fn every_lie_arrives_and_its_sign_never_shows_without_it() {
-    let network = "network = { delay_ms = [[15]], jitter_ms = 5 }\ngame = { state_bytes = 20000 }";
-    let mut hollow = Vec::new();
-    assert!(lies().count() > 40);
-    for (it, name) in lies() {
-        let Aim { signs, gang, keys, trouble } = aim(it);
-        let fault = lie(&name, gang, keys);
-        let mut plan = plan(network, 8, 1, &[&[&*fault], &trouble[..]].concat());
-        let missing = |plan: &Plan| {
-            let (mut arrivals, mut sim) = (Arrivals::new(plan), Sim::new(plan));
-            sim.probe(|node, datagram| arrivals.see(node, datagram));
-            sim.finish();
-            arrivals.missing()
+    let lies = Vec::from_iter(lies());
+    assert!(lies.len() > 40);
+    let faults: Vec<_> = std::thread::scope(|scope| {
+        let run = |some: &[(Lie, String)]| {
+            Vec::from_iter(some.iter().flat_map(|(it, name)| faults_of(*it, name)))
         };
-        hollow.extend(missing(&plan).iter().map(|(_, what)| format!("{name} misses: {what}")));
-        // The same race, in which the liar never gets round to it.
-        plan.scenario.faults[0].at_s = Some(1000.0);
-        if !missing(&plan).contains(&(it, signs[0].0)) {
-            hollow.push(format!("{name} isn't needed for: {}", signs[0].0));
-        }
-    }
-    assert!(hollow.is_empty(), "{hollow:#?}");
+        let threads = Vec::from_iter(lies.chunks(8).map(|some| scope.spawn(move || run(some))));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(faults.is_empty(), "{faults:#?}");
 }
