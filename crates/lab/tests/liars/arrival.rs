@@ -40,11 +40,18 @@ struct Aim {
     keys: &'static str,
     /// The other faults that give it something to work on.
     trouble: Vec<&'static str>,
+    state_bytes: usize,
 }
 
 impl Aim {
     fn new(signs: &[(&'static str, Sign)]) -> Aim {
-        Aim { signs: signs.into(), gang: "[6]", keys: "at_s = 1", trouble: Vec::new() }
+        Aim {
+            signs: signs.into(),
+            gang: "[6]",
+            keys: "at_s = 1",
+            trouble: Vec::new(),
+            state_bytes: 0,
+        }
     }
 
     fn by(self, gang: &'static str) -> Aim {
@@ -95,7 +102,7 @@ fn aim(lie: Lie) -> Aim {
         Lie::SlowSnapshot => Aim::new(&[stale, asked]).during(&[LATE_KILL, LONELY]),
         Lie::HalfSnapshot => {
             let far = ("a seat in need takes it to be far away", State(seems_far));
-            Aim::new(&[far, asked]).during(&[LATE_KILL])
+            Aim { state_bytes: 20_000, ..Aim::new(&[far, asked]).during(&[LATE_KILL]) }
         }
         Lie::BadHash => Aim::new(&[
             ("its vote for a state that no honest seat has is kept", Kept(is_wrong_state)),
@@ -586,9 +593,10 @@ fn lies() -> impl Iterator<Item = (Lie, String)> {
 
 /// What is wrong with the signs of one lie, in a race with it and in the same race without.
 fn faults_of(it: Lie, name: &str) -> Vec<String> {
+    let Aim { signs, gang, keys, trouble, state_bytes } = aim(it);
     let network = "network = { delay_ms = [[15]], jitter_ms = 5 }";
-    let Aim { signs, gang, keys, trouble } = aim(it);
-    let mut plan = plan(network, 8, 1, &[&[&*lie(name, gang, keys)], &trouble[..]].concat());
+    let network = format!("{network}\ngame = {{ state_bytes = {state_bytes} }}");
+    let mut plan = plan(&network, 8, 1, &[&[&*lie(name, gang, keys)], &trouble[..]].concat());
     let missing = |plan: &Plan| {
         let (mut arrivals, mut sim) = (Arrivals::new(plan), Sim::new(plan));
         sim.probe(|node, datagram| arrivals.see(node, datagram));
