@@ -40,11 +40,18 @@ struct Aim {
     keys: &'static str,
     /// The other faults that give it something to work on.
     trouble: Vec<&'static str>,
+    state_bytes: usize,
 }
 
 impl Aim {
     fn new(signs: &[(&'static str, Sign)]) -> Aim {
-        Aim { signs: signs.into(), gang: "[6]", keys: "at_s = 1", trouble: Vec::new() }
+        Aim {
+            signs: signs.into(),
+            gang: "[6]",
+            keys: "at_s = 1",
+            trouble: Vec::new(),
+            state_bytes: 0,
+        }
     }
 
     fn by(self, gang: &'static str) -> Aim {
@@ -95,7 +102,7 @@ fn aim(lie: Lie) -> Aim {
         Lie::SlowSnapshot => Aim::new(&[stale, asked]).during(&[LATE_KILL, LONELY]),
         Lie::HalfSnapshot => {
             let far = ("a seat in need takes it to be far away", State(seems_far));
-            Aim::new(&[far, asked]).during(&[LATE_KILL])
+            Aim { state_bytes: 20_000, ..Aim::new(&[far, asked]).during(&[LATE_KILL]) }
         }
         Lie::BadHash => Aim::new(&[
             ("its vote for a state that no honest seat has is kept", Kept(is_wrong_state)),
@@ -134,9 +141,10 @@ fn aim(lie: Lie) -> Aim {
         )]),
         Lie::ManyLives => Aim::new(&[("requests of two of its lives are kept", Kept(is_new_life))]),
         Lie::Whisper | Lie::TakeTurns => Aim::new(&[asks]),
+        // A void can come too soon for either.
         Lie::YoYo => Aim::new(&[
-            late,
-            ("the roll readmits it, unless the race is void first", State(is_readmitted)),
+            (late.0, State(|at| is_lacked(at) || is_void(at))),
+            ("the roll readmits it", State(|at| is_readmitted(at) || is_void(at))),
         ]),
         Lie::Beg => Aim::new(&[
             ("it is sent pieces or old inputs", Answer(is_alms)),
@@ -175,6 +183,20 @@ fn aim(lie: Lie) -> Aim {
             "at_s = 1, rule = [{ action = 'alter', part = 'report', to = [0], \
             edit = [{ field = 'height', change = 'add', value = 1000 }] }]",
         ),
+        Lie::Bait => Aim::new(&[("honest seats halt just before a checkpoint", Kept(halts_short))])
+            .by("[2, 5]")
+            .keys("at_s = 1, frames = 240, ms = 420"),
+        Lie::Undo => Aim::new(&[(
+            "a strike has a polka, and a later frame a quorum's votes",
+            State(is_undoing),
+        )])
+        .by("[2, 5, 7]")
+        .keys("at_s = 1, others = [3, 6], frames = 360, ms = 620")
+        .during(&["{ kind = 'delay', seats = [3, 6], at_s = 1, for_s = 6.5, ms = 280 }"]),
+        Lie::Bloated => Aim::new(&[(
+            "its report of a long queue is kept",
+            State(|at| at.reports(|_, its| its.rise >= 200)),
+        )]),
         Lie::SplitLog | Lie::SplitCut | Lie::SplitBoth | Lie::SplitDocket | Lie::SplitEnd => {
             Aim::new(&[two_faced, split]).by("[2, 5]")
         }
@@ -306,10 +328,13 @@ fn is_unheard(at: &Moment) -> bool {
     at.is_racing() && at.fault.others().contains(at.me()) && at.liars().any(is_lost)
 }
 
+fn is_void(at: &Moment) -> bool {
+    matches!(at.insight.log.outcome(), Some(Outcome::Void { .. }))
+}
+
 fn is_readmitted(at: &Moment) -> bool {
     let mut decisions = at.insight.history.decisions().iter();
-    let is_void = matches!(at.insight.log.outcome(), Some(Outcome::Void { .. }));
-    is_void || decisions.any(|(_, it)| it.change == Change::Readmit && at.is_liar(it.seat))
+    decisions.any(|(_, it)| it.change == Change::Readmit && at.is_liar(it.seat))
 }
 
 fn marks_expired(at: &Moment) -> bool {
@@ -415,6 +440,23 @@ fn is_honest_split(at: &Moment, part: &Part) -> bool {
     let Some(it) = vote(part).filter(|it| !at.is_liar(it.seat)) else { return false };
     let mut before = at.kept.iter().filter_map(vote);
     before.any(|other| !at.is_liar(other.seat) && are_contrary(&other.body, &it.body))
+}
+
+fn halts_short(at: &Moment, part: &Part) -> bool {
+    let Some(Message::Halt(it)) = message(part) else { return false };
+    !at.is_liar(it.seat) && it.body.after.0 % at.frames() > at.frames() - 30
+}
+
+fn is_undoing(at: &Moment) -> bool {
+    let frame = Frame(at.frames());
+    let strikers = at.kept.iter().filter_map(vote).filter(|it| {
+        matches!(it.body.ballot, Ballot::Prevote(Ruling::Strike { after, out }) if after < frame && !(out & at.fault.seats).is_empty())
+    });
+    let votes = || at.kept.iter().filter_map(checkpoint).filter(|(_, it)| it.frame == frame);
+    let lies = votes().find(|&(by, _)| at.is_liar(by)).map(|(_, it)| it);
+    let certifiers = votes().filter(|&(_, it)| Some(it) == lies).map(|(by, _)| by);
+    Seats::from_iter(strikers.map(|it| it.seat)).len() >= 5
+        && Seats::from_iter(certifiers).len() >= 5
 }
 
 fn is_early_finish(at: &Moment, part: &Part) -> bool {
@@ -549,27 +591,38 @@ fn lies() -> impl Iterator<Item = (Lie, String)> {
     lies.map(|lie| (lie, serde_json::to_string(&lie).unwrap().replace('"', "")))
 }
 
+/// What is wrong with the signs of one lie, in a race with it and in the same race without.
+fn faults_of(it: Lie, name: &str) -> Vec<String> {
+    let Aim { signs, gang, keys, trouble, state_bytes } = aim(it);
+    let network = "network = { delay_ms = [[15]], jitter_ms = 5 }";
+    let network = format!("{network}\ngame = {{ state_bytes = {state_bytes} }}");
+    let mut plan = plan(&network, 8, 1, &[&[&*lie(name, gang, keys)], &trouble[..]].concat());
+    let missing = |plan: &Plan| {
+        let (mut arrivals, mut sim) = (Arrivals::new(plan), Sim::new(plan));
+        sim.probe(|node, datagram| arrivals.see(node, datagram));
+        sim.finish();
+        arrivals.missing()
+    };
+    let mut faults =
+        Vec::from_iter(missing(&plan).iter().map(|it| format!("{name} misses: {}", it.1)));
+    // The liar never gets round to it.
+    plan.scenario.faults[0].at_s = Some(1000.0);
+    if !missing(&plan).contains(&(it, signs[0].0)) {
+        faults.push(format!("{name} isn't needed for: {}", signs[0].0));
+    }
+    faults
+}
+
 #[test]
 fn every_lie_arrives_and_its_sign_never_shows_without_it() {
-    let network = "network = { delay_ms = [[15]], jitter_ms = 5 }\ngame = { state_bytes = 20000 }";
-    let mut hollow = Vec::new();
-    assert!(lies().count() > 40);
-    for (it, name) in lies() {
-        let Aim { signs, gang, keys, trouble } = aim(it);
-        let fault = lie(&name, gang, keys);
-        let mut plan = plan(network, 8, 1, &[&[&*fault], &trouble[..]].concat());
-        let missing = |plan: &Plan| {
-            let (mut arrivals, mut sim) = (Arrivals::new(plan), Sim::new(plan));
-            sim.probe(|node, datagram| arrivals.see(node, datagram));
-            sim.finish();
-            arrivals.missing()
+    let lies = Vec::from_iter(lies());
+    assert!(lies.len() > 40);
+    let faults: Vec<_> = std::thread::scope(|scope| {
+        let run = |some: &[(Lie, String)]| {
+            Vec::from_iter(some.iter().flat_map(|(it, name)| faults_of(*it, name)))
         };
-        hollow.extend(missing(&plan).iter().map(|(_, what)| format!("{name} misses: {what}")));
-        // The same race, in which the liar never gets round to it.
-        plan.scenario.faults[0].at_s = Some(1000.0);
-        if !missing(&plan).contains(&(it, signs[0].0)) {
-            hollow.push(format!("{name} isn't needed for: {}", signs[0].0));
-        }
-    }
-    assert!(hollow.is_empty(), "{hollow:#?}");
+        let threads = Vec::from_iter(lies.chunks(8).map(|some| scope.spawn(move || run(some))));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(faults.is_empty(), "{faults:#?}");
 }
