@@ -68,7 +68,8 @@ fn gives_up_only_if_it_must(race: &Evidence, life: &Life, found: &mut Found) {
     let alone = lived.end - hope - undecided.within(hope..FOREVER).total();
     let lingering = time.decided..time.decided + us(race.config.window());
     // Nobody stays on for a seat that has had the result once.
-    let is_awaited = race.results[seat].is_none();
+    let was_killed = race.faults_naming(seat).any(|it| it.fault.kind == FaultKind::Kill);
+    let is_awaited = race.results[seat].is_none() || !was_killed;
     let what = if is_awaited && timely.within(lingering).longest() >= HANDED_OVER {
         "ended no_quorum, though in touch with those who had the result".into()
     } else if alone < PATIENCE && time.honest.contains(seat) {

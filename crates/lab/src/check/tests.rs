@@ -555,6 +555,12 @@ fn promise_3_a_steady_seat_on_a_good_line_loses_no_input_and_is_never_put_out() 
 }
 
 #[test]
+fn promise_3_a_restart_that_no_fault_caused_excuses_nothing() {
+    holds(Fixture::new("kind='kill', seats=[3], at_s=5.0, for_s=0.2", &[(3, 306, Some(340))]));
+    breaks(Fixture::new("", &[(3, 306, Some(340))]), "seat 3, frame 306: was put out");
+}
+
+#[test]
 fn promise_3_a_hold_by_the_machine_excuses_just_what_a_pause_does() {
     let lost = |race: Fixture| {
         let race = (0..8).fold(race, |race, it| race.with_drop(it, 3, 500, 1));

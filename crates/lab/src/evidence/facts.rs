@@ -162,21 +162,24 @@ impl<'a> Sources<'a, '_> {
         let runs = lived.start..ended.unwrap_or(FOREVER).min(lived.end);
         facts.push((runs.clone(), Fact::Runs(seat)));
 
+        // Only a fault excuses a restart.
+        let own = || faults.iter().filter(|(_, fault)| fault.seats.contains(seat));
+        let kills = || own().filter(|it| it.1.kind == FaultKind::Kill).map(|(on, _)| on.start);
+        let was_killed = life.end.is_none() && kills().any(|at| at == lived.end);
+        let follows_a_kill = life.restarted && kills().any(|at| at <= lived.start);
         // One that was killed can't tell of a hold just before.
-        if let Some(last) = life.lines.last().filter(|_| life.end.is_none() && lived.end < FOREVER)
-        {
+        if let Some(last) = life.lines.last().filter(|_| was_killed) {
             facts.push((at(last.t).max(lived.end - UNTOLD)..lived.end, Fact::Upset(seat)));
         }
 
         let missed_the_start = self.rulings.about(seat).any(|it| it.why == Some(Why::NoShow));
         let admitted = match life.inputs().next() {
-            _ if !life.restarted && !missed_the_start => lived.start,
+            _ if !follows_a_kill && !missed_the_start => lived.start,
             Some((t, ..)) => at(t),
             None => FOREVER,
         };
         facts.push((admitted..lived.end, Fact::Admitted(seat)));
 
-        let own = || faults.iter().filter(|(_, fault)| fault.seats.contains(seat));
         let pauses = |fault| self.scenario.is_some_and(|it| it.pauses(fault, seat));
         let asleep = Spans::from_iter(own().filter(|it| pauses(it.1)).map(|it| it.0.clone()));
         for (on, fault) in own().filter(|(on, _)| runs.contains(&on.start)) {
@@ -210,8 +213,10 @@ impl<'a> Sources<'a, '_> {
         let window = self.scenario.map_or(0, |it| us(it.config.window()));
         for hang in hangs.within(runs.start..lived.end).iter() {
             let has_raced = life.shows().next().is_some_and(|(t, _)| at(t) < hang.start);
-            if has_raced && hang.end - hang.start >= window + GRACE {
-                facts.push((hang.start + window + GRACE..lived.end, Fact::Left(seat)));
+            // A node that is paused itself doesn't notice.
+            let noticed = hang.start + window + GRACE + asleep.within(hang.clone()).total();
+            if has_raced && noticed <= hang.end {
+                facts.push((noticed..lived.end, Fact::Left(seat)));
             }
         }
     }
