@@ -22,8 +22,8 @@ const HEAT: &str = "heat-";
 const CARD: &str = "card";
 /// An empty file: the race has ended for this seat, with a result or without.
 const OVER: &str = "over";
-/// How long to wait for the disk. The other players wait a good deal longer for this one.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// How long to wait for the disk. The other players wait twice as long for this one to start.
+const PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
