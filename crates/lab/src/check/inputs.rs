@@ -116,7 +116,7 @@ fn loses_nothing_while_calm(race: &Evidence, seat: Seat, found: &mut Found) {
     // The frames that a screen had only guessed may lack inputs that were still on their way.
     let guessed = i32::from(race.config.max_rollback).max(2);
     let at_risk = |it: Range<Us>| {
-        time.shown.at(it.start) - guessed..=time.signed.at(it.end + CAUGHT_UP).max(Frame(0))
+        time.shown_by_most(it.start) - guessed..=time.signed.at(it.end + CAUGHT_UP).max(Frame(0))
     };
     let at_risk = Vec::from_iter(troubles.iter().map(at_risk));
     let is_unexplained = |frame: &Frame| !at_risk.iter().any(|frames| frames.contains(frame));
@@ -181,8 +181,11 @@ fn settled_as_signed(race: &Evidence, signer: Seat, found: &mut Found) {
 /// For inputs that the signer's trace is missing, all that is left is to compare the others'.
 fn same_everywhere(race: &Evidence, signer: Seat, found: &mut Found) {
     for lines in race.history.frames() {
-        let first = lines[0];
-        if let Some(line) = lines.iter().find(|line| line.inputs[signer] != first.inputs[signer]) {
+        // Two histories may rightly disagree on whether an input counts, but not on what it was.
+        let is_split = lines[0].frame >= race.history.split;
+        let mut lines = lines.iter().filter(|line| !is_split || line.inputs[signer].is_some());
+        let Some(first) = lines.next() else { continue };
+        if let Some(line) = lines.find(|line| line.inputs[signer] != first.inputs[signer]) {
             let what = format_args!("differs from seat {} on seat {signer}'s input", first.seat);
             found.add(line.seat, line.frame, what);
         }

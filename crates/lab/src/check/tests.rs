@@ -253,6 +253,20 @@ fn promise_3_a_kill_may_take_the_last_input_lines() {
 }
 
 #[test]
+fn promise_3_two_histories_may_differ_on_whether_an_input_counts_but_not_on_what_it_was() {
+    let flagged = |change| {
+        let faults = format!("{BACK_IN_TIME}\n{}", lie("equivocate", 16.0));
+        let race =
+            Fixture::new(&faults, &[(3, 306, Some(930))]).edit(0, settled_input(960, 7, flip));
+        race.edit(1, settled_input(970, 3, change))
+            .verdict()
+            .to_string()
+            .contains("frame 970: differs")
+    };
+    assert!(flagged(flip) && !flagged(|_| None));
+}
+
+#[test]
 fn promise_3_inputs_are_dropped_exactly_as_ruled() {
     breaks(Fixture::calm().edit_all(settled_input(40, 5, |_| None)), "frame 40: counted seats");
     let counted = settled_input(306, 3, |_| Some(true));
@@ -311,6 +325,20 @@ fn promise_3_a_stray_that_is_told_of_its_readmission_must_be_right_again() {
     let race = following(out, back).edit(3, settled_input(out, 3, |_| Some(true)));
     let verdict = race.edit(3, wrong_state(out..=LAST - 1)).verdict().to_string();
     assert!(verdict.contains("settled state"), "{verdict}");
+}
+
+#[test]
+fn promise_3_a_watcher_may_be_wrong_in_the_frame_of_its_return_only_until_it_is_told_of_that() {
+    let flagged = |told: bool| {
+        let load = Load { snapshot: certified(840), why: LoadReason::Rejoin };
+        let again =
+            [load].into_iter().chain((841..=930).map(|it| settle(it, &[(3, 306, Some(930))])));
+        let race = following(306, 930).edit(3, settled_input(930, 3, |_| None));
+        let is_readmission =
+            |it: &Entry| matches!(it, Entry::Ruling(it) if it.kind == Change::Readmit);
+        miscounts(race.without(3, |it| !told && is_readmission(it)).insert(3, 930, again.collect()))
+    };
+    assert!(flagged(true) && !flagged(false));
 }
 
 #[test]

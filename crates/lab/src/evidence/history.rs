@@ -124,14 +124,21 @@ struct Stretch<'a> {
     lines: Vec<(Settled<'a>, Seats)>,
     /// Each readmission of its own seat that it was told of: the frame, and how many lines came first.
     returns: Vec<(Frame, usize)>,
+    /// The last readmission of its own seat that it had been told of when it began.
+    back_since: Frame,
     /// The frame from which they don't stand.
     strayed: Frame,
 }
 
 impl<'a> Stretch<'a> {
     fn all_of(life: &Life<'a>) -> Vec<Stretch<'a>> {
-        let empty = || Stretch { lines: Vec::new(), returns: Vec::new(), strayed: Frame::NEVER };
-        let mut stretches = vec![empty()];
+        let empty = |back_since| Stretch {
+            lines: Vec::new(),
+            returns: Vec::new(),
+            back_since,
+            strayed: Frame::NEVER,
+        };
+        let mut stretches = vec![empty(Frame::START)];
         let mut told: PerSeat<Option<Ruling>> = PerSeat::default();
         for (entry, dropped) in life.entries_with_drops() {
             match (entry, stretches.last_mut()) {
@@ -141,7 +148,10 @@ impl<'a> Stretch<'a> {
                         returns.push((ruling.frame, lines.len()));
                     }
                 }
-                (Entry::Load { .. }, _) => stretches.push(empty()),
+                (Entry::Load { .. }, Some(last)) => {
+                    let back_since = last.returns.last().map_or(last.back_since, |it| it.0);
+                    stretches.push(empty(back_since));
+                }
                 (&Entry::Settle { frame, ref inputs, ref hash }, Some(Stretch { lines, .. })) => {
                     let is_out = |it: Ruling| it.kind != Change::Readmit && it.frame <= frame;
                     let out = Seats::ALL.filter(|seat| told[seat].is_some_and(is_out));
@@ -160,6 +170,16 @@ impl<'a> Stretch<'a> {
         };
         line.frame < self.strayed
             || self.returns.iter().any(told_by_then) && !rulings.dropped_out(line.seat, line.frame)
+    }
+
+    /// Whether it settled `line` while it was out, and was only afterwards readmitted from that very frame.
+    fn was_watching(&self, line: &Settled, rulings: &Rulings) -> bool {
+        let told_by_then = |&(back, at): &(Frame, usize)| {
+            back == line.frame && self.lines.get(at).is_some_and(|it| it.0.frame <= line.frame)
+        };
+        rulings.out_during(line.seat, line.frame - 1, line.frame - 1)
+            && self.back_since < line.frame
+            && !self.returns.iter().any(told_by_then)
     }
 
     /// The seats whose inputs it left out from `frame` on, until their suspension or its own end.
@@ -213,8 +233,11 @@ fn find_strays(
     for lines in frames() {
         let frame = lines[0].1.0.frame;
         let lines: Vec<_> = lines.iter().filter(|(at, _)| stretches[*at].strayed > frame).collect();
+        let was_out = |at: usize, line: &Settled| {
+            dropped_out(line) || stretches[at].was_watching(line, rulings)
+        };
         let may_stray = |at: usize, line: &Settled| {
-            stretches[at].ends_soon_after(frame) && (dropped_out(line) || held_up(line))
+            stretches[at].ends_soon_after(frame) && (was_out(at, line) || held_up(line))
         };
         // If all may have strayed, the result decides, then the rulings, and then the drops: those are final.
         let misses = |at: usize| stretches[at].lines.last().map(|it| *it.0.hash) != ending.hash;
@@ -231,7 +254,7 @@ fn find_strays(
                 && (line.racing() & (*told_out - counting)).is_empty();
             (line.inputs.present() != surest.inputs.present() || line.racing() != racing)
                 && may_stray(*at, line)
-                && (dropped_out(line) || missed)
+                && (was_out(*at, line) || missed)
         };
         let strays: Vec<_> = lines.iter().filter(strays).map(|(at, _)| *at).collect();
         strays.into_iter().for_each(|at| stretches[at].strayed = frame);

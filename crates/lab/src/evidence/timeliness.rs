@@ -55,6 +55,7 @@ pub struct Timeliness<'a> {
     pub faults: Vec<(Range<Us>, &'a Fault)>,
     pub shown: Front,
     pub signed: Front,
+    screens: PerSeat<Front>,
     /// When half of those that ever showed a frame had done so. No window opens in the lobby.
     pub began: Us,
     /// When the first honest seat had the result, or [`FOREVER`].
@@ -81,6 +82,7 @@ impl<'a> Timeliness<'a> {
             lines: sources.scenario.map(|it| Lines::new(it, !sources.outages.is_empty())),
             faults: sources.spells(),
             shown: Front::new(clocks, lives(), shown),
+            screens: PerSeat::from_fn(|it| Front::new(clocks, sources.lives[it].iter(), shown)),
             signed: Front::new(clocks, lives(), signed),
             began: first_shows.get(first_shows.len() / 2).copied().unwrap_or(FOREVER),
             decided: results.min().unwrap_or(FOREVER),
@@ -131,6 +133,17 @@ impl<'a> Timeliness<'a> {
     pub fn ever(&self, during: Range<Us>, who: impl Fn(&Moment) -> Seats) -> Seats {
         let overlaps = |it: &&Moment| it.during.start < during.end && during.start < it.during.end;
         self.moments.iter().filter(overlaps).flat_map(who).collect()
+    }
+
+    /// The newest frame that over half of the seats which were last timely had shown by then. One
+    /// that is dropping out may have run on alone.
+    pub fn shown_by_most(&self, at: Us) -> Frame {
+        let before = &self.moments[..self.moments.partition_point(|it| it.during.start < at)];
+        let timely = before.iter().rev().map(|it| it.timely).find(|it| !it.is_empty());
+        let mut shown =
+            Vec::from_iter(timely.into_iter().flatten().map(|it| self.screens[it].at(at)));
+        shown.sort();
+        shown.get(shown.len().saturating_sub(1) / 2).copied().unwrap_or(Frame::START)
     }
 
     /// The faults that tell `lie`.
