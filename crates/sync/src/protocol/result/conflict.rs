@@ -28,10 +28,9 @@ impl RaceResult {
         let endorsed_twice = (self.signers() & other.signers()).filter(is_one_life);
 
         // The rulings before a vote admit one life for each seat, and before the start only the roster can.
-        // A vote is bound to the start alone, so one above height 1 could have come from another log.
         let mut entries = self.log.iter().zip(&other.log);
         let fork = entries.find(|(a, b)| a.body.ballot != b.body.ballot);
-        let fork = fork.filter(|(a, b)| a.body.round == b.body.round && a.body.height <= 1);
+        let fork = fork.filter(|(a, b)| a.body.round == b.body.round);
         let voted_twice = fork.map_or(Seats::NONE, |(a, b)| {
             let is_one_life = |seat| a.body.height > 0 || roster.first_life(seat).is_some();
             (a.signers() & b.signers()).filter(is_one_life)
