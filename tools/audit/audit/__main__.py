@@ -46,6 +46,7 @@ def tally(race):
     late_us = max((end.get("wake_late_us", {}).get("p99", 0) for _, end in race.honest_events("end")), default=0)
     seen["woken " + ("25 ms late or more" if late_us >= 25_000 else "sooner")] += 1
     seen["checked settles"] = sum(len(only(events, "settle")) for _, events in race.lives)
+    seen["checked decisions"] = sum(map(len, race.log.records.values())) if race.log else 0
     seen["checked drops"] = sum(map(len, race.drops.values()))
     seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
     return seen
@@ -96,7 +97,8 @@ def proxied(binary, deck, seed, index, _, folder):
     found = rig.mishaps + judge(promises.CHECKS, race) + judge(wire.CHECKS, seen) + list(own_tools_accept(binary, race))
     found += [f"the proxy was held up for {rig.proxy.longest_turn // 1000} ms at most"] if found else []
     counts = {"races proxied": 1, "checked datagrams": len(seen.datagrams), "checked signatures": len(seen.sightings)}
-    counts["checked cuts"] = len(voting.cuts(seen))
+    counts["checked strikes"] = len(seen.decisions[0].strikes)
+    counts["checked namings"] = len(list(voting.namings(seen)))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
     if index == 0 and not found:
         found, counts["spoiled records"] = list(spoil.unnoticed_on_the_wire(seen)), len(spoil.WIRE)

@@ -148,16 +148,16 @@ FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH),
     admit=signed(JOIN_REQUEST),
-    cut=vec(struct(seat=SEAT, term=U8, last=FRAME)),
+    strike=struct(after=FRAME, out=U8),
     resume=struct(frame=FRAME, terms=TERMS),
     record=struct(frame=FRAME, decisions=vec(DECISION)),
     end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), struct(charged=per_seat(U32), standings=option(FINISH))),
-    dismiss=FRAME,
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
-COMPLAINT = struct(seat=SEAT, term=U8, checkpoint=FRAME, docket=option(FRAME))
-SEAL = struct(seat=SEAT, term=U8, holds=FRAME, docket=option(FRAME))
+COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
+HALT = struct(turn=U32, after=FRAME)
+PRESENCE = struct(term=U8, count=U32)
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,
@@ -171,13 +171,14 @@ PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
     join_request=signed(JOIN_REQUEST),
     complaint=signed(COMPLAINT),
-    condemnation=struct(body=COMPLAINT, signatures=vec(row(SEAT, SIGNATURE))),
-    seal=signed(SEAL),
+    naming=struct(body=COMPLAINT, signatures=vec(row(SEAT, SIGNATURE))),
+    halt=signed(HALT),
     vote=signed(VOTE),
     polka=ENTRY,
     checkpoint=signed(CHECKPOINT_VOTE),
     proof=enum(inputs=row(CLAIM, CLAIM)),
     endorsement=row(SEAT, SIGNATURE),
+    presence=signed(PRESENCE),
 )
 PACKED = struct(
     seat=SEAT,
@@ -189,6 +190,10 @@ PACKED = struct(
     signature=SIGNATURE,
 )
 BLANK_MARK, _ = MARK.read(bytes(14), 0)
+
+
+def seats(byte):
+    return {seat for seat in range(8) if byte >> seat & 1}
 
 
 def walk(link, seat, frame, back_to):

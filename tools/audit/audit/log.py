@@ -1,12 +1,15 @@
 """The log of rulings and the result that follows from it."""
 
 import json
+from collections import defaultdict
 from dataclasses import dataclass
+from math import inf
 
 from . import codec
-from .signing import Binding, digest, ed25519
+from .signing import Binding, ed25519
 
 QUORUM = {8: 5, 7: 5, 6: 4, 5: 4, 4: 3, 3: 2, 2: 2, 1: 1}
+QUORUM_OF_UNNAMED_LIVES = {8: 6, 7: 5, 6: 5, 5: 4, 4: 4, 3: 3, 2: 2}
 
 
 class Invalid(Exception):
@@ -22,24 +25,26 @@ def need(condition, otherwise):
 class Term:
     life: str
     height: int  # of the log, once it had this term
-    cut: int = None  # its last frame
 
 
 class Log:
     def __init__(self, roster):
         self.binding = Binding(roster)
         self.rulings = []
-        self.members = set(range(8))
-        self.terms = [[] for _ in range(8)]
+        self.seats = range(len(roster["keys"]))
+        self.members = set(self.seats)
+        self.terms = [[] for _ in self.seats]
         self.removals = []  # (frame, seat)
         self.told = []  # (kind, seat, frame), as a trace has them
-        self.records = {}  # the decisions that each frame led to
-        self.resumed = {}  # the terms that go on after each frame of standstill
+        self.records = {}  # the decisions up to the step of each frame, since the last
+        self.about = defaultdict(list)  # the strikes and resumptions after each frame
+        self.strikes = []  # (height, after, out) of each turn
+        self.named = -inf  # the last frame that a ruling has named
         self.outcome = self.tally = None
         self.quorums = []  # at each height
 
     def quorum(self):
-        return QUORUM[len(self.members)] if self.rulings or self.binding.first_lives else 6
+        return (QUORUM if self.rulings or self.binding.first_lives else QUORUM_OF_UNNAMED_LIVES)[len(self.members)]
 
     def need_quorum(self, signers):
         need(len(set(signers)) == len(signers) and set(signers) <= self.members, f"{signers} are not distinct members")
@@ -55,12 +60,12 @@ class Log:
             need(self.binding.good("vote", seat, entry["body"], signature), f"seat {seat} did not sign an entry")
         self.quorums.append(self.quorum())
         self.rulings.append(ruling)
+        self.binding.extend(ruling)
         kind, fields = codec.variant(ruling)
         getattr(self, "_" + kind)(fields)
 
     def _start(self, fields):
-        self.binding.start = digest(codec.RULING.write(self.rulings[0]))
-        for seat, life in enumerate(fields["lives"]):
+        for seat, life in zip(self.seats, fields["lives"]):
             if life:
                 self.terms[seat].append(Term(life, 1))
             else:
@@ -75,18 +80,20 @@ class Log:
         )
         self.terms[seat].append(Term(request["body"]["life"], len(self.rulings)))
 
-    def _cut(self, cuts):
-        for cut in cuts:
-            need(cut["term"] < len(self.terms[cut["seat"]]), "a stream that never was is cut")
-            if (term := self.terms[cut["seat"]][cut["term"]]).cut is None:
-                term.cut = cut["last"]
+    def _strike(self, fields):
+        need(fields["after"] >= self.named, "a strike undoes a ruling")
+        self.strikes.append((len(self.rulings) - 1, fields["after"], codec.seats(fields["out"])))
+        self.about[fields["after"]].append(("strike", fields))
+        self.named = fields["after"]
 
     def _resume(self, fields):
-        self.resumed.setdefault(fields["frame"], fields["terms"])
+        self.about[fields["frame"]].append(("resume", fields))
+        self.named = max(self.named, fields["frame"])
 
     def _record(self, fields):
         need(all(frame < fields["frame"] for frame in self.records), "a record is out of order")
-        self.records[fields["frame"]] = fields["decisions"]
+        need(1 <= len(fields["decisions"]) <= 64, "a record is empty, or too long")
+        self.records[fields["frame"]], self.named = fields["decisions"], max(self.named, fields["frame"])
         for decision in fields["decisions"]:
             seat = decision["seat"]
             need(seat in self.members, f"seat {seat} is ruled on after its removal")
@@ -94,10 +101,6 @@ class Log:
             if decision["change"] == "remove":
                 self.members.remove(seat)
                 self.removals.append((decision["frame"], seat))
-
-    def _dismiss(self, frame):
-        earlier = [ruling["dismiss"] for ruling in self.rulings[:-1] if "dismiss" in ruling]
-        need(all(it < frame for it in earlier), "a dismissal is out of order")
 
     def _end(self, fields):
         self.outcome, self.tally = fields
@@ -123,7 +126,7 @@ def verify(result, roster):
     need(result["statement"] == log.statement(), "the statement does not follow from the log")
     outcome, fields = codec.variant(log.outcome)
     if outcome == "finished":
-        need(sorted(fields["ranking"]) == list(range(8)), "the ranking is not of all seats")
+        need(sorted(fields["ranking"]) == list(log.seats), "the ranking is not of all seats")
     else:
         need(result.get("proof") and log.binding.convicts(result["proof"], fields["cheater"]), "no proof of cheating")
     log.need_quorum([int(seat) for seat in result["signatures"]])

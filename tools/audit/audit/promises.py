@@ -1,6 +1,5 @@
 """The promises that any race's folder is held to. Each check yields its violations."""
 
-from collections import Counter
 from itertools import pairwise
 from math import inf
 from statistics import median
@@ -120,9 +119,10 @@ def divergent_seats_go(race):
 
 @check
 def divergent_marks_remove(race):
-    for third in range(3 * INTERVAL, race.statement["frame"], INTERVAL) if race.finished else []:
-        for seat in race.roll.frames[third - 1].divergent & race.racing(third) if third - 1 in race.roll.frames else []:
-            yield f"the marks of seat {seat} differed twice running, and it still counts at {third}"
+    for step, decision in race.roll.decisions if race.finished else []:
+        seat = decision["seat"]
+        if decision["why"] == "divergent" and step + 1 < race.statement["frame"] and seat in race.racing(step + 1):
+            yield f"the marks of seat {seat} differed twice running, and it still counts at {step + 1}"
 
 
 @check
@@ -159,37 +159,22 @@ def the_heard_are_kept(race):
                 yield f"seat {seat} was timed out, though never unheard for 10 s"
 
 
-def unheard_for(frames, at, seat, quorum):
-    """The frames of its window. The blank mark of a seat that has just come back keeps a window open, but adds none."""
-    count = 0
-    while at in frames:
-        marks = frames[at].marks.values()
-        if sum(mark["unheard"] >> seat & 1 or mark["deadlines"] == "00000000" for mark in marks) < quorum:
-            break
-        count, at = count + (sum(mark["unheard"] >> seat & 1 for mark in marks) >= quorum), at - 1
-    return count
-
-
 @check
-def removals_follow_from_the_marks(race):
-    frames = race.roll.frames if race.log else {}
-    for at, decisions in race.log.records.items() if race.log else []:
-        for decision in (decision for decision in decisions if decision["change"] == "remove" and at in frames):
-            seat, marks = decision["seat"], frames[at].marks
-            gone = sum(d["change"] == "remove" for then, made in race.log.records.items() if then <= at for d in made)
-            quorum, own = QUORUM[8 - gone], marks.get(seat, {})
-            states = Counter(mark["state"] for mark in marks.values() if mark["state"] != own.get("state"))
-            grounds = {
-                "left": seat in frames[at].released,
-                "divergent": max(states.values(), default=0) >= quorum,
-                "timed_out": sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
-                or unheard_for(frames, at, seat, quorum) > 600,
-            }
-            if not grounds.get(decision["why"]):
-                yield f"the marks of frame {at} do not bear out {decision}"
-    for frame in range(race.statement["frame"] - 1) if race.finished else []:
-        for seat in frames[frame].released & race.racing(frame + 1) if frame in frames else []:
-            yield f"seat {seat} races on after leaving, though the rest could spare it in frame {frame}"
+def records_follow_from_the_marks(race):
+    """The log's decisions are the roll's, in its order, and a finish waits for all up to its last frame."""
+    before, last = -inf, race.statement.get("frame", inf)
+    for frame, recorded in race.log.records.items() if race.log else []:
+        # The replays may end before the last windows close, or where inputs fork.
+        if frame not in race.roll.frames or frame >= race.forked_at:
+            return
+        steps = [(step, decision) for step, decision in race.roll.decisions if before < step <= frame]
+        due = [it for step, it in steps if step <= last or it["change"] == "remove" and it in recorded]
+        if recorded != due or steps[-1][0] != frame:
+            yield f"the record of frame {frame} has {recorded}, and the marks give {steps}"
+        before = frame
+    for step, decision in race.roll.decisions if race.finished else []:
+        if before < step < last:
+            yield f"the race finished with no record of {decision}"
 
 
 # Promise 2.
@@ -402,7 +387,7 @@ def absences(race, seat, counts=bool, gap=2 * SECOND):
 @check
 def charges_follow_from_the_marks(race):
     last = race.roll.frames.get(race.statement["frame"]) if race.finished else None
-    if last and last.charged != race.statement["charged"]:
+    if last and last.charged[: len(race.log.seats)] != race.statement["charged"]:
         yield f"the marks charge {last.charged}, and the result {race.statement['charged']}"
 
 

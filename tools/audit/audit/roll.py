@@ -1,6 +1,7 @@
-"""Which signed inputs count, worked out again from the verdicts in the marks and from the log."""
+"""Sections 5 and 6 of protocol.md: which inputs count and who races, from the signed cells and the log's strikes."""
 
 from collections import Counter
+from dataclasses import dataclass
 from functools import lru_cache
 from itertools import count
 from typing import NamedTuple
@@ -10,11 +11,9 @@ from .budgets import Budgets
 from .log import QUORUM
 from .signing import digest
 
-FIRST_FRAME, INTERVAL = -90, 120
+FIRST_FRAME, INTERVAL, WINDOW_WITH_TRANSIT = -90, 120, 612
 DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30]
-MOST_DROPS, MADE_UP_BY = 30, 4
-LONG_AFTER_A_WINDOW = 920
-BLANK = codec.MARK.read(bytes(18), 0)[0]
+BRINK, MADE_UP_BY, LEAVERS_STAY, BETWEEN_RETURNS = 116, 4, 30, 75
 
 
 class Frame(NamedTuple):
@@ -23,8 +22,7 @@ class Frame(NamedTuple):
     marks: dict  # of each racing seat, the last that counted
     charged: list
     sitting_out: set
-    divergent: set  # the seats whose marks have just differed for the second time running
-    released: set  # the leavers that the rest can do without from here on
+    racing_on: set  # after the step, and before any ruling about this frame
 
 
 class Unproved(Exception):
@@ -36,135 +34,190 @@ def read(mark):
     return codec.MARK.read(mark, 0)[0]
 
 
+@dataclass
+class Place:
+    term: int = None  # while it is active
+    since: int = FIRST_FRAME
+    last: tuple = 0, codec.MARK.write(codec.BLANK_MARK)
+    counted: int = FIRST_FRAME - 2
+    arrears: int = 0
+    unheard: int = 0
+    differed: bool = False
+    returned: int = FIRST_FRAME - BETWEEN_RETURNS
+    returns_in_vain: int = 0
+    left: int = None
+
+    @property
+    def says(self):
+        return read(self.last[1])
+
+    @property
+    def on_the_brink(self):
+        return self.says["stance"] == "firm" or self.arrears >= BRINK
+
+
 def bits(seats):
     return bytes([sum(1 << seat for seat in seats)])
 
 
 class Roll:
-    """Suspensions and removals are taken from the log. Drops, terms and digests are not taken from anyone."""
+    """Only the start, the strikes and the resumptions are taken from the log. Its records are not looked at."""
 
     def __init__(self, log, signed):
         self.log, self.signed = log, signed
-        self.sponsors = {seat: set() for seat in range(8)}
-        self.members = set(range(8))
-        self.active = {seat: 0 for seat, life in enumerate(log.rulings[0]["start"]["lives"]) if life}
-        self.jurors, self.arrears = set(self.active), Counter()
-        self.last = [(0, codec.MARK.write(BLANK))] * 8
-        self.frames, self.digest = {}, bytes(16)
-        self.budgets, self.differed, self.yet_to_count = Budgets(), set(), set()
-        self.leaving = {}  # the frame in which each leaver first said so
+        self.members = set(log.seats)
+        self.places = [
+            Place(term=0, counted=FIRST_FRAME - 1) if life else Place() for life in log.rulings[0]["start"]["lives"]
+        ]
+        self.frames, self.digest, self.budgets = {}, bytes(16), Budgets()
+        self.decisions = []  # (the frame of its step, decision)
+        self.follow_rulings(FIRST_FRAME - 1)
         try:
-            for frame in count(FIRST_FRAME):
-                self.step(frame)
+            for self.frame in count(FIRST_FRAME):
+                self.step(self.frame)
+                self.follow_rulings(self.frame)
         except Unproved as why:
-            self.stopped = f"frame {frame}: {why}"
+            self.stopped = f"frame {self.frame}: {why}"
 
+    @property
     def quorum(self):
-        return QUORUM[len(self.members)]
+        return QUORUM[max(1, len(self.members))]
 
-    def is_cut(self, seat, frame):
-        last = self.log.terms[seat][self.active[seat]].cut
-        return last is not None and frame > last
+    @property
+    def active(self):
+        return {seat for seat in self.members if self.places[seat].term is not None}
 
     def cell(self, seat, frame):
-        cells = self.signed.get((seat, self.active[seat], frame), ())
+        cells = self.signed.get((seat, self.places[seat].term, frame), ())
         return next(iter(cells)) if len(cells) == 1 else None
 
     def lacked(self, juror, seat, frame):
-        """Whether the juror is proved to have said so. A verdict beyond a cut reads as "had"."""
+        """Whether the juror is proved to have said so."""
         for at in count(frame):
-            if self.is_cut(juror, at) or not (cell := self.cell(juror, at)):
+            if not (cell := self.cell(juror, at)):
                 return False
             mark = read(cell[1])
             if at - DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15] >= frame:
                 return bool(mark["lacked"] >> seat & 1)
 
-    def is_dropped(self, seat, frame):
-        jury = self.jurors - {seat}
-        on_the_brink = read(self.last[seat][1])["stance"] == "firm" or (
-            self.arrears[seat] >= (MOST_DROPS - 1) * MADE_UP_BY
-        )
-        return self.is_cut(seat, frame) or (
-            len(jury) >= max(2, self.quorum() - 1)
-            and (len(self.active) > self.quorum() or not on_the_brink)
+    def is_dropped(self, seat, frame, played):
+        jury = [juror for juror in played if juror != seat and self.places[juror].counted == frame - 1]
+        return (
+            len(jury) >= max(2, self.quorum - 1)
+            and (len(played) > self.quorum or not self.places[seat].on_the_brink)
             and all(self.lacked(juror, seat, frame) for juror in jury)
         )
 
-    def readmit(self, seat, term):
-        if term >= len(self.log.terms[seat]):
-            raise Unproved(f"seat {seat} races in a term that the log never gave it")
-        self.active[seat], self.arrears[seat] = term, 0
-        self.yet_to_count.add(seat)
-        self.last[seat] = 0, codec.MARK.write(BLANK | {"blamed": read(self.last[seat][1])["blamed"]})
-
     def step(self, frame):
-        if len(self.active) < self.quorum():
-            for seat, term in self.log.resumed.get(frame - 1, []):
-                self.readmit(seat, term)
-        if len(self.active) < self.quorum():
+        played = self.active
+        if len(played) < self.quorum:
             raise Unproved("fewer than a quorum are racing")
-        counted = {seat: self.cell(seat, frame) for seat in self.active if not self.is_dropped(seat, frame)}
+        counted = {seat: self.cell(seat, frame) for seat in played if not self.is_dropped(seat, frame, played)}
         for seat in (seat for seat, cell in counted.items() if not cell):
             raise Unproved(f"the input of seat {seat} is neither signed nor dropped")
-        news = b"".join(
-            b"\1" + codec.U64.write(cell[0]) + cell[1] if (cell := counted.get(seat, last)) != last else b"\0"
-            for seat, last in enumerate(self.last)
-        )
-        self.digest = digest(self.digest + bits(self.active) + bits(counted) + news, 16)
-        blame = {seat: read(cell[1])["blamed"] ^ read(self.last[seat][1])["blamed"] for seat, cell in counted.items()}
-        self.yet_to_count -= counted.keys()
-        self.sponsors |= {seat: set() for seat in counted}
-        for seat in self.active:
-            self.last[seat] = counted.get(seat, self.last[seat])
-            self.arrears[seat] = max(0, self.arrears[seat] + (-1 if seat in counted else MADE_UP_BY))
-        marks = {seat: read(self.last[seat][1]) for seat in self.active}
+        over_the_brink = [seat for seat in sorted(played - counted.keys()) if self.places[seat].on_the_brink]
+        blame = {seat: read(cell[1])["blamed"] ^ self.places[seat].says["blamed"] for seat, cell in counted.items()}
+        self.count(frame, played, counted)
+        marks = {seat: self.places[seat].says for seat in played}
+        for seat in over_the_brink:
+            self.suspend(seat, frame, frame)
+        self.release_leavers(frame, set(counted))
+        self.charge(frame, blame)
+        self.time_windows(frame, marks)
+        if frame > INTERVAL and (frame + 1) % INTERVAL == 0:
+            self.compare_states(frame)
+        self.readmit_the_ready(frame, marks)
         inputs = [counted[seat][0] if seat in counted else None for seat in range(8)]
-        self.leaving = {seat: frame for seat, mark in marks.items() if mark["stance"] == "leaving"} | self.leaving
-        released = self.release(frame, set(counted))
-        staying = self.members - released
-        self.budgets.step(frame, blame, staying, QUORUM[len(staying)])
-        divergent = self.compare_states(frame, marks) if frame > INTERVAL and (frame + 1) % INTERVAL == 0 else set()
         charged, sitting_out = list(self.budgets.charged), self.budgets.sitting_out(frame)
-        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, divergent, released)
-        for decision in self.log.records.get(frame, []):
-            self.decide(decision["change"], decision["seat"], marks)
-        self.jurors = counted.keys() & self.active.keys()
+        self.frames[frame] = Frame(inputs, self.digest, marks, charged, sitting_out, self.active)
 
-    def release(self, frame, there):
-        """Who is merely heard is not followed here, so a removal long after a window is taken from the log."""
-        recorded = {it["seat"] for it in self.log.records.get(frame, []) if it["why"] == "left"}
-        released = set()
-        for seat in sorted(self.leaving.keys() & self.members):
-            waited, gone = frame - self.leaving[seat], released | {seat}
-            spared = len(there - gone) >= QUORUM[max(1, len(self.members - gone))]
-            if seat in recorded if waited >= LONG_AFTER_A_WINDOW else waited >= MOST_DROPS and spared:
-                released.add(seat)
-        return released
+    def count(self, frame, played, counted):
+        news = b"".join(
+            b"\1" + codec.U64.write(cell[0]) + cell[1] if (cell := counted.get(seat, it.last)) != it.last else b"\0"
+            for seat, it in enumerate(self.places)
+        )
+        self.digest = digest(self.digest + bits(played) + bits(counted) + news, 16)
+        for seat in played:
+            place = self.places[seat]
+            if seat in counted:
+                place.last, place.counted, place.returns_in_vain = counted[seat], frame, 0
+            place.arrears = max(0, place.arrears + (-1 if seat in counted else MADE_UP_BY))
 
-    def compare_states(self, frame, marks):
-        """A suspension between two checkpoints does not clear a seat that differed at the first."""
-        out = [it for it in self.log.records.get(frame, []) if it["change"] != "readmit" and it["why"] != "divergent"]
-        judged = marks.keys() - self.yet_to_count - {it["seat"] for it in out}
-        quorum = QUORUM[len(self.members - {it["seat"] for it in out if it["change"] == "remove"})]
-        for state, holders in Counter(marks[seat]["state"] for seat in judged).items():
-            if holders >= quorum:
-                differing = {seat for seat in judged if marks[seat]["state"] != state}
-                twice, self.differed = differing & self.differed, self.differed - judged | differing
-                return twice
-        return set()
+    def release_leavers(self, frame, counted):
+        for seat in sorted(self.members):
+            place, rest = self.places[seat], self.members - {seat}
+            if place.left is None and place.says["stance"] == "leaving":
+                place.left = frame + 1
+            if place.left is not None and (waited := frame + 1 - place.left) >= LEAVERS_STAY:
+                heard = {other for other in rest if self.places[other].unheard == 0}
+                there = heard if 2 * waited // 3 > WINDOW_WITH_TRANSIT else counted & rest
+                if rest and len(there) >= QUORUM[len(rest)]:
+                    self.remove(seat, frame, "left")
 
-    def decide(self, change, seat, marks):
-        if change != "readmit":
-            self.active.pop(seat, None)
-            self.members -= {seat} if change == "remove" else set()
-        # One that raced in this very frame was named by the log, to end a standstill.
-        elif seat not in marks:
-            named = {by: term for by, mark in marks.items() for ready, term in mark["ready"] if ready == seat}
-            sides = {term: {by for by in named if named[by] == term} for term in named.values()}
-            few, in_vain = len(self.members) - self.quorum(), self.sponsors[seat]
-            enough = min(len(marks) / 2, len(marks) - few)
-            terms = [term for term, by in sides.items() if len(by) >= enough and (len(by) > few or by - in_vain)]
-            if not terms:
-                raise Unproved(f"seat {seat} is readmitted, though too few vouch for it")
-            self.sponsors[seat] |= sides[max(terms)]
-            self.readmit(seat, max(terms))
+    def charge(self, frame, blame):
+        self.budgets.step(frame, blame, self.members, self.quorum)
+        for seat in sorted(self.budgets.sitting_out(frame) & self.active):
+            if len(self.active) > self.quorum:
+                self.suspend(seat, frame, frame)
+
+    def time_windows(self, frame, marks):
+        quorum = self.quorum
+        blank = {seat for seat in self.active & marks.keys() if self.places[seat].counted < self.places[seat].since}
+        for seat in sorted(self.members):
+            place, deaf = self.places[seat], {by for by, mark in marks.items() if mark["unheard"] >> seat & 1}
+            if len(deaf) >= quorum:
+                place.unheard += 1
+            elif len(deaf | blank) < quorum:
+                place.unheard = 0
+            expired = sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
+            if place.term is None and (expired or place.unheard > WINDOW_WITH_TRANSIT):
+                self.remove(seat, frame, "timed_out")
+
+    def compare_states(self, frame):
+        judged = {seat: it for seat in sorted(self.active) if (it := self.places[seat]).since <= it.counted}
+        for state, holders in Counter(place.says["state"] for place in judged.values()).most_common(1):
+            for seat, place in judged.items() if holders >= self.quorum else []:
+                before, place.differed = place.differed, place.says["state"] != state
+                if before and place.differed:
+                    self.remove(seat, frame, "divergent")
+
+    def readmit_the_ready(self, frame, marks):
+        few = len(self.members) - self.quorum
+        for seat in sorted(self.members - self.active - marks.keys() - self.budgets.sitting_out(frame)):
+            place = self.places[seat]
+            sponsors = Counter(term for mark in marks.values() for ready, term in mark["ready"] if ready == seat)
+            if terms := [term for term, by in sponsors.items() if by >= min(len(marks) / 2, len(marks) - few)]:
+                doublings = min(place.returns_in_vain, 4) if sponsors[max(terms)] <= few else 0
+                if frame - place.returned >= BETWEEN_RETURNS << doublings:
+                    self.readmit(seat, max(terms), frame, frame)
+
+    def follow_rulings(self, frame):
+        for kind, fields in self.log.about[frame]:
+            if kind == "strike":
+                for seat in sorted(codec.seats(fields["out"]) & self.active):
+                    self.suspend(seat, frame, frame + 1)
+            elif len(self.active) < self.quorum:
+                for seat, term in fields["terms"]:
+                    if seat in self.members - self.active:
+                        self.readmit(seat, term, frame, frame + 1)
+
+    def decide(self, step, seat, change, frame, why):
+        self.decisions.append((step, {"seat": seat, "change": change, "frame": max(0, frame), "why": why}))
+
+    def suspend(self, seat, after, step):
+        self.places[seat].term, self.places[seat].since = None, after + 1
+        self.decide(step, seat, "suspend", after + 1, "late")
+
+    def remove(self, seat, after, why):
+        place = self.places[seat]
+        self.decide(after, seat, "remove", place.since if place.term is None else after + 1, why)
+        self.members = self.members - {seat}
+
+    def readmit(self, seat, term, after, step):
+        if term >= len(self.log.terms[seat]):
+            raise Unproved(f"seat {seat} races in a term that the log never gave it")
+        place = self.places[seat]
+        place.term, place.since, place.returned, place.arrears, place.unheard = term, after + 1, after + 1, 0, 0
+        place.last = 0, codec.MARK.write(codec.BLANK_MARK | {"blamed": place.says["blamed"]})
+        place.counted, place.returns_in_vain = min(place.counted, after - 1), place.returns_in_vain + 1
+        self.decide(step, seat, "readmit", after + 1, "returned")

@@ -13,10 +13,11 @@ from . import codec
 KINDS = {
     "run": (1, codec.RUN),
     "vote": (2, codec.VOTE),
-    "seal": (3, codec.SEAL),
+    "halt": (3, codec.HALT),
     "checkpoint": (4, codec.CHECKPOINT_VOTE),
     "join_request": (5, codec.JOIN_REQUEST),
     "complaint": (6, codec.COMPLAINT),
+    "presence": (7, codec.PRESENCE),
 }
 
 
@@ -34,21 +35,27 @@ def ed25519(key, message, signature):
 
 
 class Binding:
-    """What signatures are bound to: the roster and, once it is known, the start."""
+    """What signatures are bound to: the roster and, as far as they are known, the start and the later rulings."""
 
     def __init__(self, roster, start=bytes(32)):
         self.name, self.keys, self.start = roster["race"], roster["keys"], start
+        self.logs = [bytes(32)]  # the hash of the rulings before each height
         self.first_lives = roster.get("first_lives")
         lives = codec.option(codec.vec(codec.LIFE)).write(self.first_lives) if self.first_lives else b""
         self.race = digest(codec.TEXT.write(self.name) + codec.vec(codec.HASH).write(self.keys) + lives)
 
+    def extend(self, ruling):
+        self.logs.append(digest(b"".join(self.logs[1:][-1:]) + codec.RULING.write(ruling)))
+        self.start = self.logs[1]
+
     def signed_bytes(self, kind, seat, body):
         number, body_type = KINDS[kind]
-        unbound = kind == "join_request" or (kind == "vote" and body["height"] == 0)
-        start = bytes(32) if unbound else self.start
-        return b"skidline/2" + self.race + start + bytes([number, seat]) + body_type.write(body)
+        bound = self.logs[body["height"]] if kind == "vote" else bytes(32) if kind == "join_request" else self.start
+        return b"skidline/2" + self.race + bound + bytes([number, seat]) + body_type.write(body)
 
     def good(self, kind, seat, body, signature):
+        if kind == "vote" and body["height"] >= len(self.logs):
+            return False
         return ed25519(self.keys[seat], self.signed_bytes(kind, seat, body), signature)
 
     def link_key(self, seed, sender, receiver):

@@ -33,7 +33,7 @@ VOID = scenario("void", 8, {"kind": "lie", "lie": "equivocate", "seats": [7], "a
 QUEUED = scenario("queued", 10, {"kind": "transfer", "seats": [7], "at_s": 1.0, "for_s": 2.0, "direction": "out"})
 QUEUED["seat"] = [{"seat": 7, "queue_ms": 600}]
 GOOD = (EVENTFUL, VOID, QUEUED)
-# Two seats that fall silent at once leave the verdicts undecided, and so bring about seals and a cut.
+# Two seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
 PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [4, 5]})
 NONSENSE = "ab" * 32
 
@@ -159,8 +159,9 @@ FOLDERS = [
     (promises.drops_are_reported, EVENTFUL, drop(0, "drop")),
     (promises.drops_are_reported, EVENTFUL, report_late),
     (promises.the_heard_are_kept, EVENTFUL, lambda race: race.faults[2].update(kind="delay")),
-    (promises.removals_follow_from_the_marks, EVENTFUL, remove_all_as("left")),
-    (promises.removals_follow_from_the_marks, EVENTFUL, remove_all_as("timed_out")),
+    (promises.records_follow_from_the_marks, EVENTFUL, remove_all_as("left")),
+    (promises.records_follow_from_the_marks, EVENTFUL, remove_all_as("timed_out")),
+    (promises.records_follow_from_the_marks, EVENTFUL, lambda race: race.log.records.popitem()),
     (promises.the_race_is_run_once, EVENTFUL, lambda race: race.headers[-1].update(start=NONSENSE)),
     (promises.the_race_is_run_once, EVENTFUL, drop(5, "load")),
     (promises.standings_are_certified, VOID, lambda race: race.statement["standings"].update(hash=NONSENSE)),
@@ -273,7 +274,7 @@ def resight(kind, which=lambda sighting: True, **fields):
 def rival_start(seen):
     for sighting in seen.signed("vote"):
         if sighting.body["height"] == 0 and "precommit" in sighting.body["ballot"]:
-            body = {**sighting.body, "ballot": {"precommit": {"cut": []}}}
+            body = {**sighting.body, "ballot": {"precommit": {"strike": {"after": 0, "out": 0}}}}
             seen.sightings.append(sighting._replace(t=sighting.t + SECOND, body=body))
 
 
@@ -287,8 +288,11 @@ def forget(kind):
     return lambda seen: setattr(seen, "sightings", [s for s in seen.sightings if s.kind != kind])
 
 
-def seal_more(seen):
-    seen.sightings.extend(seal._replace(body=seal.body | {"holds": 10**6}) for seal in seen.signed("seal"))
+def halt_later(seen):
+    later = [
+        s._replace(body=s.body | {"after": 10**6}) if (s.kind, s.seat) == ("halt", 0) else s for s in seen.sightings
+    ]
+    seen.sightings = later
 
 
 def vote_at_once(seen):
@@ -314,7 +318,7 @@ WIRE = [
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
     (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
-    (wire.nobody_signs_twice, resight("seal", body={"holds": 0})),
+    (wire.nobody_signs_twice, rival_start),
     (wire.settled_inputs_are_the_signed_ones, second_input),
     (wire.certificates_were_voted, lambda seen: setattr(seen, "sightings", seen.signed("vote"))),
     (wire.certificates_were_voted, other_digest),
@@ -324,8 +328,8 @@ WIRE = [
     (wire.secrets_stay_secret, send(lambda seen: seen.seeds[3])),
     (wire.secrets_stay_secret, lambda seen: seen.outputs.update(trace=seen.keys[1, 2].hex().encode())),
     (voting.precommits_follow_polkas, resight("vote", lambda s: "precommit" in s.body["ballot"], body={"round": 99})),
-    (voting.only_condemned_streams_are_sealed_or_cut, forget("complaint")),
-    (voting.no_voter_cuts_below_its_seal, seal_more),
+    (voting.only_a_naming_halts_or_strikes, forget("complaint")),
+    (voting.all_who_race_on_had_halted, halt_later),
     (voting.restarted_voters_catch_up_first, vote_at_once),
 ]
 
@@ -334,7 +338,7 @@ def unnoticed_on_the_wire(good):
     yield from (f"nothing spoils {check.__name__}" for check in set(wire.CHECKS) - {check for check, _ in WIRE})
     for number, (check, spoil) in enumerate(WIRE):
         seen = copy.copy(good)
-        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions")}
+        kept = {name: value for name, value in vars(good).items() if name not in ("ballots", "decisions", "roll")}
         seen.__dict__ = {name: copy.copy(value) for name, value in kept.items()}
         spoil(seen)
         if not any(check(seen)):

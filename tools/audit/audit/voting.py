@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from . import codec
 from .record import only
+from .roll import INTERVAL
 from .wire import check
 
 
@@ -23,39 +24,40 @@ def precommits_follow_polkas(wire):
                 yield f"seat {vote.seat} had no polka for {vote.body}"
 
 
-def cuts(wire):
-    """(height, cut) of each that was decided."""
-    return [(height, cut) for height, ruling in enumerate(wire.decisions[0].rulings) for cut in ruling.get("cut", [])]
-
-
-@check
-def only_condemned_streams_are_sealed_or_cut(wire):
-    complainers = defaultdict(set)
+def namings(wire):
+    """(when its quorum was complete, complaint) of each naming that anyone could have put together."""
+    log, alike = wire.decisions[0], defaultdict(dict)
     for complaint in (sighting for sighting in wire.sightings if sighting.kind == "complaint"):
-        complainers[tuple(complaint.body.values())].add(complaint.seat)
-    heights = [(cut, height) for height, cut in cuts(wire)]
-    for ended, height in heights + [(seal.body, len(wire.decisions[0].rulings)) for seal in wire.signed("seal")]:
-        alike = [len(by) for about, by in complainers.items() if about[:2] == (ended["seat"], ended["term"])]
-        if max(alike, default=0) < quorum_at(wire, height):
-            yield f"no quorum complained before {ended}"
+        alike[codec.COMPLAINT.write(complaint.body)].setdefault(complaint.seat, complaint)
+    for complaints in (list(by.values()) for by in alike.values()):
+        turn = complaints[0].body["turn"]
+        quorum = quorum_at(wire, log.strikes[turn][0] if turn < len(log.strikes) else len(log.rulings))
+        if len(complaints) >= quorum:
+            yield complaints[quorum - 1].t, complaints[0].body
 
 
 @check
-def no_voter_cuts_below_its_seal(wire):
-    sealed = {(s.seat, s.life, s.body["seat"], s.body["term"]): s.body["holds"] for s in wire.signed("seal")}
-    for height, cut in cuts(wire):
-        # Later votes may only follow a polka, but the first quorum is of voters that weighed the cut.
-        polkas = [
-            votes[: quorum_at(wire, height)]
-            for votes in wire.ballots
-            if votes[0].body["height"] == height
-            and len(votes) >= quorum_at(wire, height)
-            and votes[0].body["ballot"] == {"prevote": wire.decisions[0].rulings[height]}
-        ]
-        for vote in min(polkas, key=lambda votes: votes[0].body["round"], default=[]):
-            holds = sealed.get((vote.seat, vote.life, cut["seat"], cut["term"]))
-            if vote.seat in wire.race.honest and (holds is None or holds > cut["last"]):
-                yield f"seat {vote.seat} voted for {cut}, having sealed {holds}"
+def only_a_naming_halts_or_strikes(wire):
+    named = [naming for _, naming in namings(wire)]
+    for halt in wire.signed("halt"):
+        if not any(naming["turn"] == halt.body["turn"] for naming in named):
+            yield f"no quorum complained before seat {halt.seat} signed {halt.body}"
+    for turn, (_, after, out) in enumerate(wire.decisions[0].strikes):
+        near = {it["seat"] for it in named if it["turn"] == turn and after < it["checkpoint"] + 2 * INTERVAL}
+        if out - near:
+            yield f"no quorum complained of {out - near} before the strike after frame {after}"
+
+
+@check
+def all_who_race_on_had_halted(wire):
+    strikes = wire.decisions[0].strikes
+    for turn, (_, after, out) in enumerate(strikes):
+        halted = {
+            s.seat for s in wire.sightings if s.kind == "halt" and s.body["turn"] == turn and s.body["after"] <= after
+        }
+        struck = out.union(*(seats for _, frame, seats in strikes[:turn] if frame == after))
+        if after in wire.roll.frames and (rest := wire.roll.frames[after].racing_on - struck - halted):
+            yield f"{rest} had not halted by the strike after frame {after}, and are not struck"
 
 
 @check

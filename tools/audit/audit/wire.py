@@ -12,6 +12,7 @@ from . import codec
 from .log import Invalid, Log
 from .proxy import LINKS
 from .record import SEATS, SECOND, only
+from .roll import Roll
 from .signing import Binding, digest, ed25519, streams, tag
 
 CHECKS = []
@@ -41,11 +42,11 @@ def signatures_in(part):
         yield from signatures_in(fields)
     elif kind == "inputs":
         yield "run", *fields["run"].values()
-    elif kind in ("join_request", "complaint", "seal", "vote", "checkpoint"):
+    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence"):
         yield kind, *fields.values()
     elif kind in ("polka", "ruled"):
         yield from (("vote", seat, fields["body"], signature) for seat, signature in fields["signatures"])
-    elif kind == "condemnation":
+    elif kind == "naming":
         yield from (("complaint", seat, fields["body"], signature) for seat, signature in fields["signatures"])
     elif kind == "offer" and fields:
         for seat, height, signature in fields["signatures"]:
@@ -132,6 +133,11 @@ class Wire:
             except Invalid as why:
                 return log, times, [*rivals, why]
 
+    @cached_property
+    def roll(self):
+        """By the log that was voted, which a race with no result has too."""
+        return Roll(self.decisions[0], self.race.signed)
+
 
 def syncs(path, wall_offset):
     """(when it returned, what) of each sync in strace's output."""
@@ -178,11 +184,11 @@ def one_ruling_is_decided(wire):
 @check
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
-    kinds = ("run", "vote", "complaint", "seal", "checkpoint", "endorsement")
+    kinds = ("run", "vote", "complaint", "halt", "checkpoint", "endorsement", "presence")
     for t, _, life, kind, seat, body, _ in (sighting for of in kinds for sighting in wire.signed(of)):
-        if kind == "run":
+        if kind in ("run", "presence"):
             terms = log.terms[seat][body["term"] :][:1]
-        elif kind in ("complaint", "seal"):
+        elif kind in ("complaint", "halt"):
             terms = log.terms[seat]
         else:
             height = body["height"] if body else len(log.rulings)
@@ -218,7 +224,6 @@ def nobody_signs_twice(wire):
             codec.variant(s.body["ballot"])[0],
             s.body["height"] or s.life,
         ),
-        "seal": lambda s: (s.life, s.body["seat"], s.body["term"]),
         "checkpoint": lambda s: (s.life, s.body["checkpoint"]["frame"], undoings(wire.race, s)),
     }
     for kind, slot in slots.items():
