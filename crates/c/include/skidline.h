@@ -96,6 +96,18 @@ typedef enum {
   SKIDLINE_STATUS_NO_QUORUM,
 } SkidlineStatus;
 
+// How a seat's own line is doing.
+typedef enum {
+  // There is no such seat, or it has been removed.
+  SKIDLINE_QUALITY_NONE,
+  // It races with the fixed input delay, and its inputs count.
+  SKIDLINE_QUALITY_GOOD,
+  // It has taken a longer delay, or some of its inputs have just been dropped.
+  SKIDLINE_QUALITY_POOR,
+  // Its inputs don't count just now.
+  SKIDLINE_QUALITY_DOWN,
+} SkidlineQuality;
+
 // What one seat does in one frame.
 typedef struct {
   // What the seat gave skidline_peer_refresh, or a guess at it. A cheater can send any bits.
@@ -167,6 +179,8 @@ typedef struct {
   uint32_t quorum_wait_ms;
   // The most that this peer may upload. At least 100.
   uint32_t uplink_kbit;
+  // The most frames that this peer adds to its own input delay while its line is poor. At most 10.
+  uint8_t max_extra_delay;
 } SkidlineConfig;
 
 // Carries datagrams between seats. It may lose, repeat, reorder and damage them, but should not
@@ -260,7 +274,14 @@ typedef struct {
   bool relayed;
 } SkidlineLinkStats;
 
-// Each link by seat, and totals since joining.
+// A seat's own line, which every peer sees alike.
+typedef struct {
+  SkidlineQuality quality;
+  // Frames from when the seat reads its controls to the frame they count in.
+  uint8_t input_delay;
+} SkidlineLineStats;
+
+// Each link and line by seat, and totals since joining.
 typedef struct {
   SkidlineLinkStats links[SKIDLINE_MAX_SEATS];
   uint64_t rollbacks;
@@ -270,6 +291,7 @@ typedef struct {
   // Without UDP and IP headers.
   uint64_t sent_bytes;
   uint64_t received_bytes;
+  SkidlineLineStats lines[SKIDLINE_MAX_SEATS];
 } SkidlineStats;
 
 #ifdef __cplusplus

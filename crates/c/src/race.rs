@@ -44,6 +44,8 @@ pub struct Config {
     pub quorum_wait_ms: u32,
     /// The most that this peer may upload. At least 100.
     pub uplink_kbit: u32,
+    /// The most frames that this peer adds to its own input delay while its line is poor. At most 10.
+    pub max_extra_delay: u8,
 }
 
 impl From<Config> for sync::Config {
@@ -57,6 +59,7 @@ impl From<Config> for sync::Config {
             lobby_wait: span(config.lobby_wait_ms),
             quorum_wait: span(config.quorum_wait_ms),
             uplink_kbit: config.uplink_kbit,
+            max_extra_delay: config.max_extra_delay,
         }
     }
 }
@@ -74,6 +77,7 @@ pub unsafe extern "C" fn skidline_default_config(out: *mut Config) -> Code {
             lobby_wait_ms: config.lobby_wait.as_millis() as u32,
             quorum_wait_ms: config.quorum_wait.as_millis() as u32,
             uplink_kbit: config.uplink_kbit,
+            max_extra_delay: config.max_extra_delay,
         })
     };
     unsafe { fill(out, default) }

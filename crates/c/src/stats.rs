@@ -1,5 +1,7 @@
 //! Figures for a network readout.
 
+use skidline_sync as sync;
+
 use crate::boundary::{Code, fill};
 use crate::game::MAX_SEATS;
 use crate::handles::{self, Peer};
@@ -19,7 +21,39 @@ pub struct LinkStats {
     pub relayed: bool,
 }
 
-/// Each link by seat, and totals since joining.
+/// How a seat's own line is doing.
+#[repr(C)]
+pub enum Quality {
+    /// There is no such seat, or it has been removed.
+    None,
+    /// It races with the fixed input delay, and its inputs count.
+    Good,
+    /// It has taken a longer delay, or some of its inputs have just been dropped.
+    Poor,
+    /// Its inputs don't count just now.
+    Down,
+}
+
+/// A seat's own line, which every peer sees alike.
+#[repr(C)]
+pub struct LineStats {
+    pub quality: Quality,
+    /// Frames from when the seat reads its controls to the frame they count in.
+    pub input_delay: u8,
+}
+
+impl LineStats {
+    fn of(line: Option<sync::LineStats>) -> LineStats {
+        let quality = line.map_or(Quality::None, |line| match line.quality {
+            sync::Quality::Good => Quality::Good,
+            sync::Quality::Poor => Quality::Poor,
+            sync::Quality::Down => Quality::Down,
+        });
+        LineStats { quality, input_delay: line.map_or(0, |line| line.input_delay) }
+    }
+}
+
+/// Each link and line by seat, and totals since joining.
 #[repr(C)]
 pub struct Stats {
     pub links: [LinkStats; MAX_SEATS],
@@ -30,6 +64,7 @@ pub struct Stats {
     /// Without UDP and IP headers.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    pub lines: [LineStats; MAX_SEATS],
 }
 
 /// Gives the figures. Cheap enough for every frame.
@@ -51,6 +86,7 @@ pub unsafe extern "C" fn skidline_peer_stats(peer: Peer, out: *mut Stats) -> Cod
             stalled_frames: stats.stalled_frames,
             sent_bytes: stats.sent_bytes,
             received_bytes: stats.received_bytes,
+            lines: stats.lines.0.map(LineStats::of),
         })
     };
     unsafe { fill(out, stats) }

@@ -1,10 +1,12 @@
-//! Attendance: whose inputs have counted in each frame, and what this peer says of the others.
+//! Attendance: whose inputs have counted in each frame, what this peer says of the others, and
+//! what it does about its own line.
 
+pub mod line;
 pub mod witness;
 
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::log::Enacted;
-use crate::protocol::mark::Mark;
+use crate::protocol::mark::{Mark, Stance};
 use crate::protocol::presence::{Presence, Presences};
 use crate::protocol::roll::history::History;
 use crate::protocol::roll::verdict::Evidence;
@@ -14,25 +16,32 @@ use crate::protocol::signing::encode;
 use crate::protocol::snapshot::Snapshot;
 use crate::tuning::ROLLS_KEPT;
 use crate::{Bytes, Config, Frame, Seat, Seats, Time};
+use line::{Echoes, Line};
 use witness::{Observation, Witness};
 
 pub struct Attendance {
+    me: Seat,
     seats: Seats,
     starters: Seats,
     history: History,
     witness: Witness,
     presences: Presences,
+    line: Line,
+    is_leaving: bool,
 }
 
 impl Attendance {
     pub fn new(me: Seat, seats: Seats, config: &Config, rules: Rules) -> Attendance {
         let history = History::new(rules, Roll::new(seats, Seats::NONE));
         Attendance {
+            me,
             seats,
             starters: Seats::NONE,
             history,
             witness: Witness::new(me, config, rules),
             presences: Presences::default(),
+            line: Line::new(config),
+            is_leaving: false,
         }
     }
 
@@ -50,6 +59,10 @@ impl Attendance {
 
     pub fn handle_presence(&mut self, seat: Seat, presence: Presence, now: Time) {
         self.presences.handle_presence(seat, presence, now);
+    }
+
+    pub fn line(&self) -> &Line {
+        &self.line
     }
 
     /// Decides every frame up to `limit` that it can. Gives the first that it had to decide anew.
@@ -93,6 +106,10 @@ impl Attendance {
         self.witness.handle_beat(self.history.roll(), seen, moved);
     }
 
+    pub fn handle_echoes(&mut self, heard: &Echoes) {
+        self.line.handle_beat(self.me, self.history.roll(), heard);
+    }
+
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
     pub fn handle_stall(&mut self, seats: Seats, seen: &Observation) {
         self.witness.handle_stall(seats, seen);
@@ -106,13 +123,18 @@ impl Attendance {
     }
 
     pub fn handle_leaving(&mut self) {
-        self.witness.handle_leaving();
+        self.is_leaving = true;
     }
 
     /// The mark for `frame`, the next of this peer's stream. A `new_input` is signed in any case.
     pub fn poll_mark(&mut self, frame: Frame, new_input: bool, seen: &Observation) -> Mark {
         let fresh = new_input || self.history.rules().is_state_due(frame);
-        self.witness.poll_mark(frame, fresh, self.history.roll(), seen)
+        let stance = match () {
+            () if self.is_leaving => Stance::Leaving,
+            () if self.line.is_firm() => Stance::Firm,
+            () => Stance::Droppable,
+        };
+        Mark { stance, ..self.witness.poll_mark(frame, fresh, self.history.roll(), seen) }
     }
 
     fn go_back_to_start(&mut self) {

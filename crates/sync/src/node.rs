@@ -25,7 +25,8 @@ use crate::proxy::SimulationProxy;
 use crate::recovery::Recovery;
 use crate::replay::Conditions;
 use crate::{
-    Divergence, Frame, Obstacle, Roster, Seat, Seats, Setup, SetupError, Stats, Status, Time, Wake,
+    Divergence, Frame, Obstacle, PerSeat, Roster, Seat, Seats, Setup, SetupError, Stats, Status,
+    Time, Wake,
 };
 
 /// The half of a [`Session`](crate::Session) that signs, sends, relays and votes.
@@ -140,7 +141,7 @@ impl Node {
 
     /// The state of each link, and the bytes so far. [`Simulation::stats`](crate::Simulation::stats) adds the rest.
     pub fn stats(&self) -> Stats {
-        self.network.stats()
+        Stats { lines: PerSeat::from_fn(|seat| self.facts().line(seat)), ..self.network.stats() }
     }
 
     /// This player's seat.

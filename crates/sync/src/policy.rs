@@ -35,7 +35,7 @@ use crate::protocol::streams::Streams;
 use crate::proxy::SimulationProxy;
 use crate::recovery::Recovery;
 use crate::tuning::IN_TOUCH;
-use crate::{Frame, Outcome, Seat, Seats, Signature, Time};
+use crate::{Frame, LineStats, Outcome, Quality, Seat, Seats, Signature, Time};
 
 /// Every component of a node, to be read.
 pub struct Facts<'a> {
@@ -165,6 +165,18 @@ impl Facts<'_> {
     /// The multiple of the checkpoints' interval at or before `frame`.
     pub fn checkpoint_before(&self, frame: Frame) -> Frame {
         frame - frame.0.rem_euclid(self.history().rules().interval)
+    }
+
+    /// How the line of a member is doing, by its newest cell and the roll.
+    pub fn line(&self, seat: Seat) -> Option<LineStats> {
+        let (roll, extra) = (self.history().roll(), self.streams().extra_delay(seat));
+        let quality = match () {
+            () if self.log().started() && !self.racing().contains(seat) => Quality::Down,
+            () if extra > 0 || roll.is_in_arrears(seat) => Quality::Poor,
+            () => Quality::Good,
+        };
+        let input_delay = (self.pacer.input_delay() + extra).min(u8::MAX.into()) as u8;
+        roll.members().contains(seat).then_some(LineStats { input_delay, quality })
     }
 
     /// The term in which a suspended seat may come back.

@@ -226,6 +226,7 @@ impl Draw<'_, '_> {
                 _ => Stance::Leaving,
             },
             state: if self.byte() < 192 { honest.state } else { self.hash() },
+            extra_delay: self.byte().saturating_sub(192),
         }
     }
 

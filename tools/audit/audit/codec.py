@@ -127,6 +127,7 @@ MARK_FIELDS = dict(
     ready=TERMS,
     stance=enum(droppable=None, firm=None, leaving=None),
     state=raw(4),
+    extra_delay=U8,
 )
 MARK = struct(**MARK_FIELDS)
 RUN = struct(
@@ -189,7 +190,7 @@ PACKED = struct(
     same=row(U8, LINK),
     signature=SIGNATURE,
 )
-BLANK_MARK, _ = MARK.read(bytes(14), 0)
+BLANK_MARK, _ = MARK.read(bytes(15), 0)
 
 
 def seats(byte):

@@ -97,7 +97,8 @@ class Roll:
             if not (cell := self.cell(juror, at)):
                 return False
             mark = read(cell[1])
-            if at - DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15] >= frame:
+            deadline = DEADLINES[int.from_bytes(bytes.fromhex(mark["deadlines"]), "little") >> 4 * seat & 15]
+            if at - min(deadline + mark["extra_delay"], DEADLINES[-1]) >= frame:
                 return bool(mark["lacked"] >> seat & 1)
 
     def is_dropped(self, seat, frame, played):

@@ -67,7 +67,7 @@ class Binding:
     def claim_holds(self, claim):
         seat, run = claim["run"]["seat"], claim["run"]["body"]
         spans, marks = ([span["frames"] for span in run[name]] for name in ("spans", "marks"))
-        if 11 * len(spans) + 31 * len(marks) > 471 or 0 in spans + marks or not 1 <= sum(spans) == sum(marks) <= 64:
+        if 11 * len(spans) + 32 * len(marks) > 472 or 0 in spans + marks or not 1 <= sum(spans) == sum(marks) <= 64:
             return False
         if claim["same"]:
             steps, link = claim["same"]

@@ -44,6 +44,7 @@ namespace Skidline
         public uint LobbyWaitMs;
         public uint QuorumWaitMs;
         public uint UplinkKbit;
+        public byte MaxExtraDelay;
     }
 
     public struct Refresh
@@ -64,6 +65,14 @@ namespace Skidline
         [MarshalAs(UnmanagedType.U1)] public bool Relayed;
     }
 
+    public enum Quality { None, Good, Poor, Down }
+
+    public struct LineStats
+    {
+        public Quality Quality;
+        public byte InputDelay;
+    }
+
     public struct Stats
     {
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public LinkStats[] Links;
@@ -73,6 +82,7 @@ namespace Skidline
         public ulong StalledFrames;
         public ulong SentBytes;
         public ulong ReceivedBytes;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public LineStats[] Lines;
     }
 
     public struct Statement

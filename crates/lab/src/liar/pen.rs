@@ -97,6 +97,7 @@ fn true_mark(before: Mark, frame: Frame, now: Time, insight: Insight, forger: &F
         ready: Terms(PerSeat::from_fn(ready)),
         stance: forger.honest_mark.stance,
         state: state.unwrap_or(before.state),
+        extra_delay: 0,
     }
 }
 

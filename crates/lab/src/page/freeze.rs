@@ -98,7 +98,9 @@ impl Freeze<'_> {
             (true, _) => "its own process was not running".into(),
             (false, true) => self.without_anyone_late(),
             (false, false) if awaited == self.seat.into() => self.awaiting_own(story),
-            (false, false) => format!("waited for the input of {}", words::seats(awaited)),
+            (false, false) => {
+                format!("waited for the input of {}", words::seats(awaited.without(self.seat)))
+            }
         }];
         if faults.is_empty() && !awaited.without(self.seat).is_empty() {
             sentences.extend(self.why_late(story, awaited));

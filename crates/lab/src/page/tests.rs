@@ -17,10 +17,11 @@ fn race(keys: &str) -> (Scenario, Record) {
     (scenario.clone(), sim::run(&Plan::new(scenario, Seed(1))).record)
 }
 
-/// Nobody is near enough to judge its inputs in time, so the others have to wait for them.
+/// Nobody is near this seat, and verdicts take so long to cross that the others have to wait for it.
 fn far_from_all(seat: usize) -> String {
-    let region = Vec::from_iter((0..8).map(|it| usize::from(it == seat)));
-    format!("network = {{ region = {region:?}, delay_ms = [[20, 95], [95, 20]] }}\n")
+    let region = Vec::from_iter((0..8).map(|it| if it == seat { 2 } else { it / 4 }));
+    let delay_ms = [[20, 95, 95], [95, 20, 95], [95, 95, 20]];
+    format!("network = {{ region = {region:?}, delay_ms = {delay_ms:?} }}\n")
 }
 
 /// Checks the answer for the longest freeze of each of the `cases`' seats.

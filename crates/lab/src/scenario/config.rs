@@ -15,6 +15,7 @@ pub struct ConfigSpec {
     pub max_rollback: u8,
     pub checkpoint_interval: u16,
     pub rejoin_window_s: f64,
+    pub max_extra_delay: u8,
 }
 
 impl ConfigSpec {
@@ -25,6 +26,7 @@ impl ConfigSpec {
             max_rollback: self.max_rollback,
             checkpoint_interval: self.checkpoint_interval,
             rejoin_window: self.window(),
+            max_extra_delay: self.max_extra_delay,
             ..Config::default()
         }
     }
@@ -48,6 +50,7 @@ impl Default for ConfigSpec {
             max_rollback: 2,
             checkpoint_interval: 120,
             rejoin_window_s: 10.0,
+            max_extra_delay: 10,
         }
     }
 }

@@ -41,6 +41,7 @@ impl Scenario {
 fn config(config: &ConfigSpec) -> Checked {
     within("input_delay", config.input_delay.into(), 0.0..=12.0)?;
     within("max_rollback", config.max_rollback.into(), 0.0..=8.0)?;
+    within("max_extra_delay", config.max_extra_delay.into(), 0.0..=10.0)?;
     let enough = config.input_delay + config.max_rollback >= 4;
     require("input_delay", enough, "must be at least 4 together with max_rollback")?;
     within("checkpoint_interval", config.checkpoint_interval.into(), 120.0..=600.0)?;

@@ -22,6 +22,7 @@ pub fn config(draw: &mut Draw) -> ConfigSpec {
         max_rollback: often_an_end(4usize.saturating_sub(input_delay), 8) as u8,
         checkpoint_interval: often_an_end(120, 600) as u16,
         rejoin_window_s: often_an_end(2, 20) as f64,
+        ..ConfigSpec::default()
     }
 }
 

@@ -41,6 +41,7 @@ struct Aim {
     /// The other faults that give it something to work on.
     trouble: Vec<&'static str>,
     state_bytes: usize,
+    max_extra_delay: u8,
 }
 
 impl Aim {
@@ -51,6 +52,7 @@ impl Aim {
             keys: "at_s = 1",
             trouble: Vec::new(),
             state_bytes: 0,
+            max_extra_delay: 10,
         }
     }
 
@@ -60,6 +62,11 @@ impl Aim {
 
     fn keys(self, keys: &'static str) -> Aim {
         Aim { keys, ..self }
+    }
+
+    /// Its victims must be suspended for a slow line, and not race on with a longer delay.
+    fn at_the_fixed_delay(self) -> Aim {
+        Aim { max_extra_delay: 0, ..self }
     }
 
     fn during(self, trouble: &[&'static str]) -> Aim {
@@ -192,6 +199,7 @@ fn aim(lie: Lie) -> Aim {
         )])
         .by("[2, 5, 7]")
         .keys("at_s = 1, others = [3, 6], frames = 360, ms = 620")
+        .at_the_fixed_delay()
         .during(&["{ kind = 'delay', seats = [3, 6], at_s = 1, for_s = 6.5, ms = 280 }"]),
         Lie::Bloated => Aim::new(&[(
             "its report of a long queue is kept",
@@ -593,9 +601,10 @@ fn lies() -> impl Iterator<Item = (Lie, String)> {
 
 /// What is wrong with the signs of one lie, in a race with it and in the same race without.
 fn faults_of(it: Lie, name: &str) -> Vec<String> {
-    let Aim { signs, gang, keys, trouble, state_bytes } = aim(it);
+    let Aim { signs, gang, keys, trouble, state_bytes, max_extra_delay } = aim(it);
     let network = "network = { delay_ms = [[15]], jitter_ms = 5 }";
     let network = format!("{network}\ngame = {{ state_bytes = {state_bytes} }}");
+    let network = format!("{network}\nconfig = {{ max_extra_delay = {max_extra_delay} }}");
     let mut plan = plan(&network, 8, 1, &[&[&*lie(name, gang, keys)], &trouble[..]].concat());
     let missing = |plan: &Plan| {
         let (mut arrivals, mut sim) = (Arrivals::new(plan), Sim::new(plan));

@@ -130,6 +130,7 @@ impl Dice {
         let seat = self.seat(case.seats);
         let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { self.stance(seat) };
         let (deadlines, state) = (self.deadlines(long), Bytes([self.rng.u8(..); 4]));
-        Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state }
+        let extra_delay = self.rng.u8(..8).saturating_sub(5);
+        Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state, extra_delay }
     }
 }

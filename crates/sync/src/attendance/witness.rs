@@ -2,13 +2,14 @@
 //!
 //! All of it is policy, but for one rule: it never says that it lacked an input which it holds or has
 //! settled. A stream's *age* is the number of frames since its next cell was due to be signed.
+//! With an extra delay it was signed sooner, and its *transit* is longer than its age by that much.
 
 use std::collections::VecDeque;
 
 use crate::base::sorted;
 use crate::base::time::Beat;
 use crate::protocol::FIRST_FRAME;
-use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
+use crate::protocol::mark::{Deadlines, Mark, Term, Terms};
 use crate::protocol::roll::{BLAME, Roll, Rules, SeatState};
 use crate::tuning::BACK_IN_STEP;
 use crate::{Bytes, Config, Frame, PerSeat, Seat, Seats};
@@ -24,38 +25,27 @@ const CUSHION: i32 = 2;
 const SHORTEST: i32 = 5;
 /// The deadline for a stream that has missed one already. Then the drops that follow stall nobody.
 const HURRIED: i32 = 3;
-/// A stream that hovers at its deadline would cost a signature in every frame. Each crossing adds
-/// to its unrest, of which each frame takes one away. At too much, the deadline is put off.
-const CROSSING: i32 = 10;
-const LINGERING: i32 = 4;
-const TOO_RESTLESS: i32 = 60;
-const PUT_OFF: i32 = 4;
-/// The most frames that a firm seat is waited for beyond the usual deadline.
-const PATIENCE: i32 = 12;
-/// What the drop itself may cost. Only the rest of a seat's budget buys it patience.
-const DROP: i32 = 12;
+/// The frames added to each deadline while lines are busy, or its stream is restless.
+const BUSY: i32 = 4;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
 const READY: i32 = 6;
-/// One that was put out again within the first number of frames must keep in time for the second,
-/// and twice as long for each time running.
-const RELAPSE: (i32, i32) = (180, 80);
+/// It has relapsed if it is put out again within this many frames of its return.
+const RELAPSE: i32 = 180;
+/// It must then keep in time for this many beats, and twice as long for each time running.
+const AFTER_RELAPSE: i32 = 80;
 /// Frames for which nobody is judged after many were late at once.
 const AFTER_CROWD: i32 = 8;
 /// Clocks and links are not known well enough before this frame of the countdown.
 const FIRST_JUDGED: Frame = Frame(-20);
-/// Beats of waiting for its own input to be acknowledged, at which a seat turns firm, and back.
-const FIRM: (i32, i32) = (12, 4);
-/// One such beat is forgotten in this many.
-const FORGOTTEN: u32 = 120;
 
 /// What the witness is shown.
 pub struct Observation {
-    /// The frame that is due to be signed now.
+    /// The frame that is due to be signed now, at the fixed delay.
     pub due: Frame,
     /// The newest frame held of each followed stream.
     pub signed: PerSeat<Frame>,
-    /// The seats whose newest marks are firm.
-    pub firm: Seats,
+    /// The extra delay that each says it signed that frame with.
+    pub extra_delays: PerSeat<i32>,
     /// The terms in which suspended seats may come back.
     pub returning: PerSeat<Option<Term>>,
     pub unheard: Seats,
@@ -65,12 +55,29 @@ pub struct Observation {
     pub held_up: bool,
     /// The seats that are named although they are heard, or not for the first time.
     pub named: Seats,
-    /// The newest of this peer's own inputs that a juror has acknowledged.
-    pub acknowledged: Frame,
     /// This peer's line is busy with a ruling or a snapshot, and so most likely are the others'.
     pub busy: bool,
     /// Its own downlink is full, so the ages of streams say nothing of their seats.
     pub queued: bool,
+}
+
+impl Observation {
+    fn age(&self, seat: Seat) -> i32 {
+        self.due - self.signed[seat]
+    }
+
+    /// The frames since its newest cell was signed, which is what its way here takes.
+    fn transit(&self, seat: Seat) -> i32 {
+        self.age(seat) + self.extra_delays[seat]
+    }
+}
+
+/// A seat's last return from a suspension.
+#[derive(Clone, Copy, Debug)]
+struct Return {
+    frame: Frame,
+    /// How many relapses running it will have had, if it is soon put out again.
+    relapses_if_short: u32,
 }
 
 /// The refreshes that a seat has cost this one.
@@ -84,9 +91,9 @@ struct Waits {
 
 #[derive(Debug)]
 struct Watch {
-    /// Its age in recent beats, newest first.
-    ages: VecDeque<u8>,
-    /// Four beats in five it is no older than `usual`, and nearly always no older than `ample`.
+    /// Its transit in recent beats, newest first.
+    transits: VecDeque<u8>,
+    /// Four beats in five that is at most `usual`, and nearly always at most `ample`.
     usual: i32,
     ample: i32,
     waits: Waits,
@@ -95,18 +102,17 @@ struct Watch {
     /// For how many beats it has been unheard, while a quorum was heard.
     beats_unheard: i32,
     /// It has been late since this peer turned lenient.
-    excused: bool,
-    /// It was past its deadline at the last mark. Its unrest, and the frames added to its deadline for that.
-    late: bool,
+    is_reprieved: bool,
     /// A verdict has lacked it, and it has not caught up since.
     lacked: bool,
-    unrest: i32,
-    put_off: i32,
+    /// Up to this frame, farther jurors may be lacking it yet.
+    hurried_until: Frame,
+    /// Each time that it begins to be lacked puts this further off. Time catches up with it.
+    restless_until: Frame,
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
     judged: Frame,
     counted: Frame,
-    /// The frame of its last readmission, and its relapses up to then if it was in time for it.
-    returned: Option<(Frame, Option<u32>)>,
+    last_return: Return,
 }
 
 #[derive(Debug)]
@@ -121,13 +127,13 @@ pub struct Witness {
     due: Frame,
     /// Up to this frame of its own it drops and blames nobody.
     lenient_until: Frame,
+    /// Up to this one it gives every stream more time.
+    busy_until: Frame,
     /// The last frame that was given a mark, and the last that was blamed on anyone.
     marked: Frame,
     blamed: Frame,
     /// The frame at which what isn't pressing was last brought up to date, and what it came to.
     lazy: (Frame, Mark),
-    unacknowledged: i32,
-    stance: Stance,
     state: Bytes<4>,
 }
 
@@ -135,20 +141,19 @@ impl Witness {
     pub fn new(me: Seat, config: &Config, rules: Rules) -> Witness {
         let (allowance, never) = (config.allowance(), Frame(i32::MIN));
         let watch = |_| Watch {
-            ages: VecDeque::new(),
+            transits: VecDeque::new(),
             usual: allowance,
             ample: allowance,
             waits: Waits::default(),
             beats_in_time: 0,
             beats_unheard: 0,
-            excused: false,
-            late: false,
+            is_reprieved: false,
             lacked: false,
-            unrest: 0,
-            put_off: 0,
+            hurried_until: never,
+            restless_until: never,
             judged: never,
             counted: never,
-            returned: None,
+            last_return: Return { frame: FIRST_FRAME, relapses_if_short: 0 },
         };
         Witness {
             me,
@@ -158,12 +163,11 @@ impl Witness {
             beat: Beat::default(),
             due: Frame::NEVER,
             lenient_until: FIRST_JUDGED,
+            busy_until: never,
             marked: never,
             // Before frame 0 is due on the screen, lateness costs nobody anything.
             blamed: Frame(allowance),
             lazy: (never, Mark::default()),
-            unacknowledged: 0,
-            stance: Stance::Droppable,
             state: Bytes::default(),
         }
     }
@@ -178,7 +182,7 @@ impl Witness {
         }
         let tolerance = self.tolerance(roll);
         for seat in roll.members().without(self.me) {
-            let (watch, age) = (&mut self.watches[seat], seen.due - seen.signed[seat]);
+            let (watch, age) = (&mut self.watches[seat], seen.age(seat));
             let run = watch.beats_in_time;
             watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
             if seen.named.contains(seat) {
@@ -188,16 +192,18 @@ impl Witness {
             }
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
-            if moved && !seen.queued && age <= Deadlines::LONGEST {
-                watch.sample(age, self.beat.is_every(RESAMPLE_EVERY));
+            if moved && !seen.queued && seen.transit(seat) <= Deadlines::LONGEST {
+                watch.sample(seen.transit(seat), self.beat.is_every(RESAMPLE_EVERY));
             }
         }
         if seen.held_up || self.is_crowded(roll, seen) {
             self.lenient_until = self.lenient_until.max(seen.due + AFTER_CROWD);
         }
-        let is_late = |seat| seen.due - seen.signed[seat] > self.watches[seat].blameless(tolerance);
+        if seen.busy {
+            self.busy_until = seen.due + BACK_IN_STEP / 2;
+        }
+        let is_late = |seat| seen.age(seat) > self.watches[seat].blameless(tolerance);
         self.blame(roll.jurors().filter(is_late), seen);
-        self.take_stance(roll, seen);
     }
 
     /// Takes a refresh that had nothing new, for want of the inputs of `seats`.
@@ -212,10 +218,12 @@ impl Witness {
         for seat in Seats::ALL {
             let watch = &mut self.watches[seat];
             if let SeatState::Active { since, .. } = roll.state(seat)
-                && since > watch.returned.map_or(FIRST_FRAME, |(frame, _)| frame)
+                && since > watch.last_return.frame
             {
                 // A return that the log or liars forced on a seat says nothing of its line.
-                watch.returned = Some((since, (watch.beats_in_time > 0).then(|| watch.relapses())));
+                let relapses_if_short =
+                    if watch.beats_in_time > 0 { watch.relapses() + 1 } else { 0 };
+                watch.last_return = Return { frame: since, relapses_if_short };
             }
             watch.counted = watch.counted.max(roll.last_counted(seat).0);
         }
@@ -224,10 +232,6 @@ impl Witness {
     /// Takes what stands for the newest checkpoint that this peer has come to.
     pub fn handle_state(&mut self, state: Bytes<4>) {
         self.state = state;
-    }
-
-    pub fn handle_leaving(&mut self) {
-        self.stance = Stance::Leaving;
     }
 
     /// The mark for `frame`, the next of this peer's stream. It takes in all that is waiting if it is `fresh`.
@@ -249,12 +253,12 @@ impl Witness {
             Some(_) => 0,
         };
         if fresh || frame - self.lazy.0 >= may_wait {
-            self.update_lazy_fields(frame, roll);
+            self.update_lazy_fields(frame, roll, seen);
         }
         let (_, lazy) = self.lazy;
         let proof = |seat: Seat| match self.watches[seat].relapses() {
             0 => READY,
-            relapses => RELAPSE.1 << (relapses - 1).min(8),
+            relapses => AFTER_RELAPSE << (relapses - 1).min(8),
         };
         let ready = |seat| {
             seen.returning[seat].filter(|_| {
@@ -265,48 +269,67 @@ impl Witness {
         let unheard = seen.unheard;
         let expired =
             unheard.filter(|it| self.rules.outlasts_window(self.watches[it].beats_unheard));
-        let mut mark = Mark { ready, unheard, expired, stance: self.stance, ..lazy };
+        let extra_delay = (frame - seen.due).max(0) as u8;
+        let mut mark = Mark { ready, unheard, expired, extra_delay, ..lazy };
         for seat in roll.members().without(self.me) {
             self.judge(seat, frame, roll, seen, &mut mark);
         }
         mark
     }
 
-    fn update_lazy_fields(&mut self, frame: Frame, roll: &Roll) {
+    fn update_lazy_fields(&mut self, frame: Frame, roll: &Roll, seen: &Observation) {
         let blamed = Seats::ALL.filter(|seat| self.watches[seat].waits.unblamed >= BLAME);
         blamed.iter().for_each(|seat| self.watches[seat].waits.unblamed -= BLAME);
         let blamed = self.lazy.1.blamed ^ blamed;
-        let (deadlines, state) = (self.deadlines(roll), self.state);
+        let (deadlines, state) = (self.deadlines(roll, seen), self.state);
         self.lazy = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
     }
 
     /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. One
     /// poor link gets only the time that it needs, and no seat earns more than is tolerated.
-    fn deadlines(&self, roll: &Roll) -> Deadlines {
+    ///
+    /// An extra delay is time that the seat has had already. A suspended one keeps the usual deadline,
+    /// since a shorter would pass before this peer learns that it is back.
+    fn deadlines(&self, roll: &Roll, seen: &Observation) -> Deadlines {
         let shared = self.second_highest(roll, |watch| watch.ample);
         let (longest, farthest) = (self.tolerance(roll) + 1, self.farthest(roll));
-        let common = self.deadline(shared.min(longest), farthest);
         let mut deadlines = Deadlines::default();
         for seat in roll.members().without(self.me) {
-            deadlines.set(seat, common.max(self.watches[seat].ample.min(longest)));
+            let extra = if roll.term(seat).is_some() { seen.extra_delays[seat] } else { 0 };
+            let mut common = self.deadline(shared.min(longest), farthest, extra);
+            // If most jurors are quick about it, it is not the network that is far, but this line that is poor.
+            let theirs = deadlines_of_others(self.me, seat, roll);
+            if theirs.get(theirs.len() / 2).is_some_and(|&it| it <= SHORTEST + 1) {
+                common = common.min((shared - extra).max(SHORTEST + 1));
+            }
+            deadlines.set(seat, common.max((self.watches[seat].ample - extra).min(longest)));
         }
         deadlines
     }
 
-    fn deadline(&self, ample: i32, farthest: i32) -> i32 {
+    fn deadline(&self, ample: i32, farthest: i32, extra_delay: i32) -> i32 {
         // A drop is free while its verdicts can cross within the allowance. One that stalls the others
         // in any case is worth a longer wait, because a juror that gives up must wait for another's word.
         let free = self.allowance - farthest;
         // On jittery links a near miss is common, and each would cost such a wait.
         let slack = if ample > farthest + 1 { 1 } else { 2 };
-        let soon = ample.max(free).max(SHORTEST);
-        if ample > free + slack { (ample + 1).max(self.allowance + CUSHION + 2) } else { soon }
+        // A seat that has paid for half of the way in delay would rather be dropped than charged.
+        match ample - extra_delay > free + slack && 2 * extra_delay < ample {
+            true => (ample + 1).max(self.allowance + CUSHION + 2),
+            false => (ample.max(SHORTEST) - extra_delay).max(free),
+        }
+    }
+
+    /// The extra delay at which a seat as far away as the farthest gets a deadline that stalls nobody.
+    pub fn to_drop_freely(&self, roll: &Roll) -> i32 {
+        let ample = self.second_highest(roll, |watch| watch.ample);
+        ample.max(SHORTEST) - (self.allowance - self.farthest(roll))
     }
 
     /// Whether half of the others are later than usual. The fault is then more likely on this side.
     pub fn is_crowded(&self, roll: &Roll, seen: &Observation) -> bool {
         let others = roll.jurors().without(self.me);
-        let late = others.filter(|it| seen.due - seen.signed[it] > self.watches[it].ample + 1);
+        let late = others.filter(|it| seen.transit(it) > self.watches[it].ample + 1);
         late.len() >= 2 && 2 * late.len() >= others.len()
     }
 
@@ -341,29 +364,31 @@ impl Witness {
         seen: &Observation,
         mark: &mut Mark,
     ) {
-        let (watch, lenient) = (&mut self.watches[seat], frame <= self.lenient_until);
-        if seen.busy && !watch.late {
-            watch.unrest = watch.unrest.max(TOO_RESTLESS / 2);
-            watch.put_off = watch.put_off.max(PUT_OFF);
-        }
-        // Deadlines and ages are numbers of frames, counted back from `frame`.
-        let usual = mark.deadlines.of(seat);
-        let deadline = Deadlines::round_up(usual + watch.put_off);
+        // Deadlines and ages are numbers of frames, counted back from the one that is due.
+        let due = frame - i32::from(mark.extra_delay);
+        let (watch, lenient) = (&mut self.watches[seat], due <= self.lenient_until);
+        // Votes and snapshots hold up everyone's inputs at the same moments. An extra delay allows for that.
+        let is_busy = due <= self.busy_until && !watch.lacked && seen.extra_delays[seat] < BUSY;
+        // A stream that hovers at its deadline would cost a signature in every frame.
+        let is_busy = is_busy || watch.restless_until - due > LAZY;
+        let deadline =
+            Deadlines::round_up(mark.deadlines.of(seat) + if is_busy { BUSY } else { 0 });
         let held = match roll.term(seat) {
             Some(_) => seen.signed[seat].max(watch.counted),
             // No verdict on a suspended seat counts, so none is worth a new mark.
-            None => frame - deadline,
+            None => frame,
         };
-        let (age, late) = (frame - held, frame - held > deadline);
-        watch.note_lateness(late, age > usual && watch.beats_in_time > 0);
+        let (age, late) = (due - held, due - held > deadline);
         // Going back and forth would cost a signature each time, on lines that may be full.
-        watch.excused = lenient && (late || watch.excused);
-        let patience = (roll.budget_left(seat) - DROP).clamp(0, PATIENCE);
-        let others = || deadline_of_others(self.me, seat, roll);
+        watch.is_reprieved = lenient && (late || watch.is_reprieved);
+        // A drop waits for them in any case, and one that gave up sooner would have to wait for their word.
+        let others =
+            || deadlines_of_others(self.me, seat, roll).into_iter().nth_back(1).unwrap_or(0);
         let deadline = match () {
-            () if watch.excused => Deadlines::LONGEST,
-            () if late && watch.lacked => HURRIED,
-            () if late && seen.firm.contains(seat) => deadline + patience,
+            () if watch.is_reprieved => Deadlines::LONGEST,
+            () if late && watch.lacked => deadline.min(HURRIED),
+            // Those who lacked it wait for the word that it has come.
+            () if age <= HURRIED && due <= watch.hurried_until => deadline.min(HURRIED),
             // Where a drop stalls everyone in any case.
             () if late && others() > self.allowance => {
                 deadline.max(others().min(self.allowance + 2 * CUSHION))
@@ -372,8 +397,15 @@ impl Witness {
         };
         // One verdict must not cover frames that came together with one that didn't.
         mark.deadlines.set(seat, if held > watch.judged { deadline.max(age) } else { deadline });
+        let had_lacked = watch.lacked;
         if watch.poll_verdict(mark.judges(frame, seat), held, late && !lenient) {
             mark.lacked.insert(seat);
+        }
+        if watch.lacked {
+            watch.hurried_until = due + 2 * self.allowance;
+        }
+        if watch.lacked && !had_lacked {
+            watch.restless_until = watch.restless_until.max(due) + LAZY / 2;
         }
     }
 
@@ -396,33 +428,12 @@ impl Witness {
             self.blamed = seen.due;
         }
     }
-
-    /// A seat turns firm once waiting for its jurors has cost it too much.
-    fn take_stance(&mut self, roll: &Roll, seen: &Observation) {
-        // On jittery links, a wait that nearly stalls the screen will soon do so.
-        let ample = self.second_highest(roll, |watch| watch.ample);
-        let margin = if ample > self.farthest(roll) + 1 { 2 } else { 0 };
-        let waits = seen.due - seen.acknowledged > self.allowance - margin
-            && roll.jurors().contains(self.me)
-            && seen.due - seen.signed[self.me] <= 1
-            && !self.is_crowded(roll, seen);
-        let forgotten = self.beat.is_every(FORGOTTEN);
-        let change = i32::from(waits) - i32::from(forgotten);
-        self.unacknowledged = (self.unacknowledged + change).clamp(0, FIRM.0 + FIRM.1);
-        self.stance = match self.stance {
-            Stance::Droppable if self.unacknowledged >= FIRM.0 => Stance::Firm,
-            Stance::Firm if self.unacknowledged <= FIRM.1 => Stance::Droppable,
-            unchanged => unchanged,
-        };
-    }
 }
 
-/// The deadline that the other jurors give `seat`, as far as two of them do. A drop waits for them in any
-/// case, and a juror that gave up sooner would have to wait for their word even once the input is here.
-fn deadline_of_others(me: Seat, seat: Seat, roll: &Roll) -> i32 {
+/// The deadlines that the other jurors give `seat`, shortest first.
+fn deadlines_of_others(me: Seat, seat: Seat, roll: &Roll) -> Vec<i32> {
     let jurors = roll.jurors().without(me).without(seat);
-    let deadlines = sorted(jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)));
-    deadlines.iter().rev().nth(1).copied().unwrap_or(0)
+    sorted(jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)))
 }
 
 impl Watch {
@@ -441,37 +452,23 @@ impl Watch {
     /// The age up to which it is not blamed. The cushion is for long routes. A stream that has just been
     /// much quicker must not use it up, or the near seats would say nothing while the far ones stall.
     fn blameless(&self, tolerance: i32) -> i32 {
-        let quickest = self.ages.iter().take(tolerance as usize).min().map_or(0, |&it| it.into());
+        let quickest =
+            self.transits.iter().take(tolerance as usize).min().map_or(0, |&it| it.into());
         (quickest + 2 * CUSHION).clamp(tolerance - CUSHION, tolerance)
     }
 
     /// How many times running it has been put out soon after a return, if it is out now.
     fn relapses(&self) -> u32 {
-        let relapse = self.returned.filter(|&(frame, _)| self.counted - frame < RELAPSE.0);
-        relapse.and_then(|(_, before)| before).map_or(0, |before| before + 1)
+        let Return { frame, relapses_if_short } = self.last_return;
+        if self.counted - frame < RELAPSE { relapses_if_short } else { 0 }
     }
 
-    /// A stream `lingers` past its usual deadline, but still in time, when its route has become longer.
-    fn note_lateness(&mut self, late: bool, lingers: bool) {
-        self.unrest += match (std::mem::replace(&mut self.late, late) != late, lingers) {
-            (true, _) => CROSSING,
-            (false, true) => LINGERING * i32::from(late),
-            (false, false) => -1,
-        };
-        if self.unrest >= TOO_RESTLESS {
-            (self.unrest, self.put_off) =
-                (TOO_RESTLESS / 2, (self.put_off + PUT_OFF).min(Deadlines::LONGEST));
-        } else if self.unrest < 0 {
-            (self.unrest, self.put_off) = (0, 0);
-        }
-    }
-
-    fn sample(&mut self, age: i32, resample: bool) {
-        self.ages.truncate(SAMPLES - 1);
-        self.ages.push_front(age.max(0) as u8);
+    fn sample(&mut self, transit: i32, resample: bool) {
+        self.transits.truncate(SAMPLES - 1);
+        self.transits.push_front(transit.max(0) as u8);
         if resample {
-            let ages = sorted(self.ages.clone());
-            let [quick, usual] = [1, 4].map(|fifths| i32::from(ages[ages.len() * fifths / 5]));
+            let all = sorted(self.transits.clone());
+            let [quick, usual] = [1, 4].map(|fifths| i32::from(all[all.len() * fifths / 5]));
             (self.usual, self.ample) = (usual, usual + (usual - quick).max(1));
         }
     }

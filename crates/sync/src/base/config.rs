@@ -21,6 +21,9 @@ pub struct Config {
     pub quorum_wait: Duration,
     /// The most that this peer may upload, in kbit/s with headers. It uses less if its line can't take it.
     pub uplink_kbit: u32,
+    /// The most frames that this peer adds to its own input delay while its line is poor. At most 10.
+    /// With 0 the delay is fixed, and such a line costs its player late inputs instead.
+    pub max_extra_delay: u8,
 }
 
 impl Default for Config {
@@ -33,6 +36,7 @@ impl Default for Config {
             lobby_wait: Duration::from_secs(3),
             quorum_wait: Duration::from_secs(30),
             uplink_kbit: 950,
+            max_extra_delay: 10,
         }
     }
 }
@@ -55,6 +59,8 @@ impl Config {
             Some("checkpoint_interval is not between 120 and 600 frames")
         } else if !(2_000..=20_000).contains(&self.rejoin_window.as_millis()) {
             Some("rejoin_window is not between 2 and 20 s")
+        } else if self.max_extra_delay > 10 {
+            Some("max_extra_delay is over 10 frames")
         } else if self.uplink_kbit < 100 {
             Some("uplink_kbit is under 100")
         } else {

@@ -10,6 +10,8 @@ use crate::PerSeat;
 pub struct Stats {
     /// The link to each other seat of the roster.
     pub links: PerSeat<Option<LinkStats>>,
+    /// The line of each seat that has not been removed, this one's included.
+    pub lines: PerSeat<Option<LineStats>>,
     /// How often a guess was wrong, and frames had to be taken back.
     pub rollbacks: u64,
     /// The frames taken back in all.
@@ -22,6 +24,27 @@ pub struct Stats {
     pub sent_bytes: u64,
     /// The same of all datagrams received that were authentic and not repeats.
     pub received_bytes: u64,
+}
+
+/// A seat's own line, which every peer sees alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct LineStats {
+    /// Frames from when it reads its controls to the frame they count in. Another seat's is its own word.
+    pub input_delay: u8,
+    /// How it is doing.
+    pub quality: Quality,
+}
+
+/// How a seat's own line is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quality {
+    /// It races with the fixed input delay, and its inputs count.
+    Good,
+    /// It has taken a longer delay, or some of its inputs have just been dropped.
+    Poor,
+    /// Its inputs don't count just now.
+    Down,
 }
 
 /// The state of the link to one other seat.

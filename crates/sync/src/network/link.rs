@@ -302,6 +302,11 @@ impl Link {
         self.far.as_ref()?.round_trip
     }
 
+    /// The same with the usual jitter, taken to be alike both ways.
+    pub fn mean_round_trip(&self) -> Option<Duration> {
+        Some(self.round_trip()? + 2 * self.jitter())
+    }
+
     /// How much longer than usual the way there takes, less what jitter alone could explain.
     pub fn excess(&self) -> Option<Duration> {
         let far = self.far.as_ref().filter(|far| far.round_trip.is_some())?;

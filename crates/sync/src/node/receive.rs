@@ -157,10 +157,11 @@ impl Node {
 
     /// Learns about a seat's link and clock from an input of its own that is known to be signed.
     fn note_arrival(&mut self, Source { from, arrived }: Source, seat: Seat, frame: Frame) {
-        let signed =
-            self.inputs.streams().followed(seat).is_some_and(|it| it.cell(frame).is_some());
-        if from == seat && signed && self.network.handle_direct_input(seat, frame) {
-            self.pacer.handle_arrival(seat, frame, arrived);
+        let cell = self.inputs.streams().followed(seat).and_then(|it| it.cell(frame));
+        if let Some(cell) = cell.filter(|_| from == seat)
+            && self.network.handle_direct_input(seat, frame)
+        {
+            self.pacer.handle_arrival(seat, frame - i32::from(cell.mark.extra_delay), arrived);
         }
     }
 

@@ -17,7 +17,8 @@ pub fn clock_bounds(facts: &Facts) -> (Frame, Frame) {
     }
     // Half of the members have signed this far, and one of those is honest.
     let signed = facts.streams().signed();
-    let others = sorted(facts.racing().without(facts.me).iter().map(|it| signed[it]));
+    let due = |seat| signed[seat] - facts.streams().extra_delay(seat);
+    let others = sorted(facts.racing().without(facts.me).iter().map(due));
     let half = others.iter().rev().nth(facts.lineup().members().len().saturating_sub(1) / 2);
     let floor = half.map_or(decided, |&half| half.max(decided)) - (delay + 2);
     // If all machines are too slow for the physics, the whole race slows down.

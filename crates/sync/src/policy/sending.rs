@@ -39,8 +39,8 @@ pub fn demand(facts: &Facts) -> Demand {
 
 /// The streams that have stalled the screen for this many frames, by no fault of this peer's line.
 fn overdue(facts: &Facts, frames: i32) -> Seats {
-    let excused = facts.network.is_downlink_full() || facts.recovery.has_lost_state();
-    if excused { Seats::NONE } else { facts.older_than(facts.pacer.allowance() + frames) }
+    let is_own_fault = facts.network.is_downlink_full() || facts.recovery.has_lost_state();
+    if is_own_fault { Seats::NONE } else { facts.older_than(facts.pacer.allowance() + frames) }
 }
 
 /// The streams of which this peer needs more.

@@ -19,7 +19,7 @@ pub struct Cell {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mark {
-    /// How many frames back each seat's input is that this mark gives a verdict on.
+    /// How many frames it waits for each seat's input before it gives a verdict.
     pub deadlines: Deadlines,
     /// The verdicts: the seats whose inputs it lacked at their deadlines.
     pub lacked: Seats,
@@ -34,6 +34,8 @@ pub struct Mark {
     pub stance: Stance,
     /// Stands for the last checkpoint that it came to.
     pub state: Bytes<4>,
+    /// How many frames sooner than the input delay asks it signed this cell.
+    pub extra_delay: u8,
 }
 
 /// What a seat says of itself.
@@ -52,7 +54,12 @@ pub enum Stance {
 impl Mark {
     /// The newest frame of `seat` that this mark, at `frame`, gives a verdict on.
     pub fn judges(&self, frame: Frame, seat: Seat) -> Frame {
-        frame - self.deadlines.of(seat)
+        frame - self.reach(seat)
+    }
+
+    /// How far back that is. Deadlines run from when the mark was signed.
+    pub fn reach(&self, seat: Seat) -> i32 {
+        (self.deadlines.of(seat) + i32::from(self.extra_delay)).min(Deadlines::LONGEST)
     }
 }
 

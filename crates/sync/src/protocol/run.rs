@@ -37,7 +37,7 @@ impl Run {
     /// Whether a run may have this many spans and marks, however long each turns out. Any two claims
     /// must fit one datagram, or a cheater could stop a peer with a proof too long to pass on.
     pub fn has_room_for(spans: usize, marks: usize) -> bool {
-        11 * spans + 31 * marks <= 471
+        11 * spans + 32 * marks <= 472
     }
 }
 

@@ -75,6 +75,12 @@ impl Streams {
         PerSeat::from_fn(|seat| self.followed(seat).map_or(Stream::NOTHING, Stream::signed))
     }
 
+    /// The extra delay of the newest cell of the seat's followed stream.
+    pub fn extra_delay(&self, seat: Seat) -> i32 {
+        let newest = self.followed(seat).and_then(Stream::newest_cell);
+        newest.map_or(0, |cell| cell.mark.extra_delay.into())
+    }
+
     /// No longer waits for what only frames before `frame` need.
     pub fn skip_to(&mut self, frame: Frame) {
         if self.held().0.iter().any(|&held| held < frame - (MIN_RUN + 1)) {

@@ -17,13 +17,13 @@ struct Stand {
     roll: Roll,
     due: Frame,
     signed: PerSeat<Frame>,
-    firm: Seats,
+    extra_delays: PerSeat<i32>,
+    /// How far ahead of the frame that is due this peer signs.
+    own_extra_delay: i32,
     returning: PerSeat<Option<Term>>,
     unheard: Seats,
     has_quorum: bool,
     named: Seats,
-    /// How old this peer's own stream is by the time a juror acknowledges it.
-    own_age: i32,
     queued: bool,
     busy: bool,
     /// The last frame of its stream, and the newest of each seat that a mark in it has judged.
@@ -41,12 +41,12 @@ impl Stand {
             roll: Roll::new(Seats::ALL, Seats::ALL),
             due: FIRST_FRAME,
             signed: PerSeat([FIRST_FRAME; _]),
-            firm: Seats::NONE,
+            extra_delays: PerSeat::default(),
+            own_extra_delay: 0,
             returning: PerSeat::default(),
             unheard: Seats::NONE,
             has_quorum: true,
             named: Seats::NONE,
-            own_age: 2 * USUAL,
             queued: false,
             busy: false,
             marked: FIRST_FRAME,
@@ -62,19 +62,17 @@ impl Stand {
     }
 
     fn show<T>(&mut self, act: impl FnOnce(&mut Witness, &Roll, &witness::Observation) -> T) -> T {
-        let Stand { due, signed, firm, returning, unheard, has_quorum, .. } = *self;
-        let (roll, acknowledged) = (&self.roll, due - self.own_age);
+        let Stand { due, signed, extra_delays, returning, unheard, has_quorum, .. } = *self;
         act(
             &mut self.witness,
-            roll,
+            &self.roll,
             &witness::Observation {
                 due,
                 signed,
-                firm,
+                extra_delays,
                 returning,
                 unheard,
                 has_quorum,
-                acknowledged,
                 held_up: false,
                 named: self.named,
                 busy: self.busy,
@@ -91,7 +89,7 @@ impl Stand {
     /// Signs every mark that is due, and holds each to the one rule.
     fn sign(&mut self) -> Vec<Mark> {
         let mut marks = Vec::new();
-        while self.marked < self.due {
+        while self.marked < self.due + self.own_extra_delay {
             let frame = self.marked + 1;
             let mark = self
                 .show(|witness, roll, view| witness.poll_mark(frame, frame.0 % 7 == 0, roll, view));
@@ -118,7 +116,7 @@ impl Stand {
         let beat = |_| {
             (Seats::ALL - seats(silent))
                 .iter()
-                .for_each(|it| self.signed[it] = self.due + 1 - USUAL);
+                .for_each(|it| self.signed[it] = self.due + 1 - USUAL + self.extra_delays[it]);
             self.signed[seat(0)] = self.marked;
             self.beat(true);
             self.sign()
@@ -140,7 +138,8 @@ impl Stand {
             for seat in Seats::ALL {
                 if dice.below(150) == 0 {
                     resumes[seat] = self.due + dice.below(45);
-                    self.firm = if dice.below(2) == 0 { seat.into() } else { Seats::NONE };
+                    self.extra_delays[seat] = dice.below(2) * dice.below(11);
+                    self.own_extra_delay = dice.below(2) * dice.below(11);
                 }
                 if resumes[seat] <= self.due {
                     let age = 2 * seat.index() as i32 - dice.below(5);
@@ -217,10 +216,15 @@ fn a_silent_seat_is_lacked_from_its_first_missing_input_and_nobody_else_is() {
 }
 
 #[test]
-fn a_near_seat_is_lacked_before_it_stalls_the_screen_and_a_firm_one_later() {
-    let (droppable, mut stand) = (Stand::usual().patience(), Stand::usual());
-    stand.firm = seats("7");
-    assert!(droppable + USUAL < 8 && stand.patience() > droppable);
+fn a_near_seat_is_lacked_before_it_stalls_the_screen_and_an_extra_delay_is_all_spare_time() {
+    let patience = |its_extra_delay, own_extra_delay| {
+        let mut stand = Stand { own_extra_delay, ..Stand::usual() };
+        stand.extra_delays[seat(7)] = its_extra_delay;
+        stand.pass(120, "");
+        stand.patience()
+    };
+    assert!(patience(0, 0) + USUAL < 8);
+    assert_eq!([patience(8, 0) - 8, patience(0, 8)], [patience(0, 0); 2]);
 }
 
 #[test]
@@ -277,23 +281,6 @@ fn a_returning_seat_is_vouched_for_only_while_its_stream_keeps_coming_in_time() 
 }
 
 #[test]
-fn a_seat_is_firm_while_no_juror_is_near_and_leaves_for_good() {
-    let mut stand = Stand::usual();
-    let stance = |stand: &mut Stand, own_age, beats| {
-        stand.own_age = own_age;
-        while stand.roll.frame() < stand.due {
-            stand.settle();
-        }
-        stand.pass(beats, "").pop().unwrap().stance
-    };
-    assert_eq!(stance(&mut stand, 20, 2), Stance::Droppable);
-    assert_eq!(stance(&mut stand, 20, 120), Stance::Firm);
-    assert_eq!(stance(&mut stand, 4, 7200), Stance::Droppable);
-    stand.witness.handle_leaving();
-    assert_eq!([stance(&mut stand, 20, 120), stance(&mut stand, 4, 7200)], [Stance::Leaving; 2]);
-}
-
-#[test]
 fn a_window_runs_on_while_frames_stand_still_but_not_without_a_quorum() {
     let mut stand = Stand::usual();
     let mut expired_after = |beats, unheard, has_quorum| {
@@ -336,38 +323,36 @@ fn a_returning_seat_that_is_no_later_than_most_is_in_time_however_far_they_all_a
 }
 
 #[test]
-fn a_stream_that_has_missed_a_deadline_gets_a_short_one_until_it_is_back() {
+fn a_stream_that_has_missed_a_deadline_gets_a_short_one_until_it_is_back_and_a_while_longer() {
     let mut stand = Stand::usual();
     let deadline = |marks: Vec<Mark>| marks.last().unwrap().deadlines.of(seat(7));
     let usual = deadline(stand.pass(1, ""));
     assert_eq!(deadline(stand.pass(12, "7")), 3);
     assert_eq!(stand.witness.lacked(), seats("7"));
-    assert_eq!(deadline(stand.pass(2, "")), usual);
+    assert_eq!([15, 2].map(|beats| deadline(stand.pass(beats, ""))), [3, usual]);
 }
 
 #[test]
 fn one_poor_link_does_not_get_the_deadline_of_a_far_network() {
     let mut stand = Stand::usual();
     (stand.witness.watches[seat(7)].usual, stand.witness.watches[seat(7)].ample) = (6, 9);
-    let deadlines = stand.witness.deadlines(&stand.roll);
+    let deadlines = stand.show(|witness, roll, view| witness.deadlines(roll, view));
     assert_eq!([6, 7].map(|of| deadlines.of(seat(of))), [6, 9]);
 }
 
 #[test]
 fn a_seat_that_was_soon_put_out_again_must_keep_in_time_for_longer() {
-    let beats_to_prove = |(raced, relapses)| {
+    let beats_to_prove = |(raced, relapses_if_short)| {
         let mut stand = Stand::usual();
         stand.roll = Roll::new(Seats::ALL, seats("0123456"));
         stand.pass(20, "7");
         let watch = &mut stand.witness.watches[seat(7)];
-        (watch.returned, watch.counted) = (Some((Frame(100), relapses)), Frame(100) + raced);
+        watch.last_return = witness::Return { frame: Frame(100), relapses_if_short };
+        watch.counted = Frame(100) + raced;
         stand.returning[seat(7)] = Some(0);
         stand.pass(999, "").iter().take_while(|mark| mark.ready.0[seat(7)].is_none()).count() + 1
     };
-    assert_eq!(
-        [(179, Some(0)), (179, Some(2)), (180, Some(2)), (179, None)].map(beats_to_prove),
-        [80, 320, 6, 6]
-    );
+    assert_eq!([(179, 1), (179, 3), (180, 3), (179, 0)].map(beats_to_prove), [80, 320, 6, 6]);
 }
 
 #[test]

@@ -32,10 +32,12 @@ enum Field {
     Ready(Terms),
     Stance(Stance),
     State(Bytes<4>),
+    ExtraDelay(u8),
 }
 
-fn fields(mark: Mark) -> [Field; 8] {
-    let Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state } = mark;
+fn fields(mark: Mark) -> [Field; 9] {
+    let Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state, extra_delay } =
+        mark;
     [
         Field::Deadlines(deadlines),
         Field::Lacked(lacked),
@@ -45,6 +47,7 @@ fn fields(mark: Mark) -> [Field; 8] {
         Field::Ready(ready),
         Field::Stance(stance),
         Field::State(state),
+        Field::ExtraDelay(extra_delay),
     ]
 }
 
@@ -58,6 +61,7 @@ fn with(mark: Mark, field: Field) -> Mark {
         Field::Ready(ready) => Mark { ready, ..mark },
         Field::Stance(stance) => Mark { stance, ..mark },
         Field::State(state) => Mark { state, ..mark },
+        Field::ExtraDelay(extra_delay) => Mark { extra_delay, ..mark },
     }
 }
 

@@ -84,6 +84,7 @@ fn a_claim_travels_with_only_the_changes_of_its_marks_and_no_anchor_beside_a_lin
         ready: vec![(seat(5), 6)].into(),
         stance: Stance::Firm,
         state: Bytes([7; _]),
+        extra_delay: 8,
     };
     let marks = [full, Mark { lacked: seats("7"), ..full }, Mark::default()];
     claim.run.body.marks = marks.map(|value| Span { value, frames: 3 }).into();

@@ -26,6 +26,11 @@ pub trait Evidence {
     fn is_acknowledged(&self, _jurors: Seats, _frame: Frame) -> bool {
         false
     }
+
+    /// The jurors whose next such word should have come by now.
+    fn overdue(&self) -> Seats {
+        Seats::NONE
+    }
 }
 
 /// Evidence as anyone else would have it: signed cells alone, with no stream of this peer's own.
@@ -100,7 +105,7 @@ fn had(roll: &Roll, juror: Seat, seat: Seat, evidence: &impl Evidence) -> Option
         if mark.judges(at, seat) >= frame {
             return Some(!mark.lacked.contains(seat));
         }
-        at = (frame + mark.deadlines.of(seat)).min(evidence.same_before(juror, term, at));
+        at = (frame + mark.reach(seat)).min(evidence.same_before(juror, term, at));
     }
     unreachable!("no deadline is longer than the longest")
 }
@@ -126,9 +131,11 @@ pub struct Count {
 pub fn count(roll: &Roll, evidence: &impl Evidence) -> Result<Count, Waiting> {
     let (mut count, mut waiting) = (Count::default(), Waiting::default());
     for seat in roll.active() {
-        let trusts = |jurors: Seats| {
+        let trusts = |undecided: Seats| {
+            // Even a firm seat waits once nobody who could still have had its input is answering.
+            let is_firm = roll.is_firm(seat) && !(undecided - evidence.overdue()).is_empty();
             evidence.own() == roll.term(seat).map(|term| (seat, term))
-                && (roll.is_firm(seat) || evidence.is_acknowledged(jurors, roll.frame() + 1))
+                && (is_firm || evidence.is_acknowledged(undecided, roll.frame() + 1))
         };
         let streams = match fate(roll, seat, evidence) {
             Fate::Counts(cell) => {

@@ -31,7 +31,7 @@ impl Stand {
 fn a_deadline_is_as_long_as_is_free_and_much_longer_once_a_drop_would_stall_in_any_case() {
     let deadline = |input_delay, (ample, farthest)| {
         let config = Config { input_delay, ..Config::default() };
-        Witness::new(seat(0), &config, Rules::new(120, 10_000)).deadline(ample, farthest)
+        Witness::new(seat(0), &config, Rules::new(120, 10_000)).deadline(ample, farthest, 0)
     };
     let links = [(3, 2), (7, 2), (8, 2), (5, 4), (6, 4), (5, 5), (6, 5), (14, 12)];
     assert_eq!(links.map(|link| deadline(6, link)), [6, 7, 12, 5, 12, 5, 12, 15]);
@@ -42,7 +42,7 @@ fn a_deadline_is_as_long_as_is_free_and_much_longer_once_a_drop_would_stall_in_a
 fn no_link_earns_a_deadline_of_more_than_a_frame_beyond_what_is_tolerated() {
     let mut stand = Stand::usual();
     stand.watch().ample = 30;
-    assert_eq!(stand.witness.deadlines(&stand.roll).of(seat(7)), 11);
+    assert_eq!(stand.show(|witness, roll, view| witness.deadlines(roll, view)).of(seat(7)), 11);
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn what_is_tolerated_goes_by_the_middle_seat() {
 fn a_seat_is_blamed_beyond_the_allowance_and_only_a_long_route_gets_the_cushion_too() {
     let blames = |(usual, age)| {
         let mut stand = Stand::usual();
-        stand.watch().ages = [usual; 10].into();
+        stand.watch().transits = [usual; 10].into();
         stand.signed[seat(7)] = stand.due + 1 - age;
         stand.beat(true);
         stand.watch().waits.unblamed
@@ -110,16 +110,28 @@ fn nobody_is_lacked_until_the_last_twenty_frames_of_the_countdown() {
 }
 
 #[test]
-fn a_firm_seat_is_waited_for_as_long_as_its_budget_allows() {
-    let verdict = |blames| {
-        let mut stand = Stand { firm: seats("7"), ..Stand::usual() };
-        for blamed in ["7", ""].into_iter().cycle().take(blames) {
-            stand.hear(|mark| mark.blamed = seats(blamed));
-        }
-        stand.verdict(7)
+fn across_the_world_an_extra_delay_of_half_the_way_brings_the_deadline_forward() {
+    let witness = Witness::new(seat(0), &Config::default(), Rules::new(120, 10_000));
+    assert_eq!(
+        [0, 4, 5, 8].map(|extra_delay| witness.deadline(10, 8, extra_delay)),
+        [12, 12, 5, 2]
+    );
+}
+
+#[test]
+fn a_juror_to_which_all_seem_far_is_quick_if_four_of_the_other_six_are() {
+    let deadline = |quick: &str| {
+        let mut stand = Stand::usual();
+        stand.witness.watches.0.iter_mut().for_each(|watch| (watch.usual, watch.ample) = (5, 7));
+        let cells = PerSeat::from_fn(|by| {
+            let mut cell = Cell::default();
+            cell.mark.deadlines.set(seat(7), if seats(quick).contains(by) { 5 } else { 12 });
+            Some(cell)
+        });
+        stand.roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
+        stand.show(|witness, roll, view| witness.deadlines(roll, view)).of(seat(7))
     };
-    // The mark says "lacked" at once, of no input yet, so that it needn't change at the deadline.
-    assert_eq!([0, 3, 4].map(verdict), [(20, true), (9, true), (6, true)]);
+    assert_eq!(["123", "1234"].map(deadline), [12, 7]);
 }
 
 #[test]
@@ -142,36 +154,14 @@ fn a_seat_that_is_late_in_a_lenient_spell_has_the_longest_deadline_until_that_en
 #[test]
 fn a_busy_line_puts_off_the_deadline_of_a_stream_that_is_not_late_yet_for_half_a_second() {
     let mut stand = Stand { busy: true, ..Stand::usual() };
+    stand.beat(true);
     assert_eq!(stand.verdict(2).0, 10);
     stand.busy = false;
-    assert_eq!((0..99).take_while(|_| stand.verdict(2).0 == 10).count(), 30);
+    assert_eq!((0..99).take_while(|_| stand.verdict(2).0 == 10).count(), 29);
     stand.verdict(7);
-    stand.busy = true;
+    stand.watch().lacked = true;
+    stand.witness.busy_until = stand.due + 9;
     assert!(stand.verdict(8).1);
-}
-
-#[test]
-fn a_deadline_is_put_off_each_time_that_its_stream_has_kept_crossing_it() {
-    let mut stand = Stand::usual();
-    let mut put_off_after = |crossings| {
-        let watch = stand.watch();
-        (0..crossings).for_each(|_| watch.note_lateness(!watch.late, false));
-        watch.put_off
-    };
-    assert_eq!([5, 1, 2, 1].map(&mut put_off_after), [0, 4, 4, 8]);
-}
-
-#[test]
-fn a_stream_that_lingers_past_its_deadline_gets_a_longer_one_for_as_long_as_it_does_and_is_in_time()
-{
-    let lacked_after = |(age, beats_in_time)| {
-        let mut stand = Stand::usual();
-        assert_eq!((0..99).take_while(|_| stand.verdict(7).1).count(), 14);
-        stand.watch().beats_in_time = beats_in_time;
-        (0..99).for_each(|_| _ = stand.verdict(age));
-        stand.watch().put_off == 0
-    };
-    assert_eq!([(7, 1), (6, 1), (7, -1)].map(lacked_after), [false, true, true]);
 }
 
 #[test]
@@ -179,27 +169,5 @@ fn a_streams_usual_age_and_its_spread_are_those_of_the_last_four_seconds() {
     let mut stand = Stand::usual();
     let watch = stand.watch();
     (0..240).for_each(|beat| watch.sample(beat % 10, true));
-    assert_eq!((watch.ages.len(), watch.usual, watch.ample), (240, 8, 14));
-}
-
-#[test]
-fn a_wait_for_its_jurors_counts_sooner_on_jittery_links() {
-    let counts = |(ample, own_age)| {
-        let mut stand = Stand::usual();
-        stand.pass(1, "");
-        stand.witness.watches.0.iter_mut().for_each(|watch| watch.ample = ample);
-        stand.own_age = own_age;
-        stand.show(|witness, roll, view| witness.take_stance(roll, view));
-        stand.witness.unacknowledged > 0
-    };
-    assert_eq!([(3, 8), (3, 9), (4, 6), (4, 7)].map(counts), [false, true, false, true]);
-}
-
-#[test]
-fn a_seat_stays_firm_for_24_seconds_after_its_waits_however_many_they_were() {
-    let mut stand = Stand { own_age: 20, ..Stand::usual() };
-    stand.pass(239, "");
-    stand.own_age = 4;
-    let firm = stand.pass(2000, "").into_iter().take_while(|mark| mark.stance == Stance::Firm);
-    assert!((22 * 60..=24 * 60).contains(&firm.count()));
+    assert_eq!((watch.transits.len(), watch.usual, watch.ample), (240, 8, 14));
 }

@@ -17,17 +17,13 @@ impl Race {
 #[test]
 fn a_seat_is_charged_what_a_quorum_has_waited_for_it_whenever_each_did() {
     let mut race = Race::full();
-    let budget = race.roll.budget_left(seat(7));
     race.blame("0123", "7").run(5).blame("0123", "");
     assert_eq!(race.roll.charged(), PerSeat([0; _]));
     race.blame("4", "7").run(3);
     assert_eq!(race.roll.charged(), PerSeat([0, 0, 0, 0, 0, 0, 0, 3 * BLAME as u32]));
-    assert_eq!(race.roll.budget_left(seat(7)), budget - 3 * BLAME);
+    assert_eq!(race.roll.owed(seat(7)), 3 * BLAME);
     race.blame("4", "").run(9999);
-    assert_eq!(
-        (race.roll.budget_left(seat(7)), race.roll.charged()[seat(7)]),
-        (budget, 3 * BLAME as u32)
-    );
+    assert_eq!((race.roll.owed(seat(7)), race.roll.charged()[seat(7)]), (0, 3 * BLAME as u32));
 }
 
 #[test]
@@ -50,13 +46,13 @@ fn the_blame_of_seats_that_have_left_does_not_make_up_a_quorum() {
 #[test]
 fn a_seat_that_has_spent_its_budget_sits_out_for_longer_each_time() {
     let mut race = Race::full();
-    let budget = race.say("0123456", ready(7, 0)).roll.budget_left(seat(7));
+    race.say("0123456", ready(7, 0));
     let offences = [(); 4].map(|()| {
         let raced = race.blame("01234", "7").frames_until(false);
         (raced, race.blame("01234", "").frames_until(true))
     });
     let [first, second, ..] = offences.map(|(raced, _)| raced);
-    assert_eq!([first, second], [budget / BLAME + 1, 2], "it comes back on probation");
+    assert_eq!([first, second], [30 / BLAME + 1, 2], "it comes back on probation");
     assert_eq!(offences.map(|(_, sat_out)| sat_out), [90, 960, 3840, 3840]);
 }
 
@@ -65,7 +61,7 @@ fn blame_that_comes_while_a_seat_sits_out_does_not_shorten_its_probation() {
     let left = |late_blames| {
         let mut race = Race::full();
         race.blame("01234", "7").frames_until(false);
-        race.run(late_blames).roll.budget_left(seat(7))
+        race.run(late_blames).roll.owed(seat(7))
     };
     assert_eq!([1, 2, 3].map(left), [left(0); 3]);
 }

@@ -1,0 +1,190 @@
+//! This peer's own line, and what it does about that: a poor line takes an *extra delay*, and a seat
+//! with nobody near turns *firm*.
+//!
+//! Only what nearly all links show at once is put down to the line, so no few seats can add to
+//! another's delay. A *trip* is the time since the newest input that a juror has acknowledged was
+//! signed. All spans are in frames.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::base::sorted;
+use crate::base::time::{Beat, FRAME};
+use crate::protocol::roll::{BLAME, Roll};
+use crate::{Config, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
+
+/// The seconds for which a gap in the line is remembered.
+const MEMORY: usize = 20;
+/// A gap this long is a spike, which can make an input late. Half as long, it is a clump.
+const SPIKE: i32 = 4;
+/// What a trip takes beyond the link's round trip: the juror's next report, and this peer's next beat.
+const TURNAROUND: i32 = 2;
+/// A seat keeps waiting for its jurors once it has done so this often, in more than one beat of as many.
+const WAIT: i32 = 16;
+
+/// What the line is shown in each beat.
+pub struct Echoes {
+    /// The frame that is due to be signed now, at the fixed delay.
+    pub due: Frame,
+    /// The trip of each juror that has acknowledged anything.
+    pub trips: PerSeat<Option<i32>>,
+    /// The mean round trip of each link, as it is now.
+    pub round_trips: PerSeat<Option<Duration>>,
+    /// How long it is since a datagram came from anyone.
+    pub silence: Duration,
+    /// The jurors whose newest marks say that they lack this seat's inputs.
+    pub lacking: Seats,
+    /// The screen is waiting for nothing but a juror's word on one of those.
+    pub is_stalled: bool,
+    /// This peer has signed all that was due, so a long trip is not of its own making.
+    pub is_signing: bool,
+    /// The extra delay at which the others can drop an input of this seat's without a stall.
+    pub to_drop_freely: i32,
+}
+
+#[derive(Debug, Default)]
+pub struct Line {
+    allowance: i32,
+    most_extra_delay: i32,
+    beat: Beat,
+    /// The least that each link's mean round trip has been in the race. No spike or queue adds to it.
+    best: PerSeat<Option<Duration>>,
+    /// The longest gap of each recent second, newest first.
+    gaps: VecDeque<i32>,
+    /// For how many beats running all trips have been a spike too long, while datagrams kept coming.
+    held_up: i32,
+    /// Each wait for the jurors that no gap explains adds [`WAIT`], and each other beat takes 1 away.
+    waits: i32,
+    /// The extra delay that it keeps until its line is smooth and its debt to the others forgiven.
+    amends: i32,
+    extra_delay: i32,
+    is_firm: bool,
+    overdue: Seats,
+}
+
+fn whole_frames(span: Duration) -> i32 {
+    span.div_duration_f32(FRAME) as i32
+}
+
+impl Line {
+    pub fn new(config: &Config) -> Line {
+        let (allowance, most_extra_delay) = (config.allowance(), config.max_extra_delay.into());
+        Line { allowance, most_extra_delay, gaps: [0; MEMORY].into(), ..Line::default() }
+    }
+
+    /// How many frames ahead of the fixed delay this peer signs.
+    pub fn extra_delay(&self) -> i32 {
+        self.extra_delay
+    }
+
+    /// Whether no juror is near enough to wait for.
+    pub fn is_firm(&self) -> bool {
+        self.is_firm
+    }
+
+    /// The jurors whose acknowledgements are later than those of the near ones should be.
+    pub fn overdue(&self) -> Seats {
+        self.overdue
+    }
+
+    pub fn handle_beat(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
+        self.beat = self.beat.next();
+        let is_new_second = self.beat.is_every(FRAMES_PER_SECOND as u32);
+        if is_new_second {
+            self.gaps.pop_back();
+            self.gaps.push_front(0);
+        }
+        self.measure(me, roll, heard);
+        let jurors = roll.active().without(me);
+        // Any nearer ones may all be liars.
+        let usual = sorted(jurors.iter().filter_map(|juror| self.usual_trip(juror)));
+        let patience = usual.get(roll.members().len() - roll.quorum()).map(|it| it + TURNAROUND);
+        self.overdue = jurors.filter(|juror| patience.is_some() && heard.trips[juror] > patience);
+        // Trust is no answer to a poor line: that is just where it would be undone.
+        let is_far = usual.first().is_some_and(|&it| it > self.allowance + self.extra_delay);
+        self.is_firm = is_far || self.keeps_waiting() && !self.is_rough();
+        let is_in_debt = roll.owed(me) >= BLAME;
+        let amends = match () {
+            () if self.common_gap() >= SPIKE => heard.to_drop_freely,
+            () if is_in_debt && self.has_spiked() => heard.to_drop_freely,
+            () if self.is_rough() && self.keeps_waiting() && !is_far => SPIKE,
+            () if self.is_rough() && is_in_debt => heard.to_drop_freely.min(SPIKE),
+            () => 0,
+        };
+        self.amends = if self.is_rough() || is_in_debt { self.amends.max(amends) } else { 0 };
+        // It is taken at once, and given back too slowly to feel.
+        let kept = self.extra_delay - i32::from(is_new_second);
+        self.extra_delay = self.needed().max(kept).min(self.most_extra_delay);
+    }
+
+    fn measure(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
+        let is_racing = heard.due > Frame(0);
+        for (seat, &now) in heard.round_trips.iter() {
+            // The first measures of a link leave out most of its jitter.
+            self.best[seat] = now.into_iter().chain(self.best[seat].filter(|_| is_racing)).min();
+        }
+        self.waits = (self.waits - 1).max(0);
+        let jurors = roll.active().without(me);
+        let Some(excess) = self.excess(jurors, heard).filter(|_| is_racing && heard.is_signing)
+        else {
+            return;
+        };
+        // Silence tells only of the way in. Trips tell of the way out too, but vary more.
+        let silence = whole_frames(heard.silence);
+        self.gaps[0] = self.gaps[0].max(silence).max(excess - (SPIKE - 1)).max(roll.drops(me));
+        self.held_up = if excess >= SPIKE && silence == 0 { self.held_up + 1 } else { 0 };
+        // A liar's word is no use if its marks say otherwise.
+        let trip = (jurors - heard.lacking).iter().filter_map(|juror| heard.trips[juror]).min();
+        if excess <= 0 && (heard.is_stalled || trip > Some(self.allowance + self.extra_delay)) {
+            self.waits = (self.waits + WAIT + 1).min(2 * WAIT * WAIT);
+        }
+    }
+
+    fn usual_trip(&self, juror: Seat) -> Option<i32> {
+        Some(whole_frames(self.best[juror]? + FRAME / 2) + TURNAROUND)
+    }
+
+    /// How much longer than usual the trips of all the `jurors` are. Of six or more, one may lie that
+    /// it is not so. With only one, nobody can tell whose line it is.
+    fn excess(&self, jurors: Seats, heard: &Echoes) -> Option<i32> {
+        let of = |juror| Some(heard.trips[juror]? - self.usual_trip(juror)?);
+        let excesses = sorted(jurors.iter().map(|juror| of(juror).unwrap_or(0)));
+        excesses.get(usize::from(jurors.len() >= 6)).copied().filter(|_| jurors.len() >= 2)
+    }
+
+    fn keeps_waiting(&self) -> bool {
+        self.waits > WAIT * WAIT
+    }
+
+    fn has_spiked(&self) -> bool {
+        self.gaps.iter().any(|&gap| gap >= SPIKE)
+    }
+
+    /// The third longest. One gap can fall in two seconds, and is no reason to expect another.
+    fn common_gap(&self) -> i32 {
+        let mut gaps: [i32; MEMORY] = std::array::from_fn(|second| self.gaps[second]);
+        *gaps.select_nth_unstable(MEMORY - 3).1
+    }
+
+    fn is_rough(&self) -> bool {
+        self.has_spiked() || self.common_gap() >= SPIKE / 2
+    }
+
+    /// No trouble earns more than two spikes' worth, since what is longer is dropped at no cost to the
+    /// others. A seat that is beyond the allowance from everyone also needs to come within half of it.
+    fn needed(&self) -> i32 {
+        let for_spikes = match self.common_gap() {
+            // A queue or a longer route won't pass, and would have it suspended within half a second.
+            _ if self.held_up > self.allowance => self.gaps[0].max(self.gaps[1]).max(SPIKE),
+            gap @ SPIKE.. => gap,
+            _ => 0,
+        };
+        let nearest = self.best.0.iter().flatten().min();
+        let one_way = nearest.map_or(0, |&round_trip| whole_frames((round_trip + FRAME) / 2));
+        let for_distance = if one_way > self.allowance { one_way - self.allowance / 2 } else { 0 };
+        for_distance + for_spikes.max(self.amends).min(2 * SPIKE)
+    }
+}
+
+#[cfg(test)]
+mod tests;

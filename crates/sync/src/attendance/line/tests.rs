@@ -1,0 +1,154 @@
+//! What seat 0 of eight does about its line, and what the others can't make it do.
+
+use std::time::Duration;
+
+use super::{Echoes, Line};
+use crate::Config;
+use crate::base::time::FRAME;
+use crate::fixture::*;
+use crate::protocol::roll::Rules;
+
+struct Stand {
+    line: Line,
+    roll: Roll,
+    due: Frame,
+    /// The round trip to each seat, in frames.
+    round_trips: PerSeat<u32>,
+    lacking: Seats,
+    to_drop_freely: i32,
+}
+
+impl Stand {
+    /// A second into the race, with seat 1 `near` and the rest `far`.
+    fn new(config: &Config, near: u32, far: u32) -> Stand {
+        let mut stand = Stand {
+            line: Line::new(config),
+            roll: Roll::new(Seats::ALL, Seats::ALL),
+            due: FIRST_FRAME,
+            round_trips: PerSeat::from_fn(|it| if it == seat(1) { near } else { far }),
+            lacking: Seats::NONE,
+            to_drop_freely: 1,
+        };
+        stand.pass(150);
+        stand
+    }
+
+    fn usual() -> Stand {
+        Stand::new(&Config::default(), 2, 9)
+    }
+
+    /// A beat in which the acknowledgements of `slow` are `late`, and nothing has come for `silence`.
+    fn beat(&mut self, slow: &str, late: i32, silence: i32) {
+        self.due = self.due + 1;
+        let late = |it| if seats(slow).contains(it) { late } else { 0 };
+        let heard = Echoes {
+            due: self.due,
+            trips: PerSeat::from_fn(|it| Some(self.round_trips[it] as i32 + 1 + late(it))),
+            round_trips: PerSeat::from_fn(|it| {
+                (it != seat(0)).then(|| FRAME * self.round_trips[it])
+            }),
+            silence: FRAME * silence as u32 + Duration::from_millis(1),
+            lacking: self.lacking,
+            is_stalled: false,
+            is_signing: true,
+            to_drop_freely: self.to_drop_freely,
+        };
+        self.line.handle_beat(seat(0), &self.roll, &heard);
+    }
+
+    fn pass(&mut self, beats: i32) -> i32 {
+        (0..beats).for_each(|_| self.beat("", 0, 0));
+        self.line.extra_delay()
+    }
+
+    /// Its line holds everything for so many frames. Gives the extra delay two seconds later.
+    fn spike(&mut self, frames: i32) -> i32 {
+        (1..=frames).for_each(|late| self.beat("1234567", late, late));
+        self.pass(120 - frames)
+    }
+
+    /// All the others blame it twice.
+    fn charge(&mut self) {
+        for blamed in ["0", ""] {
+            let cell = Cell { value: 0, mark: Mark { blamed: seats(blamed), ..Mark::default() } };
+            self.roll.step(&PerSeat([Some(cell); _]), Rules::new(120, 10_000), &mut Vec::new());
+        }
+    }
+}
+
+#[test]
+fn the_third_spike_brings_a_delay_as_long_as_it_which_is_given_back_once_they_end() {
+    let mut stand = Stand::usual();
+    assert_eq!([6, 20, 7].map(|frames| stand.spike(frames)), [0, 0, 6]);
+    assert_eq!([20, 20].map(|frames| stand.spike(frames)), [7, 8]);
+    assert_eq!([12, 5, 15].map(|seconds| stand.pass(60 * seconds) > 0), [true, true, false]);
+}
+
+#[test]
+fn the_settings_cap_the_delay() {
+    let delay = |max_extra_delay| {
+        let mut stand = Stand::new(&Config { max_extra_delay, ..Config::default() }, 2, 9);
+        [20; 4].map(|frames| stand.spike(frames))[3]
+    };
+    assert_eq!([0, 3, 10].map(delay), [0, 3, 8]);
+}
+
+#[test]
+fn one_spike_is_enough_if_it_made_the_others_wait_but_their_word_alone_is_not() {
+    let mut stand = Stand { to_drop_freely: 7, ..Stand::usual() };
+    stand.charge();
+    assert_eq!([stand.pass(600), stand.spike(18), stand.pass(3000)], [0, 7, 7]);
+}
+
+#[test]
+fn five_jurors_can_not_give_it_a_delay_and_one_can_not_deny_it() {
+    let delay = |slow| {
+        let mut stand = Stand { to_drop_freely: 7, ..Stand::usual() };
+        stand.charge();
+        (0..600).for_each(|beat| stand.beat(slow, beat % 40, 0));
+        stand.line.extra_delay()
+    };
+    assert_eq!(["12345", "123456"].map(delay), [0, 8]);
+}
+
+#[test]
+fn in_a_duel_nobody_can_tell_whose_line_it_is() {
+    let mut stand = Stand { roll: Roll::new(seats("01"), seats("01")), ..Stand::usual() };
+    assert_eq!([9; 4].map(|frames| stand.spike(frames)), [0; 4]);
+}
+
+#[test]
+fn a_seat_is_firm_beyond_100_ms_of_round_trip_and_takes_a_delay_beyond_the_allowance() {
+    let line = |near| Stand::new(&Config::default(), near, 20).line;
+    assert_eq!([6, 7].map(|near| line(near).is_firm()), [false, true]);
+    assert_eq!([16, 18].map(|near| line(near).extra_delay()), [0, 5]);
+}
+
+#[test]
+fn neither_spikes_nor_a_queue_make_it_firm() {
+    let mut stand = Stand::new(&Config { max_extra_delay: 0, ..Config::default() }, 6, 9);
+    for late in (0..600).map(|beat| beat % 30).chain([20; 600]) {
+        stand.round_trips[seat(1)] = 6 + late as u32;
+        stand.beat("234567", late, 0);
+        assert!(!stand.line.is_firm());
+    }
+}
+
+#[test]
+fn it_turns_firm_if_its_only_near_juror_stops_answering_or_belies_its_answers() {
+    let (mut silent, mut belied) =
+        (Stand::usual(), Stand { lacking: seats("1"), ..Stand::usual() });
+    (0..60).for_each(|late| silent.beat("1", late, 0));
+    assert_eq!((belied.pass(60), silent.line.extra_delay()), (0, 0));
+    assert!(silent.line.is_firm() && belied.line.is_firm());
+}
+
+#[test]
+fn a_juror_is_overdue_a_little_after_the_fourth_nearest_should_have_answered() {
+    let overdue = |late| {
+        let mut stand = Stand::usual();
+        stand.beat("1234567", late, 0);
+        stand.line.overdue()
+    };
+    assert_eq!([3, 4, 11].map(overdue), ["", "234567", "1234567"].map(seats));
+}
