@@ -141,6 +141,9 @@ impl PartKind {
     ];
     /// The kinds that a session sends all the time, and that can be altered without leaving a proof.
     pub(crate) const CONSTANT: &[PartKind] = &[Kind::Report, Kind::Mark];
+    /// The kinds that a quorum is counted by. They are rare, so a rule for one is seldom drawn by chance.
+    pub(crate) const COUNTED: &[PartKind] =
+        &[Kind::Vote, Kind::Vote, Kind::Polka, Kind::Complaint, Kind::Halt, Kind::Checkpoint];
     /// The kinds that the search makes up. A naming takes honest complaints, which twins can bring about.
     pub(crate) const INVENTED: &[PartKind] = &[
         Kind::JoinRequest,

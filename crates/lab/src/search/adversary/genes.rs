@@ -10,7 +10,7 @@ const ACTIONS: &[Action] = {
     use Action::*;
     &[
         Drop, Drop, Hold, Bunch, Alter, Alter, Alter, Alter, Invent, Invent, Invent, Replay,
-        Mirror, Ignore,
+        Mirror, Mirror, Mirror, Hold, Ignore,
     ]
 };
 
@@ -63,6 +63,8 @@ impl Table {
         let action = draw.one_of(ACTIONS);
         let part = match action {
             Action::Invent => draw.one_of(PartKind::INVENTED),
+            Action::Mirror if draw.chance(0.8) => draw.one_of(PartKind::COUNTED),
+            _ if draw.chance(0.3) => draw.one_of(PartKind::COUNTED),
             Action::Alter if draw.chance(0.7) => draw.one_of(PartKind::CONSTANT),
             Action::Drop | Action::Hold | Action::Bunch if draw.chance(0.6) => {
                 draw.one_of(&[PartKind::Any, PartKind::Inputs, PartKind::Inputs])
