@@ -72,6 +72,10 @@ impl Attendance {
         undone
     }
 
+    pub fn handle_standstill(&mut self, evidence: &impl Evidence) {
+        self.history.note_sure(evidence);
+    }
+
     /// Gives the first decided frame that the ruling undoes.
     pub fn handle_ruling(&mut self, enacted: &Enacted) -> Option<Frame> {
         match &enacted.ruling {

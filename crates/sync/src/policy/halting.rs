@@ -52,6 +52,12 @@ pub fn has_company(facts: &Facts) -> bool {
     punctual.len() >= facts.log().quorum()
 }
 
+/// Whether it may have to complain, halt or strike.
+pub fn is_stalled(facts: &Facts) -> bool {
+    let behind = facts.pacer.due() - facts.history().confirmed();
+    facts.halts().is_stopped() || behind >= allowance(facts) + OVERDUE / 2
+}
+
 /// The seats that have kept a frame undecided for too long.
 fn lost(facts: &Facts) -> Seats {
     let (history, standstill) = (facts.history(), facts.consensus.standstill());
@@ -59,7 +65,7 @@ fn lost(facts: &Facts) -> Seats {
     // After an outage on this side, far streams come back later than near ones, and later still with a gap.
     let is_sound = || has_company(facts) && standstill.has_had_company(OVERDUE / 2);
     let stuck_for = |frame: Frame| facts.pacer.due() - frame - allowance(facts);
-    if stuck_for(history.confirmed()) < OVERDUE / 2 || !(is_sound() || standstill.is_hopeless()) {
+    if !is_stalled(facts) || !(is_sound() || standstill.is_hopeless()) {
         return Seats::NONE;
     }
     // A strike needs four crossings, and can't be ruled until the silent are out of touch. So where verdicts

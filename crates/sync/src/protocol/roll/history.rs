@@ -28,6 +28,8 @@ pub struct History {
     decisions: Vec<Made>,
     /// The frames in which this peer's own input counted on trust, and no juror has yet signed for it.
     on_trust: VecDeque<Frame>,
+    /// A frame that it is known to be [`sure`](Self::sure) of.
+    proven: Option<Frame>,
     waiting: Waiting,
 }
 
@@ -40,6 +42,7 @@ impl History {
             amended: 0,
             decisions: Vec::new(),
             on_trust: VecDeque::new(),
+            proven: None,
             waiting: Waiting::default(),
         }
     }
@@ -68,11 +71,17 @@ impl History {
     /// A juror decides a frame before it has signed its verdicts, so this can be a little further back.
     pub fn sure(&self, evidence: &impl Evidence) -> Frame {
         let first = (self.confirmed() - Deadlines::LONGEST).max(self.rolls[0].frame());
+        let first = self.proven.map_or(first, |proven| proven.max(first));
         let is_last = |&frame: &Frame| {
             let roll = self.before(frame + 1, evidence);
             roll.is_none_or(|roll| count(&roll, &Public(evidence)).is_err())
         };
         (first.0..self.frame().0).map(Frame).find(is_last).unwrap_or(self.frame())
+    }
+
+    /// Remembers what it is sure of. A stall asks that for each datagram, and it takes thirty counts.
+    pub fn note_sure(&mut self, evidence: &impl Evidence) {
+        self.proven = Some(self.sure(evidence));
     }
 
     /// The roll that `frame` went by.
@@ -221,6 +230,7 @@ impl History {
         (self.present, self.amended) = (Roll::clone(&self.rolls[self.rolls.len() - 1]), 0);
         self.decisions.retain(|&(at, _)| at < frame);
         self.on_trust.retain(|&trusted| trusted < frame);
+        self.proven = None;
     }
 }
 
