@@ -14,12 +14,14 @@ pub mod routes;
 pub mod scheduler;
 mod send;
 mod serve;
+mod shares;
 mod spacing;
 #[cfg(test)]
 mod tests;
 pub mod uplink;
 mod whereabouts;
 
+use std::mem::discriminant;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -30,7 +32,7 @@ use crate::protocol::message::{Message, MessageId};
 use crate::protocol::packet::{Need, Part, Parts, Redundancy, Report, claimed_sender};
 use crate::protocol::run::MAX_RUN;
 use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
-use crate::{Bytes, Change, Frame, LinkStats, PerSeat, Seat, Seats, Stats};
+use crate::{Bytes, Change, Frame, LinkStats, PerSeat, Seat, Seats, Stats, Time};
 use bloat::Bloat;
 use downlink::{Downlink, FULL};
 use gossip::{Gossip, Slot};
@@ -133,6 +135,18 @@ impl Network {
             self.downlink.handle_datagram(from, stamp, arrived.session, now);
         }
         Some(Datagram { from, stamp, is_newest: arrival != Arrival::Overtaken, parts })
+    }
+
+    pub fn handle_part(&mut self, from: Seat, arrived: Time) {
+        self.links.get_mut(from).into_iter().for_each(|link| link.handle_part(arrived));
+    }
+
+    /// Sends `part` once, ahead of all but this peer's inputs, in place of any of its kind that has yet to go.
+    pub fn handle_urgent(&mut self, to: Seat, part: Part) {
+        if let Some(link) = self.links.get_mut(to) {
+            link.owed.urgent.retain(|older| discriminant(older) != discriminant(&part));
+            link.owed.urgent.push(part);
+        }
     }
 
     /// Takes how late a seat's own input was, in a first datagram that stands for so many beats.
@@ -248,7 +262,7 @@ impl Network {
     }
 
     pub fn handle_receipts(&mut self, from: Seat, receipts: Vec<Bytes<4>>) {
-        receipts.into_iter().for_each(|receipt| self.gossip.take_receipt(from, receipt));
+        self.gossip.take_receipts(from, receipts);
     }
 
     /// Checkpoint votes before `frame` no longer matter to anyone.

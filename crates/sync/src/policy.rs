@@ -5,6 +5,7 @@
 pub mod diagnosis;
 pub mod ending;
 pub mod explain;
+pub mod forks;
 pub mod halting;
 pub mod intake;
 pub mod obstacles;

@@ -10,6 +10,21 @@ use crate::base::time::{FRAME, Micros};
 use crate::protocol::DELTA;
 use crate::protocol::mark::Deadlines;
 
+// The search for forks.
+
+/// Beats between two digests to one peer, and two mentions of an address.
+pub const DIGEST_BEATS: u32 = 20;
+
+const _: () = {
+    let period = FRAME.as_micros() * DIGEST_BEATS as u128;
+    assert!(
+        period < DELTA.as_micros(),
+        "a digest must leave before its receiver can know it is stuck"
+    );
+    let kept = FRAME.as_micros() * ROLLS_KEPT as u128;
+    assert!(kept > 5 * DELTA.as_micros(), "a search must find the rolls of the fork");
+};
+
 // How far ahead and how far back, in frames.
 
 /// How far the race clock, and the button with it, runs on through a stall before it marks time.
@@ -18,8 +33,8 @@ pub const CLOCK_LEAD: i32 = 60;
 pub const MOST_UNPLAYED: i32 = 1024;
 /// Inputs further ahead of the decided frame are not stored.
 pub const MOST_AHEAD: i32 = 60 * FRAMES_PER_SECOND;
-/// Settled frames keep their rolls this long, to compare digests and to see what a strike undoes.
-pub const ROLLS_KEPT: i32 = 180;
+/// Settled frames keep their rolls this long, to search for forks and to see what a strike undoes.
+pub const ROLLS_KEPT: i32 = 150;
 /// Settled inputs are kept this long for peers that fall behind.
 pub const INPUTS_KEPT: i32 = 15 * FRAMES_PER_SECOND;
 /// The most frames of inputs that are asked for instead of a snapshot.
@@ -51,19 +66,13 @@ pub const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 pub const PIECES_IN_FLIGHT: usize = 40;
 /// How long a peer waits for more offers of a snapshot, and for the next piece of an outdated one.
 pub const FETCH_PATIENCE: Duration = Duration::from_millis(1500);
-/// A snapshot that nobody has asked for in this long is no longer being served.
-pub const SERVING: Duration = Duration::from_secs(3);
 
 const _: () = {
     assert!(FETCH_PATIENCE.as_millis() > 2 * LONGEST_ROUND_TRIP.as_millis(), "one loss is allowed");
-    assert!(SERVING.as_millis() > FETCH_PATIENCE.as_millis(), "the fetcher must give up first");
 };
 
 // The end of a race.
 
-/// How long the finish waits for a seat that hasn't agreed on the last frame. That is time for a
-/// repair, or for an equivocation to come to light.
-pub const LAST_WORD: Duration = Duration::from_millis(1500);
 /// How long a peer with the result in hand goes on trying to reach the last frame itself.
 pub const CATCH_UP: Duration = Duration::from_secs(3);
 /// How long a leaver stays unless the log removes it: to be removed and to see who has just gone, and at most.
@@ -78,5 +87,5 @@ const _: () = {
         "so long a ruling takes"
     );
     assert!(LEAVING.end.as_millis() + round_trip < 20_000, "a leaver is gone within 20 s");
-    assert!(WINDOW_SLACK.as_millis() > LAST_WORD.as_millis() + 3 * round_trip, "and the end");
+    assert!(WINDOW_SLACK.as_millis() > 5 * DELTA.as_millis() + 3 * round_trip, "and the end");
 };

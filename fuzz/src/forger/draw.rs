@@ -38,15 +38,17 @@ pub enum Kind {
     Junk,
     Fragment,
     Address,
+    Trail,
+    Prints,
 }
 
 impl Kind {
     #[rustfmt::skip]
-    pub const ALL: [Kind; 24] = {
+    pub const ALL: [Kind; 26] = {
         use Kind::*;
         [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
          Naming, Halt, Presence, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk, Fragment,
-         Address]
+         Address, Trail, Prints]
     };
 }
 
@@ -70,6 +72,11 @@ impl Draw<'_, '_> {
             }
             Kind::Same => Part::Same(self.seat(), self.frame(), self.hash()),
             Kind::Digest => Part::Digest(self.frame(), self.hash()),
+            Kind::Trail => Part::Trail(self.frame(), self.list(Self::hash)),
+            Kind::Prints => {
+                let seat = self.seat();
+                Part::Prints(self.frame(), vec![(seat, self.term(seat), self.list(Self::hash))])
+            }
             Kind::Have => Part::Have(self.list(Self::hash)),
             Kind::Ruled => Part::Ruled(Box::new(self.certificate(Self::vote))),
             Kind::Offer => Part::Offer(self.offer().map(Box::new)),

@@ -242,6 +242,8 @@ PART = enum(
     fragment=row(raw(4), U8, vec(U8)),
     address=row(SEAT, enum(v4=row(raw(4), U16), v6=row(raw(16), U16))),
     skipped=None,
+    trail=row(FRAME, vec(raw(2))),
+    prints=row(FRAME, vec(row(SEAT, U8, vec(raw(2))))),
 )
 SETUP = row(U8, U8, U16, U64, TEXT, HASH)
 

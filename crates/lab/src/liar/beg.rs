@@ -3,7 +3,7 @@
 use skidline_sync::wire::{FIRST_FRAME, Held, Need, Part, PieceId, Redundancy, Relays};
 use skidline_sync::{PerSeat, Seats};
 
-use super::{Cheat, Letter, Turn};
+use super::{Cheat, Letter, Turn, claims};
 
 /// More pieces than a peer can send between two requests.
 const PIECES: u32 = 24;
@@ -14,7 +14,7 @@ pub(super) struct Beg;
 
 impl Cheat for Beg {
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
-        letter.parts.retain(|part| !matches!(part, Part::Have(_) | Part::Digest(..)));
+        letter.parts.retain(|part| !matches!(part, Part::Have(_)) && !claims::is_search(part));
         let Some(Part::Report(report)) = letter.parts.first_mut() else { return };
         // It must hear of rulings from someone, or it would stop racing.
         if turn.victims.contains(letter.to) {
@@ -26,6 +26,12 @@ impl Cheat for Beg {
         report.relays = Relays { needed: Seats::ALL, standby: Seats::ALL };
         (report.unanchored, report.heard) = (Seats::ALL, Seats::ALL);
         letter.parts.push(Part::Digest(held[letter.to], Default::default()));
+        // Each of these is answered with a claim, and the fattest that there is will be its own.
+        let me = turn.forger.me;
+        let prints = vec![(me, turn.forger.terms[me], vec![Default::default()])];
+        letter
+            .parts
+            .extend((turn.now.0 / 100_000 % 2 == 0).then(|| Part::Prints(held[me], prints)));
         if let Some(certificate) = &turn.forger.newest_certificate {
             let pieces = (0..PIECES).map(|index| PieceId { level: 0, index }).collect();
             letter.parts.push(Part::Ask(certificate.body.frame, pieces));

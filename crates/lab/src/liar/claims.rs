@@ -84,6 +84,11 @@ pub(super) fn stream_of(part: &Part) -> Option<Seat> {
     }
 }
 
+/// Whether `part` is a step of the search for forks.
+pub(super) fn is_search(part: &Part) -> bool {
+    matches!(part, Part::Digest(..) | Part::Trail(..) | Part::Prints(..))
+}
+
 /// The last frame of the stream of `seat` that a letter carries.
 pub(super) fn newest_in(letter: &Letter, seat: Seat) -> Option<Frame> {
     let last = |part: &Part| match part {

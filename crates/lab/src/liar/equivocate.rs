@@ -77,7 +77,7 @@ impl Cheat for Equivocate {
                     letter.parts.extend(parts);
                 }
                 Some(seat) if misled && turn.gang.contains(seat) => {}
-                _ if misled && matches!(part, Part::Digest(..)) || incriminates(&part) => {}
+                _ if misled && claims::is_search(&part) || incriminates(&part) => {}
                 _ => letter.parts.push(part),
             }
         }

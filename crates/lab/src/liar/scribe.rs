@@ -141,9 +141,7 @@ impl Cheat for Scribe {
         let Some(newest) = forger.sent.claim() else { return };
         self.parting.take_if(|parting| parting.term() != newest.term());
         let parting = self.parting.get_or_insert_with(|| newest.clone());
-        letter
-            .parts
-            .retain(|part| self.hand != Hand::LinkFork || !matches!(part, Part::Digest(..)));
+        letter.parts.retain(|part| self.hand != Hand::LinkFork || !claims::is_search(part));
         if let Some(held) = forger.acknowledged(letter.to)
             && claims::remove(letter, forger.me)
         {

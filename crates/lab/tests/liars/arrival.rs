@@ -93,6 +93,25 @@ fn aim(lie: Lie) -> Aim {
     let asked = ("it is asked for pieces", Answer(|_, it| matches!(it, Part::Ask(..))));
     match lie {
         Lie::Equivocate | Lie::SplitFarewell | Lie::LinkFork => Aim::new(&[proof]),
+        Lie::QuietFork | Lie::HideFork => Aim::new(&[proof]),
+        Lie::PadTerms => Aim::new(&[(
+            "its cells are held in a spare term, far ahead of the race",
+            State(|at| at.liars().any(|liar| at.held(liar) - at.due() > 600)),
+        )])
+        .keys("at_s = 1, frames = 600"),
+        Lie::Siphon => Aim::new(&[(
+            "its request for every stream, and for a spare term of its own, is kept",
+            State(|at| at.reports(|it, its| its.relays.needed == Seats::ALL && its.term(it) == 1)),
+        )]),
+        Lie::Abstain => Aim::new(&[(
+            "it has no vote on a checkpoint, unless it is caught forking first",
+            State(has_no_vote),
+        )]),
+        Lie::Grind => Aim::new(&[(
+            "thousands of its claims are held, and its link has had all the work that it may",
+            State(|at| is_suspect(at) && at.liars().any(|liar| at.held(liar) - at.due() > 2000)),
+        )])
+        .keys("at_s = 1, others = [0]"),
         Lie::FrameAhead => Aim::new(&[(
             "its report of inputs that are yet to be signed is kept",
             State(|at| at.reports(|_, its| its.held.of(at.me()) - at.due() > at.frames() / 2)),
@@ -372,6 +391,15 @@ fn is_vouched_for(at: &Moment) -> bool {
 }
 
 /// Old inputs go first, and several beggars' leave no room for pieces.
+/// Halfway to the next checkpoint, every honest vote has long been kept.
+fn has_no_vote(at: &Moment) -> bool {
+    let frame = at.due() - at.due().0.rem_euclid(120);
+    let voters = at.kept.iter().filter_map(checkpoint).filter(|(_, its)| its.frame == frame);
+    let voters: Seats = voters.map(|(by, _)| by).collect();
+    let is_missed = !voters.is_empty() && at.liars().any(|liar| !voters.contains(liar));
+    at.due() - frame > 60 && is_missed || at.kept.iter().any(|it| is_proof(at, it))
+}
+
 fn is_alms(at: &Moment, part: &Part) -> bool {
     matches!(part, Part::Piece(..)) || matches!(part, Part::Inputs(it) if at.due() - it.last() > 60)
 }
@@ -470,7 +498,7 @@ fn is_undoing(at: &Moment) -> bool {
 fn is_early_finish(at: &Moment, part: &Part) -> bool {
     let ruling = vote(part).filter(|it| at.is_liar(it.seat)).and_then(|it| it.body.ballot.value());
     let Some(Ruling::End(Outcome::Finished { frame, .. }, _)) = ruling else { return false };
-    at.is_racing() && frame.0 % 120 == 0
+    matches!(at.node.status(), Status::Countdown | Status::Racing) && frame.0 % 120 == 0
 }
 
 fn is_wrong_state(at: &Moment, part: &Part) -> bool {

@@ -5,6 +5,7 @@ mod adversary;
 mod arrival;
 mod attacks;
 mod findings;
+mod forks;
 mod plans;
 mod race;
 mod returns;

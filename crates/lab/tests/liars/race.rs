@@ -176,10 +176,16 @@ impl Race {
         })
     }
 
-    pub fn checked(Finished { record, hung, .. }: Finished, plan: Plan) -> Race {
+    /// Demands only that every promise held.
+    pub fn held(Finished { record, hung, .. }: Finished, plan: Plan) -> Race {
         let race = Race { report: Report::of(&record).unwrap(), record, plan };
         assert!(race.report.verdict.all_held(), "{}", race.report.verdict);
         assert_eq!(hung, Seats::NONE);
+        race
+    }
+
+    pub fn checked(finished: Finished, plan: Plan) -> Race {
+        let race = Race::held(finished, plan);
         for fault in race.plan.scenario.faults.iter().filter(|fault| fault.lie.is_some()) {
             for liar in fault.seats {
                 let tried =

@@ -10,6 +10,7 @@ use std::time::Duration;
 use super::link::Link;
 use super::resend::Resend;
 use super::scheduler::{Class, Scheduler};
+use super::shares::Shares;
 use crate::base::time::FRAME;
 use crate::protocol::DELTA;
 use crate::protocol::log::Enacted;
@@ -55,8 +56,6 @@ pub type Slot = (Topic, Seat);
 
 /// One seat can replace a message no more often than this, so it can't keep everyone relaying.
 const REPLACE: Duration = Duration::from_millis(80);
-/// A message that has only just gone to a seat's last life goes to its next as an ordinary resend.
-const RESTART: Duration = Duration::from_millis(100);
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
 
@@ -101,6 +100,7 @@ impl Receipts {
 pub struct Gossip {
     posts: Vec<Post>,
     receipts: PerSeat<Receipts>,
+    shares: PerSeat<Shares>,
 }
 
 impl Gossip {
@@ -186,6 +186,11 @@ impl Gossip {
         self.take_receipt(link.seat, receipt);
     }
 
+    /// No honest peer owes more at once than are kept, and each costs a search (*Cheap*).
+    pub fn take_receipts(&mut self, from: Seat, receipts: Vec<Bytes<4>>) {
+        receipts.into_iter().take(RECEIPTS_KEPT).for_each(|it| self.take_receipt(from, it));
+    }
+
     pub fn take_receipt(&mut self, from: Seat, receipt: Bytes<4>) {
         match self.posts.iter_mut().find(|post| post.deliveries[from].receipt == receipt) {
             Some(post) => post.lacking.remove(from),
@@ -207,7 +212,7 @@ impl Gossip {
             // A first sending ignores the uplink, so a stream of new lives must not earn one each.
             let resend = &mut post.deliveries[seat].resend;
             resend.sends = resend.sends.min(1);
-            if now - resend.since >= RESTART {
+            if now - resend.since >= REPLACE {
                 *resend = Resend { sends: 0, since: now };
             }
         }
@@ -225,7 +230,7 @@ impl Gossip {
         self.posts.iter().any(|post| !(post.lacking & seats).is_empty())
     }
 
-    /// Adds what is due on `link`, this peer's own messages first, as far as the line has room.
+    /// Adds what is due on `link`, as far as the line has room: this peer's own messages, and then each seat's in turn (*Fair*).
     ///
     /// Halts and votes go again in each of the next `repeats` beats.
     pub fn write(
@@ -236,21 +241,20 @@ impl Gossip {
         repeats: u32,
         now: Time,
     ) {
-        for own in [true, false] {
-            let wanted = |post: &&mut Post| post.own == own && post.lacking.contains(link.seat);
-            for post in self.posts.iter_mut().filter(wanted) {
-                // A quorum may need this peer's word, so a full line can't stop that.
-                let sends = post.deliveries[link.seat].resend.sends;
-                let (is_first, class) = (
-                    own && sends == 0,
-                    Class::of_sending(sends.saturating_sub(repeats), link.seat),
-                );
-                if post.is_due(link, repeats, now)
-                    && (is_first || scheduler.allows(class, packet))
-                    && scheduler.push_encoded(class, packet, &post.encoded)
-                {
-                    post.deliveries[link.seat].resend.handle_send(now);
-                }
+        let (to, shares) = (link.seat, &mut self.shares[link.seat]);
+        let is_due =
+            |post: &&mut Post| post.lacking.contains(to) && post.is_due(link, repeats, now);
+        let mut due: Vec<_> = self.posts.iter_mut().filter(is_due).collect();
+        due.sort_by_key(|post| (!post.own, shares.used(post.seat)));
+        for post in due {
+            let resend = &mut post.deliveries[to].resend;
+            let class = Class::of_sending(resend.sends.saturating_sub(repeats), to);
+            // A quorum may need this peer's word, so a full line can't stop that.
+            if (post.own && resend.sends == 0 || scheduler.allows(class, packet))
+                && scheduler.push_encoded(class, packet, &post.encoded)
+            {
+                resend.handle_send(now);
+                shares.handle_sent(post.seat, post.encoded.len());
             }
         }
     }

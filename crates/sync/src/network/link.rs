@@ -8,17 +8,17 @@ use super::cursor::Cursor;
 use super::fragments::Fragments;
 use super::margin::Margin;
 use super::resend::Resend;
+use super::shares::Shares;
 use super::spacing::Spacing;
 use crate::base::debt::Debt;
 use crate::base::least::Least;
 use crate::base::time::{FRAME, Now};
-use crate::protocol::mark::Term;
 use crate::protocol::message::MessageId;
-use crate::protocol::packet::{Header, LinkKey, Need, Packet, Parts, Report, STAMP_US};
+use crate::protocol::packet::{Header, LinkKey, Need, Packet, Part, Parts, Report, STAMP_US};
 use crate::protocol::ruling::Height;
 use crate::protocol::snapshot::{PieceId, Snapshot};
 use crate::tuning::{IN_TOUCH, LONGEST_ROUND_TRIP};
-use crate::{Bytes, Frame, Life, PerSeat, Seat, Seats, Time};
+use crate::{Bytes, Life, PerSeat, Seat, Seats, Time};
 
 /// A datagram this many stamps behind the newest is dropped unread: half a second.
 const TOO_OLD: i32 = (500_000 / STAMP_US) as i32;
@@ -32,6 +32,8 @@ const LIVES_KEPT: usize = 8;
 const DISTRUST: Duration = Duration::from_millis(250);
 /// A link gets no checks while it has this many to live down. One alone must not hold up its inputs.
 const BAD_SIGNATURES: u32 = 3;
+/// A link's parts are read at one in this time, and a second's worth at once. No honest peer sends as many.
+const READING: Duration = Duration::from_micros(500);
 
 /// How a datagram stands to those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,16 +53,23 @@ pub struct Link {
     sent_any: bool,
     /// The newest stamp from each earlier life, so that a replay can't bring one back.
     past_lives: VecDeque<(Bytes<4>, u32)>,
-    distrust: Debt,
+    pub(super) debts: Debts,
     /// Its seat is out of the race. It is still told so, but nothing that it says or does counts.
     pub(super) is_removed: bool,
     far: Option<FarEnd>,
     pub(super) owed: Owed,
-    /// For the old inputs that it has been sent. A new life doesn't clear it.
-    pub(super) backlog: Debt,
     pub(super) margin: Margin,
     pub(super) spacing: Spacing,
     pub(super) fragments: Fragments,
+}
+
+/// What the seat at the far end has cost this peer. No other seat can add to it, and a new life doesn't clear it.
+#[derive(Default)]
+pub struct Debts {
+    /// For bad signatures, for the parts that have been read, and for the old inputs that it has been sent.
+    distrust: Debt,
+    reading: Debt,
+    pub backlog: Debt,
 }
 
 /// What is known of the present process at the far end.
@@ -101,14 +110,10 @@ pub struct Owed {
     /// Kept while it is being served, with when a piece was last asked for or sent.
     pub snapshot: Option<(Arc<Snapshot>, Time)>,
     pub pieces: VecDeque<PieceId>,
-    /// Its digest of the inputs, until this peer has settled that far.
-    pub digest: Option<(Frame, Bytes<8>)>,
-    /// The last frame at which the digests matched.
-    pub agreed: Option<Frame>,
-    /// It has named that frame twice running, so the verdicts on the next are audited.
-    pub is_stuck: bool,
-    /// They differ: the stream and frame whose signed original goes next.
-    pub audit: Option<(Seat, Term, Frame)>,
+    /// The steps of the search for forks that have yet to go: the newest of each kind.
+    pub urgent: Vec<Part>,
+    /// Of the streams that are relayed to it.
+    pub shares: Shares,
 }
 
 fn stamp_of(time: Time) -> u32 {
@@ -129,11 +134,10 @@ impl Link {
             header: Header { from: me, life: life.prefix(), stamp: 0 },
             sent_any: false,
             past_lives: VecDeque::new(),
-            distrust: Debt::default(),
+            debts: Debts::default(),
             is_removed: false,
             far: None,
             owed: Owed::default(),
-            backlog: Debt::default(),
             margin: Margin::default(),
             spacing: Spacing::default(),
             fragments: Fragments::default(),
@@ -149,7 +153,7 @@ impl Link {
         self.owed.beats.wrapping_add(self.seat.index() as u32)
     }
 
-    /// Opens a datagram, unless it is forged, repeated or very old.
+    /// Opens a datagram, unless it is forged, repeated or very old, or the link has had its share of work (*Cheap*).
     pub fn open<'a>(
         &mut self,
         datagram: &'a [u8],
@@ -157,6 +161,9 @@ impl Link {
         now: Time,
     ) -> Option<(Arrival, u32, Parts<'a>)> {
         let (Header { life, stamp, .. }, parts) = self.incoming.open(datagram)?;
+        if self.debts.reading.left(now) > 2000 * READING {
+            return None;
+        }
         let transit = stamp_of(arrived).wrapping_sub(stamp);
         let new_life = self.far.as_ref().is_none_or(|far| far.life != life);
         if new_life {
@@ -350,16 +357,21 @@ impl Link {
     }
 
     pub fn trusted(&self, now: Time) -> bool {
-        self.distrust.left(now) < DISTRUST * BAD_SIGNATURES
+        self.debts.distrust.left(now) < DISTRUST * BAD_SIGNATURES
     }
 
-    /// Whether it may soon get no checks, so that its inputs had better come another way too.
+    /// Whether it may soon get no checks or go unread, so that its inputs had better come another way too.
     pub fn is_suspect(&self, now: Time) -> bool {
-        self.distrust.left(now) > DISTRUST
+        self.debts.distrust.left(now).max(self.debts.reading.left(now) / 2) > DISTRUST
+    }
+
+    /// Pays for reading a part. Those that waited for a paused process count from when they arrived.
+    pub fn handle_part(&mut self, arrived: Time) {
+        self.debts.reading.charge(READING, arrived);
     }
 
     pub fn distrust(&mut self, now: Time) {
-        self.distrust.charge(DISTRUST, now);
+        self.debts.distrust.charge(DISTRUST, now);
     }
 }
 

@@ -16,8 +16,10 @@ use crate::{MAX_SEATS, Seat, Time};
 pub enum Class {
     /// A beat's first datagram, on a link that has skipped so many beats.
     Inputs { skipped: u32 },
-    /// Signed messages and rulings, which someone is waiting for.
-    Gossip,
+    /// What can clear a seat: the search for forks, signed messages and rulings.
+    Urgent(Seat),
+    /// The same, for a peer that has not answered two sendings, and may never.
+    Repeat(Seat),
     /// Inputs that this peer has no other way to get.
     Relay(Seat),
     /// A beat's second datagram.
@@ -41,18 +43,21 @@ struct Rule {
 impl Class {
     /// For a message or ruling that has gone to a peer this often. One that never answers pays for it.
     pub fn of_sending(sends: u32, to: Seat) -> Class {
-        if sends <= 1 { Class::Gossip } else { Class::Bulk(to) }
+        if sends <= 1 { Class::Urgent(to) } else { Class::Repeat(to) }
     }
 
     fn rule(self) -> Rule {
-        // Each peer has an account of its own, so that liars who ask for everything starve nobody.
+        // Each peer has two accounts of its own. So liars who ask for everything starve nobody, and
+        // streams, however fat, take nothing from what would clear a seat (*Reserved*).
         let own = |seat: Seat| Some((seat.index(), 0.035));
+        let urgent = |seat: Seat| Some((MAX_SEATS + seat.index(), 0.035));
         let (depth, steady_depth, share) = match self {
             Class::Inputs { skipped } => (2.0 + f64::from(skipped) / 2.0, f64::MAX, None),
-            Class::Gossip => (2.0, f64::MAX, Some((MAX_SEATS, 0.1))),
+            Class::Urgent(to) => (2.0, f64::MAX, urgent(to)),
+            Class::Repeat(to) => (0.9, 3.2, urgent(to)),
             Class::Relay(to) => (1.5, f64::MAX, own(to)),
             Class::Double => (1.5, 2.7, None),
-            Class::Returning => (1.1, f64::MAX, Some((MAX_SEATS + 1, 0.15))),
+            Class::Returning => (1.1, f64::MAX, Some((2 * MAX_SEATS, 0.15))),
             Class::Bulk(to) => (0.9, 3.2, own(to)),
             Class::Standby => (1.0, 1.3, None),
         };
@@ -68,7 +73,7 @@ pub struct Scheduler {
     line: Debt,
     /// The same for what goes in every beat, which leaves a quarter of the line to bursts.
     steady: Debt,
-    accounts: [Debt; MAX_SEATS + 2],
+    accounts: [Debt; 2 * MAX_SEATS + 1],
 }
 
 impl Scheduler {

@@ -1,4 +1,4 @@
-//! What goes out, and in which order: inputs, then gossip, then whatever is bulky and can wait.
+//! What goes out, and in which order: inputs, then the search for forks and gossip, then whatever is bulky and can wait.
 
 use std::cmp::Reverse;
 
@@ -13,10 +13,10 @@ use crate::protocol::mark::Terms;
 use crate::protocol::packet::{
     Held, Need, Packet, Part, Redundancy, Relays, Report, SAFE_DATAGRAM,
 };
-use crate::protocol::roll::history::History;
 use crate::protocol::signing::encode;
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
+use crate::tuning::DIGEST_BEATS;
 use crate::{Frame, PerSeat, Seat, Seats};
 
 /// What IP and UDP add to each datagram.
@@ -27,14 +27,11 @@ const IDLE_BEATS: u32 = 4;
 const RELAY_SHARE: usize = 2;
 /// Beats in which a frozen peer repeats its halt and votes: enough to outlast most outages.
 const FROZEN_REPEATS: u32 = 5;
-/// Beats between two digests of the settled inputs, and two mentions of an address.
-const DIGEST_BEATS: u32 = 20;
 
 /// All that this peer has to give the others.
 pub struct Supply<'a> {
     pub log: &'a Log,
     pub streams: &'a Streams,
-    pub history: &'a History,
     /// The newest certified checkpoint.
     pub certificate: Option<&'a CheckpointCertificate>,
     pub situation: Situation,
@@ -48,7 +45,7 @@ pub struct Situation {
     pub racing: Seats,
     /// Nobody will load a snapshot from before this frame.
     pub horizon: Frame,
-    /// It is not rejoining, so its history and certificates are worth passing on.
+    /// It is not rejoining, so its certificates are worth passing on.
     pub has_state: bool,
     /// Its screen has been stalled for a while.
     pub is_frozen: bool,
@@ -85,11 +82,13 @@ impl Network {
             self.send_beat(supply, &demand, &order, &mut packet, send);
         }
         let members = supply.log.lineup().members();
-        if self.gossip.is_pending(members) {
-            for &to in order.iter().filter(|&&to| members.contains(to)) {
+        let has_gossip = self.gossip.is_pending(members);
+        for &to in order.iter().filter(|&&to| members.contains(to)) {
+            self.write_urgent(to, &mut packet, |part| !matches!(part, Part::Digest(..)));
+            if has_gossip {
                 self.write_gossip(supply, to, &mut packet);
-                self.flush(to, &mut packet, true, send);
             }
+            self.flush(to, &mut packet, true, send);
         }
         for (to, ask) in asks {
             packet.push(&ask);
@@ -305,17 +304,9 @@ impl Network {
             return;
         }
         self.write_stream(supply, (self.me, to), None, packet);
-        let relayed = relayed.without(self.me);
-        // On a full line, each stream must still get to go first.
-        let in_turn = relayed.iter().cycle().skip(turn as usize % relayed.len().max(1));
-        for (count, seat) in in_turn.take(relayed.len()).enumerate() {
-            let class = if count < RELAY_SHARE { Class::Relay(to) } else { Class::Standby };
-            self.write_stream(supply, (seat, to), Some(class), packet);
-        }
-        if turn.is_multiple_of(DIGEST_BEATS) && supply.log.started() && supply.situation.has_state {
-            let digest = supply.history.roll().digest().prefix();
-            packet.push(&Part::Digest(supply.history.frame(), digest));
-        }
+        // It is too small to be worth a datagram.
+        self.write_urgent(to, packet, |part| matches!(part, Part::Digest(..)));
+        self.write_relays(supply, (relayed.without(self.me), to), packet);
         if let Some(its) = self.fresh_report(to).filter(|_| turn.is_multiple_of(DIGEST_BEATS)) {
             for seat in self.connected().without(to) - its.heard {
                 self.whereabouts.known(seat).map(|at| packet.push(&Part::Address(seat, at)));
@@ -325,6 +316,31 @@ impl Network {
         // Riding along saves a datagram, but holds up the inputs behind it on the line.
         if asked <= Redundancy::Light || !late.is_empty() {
             self.write_gossip(supply, to, packet);
+        }
+    }
+
+    /// Adds the streams that `to` has no other way to get. On a full line, each must still get its share.
+    fn write_relays(&mut self, supply: &Supply, (seats, to): (Seats, Seat), packet: &mut Packet) {
+        let Some(mut shares) = self.links.get(to).map(|link| link.owed.shares) else { return };
+        let (mut in_turn, mut count) = (Vec::from_iter(seats), 0);
+        in_turn.sort_by_key(|&seat| shares.used(seat));
+        for seat in in_turn {
+            let class = if count < RELAY_SHARE { Class::Relay(to) } else { Class::Standby };
+            let before = packet.len();
+            self.write_stream(supply, (seat, to), Some(class), packet);
+            shares.handle_sent(seat, packet.len() - before);
+            count += usize::from(packet.len() > before);
+        }
+        self.links.get_mut(to).into_iter().for_each(|link| link.owed.shares = shares);
+    }
+
+    /// Adds those of the urgent parts for `to` that pass the `test`, as far as its share allows.
+    fn write_urgent(&mut self, to: Seat, packet: &mut Packet, test: impl Fn(&Part) -> bool) {
+        if let Some(link) = self.links.get_mut(to) {
+            let scheduler = &mut self.scheduler;
+            link.owed
+                .urgent
+                .retain(|it| !(test(it) && scheduler.push(Class::Urgent(to), packet, it)));
         }
     }
 

@@ -1,20 +1,19 @@
-//! What a peer that is behind, away or misled is sent: rulings, snapshots and old inputs.
+//! What a peer that is behind or away is sent: rulings, snapshots and old inputs.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::cursor::Cursor;
 use super::resend::Resend;
 use super::scheduler::Class;
 use super::{Network, Supply};
-use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::{Need, Packet, Part, Report};
 use crate::protocol::ruling::Height;
 use crate::protocol::run::MIN_RUN;
 use crate::protocol::snapshot::{PieceId, Snapshot};
-use crate::protocol::stream::Stream;
-use crate::tuning::{PIECES_IN_FLIGHT, SERVING};
-use crate::{Bytes, Frame, Seat, Time};
+use crate::tuning::{FETCH_PATIENCE, PIECES_IN_FLIGHT};
+use crate::{Frame, PerSeat, Seat, Time};
 
 /// What each byte of old inputs costs a peer, and how far it may run into debt. One that only
 /// pretends to be behind gets 32 kbit/s.
@@ -52,14 +51,7 @@ impl Network {
         }
     }
 
-    /// Takes a peer's digest of the inputs up to `frame`, to compare once this one has decided that far.
-    pub fn handle_digest(&mut self, from: Seat, frame: Frame, digest: Bytes<8>) {
-        if let Some(link) = self.links.get_mut(from) {
-            link.owed.digest = Some((frame, digest));
-        }
-    }
-
-    /// What a peer that is behind, away or misled needs, as far as the uplink has room.
+    /// What a peer that is behind or away needs, as far as the uplink has room.
     pub(super) fn write_bulk(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
         let is_member = supply.log.lineup().members().contains(to);
         // A removed seat's report counts for nothing else, but it must be told.
@@ -78,8 +70,6 @@ impl Network {
         if is_member {
             let is_racing = supply.situation.racing.contains(to);
             let class = if is_racing { Class::Bulk(to) } else { Class::Returning };
-            // A fork must come to light first, or its victims would be removed as divergent.
-            self.write_audit(supply, to, class, packet);
             self.write_backlog(supply, (to, &report), class, packet);
             self.write_snapshot(supply, (to, &report), class, packet);
         }
@@ -99,10 +89,9 @@ impl Network {
             *resend = Resend::default();
         }
         let (class, is_due) = (Class::of_sending(resend.sends, to), resend.is_due(answer_due, now));
-        // Nothing else is of use to a peer whose log is short. Liars can use up the share for gossip, and
-        // a seat that doesn't know that it is out uses up its own, by asking for every relay.
+        // Nothing else is of use to a peer whose log is short. So it may draw on a second share.
         let is_away = (supply.log.lineup().members() - supply.situation.racing).contains(to);
-        let is_pressing = is_away || class == Class::Gossip;
+        let is_pressing = is_away || class == Class::Urgent(to);
         for height in if is_due { lacked.start } else { *next }..lacked.end {
             let entry = Box::new(supply.log.entries()[height as usize].clone());
             let class = if is_pressing && !self.scheduler.allows(class, packet) {
@@ -119,6 +108,7 @@ impl Network {
     }
 
     /// The claims that the cursors have yet to pass, but for the newest. That one goes with every beat.
+    /// The oldest frames go first, whoever signed them, since a peer is stuck at the first that it lacks (*Fair*).
     fn write_backlog(
         &mut self,
         supply: &Supply,
@@ -130,17 +120,18 @@ impl Network {
         // A peer that is about to load a snapshot has no use for what came before it.
         let floor = supply.situation.horizon - (MIN_RUN + 2);
         let is_of_use = |seat| its.need != Need::Snapshot || its.held.of(seat) >= floor;
-        for seat in its.relays.needed.with(self.me).filter(is_of_use) {
-            let Some(stream) = supply.streams.get(seat, its.term(seat)) else { continue };
-            let cursor = &mut link.owed.cursors[seat];
-            while let Some(claim) = cursor.older(stream)
-                && link.backlog.left(now) < BACKLOG_CREDIT
-                && let before = packet.len()
-                && self.scheduler.push(class, packet, &Part::of(claim, true))
-            {
-                cursor.handle_older(claim, now);
-                link.backlog.charge(BACKLOG_BYTE * (packet.len() - before) as u32, now);
-            }
+        let seats = its.relays.needed.with(self.me).filter(is_of_use);
+        let older = |cursors: &PerSeat<Cursor>, seat| {
+            cursors[seat].older(supply.streams.get(seat, its.term(seat))?)
+        };
+        while link.debts.backlog.left(now) < BACKLOG_CREDIT
+            && let lacked = seats.iter().filter_map(|seat| older(&link.owed.cursors, seat))
+            && let Some(claim) = lacked.min_by_key(|claim| claim.first())
+            && let before = packet.len()
+            && self.scheduler.push(class, packet, &Part::of(claim, true))
+        {
+            link.owed.cursors[claim.seat()].handle_older(claim, now);
+            link.debts.backlog.charge(BACKLOG_BYTE * (packet.len() - before) as u32, now);
         }
     }
 
@@ -168,7 +159,8 @@ impl Network {
         {
             owed.offer.handle_send(now);
         }
-        if owed.snapshot.take_if(|(_, busy)| now - *busy > SERVING).is_some() {
+        // The fetcher must give up first.
+        if owed.snapshot.take_if(|(_, busy)| now - *busy > 2 * FETCH_PATIENCE).is_some() {
             owed.pieces.clear();
         }
         while let Some((snapshot, busy)) = &mut owed.snapshot
@@ -181,47 +173,6 @@ impl Network {
             }
             owed.pieces.pop_front();
             *busy = now;
-        }
-    }
-
-    /// If `to` has settled other inputs, or is stuck, sends it the signed originals. Two of them will make a proof.
-    fn write_audit(&mut self, supply: &Supply, to: Seat, class: Class, packet: &mut Packet) {
-        let Some(link) = self.links.get_mut(to) else { return };
-        let (owed, decided) = (&mut link.owed, supply.history.frame());
-        if let Some((frame, theirs)) = owed.digest.take_if(|(frame, _)| *frame <= decided) {
-            match supply.history.at(frame).map(|own| own.digest().prefix() == theirs) {
-                // A forked verdict can keep a peer from ever deciding a frame that differs.
-                Some(true) if owed.agreed == Some(frame) => {
-                    owed.is_stuck = true;
-                    owed.audit = owed.audit.or(Seat::new(0).map(|seat| (seat, 0, Stream::NOTHING)));
-                }
-                Some(true) => (owed.agreed, owed.audit, owed.is_stuck) = (Some(frame), None, false),
-                Some(false) if owed.audit.is_none() => {
-                    owed.is_stuck = false;
-                    owed.audit = Seat::new(0).map(|seat| (seat, 0, Stream::NOTHING))
-                }
-                _ => {}
-            }
-        }
-        let Some((first_seat, first_term, resume)) = owed.audit.take() else { return };
-        let until = owed.agreed.filter(|_| owed.is_stuck).map_or(decided, |stuck| stuck + 1);
-        let streams = supply
-            .streams
-            .iter()
-            .skip_while(|&(seat, term, _)| (seat, term) < (first_seat, first_term));
-        for (seat, term, stream) in streams {
-            let agreed = owed.agreed.unwrap_or(Stream::NOTHING);
-            let from =
-                if (seat, term) == (first_seat, first_term) { resume.max(agreed) } else { agreed };
-            let mut next = from;
-            for claim in
-                stream.claims_from(from).take_while(|it| it.first() <= until + Deadlines::LONGEST)
-            {
-                if !self.scheduler.push(class, packet, &Part::of(claim, true)) {
-                    return owed.audit = Some((seat, term, next));
-                }
-                next = claim.last() + 1;
-            }
         }
     }
 }

@@ -14,7 +14,7 @@ impl Rig {
     /// Gives it a thin line of 1,000 bytes a beat, with this many `left`. Every least share is used up.
     pub fn line(&mut self, left: i32) -> &mut Rig {
         let scheduler = &mut self.line_with_shares(-9000).network().scheduler;
-        for class in [Class::Gossip, Class::Returning, Class::Bulk(seat(1))] {
+        for class in [Class::Urgent(seat(1)), Class::Returning, Class::Bulk(seat(1))] {
             scheduler.push_encoded(class, &mut Packet::default(), &[0; 500]);
         }
         scheduler.clear_line();
@@ -22,7 +22,7 @@ impl Rig {
         self
     }
 
-    fn line_with_shares(&mut self, left: i32) -> &mut Rig {
+    pub fn line_with_shares(&mut self, left: i32) -> &mut Rig {
         let Network { uplink, scheduler, now, .. } = self.network();
         (*uplink, *scheduler) = (Uplink::new(480, now.session), Scheduler::default());
         scheduler.handle_time(now.session, uplink.pace());

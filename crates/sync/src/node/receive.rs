@@ -17,7 +17,7 @@ use crate::protocol::packet::Part;
 use crate::protocol::run::Claim;
 use crate::{Frame, Seat, Time};
 
-/// More than an honest datagram holds. It bounds the hashing that one can ask for.
+/// More than an honest datagram holds. No part costs much, so neither does a datagram (*Cheap*).
 const MOST_PARTS: usize = 24;
 
 /// Whom a part came from, and when by the session's clock.
@@ -54,6 +54,7 @@ impl Node {
             beats += u8::from(matches!(part, Part::Skipped));
             first_of_beat &= !matches!(part, Part::Extra);
             self.take_part(source, stamp, part);
+            self.network.handle_part(from, source.arrived);
         }
         if let Some(frame) = intake::acknowledgement(&self.facts(), from) {
             self.inputs.handle_acknowledgement(from, frame);
@@ -90,7 +91,9 @@ impl Node {
                 frame,
                 link,
             ),
-            Part::Digest(frame, digest) => self.network.handle_digest(from, frame, digest),
+            Part::Digest(..) | Part::Trail(..) | Part::Prints(..) => {
+                self.inputs.handle_search_step(from, part)
+            }
             Part::Gossip(message) => self.take_message(from, *message),
             Part::Have(receipts) => self.network.handle_receipts(from, receipts),
             Part::Ruled(entry) => self.take_entry(from, *entry),

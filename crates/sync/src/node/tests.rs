@@ -13,6 +13,7 @@
 mod attacks;
 mod attend;
 mod ending;
+mod forks;
 mod found;
 mod halting;
 mod intake;

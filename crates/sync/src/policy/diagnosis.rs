@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::Facts;
+use super::{Facts, forks};
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::checkpoint::{Checkpoint, CheckpointCertificate};
 use crate::protocol::ruling::Ruling;
@@ -125,11 +125,7 @@ fn contradicted_at(facts: &Facts) -> Option<Frame> {
     {
         return None;
     }
-    // Other inputs mean that someone equivocated. The proof has until the next checkpoint to turn up.
-    let other_inputs = own.is_some_and(|own| own.checkpoint.inputs != certified.inputs);
-    let first_time =
-        snapshots.trusted().checkpoint.frame >= checkpoints.horizon().max(Frame(1)) - 2;
-    (!(other_inputs && first_time)).then_some(certified.frame)
+    (!forks::awaits_proof(facts, certified)).then_some(certified.frame)
 }
 
 /// This peer's last certified snapshot, if playing forward from there is the better repair.

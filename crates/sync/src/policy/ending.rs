@@ -5,8 +5,9 @@ use std::time::Duration;
 use super::{Facts, obstacles};
 use crate::finish::Ending;
 use crate::network::link::Link;
+use crate::protocol::GRACE;
 use crate::protocol::mark::Stance;
-use crate::tuning::{CATCH_UP, LAST_WORD, LEAVING, LONGEST_ROUND_TRIP, WINDOW_SLACK};
+use crate::tuning::{CATCH_UP, LEAVING, LONGEST_ROUND_TRIP, WINDOW_SLACK};
 use crate::{Obstacle, Outcome, RaceResult, Seats, Why};
 
 /// The statement that this peer has yet to sign, once it has seen the outcome for itself.
@@ -14,7 +15,7 @@ pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
     let draft = facts.finish.draft().filter(|draft| draft.endorsements[facts.me].is_none())?;
     // One that a fork has misled may find no certified state to repair from, and the rest need its signature.
     let is_misled = !facts.inputs.proofs().present().is_empty()
-        && facts.now - draft.ruled_at >= LAST_WORD
+        && facts.now - draft.ruled_at >= 2 * GRACE
         && !facts.has_failed_closed();
     (facts.is_admitted() && (agrees_with_outcome(facts) || is_misled)).then_some(&draft.statement)
 }

@@ -27,6 +27,13 @@ pub fn situation(facts: &Facts) -> Situation {
     }
 }
 
+/// The members with which this peer searches for forks, while it has a history and no proof.
+pub fn to_compare_with(facts: &Facts) -> Seats {
+    let is_open = facts.log().started() && facts.finish.ending().is_none();
+    let searches = is_open && !facts.recovery.has_lost_state() && !facts.has_failed_closed();
+    if searches { facts.network.connected() & facts.lineup().members() } else { Seats::NONE }
+}
+
 pub fn demand(facts: &Facts) -> Demand {
     // If any juror had such an input it counts, and this peer will have to wait for it.
     let lacked = facts.attendance.witness().lacked();

@@ -62,7 +62,14 @@ pub enum Part {
     Address(Seat, SocketAddr),
     /// Begins a datagram once for each beat that its sender left out, so that those don't pass for loss.
     Skipped,
+    /// The prints of the sender's digests, from a frame on, for a peer whose digest it doesn't share.
+    Trail(Frame, Vec<Print>),
+    /// The prints of the cells that the sender holds of some streams, from a frame on.
+    Prints(Frame, Vec<(Seat, Term, Vec<Print>)>),
 }
+
+/// Stands for a digest or a cell on one link. It is keyed, so no third seat can make two alike.
+pub type Print = Bytes<2>;
 
 impl Part {
     /// The `whole` of a claim, or else only its newest link, if it has one.

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use crate::Frame;
 use crate::protocol::FIRST_FRAME;
-use crate::protocol::chain::ChainLink;
+use crate::protocol::chain::{CHAIN, ChainLink};
 use crate::protocol::mark::Cell;
-use crate::protocol::run::{Claim, MIN_RUN};
+use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN};
 
 /// What a claim means for a stream, if its signature turns out to be good.
 #[derive(Debug)]
@@ -25,7 +25,7 @@ pub struct Stream {
     held: Frame,
     /// Each cell with the first frame that has it. `None` for frames that nobody needs.
     changes: VecDeque<(Frame, Option<Cell>)>,
-    /// In the order they extended the stream.
+    /// In the order they extended the stream, and so of their last frames.
     claims: VecDeque<Claim>,
 }
 
@@ -74,15 +74,19 @@ impl Stream {
     pub fn fit(&self, claim: &Claim) -> Fit<'_> {
         let differs =
             |&(frame, cell): &(Frame, Cell)| self.cell(frame).is_some_and(|it| *it != cell);
-        for (frame, cell) in claim.cells().filter(differs) {
-            let other = |earlier: &&Claim| earlier.cell(frame).is_some_and(|it| it != cell);
-            if let Some(earlier) = self.claims.iter().rev().find(other) {
-                return Fit::Contradicts(earlier);
-            }
+        if let Some(earlier) = claim.cells().filter(differs).find_map(|it| self.source(it.0)) {
+            return Fit::Contradicts(earlier);
         }
         let (first, last) = (claim.first(), claim.last());
         let extends = last - first >= MIN_RUN - 1 && (first..=last).contains(&(self.held() + 1));
         if extends { Fit::Extends } else { Fit::Useless }
+    }
+
+    /// The claim that gave `frame` its cell, which is the first to reach it. Later ones may not be searched:
+    /// a liar can sign thousands (*Cheap*).
+    pub fn source(&self, frame: Frame) -> Option<&Claim> {
+        let claim = self.claims.get(self.claims.partition_point(|it| it.last() < frame))?;
+        Some(claim).filter(|it| it.cell(frame).is_some_and(|cell| self.cell(frame) == Some(&cell)))
     }
 
     /// Takes in a claim that [`fit`](Self::fit)s and holds.
@@ -117,7 +121,13 @@ impl Stream {
     /// The claim that takes a peer who holds everything before `frame` the furthest. If that frame
     /// was skipped, it is the first one after the gap.
     pub fn claim_for(&self, frame: Frame) -> Option<&Claim> {
-        let reaching = self.claims.iter().rev().take_while(|claim| claim.last() >= frame);
+        // None that ends later can cover it. The usual case is a frame near the newest.
+        let furthest = frame + (MAX_RUN + i32::from(CHAIN));
+        let end = match self.newest()?.last() < furthest {
+            true => self.claims.len(),
+            false => self.claims.partition_point(|claim| claim.last() < furthest) + 1,
+        };
+        let reaching = self.claims.range(..end).rev().take_while(|claim| claim.last() >= frame);
         reaching.clone().find(|claim| claim.first() <= frame).or_else(|| reaching.last())
     }
 

@@ -163,7 +163,7 @@ impl PartKind {
             Part::Report(_) => Kind::Report,
             Part::Inputs(_) | Part::Same(..) if claims::stream_of(part) == Some(me) => Kind::Inputs,
             Part::Inputs(_) | Part::Same(..) => Kind::Relayed,
-            Part::Digest(..) => Kind::Digest,
+            Part::Digest(..) | Part::Trail(..) | Part::Prints(..) => Kind::Digest,
             Part::Have(_) => Kind::Receipt,
             Part::Ruled(_) => Kind::Ruled,
             Part::Offer(_) => Kind::Offer,

@@ -29,21 +29,30 @@ const INPUTS: Class = Class::Inputs { skipped: 0 };
 
 #[test]
 fn the_line_is_never_given_more_than_it_takes() {
-    let all = [INPUTS, Class::Gossip, Class::Relay(seat(1)), Class::Returning, Class::Standby];
+    let all =
+        [INPUTS, Class::Urgent(seat(1)), Class::Relay(seat(1)), Class::Returning, Class::Standby];
     assert!((59_000..61_000).contains(&shares(all).iter().sum::<usize>()));
 }
 
 #[test]
 fn on_a_line_that_inputs_would_fill_each_least_share_is_kept_and_redundancy_gets_nothing() {
     let [_, gossip, returning, double, standby] =
-        shares([INPUTS, Class::Gossip, Class::Returning, Class::Double, Class::Standby]);
-    assert_eq!([gossip / 1000, returning / 1000, double, standby], [6, 9, 0, 0]);
+        shares([INPUTS, Class::Urgent(seat(1)), Class::Returning, Class::Double, Class::Standby]);
+    assert_eq!([gossip / 1000, returning / 1000, double, standby], [2, 9, 0, 0]);
 }
 
 #[test]
 fn a_peer_that_asks_for_everything_takes_nothing_from_anothers_share() {
     let [_, greedy, modest] = shares([INPUTS, Class::Relay(seat(1)), Class::Bulk(seat(2))]);
     assert!(greedy == modest && modest >= 2000, "{greedy} {modest}");
+}
+
+#[test]
+fn neither_another_peer_nor_its_own_relays_take_from_what_would_clear_a_seat() {
+    let (liar, rival) = (seat(1), seat(2));
+    let greedy = [Class::Urgent(liar), Class::Relay(liar), Class::Returning, Class::Relay(rival)];
+    let [a, b, c, d] = greedy;
+    assert!(shares([INPUTS, a, b, c, d, Class::Urgent(rival)])[5] >= 2000);
 }
 
 #[test]

@@ -260,16 +260,17 @@ fn liars_that_claim_the_most_do_not_keep_an_honest_relay_from_being_asked() {
 }
 
 #[test]
-fn relayed_streams_take_turns_to_go_first() {
+fn the_relayed_stream_that_has_had_least_goes_first() {
     let mut rig = Rig::racing(100);
-    rig.hold("567", 104).report("1", |its| {
-        (its.held, its.relays.needed) = (Held::new(&held_but(106, "567", 100)), seats("567"));
-    });
-    let first = |_| {
+    let mut first = |grown: &str, frame| {
+        rig.hold(grown, frame).report("1", |its| {
+            (its.held, its.relays.needed) = (Held::new(&held_but(106, "567", 100)), seats(grown));
+        });
         let parts = rig.sends_1(ROOMY).concat();
         parts.iter().find_map(|part| seats("567").iter().find(|&it| part.input_of(it).is_some()))
     };
-    assert_eq!((0..3).filter_map(first).collect::<Seats>(), seats("567"));
+    let firsts = [("5", 104), ("56", 105), ("567", 106), ("567", 107)];
+    assert_eq!(firsts.map(|(grown, frame)| first(grown, frame).unwrap().index()), [5, 6, 7, 7]);
 }
 
 #[test]

@@ -20,25 +20,9 @@ impl Rig {
         self.pass(ms(200)).report("1", change).line(ROOMY).bulk()
     }
 
-    /// The claims sent to seat 1 once it has given this digest of a frame.
-    fn audit(&mut self, frame: i32, digest: Bytes<8>) -> Vec<(usize, i32)> {
-        self.send(1, Part::Digest(Frame(frame), digest));
-        (0..3).flat_map(|_| claims(&self.served(|_| {}))).collect()
-    }
-
     fn needs_snapshot(&mut self) -> &mut Rig {
         self.report("1", |its| its.need = Need::Snapshot)
     }
-}
-
-#[test]
-fn a_peer_that_settled_other_inputs_is_sent_the_signed_originals_of_every_seat() {
-    let own = Rig::racing(10).node.facts().history().roll().digest().prefix();
-    assert_eq!(Rig::racing(10).audit(10, own), []);
-    assert_eq!(Rig::racing(9).audit(10, Bytes::default()), []);
-    let sent = Rig::racing(10).audit(10, Bytes::default());
-    let claims = (0..8).flat_map(|of| [(of, -35), (of, if of == 0 { 16 } else { 10 })]);
-    assert_eq!(sent[..16], Vec::from_iter(claims));
 }
 
 #[test]
@@ -108,22 +92,6 @@ fn a_snapshot_is_kept_for_three_seconds_after_it_was_last_asked_for() {
 }
 
 #[test]
-fn an_audit_begins_where_the_digests_last_agreed() {
-    let mut rig = Rig::racing(100);
-    assert_eq!(rig.audit(100, rig.node.facts().history().roll().digest().prefix()), []);
-    assert_eq!(rig.race_to(110).audit(110, Bytes::default())[..2], [(0, 116), (1, 110)]);
-}
-
-#[test]
-fn a_peer_that_is_stuck_is_sent_the_originals_of_the_verdicts_that_it_waits_on() {
-    let mut rig = Rig::racing(100);
-    let digest = rig.node.facts().history().roll().digest().prefix();
-    assert_eq!(rig.audit(100, digest), []);
-    let sent = rig.race_to(150).race_to(200).audit(100, digest);
-    assert!(sent.contains(&(7, 150)) && !sent.contains(&(7, 200)), "{sent:?}");
-}
-
-#[test]
 fn missing_rulings_go_in_order_as_the_line_allows_and_again_once_an_answer_is_overdue() {
     let mut rig = Rig::racing(10);
     (0..3).for_each(|_| _ = rig.rule(idle()));
@@ -142,7 +110,7 @@ fn missing_rulings_go_in_order_as_the_line_allows_and_again_once_an_answer_is_ov
 fn rulings_go_when_other_shares_are_used_up_but_again_only_to_a_seat_that_is_out() {
     let is_told = |rig: &mut Rig| {
         rig.pass(ms(2000)).report("1", |its| its.height = 1).line_with_shares(-9000);
-        for class in [Class::Gossip, Class::Bulk(seat(1))] {
+        for class in [Class::Urgent(seat(1)), Class::Bulk(seat(1))] {
             rig.network().scheduler.push_encoded(class, &mut Packet::default(), &[0; 500]);
         }
         rig.bulk().iter().any(|part| matches!(part, Part::Ruled(_)))
@@ -232,11 +200,4 @@ fn a_peer_that_has_lost_touch_sends_the_start_to_those_that_it_cannot_hear() {
         matches!(&rig.line(ROOMY).bulk()[..], [Part::Ruled(entry)] if entry.body.height == 0)
     };
     assert_eq!(["234", "2345"].map(sends_start), [true, false]);
-}
-
-#[test]
-fn a_fork_is_audited_however_full_the_line_is() {
-    let mut rig = Rig::racing(10);
-    rig.send(1, Part::Digest(Frame(10), Bytes::default())).report("1", |_| {});
-    assert!(!claims(&rig.line_with_shares(-5000).bulk()).is_empty());
 }

@@ -207,8 +207,8 @@ fn only_a_wrong_guess_counts_as_a_rollback() {
 }
 
 #[test]
-fn the_rolls_of_settled_frames_are_kept_for_three_seconds() {
-    let rig = Rig::racing(200);
+fn the_rolls_of_settled_frames_are_kept_for_150_frames() {
+    let rig = Rig::racing(170);
     let is_kept = |frame| rig.node.attendance.history().at(Frame(frame)).is_some();
     assert_eq!([19, 20].map(is_kept), [false, true]);
 }

@@ -1,5 +1,6 @@
 //! When a peer gives up its state, which one it takes instead.
 
+use super::forks::SEARCH;
 use super::*;
 use crate::LoadReason::{self, Rejoin, Repair};
 use crate::protocol::snapshot::PIECE;
@@ -212,23 +213,10 @@ fn a_state_that_differs_from_a_certified_one_is_repaired_once() {
 
 #[test]
 fn a_peer_that_finished_too_soon_is_repaired_and_one_that_forgot_its_vote_is_not() {
-    assert!(
-        Rig::racing(FINISH).clock_at(2040).vouch("12345", checkpoint(2040, 9)).wants_snapshot()
-    );
-    assert!(Rig::racing(130).vouch("12345", checkpoint(125, 9)).wants_snapshot());
+    let mut rig = Rig::racing(FINISH);
+    assert!(rig.clock_at(2040).vouch("12345", checkpoint(2040, 9)).search(SEARCH).wants_snapshot());
+    assert!(Rig::racing(130).vouch("12345", checkpoint(125, 9)).search(SEARCH).wants_snapshot());
     assert!(!Rig::racing(480).vouch("12345", checkpoint(120, 9)).wants_snapshot());
-}
-
-#[test]
-fn other_inputs_are_given_one_checkpoint_for_a_proof_to_turn_up() {
-    for (agreed, first) in [(None, 120), (Some(120), 240)] {
-        let mut rig = Rig::racing(10);
-        agreed.inspect(|&frame| _ = rig.agree_at(frame));
-        for (frame, repairs) in [(first, false), (first + 120, true)] {
-            let differs = rig.race_to(frame).vouch("12345", checkpoint(frame, 9));
-            assert_eq!(differs.wants_snapshot(), repairs);
-        }
-    }
 }
 
 #[test]
@@ -305,7 +293,7 @@ fn a_repair_moves_on_to_a_newer_certificate_and_keeps_its_own_state_of_that_fram
 #[test]
 fn a_state_loaded_beyond_the_inputs_held_waits_for_no_older_ones() {
     let (mut rig, right) = (Rig::racing(FINISH), snapshot(2160, 99));
-    rig.clock_at(2160).vouch("12345", right.checkpoint).recover();
+    rig.clock_at(2160).vouch("12345", right.checkpoint).search(SEARCH).recover();
     assert_eq!(
         (rig.serve_all(&right).loads(), rig.held(1)),
         (vec![(2160, Repair)], 2160 - MIN_RUN)

@@ -1,0 +1,197 @@
+//! The search for a fork: from two digests that differ to the one cell that was signed twice.
+//!
+//! Each step is one small part, and is answered by one: a digest by a trail, a trail by the prints of some
+//! cells, and those by a claim, which its receiver makes a proof of. No step depends on who is accused.
+//! "Differing inputs convict nobody" in `docs/protocol.md` has the argument, and the invariants named here.
+
+use std::collections::VecDeque;
+
+use crate::base::debt::Debt;
+use crate::base::time::Beat;
+use crate::protocol::mark::{Cell, Deadlines, Term};
+use crate::protocol::packet::{Part, Print};
+use crate::protocol::roll::history::History;
+use crate::protocol::roll::{Digest, Roll};
+use crate::protocol::signing::encode;
+use crate::protocol::streams::Streams;
+use crate::protocol::{DELTA, GRACE};
+use crate::tuning::{DIGEST_BEATS, ROLLS_KEPT};
+use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
+
+/// What this peer has to compare, and how it makes a [`Print`] for one other.
+pub struct Holdings<'a> {
+    pub history: &'a History,
+    pub streams: &'a Streams,
+    pub print: &'a dyn Fn(&Digest) -> Print,
+}
+
+/// The newest step of each kind that one peer has sent, and what its answers have cost.
+#[derive(Debug, Default)]
+struct Asked {
+    digest: Option<(Frame, Bytes<8>)>,
+    trail: Option<(Frame, Vec<Print>)>,
+    prints: Option<(Frame, Vec<(Seat, Term, Vec<Print>)>)>,
+    answers: Debt,
+}
+
+#[derive(Debug)]
+pub struct Forks {
+    asked: PerSeat<Asked>,
+    /// Of the confirmed frames, newest first. They outlast the rolls, for a victim that was cut off just then.
+    digests: VecDeque<Digest>,
+    /// Each frame that has lately been the last confirmed one, and since when. Oldest first, and never empty.
+    confirmed: VecDeque<(Time, Frame)>,
+}
+
+impl Default for Forks {
+    fn default() -> Forks {
+        let (asked, digests) = Default::default();
+        Forks { asked, digests, confirmed: [(Time(0), Frame(i32::MIN))].into() }
+    }
+}
+
+impl Forks {
+    /// The last frame that was confirmed a whole search ago. Had a timely honest peer decided it
+    /// otherwise, or been kept from deciding it, this one would have a proof by now (*Found*).
+    pub fn searched(&self) -> Frame {
+        self.confirmed[0].1
+    }
+
+    /// This peer's digest of a confirmed frame.
+    pub fn digest(&self, frame: Frame) -> Option<Digest> {
+        self.digests.get(usize::try_from(self.last().1 - frame).ok()?).copied()
+    }
+
+    /// Keeps a step for the next beat, so that a datagram costs no more than reading it.
+    pub fn handle_step(&mut self, from: Seat, step: Part) {
+        let asked = &mut self.asked[from];
+        match step {
+            Part::Digest(frame, digest) => asked.digest = Some((frame, digest)),
+            Part::Trail(first, prints) => asked.trail = Some((first, prints)),
+            Part::Prints(first, streams) => asked.prints = Some((first, streams)),
+            _ => {}
+        }
+    }
+
+    /// Follows the history. Frames that rest on trust are left out: honest peers may differ on those with no fork.
+    pub fn handle_history(&mut self, history: &History, now: Time) {
+        let (confirmed, mut last) = (history.confirmed(), self.last().1);
+        let digest = |at| history.at(at).filter(|_| at <= confirmed).map(Roll::digest);
+        while self.digests.pop_front_if(|kept| Some(*kept) != digest(last)).is_some() {
+            last = last - 1;
+        }
+        // What is decided anew must be searched anew.
+        let is_anew = last < self.last().1;
+        if is_anew {
+            self.confirmed.iter_mut().for_each(|(_, frame)| *frame = last.min(*frame));
+        }
+        if is_anew || last != confirmed {
+            self.confirmed.push_back((now, confirmed));
+        }
+        let new = (0..).map(|back| confirmed - back);
+        let new = new.take_while(|&at| at > last || self.digests.is_empty()).map_while(digest);
+        for digest in new.collect::<Vec<_>>().into_iter().rev() {
+            self.digests.truncate(3 * ROLLS_KEPT as usize);
+            self.digests.push_front(digest);
+        }
+        // A search takes one Δ to know of being stuck, and four crossings.
+        while self.confirmed.get(1).is_some_and(|&(since, _)| now - since >= 5 * DELTA) {
+            self.confirmed.pop_front();
+        }
+    }
+
+    /// What to send `to` in this beat: this peer's digest if that is due, and any answer.
+    pub fn poll_steps(
+        &mut self,
+        to: Seat,
+        own: &Holdings,
+        (beat, now): (Beat, Time),
+    ) -> impl Iterator<Item = Part> + use<> {
+        let is_due = beat.turn(DIGEST_BEATS as usize, 1) == to.index();
+        let (_, confirmed) = self.last();
+        let digest = self.digest(confirmed).filter(|_| is_due);
+        let digest = digest.map(|digest| Part::Digest(confirmed, digest.prefix()));
+        digest.into_iter().chain(self.answer(to, own, now))
+    }
+
+    /// The last confirmed frame, and since when it has been that.
+    fn last(&self) -> (Time, Frame) {
+        self.confirmed[self.confirmed.len() - 1]
+    }
+
+    /// The step that is nearest to a proof goes first. An honest peer needs three answers for each
+    /// digest, and nobody gets many more (*Bounded*).
+    fn answer(&mut self, to: Seat, own: &Holdings, now: Time) -> Option<Part> {
+        let (since, confirmed) = self.last();
+        let asked = Some(&mut self.asked[to]).filter(|it| it.answers.left(now) < GRACE)?;
+        let answer = if let Some((first, streams)) = asked.prints.take() {
+            own.claim_that_differs(first, &streams)
+        } else if let Some((first, prints)) = asked.trail.take() {
+            self.answer_trail(first, &prints, own)
+        } else {
+            // A forked verdict can keep this peer from ever deciding a frame that differs.
+            let is_stuck = now - since >= DELTA;
+            let (frame, theirs) = asked.digest.take_if(|it| it.0 <= confirmed || is_stuck)?;
+            let is_shared = frame <= confirmed && self.digest(frame)?.prefix() == theirs;
+            Some((!is_shared).then(|| self.trail(frame.min(confirmed), own))?)
+        };
+        self.asked[to].answers.charge(DELTA / 4, now);
+        answer
+    }
+
+    fn trail(&self, last: Frame, own: &Holdings) -> Part {
+        let digests = (0..ROLLS_KEPT).map_while(|back| self.digest(last - back));
+        let mut prints: Vec<_> = digests.map(|digest| (own.print)(&digest)).collect();
+        prints.reverse();
+        Part::Trail(last - (prints.len() as i32 - 1), prints)
+    }
+
+    /// The prints for the first frame that the trail's sender decided otherwise, or has not decided.
+    /// If that may be before the trail, an earlier trail.
+    fn answer_trail(&self, first: Frame, theirs: &[Print], own: &Holdings) -> Option<Part> {
+        let mut shared = None;
+        for (frame, print) in (0..ROLLS_KEPT).map(|ahead| first + ahead).zip(theirs) {
+            match self.digest(frame).map(|digest| (own.print)(&digest) == *print) {
+                Some(true) => shared = Some(frame),
+                Some(false) if shared.is_some() => break,
+                Some(false) => return self.digest(frame - 1).map(|_| self.trail(frame, own)),
+                None => {}
+            }
+        }
+        self.digest(shared? + 1).and(shared).map(|shared| own.prints(shared + 1))
+    }
+}
+
+impl Holdings<'_> {
+    /// Every cell by which `frame` can have been decided: its inputs, and the verdicts on them (*Located*).
+    fn prints(&self, frame: Frame) -> Part {
+        let stream = |seat| {
+            let term =
+                [frame - 1, frame].into_iter().find_map(|at| self.history.at(at)?.term(seat));
+            let term = term.unwrap_or(self.streams.followed_term(seat));
+            let cells = (0..=Deadlines::LONGEST)
+                .map_while(|ahead| self.streams.cell(seat, term, frame + ahead));
+            (seat, term, cells.map(|cell| self.print_of(cell)).collect())
+        };
+        Part::Prints(frame, Seats::ALL.iter().map(stream).collect())
+    }
+
+    fn claim_that_differs(
+        &self,
+        first: Frame,
+        theirs: &[(Seat, Term, Vec<Print>)],
+    ) -> Option<Part> {
+        theirs.iter().take(MAX_SEATS).find_map(|(seat, term, prints)| {
+            let stream = self.streams.get(*seat, *term)?;
+            let mut frames = (0..=Deadlines::LONGEST).map(|ahead| first + ahead).zip(prints);
+            let differs = |&(frame, print): &(Frame, &Print)| {
+                stream.cell(frame).is_some_and(|cell| self.print_of(cell) != *print)
+            };
+            Some(Part::Inputs(stream.source(frames.find(differs)?.0)?.clone()))
+        })
+    }
+
+    fn print_of(&self, cell: &Cell) -> Print {
+        (self.print)(&Bytes::of(&encode(cell)))
+    }
+}

@@ -1,0 +1,137 @@
+//! The search for a fork, step by step, and what waits for it.
+
+use super::*;
+use crate::protocol::packet::Print;
+use crate::protocol::signing::encode;
+
+/// From confirming a frame to holding the proof of any fork in it.
+pub const SEARCH: Duration = Duration::from_millis(1875);
+
+impl Rig {
+    /// It has settled frame 100, and has the digest of every frame but the last two, which are on trust.
+    fn searching() -> Rig {
+        let mut rig = Rig::racing(10);
+        rig.search(ms(0)).race_to(100).search(ms(0));
+        rig
+    }
+
+    /// Lets the search run for this long on the frames that are decided.
+    pub fn search(&mut self, span: Duration) -> &mut Rig {
+        self.node.search_for_forks();
+        self.pass(span).node.search_for_forks();
+        self
+    }
+
+    /// What seat 1 is sent in answer to a step, on a line with no room but its share.
+    fn answer(&mut self, step: Part) -> Vec<Part> {
+        self.report("1", |_| {}).send(1, step).node.search_for_forks();
+        let sent = self.line_with_shares(-9000).sends().into_iter();
+        let parts = sent.filter(|(to, _)| *to == seat(1)).flat_map(|(_, parts)| parts);
+        let is_answer = |part: &Part| match part {
+            Part::Inputs(claim) => claim.seat() != seat(0),
+            _ => matches!(part, Part::Trail(..) | Part::Prints(..)),
+        };
+        parts.filter(is_answer).collect()
+    }
+
+    fn digest(&self, frame: i32) -> Bytes<16> {
+        self.node.inputs.forks().digest(Frame(frame)).unwrap()
+    }
+
+    fn print(&self, of: Bytes<16>) -> Print {
+        self.node.network.links().get(seat(1)).unwrap().receipt(&of).prefix()
+    }
+
+    /// The trail of a peer that has decided these frames alike before `fork`.
+    fn trail(&self, first: i32, last: i32, fork: i32) -> Part {
+        let print = |at| self.print(if at < fork { self.digest(at) } else { Bytes([1; _]) });
+        Part::Trail(Frame(first), (first..=last).map(print).collect())
+    }
+}
+
+#[test]
+fn a_digest_that_differs_is_answered_with_a_trail() {
+    let mut rig = Rig::searching();
+    assert_eq!(rig.answer(Part::Digest(Frame(90), rig.digest(90).prefix())), []);
+    assert_eq!(rig.answer(Part::Digest(Frame(90), Bytes::default())), [rig.trail(-59, 90, 91)]);
+}
+
+#[test]
+fn a_digest_of_a_later_frame_is_answered_once_that_is_decided_or_this_peer_is_stuck() {
+    let ahead = || Part::Digest(Frame(110), Bytes::default());
+    let mut rig = Rig::searching();
+    assert_eq!(rig.answer(ahead()), []);
+    assert_eq!(rig.race_to(112).answer(Part::Extra), [rig.trail(-39, 110, 111)]);
+    let mut rig = Rig::searching();
+    assert_eq!(rig.search(ms(374)).answer(ahead()), []);
+    assert_eq!(rig.pass(ms(1)).answer(Part::Extra), [rig.trail(-51, 98, 99)]);
+}
+
+#[test]
+fn a_trail_is_answered_with_the_cells_of_the_first_frame_that_it_does_not_share() {
+    for (last, fork) in [(90, 60), (59, 99)] {
+        let mut rig = Rig::searching();
+        let answer = rig.answer(rig.trail(0, last, fork));
+        let [Part::Prints(Frame(60), streams)] = &answer[..] else { panic!("{answer:?}") };
+        assert_eq!(Vec::from_iter(streams.iter().map(|it| it.2.len())), [31; 8]);
+        assert!(encode(&answer[0]).len() + 17 <= crate::protocol::packet::SAFE_DATAGRAM);
+    }
+}
+
+#[test]
+fn a_trail_that_differs_throughout_is_answered_with_an_earlier_one_if_there_is_any() {
+    let (mut rig, start) = (Rig::searching(), FIRST_FRAME.0 - 1);
+    let earlier = rig.trail(-51, 98, 99);
+    let oldest = rig.trail(start, start + 50, start);
+    rig.race_to(200).search(ms(0)).race_to(300);
+    assert_eq!(rig.answer(rig.trail(98, 200, 0)), [earlier], "whose rolls are gone");
+    assert_eq!(rig.answer(oldest), []);
+}
+
+#[test]
+fn prints_are_answered_with_the_one_claim_whose_cell_differs() {
+    let mut rig = Rig::searching();
+    let same = rig.print(Bytes::of(&encode(rig.stream(7).cell(Frame(60)).unwrap())));
+    let prints = |last| Part::Prints(Frame(20), vec![(seat(7), 0, vec![same, same, last])]);
+    assert_eq!(rig.answer(prints(same)), []);
+    assert_eq!(claims(&rig.answer(prints(Print::default()))), [(7, 74)]);
+}
+
+#[test]
+fn a_peer_that_keeps_asking_gets_few_answers() {
+    let mut rig = Rig::searching();
+    let mut ask = |_| rig.pass(FRAME).answer(Part::Digest(Frame(90), Bytes::default())).len();
+    assert!((60..=64).contains(&(0..300).map(&mut ask).sum::<usize>()));
+}
+
+#[test]
+fn other_inputs_are_repaired_only_once_a_proof_would_have_come() {
+    let repairs =
+        |wait| Rig::racing(120).vouch("12345", checkpoint(120, 9)).search(wait).wants_snapshot();
+    assert_eq!([SEARCH - ms(1), SEARCH].map(repairs), [false, true]);
+    let mut rig = Rig::racing(122);
+    rig.vouch("12345", checkpoint(120, 9)).search(SEARCH).race_to(240);
+    assert!(rig.vouch("12345", checkpoint(240, 9)).wants_snapshot());
+}
+
+#[test]
+fn a_removal_for_divergence_is_proposed_only_once_a_proof_would_have_come() {
+    let removes = |wait| {
+        let (mut rig, other) = (Rig::racing(10), Mark { state: Bytes([1; _]), ..firm() });
+        rig.say("7", 400, other).race_to(120).race_to(240).search(wait).race_to(360);
+        matches!(rig.proposal(), Some(Ruling::Record { .. }))
+    };
+    assert_eq!([SEARCH - ms(1), SEARCH].map(removes), [false, true]);
+}
+
+#[test]
+fn the_finish_waits_for_a_proof_only_while_a_seat_in_touch_has_not_signed_it() {
+    let finishes = |signers, wait| {
+        let mut rig = Rig::racing(FINISH);
+        rig.hold("1234567", FINISH + 2).node.conclude();
+        rig.vouch(signers, rig.own(FINISH)).search(wait).report("1234567", |_| {});
+        rig.proposal() == Some(rig.finished())
+    };
+    assert!(finishes("1234567", ms(0)));
+    assert_eq!([SEARCH - ms(1), SEARCH].map(|wait| finishes("123456", wait)), [false, true]);
+}

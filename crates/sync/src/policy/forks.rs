@@ -1,0 +1,41 @@
+//! What must wait until a fork would have come to light, since a fork could explain it (*Patient*).
+//!
+//! The wait is by this peer's own clock, from its own decision of a frame. Nobody else can lengthen it.
+
+use super::Facts;
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::roll::{Roll, SeatState};
+use crate::protocol::ruling::Decision;
+use crate::{Frame, Why};
+
+/// Whether this peer may vote for a decision that the step of `frame` made. The roll compares the states of a
+/// checkpoint just before the next, which is nearly always after the search.
+pub fn may_record(facts: &Facts, frame: Frame, decision: &Decision) -> bool {
+    let compared = frame + 1 - facts.history().rules().interval;
+    decision.why != Why::Divergent || facts.inputs.forks().searched() >= compared
+}
+
+/// Whether no member that is in touch may be missing from the votes for `last` because it was misled.
+pub fn may_finish(facts: &Facts, last: &Checkpoint) -> bool {
+    let dissenters = facts.in_touch() - facts.checkpoints.voters_for(last);
+    let raced_until = |seat| match facts.history().at(last.frame).map(|roll| roll.state(seat)) {
+        Some(SeatState::Suspended { since }) => since,
+        _ => last.frame,
+    };
+    dissenters
+        .without(facts.me)
+        .iter()
+        .all(|seat| facts.inputs.forks().searched() >= raced_until(seat))
+}
+
+/// Whether a fork may explain why this peer doesn't have a certified state, and may yet come to light.
+pub fn awaits_proof(facts: &Facts, certified: &Checkpoint) -> bool {
+    let (forks, searched) = (facts.inputs.forks(), facts.inputs.forks().searched());
+    let digest = |frame| facts.history().at(frame).map(Roll::digest).or(forks.digest(frame));
+    let is_alike = |it: &Checkpoint| digest(it.frame).map(|own| own == it.inputs);
+    // A newer certificate must not put off for ever what an older one has shown.
+    let before = facts.checkpoints.certificate(facts.checkpoints.horizon()).map(|it| &it.body);
+    is_alike(certified) != Some(true)
+        && searched < certified.frame.min(facts.history().confirmed())
+        && before.is_none_or(|it| is_alike(it) != Some(false) || searched < it.frame)
+}
