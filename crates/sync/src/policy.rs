@@ -128,9 +128,12 @@ impl Facts<'_> {
         self.lineup().members() & if self.is_admitted() { others.with(self.me) } else { others }
     }
 
-    /// Every member that can be timely. A process that has only just begun can't tell.
-    pub fn maybe_in_touch(&self) -> Seats {
-        if self.pacer.uptime() < IN_TOUCH { self.lineup().members() } else { self.in_touch() }
+    /// The members whose dissent could be on its way. One that says that it has no vote is still restarting.
+    pub fn awaited_voters(&self) -> Seats {
+        // A process that has only just begun can't tell who is there.
+        let there =
+            if self.pacer.uptime() < IN_TOUCH { self.lineup().members() } else { self.in_touch() };
+        there - self.network.reporting(|seat, its| !its.heard.contains(seat))
     }
 
     /// Those [in touch](Self::in_touch) but for this peer, and for those of whom only inputs come. Those may be old.

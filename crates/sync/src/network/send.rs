@@ -50,6 +50,7 @@ pub struct Situation {
     pub horizon: Frame,
     /// It is not rejoining, so its history and certificates are worth passing on.
     pub has_state: bool,
+    pub may_vote: bool,
     /// Its screen has been stalled for a while.
     pub is_frozen: bool,
     pub is_out_of_touch: bool,
@@ -239,7 +240,8 @@ impl Network {
             late,
             relays: Relays::default(),
             unanchored: supply.situation.racing.filter(|seat| signed[seat] < held.of(seat)),
-            heard: self.heard(supply.log),
+            heard: self.heard(supply.log)
+                | Seats::from(self.me).filter(|_| supply.situation.may_vote),
             held,
             terms: Terms(PerSeat::from_fn(|it| {
                 Some(supply.streams.followed_term(it)).filter(|&it| it > 0)

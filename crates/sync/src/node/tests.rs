@@ -256,7 +256,12 @@ impl Rig {
             terms: Terms::default(),
         };
         change(&mut report);
-        seats(from).iter().for_each(|from| _ = self.send(from.index(), Part::Report(report)));
+        for from in seats(from) {
+            self.send(
+                from.index(),
+                Part::Report(Report { heard: report.heard.with(from), ..report }),
+            );
+        }
         self
     }
 

@@ -22,6 +22,7 @@ pub fn situation(facts: &Facts) -> Situation {
         racing: facts.racing(),
         horizon: facts.checkpoints.horizon(),
         has_state: !facts.recovery.has_lost_state(),
+        may_vote: super::permits::may_vote(facts),
         is_frozen: facts.history().frame() + facts.pacer.allowance() + STALLED < facts.pacer.due(),
         is_out_of_touch: !facts.finish.out_of_touch().is_zero(),
     }

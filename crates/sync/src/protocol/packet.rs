@@ -102,7 +102,7 @@ pub struct Report {
     pub relays: Relays,
     /// The seats whose links from the receiver fit no run that it holds.
     pub unanchored: Seats,
-    /// The members whose admitted process the sender hears directly.
+    /// The members whose admitted process the sender hears directly, and the sender itself if it may vote.
     pub heard: Seats,
     pub held: Held,
     /// The term of each seat that `held` is about, where that is not the first.

@@ -216,3 +216,11 @@ fn a_seat_signs_its_presence_only_while_it_is_out_and_someone_does_not_hear_it()
     };
     assert_eq!([("0", "1"), ("0", "01"), ("7", "1")].map(signs), [true, false, false]);
 }
+
+#[test]
+fn a_process_that_says_that_it_has_no_vote_yet_is_not_waited_for() {
+    let mut rig = Rig::racing(100);
+    let report = *rig.report("1234567", |_| {}).node.network.fresh_report(seat(7)).unwrap();
+    rig.send(7, Part::Report(Report { heard: Seats::NONE, ..report }));
+    assert_eq!(rig.node.facts().awaited_voters(), seats("0123456"));
+}
