@@ -222,7 +222,8 @@ Two of the last five finds were one bug, which is mended: with no rollback allow
 refresh. No long run has been made since. **These are still flagged**, and are in `data/open-races`.
 
 - In `spike-longer-than-the-window` and `outage-longer-than-the-window` the library seems right. A line whose troubles last under 400 ms on
-  average lost its seat in a window of 2 or 3 s, and traces don't show how long a spike or an outage was.
+  average lost its seat in a window of 2 or 3 s, and traces don't show how long a spike or an outage was. A record now does, and
+  the [new checker](checker.md) passes both, so they have moved to the found races.
 - In `flooded-to-the-end` a flood deafens three seats. One of them settles an input that the rest have cut, never hears of it, and gives up.
 - In `paused-through-a-standstill` a seat that was paused for 11.9 s kept its place, in a race that stood still at its finish.
 - In `watcher-left-out-of-a-cut` a suspended seat, whose seal nobody waits for, had

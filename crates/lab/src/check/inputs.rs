@@ -247,7 +247,7 @@ fn equivocation_voids(race: &Evidence, last: Frame, found: &mut Found) {
     let time = &race.timeliness;
     let witnesses = |at: Us| {
         let (first, last) = (time.shown.at(at) - TWO_SECONDS, time.shown.at(at) + TWO_SECONDS);
-        let in_touch = |it: &Moment| it.unhindered - it.missed | it.timely - it.struck;
+        let in_touch = |it: &Moment| (it.unhindered - it.missed) | (it.timely - it.struck);
         time.throughout(at..at + PROVED, in_touch)
             .filter(|it| !race.rulings.out_during(it, first, last))
     };

@@ -6,7 +6,7 @@ use std::ops::Range;
 use skidline_sync::{Certified, Frame, Seat};
 
 use super::{Found, certificates, removals};
-use crate::evidence::{Evidence, RULING, TWO_SECONDS, Timeliness, Us, frames, us};
+use crate::evidence::{Evidence, RULING, SECOND, TWO_SECONDS, Timeliness, Us, frames, us};
 use crate::scenario::{FaultKind, Scenario};
 use crate::trace::Entry;
 
@@ -50,10 +50,19 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
     if !is_near || has_spent_its_budget(race, seat) {
         return;
     }
-    let allowed = RULING + removals::loading_time(scenario);
+    let usual = RULING + removals::loading_time(scenario);
     for gap in race.history.gaps(seat) {
         let last = gap.end.min(race.recorded()) - 1;
         let out = time.shown.time_of(gap.start)..time.shown.time_of(last);
+        let Some(due) = has_waited(time, seat, out.clone(), usual) else { continue };
+        // A long queue slows each round trip of a fetch, and heavy physics the replay of what was missed.
+        // Neither may cost the rest of its race to a seat that was back within its window.
+        let missed = due - gap.start;
+        let is_promised = gap.end > race.history.reach().min(race.recorded() - 1)
+            && frames(missed) <= us(race.config.window()) + usual + SECOND;
+        let slow =
+            2 * us(scenario.queue(seat)) + 4 * Us::from(missed) * us(scenario.step_cost(seat));
+        let allowed = if is_promised { usual } else { usual + slow };
         if let Some(due) = has_waited(time, seat, out, allowed) {
             let seconds = allowed as f64 / 1e6;
             let what = format_args!("is still out, {seconds:.1} s after it could have raced again");

@@ -545,11 +545,26 @@ fn promise_4_no_seat_is_out_for_longer_than_its_trouble_and_the_time_to_rejoin()
     let removed = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930)), (3, 1300, None)]);
     breaks(removed, "seat 3, frame 1300: was removed, though");
 
-    assert!(!flagged(following(306, 600)) && flagged(following(306, 620)), "no fault names it");
+    assert!(!flagged(following(306, 600)) && flagged(following(306, 630)), "no fault names it");
     assert!(!flagged(following(306, 720).with_outage(3, 300, 2000)));
-    assert!(flagged(following(306, 740).with_outage(3, 300, 2000)));
+    assert!(flagged(following(306, 750).with_outage(3, 300, 2000)));
     assert!(!flagged(following(306, 720).with_hold(3, 420, 2000)));
-    assert!(flagged(following(306, 740).with_hold(3, 420, 2000)));
+    assert!(flagged(following(306, 750).with_hold(3, 420, 2000)));
+}
+
+#[test]
+fn promise_4_heavy_physics_and_a_long_queue_may_slow_a_return_but_not_prevent_it() {
+    let flagged = |race: Fixture, own: &str| {
+        let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
+        let verdict = race.with_keys(&format!("seat = [{{ seat = 3, {own} }}]")).verdict();
+        verdict.to_string().contains("is still out")
+    };
+    for own in ["step_us = 3000", "queue_ms = 1000"] {
+        assert!(!flagged(following(306, 700), own) && flagged(following(306, 900), own), "{own}");
+        let never =
+            Fixture::new("kind='pause', seats=[3], at_s=33.0, for_s=1.0", &[(3, 1986, None)]);
+        assert!(flagged(never, own), "{own}");
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use skidline_sync::{Seat, Seats};
 
 use super::{SECOND, Us, frames, us};
-use crate::scenario::{Direction, Fault, FaultKind, Lie, Scenario, millis};
+use crate::scenario::{Direction, Fault, Lie, Scenario, millis};
 
 /// What a timely seat holds reaches the others within this.
 pub const DELTA: Us = 375_000;
@@ -54,8 +54,8 @@ impl<'a> Lines<'a> {
 
     pub fn link(&self, from: Seat, to: Seat, faults: &[&Fault]) -> Link {
         let (scenario, both) = (self.scenario, Seats::from(from).with(to));
-        let delays = |it: &&&Fault| it.kind == FaultKind::Delay && !(it.seats & both).is_empty();
-        let delayed: Us = faults.iter().filter(delays).map(|it| us(it.span())).sum();
+        let delays = faults.iter().filter(|it| it.delays(from, to));
+        let delayed: Us = delays.map(|it| us(it.span())).sum();
         let queue = |seat, way| {
             let is_full = faults.iter().any(|it| it.fills(seat, way));
             if is_full { us(scenario.queue(seat)) } else { 0 }

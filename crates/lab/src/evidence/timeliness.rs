@@ -289,7 +289,7 @@ impl Field<'_> {
         let stopped = state
             .named_by(|it, seat| matches!(it.kind, Kill | Absent) || scenario.pauses(it, seat));
         let away = stopped | state.held | state.named_by(|it, _| it.kind == Hitch);
-        let awake = (self.honest & (state.running - state.left | state.staying)) - away;
+        let awake = (self.honest & ((state.running - state.left) | state.staying)) - away;
         let voters = (awake & state.admitted) - upset;
 
         let links = PerSeat::from_fn(|from| {
@@ -330,7 +330,7 @@ impl Field<'_> {
         });
 
         // A liar's trace is not read, so only a fault says that it has no process.
-        let talking = (state.running | self.seats - scenario.honest()) - stopped;
+        let talking = (state.running | (self.seats - scenario.honest())) - stopped;
         let has_process = state.running - stopped - state.left;
         let silent = self.seats.filter(|seat| {
             let mut reached = Seats::from(seat);
