@@ -72,6 +72,11 @@ impl Attendance {
         undone
     }
 
+    /// Takes a moment at which the race is held up, and much turns on what this peer is sure of.
+    pub fn handle_hold_up(&mut self, evidence: &impl Evidence) {
+        self.history.note_sure(evidence);
+    }
+
     /// Gives the first decided frame that the ruling undoes.
     pub fn handle_ruling(&mut self, enacted: &Enacted) -> Option<Frame> {
         match &enacted.ruling {

@@ -88,7 +88,7 @@ impl Draw<'_, '_> {
             Kind::Halt => gossip(Message::Halt(liar.sign(self.halt()))),
             Kind::Presence => {
                 let (term, count) = (self.term(liar.seat), self.number(0) as u32);
-                gossip(Message::Presence(liar.sign(Presence { term, count })))
+                gossip(Message::Presence(liar.sign(Presence { term, count, due: self.frame() })))
             }
             Kind::Vote => gossip(Message::Vote(liar.sign(self.vote()))),
             Kind::Polka => gossip(Message::Polka(self.certificate(Self::vote))),

@@ -158,7 +158,7 @@ VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULIN
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
 COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
 HALT = struct(turn=U32, after=FRAME)
-PRESENCE = struct(term=U8, count=U32)
+PRESENCE = struct(term=U8, count=U32, due=FRAME)
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,

@@ -49,7 +49,10 @@ impl Churn {
     fn asides(&self, forger: &Forger) -> [Message; 2] {
         let (term, count) = (forger.terms[forger.me], self.count);
         let halt = Halt { turn: forger.log.lineup().turn(), after: Frame::NEVER - count as i32 };
-        [Message::Presence(forger.sign(Presence { term, count })), Message::Halt(forger.sign(halt))]
+        [
+            Message::Presence(forger.sign(Presence { term, count, due: forger.front() })),
+            Message::Halt(forger.sign(halt)),
+        ]
     }
 
     /// A vote replaces those on earlier frames of its interval. So it creeps through each interval

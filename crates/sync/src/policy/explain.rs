@@ -57,7 +57,7 @@ fn frame(facts: &Facts, frame: Frame) {
         let (silence, round_trip) = (silence.map(debug), round_trip.flatten().map(debug));
         log!(INFO, facts, ?jurors, silence, round_trip, "seat {seat} dropped at {frame}: {why}");
     }
-    for seat in before.active() & roll.suspended() {
+    for seat in roll.played() & roll.suspended() {
         let why = match (roll.dropped().contains(seat), before.is_firm(seat)) {
             (false, _) => "it has made a quorum of the others wait for more than its budget",
             (true, true) => "an input was dropped that it had settled without waiting for word",

@@ -25,6 +25,11 @@ impl Progress for Facts<'_> {
     }
 }
 
+/// Whether there can be anything to complain of, or to halt for.
+pub fn is_held_up(facts: &Facts) -> bool {
+    facts.halts().is_stopped() || stuck_for(facts, facts.history().confirmed()) >= OVERDUE / 2
+}
+
 /// The complaints that this peer has yet to sign.
 pub fn complaints(facts: &Facts) -> Vec<Complaint> {
     let seats = match facts.halts().is_stopped() {
@@ -58,28 +63,21 @@ fn lost(facts: &Facts) -> Seats {
     let crossing = || facts.attendance.witness().farthest(history.roll()).min(allowance(facts));
     // After an outage on this side, far streams come back later than near ones, and later still with a gap.
     let is_sound = || has_company(facts) && standstill.has_had_company(OVERDUE / 2);
-    let stuck_for = |frame: Frame| facts.pacer.due() - frame - allowance(facts);
-    if stuck_for(history.confirmed()) < OVERDUE / 2 || !(is_sound() || standstill.is_hopeless()) {
+    if !(is_sound() || standstill.is_hopeless()) {
         return Seats::NONE;
     }
     // A strike needs four crossings, and can't be ruled until the silent are out of touch. So where verdicts
     // are no hope, far peers complain sooner than near ones, who have time to wait out a blip.
-    let (hopeless, hopeful) = (OVERDUE + 2 - crossing(), OVERDUE + crossing());
-    let silent = overdue(facts, followed(facts, facts.racing().without(facts.me)), hopeless);
+    let (hopeless, hopeful) = ((OVERDUE - crossing()).max(OVERDUE * 2 / 3), OVERDUE + crossing());
     let blocking = |frame, streams| {
         let late = overdue(facts, streams, hopeless);
-        let is_ripe = late.len() >= 2 || stuck_for(frame) >= hopeful;
-        !late.is_empty() && is_ripe
+        Some(late)
+            .filter(|late| late.len() >= if stuck_for(facts, frame) < hopeful { 2 } else { 1 })
     };
     // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
-    let doubts = history.doubts(&facts.evidence());
-    let doubted = overdue(facts, doubts.clone(), hopeless);
-    let waiting = followed(facts, history.waiting().streams & facts.racing());
-    // Seats that have fallen silent too would not halt, and one ruling can strike them all.
-    match blocking(history.confirmed(), doubts) || blocking(history.frame(), waiting) {
-        true => silent | doubted,
-        false => Seats::NONE,
-    }
+    let doubted = blocking(history.confirmed(), history.doubts(&facts.evidence()));
+    let waiting = || followed(facts, history.waiting().streams & facts.racing());
+    doubted.or_else(|| blocking(history.frame(), waiting())).unwrap_or_default()
 }
 
 /// The seats of those `streams` that are this many frames beyond the allowance.
@@ -90,6 +88,11 @@ fn overdue(facts: &Facts, streams: Vec<(Seat, Term)>, frames: i32) -> Seats {
     let late: Seats = late.map(|(seat, _)| seat).collect();
     let heard = facts.network.heard(facts.log()) | facts.network.flowing();
     if facts.consensus.standstill().is_aftermath() { late - heard } else { late }
+}
+
+/// The frames for which the screen has been stalled, if it is stuck after `frame`.
+fn stuck_for(facts: &Facts, frame: Frame) -> i32 {
+    facts.pacer.due() - frame - allowance(facts)
 }
 
 /// A smaller allowance than usual doesn't make links any shorter.

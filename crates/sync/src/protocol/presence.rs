@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use super::GRACE;
 use super::mark::Term;
 use super::signing::{Signable, SignedKind};
-use crate::{PerSeat, Seat, Seats, Time};
+use crate::{Frame, PerSeat, Seat, Seats, Time};
 
-/// "I am here." The count rises within a term.
+/// "I am here, and this frame is due." The count rises within a term, even while frames stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Presence {
     pub term: Term,
     pub count: u32,
+    pub due: Frame,
 }
 
 impl Signable for Presence {
@@ -36,13 +37,15 @@ impl Presences {
     }
 
     /// What `me` is due to sign. One goes in each half of the time for which the others believe it.
-    pub fn next(&self, me: Seat, term: Term, now: Time) -> Option<Presence> {
+    pub fn next(&self, me: Seat, (term, due): (Term, Frame), now: Time) -> Option<Presence> {
         let is_due = self.0[me].is_none_or(|(_, at)| now - at >= GRACE / 2);
         let count = self.0[me].map_or(0, |(last, _)| last.count.saturating_add(1));
-        is_due.then_some(Presence { term, count })
+        is_due.then_some(Presence { term, count, due })
     }
 
-    pub fn present(&self, now: Time) -> Seats {
-        Seats::ALL.filter(|seat| self.0[seat].is_some_and(|(_, at)| now - at <= GRACE))
+    /// Those who have just said so. One that was passed on late, from before `oldest`, is no sign of life.
+    pub fn present(&self, oldest: Frame, now: Time) -> Seats {
+        let is_fresh = |(it, at): (Presence, Time)| now - at <= GRACE && it.due >= oldest;
+        Seats::ALL.filter(|seat| self.0[seat].is_some_and(is_fresh))
     }
 }

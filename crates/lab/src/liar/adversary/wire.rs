@@ -119,7 +119,7 @@ impl PartKind {
         (Kind::Complaint, &["body.seat", "turn", "checkpoint"]),
         (Kind::Naming, &["body.seat", "turn", "checkpoint", "signatures"]),
         (Kind::Halt, &["turn", "after"]),
-        (Kind::Presence, &["term", "count"]),
+        (Kind::Presence, &["term", "count", "due"]),
         (Kind::Vote, VOTE),
         (Kind::Polka, VOTE),
         (Kind::Checkpoint, CHECKPOINT),

@@ -80,10 +80,7 @@ fn a_stall_is_hopeless_after_two_seconds_at_one_frame_and_until_a_snapshot_is_lo
 #[test]
 fn two_silent_seats_are_complained_of_sooner_and_together() {
     let accused = |(due, last)| stuck(last).accuses(due, "12345", 60);
-    assert_eq!(
-        [(117, 100), (118, 100), (150, 132), (150, 133)].map(accused),
-        ["", "67", "67", "7"].map(seats)
-    );
+    assert_eq!([(117, 100), (118, 100), (150, 101)].map(accused), ["", "67", "7"].map(seats));
 }
 
 /// It has settled frame 100, holds the verdicts on that, and has halted for seat 7.
@@ -199,7 +196,10 @@ fn a_seat_that_only_others_hear_is_heard_by_its_signed_presence_and_not_by_their
         !policy::signing::observation(&rig.node.facts()).unheard.contains(seat(7))
     };
     assert!(!is_heard(rig.pass(ms(1000))));
-    let presence = Message::Presence(rig.field.sign(7, Presence { term: 0, count: 3 }));
+    let [late, presence] = [(2, -20), (3, 100)].map(|(count, due)| {
+        Message::Presence(rig.field.sign(7, Presence { term: 0, count, due: Frame(due) }))
+    });
+    assert!(rig.takes(late) && !is_heard(rig.pass(ms(100))));
     assert!(rig.takes(presence.clone()) && is_heard(rig.pass(GRACE)));
     rig.pass(ms(1)).takes(presence);
     assert!(!is_heard(&mut rig), "one that comes again is no news");

@@ -29,6 +29,8 @@ pub struct History {
     /// The frames in which this peer's own input counted on trust, and no juror has yet signed for it.
     on_trust: VecDeque<Frame>,
     waiting: Waiting,
+    /// It is known to be [sure](Self::sure) of this frame.
+    known_sure: Option<Frame>,
 }
 
 impl History {
@@ -41,6 +43,7 @@ impl History {
             decisions: Vec::new(),
             on_trust: VecDeque::new(),
             waiting: Waiting::default(),
+            known_sure: None,
         }
     }
 
@@ -68,11 +71,17 @@ impl History {
     /// A juror decides a frame before it has signed its verdicts, so this can be a little further back.
     pub fn sure(&self, evidence: &impl Evidence) -> Frame {
         let first = (self.confirmed() - Deadlines::LONGEST).max(self.rolls[0].frame());
+        let first = self.known_sure.map_or(first, |known| known.max(first));
         let is_last = |&frame: &Frame| {
             let roll = self.before(frame + 1, evidence);
             roll.is_none_or(|roll| count(&roll, &Public(evidence)).is_err())
         };
         (first.0..self.frame().0).map(Frame).find(is_last).unwrap_or(self.frame())
+    }
+
+    /// Remembers how far it is sure, so that asking again costs little.
+    pub fn note_sure(&mut self, evidence: &impl Evidence) {
+        self.known_sure = Some(self.sure(evidence));
     }
 
     /// The roll that `frame` went by.
@@ -219,6 +228,7 @@ impl History {
     fn undo(&mut self, frame: Frame) {
         self.rolls.truncate((frame - self.rolls[0].frame()) as usize);
         (self.present, self.amended) = (Roll::clone(&self.rolls[self.rolls.len() - 1]), 0);
+        self.known_sure = self.known_sure.min(Some(frame - 1));
         self.decisions.retain(|&(at, _)| at < frame);
         self.on_trust.retain(|&trusted| trusted < frame);
     }
