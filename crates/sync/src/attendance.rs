@@ -72,8 +72,7 @@ impl Attendance {
         undone
     }
 
-    /// Takes a moment at which the race is held up, and much turns on what this peer is sure of.
-    pub fn handle_hold_up(&mut self, evidence: &impl Evidence) {
+    pub fn handle_standstill(&mut self, evidence: &impl Evidence) {
         self.history.note_sure(evidence);
     }
 

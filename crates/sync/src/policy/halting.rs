@@ -1,6 +1,7 @@
 //! When verdicts can't decide a frame: whom to complain of, and what the rules of halts are told.
 
 use super::Facts;
+use crate::base::time::FRAME;
 use crate::protocol::halts::{Complaint, Halt, Progress};
 use crate::protocol::mark::Term;
 use crate::protocol::stream::Stream;
@@ -23,11 +24,6 @@ impl Progress for Facts<'_> {
     fn active_after(&self, frame: Frame) -> Option<Seats> {
         Some(self.history().before(frame + 1, &self.evidence())?.active())
     }
-}
-
-/// Whether there can be anything to complain of, or to halt for.
-pub fn is_held_up(facts: &Facts) -> bool {
-    facts.halts().is_stopped() || stuck_for(facts, facts.history().confirmed()) >= OVERDUE / 2
 }
 
 /// The complaints that this peer has yet to sign.
@@ -57,42 +53,50 @@ pub fn has_company(facts: &Facts) -> bool {
     punctual.len() >= facts.log().quorum()
 }
 
+/// Whether it may have to complain, halt or strike.
+pub fn is_stalled(facts: &Facts) -> bool {
+    let behind = facts.pacer.due() - facts.history().confirmed();
+    facts.halts().is_stopped() || behind >= allowance(facts) + OVERDUE / 2
+}
+
 /// The seats that have kept a frame undecided for too long.
 fn lost(facts: &Facts) -> Seats {
     let (history, standstill) = (facts.history(), facts.consensus.standstill());
-    let crossing = || facts.attendance.witness().farthest(history.roll()).min(allowance(facts));
     // After an outage on this side, far streams come back later than near ones, and later still with a gap.
     let is_sound = || has_company(facts) && standstill.has_had_company(OVERDUE / 2);
-    if !(is_sound() || standstill.is_hopeless()) {
+    if !is_stalled(facts) || !(is_sound() || standstill.is_hopeless()) {
         return Seats::NONE;
     }
-    // A strike needs four crossings, and can't be ruled until the silent are out of touch. So where verdicts
-    // are no hope, far peers complain sooner than near ones, who have time to wait out a blip.
-    let (hopeless, hopeful) = ((OVERDUE - crossing()).max(OVERDUE * 2 / 3), OVERDUE + crossing());
-    let blocking = |frame, streams| {
-        let late = overdue(facts, streams, hopeless);
-        Some(late)
-            .filter(|late| late.len() >= if stuck_for(facts, frame) < hopeful { 2 } else { 1 })
-    };
     // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
-    let doubted = blocking(history.confirmed(), history.doubts(&facts.evidence()));
-    let waiting = || followed(facts, history.waiting().streams & facts.racing());
-    doubted.or_else(|| blocking(history.frame(), waiting())).unwrap_or_default()
+    let waiting = followed(facts, history.waiting().streams & facts.racing());
+    lost_after(facts, history.confirmed(), &history.doubts(&facts.evidence()))
+        .or_else(|| lost_after(facts, history.frame(), &waiting))
+        .unwrap_or_default()
+}
+
+/// Whom to complain of, if the frame after `frame` has waited for `streams` for too long.
+fn lost_after(facts: &Facts, frame: Frame, streams: &[(Seat, Term)]) -> Option<Seats> {
+    let crossing = facts.attendance.witness().farthest(facts.history().roll()).min(allowance(facts));
+    let late = overdue(facts, streams, OVERDUE);
+    if !late.is_empty() && facts.pacer.due() - frame >= allowance(facts) + OVERDUE + crossing {
+        // Peers that each trust their own input can wait for different seats, and must complain alike.
+        let others = followed(facts, facts.racing().without(facts.me));
+        return Some(late | overdue(facts, &others, OVERDUE + crossing));
+    }
+    // Verdicts are no hope once two have stopped. A strike takes four crossings, and can't be ruled until they
+    // are out of touch. So far peers complain sooner than near ones, who have time to wait out a blip.
+    let late = overdue(facts, streams, (OVERDUE - crossing).max(OVERDUE * 2 / 3));
+    Some(late - facts.network.grown_within(FRAME * STALLED as u32)).filter(|it| it.len() >= 2)
 }
 
 /// The seats of those `streams` that are this many frames beyond the allowance.
-fn overdue(facts: &Facts, streams: Vec<(Seat, Term)>, frames: i32) -> Seats {
+fn overdue(facts: &Facts, streams: &[(Seat, Term)], frames: i32) -> Seats {
     let due = facts.pacer.due() - (allowance(facts) + frames);
     let held = |seat, term| facts.streams().get(seat, term).map(Stream::held);
-    let late = streams.into_iter().filter(|&(seat, term)| held(seat, term) <= Some(due));
-    let late: Seats = late.map(|(seat, _)| seat).collect();
+    let late = streams.iter().filter(|&&(seat, term)| held(seat, term) <= Some(due));
+    let late: Seats = late.map(|&(seat, _)| seat).collect();
     let heard = facts.network.heard(facts.log()) | facts.network.flowing();
     if facts.consensus.standstill().is_aftermath() { late - heard } else { late }
-}
-
-/// The frames for which the screen has been stalled, if it is stuck after `frame`.
-fn stuck_for(facts: &Facts, frame: Frame) -> i32 {
-    facts.pacer.due() - frame - allowance(facts)
 }
 
 /// A smaller allowance than usual doesn't make links any shorter.
