@@ -76,7 +76,8 @@ fn lost(facts: &Facts) -> Seats {
 
 /// Whom to complain of, if the frame after `frame` has waited for `streams` for too long.
 fn lost_after(facts: &Facts, frame: Frame, streams: &[(Seat, Term)]) -> Option<Seats> {
-    let crossing = facts.attendance.witness().farthest(facts.history().roll()).min(allowance(facts));
+    let crossing =
+        facts.attendance.witness().farthest(facts.history().roll()).min(allowance(facts));
     let late = overdue(facts, streams, OVERDUE);
     if !late.is_empty() && facts.pacer.due() - frame >= allowance(facts) + OVERDUE + crossing {
         // Peers that each trust their own input can wait for different seats, and must complain alike.

@@ -36,7 +36,7 @@ fn a_juror_whose_verdict_is_waited_for_is_complained_of_only_once_its_own_stream
         rig.say("7", 100, Mark::default()).say("6", last, patient).hold("012345", 102);
         rig.say("012345", 160, Mark { lacked: seats("7"), ..firm() }).accuses(140, "123456", 60)
     };
-    assert_eq!([122, 123].map(accused), ["67", "7"].map(seats));
+    assert_eq!([116, 117].map(accused), ["67", "7"].map(seats));
 }
 
 #[test]
@@ -80,7 +80,10 @@ fn a_stall_is_hopeless_after_two_seconds_at_one_frame_and_until_a_snapshot_is_lo
 #[test]
 fn two_silent_seats_are_complained_of_sooner_and_together() {
     let accused = |(due, last)| stuck(last).accuses(due, "12345", 60);
-    assert_eq!([(117, 100), (118, 100), (150, 118), (150, 119)].map(accused), ["", "67", "67", "7"].map(seats));
+    assert_eq!(
+        [(117, 100), (118, 100), (150, 118), (150, 119)].map(accused),
+        ["", "67", "67", "7"].map(seats)
+    );
 }
 
 /// It has settled frame 100, holds the verdicts on that, and has halted for seat 7.
