@@ -71,7 +71,7 @@ impl Fixture {
         let (charged, lives, standings) = (vec![0; 8], vec![None; 8], None);
         let statement =
             Statement { race: "race".into(), removed, outcome, charged, lives, standings };
-        let result = Verified { text: "agreed".into(), statement, signers, cuts: Vec::new() };
+        let result = Verified { text: "agreed".into(), statement, signers };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results }
     }

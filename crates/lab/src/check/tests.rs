@@ -393,17 +393,6 @@ fn miscounts(race: Fixture) -> bool {
 }
 
 #[test]
-fn promise_3_a_race_that_was_not_finished_ends_where_the_last_seat_stopped() {
-    let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
-    assert!(!miscounts(no_result(overran(paused, LAST - 180, false))));
-    assert!(miscounts(no_result(overran(paused, LAST - 181, false))));
-    assert!(miscounts(no_result(overran("", LAST - 180, false))));
-    let mut spared = no_result(overran(paused, LAST - 180, false));
-    spared.record.faults.retain(|line| line.fault == 0);
-    assert!(miscounts(spared), "the race ended before its pause was due");
-}
-
-#[test]
 fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_history() {
     let leave_out = |race: Fixture, witnesses: usize, from: i32| {
         (0..witnesses).fold(race, |race, index| {
@@ -429,17 +418,14 @@ fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_histor
 }
 
 #[test]
-fn promise_3_a_seat_held_up_at_the_finish_may_miss_a_cut_in_the_last_three_seconds() {
+fn promise_3_a_racing_seat_never_misses_a_suspension_however_it_is_held_up_at_the_finish() {
     let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
-    assert!(!miscounts(overran(paused, LAST - 180, false)));
-    assert!(miscounts(overran(paused, LAST - 181, false)));
-    assert!(miscounts(overran(paused, LAST - 180, true)), "it knew of the cut");
+    for (fault, heard) in [(paused, false), (paused, true), ("", false)] {
+        assert!(miscounts(overran(fault, LAST - 10, heard)));
+        assert!(miscounts(no_result(overran(fault, LAST - 180, heard))));
+    }
     let dropped = Fixture::new(paused, &[]).edit(1, settled_input(LAST, 3, |_| None));
     assert!(miscounts(dropped), "it dropped an input by itself");
-    let long_ago = "kind='pause', seats=[1], at_s=5.0, for_s=0.1";
-    for fault in ["", long_ago, "kind='clock', seats=[1], at_s=39.0, ms=50"] {
-        assert!(miscounts(overran(fault, LAST - 180, false)), "{fault}");
-    }
 }
 
 #[test]

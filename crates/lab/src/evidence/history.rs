@@ -6,7 +6,7 @@ use std::ops::Range;
 use skidline_sync::{Change, Frame, Hash, PerSeat, Seat, Seats};
 
 use super::{Life, Rulings, UNAWARE};
-use crate::trace::{Entry, Inputs, Ruling};
+use crate::trace::{Entry, Inputs};
 
 /// One `settle` line.
 #[derive(Clone, Copy)]
@@ -28,8 +28,8 @@ impl Settled<'_> {
 /// What tells a seat that dropped out too late to be suspended.
 #[derive(Clone, Copy)]
 pub struct Ending {
-    /// The seats that a fault or their lines may have kept from the others near the last frame.
-    pub held_up: Seats,
+    /// The seats whose inputs most of the others dropped in the last frame.
+    pub dropped_last: Seats,
     /// The result's, or in a race that was not finished the highest that was settled.
     pub last_frame: Frame,
     /// The state that the result names, if the race was finished.
@@ -59,7 +59,7 @@ impl<'a> History<'a> {
         let dropped = find_strays(&mut stretches, rulings, ending);
         let mut lines = Vec::new();
         for stretch in &stretches {
-            let all = stretch.lines.iter().map(|(line, _)| *line);
+            let all = stretch.lines.iter().copied();
             lines.extend(all.filter(|line| stretch.stands(line, rulings)));
         }
         lines.sort_by_key(|line| line.frame);
@@ -120,8 +120,7 @@ fn two_faced(lines: &[Settled], seats: Seats) -> Seats {
 
 /// What one process settled between two loads, in order.
 struct Stretch<'a> {
-    /// Each with the seats that the process had been told were out by that frame.
-    lines: Vec<(Settled<'a>, Seats)>,
+    lines: Vec<Settled<'a>>,
     /// Each readmission of its own seat that it was told of: the frame, and how many lines came first.
     returns: Vec<(Frame, usize)>,
     /// The last readmission of its own seat that it had been told of when it began.
@@ -139,23 +138,19 @@ impl<'a> Stretch<'a> {
             strayed: Frame::NEVER,
         };
         let mut stretches = vec![empty(Frame::START)];
-        let mut told: PerSeat<Option<Ruling>> = PerSeat::default();
         for (entry, dropped) in life.entries_with_drops() {
             match (entry, stretches.last_mut()) {
-                (Entry::Ruling(ruling), Some(Stretch { lines, returns, .. })) => {
-                    told[ruling.seat] = Some(*ruling);
-                    if ruling.seat == life.seat && ruling.kind == Change::Readmit {
-                        returns.push((ruling.frame, lines.len()));
-                    }
+                (Entry::Ruling(ruling), Some(Stretch { lines, returns, .. }))
+                    if ruling.seat == life.seat && ruling.kind == Change::Readmit =>
+                {
+                    returns.push((ruling.frame, lines.len()));
                 }
                 (Entry::Load { .. }, Some(last)) => {
                     let back_since = last.returns.last().map_or(last.back_since, |it| it.0);
                     stretches.push(empty(back_since));
                 }
                 (&Entry::Settle { frame, ref inputs, ref hash }, Some(Stretch { lines, .. })) => {
-                    let is_out = |it: Ruling| it.kind != Change::Readmit && it.frame <= frame;
-                    let out = Seats::ALL.filter(|seat| told[seat].is_some_and(is_out));
-                    lines.push((Settled { seat: life.seat, frame, inputs, dropped, hash }, out));
+                    lines.push(Settled { seat: life.seat, frame, inputs, dropped, hash });
                 }
                 _ => {}
             }
@@ -166,7 +161,7 @@ impl<'a> Stretch<'a> {
     /// A stray that has been told that it is back must be right again, until it next drops out.
     fn stands(&self, line: &Settled, rulings: &Rulings) -> bool {
         let told_by_then = |&(back, at): &(Frame, usize)| {
-            back > self.strayed && self.lines.get(at).is_some_and(|it| it.0.frame <= line.frame)
+            back > self.strayed && self.lines.get(at).is_some_and(|it| it.frame <= line.frame)
         };
         line.frame < self.strayed
             || self.returns.iter().any(told_by_then) && !rulings.dropped_out(line.seat, line.frame)
@@ -175,7 +170,7 @@ impl<'a> Stretch<'a> {
     /// Whether it settled `line` while it was out, and was only afterwards readmitted from that very frame.
     fn was_watching(&self, line: &Settled, rulings: &Rulings) -> bool {
         let told_by_then = |&(back, at): &(Frame, usize)| {
-            back == line.frame && self.lines.get(at).is_some_and(|it| it.0.frame <= line.frame)
+            back == line.frame && self.lines.get(at).is_some_and(|it| it.frame <= line.frame)
         };
         rulings.out_during(line.seat, line.frame - 1, line.frame - 1)
             && self.back_since < line.frame
@@ -184,16 +179,16 @@ impl<'a> Stretch<'a> {
 
     /// The seats whose inputs it left out from `frame` on, until their suspension or its own end.
     fn gave_up_on(&self, seats: Seats, frame: Frame) -> Seats {
-        let later = &self.lines[self.lines.partition_point(|it| it.0.frame <= frame)..];
+        let later = &self.lines[self.lines.partition_point(|it| it.frame <= frame)..];
         seats.filter(|seat| {
-            let next = later.iter().find(|(line, _)| !line.dropped.contains(seat));
-            next.is_none_or(|(line, _)| line.inputs[seat].is_none())
+            let next = later.iter().find(|line| !line.dropped.contains(seat));
+            next.is_none_or(|line| line.inputs[seat].is_none())
         })
     }
 
     /// Whether a load, or the end of the process, comes soon enough after `frame` to withdraw it.
     fn ends_soon_after(&self, frame: Frame) -> bool {
-        self.lines.last().is_some_and(|(last, _)| last.frame <= frame + UNAWARE)
+        self.lines.last().is_some_and(|last| last.frame <= frame + UNAWARE)
     }
 }
 
@@ -206,8 +201,8 @@ fn find_strays(
 ) -> PerSeat<BTreeSet<Frame>> {
     let all = stretches.iter().enumerate();
     let mut all: Vec<_> = all.flat_map(|(at, it)| it.lines.iter().map(move |l| (at, *l))).collect();
-    all.sort_by_key(|(_, (line, _))| line.frame);
-    let frames = || all.chunk_by(|(_, (a, _)), (_, (b, _))| a.frame == b.frame);
+    all.sort_by_key(|(_, line)| line.frame);
+    let frames = || all.chunk_by(|(_, a), (_, b)| a.frame == b.frame);
     // A race that breaks off may never record a suspension. The drops that led to it show.
     let mut dropped: PerSeat<BTreeSet<Frame>> = PerSeat::default();
     for lines in frames().filter(|_| ending.hash.is_none()) {
@@ -216,45 +211,42 @@ fn find_strays(
             if it.frame == Frame(0) { Seats::ALL - it.inputs.present() } else { it.dropped }
         };
         // An input that was merely late leads to no suspension, and its owner must know of the drop.
-        let words = lines
-            .iter()
-            .map(|(at, (it, _))| (it.seat, stretches[*at].gave_up_on(out(it), it.frame)));
+        let words =
+            lines.iter().map(|(at, it)| (it.seat, stretches[*at].gave_up_on(out(it), it.frame)));
         for seat in by_most(words) {
-            dropped[seat].insert(lines[0].1.0.frame);
+            dropped[seat].insert(lines[0].1.frame);
         }
     }
     let dropped_out = |&Settled { seat, frame, .. }: &Settled| {
         rulings.dropped_out(seat, frame)
             || dropped[seat].range(frame..=frame + UNAWARE).next().is_some()
     };
-    let held_up = |line: &Settled| {
-        ending.held_up.contains(line.seat) && line.frame + UNAWARE >= ending.last_frame
+    // Its suspension would have come after the finish.
+    let too_late = |line: &Settled| {
+        ending.dropped_last.contains(line.seat) && line.frame + UNAWARE >= ending.last_frame
     };
     for lines in frames() {
-        let frame = lines[0].1.0.frame;
+        let frame = lines[0].1.frame;
         let lines: Vec<_> = lines.iter().filter(|(at, _)| stretches[*at].strayed > frame).collect();
         let was_out = |at: usize, line: &Settled| {
             dropped_out(line) || stretches[at].was_watching(line, rulings)
         };
         let may_stray = |at: usize, line: &Settled| {
-            stretches[at].ends_soon_after(frame) && (was_out(at, line) || held_up(line))
+            stretches[at].ends_soon_after(frame) && (was_out(at, line) || too_late(line))
         };
         // If all may have strayed, the result decides, then the rulings, and then the drops: those are final.
-        let misses = |at: usize| stretches[at].lines.last().map(|it| *it.0.hash) != ending.hash;
+        let misses = |at: usize| stretches[at].lines.last().map(|it| *it.hash) != ending.hash;
         let counting = rulings.counting(frame);
-        let doubt = |(at, (line, _)): &&&(usize, (Settled, Seats))| {
+        let doubt = |(at, line): &&&(usize, Settled)| {
             may_stray(*at, line)
                 .then(|| (misses(*at), line.racing() != counting, line.inputs.present().len()))
         };
-        let Some((at, (surest, _))) = lines.iter().min_by_key(doubt) else { continue };
+        let Some((at, surest)) = lines.iter().min_by_key(doubt) else { continue };
         let racing = if may_stray(*at, surest) { counting } else { surest.racing() };
-        let strays = |(at, (line, told_out)): &&&(usize, (Settled, Seats))| {
-            // Being held up at the finish excuses missing a ruling, but not ignoring one or making one up.
-            let missed = (racing - line.racing()).is_empty()
-                && (line.racing() & (*told_out - counting)).is_empty();
+        let strays = |(at, line): &&&(usize, Settled)| {
             (line.inputs.present() != surest.inputs.present() || line.racing() != racing)
                 && may_stray(*at, line)
-                && (was_out(*at, line) || missed)
+                && (was_out(*at, line) || line.racing() == racing)
         };
         let strays: Vec<_> = lines.iter().filter(strays).map(|(at, _)| *at).collect();
         strays.into_iter().for_each(|at| stretches[at].strayed = frame);

@@ -26,8 +26,6 @@ pub struct Moment {
     pub members: Seats,
     /// A fault, a flood or the operating system is upon them.
     pub struck: Seats,
-    /// Those of them whose downlinks a flood fills.
-    pub flooded: Seats,
     /// Their state has had a glitch and is not yet repaired, or their clock has just jumped.
     pub upset: Seats,
     /// Honest, running, and in touch with a quorum of such that may vote, within Δ for each of at
@@ -352,7 +350,6 @@ impl Field<'_> {
             during,
             members,
             struck,
-            flooded,
             upset,
             timely,
             reachable,
