@@ -4,6 +4,7 @@ import argparse
 import json
 import multiprocessing
 import os
+import pickle
 import shutil
 import signal
 import subprocess
@@ -26,6 +27,7 @@ DECKS = {
     "crowds": attacks.crowd,
     "lines": attacks.line,
     "homes": attacks.home,
+    "failures": attacks.failure,
 }
 
 
@@ -36,6 +38,7 @@ def judge(checks, subject):
 def tally(race):
     """What the race really contained, so that a run in which nothing happened can be told from one that passed."""
     seen = Counter({"outcome " + race.statement["outcome"]: 1})
+    seen[f"seats {len(race.seats)}:"], seen["fault bad disk"] = 1, len(race.bad_disks)
     for index, fault in enumerate(race.faults):
         seen["fault " + fault.get("lie", fault["kind"])] += bool(race.spell(index)) or fault["kind"] == "absent"
         seen.update("fault " + key for key in ("at_start", "at_finish") if key in fault)
@@ -45,6 +48,8 @@ def tally(race):
     seen.update(f"rejoin within {ceil(ms / 2000) * 2:2} s:" for ms in figures.rejoins(race))
     late_us = max((end.get("wake_late_us", {}).get("p99", 0) for _, end in race.honest_events("end")), default=0)
     seen["woken " + ("25 ms late or more" if late_us >= 25_000 else "sooner")] += 1
+    held_us = max((held["us"] for seat in race.steady for held in only(race.traces[seat], "held")), default=0)
+    seen["held " + ("over 375 ms" if held_us > 375_000 else "over 100 ms" if held_us > 100_000 else "less")] += 1
     seen["checked settles"] = sum(len(only(events, "settle")) for _, events in race.lives)
     seen["checked decisions"] = sum(map(len, race.log.records.values())) if race.log else 0
     seen["checked drops"] = sum(map(len, race.drops.values()))
@@ -67,6 +72,8 @@ def own_tools_accept(binary, race):
     for seat in [seat for seat in race.honest if seat in race.results][:1]:
         result, roster = race.folder / f"seat-{seat}.result.json", race.folder / "roster.json"
         yield from command(binary, "verify", result, "--roster", roster)
+        for other in [other for other in race.honest if other in race.results][1:][-1:]:
+            yield from command(binary, "verify", result, race.folder / f"seat-{other}.result.json", "--roster", roster)
         files = [race.folder / f"seat-{holder}.replay" for holder in race.honest if race.replays[holder]]
         honest_only = [*files, "--roster", roster, "--result", result]
         yield from command(binary, "replay", *(honest_only if race.named(*GHOSTWRITERS) else [race.folder]))
@@ -96,9 +103,14 @@ def proxied(binary, deck, seed, index, _, folder):
     seen = wire.Wire(race, rig)
     found = rig.mishaps + judge(promises.CHECKS, race) + judge(wire.CHECKS, seen) + list(own_tools_accept(binary, race))
     found += [f"the proxy was held up for {rig.proxy.longest_turn // 1000} ms at most"] if found else []
+    if found:
+        (folder / "wire.pickle").write_bytes(pickle.dumps(seen))
     counts = {"races proxied": 1, "checked datagrams": len(seen.datagrams), "checked signatures": len(seen.sightings)}
     counts["checked strikes"] = len(seen.decisions[0].strikes)
     counts["checked namings"] = len(list(voting.namings(seen)))
+    counts["checked waits"] = len(list(voting.doubted_precommits(seen))) + len(list(voting.doubted_certificates(seen)))
+    counts["checked halts"] = len(seen.signed("halt"))
+    counts["checked later rounds"] = sum(vote.body["round"] > 0 for vote in seen.signed("vote"))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
     if index == 0 and not found:
         found, counts["spoiled records"] = list(spoil.unnoticed_on_the_wire(seen)), len(spoil.WIRE)
@@ -124,7 +136,9 @@ def work(job):
 
 def jobs(options, out):
     # Only `skidline race` can make a peer tell the attacks' lies.
-    behind_proxy = {"attacks": 0, "homes": options.races}.get(options.deck, max(1, options.races // 8))
+    behind_proxy = {"attacks": 0, "homes": options.races, "failures": (options.races + 1) // 2}.get(
+        options.deck, max(1, options.races // 8)
+    )
     todo = [(proxied, index, 1) for index in range(behind_proxy)]
     left, index = options.races - behind_proxy, 0
     while left > 0:

@@ -3,6 +3,7 @@
 import random
 
 from . import draw
+from .log import QUORUM
 
 # Each lie, with the values to draw its keys from.
 LIES = {
@@ -137,3 +138,48 @@ def home(seed, index, _proxied):
         {"seat": clumpy, "clump_ms": rng.choice([10, 25, 50])},
     ]
     return drawn
+
+
+FAILURES = "together staggered disks leavers crash_and_leave lopsided old_disks bare_quorum frozen mixed again".split()
+
+
+def failure(seed, index, proxied):
+    """Failures that the marks can't settle alone, so that peers must halt and vote, in races of any size."""
+    rng = random.Random(f"{seed} {index} failure {proxied}")
+    name, players = FAILURES[index % len(FAILURES)], [8, 3, 5, 8, 2, 5, 3, 8][index % 8]
+    order, spare = rng.sample(range(players), players), max(1, players - QUORUM[players])
+    # Half of them come about a checkpoint, where a strike and a certificate can cross.
+    at_s = round(rng.choice([rng.uniform(1, 5), rng.choice([2, 4]) + rng.uniform(-0.25, 0.1)]), 2)
+    some, spell = order[: rng.randint(min(2, spare), spare)], lambda: rng.choice([0.3, 0.5, 0.9, 1.3, 2.0, 4.0])
+
+    def kill(seats, at_s, **keys):
+        return {"kind": "kill", "seats": seats, "at_s": round(at_s, 2), "disk": rng.choice(["old", "empty"]), **keys}
+
+    def leave(seats, at_s):
+        return [{"kind": "quit", "seats": [seat], "at_s": round(at_s + rng.choice([0, 0, 0.4]), 2)} for seat in seats]
+
+    faults = {
+        "together": [kill(some, at_s, **rng.choice([{}, {"for_s": spell()}, {"for_s": spell()}]))],
+        "staggered": [away(rng, [seat], at_s + rng.uniform(0, 0.7), spell()) for seat in order[: spare + 1]],
+        "disks": [],
+        "leavers": leave(order[: rng.randint(spare, players - 1)], at_s),
+        "crash_and_leave": [kill(order[:spare], at_s), *leave(order[spare:-1][: rng.randint(1, 4)], at_s + 0.1)],
+        "lopsided": [
+            {"kind": "cut", "seats": some, "at_s": at_s, "for_s": spell(), "direction": rng.choice(["in", "out"])},
+            {"kind": "delay", "seats": order[-2:][:spare], "at_s": at_s, "for_s": 3.0, "ms": rng.choice([150, 300])},
+        ],
+        "old_disks": [kill([order[turn % spare]], at_s + 3 * turn, for_s=0.3) for turn in range(3)],
+        "bare_quorum": [kill(order[:spare], at_s, for_s=7.0), away(rng, order[-1:], at_s + rng.uniform(0, 3), spell())],
+        "frozen": [{"kind": "pause", "seats": order[: rng.randint(spare, players)], "at_s": at_s, "for_s": spell()}],
+        "mixed": [away(rng, rng.sample(order, spare), at_s + rng.uniform(0, 6), spell()) for _ in range(3)],
+        "again": [away(rng, some, at_s + 2 * turn, rng.uniform(0.2, 1.2)) for turn in range(4)],
+    }[name]
+    game = {"state_bytes": rng.choice([0, 0, 20000]), "presses_per_s": 3}
+    return {
+        "name": name,
+        "seconds": 18,
+        "players": players,
+        "game": game,
+        "network": draw.network(rng),
+        "fault": faults,
+    }

@@ -41,7 +41,7 @@ class Log:
         self.strikes = []  # (height, after, out) of each turn
         self.named = -inf  # the last frame that a ruling has named
         self.outcome = self.tally = None
-        self.quorums = []  # at each height
+        self.quorums, self.memberships = [], [set(self.members)]  # at each height
 
     def quorum(self):
         return (QUORUM if self.rulings or self.binding.first_lives else QUORUM_OF_UNNAMED_LIVES)[len(self.members)]
@@ -63,6 +63,7 @@ class Log:
         self.binding.extend(ruling)
         kind, fields = codec.variant(ruling)
         getattr(self, "_" + kind)(fields)
+        self.memberships.append(set(self.members))
 
     def _start(self, fields):
         for seat, life in zip(self.seats, fields["lives"]):
@@ -114,6 +115,7 @@ class Log:
         facts = {**fields, "outcome": outcome, "race": self.binding.name, "removed": removed}
         facts["lives"] = [terms[-1].life if terms else None for terms in self.terms]
         facts |= {name: value for name, value in self.tally.items() if value}
+        facts["charged"] = facts["charged"][: len(self.seats)]
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
 
 

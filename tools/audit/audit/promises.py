@@ -5,12 +5,12 @@ from math import inf
 from statistics import median
 
 from . import codec
-from .log import QUORUM, Invalid
-from .record import EQUIVOCATIONS, GHOSTWRITERS, SEATS, SECOND, counted, dropped_by, only, told
+from .log import QUORUM, QUORUM_OF_UNNAMED_LIVES, Invalid
+from .record import EQUIVOCATIONS, GHOSTWRITERS, SECOND, counted, dropped_by, only, told
 from .signing import digest
 
 CHECKS = []
-INTERVAL, DEPTH, WINDOW = 120, 2, 10 * SECOND
+INTERVAL, DEPTH, WINDOW, DELTA = 120, 2, 10 * SECOND, 375_000
 
 
 def check(function):
@@ -59,13 +59,13 @@ def uncertified(race, kind):
     """The `checkpoint` or `load` lines that have the wrong hash, or too few signers for the log that the seat had."""
     last = race.statement.get("frame")
     for seat, events in race.lives:
-        members = 8
+        members = len(race.seats)
         for event in events:
             members -= event["ev"] == "ruling" and event["kind"] == "remove"
             if event["ev"] != kind or event["frame"] == -1:
                 continue
             misplaced = event["frame"] % INTERVAL and last not in (None, event["frame"])
-            if misplaced or race.wrong(event) or len(set(event["signers"]) & set(SEATS)) < QUORUM[members]:
+            if misplaced or race.wrong(event) or len(set(event["signers"]) & set(race.seats)) < QUORUM[members]:
                 yield f"seat {seat}: {event}"
 
 
@@ -80,7 +80,7 @@ def certificates_agree(race):
 
 @check
 def no_checkpoint_is_missing(race):
-    if race.finished and len(race.steady) >= QUORUM[8]:
+    if race.finished and len(race.steady) >= race.quorum:
         certified = {event["frame"] for _, event in race.honest_events("checkpoint")}
         # The result may overtake the last certificates.
         for frame in set(range(INTERVAL, race.statement["frame"] - INTERVAL, INTERVAL)) - certified:
@@ -108,7 +108,7 @@ def bad_checkpoints(race, seat):
 
 @check
 def divergent_seats_go(race):
-    for seat in SEATS:
+    for seat in race.seats:
         bad = bad_checkpoints(race, seat)
         for first in sorted(bad):
             third = first + 2 * INTERVAL
@@ -239,6 +239,18 @@ def all_count_the_same_inputs(race):
 
 
 @check
+def a_strike_undoes_only_the_struck(race):
+    """One that races on gives up frames only if they were its own history alone, which it can't know within 3Δ."""
+    for stretch, settles in race.standing if race.log else []:
+        for undone in stretch.settles[len(settles) :][:1]:
+            for _, after, out in race.log.strikes:
+                by_the_strike = undone["frame"] == after + 1 and counted(undone) & out
+                if by_the_strike and stretch.seat in race.racing(after) - out:
+                    if not stretch.ended or stretch.ended["t"] - undone["t"] < 3 * DELTA:
+                        yield f"seat {stretch.seat} was not struck after frame {after}, and had settled {undone}"
+
+
+@check
 def drops_are_reported(race):
     for stretch, settles in race.standing:
         events = race.traces[stretch.seat]
@@ -259,7 +271,7 @@ def is_on_a_good_line(race, seat):
     network = race.scenario["network"]
     own = {key for table in race.scenario.get("seat", []) if table["seat"] == seat for key in table}
     here, delays = network["region"][seat], network["delay_ms"]
-    farthest = max(max(delays[here][there], delays[there][here]) for there in network["region"])
+    farthest = max(max(delays[here][there], delays[there][here]) for there in network["region"][: len(race.seats)])
     return (
         own <= {"seat", "clock_ppm"}
         and farthest + network["jitter_ms"] / 2 <= 8 * 1000 / 60
@@ -281,7 +293,7 @@ def was_held_up(race, seat, frame):
 
 @check
 def bystanders_lose_no_input(race):
-    for seat in race.steady if len(race.steady) >= QUORUM[8] else []:
+    for seat in race.steady if len(race.steady) >= race.quorum else []:
         frames = sorted(frame for frame in race.history if frame < race.forked_at)
         lost = [frame for frame in frames if seat not in counted(race.history[frame])]
         for frame in (frame for frame in lost if frame - 1 not in lost and is_on_a_good_line(race, seat)):
@@ -455,6 +467,16 @@ def the_removed_rank_last(race):
             yield f"{early} were removed in that order, but the ranking is {ranking}"
 
 
+@check
+def leavers_rank_behind_those_who_stay(race):
+    if race.finished:
+        kept = [seat for seat in race.statement["ranking"] if seat not in race.statement["removed"]]
+        left = {seat: place.left for seat, place in enumerate(race.roll.places) if place.left is not None}
+        for ahead, behind in pairwise(kept):
+            if left.get(ahead, inf) < 0.75 * race.statement["frame"] and behind not in left:
+                yield f"seat {ahead} left in frame {left[ahead]}, and ranks above seat {behind}"
+
+
 # Promise 5.
 
 
@@ -512,7 +534,7 @@ def signers_agree(race):
 def ends_are_true(race):
     for seat, end in race.honest_events("end"):
         true = {
-            race.statement["outcome"]: seat in race.results,
+            race.statement["outcome"]: seat in race.results or seat in race.bad_disks,
             "removed": bool(race.rulings_on(seat, "remove")),
             "left": seat in race.named("quit"),
             "no_quorum": True,
@@ -542,8 +564,9 @@ def quorum_stays(race):
         if fault["kind"] in ("pause", "cut", "delay") and fault.get("for_s", inf) > 20:
             gone |= set(fault["seats"])
     at_start = {seat for f in race.faults if f.get("at_start") or f["kind"] == "absent" for seat in f["seats"]}
-    members = set(SEATS) - {ruling["seat"] for ruling in race.rulings if ruling["kind"] == "remove"}
-    return (len(gone) <= 3 or len(members - gone) >= QUORUM[len(members)]) and len(gone & at_start) <= 2
+    members = set(race.seats) - {ruling["seat"] for ruling in race.rulings if ruling["kind"] == "remove"}
+    starts = len(race.seats) - len(gone & at_start) >= QUORUM_OF_UNNAMED_LIVES[len(race.seats)]
+    return starts and (len(race.seats) - len(gone) >= race.quorum or len(members - gone) >= QUORUM[len(members)])
 
 
 @check
@@ -557,10 +580,40 @@ def races_end(race):
 
 
 @check
+def leaving_costs_no_result(race):
+    """However many leave, and even just after as many have failed as a race can bear."""
+    quits = [began for seat in race.seats for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"]
+    troubles = [(seat, f, began) for seat in race.seats for f, began, _ in race.spells(seat) if f["kind"] != "quit"]
+    failed = {seat for seat, _, _ in troubles} | race.named("absent")
+    earlier = all("at_s" in fault and began <= min(quits, default=inf) for _, fault, began in troubles)
+    if quits and race.steady and earlier and len(race.seats) - len(failed) >= race.quorum and not race.named("absent"):
+        for seat in (seat for seat in race.steady if seat not in race.results.keys() | race.bad_disks):
+            yield f"seats {race.named('quit')} left politely, and seat {seat} has no result"
+
+
+@check
+def leavers_are_let_go(race):
+    for seat in race.named("quit") & set(race.honest) - race.named("kill", "pause", "absent"):
+        for began in [began for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"][:1]:
+            held = sum(event["us"] for event in only(race.traces[seat], "held") if event["t"] > began + 19 * SECOND)
+            if not any(end["t"] - held < began + 20 * SECOND for end in only(race.traces[seat], "end")):
+                yield f"seat {seat} was still there 20 s after its player left"
+
+
+@check
+def a_bad_disk_is_named(race):
+    """Its seat is steady, so the other checks demand that it races and ends like any other."""
+    for seat in race.bad_disks if race.log else []:
+        if seat not in race.results and "the result is not saved" not in race.output(seat):
+            yield f"seat {seat} has no saved result, and did not say so"
+
+
+@check
 def restarts_in_turn_cost_nobody_the_race(race):
     times = sorted(fault.get("at_s", -inf) for fault in race.faults)
     brief = all(f["kind"] == "kill" and len(f["seats"]) == 1 and f.get("for_s", inf) <= 0.5 for f in race.faults)
-    if brief and times and times[0] >= 0 and all(b - a > 0.99 for a, b in pairwise(times)):
+    # Between two, nobody is left to admit the one that restarts.
+    if brief and len(race.seats) > 2 and times and times[0] >= 0 and all(b - a > 0.99 for a, b in pairwise(times)):
         if not race.finished or race.statement["removed"]:
             yield f"seats restarted in turn, and the race ended {race.statement}"
 

@@ -10,10 +10,8 @@ from typing import NamedTuple
 from nacl.signing import SigningKey
 
 from . import codec
-from .record import SEATS, SECOND
+from .record import SECOND
 from .signing import digest, tag
-
-LINKS = list(permutations(SEATS, 2))
 
 
 def now():
@@ -27,27 +25,29 @@ class Datagram(NamedTuple):
     data: bytes
 
 
-def others(fault):
-    rest = [seat for seat in SEATS if seat not in fault["seats"]]
+def others(fault, seats):
+    rest = [seat for seat in seats if seat not in fault["seats"]]
     return fault.get("others", rest[: len(rest) // 2] if fault["kind"] == "lie" else rest)
 
 
 class Proxy:
     def __init__(self, scenario, rng, binding, seeds):
         self.network, self.rng, self.binding, self.seeds = scenario["network"], rng, binding, seeds
+        self.seats = range(len(seeds))
         # Only a line that the scenario describes has a limit.
         usual = {"uplink_kbit": self.network.get("uplink_kbit", 1000)}
         own = {table["seat"]: usual | table for table in scenario.get("seat", [])}
-        self.lines = [{"queue_ms": 50} | self.network | own.get(seat, {}) for seat in SEATS]
-        self.outages = [(0, 0) for _ in SEATS]  # when each seat's next or present one begins and ends
-        self.clumps = [0 for _ in SEATS]  # when each seat's next one leaves
+        self.lines = [{"queue_ms": 50} | self.network | own.get(seat, {}) for seat in self.seats]
+        self.outages = [(0, 0) for _ in self.seats]  # when each seat's next or present one begins and ends
+        self.clumps = [0 for _ in self.seats]  # when each seat's next one leaves
         self.faults = {}  # those that are on
         self.turned, self.longest_turn = None, 0  # a proxy that is kept waiting delays every link
         self.addresses = {}  # of the peers, as learned from their datagrams
         self.busy_until = {}  # each seat's queue, "in" and "out"
         self.seen, self.queue, self.order = [], [], count()
+        self.delivered = []  # all that was handed on uncorrupted
         self.sockets, self.links, self.poll = {}, {}, select.epoll()
-        for link in LINKS:
+        for link in permutations(self.seats, 2):
             self.sockets[link] = end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
             end.bind(("127.0.0.1", 0))
             end.setblocking(False)
@@ -79,6 +79,8 @@ class Proxy:
                     heapq.heappush(self.queue, (t, next(self.order), sender, receiver, data, True))
             elif receiver in self.addresses:
                 self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
+                if isinstance(data, bytes):
+                    self.delivered.append(Datagram(now(), sender, receiver, data))
         time.sleep(0.001)
 
     def authentic(self, data, link, source):
@@ -124,8 +126,8 @@ class Proxy:
             return
         delay_ms = network["delay_ms"][network["region"][sender]][network["region"][receiver]]
         for fault in self.faults.values():
-            outward = sender in fault["seats"] and receiver in others(fault)
-            inward = receiver in fault["seats"] and sender in others(fault)
+            outward = sender in fault["seats"] and receiver in others(fault, self.seats)
+            inward = receiver in fault["seats"] and sender in others(fault, self.seats)
             direction = fault.get("direction", "both")
             if fault["kind"] == "cut" and (outward and direction != "in" or inward and direction != "out"):
                 return

@@ -7,12 +7,11 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from math import inf
 
-from .log import Invalid, verify
+from .log import QUORUM, Invalid, verify
 from .roll import Roll
 from .signing import Binding, streams
 
 SECOND = 1_000_000
-SEATS = range(8)
 EQUIVOCATIONS = ("equivocate", "link_fork", "split_farewell")
 # These liars send other inputs than their own game plays, so their files hold a second race that nobody else saw.
 GHOSTWRITERS = (
@@ -58,11 +57,14 @@ class Record:
     def __init__(self, folder):
         self.folder = folder
         self.roster = json.loads((folder / "roster.json").read_text())
+        self.seats = range(len(self.roster["keys"]))
+        self.quorum = QUORUM[len(self.seats)]
+        self.bad_disks = {int(path.suffix[1:]) for path in folder.glob("bad-disk.*")}
         self.scenario = tomllib.loads((folder / "scenario.toml").read_text())
         self.faults = self.scenario.get("fault", [])
         self.fault_times, _ = json_lines(folder / "faults.jsonl", bool)
         self.traces, self.replays, self.results, self.torn = [], [], {}, []
-        for seat in SEATS:
+        for seat in self.seats:
             trace, torn = json_lines(folder / f"seat-{seat}.jsonl", lambda line: line["ev"] == "start")
             replay, more = json_lines(folder / f"seat-{seat}.replay", lambda line: "race" in line)
             self.traces.append(trace)
@@ -70,6 +72,11 @@ class Record:
             self.torn += torn + more
             if (path := folder / f"seat-{seat}.result.json").exists():
                 self.results[seat] = json.loads(path.read_text())
+
+    def output(self, seat):
+        """What it printed, in a proxied race."""
+        path = self.folder / f"output-{seat}"
+        return path.read_text(errors="replace") if path.exists() else ""
 
     def named(self, *kinds):
         """The seats of faults or lies of these kinds."""
@@ -79,11 +86,11 @@ class Record:
 
     @cached_property
     def honest(self):
-        return sorted(set(SEATS) - self.named("lie", "diverge"))
+        return sorted(set(self.seats) - self.named("lie", "diverge"))
 
     @cached_property
     def steady(self):
-        return [seat for seat in SEATS if not any(seat in fault["seats"] for fault in self.faults)]
+        return [seat for seat in self.seats if not any(seat in fault["seats"] for fault in self.faults)]
 
     def spell(self, index):
         """When a fault really began and ended, or None if it never began."""
@@ -168,7 +175,7 @@ class Record:
     @cached_property
     def stints(self):
         """For each seat, each [first, until) in which it races."""
-        stints = [[[0, inf]] for _ in SEATS]
+        stints = [[[0, inf]] for _ in self.seats]
         for ruling in self.rulings:
             own = stints[ruling["seat"]]
             if ruling["why"] == "no_show":
@@ -212,7 +219,7 @@ class Record:
         return value if seat in self.honest and value >> 1 >> stick_bits else value & 1
 
     def racing(self, frame):
-        return {seat for seat in SEATS if self.stint(seat, frame) is not None}
+        return {seat for seat in self.seats if self.stint(seat, frame) is not None}
 
     @cached_property
     def drops(self):
@@ -278,7 +285,7 @@ class Record:
 
 
 def counted(settle):
-    return frozenset(seat for seat in SEATS if settle["inputs"][seat] is not None)
+    return frozenset(seat for seat, value in enumerate(settle["inputs"]) if value is not None)
 
 
 def dropped_by(drop):

@@ -11,10 +11,29 @@ from contextlib import suppress
 
 from . import codec, draw
 from .proxy import Proxy, now
-from .record import SEATS, SECOND
+from .record import SECOND
 from .signing import Binding
 
 STRACE = "strace -f --seccomp-bpf -qq -ttt -T -y -e trace=fsync,fdatasync -e signal=none -o".split()
+
+
+def stuck_disk(data):
+    """Opening a pipe waits for a reader, and none comes."""
+    data.mkdir()
+    os.mkfifo(data / "inputs.replay")
+
+
+def full_disk(data):
+    data.mkdir()
+    (data / "inputs.replay").symlink_to("/dev/full")
+    (data / "result.json").mkdir()
+
+
+def no_disk(data):
+    data.touch()
+
+
+BAD_DISKS = [stuck_disk, full_disk, no_disk]
 
 
 def end_group(process):
@@ -35,11 +54,11 @@ def can_strace():
 class Rig:
     def __init__(self, binary, scenario, folder, seed):
         self.binary, self.scenario, self.folder, self.faults = binary, scenario, folder, scenario["fault"]
-        self.rng = random.Random(seed)
+        self.rng, self.seats = random.Random(seed), range(scenario.get("players", 8))
         folder.mkdir(parents=True)
         (folder / "keys").mkdir()
-        keys = [subprocess.check_output([binary, "keygen", self.key(seat)], text=True).strip() for seat in SEATS]
-        self.seeds = [bytes.fromhex(self.key(seat).read_text()) for seat in SEATS]
+        keys = [subprocess.check_output([binary, "keygen", self.key(seat)], text=True).strip() for seat in self.seats]
+        self.seeds = [bytes.fromhex(self.key(seat).read_text()) for seat in self.seats]
         roster = {"race": f'audit "{seed}" \\ é', "keys": keys}
         if scenario["name"] == "amnesia":
             # A roster that is made before its processes has only this against a second start.
@@ -47,10 +66,13 @@ class Rig:
         (folder / "roster.json").write_text(json.dumps(roster))
         (folder / "scenario.toml").write_text(draw.toml(scenario))
         self.proxy = Proxy(scenario, self.rng, Binding(roster), self.seeds)
-        steady = [seat for seat in SEATS if not any(seat in fault["seats"] for fault in self.faults)]
+        steady = [seat for seat in self.seats if not any(seat in fault["seats"] for fault in self.faults)]
         self.straced = steady[:1] if can_strace() else []
+        for seat, spoil in zip(steady[1:], self.rng.sample(BAD_DISKS, 3) if scenario["name"] == "disks" else []):
+            (folder / f"bad-disk.{seat}").touch()
+            spoil(self.data(seat))
         self.peers, self.agenda, self.mishaps = {}, [], []
-        self.disks = [[(0, {})] for _ in SEATS]  # what each had on it, and when
+        self.disks = [[(0, {})] for _ in self.seats]  # what each had on it, and when
         self.wall_offset = time.time_ns() // 1000 - now()
         self.watched, self.cued = 0, set()
 
@@ -70,14 +92,14 @@ class Rig:
             for peer in self.peers.values():
                 end_group(peer)
             self.proxy.close()
-        for seat in SEATS:
+        for seat in self.seats:
             self.keep_replay(seat)
-            with suppress(FileNotFoundError):
+            if (self.data(seat) / "result.json").is_file():
                 shutil.copy2(self.data(seat) / "result.json", self.folder / f"seat-{seat}.result.json")
 
     def race(self):
         absent = {seat for fault in self.faults if fault["kind"] == "absent" for seat in fault["seats"]}
-        starts = {seat: now() + self.rng.randrange(SECOND // 2) for seat in SEATS if seat not in absent}
+        starts = {seat: now() + self.rng.randrange(SECOND // 2) for seat in self.seats if seat not in absent}
         for seat, t in starts.items():
             self.at(t, self.start, seat)
         for index, fault in enumerate(self.faults):
@@ -115,15 +137,17 @@ class Rig:
 
     def read_disk(self, seat):
         files = {}
-        with suppress(FileNotFoundError):
-            for path in self.data(seat).iterdir():
-                files[path.name] = path.read_bytes()
+        for path in self.data(seat).glob("*"):
+            with suppress(FileNotFoundError):
+                files |= {path.name: path.read_bytes()} if path.is_file() else {}
         return files
 
     def watch_wire(self):
         """Traces are written late, so faults are timed by the wire: frame 0's input, and the last checkpoint."""
         fresh, self.watched = self.proxy.seen[self.watched :], len(self.proxy.seen)
-        for datagram in (datagram for datagram in fresh if datagram.receiver == (datagram.sender + 1) % 8):
+        for datagram in (
+            datagram for datagram in fresh if datagram.receiver == (datagram.sender + 1) % len(self.seats)
+        ):
             for kind, part in map(codec.variant, codec.parts(datagram.data)):
                 if kind == "same" and part[1] >= 6:
                     self.cue("at_s")
@@ -144,7 +168,7 @@ class Rig:
         command += ["--data", self.data(seat), "--trace", self.folder / f"seat-{seat}.jsonl", "--listen", "127.0.0.1:0"]
         command += [f"--seconds={self.scenario['seconds']}", f"--state-bytes={game['state_bytes']}"]
         command += [f"--presses-per-s={game['presses_per_s']}", f"--stick-bits={game.get('stick_bits', 0)}"]
-        command += [f"--peer={other}={self.proxy.address(seat, other)}" for other in SEATS if other != seat]
+        command += [f"--peer={other}={self.proxy.address(seat, other)}" for other in self.seats if other != seat]
         if seat in self.straced:
             command = [*STRACE, self.folder / f"syncs-{seat}", *command]
         with open(self.folder / f"output-{seat}", "ab") as output:

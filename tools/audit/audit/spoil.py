@@ -32,7 +32,11 @@ EVENTFUL = scenario(
 VOID = scenario("void", 8, {"kind": "lie", "lie": "equivocate", "seats": [7], "at_s": 3.0})
 QUEUED = scenario("queued", 10, {"kind": "transfer", "seats": [7], "at_s": 1.0, "for_s": 2.0, "direction": "out"})
 QUEUED["seat"] = [{"seat": 7, "queue_ms": 600}]
-GOOD = (EVENTFUL, VOID, QUEUED)
+# Seats 5 and 6 are struck. Then 7 leaves, and with 4 gone too it is needed to the end.
+STRUCK = scenario(
+    "struck", 8, kill(5, 2.5, 60.0) | {"seats": [5, 6]}, kill(4, 3.5, 60.0), {"kind": "quit", "seats": [7], "at_s": 4.0}
+)
+GOOD = (EVENTFUL, VOID, QUEUED, STRUCK)
 # Two seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
 PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [4, 5]})
 NONSENSE = "ab" * 32
@@ -132,7 +136,23 @@ def keep_out(race):
     everywhere("ruling", {"kind": "readmit"}, frame=999)(race)
 
 
+def race_past_the_strike(race):
+    _, after, _ = race.log.strikes[0]
+    line(race, 0, "settle", after + 1)["inputs"][5] = 0
+
+
+def rank_first(seat):
+    return lambda race: (
+        race.statement["ranking"].sort(key=lambda other: other != seat) or race.statement.update(removed=[])
+    )
+
+
 FOLDERS = [
+    (promises.a_strike_undoes_only_the_struck, STRUCK, race_past_the_strike),
+    (promises.leaving_costs_no_result, STRUCK, lambda race: race.results.clear()),
+    (promises.leavers_are_let_go, STRUCK, lambda race: line(race, 7, "end").update(t=race.spell(2)[0] + 21 * SECOND)),
+    (promises.leavers_rank_behind_those_who_stay, STRUCK, rank_first(7)),
+    (promises.a_bad_disk_is_named, EVENTFUL, lambda race: race.bad_disks.add(0) or race.results.pop(0)),
     (promises.traces_are_in_order, EVENTFUL, drop(0, "settle", 70)),
     (promises.traces_are_in_order, EVENTFUL, change(0, "input", 70, frame=3)),
     (promises.states_agree, EVENTFUL, change(0, "settle", 120, hash=NONSENSE)),
@@ -295,6 +315,40 @@ def halt_later(seen):
     seen.sightings = later
 
 
+def halt_earlier(seen):
+    named = next(voting.namings(seen))[0].t
+    seen.sightings.extend(
+        s._replace(t=named, body=s.body | {"after": s.body["after"] - 30}) for s in seen.signed("halt")
+    )
+
+
+def ignore_prevotes(seen):
+    """Seats 6 and 7 are in touch with everyone, and yet have not prevoted."""
+    kept = (s for s in seen.sightings if s.kind != "vote" or s.seat < 6 or "prevote" not in s.body["ballot"])
+    seen.sightings = list(kept)
+
+
+def ignore_checkpoint_votes(seen):
+    seen.sightings = [s for s in seen.sightings if s.kind != "checkpoint" or s.seat < 6]
+
+
+def strike_long_before(seen):
+    strikes = seen.decisions[0].strikes
+    strikes[0] = strikes[0][0], 0, strikes[0][2]
+
+
+def change_mind(ballot):
+    """A seat's last vote of that kind is followed at once by a prevote for something else."""
+
+    def spoil(seen):
+        vote = [vote for vote in seen.signed("vote") if ballot in vote.body["ballot"]][-1]
+        other = {"round": vote.body["round"] + 1, "ballot": {"prevote": {"strike": {"after": 0, "out": 0}}}}
+        seen.sightings = [s for s in seen.sightings if s.kind != "vote" or s.seat != vote.seat or s is vote]
+        seen.sightings.append(vote._replace(body=vote.body | other))
+
+    return spoil
+
+
 def vote_at_once(seen):
     vote = [vote for vote in seen.signed("checkpoint") if vote.seat == 5][-1]
     seen.sightings.append(vote._replace(t=line(seen.race, 5, "load")["t"] - 1))
@@ -330,6 +384,12 @@ WIRE = [
     (voting.precommits_follow_polkas, resight("vote", lambda s: "precommit" in s.body["ballot"], body={"round": 99})),
     (voting.only_a_naming_halts_or_strikes, forget("complaint")),
     (voting.all_who_race_on_had_halted, halt_later),
+    (voting.a_halt_is_kept, halt_earlier),
+    (voting.nobody_precommits_over_a_doubt, ignore_prevotes),
+    (voting.nobody_believes_over_a_doubt, ignore_checkpoint_votes),
+    (voting.certificates_stand, strike_long_before),
+    (voting.minds_change_only_by_the_rules, change_mind("precommit")),
+    (voting.minds_change_only_by_the_rules, change_mind("prevote")),
     (voting.restarted_voters_catch_up_first, vote_at_once),
 ]
 

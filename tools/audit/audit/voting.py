@@ -1,16 +1,165 @@
-"""The rules that bind a voter, held against what the proxy saw."""
+"""The rules that bind a voter, held against what the proxy saw.
+
+The proxy sees a message after it was signed, and before any other peer has it. So every wait is measured from the
+earliest moment at which it can have begun to the latest at which it can have ended. A busy machine only lengthens it.
+"""
 
 from collections import defaultdict
+from itertools import pairwise
+from math import inf
 
 from . import codec
+from .promises import DELTA
 from .record import only
 from .roll import INTERVAL
 from .wire import check
 
 
+D = 2 * DELTA
+
+
 def quorum_at(wire, height):
     log = wire.decisions[0]
     return log.quorums[height] if height < len(log.quorums) else log.quorum()
+
+
+def earliest_quorum(sightings, quorum, seat):
+    """The first moment at which the seat can have held a quorum of these. Its own may not have been sent yet."""
+    times = sorted({it.seat: it.t for it in reversed(sightings) if it.seat != seat}.values())
+    return ([0, *times] + [inf] * quorum)[quorum - 1]
+
+
+def votes(wire, height, ballot):
+    sighted = (it for it in wire.sightings if it.kind == "vote" and it.body["height"] == height)
+    return [it for it in sighted if codec.variant(it.body["ballot"])[0] == ballot]
+
+
+def earliest_entry(wire, height, seat):
+    """The first moment at which the seat can have known the log's entry at that height."""
+    if height >= len(wire.decisions[0].rulings):
+        return inf
+    return earliest_quorum(votes(wire, height, "precommit"), quorum_at(wire, height), seat)
+
+
+def surely_in_touch(wire, seat, height, began, ended):
+    """The members whose admitted process reached the seat all through that time, unless the seat itself was stopped."""
+    log, race, began = wire.decisions[0], wire.race, began - DELTA
+    stopped = [(event["t"] - event["us"], event["t"]) for event in only(race.traces[seat], "held")]
+    stopped += [(on, off) for fault, on, off in race.spells(seat) if fault["kind"] in ("pause", "kill")]
+    if sum(max(0, min(off, ended) - max(on, began)) for on, off in stopped) > DELTA / 3:
+        return set()
+    members, heard, newest = log.memberships[height], defaultdict(list), {}
+    lives = {other: [term.life[:8] for term in log.terms[other] if term.height <= height][-1:] for other in members}
+    for t, sender, receiver, data in wire.delivered:
+        if receiver == seat and t < ended and [data[1:5].hex()] == lives.get(sender):
+            stamp = int.from_bytes(data[5:9], "little")
+            if 0 < (stamp - newest.get(sender, stamp - 1)) % 2**32 < 2**31:
+                newest[sender] = stamp
+                heard[sender] += [t] if t > began else []
+    return {by for by, times in heard.items() if all(b - a < DELTA / 2 for a, b in pairwise([began, *times, ended]))}
+
+
+def holds_up(wire, height):
+    """How many doubters it takes: the quorum less the minority."""
+    return quorum_at(wire, height) - (len(wire.decisions[0].memberships[height]) - 1) // 2
+
+
+def doubted_precommits(wire):
+    """(precommit, who surely doubted its polka, the longest that its signer can have known that)."""
+    for vote in wire.signed("vote"):
+        height, (kind, ruling) = vote.body["height"], codec.variant(vote.body["ballot"])
+        if kind == "precommit" and 0 < height <= len(wire.decisions[0].rulings):
+            polka = [
+                it for it in votes(wire, height, "prevote") if it.body == vote.body | {"ballot": {"prevote": ruling}}
+            ]
+            known = earliest_quorum(polka, quorum_at(wire, height), vote.seat)
+            rest = wire.decisions[0].memberships[height] - {it.seat for it in polka if it.t <= vote.t} - {vote.seat}
+            if len(rest) >= holds_up(wire, height):
+                doubters = rest & surely_in_touch(wire, vote.seat, height, min(known, vote.t), vote.t)
+                if len(doubters) >= holds_up(wire, height):
+                    yield vote, doubters, vote.t - known
+
+
+@check
+def nobody_precommits_over_a_doubt(wire):
+    for vote, doubters, waited in doubted_precommits(wire):
+        if waited < 2 * D:
+            yield f"seat {vote.seat} waited {waited // 1000} ms at most, while {doubters} doubted {vote.body}"
+
+
+def doubted_certificates(wire):
+    """(seat, `checkpoint` line, who surely doubted it, the longest that the seat can have known it)."""
+    log = wire.decisions[0]
+    for seat, line in wire.race.honest_events("checkpoint"):
+        cast = [
+            it for it in wire.sightings if it.kind == "checkpoint" and it.body["checkpoint"]["frame"] == line["frame"]
+        ]
+        # The seat's log is no longer than this, and no shorter than the votes say.
+        height = sum(earliest_entry(wire, at, seat) <= line["t"] for at in range(len(log.rulings)))
+        known = earliest_quorum(cast, quorum_at(wire, height), seat)
+        rest = log.memberships[height] - {it.seat for it in cast if it.t <= line["t"]} - {seat}
+        later = any(
+            e["frame"] > line["frame"] and e["t"] <= line["t"] + DELTA
+            for e in only(wire.race.traces[seat], "checkpoint")
+        )
+        if len(rest) >= holds_up(wire, height) and not later and not (log.outcome and height == len(log.rulings)):
+            settled = sum(t < known - D for t in wire.decisions[1])
+            doubters = rest.intersection(
+                *(surely_in_touch(wire, seat, at, min(known, line["t"]), line["t"]) for at in {max(1, settled), height})
+            )
+            if len(doubters) >= holds_up(wire, height):
+                yield seat, line, doubters, line["t"] - known
+
+
+@check
+def nobody_believes_over_a_doubt(wire):
+    for seat, line, doubters, waited in doubted_certificates(wire):
+        if waited < 2 * D:
+            yield f"seat {seat} waited {waited // 1000} ms at most, while {doubters} doubted {line}"
+
+
+@check
+def certificates_stand(wire):
+    believed = wire.race.honest_events("checkpoint") + wire.race.honest_events("load")
+    for height, after, out in wire.decisions[0].strikes:
+        for seat, line in believed if out else []:
+            if line["frame"] > after and line["t"] < earliest_entry(wire, height, seat):
+                yield f"seat {seat} believed {line}, and then {out} were struck after frame {after}"
+
+
+def polkas(wire, height, ruling, until):
+    """The rounds in which a quorum had prevoted the ruling by then."""
+    signers = defaultdict(set)
+    for vote in votes(wire, height, "prevote"):
+        if vote.body["ballot"]["prevote"] == ruling and vote.t <= until:
+            signers[vote.body["round"]].add(vote.seat)
+    return [round for round, seats in signers.items() if len(seats) >= quorum_at(wire, height)]
+
+
+def earliest_in_round(wire, height, round, seat):
+    quorum, given_up = (
+        quorum_at(wire, height),
+        [it for it in votes(wire, height, "give_up") if it.body["round"] >= round - 1],
+    )
+    prevoted = [it for it in votes(wire, height, "prevote") if it.body["round"] == round]
+    return min(earliest_quorum(given_up, quorum, seat), earliest_quorum(prevoted, quorum, seat))
+
+
+@check
+def minds_change_only_by_the_rules(wire):
+    """Rules 3 and 4: against its own precommit only for a polka, and against its own prevote also after D."""
+    cast = defaultdict(list)
+    for vote in (vote for vote in wire.signed("vote") if vote.body["ballot"] != "give_up" and vote.body["height"]):
+        cast[vote.seat, vote.body["height"]].append((vote.body["round"], *codec.variant(vote.body["ballot"]), vote.t))
+    for (seat, height), own in cast.items():
+        for round, _, ruling, t in (vote for vote in own if vote[1] == "prevote"):
+            backed = max(polkas(wire, height, ruling, t + DELTA), default=-1)
+            for kind in ("precommit", "prevote"):
+                earlier = [vote for vote in own if vote[0] < round and vote[1] == kind]
+                for then, _, before, _ in sorted(earlier, key=lambda vote: vote[0])[-1:]:
+                    if before != ruling and backed < then:
+                        if kind == "precommit" or t - earliest_in_round(wire, height, round, seat) < D:
+                            yield f"seat {seat} prevoted {ruling} in round {round}, after a {kind} for {before}"
 
 
 @check
@@ -24,21 +173,25 @@ def precommits_follow_polkas(wire):
                 yield f"seat {vote.seat} had no polka for {vote.body}"
 
 
+def end_of_turn(wire, turn):
+    """The height of the strike or the end that closes a turn, or of the entry that the log still lacks."""
+    log = wire.decisions[0]
+    return log.strikes[turn][0] if turn < len(log.strikes) else len(log.rulings) - bool(log.outcome)
+
+
 def namings(wire):
-    """(when its quorum was complete, complaint) of each naming that anyone could have put together."""
-    log, alike = wire.decisions[0], defaultdict(dict)
+    """The complaints of each naming that anyone could have put together."""
+    alike = defaultdict(dict)
     for complaint in (sighting for sighting in wire.sightings if sighting.kind == "complaint"):
         alike[codec.COMPLAINT.write(complaint.body)].setdefault(complaint.seat, complaint)
     for complaints in (list(by.values()) for by in alike.values()):
-        turn = complaints[0].body["turn"]
-        quorum = quorum_at(wire, log.strikes[turn][0] if turn < len(log.strikes) else len(log.rulings))
-        if len(complaints) >= quorum:
-            yield complaints[quorum - 1].t, complaints[0].body
+        if len(complaints) >= quorum_at(wire, end_of_turn(wire, complaints[0].body["turn"])):
+            yield complaints
 
 
 @check
 def only_a_naming_halts_or_strikes(wire):
-    named = [naming for _, naming in namings(wire)]
+    named = [complaints[0].body for complaints in namings(wire)]
     for halt in wire.signed("halt"):
         if not any(naming["turn"] == halt.body["turn"] for naming in named):
             yield f"no quorum complained before seat {halt.seat} signed {halt.body}"
@@ -46,6 +199,20 @@ def only_a_naming_halts_or_strikes(wire):
         near = {it["seat"] for it in named if it["turn"] == turn and after < it["checkpoint"] + 2 * INTERVAL}
         if out - near:
             yield f"no quorum complained of {out - near} before the strike after frame {after}"
+
+
+@check
+def a_halt_is_kept(wire):
+    """The game has no frame beyond a halt, before it or until the turn ends. Only after 3Δ may a seat halt earlier."""
+    for halt in wire.signed("halt"):
+        height = end_of_turn(wire, halt.body["turn"])
+        named = [it for it in namings(wire) if it[0].body["turn"] == halt.body["turn"]]
+        known = min((earliest_quorum(it, quorum_at(wire, height), halt.seat) for it in named), default=inf)
+        stretches = [it for it in wire.race.stretches if it.seat == halt.seat and it.began["t"] < halt.t]
+        until = earliest_entry(wire, height, halt.seat)
+        if halt.t - known < 3 * DELTA and stretches and stretches[-1].began["t"] < known:
+            for settle in [e for e in stretches[-1].settles if e["frame"] > halt.body["after"] and e["t"] < until][:1]:
+                yield f"seat {halt.seat} signed {halt.body}, and settled {settle}"
 
 
 @check

@@ -3,6 +3,7 @@
 import re
 from collections import defaultdict
 from functools import cached_property
+from itertools import permutations
 from math import inf
 from typing import NamedTuple
 
@@ -10,8 +11,7 @@ from nacl.signing import SigningKey
 
 from . import codec
 from .log import Invalid, Log
-from .proxy import LINKS
-from .record import SEATS, SECOND, only
+from .record import SECOND, only
 from .roll import Roll
 from .signing import Binding, digest, ed25519, streams, tag
 
@@ -71,15 +71,18 @@ def joined(part, fragments):
 class Wire:
     def __init__(self, race, rig):
         self.race, self.datagrams, self.seeds = race, rig.proxy.seen, rig.seeds
-        self.keys = {link: Binding(race.roster).link_key(self.seeds[link[0]], *link) for link in LINKS}
+        self.keys = {
+            link: Binding(race.roster).link_key(self.seeds[link[0]], *link) for link in permutations(race.seats, 2)
+        }
         self.outputs = {
             path: path.read_bytes() for path in race.folder.rglob("*") if path.is_file() and path.parent.name != "keys"
         }
-        self.key_modes = [rig.key(seat).stat().st_mode & 0o777 for seat in SEATS]
+        self.key_modes = [rig.key(seat).stat().st_mode & 0o777 for seat in race.seats]
         self.saved = {
             seat: (rig.data(seat) / "result.json").stat().st_ctime_ns // 1000 - rig.wall_offset for seat in race.results
         }
         self.syncs = {seat: syncs(race.folder / f"syncs-{seat}", rig.wall_offset) for seat in rig.straced}
+        self.delivered = rig.proxy.delivered
         self.malformed, self.sightings, self.claims = [], [], []
         self.read()
 
@@ -286,7 +289,8 @@ def certificates_were_voted(wire):
 def results_are_saved_before_the_end(wire):
     for seat, saved in wire.saved.items():
         ends = [end["t"] for end in only(wire.race.traces[seat], "end") if end["outcome"] in ("finished", "void")]
-        if ends and saved > ends[-1] + 1000:
+        # A peer waits only 3 s for a stuck disk, and then says that the result is not saved.
+        if ends and seat not in wire.race.bad_disks and saved > ends[-1] + 1000:
             yield f"seat {seat} saved its result {saved - ends[-1]} µs after it ended"
         if ends and seat in wire.syncs:
             synced = [what.rsplit("/", 1)[1] for t, what in wire.syncs[seat] if t <= ends[0] + 1000]
