@@ -180,7 +180,9 @@ def only_good_signatures_are_sent(wire):
 def one_ruling_is_decided(wire):
     log, _, rivals = wire.decisions
     yield from (f"also decided: {rival}" for rival in rivals)
-    if wire.race.log and wire.race.log.rulings != log.rulings:
+    # The last member has nobody to send its votes to.
+    seen = len(log.rulings) if len(log.members) == 1 else None
+    if wire.race.log and wire.race.log.rulings[:seen] != log.rulings:
         yield "the result's log is not the one that was voted"
 
 
