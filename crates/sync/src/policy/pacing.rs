@@ -5,6 +5,7 @@ use crate::base::sorted;
 use crate::network::link::Link;
 use crate::pacer::Steering;
 use crate::protocol::FIRST_FRAME;
+use crate::protocol::mark::Deadlines;
 use crate::protocol::ruling::Height;
 use crate::tuning::{CLOCK_LEAD, MOST_UNPLAYED};
 use crate::{Frame, PerSeat, Seats};
@@ -20,7 +21,10 @@ pub fn clock_bounds(facts: &Facts) -> (Frame, Frame) {
     let due = |seat| signed[seat] - facts.streams().extra_delay(seat);
     let others = sorted(facts.racing().without(facts.me).iter().map(due));
     let half = others.iter().rev().nth(facts.lineup().members().len().saturating_sub(1) / 2);
-    let floor = half.map_or(decided, |&half| half.max(decided)) - (delay + 2);
+    // If all sign sooner, frames are decided ahead of every clock, and must not draw the clocks on.
+    let sooner = facts.racing().iter().map(|seat| facts.streams().extra_delay(seat)).max();
+    let reached = decided - sooner.unwrap_or(0).min(Deadlines::LONGEST);
+    let floor = half.map_or(reached, |&half| half.max(reached)) - (delay + 2);
     // If all machines are too slow for the physics, the whole race slows down.
     let playable = if facts.is_active() { signing::limit(facts) - delay } else { Frame::NEVER };
     let known = decided.max(facts.streams().needed_from());
