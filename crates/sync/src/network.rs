@@ -31,7 +31,7 @@ use crate::protocol::log::{Enacted, Log};
 use crate::protocol::message::{Message, MessageId};
 use crate::protocol::packet::{Need, Part, Parts, Redundancy, Report, claimed_sender};
 use crate::protocol::run::MAX_RUN;
-use crate::tuning::{PIECES_IN_FLIGHT, TOLERANCE};
+use crate::tuning::{IN_TOUCH, PIECES_IN_FLIGHT, TOLERANCE};
 use crate::{Bytes, Change, Frame, LinkStats, PerSeat, Seat, Seats, Stats, Time};
 use bloat::Bloat;
 use downlink::{Downlink, FULL};
@@ -317,7 +317,11 @@ impl Network {
 
     /// The seats whose streams are growing, by whatever route.
     pub fn flowing(&self) -> Seats {
-        self.routes.flowing(self.now.session)
+        self.grown_within(IN_TOUCH)
+    }
+
+    pub fn grown_within(&self, span: Duration) -> Seats {
+        self.routes.grown_since(self.now.session - span)
     }
 
     /// What `seat` last reported, unless that is too long ago to go by.

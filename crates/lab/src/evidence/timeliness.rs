@@ -26,8 +26,6 @@ pub struct Moment {
     pub members: Seats,
     /// A fault, a flood or the operating system is upon them.
     pub struck: Seats,
-    /// Those of them whose downlinks a flood fills.
-    pub flooded: Seats,
     /// Their state has had a glitch and is not yet repaired, or their clock has just jumped.
     pub upset: Seats,
     /// Honest, running, and in touch with a quorum of such that may vote, within Δ for each of at
@@ -289,7 +287,7 @@ impl Field<'_> {
         let stopped = state
             .named_by(|it, seat| matches!(it.kind, Kill | Absent) || scenario.pauses(it, seat));
         let away = stopped | state.held | state.named_by(|it, _| it.kind == Hitch);
-        let awake = (self.honest & (state.running - state.left | state.staying)) - away;
+        let awake = (self.honest & ((state.running - state.left) | state.staying)) - away;
         let voters = (awake & state.admitted) - upset;
 
         let links = PerSeat::from_fn(|from| {
@@ -330,7 +328,7 @@ impl Field<'_> {
         });
 
         // A liar's trace is not read, so only a fault says that it has no process.
-        let talking = (state.running | self.seats - scenario.honest()) - stopped;
+        let talking = (state.running | (self.seats - scenario.honest())) - stopped;
         let has_process = state.running - stopped - state.left;
         let silent = self.seats.filter(|seat| {
             let mut reached = Seats::from(seat);
@@ -352,7 +350,6 @@ impl Field<'_> {
             during,
             members,
             struck,
-            flooded,
             upset,
             timely,
             reachable,

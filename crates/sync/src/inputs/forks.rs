@@ -16,7 +16,7 @@ use crate::protocol::signing::encode;
 use crate::protocol::streams::Streams;
 use crate::protocol::{DELTA, GRACE};
 use crate::tuning::{DIGEST_BEATS, ROLLS_KEPT};
-use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
+use crate::{Bytes, FRAMES_PER_SECOND, Frame, MAX_SEATS, PerSeat, Seat, Seats, Time};
 
 /// What this peer has to compare, and how it makes a [`Print`] for one other.
 pub struct Holdings<'a> {
@@ -37,7 +37,7 @@ struct Asked {
 #[derive(Debug)]
 pub struct Forks {
     asked: PerSeat<Asked>,
-    /// Of the confirmed frames, newest first. They outlast the rolls, for a victim that was cut off just then.
+    /// Of six seconds of confirmed frames, newest first. They outlast the rolls, for a victim that was cut off just then.
     digests: VecDeque<Digest>,
     /// Each frame that has lately been the last confirmed one, and since when. Oldest first, and never empty.
     confirmed: VecDeque<(Time, Frame)>,
@@ -45,7 +45,8 @@ pub struct Forks {
 
 impl Default for Forks {
     fn default() -> Forks {
-        let (asked, digests) = Default::default();
+        let (asked, digests) =
+            (PerSeat::default(), VecDeque::with_capacity(6 * FRAMES_PER_SECOND as usize));
         Forks { asked, digests, confirmed: [(Time(0), Frame(i32::MIN))].into() }
     }
 }
@@ -91,7 +92,7 @@ impl Forks {
         let new = (0..).map(|back| confirmed - back);
         let new = new.take_while(|&at| at > last || self.digests.is_empty()).map_while(digest);
         for digest in new.collect::<Vec<_>>().into_iter().rev() {
-            self.digests.truncate(3 * ROLLS_KEPT as usize);
+            self.digests.truncate(self.digests.capacity() - 1);
             self.digests.push_front(digest);
         }
         // A search takes one Δ to know of being stuck, and four crossings.

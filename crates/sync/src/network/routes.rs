@@ -6,7 +6,7 @@ use crate::base::time::Micros;
 use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
-use crate::tuning::{IN_TOUCH, TOLERANCE};
+use crate::tuning::TOLERANCE;
 use crate::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats, Time};
 
 /// A seat whose inputs haven't come straight from it for this long needs relaying.
@@ -100,8 +100,8 @@ impl Routes {
         );
     }
 
-    pub fn flowing(&self, now: Time) -> Seats {
-        Seats::ALL.filter(|seat| self.seats[seat].progressed.is_some_and(|at| now - at < IN_TOUCH))
+    pub fn grown_since(&self, since: Time) -> Seats {
+        Seats::ALL.filter(|seat| self.seats[seat].progressed > Some(since))
     }
 
     /// For each peer, the streams to ask it to pass on.
