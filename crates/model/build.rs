@@ -4,16 +4,68 @@
 use std::path::Path;
 use std::{env, fs, io};
 
-const SOURCE: &str = "../sync/src/protocol";
+const SOURCE: &str = "../sync/src";
 
 /// Each mutant's name, some code with `$` for an expression in it, that expression, and its stand-in.
+#[rustfmt::skip]
 const MUTANTS: &[[&str; 4]] = &[
-    ["no_lock", "lock.is_none_or(|(&round, _)| $)", "self.is_backed(value, round)", "true"],
+    // The roll.
     ["one_lacked", "_ if $ => Fate::Dropped", "undecided.is_empty()", "undecided != jury"],
     ["own_word", "&& $\n", "had(roll, me, seat, evidence) != Some(false)", "true"],
     ["blind_trust", "self.on_trust.extend($.then_some", "count.on_trust", "false"],
     ["strike_unnoticed", "self.at(after).and($)?", "self.at(after + 1)", "None"],
     ["no_resumption", "Resume(terms) if $ =>", "self.stands_still()", "false"],
+    ["sure_of_all", "roll.is_none_or(|roll| $)", "count(&roll, &Public(evidence)).is_err()", "false"],
+    // Precommitting.
+    ["no_wait", "now - polka.seen > $;", "2 * GRACE", "Duration::ZERO"],
+    ["half_the_wait", "$ || !self.is_doubted(", "has_waited", "now - polka.seen > GRACE"],
+    ["two_doubters", "$ + minority(", "doubters.len()", "doubters.len().saturating_sub(1)"],
+    ["silence_is_consent", "None => $,", "awaited.contains(seat)", "false"],
+    ["dissent_is_consent", "Some(value) => $,", "*value != polka.prevotes.body", "false"],
+    ["rival_ignored", "let [polka] = $ else", "self.polkas_of(self.round)", "self.polkas_of(self.round).get(..1)?"],
+    // Prevoting.
+    ["no_lock", "lock.is_none_or(|(&round, _)| $)", "self.is_backed(value, round)", "true"],
+    ["early_lock", "polkas[0].seen <= $;", "self.entered + GRACE", "self.entered + GRACE / 4"],
+    ["late_lock", ".find(|(_, polkas)| $)", "in_time(polkas)", "true"],
+    ["fickle", "&& $).then_some(value)", "self.may_change_to(&value, now)", "true"],
+    ["quick_to_change", "now - self.entered >= $\n", "GRACE", "GRACE / 2"],
+    ["stubborn", "|| $\n", "now - self.entered >= GRACE", "false"],
+    ["late_rival_backs", "polka.seen <= $;", "polkas[0].seen + GRACE", "polka.seen"],
+    ["no_rival_backs", "$.filter(in_time)", "polkas.iter()", "polkas[..1].iter()"],
+    ["polka_not_followed", "($ || opinion.accepts(value))", "self.is_backed(value, 0)", "false"],
+    ["follows_blindly", "|| $).then(|| value", "opinion.accepts(value)", "true"],
+    ["polka_not_proposed", "_ => match $ {", "self.highest_polkas().next()", "None"],
+    ["no_listening", "if $ && self.round >= LEADERLESS + 2", "has_failed", "false"],
+    // Giving up.
+    ["polka_abandoned", "[polka] => now - polka.seen > $,", "3 * GRACE", "GRACE"],
+    ["rival_awaited", "[_, _, ..] => $,", "true", "false"],
+    ["rounds_do_not_grow", "ROUND_SLACK.saturating_mul($)", "self.round.saturating_add(1)", "1"],
+    // Halting.
+    ["halts_too_early", "{ sure } else { $ }", "sure.max(settled)", "sure"],
+    ["never_yields", "let after = if $ { sure }", "self.are_overdue(now)", "false"],
+    ["halts_before_a_certificate", "Some(after).max($)", "backed", "None"],
+    ["first_halt_counts", "|held| $ && is_in_the_way(held)", "after < held", "by == self.me && after < held"],
+    ["no_time_to_halt", "now - since > $)", "3 * DELTA", "2 * DELTA"],
+    ["halt_awaited_for_ever", "let awaited = if $ {", "self.are_overdue(now)", "false"],
+    ["halt_not_awaited", "{ Seats::NONE } else { $ };", "in_touch", "Seats::NONE"],
+    // Striking.
+    ["latest_of_all", ".flatten().filter(|&after| $).max()", "after <= sure", "true"],
+    ["floor_not_proposed", "latest.max($)", "progress.floor()", "None"],
+    ["unnamed_struck", "(out - ($ & active))", "self.named(after)", "Seats::ALL"],
+    ["namings_never_stale", "is_some_and(|at| $))", "frame - at < 2 * self.interval", "true"],
+    ["others_need_not_halt", "(($).with(self.me)", "active - out", "Seats::NONE"],
+    ["voter_need_not_halt", "&& ($ - self.halted(after))", "(active - out).with(self.me)", "active - out"],
+    ["below_the_floor", "$\n            && progress.active_after", "progress.floor() <= Some(after)", "true"],
+    ["unsure_strike", "&& $\n", "after <= progress.sure()", "true"],
+    // Believing a certificate.
+    ["believes_at_once", "age > $ &&", "2 * GRACE", "Duration::ZERO"],
+    ["believes_while_stopped", "&& $;\n        let own", "!self.is_stopped()", "true"],
+    ["own_halt_no_doubt", "unvoted.without(self.me) | $ }", "own", "Seats::NONE"],
+    ["believes_two_doubters", "|| $\n", "halts.doubters(frame, in_touch() - settled, age).len()", "halts.doubters(frame, in_touch() - settled, age).len().saturating_sub(1)"],
+    ["any_inputs_clear_doubt", "$ && height <= log.height()", "(its.frame, its.inputs) == (frame, inputs)", "its.frame == frame"],
+    ["any_vote_clears_doubt", "$\n", "(its.frame, its.inputs) == (frame, inputs) && height <= log.height()", "its.frame == frame"],
+    ["any_height_clears_doubt", "&& $\n", "height <= log.height()", "true"],
+    ["believes_after_one_wait", "let has_waited = $ &&", "age > 2 * GRACE", "age > GRACE"],
 ];
 
 /// A file as an inline module, without its tests and with `children` in place of their declarations.
@@ -29,26 +81,37 @@ fn module(file: &str, children: &[&str]) -> io::Result<String> {
 }
 
 fn main() -> io::Result<()> {
-    println!("cargo::rerun-if-changed={SOURCE}");
-    let mut source = format!("pub {}", module("roll", &["budget", "history", "verdict"])?);
-    for name in ["agreement", "halts"] {
-        source += &module(name, &[])?;
-    }
+    println!("cargo::rerun-if-changed={SOURCE}/protocol");
+    println!("cargo::rerun-if-changed={SOURCE}/checkpoints.rs");
+    let mut source = module("protocol/roll", &["budget", "history", "verdict"])?;
+    source += &module("protocol/agreement", &[])?;
+    source += &module("protocol/halts", &[])?;
+    source += &module("checkpoints", &["snapshots"])?;
     // The log hands the roll the library's own.
     source = source.replace("pub enum Amendment {", "enum Replaced {");
     source = source.replace("mod budget {", "use skidline_sync::wire::Amendment;\nmod budget {");
-    source = source.replace("crate::protocol::roll::", "$ROLL");
-    for path in ["mark::", "ruling::", "signing::", ""] {
-        source = source.replace(&format!("crate::protocol::{path}"), "skidline_sync::wire::");
+    for copied in ["roll::", "halts::"] {
+        source = source.replace(&format!("crate::protocol::{copied}"), &format!("$COPY{copied}"));
     }
-    source = source.replace("crate::", "skidline_sync::").replace("$ROLL", "crate::code::roll::");
+    for path in ["checkpoint", "lineup", "log", "mark", "ruling", "signing", "snapshot"] {
+        source = source.replace(&format!("crate::protocol::{path}::"), "crate::protocol::");
+    }
+    source = source.replace("crate::protocol::", "crate::wire::");
+    source = source.replace("crate::", "skidline_sync::").replace("$COPY", "crate::code::");
+    // One expression may lie within another, so all are found before any is changed.
+    let mut edits = Vec::new();
     for &[name, code, sound, damaged] in MUTANTS {
-        let either = format!("(if crate::is({name:?}) {{ {damaged} }} else {{ {sound} }})");
         let original = code.replace('$', sound);
-        if source.matches(&original).count() != 1 {
+        let places: Vec<_> = source.match_indices(&original).collect();
+        let ([(at, _)], Some(offset)) = (&places[..], code.find('$')) else {
             println!("cargo::warning=the mutant {name} needs {original:?} once in {SOURCE}");
-        }
-        source = source.replace(&original, &code.replace('$', &either));
+            continue;
+        };
+        let either = format!("(if crate::is({name:?}) {{ {damaged} }} else {{ ");
+        edits.push((at + offset, usize::MAX - sound.len(), either));
+        edits.push((at + offset + sound.len(), 0, " })".into()));
     }
+    edits.sort();
+    edits.iter().rev().for_each(|(at, _, text)| source.insert_str(*at, text));
     fs::write(Path::new(&env::var("OUT_DIR").expect("cargo sets it")).join("code.rs"), source)
 }

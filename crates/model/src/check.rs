@@ -7,6 +7,7 @@ mod log;
 mod peer;
 mod search;
 mod stream;
+mod timed;
 mod vote;
 mod walk;
 mod world;
@@ -20,6 +21,7 @@ use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
 pub use search::search;
+pub use timed::{Field, agree, decide, race};
 pub use vote::Vote;
 pub use walk::walk;
 
@@ -29,7 +31,8 @@ const THREADS: usize = 4;
 /// What a check found.
 #[derive(Debug, Default)]
 pub struct Findings {
-    pub states: usize,
+    /// How much it covered.
+    extent: String,
     /// A claim that failed, with the run that breaks it.
     broken: Option<(Claim, String)>,
     seen: BTreeSet<Sight>,
@@ -39,7 +42,7 @@ impl Findings {
     /// Every claim held, and not for want of runs in which `sights` came about.
     #[track_caller]
     pub fn assert_sound(&self, sights: &[Sight]) {
-        println!("{} states", self.states);
+        println!("{}", self.extent);
         if let Some((claim, run)) = &self.broken {
             panic!("{claim:?} broke: {run}");
         }
@@ -49,8 +52,8 @@ impl Findings {
 
     #[track_caller]
     pub fn assert_breaks(&self, expected: Claim) {
-        let Some((claim, run)) = &self.broken else { panic!("all held in {} states", self.states) };
-        println!("{claim:?} broke within {} states: {run}", self.states);
+        let Some((claim, run)) = &self.broken else { panic!("all held in {}", self.extent) };
+        println!("{claim:?} broke within {}: {run}", self.extent);
         assert_eq!(*claim, expected);
     }
 }

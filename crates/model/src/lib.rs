@@ -9,6 +9,12 @@ pub mod check;
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Agreement, Ballot, Complaint, Evidence, Halts, History, Opinion, Progress, Roll, Rules,
+        Agreement, Ballot, Checkpoints, Complaint, Evidence, Halt, Halts, History, Opinion,
+        Progress, Roll, Rules,
     };
+
+    /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.
+    pub fn keeps(_mutant: &str) -> bool {
+        true
+    }
 }

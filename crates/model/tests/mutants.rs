@@ -1,7 +1,8 @@
 //! The same check over a copy of the library's source with one rule damaged (see `build.rs`). It must
 //! find each bug.
 
-use std::sync::{Mutex, PoisonError, RwLock};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 
 #[allow(unused)]
 #[path = "../src"]
@@ -14,22 +15,33 @@ use model::check;
 mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::roll::{Roll, Rules, history::History, verdict::*};
-    pub use self::{agreement::*, halts::*};
+    pub use self::{agreement::*, checkpoints::*, halts::*};
+
+    pub fn keeps(mutant: &str) -> bool {
+        !crate::is(mutant)
+    }
 }
 
 use check::{Case, Claim, Findings, Vote, search, walk};
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
 static TURN: Mutex<()> = Mutex::new(());
-static MUTANT: RwLock<&str> = RwLock::new("");
+static MUTANT: AtomicU64 = AtomicU64::new(0);
 
+/// Stands for a name. It is worked out by the compiler, since the damaged code asks very often.
+#[inline(always)]
+fn hash(name: &str) -> u64 {
+    name.bytes().fold(0, |hash: u64, byte| hash.wrapping_mul(31).wrapping_add(byte.into()))
+}
+
+#[inline(always)]
 fn is(name: &str) -> bool {
-    *MUTANT.read().unwrap() == name
+    MUTANT.load(Relaxed) == hash(name)
 }
 
 fn damaged(name: &'static str, check: impl FnOnce() -> Findings) -> Findings {
     let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
-    *MUTANT.write().unwrap() = name;
+    MUTANT.store(hash(name), Relaxed);
     check()
 }
 

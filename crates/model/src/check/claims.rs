@@ -18,6 +18,20 @@ pub enum Claim {
     OnlyTheStruckGoBack,
     /// An input is dropped only if every honest juror lacked it.
     HadCounts,
+    /// No honest voter backs a ruling that none of them would have accepted.
+    GoodReason,
+    /// A quorum that is honest and timely decides, and before its rounds cease to be promising.
+    Decides,
+    /// With such a quorum a naming ends in a strike, whatever halts the liars sign.
+    NamingEnds,
+    /// No timely seat complains that a timely one has not halted, unless that halted too far ahead.
+    TimeToHalt,
+    /// A seat is struck only if a quorum could have named it, in this turn and not long ago.
+    OnlyTheNamedAreStruck,
+    /// No strike goes back before an earlier ruling.
+    RulingsStand,
+    /// No strike undoes a certificate that a timely seat has believed.
+    CertificatesStand,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
 }
@@ -35,6 +49,14 @@ pub enum Sight {
     Decision,
     /// A voter locks on one value, and later on another.
     ChangedLock,
+    /// A voter knows two polkas of one round.
+    Rival,
+    /// A peer complains of a seat that holds up a strike.
+    MissingHalt,
+    /// A peer believes a certificate.
+    Belief,
+    /// A strike undoes what a quorum had voted for.
+    VoidCertificate,
 }
 
 impl World {
@@ -43,7 +65,7 @@ impl World {
         let peer = &self.peers[&seat];
         let verdicts = [
             (Claim::HadCounts, self.drops_are_fair(case, peer)),
-            (Claim::OneRoll, self.peers.values().all(|other| agree(peer, other))),
+            (Claim::OneRoll, self.peers.values().all(|other| peer.agrees_with(other))),
         ];
         verdicts.into_iter().for_each(|(claim, holds)| self.require(case, claim, holds));
     }
@@ -78,10 +100,4 @@ impl World {
             })
         })
     }
-}
-
-/// A digest covers all frames before its own, so one comparison is enough.
-fn agree(one: &Peer, other: &Peer) -> bool {
-    let frame = one.history.confirmed().min(other.history.confirmed());
-    one.height != other.height || one.history.at(frame) == other.history.at(frame)
 }

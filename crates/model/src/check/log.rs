@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skidline_sync::wire::{JoinRequest, Ruling, Signed, Terms};
 use skidline_sync::{Bytes, Frame, Hash, Life, PerSeat, Seat, Seats, Time};
 
-use super::code::{Halts, Progress};
+use super::code::Halts;
 use super::peer::{AtHand, Peer};
 use super::stream::NOTHING;
 use super::world::World;
@@ -114,11 +114,7 @@ impl World {
         let (released, has_halted) = (peer.released, peer.halts.is_stopped());
         let undone = peer.enact(ruling).filter(|&frame| frame <= released);
         if let Some(frame) = undone {
-            // What follows a frame that it is not sure of, it may have worked out wrongly.
-            let at_hand = AtHand(peer, &self.streams);
-            let before = peer.history.at(frame - 1).filter(|_| frame - 1 <= at_hand.sure());
-            let races_on = before.is_some_and(|roll| roll.term(me) == Some(peer.term))
-                && at_hand.active_after(frame - 1).is_some_and(|active| active.contains(me));
+            let races_on = peer.races_in(frame, &self.streams);
             let has_yielded = has_halted && kept[me] < Some(frame);
             self.require(case, Claim::OnlyTheStruckGoBack, !races_on || has_yielded);
         }

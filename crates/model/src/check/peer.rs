@@ -93,6 +93,19 @@ impl Peer {
         self.held.get(&id).copied().unwrap_or(NOTHING)
     }
 
+    /// A digest covers all frames before its own, so one comparison is enough.
+    pub fn agrees_with(&self, other: &Peer) -> bool {
+        let frame = self.history.confirmed().min(other.history.confirmed());
+        self.height != other.height || self.history.at(frame) == other.history.at(frame)
+    }
+
+    /// Whether this life's input is wanted for `frame`, by a roll that it has not merely taken on trust.
+    pub fn races_in(&self, frame: Frame, streams: &Streams) -> bool {
+        let before = self.history.before(frame, &AtHand(self, streams));
+        frame - 1 <= self.history.confirmed()
+            && before.is_some_and(|roll| roll.term(self.me) == Some(self.term))
+    }
+
     /// The stream of `seat` that counts, or else the one that may come to.
     pub fn followed(&self, seat: Seat) -> StreamId {
         (seat, self.history.roll().term(seat).or(self.lineup.latest(seat)).unwrap_or(0))

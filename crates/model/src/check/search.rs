@@ -30,7 +30,7 @@ pub fn search(case: Case) -> Findings {
         (claim, tell(run.into_actions()))
     });
     let seen = search.seen.lock().expect("no thread has panicked").clone();
-    Findings { states: checker.unique_state_count(), broken, seen }
+    Findings { extent: format!("{} states", checker.unique_state_count()), broken, seen }
 }
 
 struct Search {

@@ -78,7 +78,7 @@ impl Vote {
         let mut runs = checker.discoveries();
         let sights = [("decides", Sight::Decision), ("changes lock", Sight::ChangedLock)];
         Findings {
-            states: checker.unique_state_count(),
+            extent: format!("{} states", checker.unique_state_count()),
             broken: runs.remove("agrees").map(|run| (Claim::OneRuling, tell(run.into_actions()))),
             seen: sights.iter().filter(|it| runs.contains_key(it.0)).map(|it| it.1).collect(),
         }

@@ -17,7 +17,7 @@ const CALM: Calm = Calm { frames: MOST_DROPS + 5, lead: 60 };
 
 /// Makes one run of `case` for each seed, or stops at the first that breaks a claim.
 pub fn walk(case: Case, seeds: Range<u64>) -> Findings {
-    let mut findings = Findings::default();
+    let (mut findings, mut steps) = (Findings::default(), 0);
     for seed in seeds {
         let (mut dice, mut world) = (Dice::new(&case, seed), World::new(&case));
         let mut run = Vec::new();
@@ -29,7 +29,7 @@ pub fn walk(case: Case, seeds: Range<u64>) -> Findings {
                 run.push(action);
             }
         }
-        findings.states += run.len();
+        steps += run.len();
         CALM.run(&case, &mut world);
         if let Some(claim) = world.broken {
             findings.broken =
@@ -37,7 +37,7 @@ pub fn walk(case: Case, seeds: Range<u64>) -> Findings {
             break;
         }
     }
-    findings
+    Findings { extent: format!("{steps} steps"), ..findings }
 }
 
 /// Leaves out every action that the run can break `claim` without.
