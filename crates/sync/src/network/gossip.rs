@@ -122,8 +122,8 @@ impl Gossip {
         let replaced = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
         for link in links {
             let (receipt, receipts) = (link.receipt(&id), &mut self.receipts[link.seat]);
-            // A liar could otherwise keep its word from being passed on, by replacing it again and again.
-            let waiting = replaced.filter(|post| !own && post.lacking.contains(link.seat));
+            // Liars could otherwise keep their word or a polka from being passed on, by replacing it again and again.
+            let waiting = replaced.filter(|post| post.lacking.contains(link.seat));
             let unsent =
                 waiting.map(|post| post.deliveries[link.seat].resend).filter(|it| it.sends == 0);
             let resend = unsent.unwrap_or(Resend { sends: 0, since: now });

@@ -117,10 +117,9 @@ impl<S: Clone> Halts<S> {
         self.since.get_or_insert(now);
     }
 
-    /// Whether it is the first of `by`, or lets this peer accept a strike that it could not.
+    /// Whether it is the earliest of `by`. One that is of no use now may be, once this peer has halted earlier.
     pub fn is_new_halt(&self, by: Seat, after: Frame) -> bool {
-        let is_in_the_way = |held| by == self.me || Some(held) > self.halts[self.me];
-        self.halts[by].is_none_or(|held| after < held && is_in_the_way(held))
+        self.halts[by].is_none_or(|held| after < held)
     }
 
     /// Takes in a halt that [is new](Self::is_new_halt), this peer's own included.

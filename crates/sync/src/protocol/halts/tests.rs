@@ -61,11 +61,11 @@ fn a_naming_that_a_liar_has_kept_stops_the_race_but_strikes_nobody() {
 }
 
 #[test]
-fn a_halt_is_replaced_only_by_an_earlier_one_and_only_while_it_is_in_the_way() {
+fn a_halt_is_replaced_by_any_earlier_one() {
     let halts = halted(&[("0", 130), ("1", 130), ("2", 140)]);
     let is_new = |(by, after)| halts.is_new_halt(seat(by), Frame(after));
     let cases = [(3, 999), (2, 139), (2, 141), (1, 129), (0, 129)];
-    assert_eq!(cases.map(is_new), [true, true, false, false, true]);
+    assert_eq!(cases.map(is_new), [true, true, false, true, true]);
     let proposed = [129, 139, 140].map(|sure| halts.strike(&At(sure, "017")));
     assert_eq!(proposed, [None, Some(strike("7", 130)), Some(strike("7", 140))]);
 }
