@@ -1,7 +1,8 @@
 //! The larger cases: `cargo test -p skidline-model --test long -- --ignored --show-output`.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Case, Vote, search, walk};
+use skidline_model::check::{Case, Field, Vote, agree, decide, race, search, walk};
+use skidline_sync::wire::minority;
 
 macro_rules! sound {
     ($($name:ident: $check:expr => $sights:expr;)*) => {$(
@@ -31,4 +32,62 @@ sound! {
     eight_seats_with_a_restart: walk(Case::wild(8), 1000..4000) => [Drop, Undone];
     eight_seats_with_a_liar: walk(Case::wild(8).liar(7).reborn(&[]), 1000..4000) => [Drop, Undone];
     eight_seats_with_both: walk(Case::wild(8).liar(7), 1000..4000) => [Drop, Undone];
+}
+
+/// Makes a module of tests, one for each number of seats, with so many runs.
+macro_rules! sizes {
+    ($name:ident: $check:ident, $field:expr => $sights:expr; $($size:ident: $seats:literal x $runs:literal),*) => {
+        mod $name {
+            use super::*;
+            sound! { $($size: $check($field(Field::of($seats)), FRESH..FRESH + $runs) => $sights;)* }
+        }
+    };
+}
+
+/// Beyond the seeds of the quick tests.
+const FRESH: u64 = 1_000_000;
+
+fn most_liars(field: Field) -> Field {
+    field.liars(minority(field.seats))
+}
+
+/// One liar is all that a bad network leaves room for, and three seats have room for none.
+fn lone_liar(field: Field) -> Field {
+    field.liars(usize::from(field.seats >= 4))
+}
+
+sizes! { liars_get_no_two_entries: agree, most_liars => [Decision, Rival];
+    five: 5 x 200_000, six: 6 x 200_000, seven: 7 x 200_000, eight: 8 x 600_000
+}
+sizes! { nor_does_a_faulty_minority: agree, Field::faulty_minority => [Decision];
+    two: 2 x 100_000, three: 3 x 100_000, four: 4 x 100_000, five: 5 x 100_000, six: 6 x 100_000,
+    seven: 7 x 100_000, eight: 8 x 100_000
+}
+sizes! { nor_does_any_network: agree, |it| lone_liar(it).on_any_network() => [Decision];
+    two: 2 x 50_000, three: 3 x 50_000, four: 4 x 50_000, five: 5 x 50_000, six: 6 x 50_000,
+    seven: 7 x 50_000, eight: 8 x 50_000
+}
+
+sizes! { a_bare_quorum_decides: decide, Field::bare_quorum => [Decision];
+    two: 2 x 100_000, three: 3 x 100_000, four: 4 x 100_000, five: 5 x 100_000, six: 6 x 100_000,
+    seven: 7 x 100_000, eight: 8 x 400_000
+}
+sizes! { all_decide_after_an_outage: decide, |it| lone_liar(it).after_an_outage() => [Decision];
+    two: 2 x 30_000, three: 3 x 30_000, four: 4 x 30_000, five: 5 x 30_000, six: 6 x 30_000,
+    seven: 7 x 30_000, eight: 8 x 30_000
+}
+
+sizes! { a_race_withstands_liars: race, most_liars => [VoidCertificate, MissingHalt, Betrayal];
+    three: 3 x 60_000, four: 4 x 20_000, five: 5 x 8_000, six: 6 x 5_000, seven: 7 x 4_000,
+    eight: 8 x 10_000
+}
+sizes! { and_a_faulty_minority: race, Field::faulty_minority => [Belief];
+    two: 2 x 5_000, three: 3 x 20_000, four: 4 x 10_000, five: 5 x 6_000, six: 6 x 4_000,
+    seven: 7 x 3_000, eight: 8 x 4_000
+}
+sizes! { and_goes_on_with_a_bare_quorum: race, Field::bare_quorum => [Strike, Resumption];
+    five: 5 x 4_000, seven: 7 x 2_000
+}
+sizes! { and_after_an_outage: race, |it| lone_liar(it).after_an_outage() => [Resumption];
+    three: 3 x 10_000, four: 4 x 5_000, five: 5 x 2_000, eight: 8 x 1_000
 }

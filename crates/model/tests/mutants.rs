@@ -1,6 +1,7 @@
 //! The same check over a copy of the library's source with one rule damaged (see `build.rs`). It must
-//! find each bug.
+//! find each bug. Those that take many runs are found with `-- --ignored`.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 
@@ -22,7 +23,7 @@ mod code {
     }
 }
 
-use check::{Case, Claim, Findings, Vote, search, walk};
+use check::{Case, Claim, Field, Findings, Vote, agree, decide, race, search, walk};
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
 static TURN: Mutex<()> = Mutex::new(());
@@ -46,12 +47,11 @@ fn damaged(name: &'static str, check: impl FnOnce() -> Findings) -> Findings {
 }
 
 macro_rules! mutants {
-    ($($name:ident breaks $claim:ident in $check:expr;)*) => {$(
+    ($($(#[$rare:ident])? $name:ident breaks $claim:ident in $check:expr;)*) => {$(
         #[test]
+        $(#[$rare = "takes many runs"])?
         fn $name() {
-            let check = || $check(Claim::$claim);
-            damaged(stringify!($name), check).assert_breaks(Claim::$claim);
-            damaged("nothing", check).assert_sound(&[]);
+            damaged(stringify!($name), || $check(Claim::$claim)).assert_breaks(Claim::$claim);
         }
     )*};
 }
@@ -61,11 +61,109 @@ fn struck_juror(claim: Claim) -> Findings {
     search(Case::of(3).late(&[0]).suspects(&[2]).only(claim))
 }
 
+/// The search stops at the first run that breaks the claim, which is far sooner.
+const SEEDS: Range<u64> = 0..300_000;
+
+fn a_fork(claim: Claim) -> Findings {
+    agree(Field::of(8).liars(3).only(claim), SEEDS)
+}
+
+fn a_stall(claim: Claim) -> Findings {
+    decide(Field::of(8).liars(3).only(claim), SEEDS)
+}
+
+fn race_of(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
+    move |claim| race(Field::of(seats).liars(liars).only(claim), 0..800_000 / seats.pow(2) as u64)
+}
+
+fn an_outage(claim: Claim) -> Findings {
+    race(Field::of(3).after_an_outage().only(claim), 0..30_000)
+}
+
 mutants! {
-    no_lock breaks OneRuling in |_| Vote::of(4, 3).search();
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
     strike_unnoticed breaks OneRoll in struck_juror;
     blind_trust breaks OneRoll in |claim| search(Case::of(3).late(&[0]).firm(&[0]).only(claim));
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
+    sure_of_all breaks NoDeadlock in race_of(3, 1);
+
+    no_wait breaks OneRuling in a_fork;
+    half_the_wait breaks OneRuling in a_fork;
+    two_doubters breaks OneRuling in a_fork;
+    silence_is_consent breaks OneRuling in a_fork;
+    dissent_is_consent breaks OneRuling in a_fork;
+    rival_ignored breaks OneRuling in a_fork;
+    no_lock breaks OneRuling in |_| Vote::of(4, 3).search();
+    early_lock breaks OneRuling in a_fork;
+    fickle breaks OneRuling in a_fork;
+    #[ignore] quick_to_change breaks OneRuling in a_fork;
+    late_rival_backs breaks OneRuling in a_fork;
+    polka_kept breaks OneRuling in a_fork;
+    rival_kept breaks OneRuling in a_fork;
+    give_ups_kept breaks OneRuling in a_fork;
+    follows_blindly breaks GoodReason in a_fork;
+
+    late_lock breaks Decides in a_stall;
+    stubborn breaks Decides in a_stall;
+    no_rival_backs breaks Decides in a_stall;
+    polka_not_followed breaks Decides in a_stall;
+    polka_not_proposed breaks Decides in a_stall;
+    no_listening breaks Decides in a_stall;
+    polka_abandoned breaks Decides in a_stall;
+    rival_awaited breaks Decides in a_stall;
+
+    too_few_complaints breaks OnlyTheNamedAreStruck in race_of(4, 0);
+    complaints_add_up breaks OnlyTheNamedAreStruck in an_outage;
+    first_naming_counts breaks NamingEnds in race_of(3, 1);
+    namings_never_stale breaks OnlyTheNamedAreStruck in race_of(3, 1);
+    unnamed_struck breaks OnlyTheNamedAreStruck in race_of(8, 3);
+
+    races_on breaks OnlyTheStruckGoBack in race_of(8, 3);
+    halts_too_early breaks OnlyTheStruckGoBack in race_of(8, 3);
+    never_yields breaks NoDeadlock in race_of(3, 1);
+    first_halt_counts breaks NoDeadlock in race_of(3, 1);
+    #[ignore] needless_halts_dropped breaks NamingEnds in race_of(3, 1);
+    halt_not_awaited breaks TimeToHalt in race_of(8, 3);
+    #[ignore] no_time_to_halt breaks OnlyTheStruckGoBack in race_of(3, 1);
+    halt_awaited_for_ever breaks NamingEnds in race_of(3, 1);
+
+    others_need_not_halt breaks OnlyTheStruckGoBack in race_of(8, 3);
+    latest_of_all breaks NamingEnds in race_of(3, 1);
+    unsure_strike breaks NoDeadlock in race_of(3, 1);
+    below_the_floor breaks RulingsStand in race_of(3, 1);
+    floor_not_proposed breaks NamingEnds in an_outage;
+
+    voter_need_not_halt breaks CertificatesStand in race_of(8, 3);
+    halts_before_a_certificate breaks CertificatesStand in race_of(3, 1);
+    believes_at_once breaks CertificatesStand in race_of(3, 1);
+    believes_while_stopped breaks CertificatesStand in race_of(3, 1);
+    believes_two_doubters breaks CertificatesStand in race_of(8, 3);
+    own_halt_no_doubt breaks CertificatesStand in race_of(3, 1);
+    #[ignore] any_vote_clears_doubt breaks CertificatesStand in race_of(3, 1);
+    #[ignore] any_height_clears_doubt breaks CertificatesStand in race_of(3, 1);
+    #[ignore] void_certificate_kept breaks NamingEnds in race_of(3, 1);
+}
+
+/// So it is the damage that breaks a claim, and not the copying.
+#[test]
+fn the_copy_is_sound_without_them() {
+    damaged("nothing", || search(Case::of(3).late(&[0]).suspects(&[2]))).assert_sound(&[]);
+    damaged("nothing", || agree(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
+    damaged("nothing", || decide(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
+    damaged("nothing", || race(Field::of(3).liars(1), 0..500)).assert_sound(&[]);
+}
+
+/// No claim rests on these rules. `journal/model-check.md` says what each is for.
+#[test]
+#[ignore = "takes many runs"]
+fn some_rules_keep_no_claim() {
+    let of_rounds = ["split_awaited", "doubt_awaited", "absent_leader_awaited"];
+    for name in of_rounds.into_iter().chain(["polka_opens_no_round", "rounds_do_not_grow"]) {
+        damaged(name, || agree(Field::of(8).liars(3), 0..10_000)).assert_sound(&[]);
+        damaged(name, || decide(Field::of(8).liars(3), 0..20_000)).assert_sound(&[]);
+    }
+    for name in ["believes_after_one_wait", "any_inputs_clear_doubt"] {
+        damaged(name, || race(Field::of(3).liars(1), 0..10_000)).assert_sound(&[]);
+    }
 }

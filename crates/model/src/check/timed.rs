@@ -30,7 +30,7 @@ fn time(tick: Tick) -> Time {
 /// How many seats there are, and how many of them fail in each way.
 #[derive(Clone, Copy, Debug)]
 pub struct Field {
-    seats: usize,
+    pub seats: usize,
     liars: usize,
     /// Honest, on lines with no bound.
     untimely: usize,
@@ -38,11 +38,13 @@ pub struct Field {
     faulty: usize,
     /// Whether the untimely lines come right in the end.
     heals: bool,
+    /// The one claim to check, if not all.
+    only: Option<Claim>,
 }
 
 impl Field {
     pub fn of(seats: usize) -> Field {
-        Field { seats, liars: 0, untimely: 0, faulty: 0, heals: false }
+        Field { seats, liars: 0, untimely: 0, faulty: 0, heals: false, only: None }
     }
 
     pub fn liars(self, liars: usize) -> Field {
@@ -67,6 +69,10 @@ impl Field {
     /// No seat is timely at first, and all the honest ones are later.
     pub fn after_an_outage(self) -> Field {
         Field { heals: true, ..self.on_any_network() }
+    }
+
+    pub fn only(self, claim: Claim) -> Field {
+        Field { only: Some(claim), ..self }
     }
 
     fn draw(self, rng: &mut Rng) -> Cast {
@@ -126,6 +132,7 @@ impl Cast {
 /// What came of one run.
 #[derive(Default)]
 struct Run {
+    only: Option<Claim>,
     broken: Option<Claim>,
     seen: BTreeSet<Sight>,
     /// The longest that a timely seat waited for a ruling, and the last round that one came to.
@@ -136,7 +143,7 @@ struct Run {
 
 impl Run {
     fn require(&mut self, claim: Claim, holds: bool) {
-        if !holds && self.broken.is_none() {
+        if !holds && self.broken.is_none() && self.only.is_none_or(|only| only == claim) {
             self.broken = Some(claim);
             self.tell(|| format!("that breaks {claim:?}"));
         }
@@ -154,15 +161,16 @@ impl Run {
 }
 
 /// Makes one run for each seed, up to the first that breaks a claim.
-fn sample(seeds: Range<u64>, play: impl Fn(Rng, Run) -> Run + Sync) -> Findings {
+fn sample(field: Field, seeds: Range<u64>, play: impl Fn(Rng, Run) -> Run + Sync) -> Findings {
     // Neighbouring seeds begin much alike.
     let rng = |seed| Rng::with_seed(seed).fork();
+    let blank = || Run { only: field.only, ..Run::default() };
     let (next, end) = (AtomicU64::new(seeds.start), AtomicU64::new(seeds.end));
     let work = || {
         let mut all = Run::default();
         let seeds = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for seed in seeds.take_while(|&seed| seed < end.load(Relaxed)) {
-            let run = play(rng(seed), Run::default());
+            let run = play(rng(seed), blank());
             all.seen.extend(run.seen);
             all.worst = (all.worst.0.max(run.worst.0), all.worst.1.max(run.worst.1));
             if run.broken.is_some() {
@@ -177,18 +185,16 @@ fn sample(seeds: Range<u64>, play: impl Fn(Rng, Run) -> Run + Sync) -> Findings 
     });
     let (end, most) = (end.into_inner(), |of: fn(&Run) -> usize| shares.iter().map(of).max());
     let broken = (end < seeds.end).then(|| {
-        let run = play(rng(end), Run { story: Some(format!("seed {end}")), ..Run::default() });
+        let run = play(rng(end), Run { story: Some(format!("seed {end}")), ..blank() });
         run.broken.zip(run.story).expect("a seed gives one run")
     });
     let wait = time(most(|it| it.worst.0).unwrap_or(0)) - time(0);
     let round = most(|it| it.worst.1 as usize).unwrap_or(0);
     let runs = end - seeds.start + u64::from(broken.is_some());
-    let waits = format!(", the longest wait {wait:.1?} and the last round {round}");
-    Findings {
-        extent: format!("{runs} runs{}", if wait.is_zero() { "" } else { &waits }),
-        broken,
-        seen: shares.into_iter().flat_map(|it| it.seen).collect(),
-    }
+    let mut extent = format!("{runs} runs");
+    extent.extend((!wait.is_zero()).then(|| format!(", waits of up to {wait:.1?}")));
+    extent.extend((round > 0).then(|| format!(", up to round {round}")));
+    Findings { extent, broken, seen: shares.into_iter().flat_map(|it| it.seen).collect() }
 }
 
 fn chance(rng: &mut Rng, percent: u32) -> bool {

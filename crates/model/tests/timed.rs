@@ -1,0 +1,60 @@
+//! A few runs with clocks, at every size. `long.rs` has many more.
+
+use skidline_model::check::Sight::*;
+use skidline_model::check::{Claim, Field, agree, decide, race};
+
+#[test]
+fn three_liars_of_eight_get_no_two_entries() {
+    agree(Field::of(8).liars(3), 0..3000).assert_sound(&[Decision, Rival]);
+}
+
+#[test]
+fn nor_does_a_faulty_minority_of_any_size() {
+    (2..=8).for_each(|n| agree(Field::of(n).faulty_minority(), 0..500).assert_sound(&[Decision]));
+}
+
+#[test]
+fn nor_does_one_liar_on_any_network() {
+    for n in 4..=8 {
+        agree(Field::of(n).liars(1).on_any_network(), 0..500).assert_sound(&[Decision]);
+    }
+}
+
+#[test]
+fn half_of_the_seats_do() {
+    agree(Field::of(8).liars(4), 0..100_000).assert_breaks(Claim::OneRuling);
+}
+
+#[test]
+fn and_so_do_two_liars_on_a_bad_network() {
+    agree(Field::of(8).liars(2).on_any_network(), 0..100_000).assert_breaks(Claim::OneRuling);
+}
+
+#[test]
+fn a_bare_quorum_decides_at_every_size() {
+    (2..=8).for_each(|n| decide(Field::of(n).bare_quorum(), 0..1000).assert_sound(&[Decision]));
+}
+
+/// Each side is locked on its own polka, and the other's came too late to back anything.
+#[test]
+fn two_liars_and_an_outage_can_stop_the_log_for_good() {
+    decide(Field::of(8).liars(2).after_an_outage().only(Claim::Decides), 0..100_000)
+        .assert_breaks(Claim::Decides);
+}
+
+#[test]
+fn a_race_of_eight_withstands_three_liars() {
+    race(Field::of(8).liars(3), 0..60).assert_sound(&[Strike, Undone, MissingHalt, Belief]);
+}
+
+#[test]
+fn a_race_of_any_size_withstands_a_faulty_minority() {
+    for n in 2..=8 {
+        race(Field::of(n).faulty_minority(), 0..3000 / n.pow(2) as u64).assert_sound(&[Belief]);
+    }
+}
+
+#[test]
+fn a_race_goes_on_after_an_outage() {
+    race(Field::of(4).liars(1).after_an_outage(), 0..100).assert_sound(&[Strike, Resumption]);
+}
