@@ -81,7 +81,7 @@ fn lost(facts: &Facts) -> Seats {
     let doubts = history.doubts(&facts.evidence());
     let doubted = overdue(facts, doubts.clone(), hopeless);
     let waiting = followed(facts, history.waiting().streams & facts.racing());
-    // Seats that have fallen silent too would not halt, and one ruling can strike them all.
+    // All that are silent, since others may be waiting for those. This keeps *every stall ends*.
     match blocking(history.confirmed(), doubts) || blocking(history.frame(), waiting) {
         true => silent | doubted,
         false => Seats::NONE,

@@ -226,6 +226,17 @@ fn frames_that_stand_still_go_on_with_seats_whose_next_input_is_here() {
 }
 
 #[test]
+fn among_three_members_a_peer_resumes_at_no_frame_that_it_has_only_on_trust() {
+    let resume = Ruling::Resume { frame: Frame(100), terms: vec![(seat(7), 0)].into() };
+    let mut rig = Rig::racing(100);
+    rig.rule(strike("4567", 100)).hold("7", 101);
+    assert!(rig.accepts(resume.clone()));
+    (2..7).for_each(|gone| _ = rig.rule(remove(gone, 100)));
+    assert!(!rig.accepts(resume.clone()));
+    assert!(rig.hold("1", 102).accepts(resume));
+}
+
+#[test]
 fn a_record_copies_what_the_roll_decided_in_one_settled_frame() {
     let mut rig = Rig::racing(100);
     rig.rule(strike("67", 100)).rule(strike("5", 101)).hold("012345", 110);
