@@ -56,7 +56,7 @@ fn lone_liar(field: Field) -> Field {
     field.liars(usize::from(field.seats >= 4))
 }
 
-sizes! { liars_get_no_two_entries: agree, most_liars => [Decision, Rival];
+sizes! { liars_get_no_two_entries: agree, most_liars => [Decision];
     five: 5 x 200_000, six: 6 x 200_000, seven: 7 x 200_000, eight: 8 x 600_000
 }
 sizes! { nor_does_a_faulty_minority: agree, Field::faulty_minority => [Decision];
@@ -77,7 +77,7 @@ sizes! { all_decide_after_an_outage: decide, |it| lone_liar(it).after_an_outage(
     seven: 7 x 30_000, eight: 8 x 30_000
 }
 
-sizes! { a_race_withstands_liars: race, most_liars => [VoidCertificate, MissingHalt, Betrayal];
+sizes! { a_race_withstands_liars: race, most_liars => [Undone, MissingHalt, Betrayal];
     three: 3 x 60_000, four: 4 x 20_000, five: 5 x 8_000, six: 6 x 5_000, seven: 7 x 4_000,
     eight: 8 x 10_000
 }

@@ -116,6 +116,7 @@ mutants! {
     too_few_complaints breaks OnlyTheNamedAreStruck in race_of(4, 0);
     complaints_add_up breaks OnlyTheNamedAreStruck in an_outage;
     first_naming_counts breaks NamingEnds in race_of(3, 1);
+    #[ignore] silent_not_accused breaks NoDeadlock in |claim| walk(Case::wild(8).liar(7).reborn(&[]).only(claim), 2000..10_000);
     namings_never_stale breaks OnlyTheNamedAreStruck in race_of(3, 1);
     unnamed_struck breaks OnlyTheNamedAreStruck in race_of(8, 3);
 
@@ -132,6 +133,7 @@ mutants! {
     latest_of_all breaks NamingEnds in race_of(3, 1);
     unsure_strike breaks NoDeadlock in race_of(3, 1);
     below_the_floor breaks RulingsStand in race_of(3, 1);
+    #[ignore] resumes_on_trust breaks NamingEnds in |claim| race(Field::of(3).liars(1).only(claim), 1_000_000..1_500_000);
     floor_not_proposed breaks NamingEnds in an_outage;
 
     voter_need_not_halt breaks CertificatesStand in race_of(8, 3);

@@ -44,7 +44,12 @@ fn two_liars_and_an_outage_can_stop_the_log_for_good() {
 
 #[test]
 fn a_race_of_eight_withstands_three_liars() {
-    race(Field::of(8).liars(3), 0..60).assert_sound(&[Strike, Undone, MissingHalt, Belief]);
+    race(Field::of(8).liars(3), 0..60).assert_sound(&[
+        VoidCertificate,
+        Undone,
+        MissingHalt,
+        Belief,
+    ]);
 }
 
 #[test]

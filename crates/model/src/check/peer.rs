@@ -6,8 +6,11 @@ use skidline_sync::wire::{Amendment, Cell, Deadlines, Lineup, Mark, Ruling, Stan
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::Sight;
-use super::code::{Complaint, Evidence, Halts, History, Progress, Roll, Rules};
+use super::code::{Complaint, Evidence, Halts, History, Progress, Roll, Rules, keeps};
 use super::stream::{NOTHING, Stream, StreamId, Streams};
+
+/// A stream that is this many frames behind the peer's own is overdue.
+const SILENT: i32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Peer {
@@ -120,18 +123,26 @@ impl Peer {
         }))
     }
 
+    pub fn may_sign_for(&self, frame: Frame) -> bool {
+        frame <= self.history.confirmed() || self.lineup.honest_in_quorum() >= 2
+    }
+
     /// Whether it would let `terms` go on after `frame`.
     pub fn accepts_resumption(&self, frame: Frame, terms: &Terms) -> bool {
         let (roll, ready) = (self.history.roll(), self.returning(frame + 1));
         (roll.stands_still() && roll.frame() == frame)
+            && (self.may_sign_for(frame) || !keeps("resumes_on_trust"))
             && (roll.active() | terms.0.present()).len() >= roll.quorum()
             && terms.iter().all(|(seat, term)| ready.0[seat] == Some(term))
     }
 
-    /// The seats that it is stuck for want of.
+    /// The seats that it is stuck for want of, and then all others that have fallen silent.
     pub fn lost(&self, streams: &Streams) -> Seats {
         let doubts = self.history.doubts(&AtHand(self, streams));
-        self.history.waiting().streams | doubts.iter().map(|&(seat, _)| seat).collect()
+        let wanted = self.history.waiting().streams | doubts.iter().map(|it| it.0).collect();
+        let is_silent = |seat| self.held(self.followed(seat)) + SILENT <= self.held(self.own());
+        let is_stuck = !wanted.is_empty() && keeps("silent_not_accused");
+        wanted | self.history.roll().active().filter(|seat| is_stuck && is_silent(seat))
     }
 
     pub fn complaint(&self, seat: Seat, sure: Frame) -> Complaint {

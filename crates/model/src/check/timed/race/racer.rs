@@ -224,7 +224,7 @@ impl Racer {
     pub fn poll_checkpoint(&mut self) -> Option<CheckpointVote> {
         let (interval, history) = (i32::from(INTERVAL), &self.peer.history);
         let frame = self.voted + (interval - self.voted.0 % interval);
-        let may_sign = frame <= history.confirmed() || self.peer.lineup.honest_in_quorum() >= 2;
+        let may_sign = self.peer.may_sign_for(frame);
         let inputs =
             history.at(frame).filter(|_| may_sign && frame <= self.peer.released)?.digest();
         let checkpoint =
