@@ -44,7 +44,7 @@ fn two_liars_and_an_outage_can_stop_the_log_for_good() {
 
 #[test]
 fn a_race_of_eight_withstands_three_liars() {
-    race(Field::of(8).liars(3), 0..60).assert_sound(&[
+    race(Field::of(8).liars(3), 0..200).assert_sound(&[
         VoidCertificate,
         Undone,
         MissingHalt,

@@ -193,6 +193,10 @@ impl Peer {
         self.go_back(undone)
     }
 
+    pub fn note_sure(&mut self, streams: &Streams) {
+        self.consult(streams, |history, at_hand| history.note_sure(at_hand));
+    }
+
     fn go_back(&mut self, undone: Option<Frame>) -> Option<Frame> {
         self.released = undone.map_or(self.released, |frame| self.released.min(frame - 1));
         undone

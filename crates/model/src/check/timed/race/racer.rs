@@ -1,6 +1,5 @@
 //! An honest seat: a [`Peer`] with the library's `Log`, `Checkpoints` and `Agreement`, wired as a node does.
 
-use std::cell::OnceCell;
 use std::time::Duration;
 
 use skidline_sync::wire::{Certificate, GRACE, Log, Signed, SigningContext, Snapshot, Vote};
@@ -36,20 +35,17 @@ pub struct Racer {
     pub overreached: Vec<Turn>,
     /// Where it has halted in this turn, if that is short of what it had released.
     pub yielded: Option<Frame>,
-    /// The last frame that it is sure of, which is costly to work out. It is forgotten at each change.
-    sure: OnceCell<Frame>,
 }
 
 /// What a racer makes of the race.
 pub struct Outlook<'a> {
     at_hand: AtHand<'a>,
-    sure: &'a OnceCell<Frame>,
     in_touch: Seats,
 }
 
 impl Progress for Outlook<'_> {
     fn sure(&self) -> Frame {
-        *self.sure.get_or_init(|| self.at_hand.sure())
+        self.at_hand.sure()
     }
 
     fn floor(&self) -> Option<Frame> {
@@ -127,7 +123,6 @@ impl Grid {
             clock: Frame(2),
             overreached: Vec::new(),
             yielded: None,
-            sure: OnceCell::new(),
         }
     }
 }
@@ -145,7 +140,7 @@ fn append(log: &mut Log, ruling: Ruling, context: &mut SigningContext) {
 
 impl Racer {
     pub fn outlook<'a>(&'a self, streams: &'a Streams) -> Outlook<'a> {
-        Outlook { at_hand: AtHand(&self.peer, streams), sure: &self.sure, in_touch: self.in_touch }
+        Outlook { at_hand: AtHand(&self.peer, streams), in_touch: self.in_touch }
     }
 
     pub fn held(&self) -> PerSeat<Frame> {
@@ -206,17 +201,17 @@ impl Racer {
             self.checkpoints.handle_strike(after, &self.log);
         }
         let undone = self.peer.enact(ruling);
-        self.handle_change(undone)
+        self.handle_undo(undone)
     }
 
     /// Decides what it can. Gives any frame that it went back to.
     pub fn attend(&mut self, streams: &Streams) -> Option<Frame> {
         let undone = self.peer.attend(streams, Frame::NEVER);
-        self.handle_change(undone)
+        self.peer.note_sure(streams);
+        self.handle_undo(undone)
     }
 
-    fn handle_change(&mut self, undone: Option<Frame>) -> Option<Frame> {
-        self.sure.take();
+    fn handle_undo(&mut self, undone: Option<Frame>) -> Option<Frame> {
         self.voted = undone.map_or(self.voted, |frame| self.voted.min(frame - 1));
         undone
     }
@@ -266,7 +261,7 @@ impl Racer {
     /// Its own ballots, and what it passes on.
     pub fn vote(&mut self, streams: &Streams, now: Time) -> (Vec<Say<Ruling>>, Vec<Say<Ruling>>) {
         let (at_hand, in_touch) = (AtHand(&self.peer, streams), self.in_touch);
-        let outlook = Outlook { at_hand, sure: &self.sure, in_touch };
+        let outlook = Outlook { at_hand, in_touch };
         let mut ballots = Vec::new();
         while let Some(ballot) = self.voter.next(&outlook, now) {
             ballots.push(self.voter.cast(ballot, now));
