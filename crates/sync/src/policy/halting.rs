@@ -1,6 +1,7 @@
 //! When verdicts can't decide a frame: whom to complain of, and what the rules of halts are told.
 
 use super::Facts;
+use crate::base::time::FRAME;
 use crate::protocol::halts::{Complaint, Halt, Progress};
 use crate::protocol::mark::Term;
 use crate::protocol::stream::Stream;
@@ -61,39 +62,40 @@ pub fn is_stalled(facts: &Facts) -> bool {
 /// The seats that have kept a frame undecided for too long.
 fn lost(facts: &Facts) -> Seats {
     let (history, standstill) = (facts.history(), facts.consensus.standstill());
-    let crossing = || facts.attendance.witness().farthest(history.roll()).min(allowance(facts));
     // After an outage on this side, far streams come back later than near ones, and later still with a gap.
     let is_sound = || has_company(facts) && standstill.has_had_company(OVERDUE / 2);
-    let stuck_for = |frame: Frame| facts.pacer.due() - frame - allowance(facts);
     if !is_stalled(facts) || !(is_sound() || standstill.is_hopeless()) {
         return Seats::NONE;
     }
-    // A strike needs four crossings, and can't be ruled until the silent are out of touch. So where verdicts
-    // are no hope, far peers complain sooner than near ones, who have time to wait out a blip.
-    let (hopeless, hopeful) = (OVERDUE + 2 - crossing(), OVERDUE + crossing());
-    let silent = overdue(facts, followed(facts, facts.racing().without(facts.me)), hopeless);
-    let blocking = |frame, streams| {
-        let late = overdue(facts, streams, hopeless);
-        let is_ripe = late.len() >= 2 || stuck_for(frame) >= hopeful;
-        !late.is_empty() && is_ripe
-    };
     // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
-    let doubts = history.doubts(&facts.evidence());
-    let doubted = overdue(facts, doubts.clone(), hopeless);
     let waiting = followed(facts, history.waiting().streams & facts.racing());
-    // All that are silent, since others may be waiting for those. This keeps *every stall ends*.
-    match blocking(history.confirmed(), doubts) || blocking(history.frame(), waiting) {
-        true => silent | doubted,
-        false => Seats::NONE,
+    lost_after(facts, history.confirmed(), &history.doubts(&facts.evidence()))
+        .or_else(|| lost_after(facts, history.frame(), &waiting))
+        .unwrap_or_default()
+}
+
+/// Whom to complain of, if the frame after `frame` has waited for `streams` for too long.
+fn lost_after(facts: &Facts, frame: Frame, streams: &[(Seat, Term)]) -> Option<Seats> {
+    let crossing =
+        facts.attendance.witness().farthest(facts.history().roll()).min(allowance(facts));
+    let late = overdue(facts, streams, OVERDUE);
+    if !late.is_empty() && facts.pacer.due() - frame >= allowance(facts) + OVERDUE + crossing {
+        // Peers that each trust their own input can wait for different seats, and must complain alike.
+        let others = followed(facts, facts.racing().without(facts.me));
+        return Some(late | overdue(facts, &others, OVERDUE + crossing));
     }
+    // Verdicts are no hope once two have stopped. A strike takes four crossings, and can't be ruled until they
+    // are out of touch. So far peers complain sooner than near ones, who have time to wait out a blip.
+    let late = overdue(facts, streams, (OVERDUE - crossing).max(OVERDUE * 2 / 3));
+    Some(late - facts.network.grown_within(FRAME * STALLED as u32)).filter(|it| it.len() >= 2)
 }
 
 /// The seats of those `streams` that are this many frames beyond the allowance.
-fn overdue(facts: &Facts, streams: Vec<(Seat, Term)>, frames: i32) -> Seats {
+fn overdue(facts: &Facts, streams: &[(Seat, Term)], frames: i32) -> Seats {
     let due = facts.pacer.due() - (allowance(facts) + frames);
     let held = |seat, term| facts.streams().get(seat, term).map(Stream::held);
-    let late = streams.into_iter().filter(|&(seat, term)| held(seat, term) <= Some(due));
-    let late: Seats = late.map(|(seat, _)| seat).collect();
+    let late = streams.iter().filter(|&&(seat, term)| held(seat, term) <= Some(due));
+    let late: Seats = late.map(|&(seat, _)| seat).collect();
     let heard = facts.network.heard(facts.log()) | facts.network.flowing();
     if facts.consensus.standstill().is_aftermath() { late - heard } else { late }
 }

@@ -36,7 +36,7 @@ fn a_juror_whose_verdict_is_waited_for_is_complained_of_only_once_its_own_stream
         rig.say("7", 100, Mark::default()).say("6", last, patient).hold("012345", 102);
         rig.say("012345", 160, Mark { lacked: seats("7"), ..firm() }).accuses(140, "123456", 60)
     };
-    assert_eq!([122, 123].map(accused), ["67", "7"].map(seats));
+    assert_eq!([116, 117].map(accused), ["67", "7"].map(seats));
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_stall_is_hopeless_after_two_seconds_at_one_frame_and_until_a_snapshot_is_lo
 fn two_silent_seats_are_complained_of_sooner_and_together() {
     let accused = |(due, last)| stuck(last).accuses(due, "12345", 60);
     assert_eq!(
-        [(117, 100), (118, 100), (150, 132), (150, 133)].map(accused),
+        [(117, 100), (118, 100), (150, 118), (150, 119)].map(accused),
         ["", "67", "67", "7"].map(seats)
     );
 }
@@ -199,7 +199,10 @@ fn a_seat_that_only_others_hear_is_heard_by_its_signed_presence_and_not_by_their
         !policy::signing::observation(&rig.node.facts()).unheard.contains(seat(7))
     };
     assert!(!is_heard(rig.pass(ms(1000))));
-    let presence = Message::Presence(rig.field.sign(7, Presence { term: 0, count: 3 }));
+    let [late, presence] = [(2, -20), (3, 100)].map(|(count, due)| {
+        Message::Presence(rig.field.sign(7, Presence { term: 0, count, due: Frame(due) }))
+    });
+    assert!(rig.takes(late) && !is_heard(rig.pass(ms(100))));
     assert!(rig.takes(presence.clone()) && is_heard(rig.pass(GRACE)));
     rig.pass(ms(1)).takes(presence);
     assert!(!is_heard(&mut rig), "one that comes again is no news");
@@ -215,4 +218,12 @@ fn a_seat_signs_its_presence_only_while_it_is_out_and_someone_does_not_hear_it()
         policy::signing::presence(&rig.node.facts()).is_some()
     };
     assert_eq!([("0", "1"), ("0", "01"), ("7", "1")].map(signs), [true, false, false]);
+}
+
+#[test]
+fn a_process_that_says_that_it_has_no_vote_yet_is_not_waited_for() {
+    let mut rig = Rig::racing(100);
+    let report = *rig.report("1234567", |_| {}).node.network.fresh_report(seat(7)).unwrap();
+    rig.send(7, Part::Report(Report { heard: Seats::NONE, ..report }));
+    assert_eq!(rig.node.facts().awaited_voters(), seats("0123456"));
 }
