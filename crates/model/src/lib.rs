@@ -1,14 +1,23 @@
-//! A model check of the roll and the rulings, run over the library's own code.
+//! A model check of the roll, the agreement, strikes and certificates, run over the library's own code.
 //!
-//! A [`check::Case`] says who races and what may happen to them. [`check::search`] covers every run
-//! of a small case, and [`check::walk`] samples runs of a large one. Both take it that the log is
-//! agreed, which is what a [`check::Vote`] checks.
+//! Three models have no clocks, and so hold on any network. A [`check::Case`] says who races and what
+//! may happen to them. [`check::search`] covers every run of a small case, and [`check::walk`] samples
+//! runs of a large one. Both take it that the log is agreed, which is what a [`check::Vote`] checks.
+//!
+//! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
+//! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
 
 pub mod check;
 
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Agreement, Ballot, Complaint, Evidence, Halts, History, Opinion, Progress, Roll, Rules,
+        Agreement, Ballot, Checkpoints, Complaint, Evidence, Halt, Halts, History, Opinion,
+        Progress, Roll, Rules,
     };
+
+    /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.
+    pub fn keeps(_mutant: &str) -> bool {
+        true
+    }
 }
