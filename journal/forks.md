@@ -40,9 +40,10 @@ The victim's share of a core, as real processes on `metro`, from `cpu_us` in one
 | | a bystander | `grind` | each of its five kinds alone | `flood` |
 |---|--:|--:|--:|--:|
 | before | 1.9% | 9.7% | 80% for the first, when it was found | 4.4% |
-| after | 2.7% | 3.8% | 3.3 to 4.4% | 3.9% |
+| after | 2.0 to 3.2% | 3.8 and 5.1% | 3.3 to 4.4% | 3.9 and 6.3% |
 
-The second row was measured on a far busier machine, which is why its bystander takes more.
+The second row was measured on a far busier machine, which is why its bystander takes more. In the second race of each pair the worst stall was 0.5% and 0.2%. The
+other races of that row ran with eight processes waiting for each core and stalled for a third of the time or more, so they show only the cost.
 
 ## The uplink
 

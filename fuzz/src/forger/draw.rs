@@ -94,7 +94,7 @@ impl Draw<'_, '_> {
             Kind::Naming => gossip(Message::Naming(self.certificate(Self::complaint))),
             Kind::Halt => gossip(Message::Halt(liar.sign(self.halt()))),
             Kind::Presence => {
-                let (term, count) = (self.term(liar.seat), self.number(0) as u32);
+                let (term, count) = (self.term(liar.seat), self.number(0));
                 gossip(Message::Presence(liar.sign(Presence { term, count, due: self.frame() })))
             }
             Kind::Vote => gossip(Message::Vote(liar.sign(self.vote()))),

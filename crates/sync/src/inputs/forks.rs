@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use crate::base::debt::Debt;
 use crate::base::time::Beat;
-use crate::protocol::mark::{Cell, Deadlines, Term};
-use crate::protocol::packet::{Part, Print};
+use crate::protocol::mark::{Cell, Deadlines};
+use crate::protocol::packet::{Part, Print, StreamPrints};
 use crate::protocol::roll::history::History;
 use crate::protocol::roll::{Digest, Roll};
 use crate::protocol::signing::encode;
@@ -30,7 +30,7 @@ pub struct Holdings<'a> {
 struct Asked {
     digest: Option<(Frame, Bytes<8>)>,
     trail: Option<(Frame, Vec<Print>)>,
-    prints: Option<(Frame, Vec<(Seat, Term, Vec<Print>)>)>,
+    prints: Option<(Frame, Vec<StreamPrints>)>,
     answers: Debt,
 }
 
@@ -177,11 +177,7 @@ impl Holdings<'_> {
         Part::Prints(frame, Seats::ALL.iter().map(stream).collect())
     }
 
-    fn claim_that_differs(
-        &self,
-        first: Frame,
-        theirs: &[(Seat, Term, Vec<Print>)],
-    ) -> Option<Part> {
+    fn claim_that_differs(&self, first: Frame, theirs: &[StreamPrints]) -> Option<Part> {
         theirs.iter().take(MAX_SEATS).find_map(|(seat, term, prints)| {
             let stream = self.streams.get(*seat, *term)?;
             let mut frames = (0..=Deadlines::LONGEST).map(|ahead| first + ahead).zip(prints);

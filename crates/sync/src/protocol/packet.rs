@@ -65,11 +65,13 @@ pub enum Part {
     /// The prints of the sender's digests, from a frame on, for a peer whose digest it doesn't share.
     Trail(Frame, Vec<Print>),
     /// The prints of the cells that the sender holds of some streams, from a frame on.
-    Prints(Frame, Vec<(Seat, Term, Vec<Print>)>),
+    Prints(Frame, Vec<StreamPrints>),
 }
 
 /// Stands for a digest or a cell on one link. It is keyed, so no third seat can make two alike.
 pub type Print = Bytes<2>;
+/// Those of some cells in a row of one stream.
+pub type StreamPrints = (Seat, Term, Vec<Print>);
 
 impl Part {
     /// The `whole` of a claim, or else only its newest link, if it has one.
