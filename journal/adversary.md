@@ -36,3 +36,51 @@ second on ten cores.
 - It denied no result, but its worst freeze grew from 3.0 s after 2,000 races to 16.9 s after 8,000.
 - The worst stall was 30% on `metro` and 60% on `world`, and the worst median lag 11.1 and 12.3.
 - 363 races were void, with the liar named.
+
+## Twins
+
+That search missed every attack that two keys could make on the log, in any number of races. It bent the messages of one honest
+process, and such a process follows one side of a fork. It will never work out the checkpoints, the votes and the signature that
+the other side wants. So now each key runs several whole sessions, as in Twins (Bano and others, 2020), and they work those out
+by themselves.
+
+**Twins alone would only void the race.** In Twins a node says nothing between votes. Here it signs a mark in every frame, and two
+that see different things sign different marks. There were two ways round that.
+
+- Let each twin sign as it likes, and swap its claims for the first twin's on the way out. Its own roll would then differ from
+  everyone's, and so would all that it votes for. This was not built.
+- Let whichever comes to a frame first sign it, and hand that claim to the rest as if it had been relayed. The sessions need no
+  switch, and a twin that is stuck doesn't stop the stream. This is what was built. It can still fork by accident, when two twins
+  begin a new term each within one tick, and that merely costs the search a race.
+
+**The honest halves must hear each other late.** Two keys with one half each, from 2 s on, broke nothing in 16 races on `metro`.
+With 280 ms more between the halves, 4 of 16 broke a promise. So a scene may slow the links between its parts, up to what is
+timely. That is an ordinary `delay` fault, so that the checker knows of it.
+
+**A forked log is not yet two results.** The first version found 8 forked logs in 1,000 races, and no two results. In those that were looked at,
+one side made a ruling more than the other, and both then signed the same statement. Breeding from the breaches was not enough either: one
+void race took over, and gave 22 forked logs and nothing more in 500 races. What worked was to have the promises that a race broke
+be part of its niche, with fewer rules to a scene and more scenes that last to the end. A fork after which the states differ is then kept for itself.
+
+With the search that `f97ddbe` added, and the library and checker of `75363f0`, `skidline search --adversary --liars 2 --races 600 --seed S`:
+
+| seed | first race with two results | races with two results | with a forked log and no more |
+|--:|--:|--:|--:|
+| 1 | 11 | 34 | 16 |
+| 2 | 93 | 44 | 3 |
+| 3, in 1,000 races | 125 | 22 | 114 |
+| 4 | 89 | 62 | 8 |
+| 5 | 131 | 4 | 58 |
+
+No gene knows of cuts or voids. In race 274 of seed 3 it had one stream cut at two frames, and got two finishes with different winners.
+It also forked the log with one key of three. `crates/lab/tests/liars/found/` keeps those.
+
+### What it found in halts, strikes and the new agreement
+
+- **Two certificates for one frame**, within 250 races with any number of keys. The liars forked their inputs just before a checkpoint,
+  and voted with both halves. A certificate was doubted only by those who had yet to vote on its frame, so a vote for the rival cleared the
+  doubt. Now a vote after other inputs doubts, and once a proof has come no wait settles that.
+- **Different rulings in a void race.** Peers told their games of the decisions before the frame of the proof, but a proof need not be
+  of the first frame that forked. Now they stop at the last certificate of their own state.
+- **A halt that burned CPU.** Some races of 8 s took 21 core-seconds, since `History::sure` counted thirty frames afresh several times
+  for each datagram. No check noticed: the search was merely slow. It is now remembered during a stall, and those races take 2.
