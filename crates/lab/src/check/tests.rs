@@ -393,17 +393,6 @@ fn miscounts(race: Fixture) -> bool {
 }
 
 #[test]
-fn promise_3_a_race_that_was_not_finished_ends_where_the_last_seat_stopped() {
-    let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
-    assert!(!miscounts(no_result(overran(paused, LAST - 180, false))));
-    assert!(miscounts(no_result(overran(paused, LAST - 181, false))));
-    assert!(miscounts(no_result(overran("", LAST - 180, false))));
-    let mut spared = no_result(overran(paused, LAST - 180, false));
-    spared.record.faults.retain(|line| line.fault == 0);
-    assert!(miscounts(spared), "the race ended before its pause was due");
-}
-
-#[test]
 fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_history() {
     let leave_out = |race: Fixture, witnesses: usize, from: i32| {
         (0..witnesses).fold(race, |race, index| {
@@ -429,17 +418,14 @@ fn promise_3_a_race_that_breaks_off_may_lack_its_last_rulings_but_not_one_histor
 }
 
 #[test]
-fn promise_3_a_seat_held_up_at_the_finish_may_miss_a_cut_in_the_last_three_seconds() {
+fn promise_3_a_racing_seat_never_misses_a_suspension_however_it_is_held_up_at_the_finish() {
     let paused = "kind='pause', seats=[1], at_s=39.0, for_s=3.0";
-    assert!(!miscounts(overran(paused, LAST - 180, false)));
-    assert!(miscounts(overran(paused, LAST - 181, false)));
-    assert!(miscounts(overran(paused, LAST - 180, true)), "it knew of the cut");
+    for (fault, heard) in [(paused, false), (paused, true), ("", false)] {
+        assert!(miscounts(overran(fault, LAST - 10, heard)));
+        assert!(miscounts(no_result(overran(fault, LAST - 180, heard))));
+    }
     let dropped = Fixture::new(paused, &[]).edit(1, settled_input(LAST, 3, |_| None));
     assert!(miscounts(dropped), "it dropped an input by itself");
-    let long_ago = "kind='pause', seats=[1], at_s=5.0, for_s=0.1";
-    for fault in ["", long_ago, "kind='clock', seats=[1], at_s=39.0, ms=50"] {
-        assert!(miscounts(overran(fault, LAST - 180, false)), "{fault}");
-    }
 }
 
 #[test]
@@ -545,11 +531,26 @@ fn promise_4_no_seat_is_out_for_longer_than_its_trouble_and_the_time_to_rejoin()
     let removed = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930)), (3, 1300, None)]);
     breaks(removed, "seat 3, frame 1300: was removed, though");
 
-    assert!(!flagged(following(306, 600)) && flagged(following(306, 620)), "no fault names it");
+    assert!(!flagged(following(306, 600)) && flagged(following(306, 630)), "no fault names it");
     assert!(!flagged(following(306, 720).with_outage(3, 300, 2000)));
-    assert!(flagged(following(306, 740).with_outage(3, 300, 2000)));
+    assert!(flagged(following(306, 750).with_outage(3, 300, 2000)));
     assert!(!flagged(following(306, 720).with_hold(3, 420, 2000)));
-    assert!(flagged(following(306, 740).with_hold(3, 420, 2000)));
+    assert!(flagged(following(306, 750).with_hold(3, 420, 2000)));
+}
+
+#[test]
+fn promise_4_heavy_physics_and_a_long_queue_may_slow_a_return_but_not_prevent_it() {
+    let flagged = |race: Fixture, own: &str| {
+        let race = (0..8).fold(race, |race, index| race.without(index, is_removal));
+        let verdict = race.with_keys(&format!("seat = [{{ seat = 3, {own} }}]")).verdict();
+        verdict.to_string().contains("is still out")
+    };
+    for own in ["step_us = 3000", "queue_ms = 1000"] {
+        assert!(!flagged(following(306, 700), own) && flagged(following(306, 900), own), "{own}");
+        let never =
+            Fixture::new("kind='pause', seats=[3], at_s=33.0, for_s=1.0", &[(3, 1986, None)]);
+        assert!(flagged(never, own), "{own}");
+    }
 }
 
 #[test]

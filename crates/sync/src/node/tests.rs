@@ -13,6 +13,7 @@
 mod attacks;
 mod attend;
 mod ending;
+mod forks;
 mod found;
 mod halting;
 mod intake;
@@ -256,7 +257,12 @@ impl Rig {
             terms: Terms::default(),
         };
         change(&mut report);
-        seats(from).iter().for_each(|from| _ = self.send(from.index(), Part::Report(report)));
+        for from in seats(from) {
+            self.send(
+                from.index(),
+                Part::Report(Report { heard: report.heard.with(from), ..report }),
+            );
+        }
         self
     }
 

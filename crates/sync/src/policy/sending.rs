@@ -22,9 +22,17 @@ pub fn situation(facts: &Facts) -> Situation {
         racing: facts.racing(),
         horizon: facts.checkpoints.horizon(),
         has_state: !facts.recovery.has_lost_state(),
+        may_vote: super::permits::may_vote(facts),
         is_frozen: facts.history().frame() + facts.pacer.allowance() + STALLED < facts.pacer.due(),
         is_out_of_touch: !facts.finish.out_of_touch().is_zero(),
     }
+}
+
+/// The members with which this peer searches for forks, while it has a history and no proof.
+pub fn to_compare_with(facts: &Facts) -> Seats {
+    let is_open = facts.log().started() && facts.finish.ending().is_none();
+    let searches = is_open && !facts.recovery.has_lost_state() && !facts.has_failed_closed();
+    if searches { facts.network.connected() & facts.lineup().members() } else { Seats::NONE }
 }
 
 pub fn demand(facts: &Facts) -> Demand {
