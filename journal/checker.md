@@ -45,12 +45,19 @@ The race is cut into moments in which nothing changes, and `evidence/timeliness.
 ## Wrong guesses
 
 - A paused seat was first taken to miss nobody. That cut short the absence of a seat that really was cut off.
+- Silence was taken from the links of the moment. But seats that were cut off together bring news of one another when they come back.
 - Peers with the result were taken to stay on for everybody. They don't for a seat that has had it once and lost its disk.
 - Losses were dated by the newest screen. A seat that is dropping out runs on alone, so they are dated by most screens.
 - The time to rejoin was counted in seconds alone. In a race that crawls, the seat loses few frames, so both must have passed.
 - Five seconds and the snapshot are not enough for every return: two of 800 races took longer. One was a 30 Hz display with 4.9 ms of physics that
   had 12 s to replay. So physics and the seat's own queue now count. The other is real, and is `data/open-races/bad-snapshots-fill-a-narrow-line.toml`:
   one liar that serves bad snapshots doubles the rejoin of a seat with 600 kbit/s and a queue of 1 s, from 5.4 to 10.9 s in the median of 12 races.
+  The checker flags 6 of those 12.
+
+## What it found
+
+With halts and strikes, in `data/open-races/woken-seat-never-catches-up.toml`, a seat wakes after 28 s as a member that the rest need. It never
+loads a snapshot, and five honest, timely seats get no result. Three liars deflate their positions meanwhile.
 
 ## Left
 

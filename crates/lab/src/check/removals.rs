@@ -32,17 +32,24 @@ pub fn have_grounds(race: &Evidence, found: &mut Found) {
 fn objection(race: &Evidence, scenario: &Scenario, removal: &Ruling) -> Option<(Promise, String)> {
     let (time, seat) = (&race.timeliness, removal.seat);
     let before = -FOREVER..reported(race, removal);
-    let absences = time.when(|it| it.missed.contains(seat)).within(before.clone());
+    let absences = time.when(|it| it.missed.contains(seat));
     // An absence from which it came back, and raced on, is no ground any more.
     let raced = time.shown.time_of(removal.frame - UNAWARE);
     let absences = absences.joined_if(|_, gap| gap < HEARD);
-    let away = Spans::from_iter(absences.iter().filter(|it| it.end > raced)).longest();
+    let absences =
+        Vec::from_iter(absences.iter().filter(|it| it.end > raced && it.start < before.end));
+    let until_then = |it: &Range<Us>| it.end.min(before.end) - it.start;
+    let away = absences.iter().map(until_then).max().unwrap_or(0);
     let befell = |kind| {
         let own =
             time.faults.iter().filter(move |it| it.1.kind == kind && it.1.seats.contains(seat));
         own.map(|(on, _)| on.start).filter(|at| before.contains(at))
     };
-    let timed_out = away > us(race.config.window()) + SIGNAL_SLACK;
+    // Its window is over when the removal is told, give or take a signal, and it was not back just in time.
+    let window = us(race.config.window());
+    let timed_out = absences.iter().any(|it| {
+        until_then(it) > window - SIGNAL_SLACK && it.end - it.start > window + SIGNAL_SLACK
+    });
     let left = has_left(race, seat);
     let divergent = match Vec::from_iter(befell(FaultKind::Glitch))[..] {
         [] => false,

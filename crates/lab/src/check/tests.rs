@@ -756,6 +756,27 @@ fn promise_4_back_too_late_is_refused_and_ranked_last() {
 }
 
 #[test]
+fn promise_4_nobody_is_timed_out_before_the_window_is_over_even_if_it_never_comes_back() {
+    // The removal is told at frame 926, which is 10.4 s after 5 s.
+    let early = |at_s: f64| {
+        let race = Fixture::new(&format!("kind='kill', seats=[3], at_s={at_s}"), &[(3, 306, None)]);
+        race.verdict().to_string().contains("was removed, though away")
+    };
+    assert!(!early(5.4) && early(5.6));
+}
+
+#[test]
+fn promise_4_seats_that_were_cut_off_together_bring_news_of_one_another() {
+    let flagged = |seats: &str| {
+        let faults = format!(
+            "kind='cut', seats={seats}, at_s=20.0, for_s=9.0\nkind='pause', seats=[3], at_s=28.0, for_s=9.0"
+        );
+        Fixture::new(&faults, &[]).verdict().to_string().contains("yet not removed")
+    };
+    assert!(flagged("[3]") && !flagged("[3,4]"));
+}
+
+#[test]
 fn promise_5_there_is_one_result_and_everyone_who_finished_has_it() {
     let spoiled = |change: fn(&mut Option<Result<crate::evidence::Verified, String>>)| {
         let mut race = Fixture::calm();

@@ -43,6 +43,8 @@ pub struct Moment {
     pub missed: Seats,
     /// They have left, or nothing of theirs can reach the timely or a quorum.
     pub silent: Seats,
+    /// For each seat, those that may be hearing it.
+    audience: PerSeat<Seats>,
 }
 
 pub struct Timeliness<'a> {
@@ -242,6 +244,7 @@ impl Field<'_> {
             });
         let starts = Vec::from_iter(ticks.chain([FOREVER]));
 
+        let mut heard_by = PerSeat::<Seats>::default();
         let mut last: Option<(Seats, Moment)> = None;
         let (mut coming, mut on) = (facts.into_iter().peekable(), Vec::new());
         let (mut moments, mut overdue) = (Vec::new(), Seats::NONE);
@@ -252,7 +255,7 @@ impl Field<'_> {
             on.retain(|(during, _)| during.end > now);
             let state = State::of(on.iter().map(|&(_, fact)| fact));
             let is_turn = turns.binary_search(&now).is_ok();
-            let moment = match last.take().filter(|(then, _)| *then == overdue && !is_turn) {
+            let mut moment = match last.take().filter(|(then, _)| *then == overdue && !is_turn) {
                 Some((_, same)) => Moment { during: now..next, ..same },
                 None => self.moment(now..next, &state, overdue),
             };
@@ -261,7 +264,17 @@ impl Field<'_> {
                 quorum_until = next;
             }
             for seat in self.seats {
-                let counts = moment.silent.contains(seat) && next - quorum_until < DELTA;
+                // Those who were cut off with it bring its news when they come back.
+                if !(heard_by[seat] & moment.timely).without(seat).is_empty() {
+                    moment.silent.remove(seat);
+                }
+                let is_silent = moment.silent.contains(seat);
+                heard_by[seat] = if is_silent && !state.left.contains(seat) {
+                    heard_by[seat] | moment.audience[seat]
+                } else {
+                    Seats::NONE
+                };
+                let counts = is_silent && next - quorum_until < DELTA;
                 silent_since[seat] = if counts { silent_since[seat].min(now) } else { FOREVER };
                 let longest =
                     if state.staying.contains(seat) { LEAVER_STAYS - SECOND } else { FOREVER };
@@ -332,12 +345,16 @@ impl Field<'_> {
         // A liar's trace is not read, so only a fault says that it has no process.
         let talking = (state.running | (self.seats - scenario.honest())) - stopped;
         let has_process = state.running - stopped - state.left;
-        let silent = self.seats.filter(|seat| {
+        let audience = PerSeat::from_fn(|seat| {
             let mut reached = Seats::from(seat);
-            for _ in self.seats {
+            for _ in self.seats.filter(|_| talking.contains(seat)) {
                 let hears = |to| reached.iter().any(|from| links[from][to] != Link::Cut);
                 reached = reached | talking.filter(hears);
             }
+            reached
+        });
+        let silent = self.seats.filter(|seat| {
+            let reached = audience[seat];
             let is_liar = scenario.named_by(|it| it.kind == FaultKind::Lie).contains(seat);
             (if is_liar { stopped.contains(seat) } else { !has_process.contains(seat) })
                 || (reached & timely).is_empty() && (members - reached).len() >= quorum(members)
@@ -360,6 +377,7 @@ impl Field<'_> {
             calm,
             missed,
             silent,
+            audience,
         }
     }
 }
