@@ -29,9 +29,9 @@ impl Cheat for Beg {
         // Each of these is answered with a claim, and the fattest that there is will be its own.
         let me = turn.forger.me;
         let prints = vec![(me, turn.forger.terms[me], vec![Default::default()])];
-        letter
-            .parts
-            .extend((turn.now.0 / 100_000 % 2 == 0).then(|| Part::Prints(held[me], prints)));
+        letter.parts.extend(
+            (turn.now.0 / 100_000).is_multiple_of(2).then(|| Part::Prints(held[me], prints)),
+        );
         if let Some(certificate) = &turn.forger.newest_certificate {
             let pieces = (0..PIECES).map(|index| PieceId { level: 0, index }).collect();
             letter.parts.push(Part::Ask(certificate.body.frame, pieces));
