@@ -181,9 +181,10 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.enter(round, now);
     }
 
-    /// Runs the round's timer, but only while this peer has a proposal or knows a polka.
+    /// Runs the round's timer, but only while this peer has a proposal, knows a polka or has prevoted.
     pub fn handle_time(&mut self, now: Time, has_proposal: bool) {
-        let has_value = has_proposal || !self.polkas.is_empty();
+        let has_value =
+            has_proposal || !self.polkas.is_empty() || self.prevote_of(self.me).is_some();
         self.under_way = has_value.then(|| self.under_way.unwrap_or(now));
     }
 
@@ -302,12 +303,15 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         }
     }
 
-    /// Whether this round's prevotes are so split that those still to come from `hoped_for` can't make a polka.
+    /// Whether this round's prevotes are so split that those still to come from `hoped_for` are not worth waiting for.
     fn is_split(&self, hoped_for: Seats) -> bool {
         let voted = self.voters.filter(|seat| self.prevote_of(seat).is_some());
         let alike = |seat| voted.filter(|it| self.prevote_of(it) == self.prevote_of(seat)).len();
         let most = voted.iter().map(alike).max().unwrap_or(0);
-        most < voted.len() && most + (hoped_for - voted).len() < self.quorum
+        let to_come = (hoped_for - voted).len();
+        // One liar can split a leaderless round, and then sit on the vote that would tip it.
+        let is_doubted = self.leader().is_none() && to_come == 1 && voted.len() - most >= 2;
+        is_doubted || most < voted.len() && most + to_come < self.quorum
     }
 
     /// What `seat` has prevoted in the present round.

@@ -223,3 +223,22 @@ fn a_peer_runs_the_timer_only_for_its_own_wish_or_a_polka() {
     };
     assert!(runs("12345", false) && runs("", true) && !runs("1234", false));
 }
+
+#[test]
+fn a_leaderless_round_that_is_split_does_not_wait_for_one_last_vote() {
+    let says = |round, contrary| {
+        let mut agreement = eight();
+        (0..round).for_each(|round| _ = agreement.hear("34567", round, GiveUp, 0));
+        agreement.hear("0123", round, Prevote('a'), 0).hear(contrary, round, Prevote('b'), 0);
+        agreement.says("a", 0)
+    };
+    assert_eq!([0, 1, 2].map(|round| says(round, "456")), [Some(GiveUp), Some(GiveUp), None]);
+    assert_eq!(says(0, "45"), None);
+}
+
+#[test]
+fn a_round_in_which_it_has_prevoted_runs_out_though_it_has_lost_its_proposal() {
+    let mut agreement = eight();
+    agreement.hear("0", 0, Prevote('a'), 0).handle_time(at(100), false);
+    assert_eq!(agreement.says("", 400), Some(GiveUp));
+}
