@@ -11,11 +11,13 @@ use crate::liar::{Turn, claims, gossip};
 
 /// How long the honest seats are given to hear each other, before they hear the gang.
 const SETTLING: Duration = Duration::from_millis(200);
+/// A seat that has sent no input for this long has been suspended, and can pass for restarted.
+const GONE: Duration = Duration::from_secs(1);
 
 /// The two rulings that the sides are given reasons for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::liar) enum Wedge {
-    /// A new term for the leader's life, or for one that doesn't exist. No screen shows either.
+    /// A new term for the leader's life, or for one that doesn't exist. No game can tell them apart.
     Admit,
     /// A strike of the leader, after one frame or a later one.
     Strike,
@@ -81,7 +83,8 @@ impl Bout {
     }
 
     fn is_ripe(&mut self, now: Time) -> bool {
-        now >= *self.ripe_at.get_or_insert(now + SETTLING)
+        let wait = if self.wedge == Wedge::Admit { GONE } else { SETTLING };
+        now >= *self.ripe_at.get_or_insert(now + wait)
     }
 
     /// The request is in the vote, so that is reason enough.
