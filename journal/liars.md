@@ -1,6 +1,6 @@
 # Liars
 
-> This is about the first design. Promises, penalties and petitions gave way to the roll ([roll.md](roll.md)), and seals now
+> The first three sections are about the first design. Promises, penalties and petitions gave way to the roll ([roll.md](roll.md)), and seals now
 > follow a condemnation ([seals.md](seals.md)).
 
 The library must have no switch that makes it cheat, yet each lie must be the real attack, the same in
@@ -88,3 +88,35 @@ on the first polka that they saw.
 | `both-metro`, `both-world` | the same, and the liars sign with both sides from then on | two valid results in 37 of 40, and none in the other 3 |
 | `docket-metro` | a dismissal and an admission; the liars pull the plug 12 s later | no result in 20 of 20 |
 | `end-metro` | the finish and a void | both verified in 20 of 20 |
+
+## The same liars against halts and strikes
+
+The two cuts became two strikes. Once the honest seats have halted, the rest get the gang's halts at that frame, and the victims
+get later ones with the inputs that lead there. The dismissal is gone, so `split_docket` now has two lives of one seat admitted. In later rounds
+the gang goes on signing what each side prevotes, on whichever log that side's own signatures are bound to. The tests demand that
+honest seats really did prevote two rulings in one round. None of 60 races forked, where all 120 had broken a promise.
+[The threat model](../docs/threat-model.md#more-liars) has what the attacks still cost.
+
+`undo`, `bait`, `bloated-pause`, `backlog2` and `backlog3` broke a first draft of halts and strikes, each where two parts meet. Only `undo` broke the real one.
+
+**`undo`: a void certificate was reported in 5 races of 10.** The three racers enacted the strike and voted on the *new* frame 840.
+Those votes reached the two slow seats before the entry did, and a seat that had voted on the frame no longer counted as a doubter.
+Now a vote from a longer log clears no doubt.
+
+**One liar froze the race for up to 2.9 s, where it had managed 0.66.** It asks to join with two lives, which splits the leaderless rounds, and
+then completes a naming from complaints that it has kept. A peer changes its prevote only D into a round, so the strike waits for every
+round that is spoiled. The script is in `tests/liars/plans.rs`. These are 16 races for each of six moments of the naming.
+
+| | the worst of the six medians, ms | the worst race, ms |
+|---|--:|--:|
+| as it was | 2,921 | 2,952 |
+| a round's timer runs on once this peer has prevoted; it had begun again when the race stopped | 1,609 | 2,032 |
+| and a split leaderless round doesn't wait for one last vote | 1,341 | 1,375 |
+| and nobody repeats a contested prevote for the first D of round 1 (not kept) | 1,707 | 1,757 |
+| the first two, and no admission is proposed for a seat whose stream flows | 1,258 | 1,291 |
+
+With the last, five of the six moments cost under 220 ms, since a liar that races can no longer start a vote at all. That is not a bound. One
+that first goes silent can still split the rounds, and the two changes to the timers are what limit it then.
+
+Porting showed two more ways to be hollow. A vote is now bound to the log, so a forgery made in the tick in which the liar's own session
+had enacted a ruling would have had a bad signature. And a rule that alters a field which no longer exists alters nothing.
