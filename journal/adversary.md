@@ -84,3 +84,17 @@ It also forked the log with one key of three. `crates/lab/tests/liars/found/` ke
   of the first frame that forked. Now they stop at the last certificate of their own state.
 - **A halt that burned CPU.** Some races of 8 s took 21 core-seconds, since `History::sure` counted thirty frames afresh several times
   for each datagram. No check noticed: the search was merely slow. It is now remembered during a stall, and those races take 2.
+- **No result**, with one, two and three keys. A strike undid frames of a seat that went on racing. That seat stopped signing, and waited to be
+  suspended before it loaded. The liars then left, so naming it took its own complaint. Now it loads after 2 s of standstill.
+
+### Whether it would notice a weaker agreement
+
+Each is 300 races of seed 1, with one rule of the agreement weakened by hand.
+
+| weakened | keys | first race with two results |
+|---|--:|--:|
+| a doubted polka is precommitted at once | 2; 3 of eight | 95; 95 |
+| it is precommitted after D / 4, and not 2D | 3 of eight | 164 |
+| there is no lock | 3 of eight | none |
+
+So it tests the first rounds well, and later ones hardly at all. Those rest on the model check.

@@ -53,9 +53,11 @@ pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
 
 pub fn remedy(facts: &Facts) -> Option<(LoadReason, Remedy)> {
     let (why, search) = facts.recovery.need()?;
+    // A quorum that needs this peer can't suspend it either. This keeps *every stall ends*.
+    let is_needed = facts.consensus.standstill().is_hopeless();
     let remedy = match why {
         // Settled frames are never given up by a peer that is still racing in step with the rest.
-        LoadReason::Rejoin if !has_dropped_out(facts) => None,
+        LoadReason::Rejoin if !has_dropped_out(facts) && !is_needed => None,
         LoadReason::Rejoin => newest_snapshot(facts, search, knows_the_newest(facts, search)),
         LoadReason::Repair => own_replay(facts).or_else(|| newest_snapshot(facts, search, true)),
     };

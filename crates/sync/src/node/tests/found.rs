@@ -260,6 +260,18 @@ fn a_void_tells_of_a_removal_as_a_suspension_and_of_nothing_beyond_its_own_certi
 }
 
 #[test]
+fn a_racing_peer_that_has_lost_its_state_loads_once_nobody_can_suspend_it() {
+    let loads = |beats| {
+        let mut rig = Rig::racing(130);
+        let own = rig.own(120);
+        rig.vouch("1234567", own).node.recovery.handle_lost_state();
+        (1..8).for_each(|by| rig.node.recovery.handle_offer(Seat::new(by).unwrap(), rig.now()));
+        policy::diagnosis::remedy(&rig.stand_still(beats).node.facts()).is_some()
+    };
+    assert_eq!([60, 130].map(loads), [false, true]);
+}
+
+#[test]
 fn a_peer_that_is_gaining_on_the_race_fetches_no_second_snapshot() {
     let fetches = |certified| {
         let mut rig = Rig::racing(120);
