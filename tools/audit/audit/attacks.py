@@ -140,7 +140,9 @@ def home(seed, index, _proxied):
     return drawn
 
 
-FAILURES = "together staggered disks leavers crash_and_leave lopsided old_disks bare_quorum frozen mixed again".split()
+FAILURES = (
+    "together staggered disks leavers crash_and_leave lopsided old_disks bare_quorum frozen mixed again doubted finish"
+).split()
 
 
 def failure(seed, index, proxied):
@@ -173,6 +175,18 @@ def failure(seed, index, proxied):
         "frozen": [{"kind": "pause", "seats": order[: rng.randint(spare, players)], "at_s": at_s, "for_s": spell()}],
         "mixed": [away(rng, rng.sample(order, spare), at_s + rng.uniform(0, 6), spell()) for _ in range(3)],
         "again": [away(rng, some, at_s + 2 * turn, rng.uniform(0.2, 1.2)) for turn in range(4)],
+        # Voters that are heard all the time, and whose votes come over 2D late.
+        "doubted": [
+            {
+                "kind": "delay",
+                "seats": order[-min(2, spare) :],
+                "at_s": 0.5,
+                "for_s": 12.0,
+                "ms": rng.choice([500, 900]),
+            },
+            away(rng, order[:1], at_s + 2, spell()),
+        ],
+        "finish": [away(rng, [seat], rng.uniform(17.5, 19), spell()) for seat in some],
     }[name]
     game = {"state_bytes": rng.choice([0, 0, 20000]), "presses_per_s": 3}
     return {

@@ -225,8 +225,8 @@ def unpack(packed):
     return {"run": run, "same": [steps, link] if steps else None}
 
 
-# A report's fields from `transit` to `spread`, and from `need` to `heard`, are not looked into.
-REPORT = struct(timing=raw(4), height=U32, flags=raw(7), highest=FRAME, behind=per_seat(U32), terms=TERMS)
+# A report's fields from `transit` to `spread`, and from `need` to `unanchored`, are not looked into.
+REPORT = struct(timing=raw(4), height=U32, flags=raw(6), heard=U8, highest=FRAME, behind=per_seat(U32), terms=TERMS)
 PART = enum(
     report=REPORT,
     inputs=mapped(PACKED, pack, unpack),

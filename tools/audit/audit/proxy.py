@@ -78,9 +78,9 @@ class Proxy:
                 if (t := self.pass_line(t, receiver, "in", data)) is not None:
                     heapq.heappush(self.queue, (t, next(self.order), sender, receiver, data, True))
             elif receiver in self.addresses:
-                self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
                 if isinstance(data, bytes):
                     self.delivered.append(Datagram(now(), sender, receiver, data))
+                self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
         time.sleep(0.001)
 
     def authentic(self, data, link, source):

@@ -42,21 +42,25 @@ def earliest_entry(wire, height, seat):
 
 
 def surely_in_touch(wire, seat, height, began, ended):
-    """The members whose admitted process reached the seat all through that time, unless the seat itself was stopped."""
+    """The voters whose admitted process reached the seat all through that time, unless the seat itself was stopped."""
     log, race, began = wire.decisions[0], wire.race, began - DELTA
     stopped = [(event["t"] - event["us"], event["t"]) for event in only(race.traces[seat], "held")]
     stopped += [(on, off) for fault, on, off in race.spells(seat) if fault["kind"] in ("pause", "kill")]
     if sum(max(0, min(off, ended) - max(on, began)) for on, off in stopped) > DELTA / 3:
         return set()
-    members, heard, newest = log.memberships[height], defaultdict(list), {}
+    members, heard, newest, abstaining = log.memberships[height], defaultdict(list), {}, set()
     lives = {other: [term.life[:8] for term in log.terms[other] if term.height <= height][-1:] for other in members}
     for t, sender, receiver, data in wire.delivered:
         if receiver == seat and t < ended and [data[1:5].hex()] == lives.get(sender):
             stamp = int.from_bytes(data[5:9], "little")
             if 0 < (stamp - newest.get(sender, stamp - 1)) % 2**32 < 2**31:
+                abstaining |= {sender} if t > began - DELTA and data in wire.abstaining else set()
                 newest[sender] = stamp
                 heard[sender] += [t] if t > began else []
-    return {by for by, times in heard.items() if all(b - a < DELTA / 2 for a, b in pairwise([began, *times, ended]))}
+    unbroken = {
+        by for by, times in heard.items() if all(b - a < DELTA / 2 for a, b in pairwise([began, *times, ended]))
+    }
+    return unbroken - abstaining
 
 
 def holds_up(wire, height):
@@ -73,7 +77,7 @@ def doubted_precommits(wire):
                 it for it in votes(wire, height, "prevote") if it.body == vote.body | {"ballot": {"prevote": ruling}}
             ]
             known = earliest_quorum(polka, quorum_at(wire, height), vote.seat)
-            rest = wire.decisions[0].memberships[height] - {it.seat for it in polka if it.t <= vote.t} - {vote.seat}
+            rest = wire.decisions[0].memberships[height] - wire.held_by(vote.seat, polka, vote.t)
             if len(rest) >= holds_up(wire, height):
                 doubters = rest & surely_in_touch(wire, vote.seat, height, min(known, vote.t), vote.t)
                 if len(doubters) >= holds_up(wire, height):
@@ -94,10 +98,10 @@ def doubted_certificates(wire):
         cast = [
             it for it in wire.sightings if it.kind == "checkpoint" and it.body["checkpoint"]["frame"] == line["frame"]
         ]
-        # The seat's log is no longer than this, and no shorter than the votes say.
+        # The seat's log is no longer than this.
         height = sum(earliest_entry(wire, at, seat) <= line["t"] for at in range(len(log.rulings)))
         known = earliest_quorum(cast, quorum_at(wire, height), seat)
-        rest = log.memberships[height] - {it.seat for it in cast if it.t <= line["t"]} - {seat}
+        rest = log.memberships[height] - wire.held_by(seat, cast, line["t"])
         later = any(
             e["frame"] > line["frame"] and e["t"] <= line["t"] + DELTA
             for e in only(wire.race.traces[seat], "checkpoint")

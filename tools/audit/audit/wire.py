@@ -84,10 +84,12 @@ class Wire:
         self.syncs = {seat: syncs(race.folder / f"syncs-{seat}", rig.wall_offset) for seat in rig.straced}
         self.delivered = rig.proxy.delivered
         self.malformed, self.sightings, self.claims = [], [], []
+        self.abstaining = set()  # the datagrams whose sender reports that it may not vote
+        self.learned = {}  # by (seat, signature), the first moment at which a datagram can have brought it
         self.read()
 
     def read(self):
-        known, fragments = set(), defaultdict(dict)
+        known, fragments, carried, in_pieces = set(), defaultdict(dict), defaultdict(list), []
         for t, sender, _, data in self.datagrams:
             try:
                 parts = codec.parts(data)
@@ -95,14 +97,27 @@ class Wire:
                 parts = None
             if parts is None or len(parts) > 24:
                 self.malformed.append(f"seat {sender} sent {data.hex()}")
-            for part in filter(None, (joined(part, fragments) for part in parts or [])):
+            for piece, part in ((piece, whole) for piece in parts or [] if (whole := joined(piece, fragments))):
+                if "report" in part and sender not in codec.seats(part["report"]["heard"]):
+                    self.abstaining.add(data)
                 for signed in signatures_in(part):
+                    (carried[data] if piece is part else in_pieces).append(signed[-1])
                     if (identity := repr(signed)) not in known:
                         known.add(identity)
                         self.sightings.append(Sighting(t, sender, data[1:5].hex(), *signed))
                 if "inputs" in part and (identity := repr(part)) not in known:
                     known.add(identity)
                     self.claims.append(part["inputs"])
+        for t, _, receiver, data in reversed(self.delivered):
+            self.learned |= {(receiver, signature): t for signature in carried.get(data, [])}
+        # Pieces are not followed, nor datagrams that the proxy rewrites for a liar. What they carry is there at once.
+        if self.race.named("lie"):
+            in_pieces += [sighting.signature for sighting in self.sightings]
+        self.learned |= {(seat, signature): 0 for seat in self.race.seats for signature in in_pieces}
+
+    def held_by(self, seat, sightings, t):
+        """The signers of those that the seat can have had by then."""
+        return {it.seat for it in sightings if max(it.t, self.learned.get((seat, it.signature), inf)) <= t} | {seat}
 
     def signed(self, kind):
         return [sighting for sighting in self.sightings if sighting.kind == kind and sighting.seat in self.race.honest]
