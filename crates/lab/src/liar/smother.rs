@@ -101,8 +101,10 @@ impl Cheat for Pad {
         if term > 0 && self.stock.first().is_none_or(|it| it.term() != term) {
             self.fill(term, turn);
         }
+        // It must be back in time, however little it has padded, and is given no term while its stream flows.
+        let is_late = forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180;
         let mut is_full = true;
-        for to in turn.outsiders().filter(|_| term > 0) {
+        for to in turn.outsiders().filter(|_| term > 0 && !is_late) {
             let held =
                 forger.reports[to].and_then(|its| its.holds(me, term)).unwrap_or(Frame(-100));
             let lacked = self.stock.iter().filter(|it| it.last() > held).take(120);
@@ -121,8 +123,7 @@ impl Cheat for Pad {
                 });
             }
         }
-        // It must be back in time, however little it has padded.
-        if is_full || forger.held[turn.outsiders().iter().next().unwrap_or(me)] > self.at - 180 {
+        if is_full {
             let request = forger.sign(JoinRequest { term: term + 1, ..request });
             turn.outsiders()
                 .iter()
@@ -221,7 +222,7 @@ pub(super) struct HideFork {
 
 impl HideFork {
     /// The frames that it takes to pad three terms and return, and to fill the links.
-    const PADDING: i32 = 600;
+    const PADDING: i32 = 720;
     const FILLING: i32 = 40;
     /// How long before the checkpoint it forks.
     const MARGIN: i32 = 8;
