@@ -1,82 +1,135 @@
-# Model-checking the roll and the rulings
+# Model-checking the roll, the agreement, strikes and certificates
 
-A mistake in verdicts, seals or agreement shows only in a rare order of messages. `crates/model` runs the library's own
-`History`, `Roll`, `Lineup`, `Seals` and `Agreement` through such orders. It found two holes.
+A mistake in these shows only in a rare order of messages. `crates/model` runs the library's own `History`, `Roll`, `Lineup`, `Log`,
+`Agreement`, `Halts` and `Checkpoints` through such orders, with time and with up to three liars. It was written from the code and
+not from the argument in `docs/protocol.md`, so that it could disagree with both.
 
-    cargo test -p skidline-model                                            # 11 s on 2 cores, once built
-    cargo test -p skidline-model --test long -- --ignored --show-output
+    cargo test -p skidline-model                                                       # under a minute of one core, once built
+    cargo test -p skidline-model --test long --test mutants -- --ignored --show-output # 30 minutes of one core, and spreads over many
 
 ## The models
 
-**The world** has each seat's streams, the log, and for each honest peer a `History` over its own prefixes of them.
-Honest seats give verdicts by the witness's one rule. A liar signs any marks, one for each frame, gives any unsigned word,
-shows any seal to anyone, and votes for everything. Any stream may be condemned at any time. A cut is ruled as soon as a
-quorum would accept it, with or without waiting for the others' seals. A seat may crash, or come back as a new life.
+Three have no clocks, so what they show holds on any network, against one liar.
 
-- **The search** covers every run over one frame. To stay small it gives a peer only streams that it is waiting for,
-  has everyone learn of a ruling at once, and keeps to the shortest deadline.
-- **The walk** is seeded, covers ten frames, and takes none of those shortcuts. Only it meets halts and readmissions.
+- **The search** covers every run over one frame: late inputs, verdicts, unsigned words, a naming at any time, halts, a strike, a crash
+  and a restart. A ruling is made as soon as a quorum would accept it. Each state is then run on with the liar silent, and must come through.
+- **The walk** is the same world, seeded, over ten frames and up to eight seats.
+- **The vote** covers every run of one ruling for a few rounds. Every wait is over at once, and a voter may forget what it heard.
 
-For deadlock, each state of a search, and the end of each walk, is run on with the liar silent and all that the living
-hold delivered. Streams are then condemned only by a quorum's complaints. Everyone must come through the next 2 frames,
-or 35 after a walk.
+Three have clocks, and are sampled. A tick is Δ/3. Timely lines take from nothing to Δ, in any order, and the others any time at all.
+Liars see everything and deliver at once. They choose whom each seat hears, apart from the timely, and how near a quorum seems.
 
-**The vote** checks what the world takes for granted: that one ruling is decided, with a liar who votes both ways.
+- **`agree`** looks for two entries that *could be assembled*. Voters also give up at will. In a quarter of the runs polkas are held
+  for Δ/3 as the library holds them, on lines that are quicker by as much.
+- **`decide`** uses the library's timers, and demands that every timely voter decides while `is_promising`.
+- **`race`** has streams, complaints, halts, strikes, resumptions and checkpoints, with a frame to a tick. Liars drip cells, give their word
+  and take it back, sign any halt to anyone, and can have any honest seat complain of any other. Half of the runs use the real agreement.
+  In the rest a ruling is made the moment that enough honest seats would accept it, and the liars choose which.
 
-`claims.rs` has the claims. Each test also names what must come about in some run, such as a peer left out of a cut.
+`claims.rs` has the claims. Each test also names what must come about in some run, such as a certificate that a strike voids.
 
 ## Holes found
 
-Both are mended (`seals.md`).
+Each failed as a test first, and is mended.
 
-1. **A peer that goes on trust never complains of the juror that the others are stuck on.** Seat 0 is firm and late,
-   seat 1 lacks its input, and seat 2 dies before its verdict. Seat 1 is stuck on seat 2. Seat 0 goes on, and suspends
-   seat 2 in its own history. One complaint is no quorum, so the race stands for good. The complaint has to name the
-   term and the checkpoint of the frame that is in doubt.
-2. **A new life can vote for a cut that undoes a quorum which its last life was in.** Seats 0 and 2 of three decide a
-   frame with seat 0's input. Seat 2 restarts and seals what it now holds, and with seat 1 it cuts that input off. Four
-   seats need a liar for it. Then two quorums share only the liar and the seat that restarted.
+1. **A halt that was of no use was dropped for good.** The liar tells A "halt 7" and B "halt 3". A has halted at 7 itself, so it drops
+   the 3 that B passes on. Then A gives up frame 7, which it had on trust, and now needs the 3. B has no complaint, so the race stands.
+   Any earlier halt is news now. The rule had been meant to bound a liar's traffic, but a liar could count down from far ahead anyway.
+2. **A `Resume` could name a frame that nobody would ever be sure of.** Among three members the liar and one honest seat ruled it at a frame
+   which that seat had on trust. No strike may come before a ruling, so none was possible again. It now waits as a `Record` does.
+3. **A string of polkas kept the first from being passed on.** Each replaced the last and began the wait of Δ/3 afresh, so liars could make a
+   seat on good lines untimely. This was found by reading, while copying the hold into the model. Its test is in `network/gossip/tests.rs`.
+
+The models of seals and cuts had found two, and their cures still stand (`seals.md`). A peer that goes on trust must complain of the juror that the
+others are stuck on, and a new life must catch up before it votes.
+
+The first hole was guessed from the code, and over 100,000 runs then missed it. Lies at random undo each other: a liar that goes on signing halts soon signs one
+that frees the race. It took liars that stop for good, that never help to name their own, and that strike once at a quiet race.
+
+Two alarms were the model's own. It complained only of the seats that a peer was waiting for, and stuck: peers that each trust their own input
+wait for different liars, and no liar gets a quorum. The library complains of every silent seat, which had looked like a mere saving of time.
+And the claim that a strike undoes nothing of an unstruck seat was too strong, as the next section says.
+
+## What is claimed, and what is not
+
+- A strike undoes nothing that a timely *racing* seat has released, with one exception. After 3Δ the seat gives up frames that rest on its own input
+  taken on trust, and that no other timely seat has released. A seat that is suspended has no such promise.
+- Four liars of eight get two entries within 43 runs, and two liars on a bad network within 432. Both are beyond the table, and both are tests.
+- **Two liars and an outage can stop the log for good**, though every line then comes right. Each side is locked on its own polka of one round, and the other's came
+  too late to back anything. That is the price of the rule on late rivals. It gives no wrong result, and one liar can't do it.
+- An outage can use up the promising rounds: one came to round 18 among five. So after one the model demands only a decision.
 
 ## What is covered
 
-These counts were taken with both holes mended: a peer in doubt complains of its jurors, and a new life first catches up
-with a quorum of the others. Walks count steps, and searches distinct states.
+No claim broke in any of these. The timed runs are on seeds from 1,000,000. Holes 1 and 2 were mended before.
 
-| case | seats | states |
+| runs, by seats | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|
+| `agree`, the most liars | | | | 200,000 | 200,000 | 200,000 | 600,000 |
+| `agree`, a minority that lies, lags or crashes | 100,000 | 100,000 | 100,000 | 100,000 | 100,000 | 100,000 | 100,000 |
+| `agree`, any network, one liar from four seats | 50,000 | 50,000 | 50,000 | 50,000 | 50,000 | 50,000 | 50,000 |
+| `decide`, a bare quorum | 100,000 | 100,000 | 100,000 | 100,000 | 100,000 | 100,000 | 400,000 |
+| its last round, and the last that is promising | 4, 8 | 5, 10 | 6, 12 | 6, 14 | 6, 16 | 6, 18 | 8, 20 |
+| its longest wait, in seconds | 5.8 | 14.8 | 13.8 | 14.2 | 19.0 | 18.6 | 21.4 |
+| `decide`, after an outage | 30,000 | 30,000 | 30,000 | 30,000 | 30,000 | 30,000 | 30,000 |
+| `race`, the most liars | | 60,000 | 20,000 | 8,000 | 5,000 | 4,000 | 10,000 |
+| its longest turn, in seconds | | 13.2 | 10.6 | 8.0 | 13.1 | 8.6 | 13.1 |
+| `race`, a faulty minority | 5,000 | 20,000 | 10,000 | 6,000 | 4,000 | 3,000 | 4,000 |
+| `race`, a bare quorum, where that is more seats | | | | 4,000 | | 2,000 | |
+| `race`, after an outage | | 10,000 | 5,000 | 2,000 | | | 1,000 |
+
+Those waits are the worst that the adversary found, with lines as slow as Δ and voters who begin by differing.
+
+| without clocks | seats | states |
 |---|---|---|
-| one ruling, in 2 / 3 / 2 rounds | 4 / 4 / 5 | 9,129 / 279,267 / 68,769 |
-| the start, with a restart that votes twice | 4 | 27,610 |
+| one ruling, in 3 / 2 rounds | 4 / 5 | 422,049 / 48,449 |
+| the start, with a restart that votes twice | 4 | 24,370 |
 | a late input and a lying juror, without / with unsigned words | 4 | 10,498 / 189,908 |
 | two late inputs, one of them firm | 3 | 27,225 |
-| a late input, and a cut of its seat / a juror / both | 3 | 40,558 / 26,710 / 326,974 |
-| a late input and a cut, with the liar as its owner / a juror | 4 | 589,347 / 252,120 |
+| a late input, and a strike of its seat / a juror / both | 3 | 49,642 / 54,024 / 86,770 |
+| a late input and a strike, with the liar as its owner / a juror | 4 | 515,823 / 475,336 |
 | a juror dies while a firm seat goes on trust | 3 | 1,476 |
-| a juror restarts, and the late seat is cut | 3 | 40,395 |
-| a late liar is cut and a juror restarts, for the quorum's claim alone | 4 | 2,222,455 |
-| 20,000 / 30,000 / 8,000 / 9,000 walks | 3 / 4 / 5 / 8 | 1.4 / 3.4 / 1.4 / 3.5 million |
-
-A search of five seats with a late liar did not finish in 100 s, so only walks cover the roll from five seats up.
+| a juror restarts, and the late seat is struck | 3 | 77,548 |
+| 20,000 / 30,000 / 8,000 / 9,000 walks | 3 / 4 / 5 / 8 | 1.6 / 3.9 / 1.6 / 3.8 million steps |
 
 ## Can it fail?
 
-The library has no switch that weakens it. `build.rs` writes a copy of its source that has, and `tests/mutants.rs` builds
-the same models over that. Each damage must break its claim, in a check that passes without it.
+The library has no switch that weakens it. `build.rs` writes a copy of its source that has, and `tests/mutants.rs` builds the same models
+over that. 58 mutants are caught, each by the one claim that is named for it. Beside each is the number of runs that it took, if it is sampled.
+A star marks a rule of the node's, which the model copies, so the mutant shows that the rule is needed and not that the node keeps it.
 
-| damage | claim broken |
+| claim broken | damage |
 |---|---|
-| no lock; a smaller quorum; the ordinary quorum at the start | `OneRuling` |
-| a verdict beyond a cut reads as "lacked", or as an abstention | `HadCounts` |
-| a peer uses cells beyond its seal; the cut is at the lowest seal | `SealersStand` |
-| one "lacked" is enough; a juror settles what it said it lacked | `OneRoll` |
-| a left-out peer doesn't look back; trust is never checked | `OneRoll` |
-| a seal counts though nobody holds that much; nobody is resumed | `NoDeadlock` |
+| `OneRuling`, with three liars of eight | no wait (5), or half of it (2,175); two may doubt (68); silence (5) or dissent (27) is no doubt; a rival is ignored (54), or backs when late (15); no lock, or one fixed too early (3,750); a change of mind at once (167), or after Δ (28,502); no polka\* (55), rival\* (600) or give-up\* (1,143) is passed on |
+| `GoodReason` | a leader is followed blindly (391) |
+| `Decides` | a late polka locks (7); no change of mind (5); no rival backs (3); a polka is not followed (162) or proposed (7); no listening (1,774); a polka is given up after D (2); a rival is waited out (3) |
+| `OnlyTheNamedAreStruck` | too few complaints (3); those of different stalls add up (2); namings never grow stale (93); no naming is needed (3) |
+| `OnlyTheStruckGoBack` | the game races on\* (2); a halt short of what it has (2); the others need not halt (8); 2Δ to halt (2,472) |
+| `TimeToHalt` | a seat in touch is given no time (1) |
+| `RulingsStand` | a strike before the floor (485) |
+| `CertificatesStand` | the voter need not halt (35); a halt before a certificate (267); belief at once (37), while stopped (99), with two doubters (95) or against its own halt (37); any vote (1,293), or one of a later height (9,283), clears a doubt |
+| `NamingEnds`, `NoDeadlock` | trust is never given up (4); all that is decided is sure (4); a seat's first halt (31) or naming (668) counts; hole 1 (6,984); hole 2\* (1,094 from a chosen seed, and none in 60,000 others); a halt is awaited for ever (38); the latest halt of all is chosen (939); the floor is not proposed (194); a strike at an unsure frame (304); a void certificate is kept (6,014); only the awaited are accused\*; nobody is resumed |
+| `HadCounts`, `OneRoll` | one "lacked" is enough; a juror settles what it said it lacked; a strike undoes nothing; trust is never checked |
+
+Most of those on halts and certificates are caught among three seats, where one honest vote carries a ruling. Belief at once, and a halt before a certificate, were
+not caught among eight in 2,000 runs, so the sample is thin there.
+
+Seven mutants survive, and a test says so.
+
+| rule | why nothing catches it |
+|---|---|
+| give up a split round, a doubted round 0, or an absent leader's at once | They only save time. Without the last, the longest wait was 24 s and not 17. |
+| a polka opens its round | Needless for the claims: the give-ups that opened it are passed on too. It saves a peer that lost those. |
+| later rounds are longer | Needless among timely seats. It is for lines that stay slower than Δ, which are untested here. |
+| a doubted certificate waits 2D, and not D | A strike shows itself within D. The rest is slack, and time for the proof of a fork, which is untested here. |
+| a vote with other inputs clears no doubt | It is for forked inputs, which are untested here. The simulator's twins have a race for it. |
 
 ## Not covered
 
-- The session and the witness. `peer.rs`, `log.rs` and `calm.rs` copy how they sign, seal, complain and vote, and must
-  be kept in step with them. The simulator's search for faults has to check the originals.
-- Snapshots and checkpoints. A new life replays from the start, and a peer that goes back signs on instead of
-  rejoining. A quorum is of lives that exist together, so a vote that outlives its signer is not counted.
-- Budgets, windows and divergence, which take hundreds of frames, and the log's records of removals.
-- Cells up to a cut that are lost with all of its voters.
-- Deadlock within one ruling, signatures, real timers, a second restart and a second liar.
+- The node and the witness. `peer.rs`, `voter.rs` and `racer.rs` copy how they sign, complain, take in, pass on and resume, and must be kept in step
+  with them. The timers of complaints are not run at all. The simulator's search for faults has to check the originals.
+- Forked inputs, signatures, bandwidth and loss. A message that comes too early is as good as sent again at once.
+- Snapshots. A peer that goes back signs on, where a node falls silent and loads one. Restarts are only in the models without clocks.
+- Budgets, windows, divergence, records, the finish, and so any change of the members.
+- What is shorter than a tick. One such gap is known by arithmetic: a seat gives up its trust after 3Δ, and a verdict with the longest deadline, from a juror whose
+  clock is 300 ms behind and Δ away, can take up to 125 ms more.

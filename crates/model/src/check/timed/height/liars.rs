@@ -22,6 +22,7 @@ pub struct Plan {
 }
 
 #[derive(Clone, Copy, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a run has only one")]
 enum Script {
     /// Any vote, and any polka that can be made, to anyone.
     Random,
