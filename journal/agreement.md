@@ -1,7 +1,8 @@
 # Agreement: Malachite's driver, or our own?
 
 > The agreement is still in use, but it no longer suspends, readmits or removes anyone. The roll does that
-> ([roll.md](roll.md)), and the log records it.
+> ([roll.md](roll.md)), and the log records it. Against two liars or more it now also uses time
+> ([waiting-for-dissent.md](waiting-for-dissent.md)).
 
 Every ruling must be agreed by 5 of 8, through loss, crashes and one liar, often while every screen is frozen.
 Consensus is easy to get wrong, so a library was the first choice: `arc-malachitebft-core-driver` 0.8.2, which is

@@ -1,5 +1,7 @@
 # Seals, when verdicts can't decide
 
+> Seals and cuts are gone. [strikes.md](strikes.md) says what replaced them, and why.
+
 A drop needs every juror's word. When two seats fall silent together, or a juror says "had" of an input that never comes,
 only the log can go on. The old seal did that too, but a peer sealed on its own timer, and so needed a way to be released.
 

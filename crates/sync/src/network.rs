@@ -1,6 +1,6 @@
 //! The network: the links to the other peers, and all that decides what goes over them and when.
 //!
-//! It knows nothing of what a message means. What there is to send is lent to it as a [`Supply`].
+//! Of a message it knows only its slot, and which ruling makes that stale. What there is to send is lent to it as a [`Supply`].
 
 pub mod bloat;
 mod cursor;

@@ -23,6 +23,7 @@ use crate::finish::Finish;
 use crate::identity::Identity;
 use crate::inputs::{AtHand, Inputs};
 use crate::network::Network;
+use crate::network::link::Link;
 use crate::pacer::Pacer;
 use crate::protocol::agreement::Agreement;
 use crate::protocol::halts::Halts;
@@ -157,6 +158,17 @@ impl Facts<'_> {
     pub fn standing(&self, stance: Stance) -> Seats {
         let newest = |seat| Some(self.streams().followed(seat)?.newest_cell()?.mark.stance);
         Seats::ALL.filter(|seat| newest(seat) == Some(stance))
+    }
+
+    /// The seats whose players have left, this one's included.
+    pub fn leavers(&self) -> Seats {
+        let me = Seats::from(self.me).filter(|_| self.finish.leaving_since().is_some());
+        self.network.links().seats(Link::has_left) | self.standing(Stance::Leaving) | me
+    }
+
+    /// Whether those who are racing and in touch are a quorum without any leaver.
+    pub fn can_spare_leavers(&self) -> bool {
+        ((self.racing() & self.in_touch()) - self.leavers()).len() >= self.log().quorum()
     }
 
     /// Whether it may put its name to `frame` and all before it.

@@ -66,6 +66,11 @@ impl Standstill {
         self.stuck = 0;
     }
 
+    /// Whether it was in touch with a quorum at the last beat.
+    pub fn has_quorum(&self) -> bool {
+        self.in_touch > 0
+    }
+
     /// Whether it has been in touch long enough to know who is missing.
     pub fn is_informed(&self) -> bool {
         self.in_touch >= RECONNECTING

@@ -6,7 +6,6 @@ use super::{Facts, obstacles};
 use crate::finish::Ending;
 use crate::network::link::Link;
 use crate::protocol::GRACE;
-use crate::protocol::mark::Stance;
 use crate::tuning::{CATCH_UP, LEAVING, LONGEST_ROUND_TRIP, WINDOW_SLACK};
 use crate::{Obstacle, Outcome, RaceResult, Seats, Why};
 
@@ -43,10 +42,8 @@ fn may_go(facts: &Facts) -> bool {
     let Some(stayed) = facts.finish.leaving_since().map(|since| facts.now - since) else {
         return false;
     };
-    let leavers = facts.network.links().seats(Link::has_left) | facts.standing(Stance::Leaving);
-    let (rest, quorum) =
-        (facts.lineup().members().without(facts.me) - leavers, facts.log().quorum());
-    let is_spare = (rest & facts.racing() & facts.in_touch()).len() >= quorum;
+    let rest = facts.lineup().members().without(facts.me) - facts.leavers();
+    let (is_spare, quorum) = (facts.can_spare_leavers(), facts.log().quorum());
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
     let never_met = !facts.log().started() && facts.in_touch().len() < quorum;
     stayed >= LEAVING.end || stayed >= LEAVING.start && (is_spare || is_deserted || never_met)

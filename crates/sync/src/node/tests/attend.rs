@@ -74,9 +74,9 @@ fn a_mark_that_vouches_for_a_term_that_the_log_lacks_is_not_taken_in() {
 }
 
 #[test]
-fn a_leaver_is_heard_until_it_says_that_it_has_ended() {
+fn a_leaver_that_races_is_heard_until_it_says_that_it_has_ended() {
     let unheard = |need| {
-        let mut rig = Rig::without("7", 100);
+        let mut rig = Rig::racing(100);
         rig.report("123456", |_| {}).report("7", |its| its.need = need);
         rig.clock_at(101).node.sign_inputs();
         rig.stream(0).newest_cell().unwrap().mark.unheard

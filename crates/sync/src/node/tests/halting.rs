@@ -227,3 +227,25 @@ fn a_process_that_says_that_it_has_no_vote_yet_is_not_waited_for() {
     rig.send(7, Part::Report(Report { heard: Seats::NONE, ..report }));
     assert_eq!(rig.node.facts().awaited_voters(), seats("0123456"));
 }
+
+#[test]
+fn a_certificate_waits_longer_for_the_proof_of_a_fork_if_someone_has_voted_for_other_inputs() {
+    let believes = |wait| {
+        let mut rig = Rig::racing(130);
+        let (own, forked) = (rig.own(120), Checkpoint { inputs: Bytes([1; _]), ..rig.own(120) });
+        rig.report("1234567", |_| {}).vouch("12345", own).vouch("6", forked);
+        rig.pass(ms(wait)).report("1234567", |_| {}).node.believe_certificates();
+        rig.node.checkpoints.newest().is_some()
+    };
+    assert_eq!([2250, 2251].map(believes), [false, true]);
+}
+
+#[test]
+fn a_suspended_leaver_is_unheard_only_while_the_rest_are_a_quorum_without_it() {
+    let is_unheard = |rest| {
+        let mut rig = Rig::without("7", 100);
+        rig.report(rest, |_| {}).report("7", |its| its.need = Need::Leave);
+        policy::signing::observation(&rig.node.facts()).unheard.contains(seat(7))
+    };
+    assert_eq!(["1234", "123"].map(is_unheard), [true, false]);
+}
