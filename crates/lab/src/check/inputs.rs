@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use skidline_sync::{Change, Frame, Seat};
+use skidline_sync::{Change, Frame, Seat, Why};
 
 use super::Found;
 use crate::evidence::{Evidence, Life, Moment, SECOND, Settled, TWO_SECONDS, Us};
@@ -119,7 +119,12 @@ fn loses_nothing_while_calm(race: &Evidence, seat: Seat, found: &mut Found) {
         time.shown_by_most(it.start) - guessed..=time.signed.at(it.end + CAUGHT_UP).max(Frame(0))
     };
     let at_risk = Vec::from_iter(troubles.iter().map(at_risk));
-    let is_unexplained = |frame: &Frame| !at_risk.iter().any(|frames| frames.contains(frame));
+    // Such a removal comes a checkpoint or two after its cause, and its grounds are checked apart.
+    let diverged = race.rulings.about(seat).find(|it| it.why == Some(Why::Divergent));
+    let is_unexplained = |frame: &Frame| {
+        !at_risk.iter().any(|frames| frames.contains(frame))
+            && diverged.is_none_or(|it| it.frame != *frame)
+    };
     let put_out = race.rulings.about(seat).filter(|ruling| ruling.kind != Change::Readmit);
     // One that is already out may be so again, or be removed.
     let was_racing =

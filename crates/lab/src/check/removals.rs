@@ -52,7 +52,11 @@ fn objection(race: &Evidence, scenario: &Scenario, removal: &Ruling) -> Option<(
     });
     let left = has_left(race, seat);
     let divergent = match Vec::from_iter(befell(FaultKind::Glitch))[..] {
-        [] => false,
+        // A fork comes to light only if its victim can answer the others.
+        [] => {
+            let asked = time.shown.time_of(removal.frame)..before.end;
+            !race.forkers.is_empty() && !time.ever(asked, |it| it.timely).contains(seat)
+        }
         [once] => !could_repair(race, scenario, seat, once..before.end),
         _ => true,
     };
@@ -130,7 +134,7 @@ pub fn gone_are_removed(race: &Evidence, scenario: &Scenario, seat: Seat, found:
     let is_overdue = |silence: &Range<Us>| {
         // The result waits for the window of a kart that has not crossed the line.
         let had_not_finished = race.last_frame().is_some_and(|last| {
-            time.shown.at(silence.start) < nobody_finished_before(scenario, last)
+            time.signed.at(silence.start) < nobody_finished_before(scenario, last)
         });
         let stayed_on = time.decided - silence.start < LEAVER_STAYS && saw_the_race_out(race, seat);
         had_not_finished

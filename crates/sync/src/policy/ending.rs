@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Facts, obstacles};
+use super::{Facts, obstacles, proposals};
 use crate::finish::Ending;
 use crate::network::link::Link;
 use crate::protocol::GRACE;
@@ -43,7 +43,13 @@ fn may_go(facts: &Facts) -> bool {
         return false;
     };
     let rest = facts.lineup().members().without(facts.me) - facts.leavers();
-    let (is_spare, quorum) = (facts.can_spare_leavers(), facts.log().quorum());
+    // Liars that never vote look like spare voters, so it sees a ruling through that is due.
+    let is_ruling_due = match facts.simulation.is_over() {
+        true => proposals::is_finish_due(facts),
+        false => !facts.history().roll().members().contains(facts.me),
+    };
+    let (voters, quorum) = (facts.racing() & facts.network.heard(facts.log()), facts.log().quorum());
+    let is_spare = (voters & rest).len() >= quorum && !is_ruling_due;
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
     let never_met = !facts.log().started() && facts.in_touch().len() < quorum;
     stayed >= LEAVING.end || stayed >= LEAVING.start && (is_spare || is_deserted || never_met)
