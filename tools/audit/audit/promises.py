@@ -244,7 +244,7 @@ def a_strike_undoes_only_the_struck(race):
     for stretch, settles in race.standing if race.log else []:
         for undone in stretch.settles[len(settles) :][:1]:
             for _, after, out in race.log.strikes:
-                by_the_strike = undone["frame"] == after + 1 and counted(undone) & out
+                by_the_strike = undone["frame"] == after + 1 and stretch.played(undone) & out
                 if by_the_strike and stretch.seat in race.racing(after) - out:
                     if not stretch.ended or stretch.ended["t"] - undone["t"] < 3 * DELTA:
                         yield f"seat {stretch.seat} was not struck after frame {after}, and had settled {undone}"

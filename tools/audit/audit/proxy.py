@@ -64,14 +64,12 @@ class Proxy:
     def turn(self):
         """Takes in what has come, sends what is due, and sleeps a little."""
         self.longest_turn, self.turned = max(self.longest_turn, now() - (self.turned or now())), now()
-        for descriptor, _ in self.poll.poll(0):
-            link = self.links[descriptor]
-            data, source = self.sockets[link].recvfrom(65536)
-            # Ports are reused, so a stray datagram of some other race can come.
-            if data[:1] == bytes(link[:1]) and self.authentic(data, link, source):
-                self.addresses[link[0]] = source
-                self.seen.append(Datagram(now(), *link, data))
-                self.carry(self.seen[-1])
+        # One datagram a turn would let a proxy that is kept waiting fall behind by seconds.
+        for _ in range(16):
+            if not (ready := self.poll.poll(0)):
+                break
+            for descriptor, _ in ready:
+                self.take_in(self.links[descriptor])
         while self.queue and self.queue[0][0] <= now():
             t, _, sender, receiver, data, queued = heapq.heappop(self.queue)
             if not queued:
@@ -82,6 +80,14 @@ class Proxy:
                     self.delivered.append(Datagram(now(), sender, receiver, data))
                 self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
         time.sleep(0.001)
+
+    def take_in(self, link):
+        data, source = self.sockets[link].recvfrom(65536)
+        # Ports are reused, so a stray datagram of some other race can come.
+        if data[:1] == bytes(link[:1]) and self.authentic(data, link, source):
+            self.addresses[link[0]] = source
+            self.seen.append(Datagram(now(), *link, data))
+            self.carry(self.seen[-1])
 
     def authentic(self, data, link, source):
         """Whatever comes from a peer's known address is its own, to be judged later."""

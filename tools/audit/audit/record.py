@@ -4,7 +4,8 @@ import json
 import tomllib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
+from itertools import takewhile
 from math import inf
 
 from .log import QUORUM, Invalid, verify
@@ -51,6 +52,11 @@ class Stretch:
     began: dict  # the `start` or `load`
     settles: list = field(default_factory=list)
     ended: dict = None  # the next `load`
+    dropped: dict = field(default_factory=lambda: defaultdict(set))  # the seats that it reported for each frame
+
+    def played(self, settle):
+        """A dropped input and a suspended seat are both `null` in a line, but only the first reaches the game."""
+        return counted(settle) | self.dropped[settle["frame"]]
 
 
 class Record:
@@ -133,6 +139,8 @@ class Record:
                     stretches.append(Stretch(seat, event))
                 elif event["ev"] == "settle":
                     stretches[-1].settles.append(event)
+                for dropped, frame in dropped_by(event) if event["ev"] == "drop" else []:
+                    stretches[-1].dropped[frame].add(dropped)
         return stretches
 
     def honest_events(self, kind):
@@ -243,10 +251,11 @@ class Record:
     @cached_property
     def standing(self):
         """(stretch, its lines up to the first that a ruling or a drop undid)."""
-        return [
-            (s, s.settles[: next((i for i, e in enumerate(s.settles) if not self.as_ruled(e)), None)])
-            for s in self.stretches
-        ]
+
+        def stands(stretch, settle):
+            return self.as_ruled(settle) and stretch.played(settle) <= self.racing(settle["frame"])
+
+        return [(it, list(takewhile(partial(stands, it), it.settles))) for it in self.stretches]
 
     @cached_property
     def history(self):

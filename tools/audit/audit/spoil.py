@@ -102,7 +102,7 @@ def keep_waiting(race):
 
 
 def race_on_unruled(race):
-    """A decision that goes unrecorded for over an interval, in a race that has no later ruling, certificate or result."""
+    """A decision that goes unrecorded for over an interval, in a race with no later ruling, certificate or result."""
     race.results.clear()
     for trace in race.traces:
         trace[:] = [event for event in trace if event["ev"] not in ("ruling", "checkpoint")]
@@ -141,6 +141,11 @@ def race_past_the_strike(race):
     line(race, 0, "settle", after + 1)["inputs"][5] = 0
 
 
+def drop_past_the_strike(race):
+    settle = line(race, 0, "settle", race.log.strikes[0][1] + 1)
+    race.traces[0].insert(race.traces[0].index(settle), settle | {"ev": "drop", "seat": 5, "frames": 1})
+
+
 def rank_first(seat):
     return lambda race: (
         race.statement["ranking"].sort(key=lambda other: other != seat) or race.statement.update(removed=[])
@@ -149,6 +154,8 @@ def rank_first(seat):
 
 FOLDERS = [
     (promises.a_strike_undoes_only_the_struck, STRUCK, race_past_the_strike),
+    (promises.a_strike_undoes_only_the_struck, STRUCK, drop_past_the_strike),
+    (promises.all_count_the_same_inputs, STRUCK, drop_past_the_strike),
     (promises.leaving_costs_no_result, STRUCK, lambda race: race.results.clear()),
     (promises.leavers_are_let_go, STRUCK, lambda race: line(race, 7, "end").update(t=race.spell(2)[0] + 21 * SECOND)),
     (promises.leavers_rank_behind_those_who_stay, STRUCK, rank_first(7)),
