@@ -127,7 +127,8 @@ def certificates_stand(wire):
     believed = wire.race.honest_events("checkpoint") + wire.race.honest_events("load")
     for height, after, out in wire.decisions[0].strikes:
         for seat, line in believed if out else []:
-            if line["frame"] > after and line["t"] < earliest_entry(wire, height, seat):
+            # The starting state has frame -1, and no strike in the countdown changes it.
+            if line["frame"] > max(after, 0) and line["t"] < earliest_entry(wire, height, seat):
                 yield f"seat {seat} believed {line}, and then {out} were struck after frame {after}"
 
 
