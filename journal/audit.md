@@ -2,12 +2,12 @@
 
 `skidline check` was written beside the system, with knowledge of how it works. `tools/audit` is a second checker, in Python,
 by someone who wrote none of the library. It has its own encoding, libsodium's Ed25519, its own scenarios, and for an eighth
-of the races its own launcher and network. It was first written from the documents alone. When the roll came, the protocol's
-description was not ready, so the new encoding, `roll.py` and `budgets.py` follow the source. They show that peers keep those rules, and
+of the races its own launcher and network. It was first written from the documents alone. `roll.py` was written again from
+the protocol's description when halts and strikes came, and `budgets.py` follows the source. They show that peers keep those rules, and
 not that the rules are right. What is demanded of a race still comes from the promises.
 
 ```sh
-tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes] target/release/skidline
+tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes|failures] target/release/skidline
 ```
 
 32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races.
@@ -26,7 +26,9 @@ tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|h
   away again and again; fills one seat's queue; or makes one seat slow or spiky.
 - **`--deck homes`** puts every race behind the proxy. To its usual faults it adds a queue of 300 to 1,000 ms that fills, one way
   or both, a seat that loses in bursts, and one whose datagrams clump.
-- **Every run spoils good records** in 82 ways, at least one for each check, and fails if one goes unnoticed. That
+- **`--deck failures`** has races of two, three, five and eight, half of them proxied: crashes together or one after another, with old and
+  empty disks, pauses, one-way cuts, leavers, voters whose votes come late, and disks that are stuck, full or no folder at all.
+- **Every run spoils good records** in 96 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
 ## Promises and evidence
@@ -39,7 +41,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | A certificate has a quorum, the agreed hash, and votes that were really cast on the digest of the cells that counted | promise 1 | P `certificates_agree`, W `certificates_were_voted` | |
 | While a quorum is steady, no checkpoint goes uncertified | checking | P `no_checkpoint_is_missing` | |
 | A seat that stays divergent is out by the third checkpoint | promise 1 | P `divergent_seats_go`, `divergent_marks_remove` | **2**, 6, 12 |
-| No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `removals_follow_from_the_marks` | **1** |
+| No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `records_follow_from_the_marks` | **1** |
 | A seat that is heard is never removed for being slow | issue 11 | P `the_heard_are_kept` | |
 | No rollback or guess is deeper than 2 frames, but for the README's two exceptions | promise 2 | P `rollbacks_are_shallow` | |
 | Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | issue 12 | P `loads_hide_no_rollback` | |
@@ -47,18 +49,24 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | Equivocation voids the race with proof, and nobody is framed | promise 3 | P `equivocation_fails_closed` | 13 |
 | A void result has the last certified standings | issue 11 | P `standings_are_certified` | |
 | Every screen drops the same inputs, and reports each before it settles the frame | promise 3, issue 12 | P `all_count_the_same_inputs`, `drops_are_reported` | |
-| An input is dropped just when every juror signed that it lacked it, or its stream was cut; half vouch for each return | issue 12 | P `replays_prove_the_inputs`, by `roll.py` | |
+| An input is dropped just when every juror signed that it lacked it, and the log records just what the roll decides | protocol | P `replays_prove_the_inputs`, `records_follow_from_the_marks`, by `roll.py` | |
 | No steady seat on a good line is suspended or loses an input, even among liars | issues 11, 12, threat model | P `bystanders_lose_no_input` | **8** |
 | A seat races again within 2 s of its queue draining | issue 11 | P `a_drained_queue_is_soon_forgotten` | **9** |
 | All have the same rulings, and none names a frame far ahead | promise 3, formats | P `rulings_agree`, `rulings_name_near_frames`, W `one_ruling_is_decided` | |
 | Every precommit has a polka | protocol | W `precommits_follow_polkas` | |
-| A seal or cut follows a quorum's complaints, and no voter cuts below its seal | protocol | W `only_condemned_streams_are_sealed_or_cut`, `no_voter_cuts_below_its_seal` | |
+| Nobody precommits, or believes a certificate, while two doubt it, unless 2D have passed | protocol | W `nobody_precommits_over_a_doubt`, `nobody_believes_over_a_doubt` | |
+| A voter changes its mind only for a polka, or after D if it has not precommitted | protocol | W `minds_change_only_by_the_rules` | |
+| A halt or a strike follows a naming, and all who race on had halted | protocol | W `only_a_naming_halts_or_strikes`, `all_who_race_on_had_halted` | |
+| The game has no frame beyond a halt, and a strike undoes only the struck, unless 3Δ have passed | protocol | W `a_halt_is_kept`, P `a_strike_undoes_only_the_struck` | 31 |
+| No certificate that was believed is voided by a strike | protocol | W `certificates_stand` | |
+| A polite leave costs no result, takes 20 s at most, and ranks behind those who stay | protocol | P `leaving_costs_no_result`, `leavers_are_let_go`, `leavers_rank_behind_those_who_stay` | **30** |
+| No disk holds up a race or ends it, and a result that is not saved is named | formats | P `a_bad_disk_is_named`, and every check of a steady seat | |
 | Only a certified snapshot is loaded | promise 4 | P `loads_are_certified` | 4 |
 | Back within 10 s is readmitted, or sits out a penalty; later is removed and ranked last | promise 4 | P `the_punctual_return`, `the_late_are_refused`, `the_removed_rank_last` | **1**, 10 |
 | The result's charges follow from the blame in the marks | protocol | P `charges_follow_from_the_marks`, by `budgets.py` | |
 | A removed seat that is in touch is told | promise 4 | P `the_refused_are_told` | |
 | A restarted process signs nothing before its admission, and loads a snapshot before it races or votes | protocol | W `only_admitted_lives_sign`, `restarted_voters_catch_up_first`, P `the_race_is_run_once` | |
-| No honest process signs two votes, seals or checkpoints for one place, unless that frame was undone | protocol | W `nobody_signs_twice` | |
+| No honest process signs two votes or checkpoints for one place, unless that frame was undone | protocol | W `nobody_signs_twice` | |
 | A result, its log and its proof verify from the roster; `verify` refuses spoiled ones | promise 5 | P `results_verify`, `spoil.RESULTS` | |
 | There is one start and one result, whatever disks are lost, and each signer had that state | promise 5, issue 11 | P `the_race_is_run_once`, `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
 | Restarting all eight in turn ends with a result, and removes nobody | issue 11 | P `restarts_in_turn_cost_nobody_the_race` | |
@@ -67,7 +75,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
 | Up to three liars forge no snapshot or result, and no number of them signs in an honest seat's name | threat model | P `loads_are_certified`, `there_is_one_result`, `settled_inputs_are_the_pressed_ones`, on `attacks` | |
 | One liar puts the result off by about a window at most (15 s is allowed) | protocol | P `one_liar_delays_a_result_by_one_window` | |
-| Liars can't hurry the clock | protocol | P `clocks_are_not_dragged_on` | |
+| Liars can't hurry the clock | protocol | P `clocks_are_not_dragged_on` | **29** |
 | Honest datagrams have at most 548 bytes, parse, and have good tags and rising stamps | protocol | W `datagrams_are_well_formed` | |
 | No bad signature is passed on | protocol | W `only_good_signatures_are_sent` | |
 | No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
@@ -79,9 +87,9 @@ A bystander's lost input is excused only if its process was woken over a frame l
 **Not checked here:** that a dropped input *plays* as the last one that counted, since a trace has `null` there and the audit
 has no physics (equal hashes show that all screens play it alike, and `tests/faults/dropped_inputs.rs` runs the game again to check it); bounds on memory and work
 (`fuzz/` has those); the game's own ranking and who had crossed the line (left to `skidline replay`); the bounds on stall,
-freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; locks and
-shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
-`rejoin_ms` in races with several faults; races of fewer than eight, or with another `[config]`; displays, hitches and hung games;
+freeze and lag, with a liar or without, since a busy machine moves those too; the bystander figures; the lock on a polka that a peer did not
+precommit, the search for forks and the shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
+`rejoin_ms` in races with several faults; races with another `[config]`; displays, hitches and hung games;
 floods on a limited downlink; new addresses behind the proxy; a power loss (only the order of the syncs); a second start when
 clocks are set back; that frames are undone only in the cases that the README lists; the NAT transport and the C
 interface; that a void names its cheater when a forked verdict leaves seats stuck (only unit tests try that); how far a cheater sees
@@ -417,3 +425,49 @@ and a liar that is late for four or fewer seats is not charged. The audit still 
 
 The tightened `check` passed CI's 600 searched races, and 180 of its drawn scenarios as processes (seeds 2, 9431, 9432 and 9451 to 9453).
 In the last 108 of those, 680 of 705 peers were woken over 20 ms late at the 99th percentile.
+
+## A sixth audit, of halts and strikes (5 January 2027)
+
+By someone who had written none of the library, and who then mended findings 29 and 30. The encoding, the binding of votes and all of `roll.py` were
+written from [the protocol](../docs/protocol.md) alone, and passed at the first run. The description lacked one thing: which step a strike's decisions
+belong to. The roll used to take suspensions and removals from the log. It now works out every decision, and holds the records to those.
+
+The proxy sees a message after it is signed and before anyone has it. So a wait is measured from the earliest moment at which it can have begun
+to the latest at which it can have ended. A busy machine only lengthens that, and these checks need no excuse for one. The `doubted` races
+make peers really wait: 48 precommits and certificates were surely doubted, and each had waited its 2D.
+
+All races ran as processes, at a load of 70 to 160 on 32 cores, unless they say otherwise. In the "held" runs all peers shared one core.
+
+| seed, deck | races (proxied) | code | flagged |
+|---|---|---|---|
+| 1, standard | 32 (4), three times | `16fa114`, `c87afa0`, `87208e3` | none |
+| 1, failures | 64 (32) | `38c4056` | 1: finding 30 |
+| 7, failures, simulated | 264 | `38c4056` | 3: findings 29 and 30 |
+| 1000, failures, simulated | 352 | `af4a08d` | none |
+| 2 and 3, failures | 132 (66) | `af4a08d` | 1: finding 31 |
+| 5, failures, 7, lines, 8, homes, and 9, attacks | 134 (57) | `c87afa0` | none |
+| 6, failures, with the proxies on the peers' one core | stopped | `c87afa0` | 10: findings 32 and 33 |
+| 11, failures, held | 26 (13) | `87208e3` | none |
+
+No race had two results or two standing states, or loaded an uncertified snapshot.
+
+29. **Clocks ran away when every racing seat had an extra delay.** Frames were then decided ahead of every clock, and a clock took a decided frame for
+    the others' time. Two seats raced at 120 frames a second, so a third was removed after 7 s away, in 40 of 40 seeds. The floor now leaves out the extra delay.
+30. **The last seat to stay could be left with no result.** The leavers voted to record their own removal and went, before they had signed their verdicts on an input
+    that it had taken on trust. That was 33 of 40 seeds when seven left. A voter on such a record must now be sure of its frame.
+31. **Among three, a crash can put a steady seat out for a second, and this is open.** The seat is firm, the living juror lacked one of its inputs, and the
+    dead one never says. It races 24 frames alone, halts earlier after 3Δ, and is then struck. With round trips of 100 to 140 ms and 5% loss, a steady
+    seat is put out or loses an input in 5 of 300 simulated races, and in none before this round. It costs time, and no right answer.
+32. **A proxy that was kept waiting fell behind by 1 to 14 s**, by the datagrams' own stamps, since it read one datagram of a link in each turn. Races
+    then stalled or lost seats. It now reads up to 16. That may have had a part in findings 25 and 28. A race that fails now keeps its datagrams.
+33. **Two checks misread a strike.** A struck seat that had played its own input as dropped writes the same `inputs` as those who leave it out, with another hash. Such a
+    line is now taken as undone, so it must be a seat's that was put out. And no strike in the countdown voids the starting state.
+
+A seat can also lose an input when the machine holds up all peers at once, and `bystanders_lose_no_input` flags that, since it goes by how late the seat was
+against the others. It did so in one held race of a run that is not in the table, and the check is unchanged.
+
+| replaced check | why |
+|---|---|
+| `removals_follow_from_the_marks` | `records_follow_from_the_marks` demands every decision exactly, and not only grounds for a removal |
+| `only_condemned_streams_are_sealed_or_cut`, `no_voter_cuts_below_its_seal`, and one seal for a stream | Seals and cuts are gone. The three checks of halts stand in their place |
+| `one_ruling_is_decided` | The result's log may go beyond the wire's only once one member is left, which has nobody to send its votes to |
