@@ -269,7 +269,7 @@ impl Link {
         }
         far.report = Some((stamp, report));
         far.first_report.get_or_insert(report);
-        far.left |= matches!(report.need, Need::Leave | Need::Nothing);
+        far.left |= report.need == Need::Leave;
         let theirs = Some(u16::from_le_bytes(report.transit)).filter(|&transit| transit != 0);
         let sum = theirs.zip(far.least_transit(now)).map(|(a, b)| a.wrapping_add(b) as i16);
         // A little below zero is rounding. Far below, a clock has jumped.
@@ -295,9 +295,9 @@ impl Link {
         self.far.as_ref()?.first_report.as_ref()
     }
 
-    /// Whether the process at the far end has said that its player left.
+    /// Whether the process at the far end has said that its player left, or that its race is over.
     pub fn has_left(&self) -> bool {
-        self.far.as_ref().is_some_and(|far| far.left)
+        self.far.as_ref().is_some_and(|far| far.left) || self.has_ended()
     }
 
     /// Whether it has said that its race is over.
