@@ -82,6 +82,8 @@ struct FarEnd {
     report: Option<(u32, Report)>,
     first_report: Option<Report>,
     left: bool,
+    /// When it last said that its race is over.
+    ended: Option<Time>,
     /// The first (arrival − stamp), which later ones are measured from.
     first_transit: u32,
     transit: Least,
@@ -207,6 +209,7 @@ impl Link {
             report: None,
             first_report: None,
             left: false,
+            ended: None,
             first_transit: transit,
             transit: Least::default(),
             round_trip: None,
@@ -270,6 +273,7 @@ impl Link {
         far.report = Some((stamp, report));
         far.first_report.get_or_insert(report);
         far.left |= report.need == Need::Leave;
+        far.ended = (report.need == Need::Nothing).then_some(now).or(far.ended);
         let theirs = Some(u16::from_le_bytes(report.transit)).filter(|&transit| transit != 0);
         let sum = theirs.zip(far.least_transit(now)).map(|(a, b)| a.wrapping_add(b) as i16);
         // A little below zero is rounding. Far below, a clock has jumped.
@@ -300,9 +304,9 @@ impl Link {
         self.far.as_ref().is_some_and(|far| far.left) || self.has_ended()
     }
 
-    /// Whether it has said that its race is over.
+    /// Whether it has said that its race is over. That lasts a while, or a liar could change every mark of ours.
     pub fn has_ended(&self) -> bool {
-        self.report().is_some_and(|its| its.need == Need::Nothing)
+        self.far.as_ref().is_some_and(|far| far.ended.is_some_and(|at| far.heard - at < IN_TOUCH))
     }
 
     pub fn round_trip(&self) -> Option<Duration> {

@@ -48,7 +48,8 @@ fn may_go(facts: &Facts) -> bool {
         true => proposals::is_finish_due(facts),
         false => !facts.history().roll().members().contains(facts.me),
     };
-    let (voters, quorum) = (facts.racing() & facts.network.heard(facts.log()), facts.log().quorum());
+    let (voters, quorum) =
+        (facts.racing() & facts.network.heard(facts.log()), facts.log().quorum());
     let is_spare = (voters & rest).len() >= quorum && !is_ruling_due;
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
     let never_met = !facts.log().started() && facts.in_touch().len() < quorum;
