@@ -434,7 +434,7 @@ belong to. The roll used to take suspensions and removals from the log. It now w
 
 The proxy sees a message after it is signed and before anyone has it. So a wait is measured from the earliest moment at which it can have begun
 to the latest at which it can have ended. A busy machine only lengthens that, and these checks need no excuse for one. The `doubted` races
-make peers really wait: 48 precommits and certificates were surely doubted, and each had waited its 2D.
+make peers really wait: 77 precommits and certificates were surely doubted, and each had waited its 2D.
 
 All races ran as processes, at a load of 70 to 160 on 32 cores, unless they say otherwise. In the "held" runs all peers shared one core.
 
@@ -448,6 +448,7 @@ All races ran as processes, at a load of 70 to 160 on 32 cores, unless they say 
 | 5, failures, 7, lines, 8, homes, and 9, attacks | 134 (57) | `c87afa0` | none |
 | 6, failures, with the proxies on the peers' one core | stopped | `c87afa0` | 10: findings 32 and 33 |
 | 11, failures, held | 26 (13) | `87208e3` | none |
+| 1, standard, and 12, failures | 71 (24) | `7239307` | none |
 
 No race had two results or two standing states, or loaded an uncertified snapshot.
 
