@@ -42,6 +42,8 @@ pub enum Entry {
     Ruling(Ruling),
     /// Final: so many inputs of a racing seat, from `frame` on, came late and don't count.
     Drop { seat: Seat, frame: Frame, frames: u32 },
+    /// The seat now signs its inputs so many frames ahead.
+    Delay { frames: u32 },
     /// A snapshot replaced the seat's own state.
     Load { snapshot: Certified, why: LoadReason },
     /// The operating system has kept a thread of the process from running for this long, until now.

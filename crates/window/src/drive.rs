@@ -99,7 +99,8 @@ fn update(scene: &mut Scene, player: &mut Player<Watched>, pulse: &Pulse) {
         let stats = player.stats();
         let round_trips = PerSeat(stats.links.0.map(|link| link?.round_trip));
         let stall = stats.stalled_frames as f64 / (stats.stalled_frames + pulse.shown) as f64;
-        scene.readout = Some(Readout { round_trips, rollbacks: stats.rollbacks, stall });
+        scene.readout =
+            Some(Readout { round_trips, lines: stats.lines, rollbacks: stats.rollbacks, stall });
     }
     for event in player.game_mut().events.drain(..) {
         match event {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use skidline_kart::{Race, Skidline};
 use skidline_net::Unsaved;
+use skidline_sync::LineStats;
 use skidline_sync::{
     Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Obstacle, Outcome, PerSeat,
     RaceResult, Roster, Seat, Seats, Why,
@@ -57,6 +58,8 @@ pub enum Presence {
 pub struct Readout {
     /// The round trip to each other seat, once measured.
     pub round_trips: PerSeat<Option<Duration>>,
+    /// The delay and the quality of each seat's own line.
+    pub lines: PerSeat<Option<LineStats>>,
     /// How many times frames were simulated again.
     pub rollbacks: u64,
     /// The share of screen refreshes with nothing new.

@@ -84,7 +84,7 @@ const ROWS: &[Row] = &[
     troubled(
         File("home"),
         [0.57, 2.1],
-        &[(BystanderStallPercent, MEDIAN, 0.3), (BystanderFreezeMs, MEDIAN, 120.0)],
+        &[(BystanderStallPercent, MEDIAN, 0.23), (BystanderFreezeMs, MEDIAN, 101.0)],
     ),
     troubled(File("crash"), [0.03, 0.12], &[(FreezeMs, P99, 67.0), (RejoinMs, P99, 800.0)]),
     troubled(
@@ -96,6 +96,31 @@ const ROWS: &[Row] = &[
         File("beyond"),
         [0.7, 2.9],
         &[(LagMedianFrames, WORST, 9.1), (UploadKbit, WORST, 545.0)],
+    ),
+    troubled(
+        File("findings/poor-wifi"),
+        [1.4, 3.5],
+        &[
+            (BystanderStallPercent, MEDIAN, 0.2),
+            (OutPercent, MEDIAN, 1.4),
+            (OutPercent, P99, 3.5),
+            (PoorLineLagFrames, MEDIAN, 13.1),
+        ],
+    ),
+    troubled(
+        File("findings/poor-wifi-world"),
+        [3.7, 8.0],
+        &[(BystanderStallPercent, MEDIAN, 1.0), (OutPercent, MEDIAN, 0.8), (OutPercent, P99, 3.0)],
+    ),
+    troubled(
+        File("findings/blips-world"),
+        [1.5, 2.3],
+        &[(OutPercent, MEDIAN, 3.0), (OutPercent, P99, 3.5)],
+    ),
+    troubled(
+        File("more/loner"),
+        [0.6, 1.8],
+        &[(OutPercent, P99, 2.0), (PoorLineLagFrames, WORST, 15.1)],
     ),
     troubled(File("more/hitch"), [0.05, 0.17], &[(FreezeMs, P99, 67.0)]),
     troubled(File("more/lag-switch"), [1.2, 1.5], &[]),

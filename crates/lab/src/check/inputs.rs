@@ -4,12 +4,12 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use skidline_sync::{Change, Frame, Seat};
+use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat};
 
 use super::Found;
 use crate::evidence::{Evidence, Life, Moment, SECOND, Settled, TWO_SECONDS, Us};
 use crate::scenario::Lie;
-use crate::trace::{Entry, Outcome, Ruling};
+use crate::trace::{Entry, Line, Outcome, Ruling};
 
 /// The time after a seat's trouble in which what that has cost is dropped or charged.
 const CAUGHT_UP: Us = SECOND;
@@ -24,6 +24,7 @@ pub fn check(race: &Evidence, found: &mut Found) {
     race.all_lives().for_each(|life| drops_come_first(life, found));
     for seat in race.seats - race.liars {
         loses_nothing_while_calm(race, seat, found);
+        keeps_the_fixed_delay(race, seat, found);
         settled_as_signed(race, seat, found);
         restarts_wait(race, &race.lives[seat], found);
     }
@@ -129,6 +130,26 @@ fn loses_nothing_while_calm(race: &Evidence, seat: Seat, found: &mut Found) {
         found.add(seat, frame, "was put out, though steady and on a good line");
     } else if let Some(frame) = lost.find(is_unexplained) {
         found.add(seat, frame, "lost an input, though steady and on a good line");
+    }
+}
+
+/// A seat on a good line takes no longer delay, whatever the others do, until something befalls it.
+fn keeps_the_fixed_delay(race: &Evidence, seat: Seat, found: &mut Found) {
+    let (time, fixed) = (&race.timeliness, race.config.input_delay.into());
+    // Nobody is calm in the lobby, where only a fault is a reason.
+    let troubles = time.when(|it| {
+        let has_begun = time.shown.at(it.during.start) >= Frame(0);
+        it.struck.contains(seat) || has_begun && !(it.calm - it.upset).contains(seat)
+    });
+    let is_longer = |line: &&Line| matches!(line.entry, Entry::Delay { frames } if frames > fixed);
+    for life in race.all_lives().filter(|life| life.seat == seat && time.is_wired(seat)) {
+        let Some(line) = life.lines.iter().find(is_longer) else { continue };
+        let shown = life.shows().take_while(|&(t, _)| t <= line.t).last();
+        let frame = shown.map_or(Frame(0), |(_, frame)| frame);
+        let is_cause = |it: Range<Us>| time.shown.at(it.start) <= frame + FRAMES_PER_SECOND;
+        if !troubles.iter().any(is_cause) && (shown.is_some() || troubles.iter().next().is_none()) {
+            found.add(seat, frame, "took a longer delay, though steady and on a good line");
+        }
     }
 }
 

@@ -3,14 +3,42 @@
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
 use super::Found;
-use crate::evidence::{Evidence, Life};
+use crate::evidence::{Evidence, Life, SECOND, Us};
 use crate::trace::Entry;
 
 /// A seat this near the finish may have been given frames beyond it, before its game knew where that is.
 const FINISHING: i32 = 60;
+/// The longest round trip to a juror that a seat must wait for.
+const NEAR: Us = SECOND / 10;
 
 pub fn check(race: &Evidence, found: &mut Found) {
     race.all_lives().for_each(|life| timeline(race, life, found));
+    race.timeliness.honest.iter().for_each(|seat| little_is_undone(race, seat, found));
+}
+
+/// A seat with a juror near it can wait for that juror's word, and so need show nothing on trust.
+fn little_is_undone(race: &Evidence, seat: Seat, found: &mut Found) {
+    let Some(lines) = &race.timeliness.lines else { return };
+    let most = usize::from(race.config.max_rollback).max(2);
+    for undone in race.undone(seat).filter(|it| it.shown > most) {
+        let jurors =
+            race.history.state(undone.from - 1).map_or(Seats::NONE, |it| it.inputs.present());
+        // A juror that lies can say that it has an input, and then sign that it lacked it.
+        let may_be_misled = !(jurors & race.liars).is_empty();
+        // If another's line failed in the same frame, they may have heard only each other, or this seat
+        // may have gone by a verdict that nobody else got. No acknowledgement can be overdue that soon.
+        let counted = race.history.state(undone.from).map_or(Seats::NONE, |it| it.inputs.present());
+        let fell_together = !(jurors - counted).without(seat).is_empty() && !counted.contains(seat);
+        // One that is out already only watches, and may be the last to hear of a strike.
+        if jurors.contains(seat)
+            && !may_be_misled
+            && !fell_together
+            && !(jurors & lines.neighbours(seat, NEAR)).is_empty()
+        {
+            let what = format_args!("showed {} frames that were then undone", undone.shown);
+            found.add(seat, undone.from, what);
+        }
+    }
 }
 
 fn timeline(race: &Evidence, life: &Life, found: &mut Found) {

@@ -210,6 +210,30 @@ fn promise_2_rollback_and_guessing_are_bounded() {
 }
 
 #[test]
+fn promise_2_at_most_two_shown_frames_are_undone_for_a_seat_with_a_juror_near_it() {
+    let flagged = |shown: i32, liar: &str, ms: u32| {
+        let show = |frame| Show { frame: Frame(frame), rollback: 0, work_us: 0 };
+        let ran_on = (306..306 + shown).flat_map(|frame| [settle(frame, &[]), show(frame)]);
+        let race = Fixture::new(&format!("{BACK_IN_TIME}\n{liar}"), &[(3, 306, Some(930))]);
+        let race = race.with_keys(&format!("network.delay_ms = [[{ms}]]"));
+        race.insert(3, 305, ran_on.collect()).verdict().to_string().contains("were then undone")
+    };
+    assert!(flagged(3, "", 50) && !flagged(2, "", 50));
+    assert!(!flagged(30, "", 51), "it has nobody near");
+    assert!(!flagged(30, &lie("black_hole", 1.0), 50), "a juror lied");
+}
+
+#[test]
+fn promise_3_a_steady_seat_on_a_good_line_keeps_the_fixed_delay() {
+    let flagged = |seat| {
+        let race = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930))]);
+        let race = race.insert(seat, 1000, vec![Entry::Delay { frames: 9 }]);
+        race.verdict().to_string().contains("took a longer delay")
+    };
+    assert!(flagged(2) && !flagged(3));
+}
+
+#[test]
 fn promise_2_settled_frames_are_never_given_up_by_a_healthy_peer() {
     let gap = |entry: &Entry| matches!(entry, Settle { frame: Frame(9), .. });
     breaks(Fixture::calm().without(4, gap), "frame 10: settled out of order");

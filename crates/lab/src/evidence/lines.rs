@@ -76,6 +76,14 @@ impl<'a> Lines<'a> {
         }
     }
 
+    /// The other seats to which the usual round trip from `seat` is at most `longest`.
+    pub fn neighbours(&self, seat: Seat, longest: Us) -> Seats {
+        let round_trip = |other| {
+            usual_delay(self.scenario, seat, other) + usual_delay(self.scenario, other, seat)
+        };
+        self.scenario.everyone().without(seat).filter(|other| round_trip(other) <= longest)
+    }
+
     /// Whether a flood fills the seat's downlink before the library sees a byte of it.
     pub fn is_flooded(&self, seat: Seat, faults: &[&Fault]) -> bool {
         let floods = faults.iter().filter(|it| it.lie == Some(Lie::Flood));
@@ -92,7 +100,7 @@ fn allowance(scenario: &Scenario) -> Us {
 }
 
 /// One way, with the jitter and the sender's clumps.
-pub fn usual_delay(scenario: &Scenario, from: Seat, to: Seat) -> Us {
+fn usual_delay(scenario: &Scenario, from: Seat, to: Seat) -> Us {
     let network = &scenario.network;
     // Some datagram soon draws less jitter, unless a link keeps its draw for longer than an input can wait.
     let is_kept = us(millis(network.jitter_hold_ms)) > allowance(scenario);

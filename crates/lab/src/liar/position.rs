@@ -1,12 +1,12 @@
-//! `frame_ahead`, `frame_behind` and `bloated`: positions, acknowledgements and times that are off.
+//! `frame_ahead`, `frame_behind`, `bloated` and `false_delay`: positions, acknowledgements and times that are off.
 //!
 //! Stamps have no origin, so the only time that a peer reports is the round trip. Half of that is
 //! taken off its inputs' arrival: a long one makes its clock seem ahead, and a short one behind.
 
 use std::time::Duration;
 
-use skidline_sync::wire::{Halt, Held, Message, Part, Report, STAMP_US, Signed};
-use skidline_sync::{FRAMES_PER_SECOND, PerSeat, Seat, Seats};
+use skidline_sync::wire::{Cell, Halt, Held, Message, Part, Report, STAMP_US, Signed};
+use skidline_sync::{FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
 use super::{Cheat, Letter, Turn, Versions, show};
 
@@ -90,6 +90,33 @@ impl Cheat for Bloated {
                 claim_round_trip(report, theirs, stamps as u16);
                 report.rise = Self::RISE;
                 turn.attempt();
+            }
+        }
+    }
+}
+
+/// Passes for a seat on a poor line at no cost in lag, and tries to make the victims take theirs for poor.
+pub(super) struct FalseDelay(pub i32);
+
+impl Cheat for FalseDelay {
+    fn lead(&self, _turn: &Turn) -> Option<i32> {
+        Some(0)
+    }
+
+    fn write(&mut self, turn: &mut Turn, _frame: Frame, cell: &mut Cell) {
+        cell.mark.extra_delay = self.0.clamp(0, u8::MAX.into()) as u8;
+        turn.attempt();
+    }
+
+    /// The whole gang shows the same spike, in the second half of each second.
+    fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
+        let (me, to) = (turn.forger.me, letter.to);
+        for part in letter.parts.iter_mut().filter(|_| turn.victims.contains(to)) {
+            if let Part::Report(report) = part {
+                let mut held = PerSeat::from_fn(|seat| report.held.of(seat));
+                let spike = held[me].0.rem_euclid(FRAMES_PER_SECOND) - FRAMES_PER_SECOND / 2;
+                held[to] = held[to] - spike.clamp(0, self.0.max(0));
+                report.held = Held::new(&held);
             }
         }
     }

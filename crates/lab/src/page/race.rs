@@ -12,6 +12,7 @@ use crate::check::Promise;
 use crate::record::{Record, race_name};
 use crate::report::{Report, short};
 use crate::scenario::{Scenario, ScenarioError};
+use crate::trace::Entry;
 
 const MOST_VIOLATIONS: usize = 10;
 const MOST_EVENTS: usize = 60;
@@ -36,6 +37,7 @@ pub fn section(
             (timeline(&story, &incidents, &name))
             h3 { "Why did they freeze?" }
             (answers(&incidents, story.seats, &name))
+            (lines(&story))
             (chronicle(&story))
             (figures(&report))
         }
@@ -102,6 +104,34 @@ fn answers(incidents: &[Incident], all: Seats, anchor: &str) -> Markup {
                     td { (incident.why) }
                 }
             }
+        }
+    }
+}
+
+/// Whose line was poor, and what that cost its owner.
+fn lines(story: &Story) -> Markup {
+    let row = |seat: Seat| {
+        let delays = story.lanes[seat].iter().filter_map(|(_, entry)| match entry {
+            Entry::Delay { frames } => Some(*frames),
+            _ => None,
+        });
+        let drops = story.drops.iter().filter(|(of, _)| *of == seat);
+        let dropped: i32 = drops.map(|(_, frames)| frames.end - frames.start).sum();
+        let suspended = story.absences.iter().filter(|(of, ..)| *of == seat).count();
+        let longest = delays.max();
+        let quality = match () {
+            () if suspended > 0 => "went down",
+            () if longest.is_some() || dropped > 0 => "poor",
+            () => "good",
+        };
+        let delay = longest.map_or("fixed".into(), |frames| format!("up to {frames} frames"));
+        html! { tr { td { (seat) } td { (quality) } td { (delay) } td { (dropped) } td { (suspended) } } }
+    };
+    html! {
+        h3 { "Whose line was it?" }
+        table.answers {
+            tr { th { "Seat" } th { "Line" } th { "Input delay" } th { "Inputs dropped" } th { "Times out" } }
+            @for seat in story.seats { (row(seat)) }
         }
     }
 }

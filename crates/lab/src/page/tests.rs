@@ -78,6 +78,14 @@ fn the_timeline_puts_dropped_inputs_and_waits_in_the_lane_of_the_bad_connection(
 }
 
 #[test]
+fn the_page_says_whose_line_was_poor_and_what_delay_it_took() {
+    let (_, record) = race("seat = [{ seat = 2, spike_every_s = 0.7, spike_ms = 150 }]");
+    let page = race::section(None, None, &record).unwrap().into_string();
+    assert_eq!(page.matches("<td>good</td><td>fixed</td>").count(), 7);
+    assert_eq!(page.matches("</td><td>up to 1").count(), 1);
+}
+
+#[test]
 fn a_void_race_names_the_cheat() {
     let keys = "fault = [{ at_s = 3, kind = 'lie', lie = 'equivocate', seats = [6] }]";
     answers(keys, &[(0, &["Seat 6 cheated (two inputs for one frame)", "the race was void"])]);

@@ -153,6 +153,7 @@ impl Fields<'_> {
             },
             "load" => Entry::Load { snapshot: self.certified()?, why: self.why::<LoadReason>()? },
             "held" => Entry::Held { us: needed(self.us, "us")? },
+            "delay" => Entry::Delay { frames: needed(self.frames, "frames")? },
             "lie" => Entry::Lie {
                 lie: needed(self.lie, "lie")?,
                 attempts: needed(self.attempts, "attempts")?,

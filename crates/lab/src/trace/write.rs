@@ -100,6 +100,7 @@ impl Line {
             }
             Entry::Load { snapshot, why } => json.ev("load").certified(snapshot).field("why", why),
             Entry::Held { us } => json.ev("held").field("us", us),
+            Entry::Delay { frames } => json.ev("delay").field("frames", frames),
             Entry::Lie { lie, attempts } => {
                 json.ev("lie").field("lie", lie).field("attempts", attempts)
             }

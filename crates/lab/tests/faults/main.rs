@@ -12,6 +12,7 @@ mod leaving;
 mod overlaps;
 mod partitions;
 mod paths;
+mod poor_lines;
 mod race;
 mod regressions;
 mod rejoining;

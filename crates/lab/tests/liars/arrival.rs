@@ -144,6 +144,10 @@ fn aim(lie: Lie) -> Aim {
             "its newest report is as old as the switch makes it",
             State(|at| at.reports(|liar, its| at.is_racing() && at.due() - its.held.of(liar) > 10)),
         )]),
+        Lie::FalseDelay => Aim::new(&[(
+            "its marks of an extra delay are held",
+            State(|at| at.marks(|_, mark| mark.extra_delay > 0)),
+        )]),
         Lie::Burst | Lie::Peek => Aim::new(&[late]),
         Lie::Crumbs => {
             Aim::new(&[("a run that lacks only length is fitted to its stream", State(is_crumb))])

@@ -2,8 +2,9 @@
 //! others only so much, and never their seats or the result.
 
 use skidline_lab::figures::Figure;
+use skidline_lab::trace::Entry;
 
-use crate::race::{Race, seat};
+use crate::race::{FAR, GANGS, NEAR, Race, lie, seat};
 
 fn races(name: &str) -> impl Iterator<Item = Race> {
     Race::found(name, 1..=3)
@@ -57,5 +58,17 @@ fn two_farewells_are_a_proof_against_the_liar() {
         assert_eq!(race.cheater(), Some(seat(3)));
         race.assert_one_result_at_all_honest();
         race.assert_no_honest_seat(skidline_sync::Change::Suspend);
+    }
+}
+
+#[test]
+fn a_false_delay_gives_no_rival_one() {
+    for (network, gang) in [NEAR, FAR].into_iter().flat_map(|it| GANGS.map(|gang| (it, gang))) {
+        let race = Race::run(network, 12, 1, &[&lie("false_delay", gang, "at_s = 1")]);
+        race.assert_finished_by_all_honest();
+        race.assert_no_honest_seat(skidline_sync::Change::Suspend);
+        for seat in skidline_sync::Seats::ALL - race.liars() {
+            assert!(!race.entries(seat).any(|it| matches!(it, Entry::Delay { .. })), "seat {seat}");
+        }
     }
 }

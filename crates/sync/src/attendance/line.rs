@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use crate::base::sorted;
 use crate::base::time::{Beat, FRAME};
+use crate::protocol::mark::Deadlines;
 use crate::protocol::roll::{BLAME, Roll};
 use crate::{Config, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
 
@@ -36,7 +37,7 @@ pub struct Echoes {
     pub lacking: Seats,
     /// The screen is waiting for nothing but a juror's word on one of those.
     pub is_stalled: bool,
-    /// This peer has signed all that was due, so a long trip is not of its own making.
+    /// The race is on, and this peer has signed about all that was due, so a long trip is not of its own making.
     pub is_signing: bool,
     /// The extra delay at which the others can drop an input of this seat's without a stall.
     pub to_drop_freely: i32,
@@ -53,6 +54,8 @@ pub struct Line {
     gaps: VecDeque<i32>,
     /// For how many beats running all trips have been a spike too long, while datagrams kept coming.
     held_up: i32,
+    /// The beats for which trips say nothing, since the inputs on their way were signed late.
+    deaf: i32,
     /// Each wait for the jurors that no gap explains adds [`WAIT`], and each other beat takes 1 away.
     waits: i32,
     /// The extra delay that it keeps until its line is smooth and its debt to the others forgiven.
@@ -60,6 +63,7 @@ pub struct Line {
     extra_delay: i32,
     is_firm: bool,
     overdue: Seats,
+    is_doubtful: bool,
 }
 
 fn whole_frames(span: Duration) -> i32 {
@@ -87,6 +91,11 @@ impl Line {
         self.overdue
     }
 
+    /// Whether what it has just sent may well not have got out.
+    pub fn is_doubtful(&self) -> bool {
+        self.is_doubtful
+    }
+
     pub fn handle_beat(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
         self.beat = self.beat.next();
         let is_new_second = self.beat.is_every(FRAMES_PER_SECOND as u32);
@@ -100,6 +109,9 @@ impl Line {
         let usual = sorted(jurors.iter().filter_map(|juror| self.usual_trip(juror)));
         let patience = usual.get(roll.members().len() - roll.quorum()).map(|it| it + TURNAROUND);
         self.overdue = jurors.filter(|juror| patience.is_some() && heard.trips[juror] > patience);
+        let trip = jurors.iter().filter_map(|juror| heard.trips[juror]).min();
+        self.is_doubtful =
+            self.is_rough() || trip.zip(usual.get(1)).is_some_and(|(it, &usual)| it > usual + 1);
         // Trust is no answer to a poor line: that is just where it would be undone.
         let is_far = usual.first().is_some_and(|&it| it > self.allowance + self.extra_delay);
         self.is_firm = is_far || self.keeps_waiting() && !self.is_rough();
@@ -114,7 +126,8 @@ impl Line {
         self.amends = if self.is_rough() || is_in_debt { self.amends.max(amends) } else { 0 };
         // It is taken at once, and given back too slowly to feel.
         let kept = self.extra_delay - i32::from(is_new_second);
-        self.extra_delay = self.needed().max(kept).min(self.most_extra_delay);
+        let for_distance = self.for_distance(is_in_debt || roll.term(me).is_none());
+        self.extra_delay = (for_distance + self.for_gaps()).max(kept).min(self.most_extra_delay);
     }
 
     fn measure(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
@@ -125,7 +138,8 @@ impl Line {
         }
         self.waits = (self.waits - 1).max(0);
         let jurors = roll.active().without(me);
-        let Some(excess) = self.excess(jurors, heard).filter(|_| is_racing && heard.is_signing)
+        self.deaf = if heard.is_signing { (self.deaf - 1).max(0) } else { Deadlines::LONGEST };
+        let Some(excess) = self.excess(jurors, heard).filter(|_| is_racing && self.deaf == 0)
         else {
             return;
         };
@@ -170,19 +184,25 @@ impl Line {
         self.has_spiked() || self.common_gap() >= SPIKE / 2
     }
 
-    /// No trouble earns more than two spikes' worth, since what is longer is dropped at no cost to the
-    /// others. A seat that is beyond the allowance from everyone also needs to come within half of it.
-    fn needed(&self) -> i32 {
+    /// No gap earns more than two spikes' worth, since what is longer is dropped at no cost to the others.
+    fn for_gaps(&self) -> i32 {
         let for_spikes = match self.common_gap() {
             // A queue or a longer route won't pass, and would have it suspended within half a second.
             _ if self.held_up > self.allowance => self.gaps[0].max(self.gaps[1]).max(SPIKE),
             gap @ SPIKE.. => gap,
             _ => 0,
         };
-        let nearest = self.best.0.iter().flatten().min();
-        let one_way = nearest.map_or(0, |&round_trip| whole_frames((round_trip + FRAME) / 2));
-        let for_distance = if one_way > self.allowance { one_way - self.allowance / 2 } else { 0 };
-        for_distance + for_spikes.max(self.amends).min(2 * SPIKE)
+        for_spikes.max(self.amends).min(2 * SPIKE)
+    }
+
+    /// What brings it within half of the allowance, if it is beyond all of that from everyone. A seat that
+    /// `is_a_burden` also goes by the middle one of the others, if that is well beyond.
+    fn for_distance(&self, is_a_burden: bool) -> i32 {
+        let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
+        let ways = sorted(self.best.0.into_iter().flatten().map(one_way));
+        let nearest = ways.first().filter(|&&it| it > self.allowance);
+        let middle = ways.get(ways.len() / 2).filter(|&&it| is_a_burden && it > self.allowance + 1);
+        nearest.max(middle).map_or(0, |way| way - self.allowance / 2)
     }
 }
 

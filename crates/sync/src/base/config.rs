@@ -6,7 +6,7 @@ use std::time::Duration;
 /// [refused](crate::Obstacle::Settings).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
-    /// Frames from reading the controls to the frame they count in. At most 12.
+    /// Frames from reading the controls to the frame they count in, on a good line. At most 12.
     pub input_delay: u8,
     /// The most frames ever shown on guessed inputs, and so the deepest rollback. At most 8,
     /// and at least 4 together with the input delay.

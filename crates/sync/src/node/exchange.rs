@@ -18,6 +18,7 @@ impl Node {
             while self.simulation.released() < clock
                 && !self.consensus.halts().is_stopped()
                 && let Some(roll) = history.at(self.simulation.released() + 1)
+                && permits::may_release(&self.facts(), roll)
             {
                 self.simulation
                     .handle_release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });

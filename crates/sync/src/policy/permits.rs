@@ -6,6 +6,7 @@ use crate::base::time::FRAME;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Report;
+use crate::protocol::roll::Roll;
 use crate::protocol::run::MIN_RUN;
 use crate::tuning::CLOCK_LEAD;
 use crate::{Frame, Status};
@@ -65,6 +66,24 @@ pub fn may_simulate(facts: &Facts) -> bool {
         (Phase::FailedClosed | Phase::Ended, _) | (_, Role::Stateless) => false,
         _ => !facts.simulation.is_loading(),
     }
+}
+
+/// Whether the game may have a decided frame. On a doubtful line that waits until a juror holds what this
+/// peer signed toward it. If that never got out, the others would strike this seat, and undo the frame.
+pub fn may_release(facts: &Facts, decided: &Roll) -> bool {
+    let (me, frame, history) = (facts.me, decided.frame(), facts.history());
+    let is_at_risk = |before: &Roll| before.jurors().contains(me) && !before.is_firm(me);
+    let waits =
+        facts.attendance.line().is_doubtful() && history.at(frame - 1).is_some_and(is_at_risk);
+    let Some(own) = facts.inputs.own().filter(|_| waits) else { return true };
+    let Some(held) = own.acknowledged.0.into_iter().flatten().max() else { return true };
+    // A lenient juror signs that it had an input for which it has only waited in vain.
+    let has_input = held >= frame || decided.dropped().contains(me);
+    let mark = facts.streams().cell(me, own.term, held).map(|cell| cell.mark);
+    let has_verdict = |seat| mark.is_none_or(|mark| mark.judges(held, seat) >= frame);
+    // Peers that were stuck for want of either would not have signed so far.
+    has_input && decided.dropped().without(me).iter().all(has_verdict)
+        || history.frame() - frame > CLOCK_LEAD + facts.pacer.allowance()
 }
 
 /// The term to sign inputs in, if this is a time to sign.

@@ -1,6 +1,6 @@
 //! The figures and events for a network readout.
 
-use skidline_sync::{Config, Event, Frame, LinkStats};
+use skidline_sync::{Config, Event, Frame, LinkStats, Quality};
 
 use crate::SECOND;
 use crate::table::Table;
@@ -24,6 +24,8 @@ fn a_sound_network_shows_its_round_trip_and_no_trouble() {
     assert!((39..=41).contains(&link.round_trip.unwrap().as_millis()), "{link:?}");
     assert!(link.in_touch && !link.doubled && !link.relayed && link.loss < 0.01, "{link:?}");
     assert_eq!((stats.rollbacks, stats.stalls, stats.stalled_frames), (0, 0, 0));
+    let lines = stats.lines.0.iter().flatten().map(|it| (it.input_delay, it.quality));
+    assert_eq!(Vec::from_iter(lines), [(6, Quality::Good); 4]);
     let sent = stats.sent_bytes as f64 / stats.received_bytes as f64;
     assert!((0.8..1.25).contains(&sent), "{stats:?}");
 }
@@ -62,4 +64,20 @@ fn wrong_guesses_and_waits_are_counted() {
     assert!(stats.rollbacks > 60 && stats.rolled_back_frames > stats.rollbacks, "{stats:?}");
     // The pause is twelve frames long, but the screen waits only until the first input is dropped.
     assert!(stats.stalls == 1 && (1..=3).contains(&stats.stalled_frames), "{stats:?}");
+}
+
+#[test]
+fn everyone_sees_whose_line_is_poor_and_what_delay_it_has_taken() {
+    let mut table = racing(&Config::default());
+    for _ in 0..4 {
+        table.loses = |from, to, _| from == 1 || to == 1;
+        table.run_for(SECOND / 8);
+        table.loses = |_, _, _| false;
+        table.run_for(SECOND);
+    }
+    for peer in &table.peers {
+        let lines = Vec::from_iter(peer.session.stats().lines.0.into_iter().flatten());
+        let poor = lines.iter().map(|it| (it.quality == Quality::Poor, it.input_delay > 6));
+        assert_eq!(Vec::from_iter(poor), [false, true, false, false].map(|it| (it, it)));
+    }
 }

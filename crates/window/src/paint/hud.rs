@@ -1,7 +1,7 @@
 //! What is round the edge of the screen during a race.
 
 use skidline_kart::{Kart, Point, Track};
-use skidline_sync::{FRAMES_PER_SECOND, Seat};
+use skidline_sync::{FRAMES_PER_SECOND, Quality, Seat};
 
 use super::camera::metres;
 use super::canvas::{Canvas, Shape, Spot, Type};
@@ -20,7 +20,7 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene) {
     map(canvas, scene);
     news(canvas, scene);
     if let Some(readout) = &scene.readout {
-        network(canvas, readout);
+        network(canvas, readout, scene.seat);
         coach(canvas, scene);
     }
 }
@@ -39,7 +39,14 @@ fn standings(canvas: &mut Canvas, scene: &Scene) {
         let ping = round_trip.map(|time| format!("{} ms", time.as_millis()));
         let lag = scene.is_lagging(seat).then_some(("LAG", RED));
         let trouble = absence(scene.presence[seat]).or(lag);
-        let note = home.or(trouble).or(ping.as_deref().map(|ms| (ms, GREY)));
+        let line = scene.readout.and_then(|readout| readout.lines[seat]);
+        let poor = line
+            .filter(|it| it.quality == Quality::Poor)
+            .map(|it| format!("POOR {}f", it.input_delay));
+        let note = home
+            .or(trouble)
+            .or(poor.as_deref().map(|it| (it, GOLD)))
+            .or(ping.as_deref().map(|ms| (ms, GREY)));
         if let Some((text, colour)) = note {
             canvas.text((187.0, y + 16.0), text, Type::right(12, colour));
         }
@@ -103,16 +110,20 @@ fn news(canvas: &mut Canvas, scene: &Scene) {
     }
 }
 
-fn network(canvas: &mut Canvas, readout: &Readout) {
+fn network(canvas: &mut Canvas, readout: &Readout, seat: Seat) {
     let longest = readout.round_trips.0.iter().flatten().max();
     let rows = [
+        (
+            "your delay",
+            readout.lines[seat].map_or("-".into(), |it| format!("{} frames", it.input_delay)),
+        ),
         ("worst ping", longest.map_or("-".into(), |time| format!("{} ms", time.as_millis()))),
         ("rollbacks", readout.rollbacks.to_string()),
         ("stalled", format!("{:.1}%", readout.stall * 100.0)),
     ];
-    canvas.rectangle((16.0, BOTTOM - 64.0), (150.0, 64.0), INK.faded(0.65));
+    canvas.rectangle((16.0, BOTTOM - 82.0), (150.0, 82.0), INK.faded(0.65));
     for (row, (label, value)) in rows.iter().enumerate() {
-        let y = BOTTOM - 45.0 + row as f32 * 18.0;
+        let y = BOTTOM - 63.0 + row as f32 * 18.0;
         canvas.text((25.0, y), label, Type::left(14, GREY));
         canvas.text((156.0, y), value, Type::right(14, WHITE));
     }

@@ -46,8 +46,18 @@ pub enum PartKind {
 
 use PartKind as Kind;
 
-const MARK: &[&str] =
-    &["due", "lacked", "blamed", "unheard", "expired", "vouched", "stance", "state", "cell.value"];
+const MARK: &[&str] = &[
+    "due",
+    "lacked",
+    "blamed",
+    "unheard",
+    "expired",
+    "vouched",
+    "stance",
+    "state",
+    "cell.value",
+    "extra_delay",
+];
 const RUN: &[&str] = &[
     "term",
     "last",

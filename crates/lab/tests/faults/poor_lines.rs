@@ -1,0 +1,62 @@
+//! A poor line costs its owner some lag, and nobody the race.
+
+use skidline_lab::figures::Figure;
+use skidline_lab::plan::Plan;
+use skidline_lab::scenario::Scenario;
+use skidline_lab::seed::Seed;
+use skidline_lab::trace::Entry;
+
+use crate::race::{Race, plans};
+
+fn longest_delay(race: &Race, index: usize) -> Option<u32> {
+    let delays = race.find(index, |entry| match *entry {
+        Entry::Delay { frames } => Some(frames),
+        _ => None,
+    });
+    delays.into_iter().map(|(_, frames)| frames).max()
+}
+
+fn race(scenario: &str, seed: u64) -> Race {
+    Race::run(&Plan::new(Scenario::parse(scenario).unwrap(), Seed(seed)))
+}
+
+#[test]
+fn only_the_poor_seat_takes_a_delay_and_it_is_never_put_out() {
+    for plan in ["poor-wifi", "poor-wifi-world", "blips-world"]
+        .iter()
+        .flat_map(|it| plans(&format!("findings/{it}"), 1))
+    {
+        let race = Race::run(&plan);
+        assert_eq!(Vec::from_iter((0..8).filter(|&it| longest_delay(&race, it).is_some())), [4]);
+        assert!(race.changes(0, 4).is_empty() && race.loads(4).is_empty());
+        assert!(race.figure(Figure::OutPercent) < 3.5);
+    }
+}
+
+#[test]
+fn a_cap_of_0_keeps_the_fixed_delay_and_every_promise() {
+    for mut plan in
+        ["poor-wifi", "poor-wifi-world"].iter().flat_map(|it| plans(&format!("findings/{it}"), 1))
+    {
+        plan.config.max_extra_delay = 0;
+        let race = Race::run(&plan);
+        assert_eq!((longest_delay(&race, 4), race.figure(Figure::UndoneFrames)), (None, 0.0));
+    }
+}
+
+#[test]
+fn seats_that_have_a_neighbour_but_are_far_from_most_race_on() {
+    let scenario = "seconds = 14
+        network.region = [0, 1, 0, 2, 2, 2, 3, 1]
+        network.delay_ms = [[44, 189, 91, 167], [189, 37, 200, 85], [91, 200, 46, 193], [167, 85, 193, 26]]";
+    let out = race(scenario, 1).figure(Figure::OutPercent);
+    assert!(out < 20.0, "{out}");
+}
+
+#[test]
+fn a_seat_with_no_way_out_does_not_believe_a_lenient_juror() {
+    let scenario = "seconds = 15
+        fault = [{ at_s = 5.924, kind = 'cut', seats = [0], direction = 'out' },
+            { at_s = 4.7, kind = 'clock', seats = [4], ms = 410 }]";
+    assert!(race(scenario, 2120054204858910694).figure(Figure::UndoneFrames) <= 2.0);
+}
