@@ -56,8 +56,8 @@ The race is cut into moments in which nothing changes, and `evidence/timeliness.
 
 ## What it found
 
-With halts and strikes, in `data/open-races/woken-seat-never-catches-up.toml`, a seat wakes after 28 s as a member that the rest need. It never
-loads a snapshot, and five honest, timely seats get no result. Three liars deflate their positions meanwhile.
+With halts and strikes, in the found race `woken-seat-never-catches-up`, a seat woke after 28 s as a member that the rest need. It never
+loaded a snapshot, and five honest, timely seats got no result. Three liars deflated their positions meanwhile. That is mended.
 
 ## Left
 
