@@ -179,6 +179,9 @@ def main():
             seen += counts
             failed += bool(found)
             print(*(f"{folder}: {text}\n" for text in found), sep="", end="", flush=True)
+        # Leaving the pool would signal the workers, and an idle one can miss that and wait for ever.
+        pool.close()
+        pool.join()
     for group in sorted({name.split()[0] for name in seen}):
         print(
             f"{group}:",
