@@ -253,7 +253,13 @@ fn equivocation_voids(race: &Evidence, last: Frame, found: &mut Found) {
     };
     let split = race.history.split;
     if split <= last {
-        let witnesses = witnesses(time.shown.time_of(split));
+        let at = time.shown.time_of(split);
+        // Two seats that hear only each other have the proof too, and race on until a quorum has it.
+        let apart = time.throughout(at..at + PROVED, |it| it.unhindered).filter(|it| {
+            split + TWO_SECONDS / 2 < last
+                && !race.rulings.out_during(it, split - TWO_SECONDS, split + TWO_SECONDS)
+        });
+        let witnesses = witnesses(at) | apart;
         let lines = race.history.at(split).iter().filter(|line| witnesses.contains(line.seat));
         let mut sides = lines.map(|line| line.inputs);
         if sides.next().is_some_and(|a| sides.any(|b| a != b)) {

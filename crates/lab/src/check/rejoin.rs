@@ -6,7 +6,9 @@ use std::ops::Range;
 use skidline_sync::{Certified, Frame, Seat};
 
 use super::{Found, certificates, removals};
-use crate::evidence::{Evidence, RULING, SECOND, TWO_SECONDS, Timeliness, Us, frames, us};
+use crate::evidence::{
+    Evidence, Moment, RULING, SECOND, Spans, TWO_SECONDS, Timeliness, Us, frames, us,
+};
 use crate::scenario::{FaultKind, Scenario};
 use crate::trace::Entry;
 
@@ -51,10 +53,17 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
         return;
     }
     let usual = RULING + removals::loading_time(scenario);
+    let is_calm = |it: &Moment| (it.calm - it.upset).contains(seat);
+    let (calm, mostly_calm) = (time.when(is_calm), time.spells(is_calm));
     for gap in race.history.gaps(seat) {
         let last = gap.end.min(race.recorded()) - 1;
         let out = time.shown.time_of(gap.start)..time.shown.time_of(last);
-        let Some(due) = has_waited(time, seat, out.clone(), usual) else { continue };
+        // A busy machine holds a process briefly every few seconds. That may slow a return, but not prevent it.
+        let has_waited = |allowed| {
+            has_waited(time, seat, &calm, &out, allowed)
+                .or_else(|| has_waited(time, seat, &mostly_calm, &out, 2 * allowed))
+        };
+        let Some(due) = has_waited(usual) else { continue };
         // A long queue slows each round trip of a fetch, and heavy physics the replay of what was missed.
         // Neither may cost the rest of its race to a seat that was back within its window.
         let missed = due - gap.start;
@@ -63,7 +72,7 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
         let slow =
             2 * us(scenario.queue(seat)) + 4 * Us::from(missed) * us(scenario.step_cost(seat));
         let allowed = if is_promised { usual } else { usual + slow };
-        if let Some(due) = has_waited(time, seat, out, allowed) {
+        if let Some(due) = has_waited(allowed) {
             let seconds = allowed as f64 / 1e6;
             let what = format_args!("is still out, {seconds:.1} s after it could have raced again");
             found.add(seat, due, what);
@@ -71,12 +80,18 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
     }
 }
 
-/// The frame by which the race had run for `allowed` with the seat calm and timely, since it was last not calm.
-fn has_waited(time: &Timeliness, seat: Seat, out: Range<Us>, allowed: Us) -> Option<Frame> {
+/// The frame by which the race had run for `allowed` with the seat timely, within one stretch of `calm`.
+fn has_waited(
+    time: &Timeliness,
+    seat: Seat,
+    calm: &Spans,
+    out: &Range<Us>,
+    allowed: Us,
+) -> Option<Frame> {
     let (mut waited, mut raced) = (0, 0);
     time.moments.iter().find_map(|moment| {
         let during = moment.during.start.max(out.start)..moment.during.end.min(out.end);
-        if !(moment.calm - moment.upset).contains(seat) {
+        if !calm.cover(moment.during.clone()) {
             (waited, raced) = (0, 0);
         } else if moment.timely.contains(seat) && !during.is_empty() {
             waited += during.end - during.start;

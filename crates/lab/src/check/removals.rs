@@ -7,7 +7,7 @@ use skidline_sync::{Frame, Outcome, Seat, Seats, Why};
 use super::{Found, Promise};
 use crate::evidence::{
     Evidence, FOREVER, GRACE, LEAVER_STAYS, Life, Moment, RULING, SECOND, Spans, UNAWARE, Us,
-    frames, us,
+    frames, quorum, us,
 };
 use crate::scenario::{FaultKind, Scenario};
 use crate::trace::{self, Entry, Ruling};
@@ -133,8 +133,8 @@ pub fn gone_are_removed(race: &Evidence, scenario: &Scenario, seat: Seat, found:
             time.shown.at(silence.start) < nobody_finished_before(scenario, last)
         });
         let stayed_on = time.decided - silence.start < LEAVER_STAYS && saw_the_race_out(race, seat);
-        had_not_finished
-            && !stayed_on
+        let raced_on = time.shown.time_of(Frame::NEVER) - silence.start >= window + RULING;
+        (had_not_finished && !stayed_on || raced_on)
             && silence.end - silence.start + SIGNAL_SLACK >= window + GRACE
             || silence.end.min(time.decided) - silence.start >= window + RULING
     };
@@ -146,8 +146,7 @@ pub fn gone_are_removed(race: &Evidence, scenario: &Scenario, seat: Seat, found:
     }
 }
 
-/// Whether the seat quit while another was missing, so that it may have been needed to the end, and
-/// ranks below all who stayed.
+/// Whether the seat quit while the rest may have been no quorum without it, and ranks below all who stayed.
 fn saw_the_race_out(race: &Evidence, seat: Seat) -> bool {
     let Some(Outcome::Finished { ranking, .. }) = race.statement().map(|it| &it.outcome) else {
         return false;
@@ -158,10 +157,13 @@ fn saw_the_race_out(race: &Evidence, seat: Seat) -> bool {
         return false;
     };
     let gone = race.rulings.removed() | quits.flat_map(|(_, it)| it.seats).collect();
-    let missing = time.ever(quit.start..time.decided, |it| it.members - it.unhindered);
-    let lost_inputs =
-        |other| race.history.gaps(other).iter().any(|it| it.end > time.shown.at(quit.start));
-    (!missing.without(seat).is_empty() || race.seats.without(seat).iter().any(lost_inputs))
+    let lost_inputs = race.seats.filter(|other| {
+        race.history.gaps(other).iter().any(|it| it.end > time.shown.at(quit.start))
+    });
+    let needed = time.when(|it| {
+        (it.unhindered - lost_inputs).without(seat).len() < quorum(it.members.without(seat))
+    });
+    needed.within(quit.start..time.decided).total() > 0
         && ranking.iter().skip_while(|&&it| it != seat).all(|&it| gone.contains(it))
 }
 

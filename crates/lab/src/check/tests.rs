@@ -493,6 +493,41 @@ fn promise_3_equivocation_voids_the_race() {
 }
 
 #[test]
+fn promise_3_a_fork_between_two_seats_voids_the_race_though_no_quorum_heard_them_just_then() {
+    let faults =
+        format!("{}\nkind='cut', seats=[2,3,4,5], at_s=10.0, for_s=1.0", lie("equivocate", 10.0));
+    let race = Fixture::new(&faults, &[]).edit(0, settled_input(600, 7, flip));
+    breaks(race, "frame 600: steady seats settled different inputs");
+}
+
+#[test]
+fn promise_1_the_bad_lines_of_others_are_no_ground_for_a_removal() {
+    let lossy = Vec::from_iter((0..5).map(|it| format!("{{ seat = {it}, loss = 0.25 }}")));
+    let race = Fixture::new("", &[(6, 500, None)]);
+    breaks(
+        race.with_keys(&format!("seat = [{}]", lossy.join(","))),
+        "seat 6, frame 500: was removed",
+    );
+    let delayed = "kind='delay', seats=[0,1,2,3,4], at_s=5.0, for_s=20.0, ms=400";
+    breaks(Fixture::new(delayed, &[(6, 500, None)]), "seat 6, frame 500: was removed");
+}
+
+#[test]
+fn promise_2_slow_physics_on_a_wired_line_is_no_reason_to_load_at_the_finish() {
+    let load = vec![Load { snapshot: certified(2400), why: LoadReason::Rejoin }];
+    let race = Fixture::calm().with_keys("seat = [{ seat = 3, step_us = 6000 }]");
+    breaks(race.insert(3, 2400, load), "loaded a snapshot while healthy");
+}
+
+#[test]
+fn promise_4_a_removed_seat_is_told_so_on_a_thin_line_too() {
+    let race = Fixture::new("kind='pause', seats=[3], at_s=5.0, for_s=13.0", &[(3, 306, None)]);
+    let race = race.without(3, |entry| matches!(entry, End(_)));
+    let race = race.insert(3, LAST + 600, vec![fixture::end(NoQuorum)]);
+    breaks(race.with_keys("seat = [{ seat = 3, uplink_kbit = 300 }]"), "was not told");
+}
+
+#[test]
 fn promise_4_only_certified_snapshots_are_loaded() {
     let false_hash = certificate(840, |held| held.hash = WRONG);
     breaks(rejoined().edit(3, false_hash), "promise 4, seat 3, frame 840: loaded a snapshot, but");
@@ -536,6 +571,16 @@ fn promise_4_no_seat_is_out_for_longer_than_its_trouble_and_the_time_to_rejoin()
     assert!(flagged(following(306, 750).with_outage(3, 300, 2000)));
     assert!(!flagged(following(306, 720).with_hold(3, 420, 2000)));
     assert!(flagged(following(306, 750).with_hold(3, 420, 2000)));
+}
+
+#[test]
+fn promise_4_brief_holds_may_slow_a_return_but_not_prevent_it() {
+    let flagged = |back| {
+        let holds = (300..LAST).step_by(120);
+        let race = holds.fold(following(306, back), |race, at| race.with_hold(3, at, 20));
+        race.verdict().to_string().contains("is still out")
+    };
+    assert!(!flagged(890) && flagged(960));
 }
 
 #[test]
@@ -742,6 +787,16 @@ fn promise_4_back_too_late_is_refused_and_ranked_last() {
 }
 
 #[test]
+fn promise_4_twelve_seconds_away_is_too_long_in_the_last_third_too_if_the_race_goes_on() {
+    let flagged = |at_s: f64| {
+        let pause = format!("kind='pause', seats=[3], at_s={at_s:.1}, for_s=6.0");
+        let race = Fixture::new(&pause, &[]).with_keys("config.rejoin_window_s = 4");
+        race.verdict().to_string().contains("yet not removed")
+    };
+    assert!(flagged(31.0) && !flagged(32.0));
+}
+
+#[test]
 fn promise_4_nobody_is_timed_out_before_the_window_is_over_even_if_it_never_comes_back() {
     // The removal is told at frame 926, which is 10.4 s after 5 s.
     let early = |at_s: f64| {
@@ -860,6 +915,7 @@ fn a_leaver_that_is_not_removed_was_needed_to_the_end_and_ranks_below_all_who_st
     let outs = [0, 1, 2].map(|index| (index, 1446, None));
     assert!(!flagged(crash, &outs, 7));
     assert!(flagged(crash, &outs, 6) && flagged("", &[], 7));
+    assert!(flagged("kind='pause', seats=[0], at_s=30.0, for_s=0.1", &[], 7), "six were enough");
 }
 
 #[test]

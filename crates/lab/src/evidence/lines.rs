@@ -31,7 +31,7 @@ pub enum Link {
 pub struct Lines<'a> {
     scenario: &'a Scenario,
     /// Their lines lose little enough that they are always heard.
-    audible: Seats,
+    pub audible: Seats,
     /// Their lines and machines also keep up with a race.
     pub workable: Seats,
     /// Their inputs also come in time for over half of the seats, their own included.
@@ -48,7 +48,7 @@ impl<'a> Lines<'a> {
             all.filter(|it| is_audible(scenario, it) && (recorded || is_seldom_out(scenario, it)));
         let workable = audible.filter(|seat| keeps_up(scenario, seat));
         let near = workable.filter(|seat| 2 * within_reach(scenario, seat).len() > all.len());
-        let wired = near.filter(|seat| is_wired(scenario, seat));
+        let wired = all.filter(|seat| is_wired(scenario, seat));
         Lines { scenario, audible, workable, near, wired }
     }
 

@@ -31,7 +31,7 @@ pub struct Moment {
     /// Honest, running, and in touch with a quorum of such that may vote, within Δ for each of at
     /// most two hops. It is empty if there is no such quorum.
     pub timely: Seats,
-    /// Those of them that would be timely, but have no process or are no members.
+    /// Such a quorum hears them, however slow their lines, or would if they had a process and were members.
     pub reachable: Seats,
     /// Honest and running, on a line and a machine that keep up, and not struck.
     pub unhindered: Seats,
@@ -330,13 +330,25 @@ impl Field<'_> {
         });
         let least = if during.start < self.started { self.starters } else { 0 };
         quorums.retain(|&group| group.len() >= least && !(group - state.staying).is_empty());
-        let reachable = ((self.honest & lines.workable) - away)
-            .filter(|seat| quorums.iter().any(|&group| (group - touch[seat]).is_empty()));
-        let timely = reachable & awake & (members | quorums.iter().flat_map(|it| *it).collect());
+        let beside_a_quorum = |touch: &PerSeat<Seats>| {
+            (self.honest - away)
+                .filter(|seat| quorums.iter().any(|&group| (group - touch[seat]).is_empty()))
+        };
+        let near = beside_a_quorum(&touch) & lines.workable;
+        let timely = near & awake & (members | quorums.iter().flat_map(|it| *it).collect());
 
         let heard = in_touch(Link::Heard);
+        let reachable = near | (beside_a_quorum(&heard) - named);
+        let erratic = (self.seats - lines.audible) | state.named_by(|it, _| it.kind == Delay);
         let missed = self.seats.filter(|seat| {
-            let may_miss = members - (heard[seat] & self.honest);
+            // That others' lines are bad is no ground for missing a seat whose own is not.
+            let to_blame = (erratic - flooded).filter(|other| {
+                !(erratic | flooded).contains(seat)
+                    && links[seat][other].min(links[other][seat]) != Link::Cut
+                    && !state.dark[seat].contains(other)
+                    && !state.dark[other].contains(seat)
+            });
+            let may_miss = members - ((heard[seat] | to_blame) & self.honest);
             !awake.contains(seat) || state.left.contains(seat) || may_miss.len() >= quorum(members)
         });
 

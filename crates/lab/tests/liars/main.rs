@@ -204,8 +204,7 @@ fn a_lag_switch_is_soon_out_for_as_long_as_it_goes_on() {
             let (dropouts, spells): (Vec<_>, Vec<_>) = spells.partition(|&frames| frames < 120);
             assert!(dropouts.len() <= 3, "{outs:?}, {backs:?}");
             // It comes back only if it keeps time for long enough, and may well never.
-            // The second time on the bench is 960 frames, and it is vouched for a moment later.
-            let served = matches!(spells[..], [] | [120..990] | [120..990, (960..)]);
+            let served = matches!(spells[..], [] | [120..960] | [120..960, (960..)]);
             assert!(served, "{outs:?}, {backs:?}");
             assert_eq!(outs.len(), backs.len() + 1, "the last spell outlasts the race");
         }

@@ -227,3 +227,39 @@ fn a_process_that_says_that_it_has_no_vote_yet_is_not_waited_for() {
     rig.send(7, Part::Report(Report { heard: Seats::NONE, ..report }));
     assert_eq!(rig.node.facts().awaited_voters(), seats("0123456"));
 }
+
+#[test]
+fn only_unbroken_time_with_a_quorum_makes_a_peer_informed_or_hopeless() {
+    let mut standstill = crate::consensus::standstill::Standstill::default();
+    let mut after = |beats, frame, has_quorum| {
+        (0..beats).for_each(|_| standstill.handle_beat(Frame(frame), has_quorum, true));
+        (standstill.is_informed(), standstill.is_hopeless())
+    };
+    assert_eq!([after(999, 5, false), after(10, 5, true)], [(false, false); 2]);
+    assert_eq!([after(50, 5, true), after(120, 5, true)], [(true, false), (true, true)]);
+    assert_eq!([after(1, 6, true), after(1, 6, false)], [(true, false), (false, false)]);
+}
+
+#[test]
+fn a_peer_that_has_to_rejoin_still_halts() {
+    let mut rig = Rig::racing(100);
+    assert!(rig.rule(strike("7", 90)).node.recovery.has_lost_state());
+    assert!(rig.name(6).own_halt().is_some_and(|after| after >= 90));
+}
+
+#[test]
+fn a_new_process_does_not_halt_short_of_the_snapshot_that_it_loaded() {
+    let mut rig = recover::reloaded();
+    rig.hear("12345", Message::Complaint, complaint(7, 0));
+    let halt = policy::halting::halt(&rig.node.facts());
+    assert_eq!(halt.map(|it| it.after), Some(Frame(120)));
+}
+
+#[test]
+fn a_record_waits_for_a_strike_only_until_the_stall_is_hopeless() {
+    let proposal = |beats| {
+        let mut rig = Rig::racing(100);
+        rig.rule(strike("7", 100)).race_to(110).stand_still(beats).name(6).proposal()
+    };
+    assert_eq!([120, 121].map(proposal), [None, Some(struck("7", 100))]);
+}
