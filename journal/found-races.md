@@ -95,7 +95,10 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none kept | which streams are asked for, and urgently | `a_suspended_seats_stream_is_asked_for`, `a_stream_that_this_peer_has_just_lacked` |
 | none kept | no vouching for a seat that has left, no complaint after the end | `a_seat_that_has_said_it_is_leaving`, `a_complaint_after_the_end` |
 | none kept | counting the liars among no members overflowed, which a release build hid | `a_race_that_everyone_has_left` |
+| `heard-by-its-backlog` | a relayed backlog is no sign of life | `a_seat_whose_old_inputs_are_passed_on` |
 | none: the audit missed them | complaining of a missing halt, overdue records, `differed` across a readmission | `a_seat_whose_halt_is_missing`, `a_record_waits_for_a_strike_only`, `dropping_out_and_coming_back` |
+
+`clocks-drawn-on-by-extra-delays` and `every-juror-leaves` have no direct test yet.
 
 ## Bugs that can't
 
@@ -106,7 +109,8 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `penalty-that-half-see`, `slow-ruling-makes-a-nuisance` | Nobody counts offences by itself. The roll does. |
 | `all-uplinks-full` | A peer now measures its uplink's own queue, and no longer infers it from its round trips and its downlink. |
 | `farewell-only-by-relay` | A leaver is heard, and races on, until the roll lets it go. |
+| `condemned-voters-with-higher-seals` | There are no seals. A strike is after the latest halt that can be reached. |
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
 | `undone-just-after-the-finish` | Not mended: the seat still reloads for nothing. The checker allows that, but no wrong frame. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up`, `outage-longer-than-the-window`, `spike-longer-than-the-window`, `resumed-after-going-back` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
