@@ -19,7 +19,8 @@ from all jurors. Debt alone, which is the others' word, earns no delay. We first
 excess of each second. On good lines that was 2 frames in a sixth of the seconds of `beyond`, and 4 or more in one of fifteen among three seats
 of `jitter`, while a line with clumps of 30 ms showed 2 or 3. Silence tells those apart, since seven good links are never all quiet for two frames.
 
-**Firm goes by the best round trip that a link has ever had**, so no spike or queue can cause it. A liar can be the only near juror and stop
+**Firm goes by a round trip that can't rise while the line is doubtful**, so no spike or queue can cause it. The least that it had ever been was
+too low on `jitter`: now and then a seat took one link for near, and stalled 0.45%. A liar can be the only near juror and stop
 answering, so a seat still turns firm if it keeps waiting, but only on a line with no gaps. Without that last condition the clumpy seat turned firm
 in the first seconds, and had up to 8 frames undone in 3 races of 16.
 

@@ -20,6 +20,8 @@ const MEMORY: usize = 20;
 const SPIKE: i32 = 4;
 /// What a trip takes beyond the link's round trip: the juror's next report, and this peer's next beat.
 const TURNAROUND: i32 = 2;
+/// The beats that a link's usual round trip is a mean of.
+const SMOOTHING: u32 = 128;
 /// A seat keeps waiting for its jurors once it has done so this often, in more than one beat of as many.
 const WAIT: i32 = 16;
 
@@ -48,8 +50,8 @@ pub struct Line {
     allowance: i32,
     most_extra_delay: i32,
     beat: Beat,
-    /// The least that each link's mean round trip has been in the race. No spike or queue adds to it.
-    best: PerSeat<Option<Duration>>,
+    /// Each link's usual round trip. It doesn't rise while the line is doubtful, so no spike or queue adds to it.
+    round_trips: PerSeat<Option<Duration>>,
     /// The longest gap of each recent second, newest first.
     gaps: VecDeque<i32>,
     /// For how many beats running all trips have been a spike too long, while datagrams kept coming.
@@ -133,8 +135,14 @@ impl Line {
     fn measure(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
         let is_racing = heard.due > Frame(0);
         for (seat, &now) in heard.round_trips.iter() {
-            // The first measures of a link leave out most of its jitter.
-            self.best[seat] = now.into_iter().chain(self.best[seat].filter(|_| is_racing)).min();
+            self.round_trips[seat] = match self.round_trips[seat].zip(now) {
+                Some((usual, now)) if is_racing && self.is_doubtful => Some(usual.min(now)),
+                Some((usual, now)) if is_racing => {
+                    Some((usual * (SMOOTHING - 1) + now) / SMOOTHING)
+                }
+                // The first measures of a link leave out most of its jitter, and are not kept.
+                _ => now.or(self.round_trips[seat]),
+            };
         }
         self.waits = (self.waits - 1).max(0);
         let jurors = roll.active().without(me);
@@ -155,7 +163,7 @@ impl Line {
     }
 
     fn usual_trip(&self, juror: Seat) -> Option<i32> {
-        Some(whole_frames(self.best[juror]? + FRAME / 2) + TURNAROUND)
+        Some(whole_frames(self.round_trips[juror]? + FRAME / 2) + TURNAROUND)
     }
 
     /// How much longer than usual the trips of all the `jurors` are. Of six or more, one may lie that
@@ -199,7 +207,7 @@ impl Line {
     /// `is_a_burden` also goes by the middle one of the others, if that is well beyond.
     fn for_distance(&self, is_a_burden: bool) -> i32 {
         let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
-        let ways = sorted(self.best.0.into_iter().flatten().map(one_way));
+        let ways = sorted(self.round_trips.0.into_iter().flatten().map(one_way));
         let nearest = ways.first().filter(|&&it| it > self.allowance);
         let middle = ways.get(ways.len() / 2).filter(|&&it| is_a_burden && it > self.allowance + 1);
         nearest.max(middle).map_or(0, |way| way - self.allowance / 2)
