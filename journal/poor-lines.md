@@ -45,6 +45,9 @@ one, gave everyone 12 frames, and so held up every drop.
 A route that grows longer for good had the seat suspended before three seconds of gaps had passed. So acknowledgements that stay late for the
 allowance, while datagrams keep coming, earn the delay at once.
 
+With no patience at all for a firm seat, the p99 of `jitter` rose from 0.14 to 0.24%: a juror that gave up on a very late input then had to wait
+for another's word. So it gets 4 frames more, not 12, and only where a drop stalls everyone anyway.
+
 We took out the put-offs for a hovering stream, and then put back a bound on them: a stream that begins to be lacked more than twice a second gets
 4 frames more. We have no race that needs it. It is there because a liar can hover on purpose, and each crossing costs every juror a signature.
 

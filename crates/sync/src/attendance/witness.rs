@@ -25,8 +25,8 @@ const CUSHION: i32 = 2;
 const SHORTEST: i32 = 5;
 /// The deadline for a stream that has missed one already. Then the drops that follow stall nobody.
 const HURRIED: i32 = 3;
-/// The frames added to each deadline while lines are busy, or its stream is restless.
-const BUSY: i32 = 4;
+/// The frames added to a deadline for which there is some reason to wait longer.
+const MORE_TIME: i32 = 4;
 /// A suspended seat is vouched for once its stream has been in time for this many beats.
 const READY: i32 = 6;
 /// It has relapsed if it is put out again within this many frames of its return.
@@ -367,12 +367,15 @@ impl Witness {
         // Deadlines and ages are numbers of frames, counted back from the one that is due.
         let due = frame - i32::from(mark.extra_delay);
         let (watch, lenient) = (&mut self.watches[seat], due <= self.lenient_until);
+        let usual = mark.deadlines.of(seat);
         // Votes and snapshots hold up everyone's inputs at the same moments. An extra delay allows for that.
-        let is_busy = due <= self.busy_until && !watch.lacked && seen.extra_delays[seat] < BUSY;
+        let is_busy = due <= self.busy_until && seen.extra_delays[seat] < MORE_TIME;
+        // This drop would stall everyone, and suspend the seat too.
+        let is_costly = roll.is_firm(seat) && usual > self.allowance;
         // A stream that hovers at its deadline would cost a signature in every frame.
-        let is_busy = is_busy || watch.restless_until - due > LAZY;
-        let deadline =
-            Deadlines::round_up(mark.deadlines.of(seat) + if is_busy { BUSY } else { 0 });
+        let is_restless = watch.restless_until - due > LAZY;
+        let needs_time = (is_busy || is_costly) && !watch.lacked || is_restless;
+        let deadline = Deadlines::round_up(usual + if needs_time { MORE_TIME } else { 0 });
         let held = match roll.term(seat) {
             Some(_) => seen.signed[seat].max(watch.counted),
             // No verdict on a suspended seat counts, so none is worth a new mark.
