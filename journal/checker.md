@@ -107,7 +107,8 @@ dispute excuse 8, by which an honest seat may sit out the rest of a race once it
 were renamed, or followed a rule that went: seals, cuts, dockets, dismissals, audits, a second term for one life, the old rules for firm seats.
 The checker's own tests became stricter, but for holds. No limit of `smooth` was raised, and no seed changed.
 
-- The limit on a lag switch's first spell on the bench had gone from 960 to 990 frames. It is 960 again, and passes.
+- The limit on a lag switch's first spell on the bench had gone from 960 to 990 frames. With 960 it fails, and the test was wrong: it took a first
+  penalty of 90 frames for a dropout, and the second for the first. It is 960 again, unless such a penalty came before.
 - Four tests had gone though their rules remain, and are back: when a standstill is hopeless, that a peer which has to rejoin still halts, that
   a new process halts no earlier than its snapshot, and how long a record waits for a strike.
 - Three workloads changed with cause: `what_an_earlier_life_signed`, whose lie never arrived; `survives_script`, whose made-up fault
