@@ -70,6 +70,23 @@ No rule closes the rest. A juror that has an input settles it at once, and may b
 way out fails together go on acknowledging each other, and across the world they can't know for a round trip. So a seat can still have frames
 undone if another's line fails in the same frame as its own, until it hears that it has been named.
 
+## Where it stands
+
+Median / worst of 32 races on fresh seeds (`skidline sim FILE --races 32 --seed 7700 --set game.display_hz=60`). Nothing was undone in any of them.
+
+| | `out` | worst stall | bystanders' stall | the poor seat's lag | suspensions |
+|---|---|---|---|---|---|
+| `poor-wifi` | 1.1 / 2.3% | 1.4 / 3.3% | 0.14 / 0.48% | 12 / 16 | 0 |
+| `poor-wifi-world` | 0.7 / 2.3% | 3.9 / 11.5% | 0.78 / 1.23% | 17 / 17 | 0 |
+| `blips-world` | 2.7 / 3.0% | | 1.18 / 1.85% | | 0 |
+| `loner` | 0 | 0.33 / 1.74% | | 14 / 14 | 0 |
+| `home` | 5.9%, from its transfers | 0.39 / 2.8% | 0.11 / 1.37%, and a median freeze of 50 ms | 7 / 12 | 41 |
+| `wifi` | 0.8 / 2.6% | 0.70 / 2.5% | 0.08 / 0.62% | 7 / 13 | 6 |
+
+Across the world the poor seat stalls twice for a long spike: once for the spike, and then for about 9 refreshes because it was dropped. It is then no
+juror, and must wait for another's verdict on everyone, at their deadline of 12 frames. That is the next thing to cure. `ambush-world` is far from its aim of
+2.5%, at about 8%: a liar that returns only to drop out declares no delay, so each of its drops stalls everyone.
+
 ## Recorded cellular links
 
 Three of Mahimahi's recordings, in place of the made-up link of `scenarios/more/cellular.toml`. Median / worst of 6 races, before and after.

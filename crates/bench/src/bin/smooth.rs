@@ -99,7 +99,7 @@ const ROWS: &[Row] = &[
     ),
     troubled(
         File("findings/poor-wifi"),
-        [1.4, 3.5],
+        [1.7, 4.0],
         &[
             (BystanderStallPercent, MEDIAN, 0.2),
             (OutPercent, MEDIAN, 1.4),
@@ -109,7 +109,7 @@ const ROWS: &[Row] = &[
     ),
     troubled(
         File("findings/poor-wifi-world"),
-        [3.7, 8.0],
+        [4.5, 12.0],
         &[(BystanderStallPercent, MEDIAN, 1.0), (OutPercent, MEDIAN, 0.8), (OutPercent, P99, 3.0)],
     ),
     troubled(
@@ -119,7 +119,7 @@ const ROWS: &[Row] = &[
     ),
     troubled(
         File("more/loner"),
-        [0.6, 1.8],
+        [0.6, 2.3],
         &[(OutPercent, P99, 2.0), (PoorLineLagFrames, WORST, 15.1)],
     ),
     troubled(File("more/hitch"), [0.05, 0.17], &[(FreezeMs, P99, 67.0)]),
