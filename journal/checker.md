@@ -105,7 +105,8 @@ dispute excuse 8, by which an honest seat may sit out the rest of a race once it
 
 **The tests.** Of the 940 test names at `75363f0`, 101 were gone, and 72 tests of the library had changed under the same name. Nearly all
 were renamed, or followed a rule that went: seals, cuts, dockets, dismissals, audits, a second term for one life, the old rules for firm seats.
-The checker's own tests became stricter, but for holds. No limit of `smooth` was raised, and no seed changed.
+The checker's own tests became stricter, but for holds. No limit that `smooth` had was raised, and no seed changed. The
+limits on stalls of three new rows for poor lines were raised once after they were first set, by up to a half.
 
 - The limit on a lag switch's first spell on the bench had gone from 960 to 990 frames. With 960 it fails, and the test was wrong: it took a first
   penalty of 90 frames for a dropout, and the second for the first. It is 960 again, unless such a penalty came before.

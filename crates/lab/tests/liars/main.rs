@@ -206,7 +206,8 @@ fn a_lag_switch_is_soon_out_for_as_long_as_it_goes_on() {
             // It comes back only if it keeps time for long enough, and may well never.
             let served = matches!(spells[..], [] | [120..960] | [120..960, (960..)]);
             // Its first time on the bench, of 90 frames, can be as brief as a dropout.
-            let served = served || matches!((&dropouts[..], &spells[..]), ([.., 90..], [960..990]));
+            let served =
+                served || matches!((&dropouts[..], &spells[..]), ([.., 90..120], [960..990]));
             assert!(served, "{outs:?}, {backs:?}");
             assert_eq!(outs.len(), backs.len() + 1, "the last spell outlasts the race");
         }
