@@ -59,6 +59,62 @@ The race is cut into moments in which nothing changes, and `evidence/timeliness.
 With halts and strikes, in the found race `woken-seat-never-catches-up`, a seat woke after 28 s as a member that the rest need. It never
 loaded a snapshot, and five honest, timely seats got no result. Three liars deflated their positions meanwhile. That is mended.
 
+## A review by someone who wrote none of it
+
+The checker of `75363f0` and this one read the same records. The statement has grown since, so this checker was built on that library.
+
+**As recorded.** Of 323 races, 10 were real, 280 drawn by the search, and the rest findings, open races and long public scenarios. Both
+checkers passed 315 and flagged 6. Only the new one flagged the two `wait-then-leave` races, and none was flagged by the old alone. The 120 longest
+draws have `outages.jsonl`. Two of the 6 lack it, and are the long outage and the long spike that it explains.
+
+**Spoiled.** Each record was spoiled in one of 22 ways, aimed at the old demands: a fault erased, shortened, moved or made up; a state, an
+input, a ruling, a certificate or an ending changed; a return undone; a load or a removal made up. Three in four also got one or two decoys,
+such as a brief fault or a bad line, to see whether those excuse it.
+
+| the new checker | records | both flag | only the new | only the old |
+|---|---|---|---|---|
+| as it was | 2,693 | 1,185 | 379 | 3 |
+| with six mends | 5,939 | 2,692 | 1,000 | 4 |
+| with all seven | 5,883 | 2,762 | 944 | 4 |
+
+So it was stricter on the whole, and laxer in seven places. Spoiling showed the first three and reading the rest. Each is mended, with a test.
+
+1. A leaver that was never removed passed if any other seat had any trouble later. Now the rest must have been no quorum without it.
+2. Slow physics made a wired line count as poor, which excused a load at the finish.
+3. In the last third, a seat could be away for 12 to 15 s and stay, however long the race went on.
+4. A seat on a good line could be removed if enough others had lossy or delayed lines.
+5. A removed seat on a thin line or a slow machine need not be told.
+6. Two seats that settled different inputs voided nothing unless a quorum heard them just then.
+7. Every hold, even of one frame, started the time to rejoin again. One every 4 s meant that no return was ever owed.
+
+**What only the old one still flags.**
+
+- Five records of a quorum that came to be only as its seats gave up, because a removal was told at that moment. The old flag is wrong.
+- One of a restart, after the result, that no fault caused, whose process then gave up. No library can bring that about.
+- By reading: a checkpoint missing from the last 2 s of a race with a shorter interval, since a doubted certificate now waits; no result on
+  links slower than Δ, which takes 250 ms of delay with the worst jitter and clumps; a seat removed because it was launched late; and the two
+  wolves of a watcher's frame of return and of whether an input counts beyond a fork.
+- Whatever a recorded outage or hold explains. A hold counts as a pause, as was intended. That is laxer in three ways: it puts 60 frames at risk
+  and not 12, a return may take 10 s and not 5, and a hold that outlasts the window is a ground for removal. In 24 real races at a load of 70,
+  93% of all inputs were within reach of a hold, and 84% would have been with 12 frames. Neither checker demands inputs of so starved a machine.
+
+**The excuses.** Nine are numbered, and none of them excuses a missing result. But the list is short partly because old excuses 10, 12, 13,
+14, 15, 17 and 19 became conditions of the definitions and rules, narrower than they were. [checking.md](../docs/checking.md#where-the-definitions-demand-nothing)
+now lists those. One of them does excuse a missing result: that of a quorum which needs a line that is not workable. A player would also
+dispute excuse 8, by which an honest seat may sit out the rest of a race once it has been charged 39 refreshes.
+
+**The tests.** Of the 940 test names at `75363f0`, 101 were gone, and 72 tests of the library had changed under the same name. Nearly all
+were renamed, or followed a rule that went: seals, cuts, dockets, dismissals, audits, a second term for one life, the old rules for firm seats.
+The checker's own tests became stricter, but for holds. No limit that `smooth` had was raised, and no seed changed. The
+limits on stalls of three new rows for poor lines were raised once after they were first set, by up to a half.
+
+- The limit on a lag switch's first spell on the bench had gone from 960 to 990 frames. With 960 it fails, and the test was wrong: it took a first
+  penalty of 90 frames for a dropout, and the second for the first. It is 960 again, unless such a penalty came before.
+- Four tests had gone though their rules remain, and are back: when a standstill is hopeless, that a peer which has to rejoin still halts, that
+  a new process halts no earlier than its snapshot, and how long a record waits for a strike.
+- Three workloads changed with cause: `what_an_earlier_life_signed`, whose lie never arrived; `survives_script`, whose made-up fault
+  must now last; and the page's far seat, which no longer froze anybody. The least share for gossip is 3.5% for each peer, and was 10% for all.
+
 ## Left
 
 A trace doesn't say when a kart crossed the line, which costs one excuse. A record with no `held` lines or no `outages.jsonl` is checked as if
