@@ -43,14 +43,14 @@ impl Lineup {
         quorum(self.members.len())
     }
 
-    /// The most members that a quorum can do without, and so the most that are taken to be liars.
+    /// The most members that are taken to be liars.
     pub fn liars(&self) -> usize {
-        self.members.len().saturating_sub(self.quorum())
+        minority(self.members.len())
     }
 
     /// The fewest timely honest seats that any quorum has.
     pub fn honest_in_quorum(&self) -> usize {
-        self.quorum() - minority(self.members.len())
+        self.quorum() - self.liars()
     }
 
     pub fn starters(&self) -> Seats {
