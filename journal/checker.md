@@ -94,6 +94,8 @@ So it was stricter on the whole, and laxer in seven places. Spoiling showed the 
 - By reading: a checkpoint missing from the last 2 s of a race with a shorter interval, since a doubted certificate now waits; no result on
   links slower than Δ, which takes 250 ms of delay with the worst jitter and clumps; a seat removed because it was launched late; and the two
   wolves of a watcher's frame of return and of whether an input counts beyond a fork.
+- A later change: a sound seat that a fork misled may be removed as divergent while it is not timely. At first any liar that could fork
+  was ground enough. Now the history must have split.
 - Whatever a recorded outage or hold explains. A hold counts as a pause, as was intended. That is laxer in three ways: it puts 60 frames at risk
   and not 12, a return may take 10 s and not 5, and a hold that outlasts the window is a ground for removal. In 24 real races at a load of 70,
   93% of all inputs were within reach of a hold, and 84% would have been with 12 frames. Neither checker demands inputs of so starved a machine.

@@ -55,7 +55,7 @@ fn objection(race: &Evidence, scenario: &Scenario, removal: &Ruling) -> Option<(
         // A fork comes to light only if its victim can answer the others.
         [] => {
             let asked = time.shown.time_of(removal.frame)..before.end;
-            !race.forkers.is_empty() && !time.ever(asked, |it| it.timely).contains(seat)
+            race.history.split <= removal.frame && !time.ever(asked, |it| it.timely).contains(seat)
         }
         [once] => !could_repair(race, scenario, seat, once..before.end),
         _ => true,

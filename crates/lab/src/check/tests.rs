@@ -525,6 +525,19 @@ fn promise_3_a_fork_between_two_seats_voids_the_race_though_no_quorum_heard_them
 }
 
 #[test]
+fn promise_1_a_liar_that_has_not_forked_is_no_ground_for_calling_a_seat_divergent() {
+    let faults =
+        format!("{}\nkind='pause', seats=[3], at_s=5.0, for_s=11.0", lie("equivocate", 39.0));
+    let race = Fixture::new(&faults, &[(3, 306, None)]).edit_all(|entry| match entry {
+        Entry::Ruling(it) if it.kind == Change::Remove => {
+            it.why = Some(skidline_sync::Why::Divergent)
+        }
+        _ => {}
+    });
+    breaks(race, "was removed as divergent, though its game was sound");
+}
+
+#[test]
 fn promise_1_the_bad_lines_of_others_are_no_ground_for_a_removal() {
     let lossy = Vec::from_iter((0..5).map(|it| format!("{{ seat = {it}, loss = 0.25 }}")));
     let race = Fixture::new("", &[(6, 500, None)]);
