@@ -98,7 +98,10 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `heard-by-its-backlog` | a relayed backlog is no sign of life | `a_seat_whose_old_inputs_are_passed_on` |
 | none: the audit missed them | complaining of a missing halt, overdue records, `differed` across a readmission | `a_seat_whose_halt_is_missing`, `a_record_waits_for_a_strike_only`, `dropping_out_and_coming_back` |
 
-`clocks-drawn-on-by-extra-delays` and `every-juror-leaves` have no direct test yet.
+`clocks-drawn-on-by-extra-delays` and `every-juror-leaves` have no direct test yet. Nor has one been named for `crossed-the-line-in-a-stall`,
+`flooded-to-the-end`, `forked-and-deaf-for-good`, `leaver-counts-on-hearsay`, `leaver-counts-on-silent-voters`, `paused-through-a-standstill`,
+`quit-while-deaf-and-suspended`, `removed-a-checkpoint-after-the-glitch`, `restarted-and-heard-by-one`, `watcher-left-out-of-a-cut` or
+`woken-seat-never-catches-up`.
 
 ## Bugs that can't
 
