@@ -28,7 +28,7 @@ fn little_is_undone(race: &Evidence, seat: Seat, found: &mut Found) {
         // If another's line failed in the same frame, they may have heard only each other, or this seat
         // may have gone by a verdict that nobody else got. No acknowledgement can be overdue that soon.
         let counted = race.history.state(undone.from).map_or(Seats::NONE, |it| it.inputs.present());
-        let fell_together = !(jurors - counted).without(seat).is_empty() && !counted.contains(seat);
+        let fell_together = !(jurors - counted).without(seat).is_empty();
         // One that is out already only watches, and may be the last to hear of a strike.
         if jurors.contains(seat)
             && !may_be_misled

@@ -218,9 +218,9 @@ fn promise_2_at_most_two_shown_frames_are_undone_for_a_seat_with_a_juror_near_it
         let race = race.with_keys(&format!("network.delay_ms = [[{ms}]]"));
         race.insert(3, 305, ran_on.collect()).verdict().to_string().contains("were then undone")
     };
-    assert!(flagged(3, "", 50) && !flagged(2, "", 50));
-    assert!(!flagged(30, "", 51), "it has nobody near");
-    assert!(!flagged(30, &lie("black_hole", 1.0), 50), "a juror lied");
+    assert!(flagged(3, "", 47) && !flagged(2, "", 47));
+    assert!(!flagged(30, "", 48), "with 3 ms to send, it has nobody near");
+    assert!(!flagged(30, &lie("black_hole", 1.0), 47), "a juror lied");
 }
 
 #[test]

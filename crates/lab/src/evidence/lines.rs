@@ -9,6 +9,8 @@ use crate::scenario::{Direction, Fault, Lie, Scenario, millis};
 pub const DELTA: Us = 375_000;
 /// A machine that wakes a peer later than this once in a hundred times can't keep it in a race.
 pub const WORKABLE_WAKE_MS: f64 = 20.0;
+/// What a seat sends in a beat, on one continent.
+const BEAT_BITS: f64 = 6_000.0;
 /// The least download that carries a race.
 const WORKABLE_KBIT: f64 = 600.0;
 /// The most that one flood brings: 5,000 of the longest datagrams a second.
@@ -78,9 +80,15 @@ impl<'a> Lines<'a> {
 
     /// The other seats to which the usual round trip from `seat` is at most `longest`.
     pub fn neighbours(&self, seat: Seat, longest: Us) -> Seats {
-        let round_trip = |other| {
-            usual_delay(self.scenario, seat, other) + usual_delay(self.scenario, other, seat)
+        let (scenario, network) = (self.scenario, &self.scenario.network);
+        let one_way = |from, to| {
+            // On average a datagram draws half of the jitter, and waits for half of a beat's datagrams.
+            let kbit = scenario.seat(from).uplink_kbit.unwrap_or(network.uplink_kbit);
+            let waits =
+                network.jitter_ms / 2.0 + scenario.seat(from).clump_ms + BEAT_BITS / 2.0 / kbit;
+            us(network.delay(from, to) + millis(waits))
         };
+        let round_trip = |other| one_way(seat, other) + one_way(other, seat);
         self.scenario.everyone().without(seat).filter(|other| round_trip(other) <= longest)
     }
 

@@ -153,11 +153,15 @@ impl Line {
         };
         // Silence tells only of the way in. Trips tell of the way out too, but vary more.
         let silence = whole_frames(heard.silence);
-        self.gaps[0] = self.gaps[0].max(silence).max(excess - (SPIKE - 1)).max(roll.drops(me));
+        // A few jittery links can all be quiet for a clump's length by chance.
+        let chance = if jurors.len() < 4 { SPIKE / 2 } else { 0 };
+        let gap = silence.max(excess - (SPIKE - 1)) - chance;
+        self.gaps[0] = self.gaps[0].max(gap).max(roll.drops(me));
         self.held_up = if excess >= SPIKE && silence == 0 { self.held_up + 1 } else { 0 };
         // A liar's word is no use if its marks say otherwise.
         let trip = (jurors - heard.lacking).iter().filter_map(|juror| heard.trips[juror]).min();
-        if excess <= 0 && (heard.is_stalled || trip > Some(self.allowance + self.extra_delay)) {
+        let is_slow = heard.is_stalled || trip > Some(self.allowance + self.extra_delay);
+        if excess <= 0 && is_slow {
             self.waits = (self.waits + WAIT + 1).min(2 * WAIT * WAIT);
         }
     }
