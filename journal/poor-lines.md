@@ -48,6 +48,9 @@ allowance, while datagrams keep coming, earn the delay at once.
 With no patience at all for a firm seat, the p99 of `jitter` rose from 0.14 to 0.24%: a juror that gave up on a very late input then had to wait
 for another's word. So it gets 4 frames more, not 12, and only where a drop stalls everyone anyway.
 
+A seat whose one near juror is 75 to 100 ms away used to turn firm, and now waits. That took the p99 of the drawn networks from 0.29 to 0.42%. It now asks
+near peers for a report in every beat, and the figure is 0.29% again.
+
 We took out the put-offs for a hovering stream, and then put back a bound on them: a stream that begins to be lacked more than twice a second gets
 4 frames more. We have no race that needs it. It is there because a liar can hover on purpose, and each crossing costs every juror a signature.
 
@@ -84,7 +87,8 @@ Median / worst of 32 races on fresh seeds (`skidline sim FILE --races 32 --seed 
 | `wifi` | 0.8 / 2.6% | 0.70 / 2.5% | 0.08 / 0.62% | 7 / 13 | 6 |
 
 Across the world the poor seat stalls twice for a long spike: once for the spike, and then for about 9 refreshes because it was dropped. It is then no
-juror, and must wait for another's verdict on everyone, at their deadline of 12 frames. That is the next thing to cure. `ambush-world` is far from its aim of
+juror, and must wait for another's verdict on everyone, at their deadline of 12 frames. Quick verdicts from near jurors on
+everyone did not help (4.55% against 4.42%, in 100 races). `ambush-world` is far from its aim of
 2.5%, at about 8%: a liar that returns only to drop out declares no delay, so each of its drops stalls everyone.
 
 ## Recorded cellular links

@@ -66,6 +66,7 @@ pub struct Line {
     is_firm: bool,
     overdue: Seats,
     is_doubtful: bool,
+    is_tight: bool,
 }
 
 fn whole_frames(span: Duration) -> i32 {
@@ -98,6 +99,11 @@ impl Line {
         self.is_doubtful
     }
 
+    /// Whether its nearest juror's word comes so near the last moment that it can't wait for a report.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
     pub fn handle_beat(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
         self.beat = self.beat.next();
         let is_new_second = self.beat.is_every(FRAMES_PER_SECOND as u32);
@@ -117,6 +123,8 @@ impl Line {
         // Trust is no answer to a poor line: that is just where it would be undone.
         let is_far = usual.first().is_some_and(|&it| it > self.allowance + self.extra_delay);
         self.is_firm = is_far || self.keeps_waiting() && !self.is_rough();
+        let is_tight = usual.first().is_some_and(|it| it + 1 >= self.allowance + self.extra_delay);
+        self.is_tight = is_tight && !self.is_firm && jurors.len() >= 2;
         let is_in_debt = roll.owed(me) >= BLAME;
         let amends = match () {
             () if self.common_gap() >= SPIKE => heard.to_drop_freely,

@@ -293,8 +293,10 @@ impl Network {
             ..report
         };
         let relayed = self.fresh_report(to).map_or(Seats::NONE, |its| its.relays.needed);
-        let (turn, late) = (link.turn(), report.late);
-        let is_asking = !(late | report.relays.needed | report.unanchored).is_empty();
+        let (turn, late) = (link.turn(), report.late.without(self.me));
+        let is_asking = !(late | report.relays.needed | report.unanchored).is_empty()
+            || link.round_trip() < Some(NEAR)
+                && self.fresh_report(to).is_some_and(|its| its.late.contains(to));
         // With no new cell to go, the report is all that shows this peer to be alive.
         let is_idle = self.lacked_by(supply, self.me, to).is_none();
         if self.links.get_mut(to).is_some_and(|link| link.poll_report(1 + skipped, is_asking))

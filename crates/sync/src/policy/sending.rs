@@ -41,7 +41,8 @@ pub fn demand(facts: &Facts) -> Demand {
     Demand {
         awaited: awaited(facts),
         urgent: overdue(facts, 1) | lacked,
-        late: overdue(facts, STALLED),
+        late: overdue(facts, STALLED)
+            | Seats::from(facts.me).filter(|_| facts.attendance.line().is_tight()),
     }
 }
 
