@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat, Why};
+use skidline_sync::{Change, Frame, Seat, Why};
 
 use super::Found;
 use crate::evidence::{Evidence, Life, Moment, SECOND, Settled, TWO_SECONDS, Us};
@@ -144,15 +144,14 @@ fn keeps_the_fixed_delay(race: &Evidence, seat: Seat, found: &mut Found) {
     // Nobody is calm in the lobby, where only a fault is a reason.
     let troubles = time.when(|it| {
         let has_begun = time.shown.at(it.during.start) >= Frame(0);
-        it.struck.contains(seat) || has_begun && !(it.calm - it.upset).contains(seat)
+        (it.struck | it.upset).contains(seat) || has_begun && !it.calm.contains(seat)
     });
     let is_longer = |line: &&Line| matches!(line.entry, Entry::Delay { frames } if frames > fixed);
     for life in race.all_lives().filter(|life| life.seat == seat && time.is_wired(seat)) {
         let Some(line) = life.lines.iter().find(is_longer) else { continue };
         let shown = life.shows().take_while(|&(t, _)| t <= line.t).last();
         let frame = shown.map_or(Frame(0), |(_, frame)| frame);
-        let is_cause = |it: Range<Us>| time.shown.at(it.start) <= frame + FRAMES_PER_SECOND;
-        if !troubles.iter().any(is_cause) && (shown.is_some() || troubles.iter().next().is_none()) {
+        if troubles.iter().all(|it| it.start > race.clocks.at(life, line.t) + SECOND) {
             found.add(seat, frame, "took a longer delay, though steady and on a good line");
         }
     }

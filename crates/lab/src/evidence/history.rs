@@ -34,8 +34,8 @@ pub struct Ending {
     pub last_frame: Frame,
     /// The state that the result names, if the race was finished.
     pub hash: Option<Hash>,
-    /// Whether the race is void. Two verdicts of a liar on one input can then have split it too.
-    pub is_void: bool,
+    /// Whether the race is void, and a liar may have signed two verdicts on one input.
+    pub forked_verdicts: bool,
 }
 
 pub struct History<'a> {
@@ -66,12 +66,11 @@ impl<'a> History<'a> {
         }
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, dropped, split: Frame::NEVER };
-        let has_forked = ending.is_void && !forkers.is_empty();
         let counted_apart = |lines: &[Settled]| {
             lines.iter().any(|line| line.inputs.present() != lines[0].inputs.present())
         };
         let split = history.frames().find(|lines| {
-            !two_faced(lines, forkers).is_empty() || has_forked && counted_apart(lines)
+            !two_faced(lines, forkers).is_empty() || ending.forked_verdicts && counted_apart(lines)
         });
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history

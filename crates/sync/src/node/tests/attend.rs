@@ -113,7 +113,8 @@ fn the_reports_of_removed_seats_count_for_nothing() {
     let mut rig = Rig::racing(100);
     rig.rule(remove(5, 50)).rule(remove(6, 51)).rule(remove(7, 52));
     assert!(!is_behind(
-        rig.report("3", |its| its.height = 4).report("1567", |its| its.height = 99)
+        rig.report("34", |its| its.height = 4).report("1567", |its| its.height = 99)
     ));
-    assert!(is_behind(rig.report("2", |its| its.height = 99)));
+    assert!(!is_behind(rig.report("2", |its| its.height = 99)), "two of five may be liars");
+    assert!(is_behind(rig.report("4", |its| its.height = 99)));
 }
