@@ -249,6 +249,13 @@ impl Network {
         self.gossip.post(slot, message, own, self.links.iter(), self.now.session);
     }
 
+    /// Checks a message that `from` has sent for `slot`, unless it has only just filled that.
+    pub fn handle_filling(&mut self, from: Seat, slot: Slot, check: impl FnOnce() -> bool) -> bool {
+        let now = self.now.session;
+        let fills = self.gossip.may_fill(from, slot, now) && self.handle_check(from, check);
+        fills.then(|| self.gossip.handle_filled(from, slot, now)).is_some()
+    }
+
     /// Give-ups have moved this peer to a later round, and must move the rest too.
     pub fn handle_new_round(&mut self) {
         self.gossip.hasten_give_ups();

@@ -130,12 +130,15 @@ impl Facts<'_> {
         self.lineup().members() & if self.is_admitted() { others.with(self.me) } else { others }
     }
 
-    /// The members whose dissent could be on its way. One that says that it has no vote is still restarting.
+    /// The members whose dissent could be on its way. One that says that it has no vote is still
+    /// restarting, unless its log is longer: then it may have ended on an entry that this peer has yet to get.
     pub fn awaited_voters(&self) -> Seats {
         // A process that has only just begun can't tell who is there.
         let there =
             if self.pacer.uptime() < IN_TOUCH { self.lineup().members() } else { self.in_touch() };
-        there - self.network.reporting(|seat, its| !its.heard.contains(seat))
+        let height = self.log().height();
+        there
+            - self.network.reporting(|seat, its| !its.heard.contains(seat) && its.height <= height)
     }
 
     /// Those [in touch](Self::in_touch) but for this peer, and for those of whom only inputs come. Those may be old.

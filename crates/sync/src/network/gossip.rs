@@ -54,7 +54,7 @@ impl Topic {
 /// What a message is about, and whose it is. Each slot holds one message.
 pub type Slot = (Topic, Seat);
 
-/// One seat can replace a message no more often than this, so it can't keep everyone relaying.
+/// One link can fill a slot no more often than this, so no seat can keep everyone relaying.
 const REPLACE: Duration = Duration::from_millis(80);
 /// Receipts remembered from each peer for messages that haven't come yet, and owed to it.
 const RECEIPTS_KEPT: usize = 96;
@@ -69,7 +69,6 @@ struct Post {
     encoded: Vec<u8>,
     /// It is this peer's to deliver, not merely to pass on.
     own: bool,
-    posted: Time,
     /// The peers that haven't said they have it.
     lacking: Seats,
     deliveries: PerSeat<Delivery>,
@@ -101,6 +100,8 @@ pub struct Gossip {
     posts: Vec<Post>,
     receipts: PerSeat<Receipts>,
     shares: PerSeat<Shares>,
+    /// The slots that each peer has just filled, and when.
+    filled: PerSeat<Vec<(Slot, Time)>>,
 }
 
 impl Gossip {
@@ -142,17 +143,23 @@ impl Gossip {
             Topic::Complaint(of) if is_named(of) && !post.own => false,
             _ => (post.topic, post.seat) != (topic, seat),
         });
-        let posted = now;
-        self.posts.push(Post { topic, seat, frame, id, encoded, own, posted, lacking, deliveries });
+        self.posts.push(Post { topic, seat, frame, id, encoded, own, lacking, deliveries });
     }
 
     pub fn has(&self, id: &MessageId) -> bool {
         self.posts.iter().any(|post| post.id == *id)
     }
 
-    pub fn may_replace(&self, topic: Topic, seat: Seat, now: Time) -> bool {
-        let post = self.posts.iter().find(|post| (post.topic, post.seat) == (topic, seat));
-        post.is_none_or(|post| now - post.posted >= REPLACE)
+    /// Whether `from` may fill `slot` now. Each has its own turn, or a liar could keep out what the rest pass on.
+    pub fn may_fill(&self, from: Seat, slot: Slot, now: Time) -> bool {
+        // No liar can make polkas by itself.
+        matches!(slot.0, Topic::Polka { .. })
+            || self.filled[from].iter().all(|&(it, at)| it != slot || now - at >= REPLACE)
+    }
+
+    pub fn handle_filled(&mut self, from: Seat, slot: Slot, now: Time) {
+        self.filled[from].retain(|&(_, at)| now - at < REPLACE);
+        self.filled[from].push((slot, now));
     }
 
     /// Takes down what the ruling has answered.

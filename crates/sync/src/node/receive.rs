@@ -191,10 +191,7 @@ impl Node {
             Ok((topic, seat)) => {
                 let is_signed =
                     || intake::is_signed(&message, context, &self.consensus, &self.finish);
-                // No liar can make polkas by itself.
-                let has_room = matches!(topic, Topic::Polka { .. })
-                    || self.network.gossip().may_replace(topic, seat, self.pacer.now());
-                if !(has_room && self.network.handle_check(from, is_signed)) {
+                if !self.network.handle_filling(from, (topic, seat), is_signed) {
                     return;
                 }
                 // A proof stops the race, so everyone who has it delivers it.

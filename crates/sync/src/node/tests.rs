@@ -10,6 +10,7 @@
 //! Nothing happens by itself: a test calls the step of the tick that it is about. Helpers for one
 //! subject are at the top of its file, and can be used from any other.
 
+mod argument;
 mod attacks;
 mod attend;
 mod ending;

@@ -38,9 +38,12 @@ pub fn to_compare_with(facts: &Facts) -> Seats {
 pub fn demand(facts: &Facts) -> Demand {
     // If any juror had such an input it counts, and this peer will have to wait for it.
     let lacked = facts.attendance.witness().lacked();
+    // Another peer may propose to resume a seat that shows its inputs to that one alone.
+    let roll = facts.history().roll();
+    let resumable = roll.suspended().without(facts.me).filter(|_| roll.stands_still());
     Demand {
-        awaited: awaited(facts),
-        urgent: overdue(facts, 1) | lacked,
+        awaited: awaited(facts, resumable),
+        urgent: overdue(facts, 1) | lacked | resumable,
         late: overdue(facts, STALLED),
     }
 }
@@ -52,7 +55,7 @@ fn overdue(facts: &Facts, frames: i32) -> Seats {
 }
 
 /// The streams of which this peer needs more.
-fn awaited(facts: &Facts) -> Seats {
+fn awaited(facts: &Facts, resumable: Seats) -> Seats {
     if facts.finish.ending().is_some() {
         return Seats::NONE;
     }
@@ -68,7 +71,7 @@ fn awaited(facts: &Facts) -> Seats {
     let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.has_lost_state());
     let racing = facts.racing() | confirmed.map_or(Seats::NONE, Roll::jurors);
     let racing = racing.filter(|seat| held[seat] <= facts.pacer.due() + Deadlines::LONGEST);
-    (racing | returning & lineup.members()).filter(is_anothers)
+    (racing | (returning | resumable) & lineup.members()).filter(is_anothers)
 }
 
 /// The term of `seat` that counts, or whose verdicts are still wanted, or else the one that may come to.

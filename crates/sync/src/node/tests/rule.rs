@@ -1,7 +1,6 @@
 //! Taking part in rulings, and acting on them.
 
 use super::*;
-use crate::network::gossip::Topic;
 
 fn ruled(rig: &Rig) -> Vec<(usize, Change, i32)> {
     rig.events(|event| match *event {
@@ -119,11 +118,9 @@ fn a_polka_is_posted_once_so_that_its_wait_before_being_passed_on_can_end() {
     let mut rig = Rig::racing(100);
     rig.prevote("12345", idle()).node.deliberate();
     rig.pass(ms(100)).node.deliberate();
-    assert!(rig.node.network.gossip().may_replace(
-        Topic::Polka { is_rival: false },
-        seat(0),
-        rig.now()
-    ));
+    let is_polka =
+        |part: &Part| matches!(part, Part::Gossip(it) if matches!(**it, Message::Polka(_)));
+    assert!(rig.pass(ms(25)).sends().iter().any(|(_, parts)| parts.iter().any(is_polka)));
 }
 
 #[test]
