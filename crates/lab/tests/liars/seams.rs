@@ -33,3 +33,16 @@ fn a_suspended_seat_that_is_talked_into_silence_is_not_timed_out() {
 fn a_long_halt_just_before_a_checkpoint_puts_no_steady_seat_out() {
     Race::found("bait", 1..=3).for_each(|race| race.assert_bystanders_unharmed());
 }
+
+#[test]
+fn liars_that_keep_asking_to_join_do_not_hold_up_the_last_record() {
+    Race::found("queue-at-the-finish", 1..=2).for_each(|race| race.assert_bystanders_unharmed());
+}
+
+/// Seat 6 is paused, and a quorum needs it. The checker demands the result.
+#[test]
+fn liars_that_show_their_inputs_to_different_seats_do_not_block_a_resumption() {
+    for race in Race::found("resume-apart", 1..=2) {
+        assert!(race.rulings(Change::Readmit).iter().any(|&(it, _)| it == seat(6)));
+    }
+}
