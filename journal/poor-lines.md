@@ -19,7 +19,8 @@ from all jurors. Debt alone, which is the others' word, earns no delay. We first
 excess of each second. On good lines that was 2 frames in a sixth of the seconds of `beyond`, and 4 or more in one of fifteen among three seats
 of `jitter`, while a line with clumps of 30 ms showed 2 or 3. Silence tells those apart, since seven good links are never all quiet for two frames.
 
-**Firm goes by the best round trip that a link has ever had**, so no spike or queue can cause it. A liar can be the only near juror and stop
+**Firm goes by a round trip that can't rise while the line is doubtful**, so no spike or queue can cause it. The least that it had ever been was
+too low on `jitter`: now and then a seat took one link for near, and stalled 0.45%. A liar can be the only near juror and stop
 answering, so a seat still turns firm if it keeps waiting, but only on a line with no gaps. Without that last condition the clumpy seat turned firm
 in the first seconds, and had up to 8 frames undone in 3 races of 16.
 
@@ -44,6 +45,9 @@ one, gave everyone 12 frames, and so held up every drop.
 A route that grows longer for good had the seat suspended before three seconds of gaps had passed. So acknowledgements that stay late for the
 allowance, while datagrams keep coming, earn the delay at once.
 
+With no patience at all for a firm seat, the p99 of `jitter` rose from 0.14 to 0.24%: a juror that gave up on a very late input then had to wait
+for another's word. So it gets 4 frames more, not 12, and only where a drop stalls everyone anyway.
+
 We took out the put-offs for a hovering stream, and then put back a bound on them: a stream that begins to be lacked more than twice a second gets
 4 frames more. We have no race that needs it. It is there because a liar can hover on purpose, and each crossing costs every juror a signature.
 
@@ -65,6 +69,23 @@ out believed. So on such a line its own input needs an acknowledgement too.
 No rule closes the rest. A juror that has an input settles it at once, and may be the only one that has. Two seats whose
 way out fails together go on acknowledging each other, and across the world they can't know for a round trip. So a seat can still have frames
 undone if another's line fails in the same frame as its own, until it hears that it has been named.
+
+## Where it stands
+
+Median / worst of 32 races on fresh seeds (`skidline sim FILE --races 32 --seed 7700 --set game.display_hz=60`). Nothing was undone in any of them.
+
+| | `out` | worst stall | bystanders' stall | the poor seat's lag | suspensions |
+|---|---|---|---|---|---|
+| `poor-wifi` | 1.1 / 2.3% | 1.4 / 3.3% | 0.14 / 0.48% | 12 / 16 | 0 |
+| `poor-wifi-world` | 0.7 / 2.3% | 3.9 / 11.5% | 0.78 / 1.23% | 17 / 17 | 0 |
+| `blips-world` | 2.7 / 3.0% | | 1.18 / 1.85% | | 0 |
+| `loner` | 0 | 0.33 / 1.74% | | 14 / 14 | 0 |
+| `home` | 5.9%, from its transfers | 0.39 / 2.8% | 0.11 / 1.37%, and a median freeze of 50 ms | 7 / 12 | 41 |
+| `wifi` | 0.8 / 2.6% | 0.70 / 2.5% | 0.08 / 0.62% | 7 / 13 | 6 |
+
+Across the world the poor seat stalls twice for a long spike: once for the spike, and then for about 9 refreshes because it was dropped. It is then no
+juror, and must wait for another's verdict on everyone, at their deadline of 12 frames. That is the next thing to cure. `ambush-world` is far from its aim of
+2.5%, at about 8%: a liar that returns only to drop out declares no delay, so each of its drops stalls everyone.
 
 ## Recorded cellular links
 
