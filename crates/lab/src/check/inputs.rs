@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat};
+use skidline_sync::{Change, FRAMES_PER_SECOND, Frame, Seat, Why};
 
 use super::Found;
 use crate::evidence::{Evidence, Life, Moment, SECOND, Settled, TWO_SECONDS, Us};
@@ -120,7 +120,12 @@ fn loses_nothing_while_calm(race: &Evidence, seat: Seat, found: &mut Found) {
         time.shown_by_most(it.start) - guessed..=time.signed.at(it.end + CAUGHT_UP).max(Frame(0))
     };
     let at_risk = Vec::from_iter(troubles.iter().map(at_risk));
-    let is_unexplained = |frame: &Frame| !at_risk.iter().any(|frames| frames.contains(frame));
+    // Such a removal comes a checkpoint or two after its cause, and its grounds are checked apart.
+    let diverged = race.rulings.about(seat).find(|it| it.why == Some(Why::Divergent));
+    let is_unexplained = |frame: &Frame| {
+        !at_risk.iter().any(|frames| frames.contains(frame))
+            && diverged.is_none_or(|it| it.frame != *frame)
+    };
     let put_out = race.rulings.about(seat).filter(|ruling| ruling.kind != Change::Readmit);
     // One that is already out may be so again, or be removed.
     let was_racing =
@@ -274,7 +279,13 @@ fn equivocation_voids(race: &Evidence, last: Frame, found: &mut Found) {
     };
     let split = race.history.split;
     if split <= last {
-        let witnesses = witnesses(time.shown.time_of(split));
+        let at = time.shown.time_of(split);
+        // Two seats that hear only each other have the proof too, and race on until a quorum has it.
+        let apart = time.throughout(at..at + PROVED, |it| it.unhindered).filter(|it| {
+            split + TWO_SECONDS / 2 < last
+                && !race.rulings.out_during(it, split - TWO_SECONDS, split + TWO_SECONDS)
+        });
+        let witnesses = witnesses(at) | apart;
         let lines = race.history.at(split).iter().filter(|line| witnesses.contains(line.seat));
         let mut sides = lines.map(|line| line.inputs);
         if sides.next().is_some_and(|a| sides.any(|b| a != b)) {
