@@ -218,9 +218,9 @@ fn promise_2_at_most_two_shown_frames_are_undone_for_a_seat_with_a_juror_near_it
         let race = race.with_keys(&format!("network.delay_ms = [[{ms}]]"));
         race.insert(3, 305, ran_on.collect()).verdict().to_string().contains("were then undone")
     };
-    assert!(flagged(3, "", 50) && !flagged(2, "", 50));
-    assert!(!flagged(30, "", 51), "it has nobody near");
-    assert!(!flagged(30, &lie("black_hole", 1.0), 50), "a juror lied");
+    assert!(flagged(3, "", 47) && !flagged(2, "", 47));
+    assert!(!flagged(30, "", 48), "with 3 ms to send, it has nobody near");
+    assert!(!flagged(30, &lie("black_hole", 1.0), 47), "a juror lied");
 }
 
 #[test]
@@ -522,6 +522,19 @@ fn promise_3_a_fork_between_two_seats_voids_the_race_though_no_quorum_heard_them
         format!("{}\nkind='cut', seats=[2,3,4,5], at_s=10.0, for_s=1.0", lie("equivocate", 10.0));
     let race = Fixture::new(&faults, &[]).edit(0, settled_input(600, 7, flip));
     breaks(race, "frame 600: steady seats settled different inputs");
+}
+
+#[test]
+fn promise_1_a_liar_that_has_not_forked_is_no_ground_for_calling_a_seat_divergent() {
+    let faults =
+        format!("{}\nkind='pause', seats=[3], at_s=5.0, for_s=11.0", lie("equivocate", 39.0));
+    let race = Fixture::new(&faults, &[(3, 306, None)]).edit_all(|entry| match entry {
+        Entry::Ruling(it) if it.kind == Change::Remove => {
+            it.why = Some(skidline_sync::Why::Divergent)
+        }
+        _ => {}
+    });
+    breaks(race, "was removed as divergent, though its game was sound");
 }
 
 #[test]

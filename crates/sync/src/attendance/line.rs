@@ -66,6 +66,7 @@ pub struct Line {
     is_firm: bool,
     overdue: Seats,
     is_doubtful: bool,
+    is_tight: bool,
 }
 
 fn whole_frames(span: Duration) -> i32 {
@@ -98,6 +99,11 @@ impl Line {
         self.is_doubtful
     }
 
+    /// Whether its nearest juror's word comes so near the last moment that it can't wait for a report.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
     pub fn handle_beat(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
         self.beat = self.beat.next();
         let is_new_second = self.beat.is_every(FRAMES_PER_SECOND as u32);
@@ -117,6 +123,8 @@ impl Line {
         // Trust is no answer to a poor line: that is just where it would be undone.
         let is_far = usual.first().is_some_and(|&it| it > self.allowance + self.extra_delay);
         self.is_firm = is_far || self.keeps_waiting() && !self.is_rough();
+        let is_tight = usual.first().is_some_and(|it| it + 1 >= self.allowance + self.extra_delay);
+        self.is_tight = is_tight && !self.is_firm && jurors.len() >= 2;
         let is_in_debt = roll.owed(me) >= BLAME;
         let amends = match () {
             () if self.common_gap() >= SPIKE => heard.to_drop_freely,
@@ -153,11 +161,15 @@ impl Line {
         };
         // Silence tells only of the way in. Trips tell of the way out too, but vary more.
         let silence = whole_frames(heard.silence);
-        self.gaps[0] = self.gaps[0].max(silence).max(excess - (SPIKE - 1)).max(roll.drops(me));
+        // A few jittery links can all be quiet for a clump's length by chance.
+        let chance = if jurors.len() < 4 { SPIKE / 2 } else { 0 };
+        let gap = silence.max(excess - (SPIKE - 1)) - chance;
+        self.gaps[0] = self.gaps[0].max(gap).max(roll.drops(me));
         self.held_up = if excess >= SPIKE && silence == 0 { self.held_up + 1 } else { 0 };
         // A liar's word is no use if its marks say otherwise.
         let trip = (jurors - heard.lacking).iter().filter_map(|juror| heard.trips[juror]).min();
-        if excess <= 0 && (heard.is_stalled || trip > Some(self.allowance + self.extra_delay)) {
+        let is_slow = heard.is_stalled || trip > Some(self.allowance + self.extra_delay);
+        if excess <= 0 && is_slow {
             self.waits = (self.waits + WAIT + 1).min(2 * WAIT * WAIT);
         }
     }

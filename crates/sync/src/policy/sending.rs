@@ -44,7 +44,8 @@ pub fn demand(facts: &Facts) -> Demand {
     Demand {
         awaited: awaited(facts, resumable),
         urgent: overdue(facts, 1) | lacked | resumable,
-        late: overdue(facts, STALLED),
+        late: overdue(facts, STALLED)
+            | Seats::from(facts.me).filter(|_| facts.attendance.line().is_tight()),
     }
 }
 
