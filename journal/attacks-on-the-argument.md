@@ -5,11 +5,15 @@ an assumption that the code doesn't keep. No step of the agreement's own reasoni
 to hold it" or "nobody gives up", and the code has an exception. The searches and the model check had missed them all: the first needs liars that time four messages to
 within 90 ms, and the rest lie in code that the model leaves out.
 
-The tests are in `crates/sync/src/node/tests/argument.rs` unless the table says otherwise. Each failed before its mend.
+The first four are mended. Their tests are in `crates/sync/src/node/tests/argument.rs` and `crates/lab/tests/liars/seams.rs`, and each failed before its mend.
+
+**The last three are open.** Their mends and tests are in `0448547`, and were taken out again. With 3, 5 and 6 together, the kept race `flood-crawl-three` crawled on until the simulator's time limit, and with 3 alone, or 5 and 6,
+it did not. That race is near the edge in any case: with none of the mends it broke a promise on 3 of 24 other seeds. Flooded peers that are struck and resumed settle a frame now and then, and so never
+give up. That needs a rule of its own, and then these three can go back in. The test of 7 was not run without its mend.
 
 ## What broke
 
-| | step | what three keys did | shown by | the rule now |
+| | step | what three keys did | shown by | the mend |
 |---|---|---|---|---|
 | 1 | *A decision stays* | **Two valid results**, on links of 200 ms with no loss | five whole nodes and a script | A member that reports a longer log doubts, whether or not it has a vote |
 | 2 | *The finish is not put off* | **No result** | `queue-at-the-finish`: 2 of 2 races, and now 0 of 3 | Once the race is over, a record goes before an admission |

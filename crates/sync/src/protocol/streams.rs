@@ -47,11 +47,12 @@ impl Streams {
         self.get(seat, term)?.cell(frame)
     }
 
-    /// Asks for `term` of `seat`, which is needed from `frame` on.
+    /// Asks for `term` of `seat`, which is needed from `frame` on. A stream that begins there has a
+    /// few frames before it, so that its first run is long enough.
     pub fn follow(&mut self, seat: Seat, term: Term, frame: Frame) {
         self.followed[seat] = term;
         if let Some(stream) = self.get_mut(seat, term) {
-            stream.need_from(frame);
+            stream.skip_to(frame - MIN_RUN);
         }
     }
 
