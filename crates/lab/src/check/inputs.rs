@@ -144,7 +144,9 @@ fn keeps_the_fixed_delay(race: &Evidence, seat: Seat, found: &mut Found) {
     // Nobody is calm in the lobby, where only a fault is a reason.
     let troubles = time.when(|it| {
         let has_begun = time.shown.at(it.during.start) >= Frame(0);
-        (it.struck | it.upset).contains(seat) || has_begun && !it.calm.contains(seat)
+        // If all of its links are slow, it can't tell that the fault is not its own.
+        let is_alone = (race.seats.without(seat) - it.struck).is_empty();
+        is_alone || (it.struck | it.upset).contains(seat) || has_begun && !it.calm.contains(seat)
     });
     let is_longer = |line: &&Line| matches!(line.entry, Entry::Delay { frames } if frames > fixed);
     for life in race.all_lives().filter(|life| life.seat == seat && time.is_wired(seat)) {

@@ -184,6 +184,15 @@ impl<'a> Stretch<'a> {
             && !self.returns.iter().any(told_by_then)
     }
 
+    /// Whether it settled `line` before it heard that it had been struck, and at once resumed, in an earlier frame.
+    fn was_struck_unawares(&self, line: &Settled, rulings: &Rulings) -> bool {
+        self.returns.iter().any(|&(back, at)| {
+            back <= line.frame
+                && self.lines[..at].last().is_some_and(|it| it.frame >= line.frame)
+                && rulings.about(line.seat).any(|it| it.kind == Change::Suspend && it.frame == back)
+        })
+    }
+
     /// The seats whose inputs it left out from `frame` on, until their suspension or its own end.
     fn gave_up_on(&self, seats: Seats, frame: Frame) -> Seats {
         let later = &self.lines[self.lines.partition_point(|it| it.frame <= frame)..];
@@ -236,7 +245,9 @@ fn find_strays(
         let frame = lines[0].1.frame;
         let lines: Vec<_> = lines.iter().filter(|(at, _)| stretches[*at].strayed > frame).collect();
         let was_out = |at: usize, line: &Settled| {
-            dropped_out(line) || stretches[at].was_watching(line, rulings)
+            dropped_out(line)
+                || stretches[at].was_watching(line, rulings)
+                || stretches[at].was_struck_unawares(line, rulings)
         };
         let may_stray = |at: usize, line: &Settled| {
             stretches[at].ends_soon_after(frame) && (was_out(at, line) || too_late(line))
