@@ -22,7 +22,7 @@ more than 25 ms out.
 - **That the median is enough.** On `scenarios/more/asymmetric.toml` each region sees one other ahead and one behind, so
   the median is its own clock wherever that is. The regions stayed as they happened to start, and in 12 of 24 races the
   median lag was over 6.5. Adding a pull toward the mean cured it: 0 of 24, and p99 stall from 1.48% to 0.03%. Liars can
-  move a mean, so the pull is capped at 0.2% of a frame in each beat.
+  move a mean, so the pull is capped at 0.15% of a frame in each beat.
 - **That a jump to the median is safe.** After a freeze only some seats have been heard again, and three liars were the
   median of those (`liars.md`).
 - **That a returning peer's clock is good enough to name its frame.** It is set by the slowest stream at first, and was

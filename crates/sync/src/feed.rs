@@ -89,6 +89,8 @@ pub(crate) enum News {
     Loaded(bool),
     /// The screen has stopped for want of a new frame.
     Stalled,
+    /// That was in a game with one thread, whose beats may be taken a refresh too early.
+    Early,
 }
 
 /// The controls, and when the game read them.

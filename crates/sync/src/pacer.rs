@@ -80,6 +80,11 @@ impl Pacer {
         self.cadence.handle_refresh(self.to_session_time(at), period);
     }
 
+    /// Takes a sign that its beats are taken too early.
+    pub fn handle_early(&mut self) {
+        self.cadence.lean_late();
+    }
+
     /// Clocks stand still at different frames, as a liar feeds them, and three liars could then keep
     /// the late ones from ever seeing a majority ahead. A strike gives them all one frame to go on from.
     pub fn handle_ruling(&mut self, ruling: &Ruling) {

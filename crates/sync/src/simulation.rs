@@ -160,7 +160,10 @@ impl<G: Game> Simulation<G> {
             let (head, last) = (self.timeline.head(), self.timeline.is_over());
             self.showing = self.screen.show(now, target, head, last);
         }
-        self.news.extend((self.showing == Showing::Starved).then_some(News::Stalled));
+        if self.showing == Showing::Starved {
+            self.news.push(News::Stalled);
+            self.news.extend(self.screen.has_one_thread().then_some(News::Early));
+        }
         if matches!(self.status(), Status::Racing | Status::Stalled | Status::Rejoining) {
             self.screen.count(now, self.showing);
         }

@@ -131,7 +131,7 @@ impl Line {
             () if is_in_debt && self.has_spiked() => heard.to_drop_freely,
             () if self.is_rough() && self.keeps_waiting() && !is_far => SPIKE,
             () if self.is_rough() && is_in_debt => heard.to_drop_freely.min(SPIKE),
-            () => 0,
+            () => self.for_clumps(),
         };
         self.amends = if self.is_rough() || is_in_debt { self.amends.max(amends) } else { 0 };
         // It is taken at once, and given back too slowly to feel.
@@ -215,11 +215,22 @@ impl Line {
         for_spikes.max(self.amends).min(2 * SPIKE)
     }
 
+    /// Far screens absorb clumps with a longer cushion and charge nothing, so this seat pays for them unasked.
+    fn for_clumps(&self) -> i32 {
+        let (gap, far) = (self.common_gap(), self.ways().into_iter().nth_back(1).unwrap_or(0));
+        if gap >= SPIKE / 2 && far + gap > self.allowance { gap } else { 0 }
+    }
+
+    /// The usual one-way time of each link, shortest first.
+    fn ways(&self) -> Vec<i32> {
+        let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
+        sorted(self.round_trips.0.into_iter().flatten().map(one_way))
+    }
+
     /// What brings it within half of the allowance, if it is beyond all of that from everyone. A seat that
     /// `is_a_burden` also goes by the middle one of the others, if that is well beyond.
     fn for_distance(&self, is_a_burden: bool) -> i32 {
-        let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
-        let ways = sorted(self.round_trips.0.into_iter().flatten().map(one_way));
+        let ways = self.ways();
         let nearest = ways.first().filter(|&&it| it > self.allowance);
         let middle = ways.get(ways.len() / 2).filter(|&&it| is_a_burden && it > self.allowance + 1);
         nearest.max(middle).map_or(0, |way| way - self.allowance / 2)

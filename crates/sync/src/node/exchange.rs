@@ -46,6 +46,7 @@ impl Node {
                 News::Finished(finish) => self.simulation.handle_finish(finish),
                 News::Loaded(success) => self.finish_loading(success),
                 News::Stalled => stalled = true,
+                News::Early => self.pacer.handle_early(),
             }
         }
         if settled > self.simulation.settled() {

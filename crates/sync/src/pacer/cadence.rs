@@ -20,6 +20,8 @@ pub struct Cadence {
     /// No beat has been taken since that refresh.
     fresh: bool,
     beaten: Time,
+    /// The next beat goes to the later of two refreshes that are about as near.
+    leans_late: bool,
 }
 
 impl Cadence {
@@ -28,7 +30,13 @@ impl Cadence {
     }
 
     pub fn handle_beat(&mut self, now: Time) {
-        (self.fresh, self.beaten) = (false, now);
+        (self.fresh, self.beaten, self.leans_late) = (false, now, false);
+    }
+
+    /// With one thread, the others' clocks are known only to half a frame, so a beat often lies halfway
+    /// between two refreshes. A stall shows that the earlier is the wrong one.
+    pub fn lean_late(&mut self) {
+        self.leans_late = true;
     }
 
     /// Whether the game is refreshing. In a hitch it isn't, and beats come on time.
@@ -63,7 +71,7 @@ impl Cadence {
     /// The first refresh at which `beat` may be taken, and the time after which it waits for none.
     fn window(&self, beat: Time, period: Duration) -> (Time, Time) {
         let half = period.min(FRAME) / 2;
-        let in_cadence = self.beaten + FRAME - 2 * HYSTERESIS;
+        let in_cadence = if self.leans_late { beat } else { self.beaten + FRAME - 2 * HYSTERESIS };
         let first = in_cadence.clamp(beat - half - HYSTERESIS, beat - half + HYSTERESIS);
         (first, beat + half + HYSTERESIS + LOOK.0)
     }

@@ -14,9 +14,8 @@ use crate::{Frame, PerSeat, Seat, Seats, Time};
 const GAIN: i64 = 48;
 /// The most that one beat is stretched or shortened.
 const MAX_SLEW: Micros = Micros(400);
-/// The most that the mean adds to that: 0.2% of a frame. With one thread the median often lies
-/// halfway between two refreshes, and this must outweigh the cadence's hysteresis to choose one.
-const MAX_NUDGE: Micros = Micros(34);
+/// The most that the mean adds to that: 0.15% of a frame.
+const MAX_NUDGE: Micros = Micros(25);
 /// Uneven routes can make an honest seat look this far ahead or behind.
 const PLAUSIBLE: Micros = Micros(90_000);
 /// A gap wider than this is jumped. It shows as a stall or a skip.

@@ -85,11 +85,12 @@ impl Cushion {
             let far = LARGEST + if self.wanted > LARGEST + spread { 0 } else { STICKY };
             // A peer on a display sends a whole frame later or earlier from time to time. But the first
             // few samples, of streams that are only just starting, must not stick.
-            let sticks = self.is_tight && waits.len() == SAMPLES;
+            let is_full = waits.len() == SAMPLES;
+            let sticks = self.is_tight && is_full;
             self.is_tight = long > -(ample + if sticks { 5 * STICKY } else { 0 });
             let half = FRAME.as_micros() as i64 / 2;
             self.wanted = match () {
-                () if usual > far || self.keeps_passing(far + half) => {
+                () if usual > far || is_full && self.keeps_passing(far + half) => {
                     waits[waits.len() * 19 / 20].clamp(LARGEST, FARTHEST) + spread
                 }
                 () if usual > small => long.min(LARGEST) + spread,

@@ -45,7 +45,7 @@ pub fn whole_frames(span: Duration) -> u32 {
 
 #[derive(Debug)]
 pub struct Display {
-    one_thread: bool,
+    pub one_thread: bool,
     /// When the game last came, and how much later than usual that was.
     refreshed: Option<Time>,
     late: f64,

@@ -51,6 +51,10 @@ impl Screen {
         self.display.as_ref().map(Display::frames_per_refresh)
     }
 
+    pub fn has_one_thread(&self) -> bool {
+        self.display.as_ref().is_some_and(|it| it.one_thread)
+    }
+
     pub fn shown(&self) -> Frame {
         self.shown
     }
