@@ -8,7 +8,7 @@ use crate::trace::Entry;
 
 /// A seat this near the finish may have been given frames beyond it, before its game knew where that is.
 const FINISHING: i32 = 60;
-/// The longest round trip to a juror that a seat must wait for.
+/// The longest round trip to a juror that a seat must wait for, with the usual delay and rollback or more.
 const NEAR: Us = SECOND / 10;
 
 pub fn check(race: &Evidence, found: &mut Found) {
@@ -20,6 +20,8 @@ pub fn check(race: &Evidence, found: &mut Found) {
 fn little_is_undone(race: &Evidence, seat: Seat, found: &mut Found) {
     let Some(lines) = &race.timeliness.lines else { return };
     let most = usize::from(race.config.max_rollback).max(2);
+    let allowance = i32::from(race.config.input_delay) + i32::from(race.config.max_rollback);
+    let near = NEAR * Us::from(allowance.min(8) - 2) / 6;
     for undone in race.undone(seat).filter(|it| it.shown > most) {
         let jurors =
             race.history.state(undone.from - 1).map_or(Seats::NONE, |it| it.inputs.present());
@@ -33,7 +35,7 @@ fn little_is_undone(race: &Evidence, seat: Seat, found: &mut Found) {
         if jurors.contains(seat)
             && !may_be_misled
             && !fell_together
-            && !(jurors & lines.neighbours(seat, NEAR)).is_empty()
+            && !(jurors & lines.neighbours(seat, near)).is_empty()
         {
             let what = format_args!("showed {} frames that were then undone", undone.shown);
             found.add(seat, undone.from, what);

@@ -35,6 +35,11 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
     }
 }
 
+/// Whether a ruling is on its way, however slowly. A round that too few take part in never ends.
+pub fn is_fruitful(facts: &Facts) -> bool {
+    facts.agreement().is_promising() && facts.now - facts.agreement().entered() < WINDOW_SLACK
+}
+
 /// Whether a leaver that the log has not removed may go all the same, and count as a crash.
 ///
 /// It counts on no other leaver, so any number may do so at once.

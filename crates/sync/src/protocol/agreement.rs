@@ -107,6 +107,10 @@ impl<V: Clone + Eq, S: Clone> Agreement<V, S> {
         self.round
     }
 
+    pub fn entered(&self) -> Time {
+        self.entered
+    }
+
     pub fn leader(&self) -> Option<Seat> {
         let round = Some(self.round).filter(|&round| round >= LEADERLESS)?;
         let turn = (round - 1).wrapping_add(self.rotation) as usize;
