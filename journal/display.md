@@ -72,6 +72,11 @@ Nothing runs between refreshes and datagrams have no time of arrival, so a peer 
   nearest refresh has no such bias.
 - With a cushion like that of two threads, `edge` had 0.16 / 4.25 in 100 races: a seat whose clock was off chose a lag of 7 when it
   needed 8. Such a game may have a lag of 8 on every seat, so where the margin is small it now always does: 0.03 / 0.20.
+- That 0.20 was luck: in 400 races on another seed the p99 was 1.12. Two peers that see each other only at refreshes measure their gap in steps of half a
+  frame, so a clock often settles exactly between two refreshes, and the hysteresis keeps whichever it had. A seat could stay 13 ms early for half a race, and
+  stall whenever a far peer was 3 ms late. Letting the mean of the gaps break the tie gave 0.53, but a liar can move the mean. A stall is better evidence,
+  and costs nothing: after one, the next beat goes to the later of two refreshes that are about as near. The same 400 races have 0.03 / 0.20
+  (`skidline sim scenarios/edge.toml --races 400 --seed 5 --set game.display_hz=60 --set game.one_thread=true`).
 
 ## What drawn networks found
 

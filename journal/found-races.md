@@ -95,12 +95,15 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | none kept | which streams are asked for, and urgently | `a_suspended_seats_stream_is_asked_for`, `a_stream_that_this_peer_has_just_lacked` |
 | none kept | no vouching for a seat that has left, no complaint after the end | `a_seat_that_has_said_it_is_leaving`, `a_complaint_after_the_end` |
 | none kept | counting the liars among no members overflowed, which a release build hid | `a_race_that_everyone_has_left` |
+| `leaver-counts-on-hearsay` | a leaver counts only those that it hears itself | `a_leaver_does_not_count_on_a_seat` |
+| `restarted-and-heard-by-one` | dating a presence by the others' reports | `a_seat_whose_clock_is_behind_dates` |
+| `two-of-five-claim-a-longer-log` | taking any minority for liars | `the_reports_of_removed_seats_count` |
 | `heard-by-its-backlog` | a relayed backlog is no sign of life | `a_seat_whose_old_inputs_are_passed_on` |
 | none: the audit missed them | complaining of a missing halt, overdue records, `differed` across a readmission | `a_seat_whose_halt_is_missing`, `a_record_waits_for_a_strike_only`, `dropping_out_and_coming_back` |
 
-`clocks-drawn-on-by-extra-delays` and `every-juror-leaves` have no direct test yet. Nor has one been named for `crossed-the-line-in-a-stall`,
-`flooded-to-the-end`, `forked-and-deaf-for-good`, `leaver-counts-on-hearsay`, `leaver-counts-on-silent-voters`, `paused-through-a-standstill`,
-`quit-while-deaf-and-suspended`, `removed-a-checkpoint-after-the-glitch`, `restarted-and-heard-by-one`, `watcher-left-out-of-a-cut` or
+`clocks-drawn-on-by-extra-delays` and `every-juror-leaves` have no direct test yet. Nor has one been named for `round-that-never-ends`,
+`flooded-to-the-end`, `leaver-counts-on-silent-voters`, `paused-through-a-standstill`,
+`quit-while-deaf-and-suspended`, `watcher-left-out-of-a-cut` or
 `woken-seat-never-catches-up`.
 
 ## Bugs that can't
@@ -116,4 +119,4 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `forgotten-votes` | Silence convicts nobody. States are compared in marks. |
 | `foregone-but-undone`, `foregone-for-seven-seconds`, `foregone-by-a-false-seal`, `foregone-with-a-seat-to-come` | There is no shortcut past a ruling. |
 | `undone-just-after-the-finish` | Not mended: the seat still reloads for nothing. The checker allows that, but no wrong frame. |
-| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up`, `outage-longer-than-the-window`, `spike-longer-than-the-window`, `resumed-after-going-back` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |
+| `quit-with-no-process`, `quit-in-a-long-lobby`, `start-held-up`, `start-heard-by-the-cut-off`, `killed-before-the-others-start`, `outage-into-a-pause`, `outnumbered-among-four`, `far-and-serving-a-penalty`, `equivocation-over-in-the-lobby`, `foregone-and-killed`, `foregone-and-left`, `foregone-and-repaired`, `watcher-resumed-in-the-past`, `cut-just-after-the-last-frame`, `outnumbered-at-a-finish-with-no-result`, `removal-dated-back`, `two-hitches-in-one`, `all-may-have-strayed`, `named-before-its-removal-is-recorded`, `flood-until-a-steady-seat-gives-up`, `outage-longer-than-the-window`, `spike-longer-than-the-window`, `resumed-after-going-back`, `crossed-the-line-in-a-stall`, `forked-and-deaf-for-good`, `removed-a-checkpoint-after-the-glitch`, `verdicts-forked-among-three`, `struck-and-at-once-resumed` | The library was right, and the checker or a liar was wrong. These have no direct test of the library. |

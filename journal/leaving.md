@@ -27,6 +27,10 @@ what would remain. Leavers are taken one at a time, so each removal leaves a quo
 it still a member (`policy/ending.rs::may_go`). The last covers a leaver that is suspended or past the last frame. It counts on no other leaver, so any
 number can go by it together. The price is that three who leave at the finish all stay where one would do.
 
+The search then found two leavers that went too soon. One counted three liars that never vote as spare voters, and went while its own removal was still being
+voted on, which left four of eight. So it now stays while a ruling is due: its removal, or the finish once no window is open. The other counted a seat that had crashed half a
+second before, of which it still had word from others. So it counts only those that it hears itself.
+
 ## What lost
 
 These were rejected on paper, each by a race that it loses.

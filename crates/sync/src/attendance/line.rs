@@ -168,14 +168,7 @@ impl Line {
         self.held_up = if excess >= SPIKE && silence == 0 { self.held_up + 1 } else { 0 };
         // A liar's word is no use if its marks say otherwise.
         let trip = (jurors - heard.lacking).iter().filter_map(|juror| heard.trips[juror]).min();
-        // With a near juror that answers as usual, a stall now and then is better than frames that may be undone.
-        let is_prompt = |juror| {
-            let usual = self.usual_trip(juror).filter(|&it| it <= self.allowance);
-            usual.zip(heard.trips[juror]).is_some_and(|(usual, trip)| trip < usual + SPIKE)
-        };
-        let is_late = trip > Some(self.allowance + self.extra_delay);
-        let is_slow = heard.is_stalled && !is_late
-            || is_late && !(jurors - heard.lacking).iter().any(is_prompt);
+        let is_slow = heard.is_stalled || trip > Some(self.allowance + self.extra_delay);
         if excess <= 0 && is_slow {
             self.waits = (self.waits + WAIT + 1).min(2 * WAIT * WAIT);
         }

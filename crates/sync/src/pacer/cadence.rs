@@ -76,3 +76,6 @@ impl Cadence {
         (first, beat + half + HYSTERESIS + LOOK.0)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -152,3 +152,12 @@ fn a_juror_is_overdue_a_little_after_the_fourth_nearest_should_have_answered() {
     };
     assert_eq!([3, 4, 11].map(overdue), ["", "234567", "1234567"].map(seats));
 }
+
+#[test]
+fn clumps_bring_a_delay_only_where_they_make_inputs_late_for_far_seats() {
+    let delay = |far| {
+        let mut stand = Stand::new(&Config::default(), 2, far);
+        [2; 3].map(|frames| stand.spike(frames))[2]
+    };
+    assert_eq!([9, 15].map(delay), [0, 2]);
+}

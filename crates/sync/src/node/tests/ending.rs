@@ -92,6 +92,14 @@ fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_while_the_rest_need_it(
 }
 
 #[test]
+fn a_leaver_does_not_count_on_a_seat_that_only_others_hear() {
+    let mut rig = Rig::racing(100);
+    rig.node.leave();
+    rig.pass(ms(2000)).report("1234", |its| its.heard = Seats::ALL);
+    assert_eq!(rig.ending_in(0), None);
+}
+
+#[test]
 fn a_removed_leaver_stays_until_those_it_hears_have_the_ruling() {
     let is_needed = |lacking: u32| {
         let mut rig = Rig::racing(100);

@@ -221,6 +221,14 @@ fn a_seat_signs_its_presence_only_while_it_is_out_and_someone_does_not_hear_it()
 }
 
 #[test]
+fn a_seat_whose_clock_is_behind_dates_its_presence_by_the_others() {
+    let mut rig = Rig::without("0", 100);
+    rig.clock_at(-90).report("1234", |its| its.heard = Seats::ALL);
+    rig.report("567", |its| its.heard = seats("1"));
+    assert!(policy::signing::presence(&rig.node.facts()).unwrap().due >= Frame(100));
+}
+
+#[test]
 fn a_process_that_says_that_it_has_no_vote_yet_is_not_waited_for() {
     let mut rig = Rig::racing(100);
     let report = *rig.report("1234567", |_| {}).node.network.fresh_report(seat(7)).unwrap();

@@ -45,3 +45,10 @@ fn frames_that_keep_coming_late_now_and_then_get_a_larger_cushion() {
     let cases = [(3, 2, 60_000), (4, 1, 60_000), (4, 2, 60_000)];
     assert_eq!(cases.map(wanted), [SMALL.small, LARGEST, 60_000]);
 }
+
+#[test]
+fn a_few_late_frames_in_the_countdown_do_not_bring_the_farthest_cushion() {
+    let mut cushion = Cushion::default();
+    (0..90).for_each(|at| cushion.sample(if at % 10 == 1 { 90_000 } else { 0 }, SMALL));
+    assert_eq!(cushion.wanted, LARGEST);
+}
