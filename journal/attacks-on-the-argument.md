@@ -7,9 +7,10 @@ within 90 ms, and the rest lie in code that the model leaves out.
 
 The first four are mended. Their tests are in `crates/sync/src/node/tests/argument.rs` and `crates/lab/tests/liars/seams.rs`, and each failed before its mend.
 
-**The last three are open.** Their mends and tests are in `0448547`, and were taken out again. With 3, 5 and 6 together, the kept race `flood-crawl-three` crawled on until the simulator's time limit, and with 3 alone, or 5 and 6,
+**5 and 6 are open.** Their mends and tests are in `0448547`, and were taken out again. So was that of 7, until the search met it with no liar, in
+`window-at-the-finish-outlasts-patience`. With 3, 5 and 6 together, the kept race `flood-crawl-three` crawled on until the simulator's time limit, and with 3 alone, or 5 and 6,
 it did not. That race is near the edge in any case: with none of the mends it broke a promise on 3 of 24 other seeds. Flooded peers that are struck and resumed settle a frame now and then, and so never
-give up. That needs a rule of its own, and then these three can go back in. The test of 7 was not run without its mend.
+give up. That needs a rule of its own, and then those two can go back in.
 
 ## What broke
 

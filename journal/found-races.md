@@ -98,6 +98,8 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `leaver-counts-on-hearsay` | a leaver counts only those that it hears itself | `a_leaver_does_not_count_on_a_seat` |
 | `restarted-and-heard-by-one` | dating a presence by the others' reports | `a_seat_whose_clock_is_behind_dates` |
 | `two-of-five-claim-a-longer-log` | taking any minority for liars | `the_reports_of_removed_seats_count` |
+| `each-side-believes-the-others-certificate` | counting its own doubt | `a_peer_that_went_by_other_inputs` |
+| `window-at-the-finish-outlasts-patience` | a window's frames are progress | `the_frames_of_a_window_that_is_open` |
 | `heard-by-its-backlog` | a relayed backlog is no sign of life | `a_seat_whose_old_inputs_are_passed_on` |
 | none: the audit missed them | complaining of a missing halt, overdue records, `differed` across a readmission | `a_seat_whose_halt_is_missing`, `a_record_waits_for_a_strike_only`, `dropping_out_and_coming_back` |
 

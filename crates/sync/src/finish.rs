@@ -151,7 +151,8 @@ impl Finish {
             && std::mem::replace(&mut self.obstacle, obstacle) != obstacle
     }
 
-    /// A race that crawls may yet finish, and would then remove a peer that had given up.
+    /// Takes a settled frame, or one of a window at the finish. A race that crawls may yet finish, and
+    /// would then remove a peer that had given up.
     pub fn handle_settled(&mut self) {
         self.fruitless = Duration::ZERO;
     }

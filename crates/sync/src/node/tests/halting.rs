@@ -285,6 +285,18 @@ fn a_certificate_waits_longer_for_the_proof_of_a_fork_if_someone_has_voted_for_o
 }
 
 #[test]
+fn a_peer_that_went_by_other_inputs_than_a_certificate_counts_its_own_doubt() {
+    let believes = |is_forked| {
+        let mut rig = Rig::racing(130);
+        let own = rig.own(120);
+        let certified = if is_forked { Checkpoint { inputs: Bytes([1; _]), ..own } } else { own };
+        rig.report("1234567", |_| {}).vouch("123456", certified).node.believe_certificates();
+        rig.node.checkpoints.newest().is_some()
+    };
+    assert_eq!([false, true].map(believes), [true, false]);
+}
+
+#[test]
 fn a_suspended_leaver_is_unheard_only_while_the_rest_are_a_quorum_without_it() {
     let is_unheard = |rest| {
         let mut rig = Rig::without("7", 100);
