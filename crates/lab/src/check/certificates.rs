@@ -43,8 +43,8 @@ pub fn flaw(race: &Evidence, certified: &Certified, known_removed: Seats) -> Opt
     let unwritten = race.history.at(frame).is_empty() && race.all_lives().all(|l| l.end.is_none());
     // Where a liar split the history, the seats of each side can take the others for strays.
     let is_it = |entry: &Entry| matches!(entry, Entry::Settle { frame: at, hash: its, .. } if (*at, *its) == (frame, hash));
-    let on_a_side =
-        frame >= race.history.split && race.all_lives().any(|it| it.entries().any(is_it));
+    let on_a_side = frame >= race.history.split
+        && race.all_lives().any(|it| !race.liars.contains(it.seat) && it.entries().any(is_it));
     let vouched = unwritten || on_a_side || race.history.vouches_for(frame, &hash);
     (!vouched).then(|| format!("its hash {hash:?} is not the state that was settled"))
 }

@@ -4,11 +4,11 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use skidline_sync::{Change, Frame, Seat, Why};
+use skidline_sync::{Change, Frame, Seat, Seats, Why};
 
 use super::Found;
 use crate::evidence::{Evidence, Life, Moment, SECOND, Settled, TWO_SECONDS, Us};
-use crate::scenario::Lie;
+use crate::scenario::{FaultKind, Lie};
 use crate::trace::{Entry, Line, Outcome, Ruling};
 
 /// The time after a seat's trouble in which what that has cost is dropped or charged.
@@ -141,11 +141,14 @@ fn loses_nothing_while_calm(race: &Evidence, seat: Seat, found: &mut Found) {
 /// A seat on a good line takes no longer delay, whatever the others do, until something befalls it.
 fn keeps_the_fixed_delay(race: &Evidence, seat: Seat, found: &mut Found) {
     let (time, fixed) = (&race.timeliness, race.config.input_delay.into());
+    let slows = |kind| matches!(kind, FaultKind::Delay | FaultKind::Transfer | FaultKind::Cut);
+    let slowed: Seats =
+        time.faults.iter().filter(|it| slows(it.1.kind)).flat_map(|it| it.1.seats).collect();
     // Nobody is calm in the lobby, where only a fault is a reason.
     let troubles = time.when(|it| {
         let has_begun = time.shown.at(it.during.start) >= Frame(0);
         // If all of its links are slow, it can't tell that the fault is not its own.
-        let is_alone = (race.seats.without(seat) - it.struck).is_empty();
+        let is_alone = (race.seats.without(seat) - (it.struck & slowed)).is_empty();
         is_alone || (it.struck | it.upset).contains(seat) || has_begun && !it.calm.contains(seat)
     });
     let is_longer = |line: &&Line| matches!(line.entry, Entry::Delay { frames } if frames > fixed);

@@ -796,6 +796,15 @@ fn promise_3_no_lie_excuses_leaving_out_an_honest_input() {
 }
 
 #[test]
+fn promise_3_forked_verdicts_explain_only_what_comes_after_the_lie() {
+    let flagged = |frame| {
+        let race = Fixture::new(&lie("adversary", 5.0), &[]);
+        miscounts(voided(race.edit(1, settled_input(frame, 6, |_| None)), 7))
+    };
+    assert_eq!([100, LAST].map(flagged), [true, false]);
+}
+
+#[test]
 fn promise_4_an_outage_that_runs_on_into_a_fault_counts_toward_the_window() {
     let flagged_after = |faults: &str, frame, ms| {
         let race = Fixture::new(faults, &[(3, 306, None)]).with_outage(3, frame, ms);

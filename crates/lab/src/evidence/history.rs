@@ -34,8 +34,8 @@ pub struct Ending {
     pub last_frame: Frame,
     /// The state that the result names, if the race was finished.
     pub hash: Option<Hash>,
-    /// Whether the race is void, and a liar may have signed two verdicts on one input.
-    pub forked_verdicts: bool,
+    /// In a void race, the first frame on whose inputs a liar may have signed two verdicts.
+    pub forked_verdicts: Frame,
 }
 
 pub struct History<'a> {
@@ -70,7 +70,8 @@ impl<'a> History<'a> {
             lines.iter().any(|line| line.inputs.present() != lines[0].inputs.present())
         };
         let split = history.frames().find(|lines| {
-            !two_faced(lines, forkers).is_empty() || ending.forked_verdicts && counted_apart(lines)
+            !two_faced(lines, forkers).is_empty()
+                || lines[0].frame >= ending.forked_verdicts && counted_apart(lines)
         });
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history
