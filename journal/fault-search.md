@@ -220,4 +220,4 @@ fresh seeds of those scenarios, the broken races went from 3 of 24 to none, and 
 
 Two of the last five finds were one bug, which is mended: with no rollback allowed, a returning seat simulated only two or three frames in a
 refresh. No long run has been made since. Those that stayed flagged then all pass under [the new checker](checker.md) and [strikes](strikes.md), and are among the found races.
-[Found races](found-races.md) goes on from here.
+[The last searches](last-searches.md) go on from here.

@@ -100,13 +100,13 @@ Tests are under `crates/sync/src`, and are given by the first words of their nam
 | `two-of-five-claim-a-longer-log` | taking any minority for liars | `the_reports_of_removed_seats_count` |
 | `each-side-believes-the-others-certificate` | counting its own doubt | `a_peer_that_went_by_other_inputs` |
 | `window-at-the-finish-outlasts-patience` | a window's frames are progress | `the_frames_of_a_window_that_is_open` |
+| `woken-seat-never-catches-up`, which later led to this bug | counting complaints again when the quorum shrinks | `complaints_that_were_one_short` |
 | `heard-by-its-backlog` | a relayed backlog is no sign of life | `a_seat_whose_old_inputs_are_passed_on` |
 | none: the audit missed them | complaining of a missing halt, overdue records, `differed` across a readmission | `a_seat_whose_halt_is_missing`, `a_record_waits_for_a_strike_only`, `dropping_out_and_coming_back` |
 
 `clocks-drawn-on-by-extra-delays` and `every-juror-leaves` have no direct test yet. Nor has one been named for `round-that-never-ends`,
 `flooded-to-the-end`, `leaver-counts-on-silent-voters`, `paused-through-a-standstill`,
-`quit-while-deaf-and-suspended`, `watcher-left-out-of-a-cut` or
-`woken-seat-never-catches-up`.
+`quit-while-deaf-and-suspended` or `watcher-left-out-of-a-cut`.
 
 ## Bugs that can't
 

@@ -75,21 +75,28 @@ undone if another's line fails in the same frame as its own, until it hears that
 
 ## Where it stands
 
-Median / worst of 32 races on fresh seeds (`skidline sim FILE --races 32 --seed 7700 --set game.display_hz=60`). Nothing was undone in any of them.
+Median / p99 of 300 races on a fresh seed (`skidline sim FILE --races 300 --seed 8800 --set game.display_hz=60`). In one race of `home`, 5 frames were undone, and in the rest none.
 
-| | `out` | worst stall | bystanders' stall | the poor seat's lag | suspensions |
-|---|---|---|---|---|---|
-| `poor-wifi` | 1.1 / 2.3% | 1.4 / 3.3% | 0.14 / 0.48% | 12 / 16 | 0 |
-| `poor-wifi-world` | 0.7 / 2.3% | 3.9 / 11.5% | 0.78 / 1.23% | 17 / 17 | 0 |
-| `blips-world` | 2.7 / 3.0% | | 1.18 / 1.85% | | 0 |
-| `loner` | 0 | 0.33 / 1.74% | | 14 / 14 | 0 |
-| `home` | 5.9%, from its transfers | 0.39 / 2.8% | 0.11 / 1.37%, and a median freeze of 50 ms | 7 / 12 | 41 |
-| `wifi` | 0.8 / 2.6% | 0.70 / 2.5% | 0.08 / 0.62% | 7 / 13 | 6 |
+| | `out` | worst stall | bystanders' stall | the poor seat's lag |
+|---|---|---|---|---|
+| `poor-wifi` | 1.2 / 2.6% | 1.4 / 3.1% | 0.14 / 0.34% | 12 / 16 |
+| the same with a cap of 0, in 40 races | 2.4 / 4.3% | 2.1 / 3.7% | 0.53 / 0.95% | 7 / 8 |
+| `poor-wifi-world` | 0.75 / 2.2% | 4.0 / 7.8% | 0.81 / 1.33% | 17 / 17 |
+| `blips-world` | 2.75 / 3.0% | | 1.19 / 1.73% | |
+| `loner` | 0 | 0.31 / 1.37% | | 14 / 14 |
+| `home` | 5.9%, from its transfers | 0.45 / 2.0% | 0.14 / 1.34%, and a median freeze of 50 ms | 8 / 11 |
+| `wifi` | 0.6 / 2.0% | 0.60 / 2.1% | 0.06 / 0.75% | 7 / 8 |
+
+In one race of a hundred of `poor-wifi-world`, spikes happened to be few, so the poor seat took no delay, and far screens absorbed its clumps at a lag of 9. They did
+not stall, so it was never in debt. A seat whose clumps take it beyond the allowance of its far peers now takes that much delay unasked.
+
+A lag switch costs the others a fifth more than it did (1.13% against 0.94% at the median), since its owner no longer turns firm, and a drop no longer suspends it. Letting a seat come back
+from sitting out with all but one blame still owed took the p99 from 1.56 to 1.47%.
 
 Across the world the poor seat stalls twice for a long spike: once for the spike, and then for about 9 refreshes because it was dropped. It is then no
 juror, and must wait for another's verdict on everyone, at their deadline of 12 frames. Quick verdicts from near jurors on
 everyone did not help (4.55% against 4.42%, in 100 races). `ambush-world` is far from its aim of
-2.5%, at about 8%: a liar that returns only to drop out declares no delay, so each of its drops stalls everyone.
+2.5%, at 10.4% (100 races): a liar that returns only to drop out declares no delay, so each of its drops stalls everyone.
 
 ## Recorded cellular links
 

@@ -87,6 +87,12 @@ impl Consensus {
         None
     }
 
+    /// A naming that a removal has completed.
+    pub fn due_naming(&self) -> Option<Certificate<Complaint>> {
+        let lineup = self.log.outcome().is_none().then(|| self.log.lineup())?;
+        self.halts.due_naming(lineup.turn(), lineup.members(), lineup.quorum())
+    }
+
     /// Appends an entry that is known to be the next, and says what it has changed.
     pub fn handle_entry(&mut self, entry: Entry, now: Time) -> Option<Enacted> {
         let is_next = entry.body.height == self.log.height() && self.log.outcome().is_none();

@@ -100,8 +100,32 @@ impl<S: Clone> Halts<S> {
         members: Seats,
         quorum: usize,
     ) -> Option<Certificate<Complaint, S>> {
-        let complaints = &mut self.complaints[complaint.seat];
-        complaints[by] = Some((complaint.checkpoint, signature));
+        self.complaints[complaint.seat][by] = Some((complaint.checkpoint, signature));
+        self.naming(complaint, members, quorum)
+    }
+
+    /// A new naming that the complaints already held make, now that a quorum is smaller.
+    pub fn due_naming(
+        &self,
+        turn: Turn,
+        members: Seats,
+        quorum: usize,
+    ) -> Option<Certificate<Complaint, S>> {
+        let of = |seat| {
+            let held = self.complaints[seat].0.iter().flatten();
+            held.map(move |&(checkpoint, _)| Complaint { turn, checkpoint, seat })
+        };
+        let mut open = members.iter().flat_map(of).filter(|it| self.is_new_naming(it));
+        open.find_map(|complaint| self.naming(complaint, members, quorum))
+    }
+
+    fn naming(
+        &self,
+        complaint: Complaint,
+        members: Seats,
+        quorum: usize,
+    ) -> Option<Certificate<Complaint, S>> {
+        let complaints = &self.complaints[complaint.seat];
         let alike = members.iter().filter_map(|by| {
             let (_, signature) =
                 complaints[by].as_ref().filter(|it| it.0 == complaint.checkpoint)?;

@@ -23,6 +23,15 @@ fn a_complaint_waits_for_the_allowance_and_16_frames_and_a_crossing() {
 }
 
 #[test]
+fn complaints_that_were_one_short_name_a_seat_once_removals_shrink_the_quorum() {
+    let mut rig = Rig::racing(100);
+    rig.hear("1234", Message::Complaint, complaint(5, 0));
+    let mut is_stopped =
+        |gone| rig.rule(remove(gone, 44 + gone as i32)).node.facts().halts().is_stopped();
+    assert_eq!([6, 7].map(&mut is_stopped), [false, true]);
+}
+
+#[test]
 fn a_complaint_waits_until_this_peer_has_been_in_touch_for_two_thirds_of_a_second() {
     let accused = |beats| stuck(160).accuses(150, "12345", beats);
     assert_eq!([39, 40].map(accused), ["", "7"].map(seats));

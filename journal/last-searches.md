@@ -1,0 +1,44 @@
+# What the long searches still find, with strikes and extra delays
+
+The aim was nothing in 60,000 searched races, and nothing in 20,000 for each number of the adversary's keys. **That is missed.** These ran on sixteen separate machines, in
+batches on fresh seeds (`skidline search --races N --seed S`, with `--adversary --liars K` for the adversary).
+
+| | races at `c91fdf5` | flagged | races at `b545b08` | flagged | two results, a denied result or an honest key named | a timely seat removed |
+|---|--:|--:|--:|--:|--:|--:|
+| the search | 40,850 | 145 | 14,000 | 37 | | |
+| one key | 20,000 | 92 | 2,100 | 10 | 0 | 0 |
+| two keys | 20,250 | 18 | 3,600 | 1 | 0 | 0 |
+| three keys | 17,500 | 30 | 4,800 | 4 | 0 | 1 |
+
+Eleven more batches were ended before they were done, and are not counted. The two that we looked into had races in which a liar floods most downlinks, and those crawl for minutes in the simulator.
+The adversary breeds from its finds, so its flags come in families.
+
+The old checker flagged one race in 20,000. Most of the rise is from two new demands, which the library doesn't always meet. These are the 145 of the first search.
+
+| | what the checker says | what we saw in those that we traced |
+|--:|---|---|
+| 91 | more than 2 frames undone | The seat was firm, since its nearest juror measured just over 100 ms or its queue was full from the start. Or a juror acknowledged an input, and a strike came before its verdict. |
+| 23 | a good line took a longer delay | Mostly duels, in which nobody can tell whose line is slow. |
+| 11 | two seats settled different states | Undone frames again, of a seat that a bare quorum needed and so never suspended. It loaded a snapshot, or the race had no result. |
+| 9 | out for too long, or not removed in time | A rejoin that took 5.0 to 6.8 s where about 5 are allowed. The rest were not traced. |
+| 4 | no result, or no end | Two are mended, below. In the other two, glitches or liars on top of crashes seem to leave no sound quorum. |
+| 7 | others | A steady seat lost an input or was put out. One removal was a false alarm. |
+
+One race of each kind that we traced is in `data/open-races`, with its seed on the first line.
+
+## What they taught
+
+Each of these was a wrong assumption, and each has a race in `crates/lab/tests/faults/found`.
+
+- **"A round that is under way will end."** Time in an early round didn't count toward giving up, so with too few voters in touch a peer waited for ever. Only the first 10 s of a round are now free.
+- **"Doubters are other peers."** After a fork each side had a certificate, and each peer believed the *other* side's, since it didn't count its own dissent. The argument had counted it.
+- **"A complaint is counted when it comes."** Four complaints were one short among eight. Two removals then made four a quorum, but nobody complains twice, and the race stood still for good.
+- **"A minority is what a quorum can spare."** Among five those are two and one. Two liars told one peer that their logs were longer, and it stopped deciding frames.
+- **"Frames after the last are no progress."** A window of 19 s at the finish, after a long cut, outlasted the peers' patience with no liar at all.
+
+## What is still wrong
+
+- **Giving up is a private decision.** Three liars of seven withheld the quorum until one honest peer gave up, and then helped the rest to time it out (`three-of-seven-outwait-a-rival`, at `c91fdf5`). No
+  length of patience mends that. Either the log must not time out a seat that went during a standstill, or giving up must be agreed.
+- **Among three, a forking liar can have two certificates believed** until the void (`two-certificates-among-three`). We did not find out why neither side doubted.
+- **A firm seat races on trust for up to half a second.** Waiting instead for any juror that answers as usual changed almost none of the finds, and we took it out again: those seats were firm for their distance.
