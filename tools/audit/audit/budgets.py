@@ -1,6 +1,6 @@
 """What each seat is charged, and when it must sit out, worked out again from the blame in the marks."""
 
-BLAME, BUDGET, PROBATION, FORGIVEN_EVERY = 5, 30, 22, 150
+BLAME, BUDGET, PROBATION, FORGIVEN_EVERY = 5, 30, 25, 150
 PENALTIES = [90, 960, 3840]
 
 
