@@ -114,7 +114,8 @@ fn main() -> io::Result<()> {
         let original = code.replace('$', sound);
         let places: Vec<_> = source.match_indices(&original).collect();
         let ([(at, _)], Some(offset)) = (&places[..], code.find('$')) else {
-            println!("cargo::warning=the mutant {name} needs {original:?} once in {SOURCE}");
+            // A mutant that damages nothing would pass for one that no claim rests on.
+            println!("cargo::error=the mutant {name} needs {original:?} once in {SOURCE}");
             continue;
         };
         let either = format!("(if crate::is({name:?}) {{ {damaged} }} else {{ ");
