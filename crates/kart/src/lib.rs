@@ -29,6 +29,9 @@ pub use race::Race;
 pub use rules::{Rules, Skidline};
 pub use track::{Point, Pose, Track};
 
+/// The name of this build, for a roster.
+pub const BUILD: &str = concat!("karts ", env!("CARGO_PKG_VERSION"));
+
 /// The game's unit of length is a tenth of a millimetre.
 pub const METRE: i64 = 10_000;
 

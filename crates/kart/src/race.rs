@@ -45,11 +45,26 @@ impl Race {
     /// Every seat as things stand, leader first.
     pub fn standings(&self) -> Vec<Seat> {
         let mut seats: Vec<Seat> = Seats::first(self.karts.len()).iter().collect();
-        seats.sort_by_key(|seat| {
-            let kart = &self.karts[seat.index()];
-            (kart.finished.unwrap_or(Frame::NEVER), Reverse(kart.distance))
-        });
+        seats.sort_by_key(|&seat| self.merit(seat));
         seats
+    }
+
+    /// The seats that nothing parts from the one before them in the standings.
+    pub(crate) fn tied(&self) -> Seats {
+        let standings = self.standings();
+        let level = standings.windows(2).filter(|pair| self.merit(pair[0]) == self.merit(pair[1]));
+        level.map(|pair| pair[1]).collect()
+    }
+
+    fn merit(&self, seat: Seat) -> impl Ord + use<> {
+        let kart = &self.karts[seat.index()];
+        (kart.finished.unwrap_or(Frame::NEVER), Reverse(kart.distance))
+    }
+
+    /// Reads the payload of a result: for each seat, the frame in which it crossed the line, if it did.
+    pub fn times(payload: &[u8]) -> Vec<Option<Frame>> {
+        let frames = payload.as_chunks().0.iter().map(|&bytes| i32::from_le_bytes(bytes));
+        frames.map(|frame| (frame >= 0).then_some(Frame(frame))).collect()
     }
 
     /// Where `seat` stands, from 1, if it is in this race.

@@ -1,7 +1,7 @@
 //! The game as a session sees it: the start, a step, the finish, saving and loading.
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::{FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Seat};
+use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Seat};
 
 use crate::dice::Dice;
 use crate::{Controls, Kart, METRE, PACE, Race, Track, ballast, contact};
@@ -109,6 +109,10 @@ impl Game for Skidline {
         serde_json::to_string(&self.rules).expect("plain numbers always encode")
     }
 
+    fn build(&self) -> String {
+        crate::BUILD.into()
+    }
+
     fn start(&mut self) -> Race {
         let Rules { seats, state_bytes, seed, .. } = self.rules;
         let mut dice = Dice(!seed);
@@ -157,6 +161,13 @@ impl Game for Skidline {
 
     fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
         self.is_over(race).then(|| race.standings())
+    }
+
+    /// A dead heat is a draw. The payload has each kart's time: see [`Race::times`].
+    fn details(&self, race: &Race) -> Details {
+        let frame = |kart: &Kart| kart.finished.map_or(-1, |it| it.0);
+        let payload = race.karts.iter().flat_map(|kart| frame(kart).to_le_bytes()).collect();
+        Details { tied: race.tied(), teams: Vec::new(), payload }
     }
 
     fn standings(&self, race: &Race) -> Vec<Seat> {

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use skidline_sync::{Divergence, Frame, Hash, RaceResult, Roster, Statement};
+use skidline_sync::{Abandonment, Divergence, Frame, Hash, RaceResult, Roster, Statement};
 
 use crate::{FileError, unless_stuck};
 
@@ -14,7 +14,7 @@ pub(crate) const LOOKING: Duration = Duration::from_secs(1);
 
 /// The folder where one peer keeps the result and the replay of one race, and a note that it has begun.
 ///
-/// After a [`Divergence`] it also has `diverged-FRAME.own` and `diverged-FRAME.certified`.
+/// If the race broke off, it has a record of [`Abandonment`]. After a [`Divergence`] it also has `diverged-FRAME.own` and `diverged-FRAME.certified`.
 /// A disk that is slow, stuck, full or read-only never holds up the race: see [`Unsaved`](crate::Unsaved).
 #[derive(Clone, Debug)]
 pub struct DataFolder(PathBuf);
@@ -36,6 +36,11 @@ impl DataFolder {
         self.0.join("result.json")
     }
 
+    /// Where the record of abandonment is, if the race has broken off.
+    pub fn abandonment_path(&self) -> PathBuf {
+        self.0.join("abandonment.json")
+    }
+
     /// Where the [replay](skidline_sync::Replay) is, or will be.
     pub fn replay_path(&self) -> PathBuf {
         self.0.join("inputs.replay")
@@ -48,9 +53,12 @@ impl DataFolder {
 
     /// The result in the folder, unchecked, if the disk gives one within a second.
     pub fn read_result(&self) -> Option<RaceResult> {
-        let path = self.result_path();
-        let json = unless_stuck(LOOKING, move || read_plain_file(&path)).ok()?;
-        RaceResult::from_json(str::from_utf8(&json).ok()?).ok()
+        RaceResult::from_json(&read_soon(self.result_path())?).ok()
+    }
+
+    /// The same for the record of abandonment. Look for a result first, as that overrides it.
+    pub fn read_abandonment(&self) -> Option<Abandonment> {
+        Abandonment::from_json(&read_soon(self.abandonment_path())?).ok()
     }
 
     pub(crate) fn divergence_path(&self, frame: Frame, whose: &str) -> PathBuf {
@@ -75,11 +83,23 @@ impl DataFolder {
         self.sync()
     }
 
-    /// Stores the result so that a power cut leaves all of it or none, and on return all of it.
-    pub(crate) fn save_result(&self, json: &str) -> io::Result<()> {
-        let partial = self.0.join("result.json.partial");
+    /// Stores `record`, unless one of this race is there that reaches further. A process that
+    /// restarts into a race with no quorum knows less than the one before it.
+    pub(crate) fn save_abandonment(&self, record: &Abandonment, roster: &Roster) -> io::Result<()> {
+        let progress = |it: &Abandonment| it.verify(roster).ok().map(|it| it.progress());
+        let saved = read_plain_file(&self.abandonment_path()).unwrap_or_default();
+        let saved = Abandonment::from_json(&String::from_utf8_lossy(&saved)).ok();
+        match saved.as_ref().and_then(progress) > progress(record) {
+            true => self.sync(),
+            false => self.replace(&self.abandonment_path(), &record.to_json()),
+        }
+    }
+
+    /// Stores a file so that a power cut leaves all of it or none, and on return all of it.
+    pub(crate) fn replace(&self, path: &Path, json: &str) -> io::Result<()> {
+        let partial = path.with_extension("json.partial");
         self.write(&partial, json.as_bytes())?;
-        fs::rename(partial, self.result_path())?;
+        fs::rename(partial, path)?;
         self.sync()
     }
 
@@ -110,6 +130,10 @@ impl DataFolder {
         file.write_all(bytes)?;
         file.sync_all()
     }
+}
+
+fn read_soon(path: PathBuf) -> Option<String> {
+    String::from_utf8(unless_stuck(LOOKING, move || read_plain_file(&path)).ok()?).ok()
 }
 
 /// A device or a pipe in a file's place may have no end.

@@ -15,7 +15,7 @@ pub enum JoinError {
     /// The data folder has this race's verified result, saved by an earlier process.
     #[error("the race is over, and its result is in the data folder")]
     AlreadyOver(Box<Statement>),
-    /// The key or the settings are wrong.
+    /// The key or the settings are wrong, or the race is for another build.
     #[error(transparent)]
     Setup(#[from] SetupError),
     /// The socket, or the thread that reads it, can't be set up.

@@ -6,7 +6,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use skidline_sync::{Divergence, Ending, Frame, Roster, Status};
+use skidline_sync::{Abandonment, Divergence, Ending, Frame, Roster, Status};
 
 use crate::chore::Chore;
 use crate::data_folder::LOOKING;
@@ -24,6 +24,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Keeper {
     folder: DataFolder,
+    roster: Roster,
     note: PathBuf,
     /// The search for an earlier process's note, until the disk answers.
     looking: Option<Chore<bool>>,
@@ -31,6 +32,8 @@ pub(crate) struct Keeper {
     replay: Spool,
     /// The frame of the last divergence that was given to the disk.
     diverged: Option<Frame>,
+    /// The last record that was given to the disk.
+    abandonment: Option<Abandonment>,
     /// What the disk has yet to confirm, or has refused.
     savings: Vec<Saving>,
     ended_at: Option<Duration>,
@@ -54,11 +57,13 @@ impl Keeper {
         let look = move || its.make().map(|()| sought.exists());
         let mut keeper = Keeper {
             folder,
+            roster: roster.clone(),
             note,
             looking: Some(Chore::begin(look)),
             has_begun: false,
             replay: Spool::new(|| Ok(replay)),
             diverged: None,
+            abandonment: None,
             savings: Vec::new(),
             ended_at: None,
             clock: Duration::ZERO,
@@ -103,6 +108,24 @@ impl Keeper {
         }
     }
 
+    /// Call it at each tick: a newer record waits until the disk has answered for the last.
+    pub fn handle_abandonment(&mut self, record: &Abandonment) {
+        if self.abandonment.as_ref() == Some(record) || self.is_saving(DataFile::Abandonment) {
+            return;
+        }
+        self.savings.retain(|it| it.warning.file != DataFile::Abandonment);
+        let (record, roster) =
+            (self.abandonment.insert(record.clone()).clone(), self.roster.clone());
+        let path = self.folder.abandonment_path();
+        self.save(DataFile::Abandonment, path, move |it| it.save_abandonment(&record, &roster));
+    }
+
+    /// Whether `record` is on the disk, or a record is among the [`unsaved`](Self::unsaved).
+    pub fn has_dealt_with(&self, record: &Abandonment) -> bool {
+        self.abandonment.as_ref() == Some(record) && !self.is_saving(DataFile::Abandonment)
+            || self.unsaved.iter().any(|it| it.file == DataFile::Abandonment)
+    }
+
     /// Call it once the replay has its last lines.
     pub fn handle_ending(&mut self, ending: &Ending) {
         if self.ended_at.is_some() {
@@ -115,7 +138,7 @@ impl Keeper {
             self.save(DataFile::Result, self.folder.result_path(), move |folder| {
                 // First, because a process that finds the result does not race again.
                 let _reported_elsewhere = replay.drain(REPLAY_FIRST);
-                folder.save_result(&json)
+                folder.replace(&folder.result_path(), &json)
             });
         }
     }
@@ -155,9 +178,9 @@ impl Keeper {
         &self.unsaved
     }
 
-    /// Whether the result is with the disk, and still worth staying for.
+    /// Whether the result, or the record in its place, is with the disk and still worth staying for.
     pub fn awaits_result(&self) -> bool {
-        self.is_saving(DataFile::Result)
+        (self.is_saving(DataFile::Result) || self.is_saving(DataFile::Abandonment))
             && self.ended_at.is_some_and(|at| self.clock - at < LAST_CHANCE)
     }
 

@@ -4,7 +4,9 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, UNIX_EPOCH};
 
-use skidline_sync::{Divergence, Ending, Node, PerSeat, Roster, Seat, Status, Tick, Time, Wake};
+use skidline_sync::{
+    Abandonment, Divergence, Ending, Node, PerSeat, Roster, Seat, Status, Tick, Time, Wake,
+};
 
 use crate::keeper::Keeper;
 use crate::{DataFolder, Transport, Unsaved, now};
@@ -28,6 +30,8 @@ pub trait Endpoint {
     fn locate(&mut self, seat: Seat, known: Option<SocketAddr>) -> Option<SocketAddr>;
     /// As [`Node::ending`].
     fn ending(&self) -> Option<&Ending>;
+    /// As [`Node::abandonment`].
+    fn abandonment(&self) -> Option<&Abandonment>;
     /// As [`Node::last_divergence`].
     fn last_divergence(&self) -> Option<&Divergence> {
         None
@@ -61,6 +65,10 @@ impl Endpoint for Node {
 
     fn ending(&self) -> Option<&Ending> {
         Node::ending(self)
+    }
+
+    fn abandonment(&self) -> Option<&Abandonment> {
+        Node::abandonment(self)
     }
 
     fn last_divergence(&self) -> Option<&Divergence> {
@@ -125,6 +133,11 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         self.session.ending().filter(|_| self.has_ended)
     }
 
+    /// As [`Node::abandonment`], once the record is synced or among the [`unsaved`](Peer::unsaved).
+    pub fn abandonment(&self) -> Option<&Abandonment> {
+        self.session.abandonment().filter(|it| self.has_ended || self.keeper.has_dealt_with(it))
+    }
+
     /// What the disk has refused, or is late with. The race goes on, and the ending has the result.
     pub fn unsaved(&self) -> &[Unsaved] {
         self.keeper.unsaved()
@@ -182,8 +195,10 @@ impl<E: Endpoint, T: Transport> Peer<E, T> {
         self.keeper.handle_status(tick.status);
         self.keeper.handle_replay(&self.session.take_replay());
         self.session.last_divergence().inspect(|it| self.keeper.handle_divergence(it));
+        let record = self.session.abandonment().inspect(|it| self.keeper.handle_abandonment(it));
         let ending = self.session.ending().inspect(|it| self.keeper.handle_ending(it));
-        self.has_ended |= self.keeper.poll();
+        self.has_ended |=
+            self.keeper.poll() && record.is_none_or(|it| self.keeper.has_dealt_with(it));
         if ending.is_some() && !self.has_ended || self.is_saving() {
             let soon = Wake { at: now() + ASK_THE_DISK, on_datagram: false };
             tick.wake = Some(tick.wake.map_or(soon, |wake| wake.or(soon)));

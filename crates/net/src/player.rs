@@ -1,13 +1,14 @@
 //! A race inside a game's own loop: one call at each refresh of the display.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use skidline_sync::{
-    Ending, Feed, Feedback, Frame, Game, Input, Node, Obstacle, Roster, Schedule, Seat, Seats,
-    Session, Setup, Simulation, Stats, View, Wake,
+    Abandonment, Ending, Feed, Feedback, Frame, Game, Input, Node, Obstacle, Roster, Schedule,
+    Seat, Seats, Session, Setup, Simulation, Stats, View, Wake,
 };
 use sync_wrapper::SyncWrapper;
 
@@ -48,6 +49,7 @@ struct Standing {
     waiting_for: (Frame, Seats),
     obstacle: Option<Obstacle>,
     ending: Option<Ending>,
+    abandonment: Option<Arc<Abandonment>>,
     unsaved: Vec<Unsaved>,
     done: bool,
 }
@@ -76,6 +78,7 @@ struct Talker<T> {
     orders: Receiver<Order>,
     bulletins: Sender<(Feed, Standing)>,
     told_ending: bool,
+    abandonment: Option<Arc<Abandonment>>,
 }
 
 impl<G: Game> Player<G> {
@@ -96,8 +99,13 @@ impl<G: Game> Player<G> {
         let (seat, roster) = (node.seat(), node.roster().clone());
         let ((orders, its_orders), (its_bulletins, bulletins)) = (channel(), channel());
         let peer = Peer::new(node, transport, data);
-        let mut talker =
-            Talker { peer, orders: its_orders, bulletins: its_bulletins, told_ending: false };
+        let mut talker = Talker {
+            peer,
+            orders: its_orders,
+            bulletins: its_bulletins,
+            told_ending: false,
+            abandonment: None,
+        };
         let node = Some(match threads {
             Threads::Two => Place::Thread(
                 thread::Builder::new().name("skidline".into()).spawn(|| talker.run())?,
@@ -196,6 +204,14 @@ impl<G: Game> Player<G> {
     /// How the race ended. By then its result is safely on disk, or among the [`unsaved`](Player::unsaved).
     pub fn ending(&self) -> Option<&Ending> {
         self.standing.ending.as_ref()
+    }
+
+    /// This player's signed record that the race broke off, to hand to whoever counts results.
+    ///
+    /// It comes with [`Ending::NoQuorum`], or a moment after [leaving](Player::leave) while there is an
+    /// [obstacle](Player::obstacle). By then it is on disk, or among the [`unsaved`](Player::unsaved).
+    pub fn abandonment(&self) -> Option<&Abandonment> {
+        self.standing.abandonment.as_deref()
     }
 
     /// What the disk has refused, or is late with. Show it: no disk ever holds up or ends a race.
@@ -307,11 +323,21 @@ impl<T: Transport> Talker<T> {
         let wake = self.peer.tick()?.wake;
         let ending = self.peer.ending().filter(|_| !self.told_ending).cloned();
         self.told_ending |= ending.is_some();
-        let unsaved = self.peer.unsaved().to_vec();
+        if self.peer.abandonment() != self.abandonment.as_deref() {
+            self.abandonment = self.peer.abandonment().cloned().map(Arc::new);
+        }
+        let (abandonment, unsaved) = (self.abandonment.clone(), self.peer.unsaved().to_vec());
         let node = self.peer.session_mut();
         let (stats, waiting_for, obstacle) = (node.stats(), node.waiting_for(), node.obstacle());
-        let standing =
-            Standing { stats, waiting_for, obstacle, ending, unsaved, done: wake.is_none() };
+        let standing = Standing {
+            stats,
+            waiting_for,
+            obstacle,
+            ending,
+            abandonment,
+            unsaved,
+            done: wake.is_none(),
+        };
         let heard = self.bulletins.send((node.poll_feed(), standing)).is_ok();
         Ok(wake.filter(|_| heard))
     }

@@ -15,6 +15,8 @@ pub enum DataFile {
     Result,
     /// The states of the last [`Divergence`](skidline_sync::Divergence).
     Divergence,
+    /// The record of [abandonment](crate::Player::abandonment). The player has it all the same.
+    Abandonment,
 }
 
 /// Something that the disk has not taken. Show it to the player. The race goes on regardless.
@@ -35,6 +37,7 @@ impl fmt::Display for DataFile {
             DataFile::Replay => "the replay",
             DataFile::Result => "the result",
             DataFile::Divergence => "the diverged state",
+            DataFile::Abandonment => "the record of abandonment",
         })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::base::time::Micros;
 use crate::protocol::FrameInputs;
 use crate::protocol::snapshot::Snapshot;
-use crate::{Certified, Event, Frame, LoadReason, PerSeat, Seat, Seats, Status, Time};
+use crate::{Certified, Details, Event, Frame, LoadReason, PerSeat, Seat, Seats, Status, Time};
 
 /// What a [`Node`](crate::Node) has for its [`Simulation`](crate::Simulation). Pass on every one, in order.
 #[derive(Debug)]
@@ -105,4 +105,5 @@ pub(crate) struct Reading {
 pub(crate) struct Placings {
     pub ranking: Vec<Seat>,
     pub finished_at: PerSeat<Option<Frame>>,
+    pub details: Details,
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
 use crate::protocol::ruling::Ruling;
-use crate::{Change, Obstacle, PerSeat, RaceResult, Seat, Signature, Statement, Time, Why};
+use crate::{
+    Abandonment, Change, Obstacle, PerSeat, RaceResult, Seat, Signature, Statement, Time, Why,
+};
 
 /// How the race ended for this peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +21,8 @@ pub enum Ending {
     Removed(Why),
     /// This player left.
     Left,
-    /// Too few peers were set up alike, were in touch, or agreed on the state.
+    /// Too few peers were set up alike, were in touch, or agreed on the state. This peer has signed a
+    /// record of [abandonment](crate::Node::abandonment).
     NoQuorum(Obstacle),
 }
 
@@ -72,6 +75,7 @@ pub struct Finish {
     out_of_touch: Duration,
     fruitless: Duration,
     obstacle: Option<Obstacle>,
+    abandonment: Option<Abandonment>,
 }
 
 impl Finish {
@@ -85,6 +89,7 @@ impl Finish {
             out_of_touch: Duration::ZERO,
             fruitless: Duration::ZERO,
             obstacle: None,
+            abandonment: None,
         }
     }
 
@@ -186,6 +191,15 @@ impl Finish {
         if let Some(draft) = &mut self.draft {
             draft.endorsements[seat] = Some(signature);
         }
+    }
+
+    /// This peer's newest record, unless a result has overridden it.
+    pub fn abandonment(&self) -> Option<&Abandonment> {
+        self.abandonment.as_ref().filter(|_| self.ending().and_then(Ending::result).is_none())
+    }
+
+    pub fn handle_abandonment(&mut self, record: Abandonment) {
+        self.abandonment = Some(record);
     }
 
     pub fn handle_leaving(&mut self, now: Time) {

@@ -25,8 +25,8 @@ use crate::proxy::SimulationProxy;
 use crate::recovery::Recovery;
 use crate::replay::Conditions;
 use crate::{
-    Divergence, Frame, Obstacle, PerSeat, Roster, Seat, Seats, Setup, SetupError, Stats, Status,
-    Time, Wake,
+    Abandonment, Divergence, Frame, Obstacle, PerSeat, Roster, Seat, Seats, Setup, SetupError,
+    Stats, Status, Time, Wake,
 };
 
 /// The half of a [`Session`](crate::Session) that signs, sends, relays and votes.
@@ -120,6 +120,14 @@ impl Node {
     /// as it asks: the session lingers to hand the result to stragglers.
     pub fn ending(&self) -> Option<&Ending> {
         self.finish.ending()
+    }
+
+    /// This peer's signed record that the race broke off, for whoever counts results. It is no result.
+    ///
+    /// There is one at every [`Ending::NoQuorum`], and within a tick of [leaving](Node::leave) while
+    /// there is an [obstacle](Node::obstacle). If a result comes after all, there is none any longer.
+    pub fn abandonment(&self) -> Option<&Abandonment> {
+        self.finish.abandonment()
     }
 
     /// The next frame to settle, and the seats whose inputs are undecided: whom a stall is waiting for.

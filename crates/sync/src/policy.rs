@@ -2,6 +2,7 @@
 //!
 //! Every rule is a function of the [`Facts`], which can only be read. The node acts on the answers.
 
+pub mod abandonment;
 pub mod diagnosis;
 pub mod ending;
 pub mod explain;

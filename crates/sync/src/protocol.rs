@@ -2,6 +2,7 @@
 //!
 //! Nothing here reads a clock or knows which peer it runs in.
 
+pub mod abandonment;
 pub mod agreement;
 pub mod chain;
 pub mod checkpoint;

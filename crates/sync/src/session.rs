@@ -1,7 +1,7 @@
 //! A session: both halves of one peer, on one thread.
 
 use crate::base::game::saved;
-use crate::{Ending, Frame, Game, Node, Roster, Seat, Setup, SetupError};
+use crate::{Abandonment, Ending, Frame, Game, Node, Roster, Seat, Setup, SetupError};
 use crate::{Schedule, Simulation, Stats, Tick, Time};
 
 /// One peer's part in one race: a [`Node`] that talks and a [`Simulation`] that runs the game.
@@ -16,6 +16,7 @@ pub struct Session<G: Game> {
 impl<G: Game> Session<G> {
     /// Starts waiting for the other players.
     pub fn new(mut game: G, setup: Setup, now: Time) -> Result<Self, SetupError> {
+        setup.roster.check_build(&game.build())?;
         let (state, config) = (game.start(), setup.config.clone());
         let node = Node::new(setup, game.rules(), game.buttons(), saved(&game, &state), now)?;
         let simulation = Simulation::new(game, state, node.roster().seats(), config);
@@ -65,6 +66,11 @@ impl<G: Game> Session<G> {
     /// As [`Node::ending`].
     pub fn ending(&self) -> Option<&Ending> {
         self.node.ending()
+    }
+
+    /// As [`Node::abandonment`].
+    pub fn abandonment(&self) -> Option<&Abandonment> {
+        self.node.abandonment()
     }
 
     /// The state of each link, and totals since the session began. Cheap enough for every frame.

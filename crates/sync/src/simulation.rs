@@ -293,9 +293,11 @@ impl<G: Game> Simulation<G> {
         let state = self.timeline.settled_state();
         let Some(ranking) = self.game.ranking(state) else { return Ok(None) };
         BadRanking::check("ranking", &ranking, self.seats)?;
+        let details = self.game.details(state);
+        details.check(&ranking)?;
         let finished_at = |seat| self.game.finished_at(state, seat);
         let finished_at =
             PerSeat::from_fn(|it| self.seats.contains(it).then(|| finished_at(it))?);
-        Ok(Some(News::Finished(Placings { ranking, finished_at })))
+        Ok(Some(News::Finished(Placings { ranking, finished_at, details })))
     }
 }

@@ -1,7 +1,7 @@
 //! The kart game with a spectator, who keeps what the session tells it for the screen.
 
 use skidline_kart::{Controls, Race, Skidline};
-use skidline_sync::{Event, Frame, Game, Seat};
+use skidline_sync::{Details, Event, Frame, Game, Seat};
 
 /// The game to give a session that [`drive`](crate::drive) will run.
 pub struct Watched {
@@ -24,6 +24,10 @@ impl Game for Watched {
         self.game.rules()
     }
 
+    fn build(&self) -> String {
+        self.game.build()
+    }
+
     fn start(&mut self) -> Race {
         self.game.start()
     }
@@ -42,6 +46,10 @@ impl Game for Watched {
 
     fn ranking(&self, race: &Race) -> Option<Vec<Seat>> {
         self.game.ranking(race)
+    }
+
+    fn details(&self, race: &Race) -> Details {
+        self.game.details(race)
     }
 
     fn standings(&self, race: &Race) -> Vec<Seat> {

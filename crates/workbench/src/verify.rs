@@ -1,11 +1,16 @@
 //! `skidline verify`: a result, checked against the roster and put in words. Or two, held against each other.
+//!
+//! A record of abandonment is checked only if it is asked for, so that no script takes one for a result.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use skidline_net::{FileError, RosterFile};
-use skidline_sync::{Outcome, RaceResult, Roster, Seat, Standings, Statement};
+use skidline_sync::{
+    Abandoned, Abandonment, Outcome, PROTOCOL_VERSION, RaceResult, Roster, Seat, Standings,
+    Statement,
+};
 use skidline_terminal::{say, warn};
 
 #[derive(clap::Args)]
@@ -17,10 +22,29 @@ pub struct VerifyArgs {
     /// The roster of the race.
     #[arg(long)]
     roster: PathBuf,
+    /// The file is a record of abandonment. Without this, such a record is refused: it is no result.
+    #[arg(long, conflicts_with = "other")]
+    abandonment: bool,
 }
 
 pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     let roster = RosterFile::read(&args.roster)?.roster;
+    if let Some(version) = roster.protocol().filter(|&it| it != PROTOCOL_VERSION) {
+        warn!(
+            "warning: the race was of protocol {version}, and this program has {PROTOCOL_VERSION}"
+        );
+    }
+    if args.abandonment {
+        return verify_abandonment(&read_abandonment(&args.result)?, &roster);
+    }
+    let is_record = |path: &&PathBuf| read_result(path).is_err() && read_abandonment(path).is_ok();
+    if let Some(path) = [&args.result].into_iter().chain(&args.other).find(is_record) {
+        let path = path.display();
+        warn!(
+            "invalid: {path} is a record of abandonment, not a result. Check it with --abandonment"
+        );
+        return Ok(ExitCode::FAILURE);
+    }
     let result = read_result(&args.result)?;
     if let Some(path) = &args.other {
         return compare([(&args.result, result), (path, read_result(path)?)], &roster);
@@ -30,8 +54,18 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
             say!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
             say!("charged: {}", charges(&statement));
             if let Outcome::Void { .. } = statement.outcome {
-                say!("standings: {}", standings(&statement));
+                say!("standings: {}", standings(statement.standings.as_ref()));
             }
+            if !statement.teams.is_empty() {
+                say!("teams, in seat order: {}", list(&statement.teams));
+            }
+            if !statement.payload.is_empty() {
+                say!(
+                    "payload: {}",
+                    String::from_iter(statement.payload.iter().map(|it| format!("{it:02x}")))
+                );
+            }
+            say!("id: {}", result.id());
             Ok(ExitCode::SUCCESS)
         }
         Err(problem) => {
@@ -39,6 +73,55 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
             Ok(ExitCode::FAILURE)
         }
     }
+}
+
+fn verify_abandonment(record: &Abandonment, roster: &Roster) -> Result<ExitCode> {
+    let proved = match record.verify(roster) {
+        Ok(proved) => proved,
+        Err(problem) => {
+            warn!("invalid: {problem}");
+            return Ok(ExitCode::FAILURE);
+        }
+    };
+    let Abandoned { starters, removed, ruled, cheater, account, .. } = &proved;
+    say!(
+        "abandoned: seat {} signed this. It is no result, and any result overrides it",
+        account.seat
+    );
+    match starters.is_empty() {
+        true => say!("proved: nothing, not even that the race began"),
+        false => say!(
+            "proved: begun by {}; standings: {}",
+            list(*starters),
+            standings(proved.standings.as_ref())
+        ),
+    }
+    if !removed.is_empty() {
+        say!("proved: removed {}", list(removed));
+    }
+    if let Some(Outcome::Finished { frame, ranking, .. }) = ruled {
+        say!(
+            "proved: a quorum voted for a finish at frame {frame}, with the ranking {}",
+            list(ranking)
+        );
+    }
+    cheater.inspect(|seat| say!("proved: seat {seat} equivocated"));
+    let how = if account.left { "left" } else { "gave up waiting" };
+    let company =
+        if account.in_touch.is_empty() { "nobody".into() } else { list(account.in_touch) };
+    say!("its word: it {how} at frame {}, in touch with {company}", account.frame);
+    for seat in roster.seats().without(account.seat) {
+        match account.silent_ms[seat.index()] {
+            Some(ms) => say!("its word: it last heard seat {seat} {:.1} s before", ms as f64 / 1e3),
+            None => say!("its word: it never heard seat {seat}"),
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read_abandonment(path: &Path) -> Result<Abandonment> {
+    let json = std::fs::read_to_string(path).map_err(FileError::about("record", path))?;
+    Ok(Abandonment::from_json(&json).map_err(FileError::about("record", path))?)
 }
 
 fn compare(files: [(&Path, RaceResult); 2], roster: &Roster) -> Result<ExitCode> {
@@ -81,7 +164,7 @@ pub fn read_result(path: &Path) -> Result<RaceResult> {
 pub fn describe(statement: &Statement) -> String {
     let mut text = match &statement.outcome {
         Outcome::Finished { frame, ranking, .. } => {
-            format!("finished at frame {frame}; ranking {}", list(ranking.iter().copied()))
+            format!("finished at frame {frame}; ranking {}", with_draws(ranking, &statement.places))
         }
         Outcome::Void { cheater } => format!("void; seat {cheater} equivocated"),
     };
@@ -89,6 +172,13 @@ pub fn describe(statement: &Statement) -> String {
         text += &format!("; removed {}", list(statement.removed.iter().copied()));
     }
     text
+}
+
+/// The seats in order, with `=` between those that drew.
+fn with_draws(ranking: &[Seat], places: &[u8]) -> String {
+    let place = |seat: &Seat| places.get(seat.index());
+    let draws = ranking.chunk_by(|a, b| place(a).is_some() && place(a) == place(b));
+    list(draws.map(|level| list(level).replace(' ', "=")))
 }
 
 /// How long each seat made a quorum of the others wait.
@@ -101,8 +191,8 @@ fn charges(statement: &Statement) -> String {
     }
 }
 
-fn standings(statement: &Statement) -> String {
-    match &statement.standings {
+fn standings(standings: Option<&Standings>) -> String {
+    match standings {
         Some(Standings { frame, ranking, .. }) if !ranking.is_empty() => {
             format!("{}, as certified at frame {frame}", list(ranking.iter().copied()))
         }
@@ -110,6 +200,6 @@ fn standings(statement: &Statement) -> String {
     }
 }
 
-fn list(seats: impl IntoIterator<Item = Seat>) -> String {
+fn list(seats: impl IntoIterator<Item = impl ToString>) -> String {
     seats.into_iter().map(|seat| seat.to_string()).collect::<Vec<_>>().join(" ")
 }

@@ -276,6 +276,11 @@ impl Draw<'_, '_> {
         if let Some(standings) = tally.standings.as_mut().filter(|_| self.byte() >= 224) {
             standings.ranking = self.list(Self::seat);
         }
+        if self.byte() >= 224 {
+            let (tied, teams, payload) =
+                (self.seats(), self.list(Self::byte), self.list(Self::byte));
+            tally.details = skidline_sync::Details { tied, teams, payload };
+        }
         tally
     }
 

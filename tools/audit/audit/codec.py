@@ -146,13 +146,15 @@ DECISION = struct(
     why=enum(no_show=None, late=None, returned=None, timed_out=None, divergent=None, left=None),
 )
 FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
+DETAILS = struct(tied=U8, teams=vec(U8), payload=vec(U8))
+TALLY = struct(charged=per_seat(U32), standings=option(FINISH), details=DETAILS)
 RULING = enum(
     start=struct(lives=per_seat(option(LIFE)), setup=HASH),
     admit=signed(JOIN_REQUEST),
     strike=struct(after=FRAME, out=U8),
     resume=struct(frame=FRAME, terms=TERMS),
     record=struct(frame=FRAME, decisions=vec(DECISION)),
-    end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), struct(charged=per_seat(U32), standings=option(FINISH))),
+    end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
 )
 VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))

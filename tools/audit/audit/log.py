@@ -114,7 +114,14 @@ class Log:
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
         facts = {**fields, "outcome": outcome, "race": self.binding.name, "removed": removed}
         facts["lives"] = [terms[-1].life if terms else None for terms in self.terms]
-        facts |= {name: value for name, value in self.tally.items() if value}
+        details, places = self.tally["details"], {}
+        for at, seat in enumerate(fields.get("ranking", [])):
+            is_tied = at > 0 and seat in codec.seats(details["tied"])
+            places[seat] = places[fields["ranking"][at - 1]] if is_tied else at + 1
+        more = {name: self.tally[name] for name in ("charged", "standings")}
+        more |= {"places": [places[seat] for seat in sorted(places)], "teams": details["teams"]}
+        more["payload"] = bytes(details["payload"]).hex()
+        facts |= {name: value for name, value in more.items() if value}
         facts["charged"] = facts["charged"][: len(self.seats)]
         return json.dumps(facts, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
 

@@ -13,6 +13,9 @@ fn a_void_statement_has_its_charges_and_its_standings() {
         charged: vec![0, 15],
         lives: vec![None; 2],
         standings: Some(Standings { frame: Frame(240), hash: Hash::default(), ranking }),
+        places: Vec::new(),
+        teams: Vec::new(),
+        payload: Vec::new(),
     });
     assert_eq!((told.finished, told.cheater, told.frame, told.seats), (false, 1, 240, 2));
     assert_eq!((&told.ranking[..2], &told.charged[..3]), (&[1, 0][..], &[0, 15, 0][..]));

@@ -13,7 +13,7 @@ use skidline_lab::plan::Plan;
 use skidline_lab::racer::{Racer, Setup};
 use skidline_lab::trace::{End, Entry, Line, Outcome, Writer, open_to_append};
 use skidline_net::{Endpoint, Spool, now};
-use skidline_sync::{Divergence, Ending, Life, Roster, Seat, Statement, Tick, Time};
+use skidline_sync::{Abandonment, Divergence, Ending, Life, Roster, Seat, Statement, Tick, Time};
 use skidline_terminal::warn;
 
 use super::machine::{Lateness, RealMachine};
@@ -144,6 +144,10 @@ impl Endpoint for Traced {
 
     fn ending(&self) -> Option<&Ending> {
         self.racer.ending()
+    }
+
+    fn abandonment(&self) -> Option<&Abandonment> {
+        self.racer.node().abandonment()
     }
 
     fn last_divergence(&self) -> Option<&Divergence> {

@@ -8,12 +8,13 @@ use skidline_sync::{Bytes, Frame, Hash, Outcome, PerSeat, Roster, Seat, Seats, S
 use crate::Bench;
 use crate::replay::simulated;
 
-/// What `verify` prints after its first line, and the statement.
+/// What `verify` prints between its first line and the payload or the identity, and the statement.
 fn verified(faults: &str) -> (Vec<String>, Value) {
     let (bench, result) = (simulated(8, faults), "out/race-0000/seat-0.result.json");
     let said = bench.ok(&format!("verify {result} --roster out/race-0000/roster.json"));
     let statement = serde_json::from_str(bench.lines(result)[0]["statement"].as_str().unwrap());
-    (said.lines().skip(1).map(String::from).collect(), statement.unwrap())
+    let is_tally = |line: &&str| !line.starts_with("payload: ") && !line.starts_with("id: ");
+    (said.lines().skip(1).take_while(is_tally).map(String::from).collect(), statement.unwrap())
 }
 
 #[test]

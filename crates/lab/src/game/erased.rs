@@ -2,7 +2,7 @@
 
 use std::any::Any;
 
-use skidline_sync::{Frame, Game, Input, MAX_SEATS, Seat, Time};
+use skidline_sync::{Details, Frame, Game, Input, MAX_SEATS, Seat, Time};
 
 use super::{Playable, Spoilage};
 use crate::plan::Plan;
@@ -100,6 +100,10 @@ impl<G: Playable> Game for Erased<G> {
         self.0.rules()
     }
 
+    fn build(&self) -> String {
+        self.0.build()
+    }
+
     fn buttons(&self) -> u64 {
         self.0.buttons()
     }
@@ -129,6 +133,10 @@ impl<G: Playable> Game for Erased<G> {
 
     fn ranking(&self, state: &AnyState) -> Option<Vec<Seat>> {
         self.0.ranking(state.of::<G>())
+    }
+
+    fn details(&self, state: &AnyState) -> Details {
+        self.0.details(state.of::<G>())
     }
 
     fn standings(&self, state: &AnyState) -> Vec<Seat> {

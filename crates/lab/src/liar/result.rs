@@ -30,7 +30,7 @@ fn charged(turn: &Turn) -> PerSeat<u32> {
 }
 
 fn end(turn: &Turn) -> Ruling {
-    Ruling::End(outcome(turn), Tally { charged: charged(turn), standings: None })
+    Ruling::End(outcome(turn), Tally { charged: charged(turn), ..Tally::default() })
 }
 
 fn endorsement(turn: &Turn) -> Option<Message> {

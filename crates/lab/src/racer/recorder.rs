@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use skidline_sync::{Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats, Time};
+use skidline_sync::{Details, Event, Frame, Game, Hash, MAX_SEATS, Seat, Seats, Time};
 
 use super::Machine;
 use crate::game::{AnyGame, AnyState, Spoilage};
@@ -105,6 +105,10 @@ impl<M: Machine> Game for Recorder<M> {
         self.game.rules()
     }
 
+    fn build(&self) -> String {
+        self.game.build()
+    }
+
     fn buttons(&self) -> u64 {
         self.game.buttons()
     }
@@ -134,6 +138,10 @@ impl<M: Machine> Game for Recorder<M> {
 
     fn ranking(&self, state: &AnyState) -> Option<Vec<Seat>> {
         self.game.ranking(state)
+    }
+
+    fn details(&self, state: &AnyState) -> Details {
+        self.game.details(state)
     }
 
     fn standings(&self, state: &AnyState) -> Vec<Seat> {

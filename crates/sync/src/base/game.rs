@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Divergence, Frame, Hash, Obstacle, Seat, Seats, Time};
+use crate::{Details, Divergence, Frame, Hash, Obstacle, Seat, Seats, Time};
 
 /// What one player does in one frame: anything that fits 64 bits.
 ///
@@ -58,6 +58,11 @@ pub trait Game {
         String::new()
     }
 
+    /// The name of this build of the game. If the roster [names one](crate::Roster::with_build), it must be this.
+    fn build(&self) -> String {
+        String::new()
+    }
+
     /// [`Input::BUTTONS`], for a game that only learns its controls as it runs.
     fn buttons(&self) -> u64 {
         Self::Input::BUTTONS
@@ -81,7 +86,13 @@ pub trait Game {
     /// Every seat, winner first, once the race is over; `None` until then. Any other list is a [`BadRanking`](crate::BadRanking).
     fn ranking(&self, state: &Self::State) -> Option<Vec<Seat>>;
 
-    /// Every seat, leader first, as the race stands, or none at all. A void result records the last certified.
+    /// Draws, teams and a payload for the result, once there is a ranking. They must follow from `state` alone.
+    fn details(&self, _state: &Self::State) -> Details {
+        Details::default()
+    }
+
+    /// Every seat, leader first, as the race stands, or none at all. A void result records the last
+    /// certified, and so does a record of [abandonment](crate::Abandonment).
     fn standings(&self, _state: &Self::State) -> Vec<Seat> {
         Vec::new()
     }
@@ -156,7 +167,8 @@ pub enum Event<I> {
     /// This peer's physics went wrong. It repairs itself; this is the evidence, to find the bug with.
     Diverged(Divergence),
     /// This is holding up the race, or with `None`, nothing is any longer. Show it: unless it
-    /// passes, the race ends with [`NoQuorum`](crate::Ending::NoQuorum).
+    /// passes, the race ends with [`NoQuorum`](crate::Ending::NoQuorum). A player who leaves
+    /// meanwhile gets a record of [abandonment](crate::Node::abandonment).
     Blocked(Option<Obstacle>),
 }
 

@@ -26,7 +26,8 @@ pub enum Obstacle {
         /// The seats whose state there is not this peer's.
         seats: Seats,
     },
-    /// A quorum was in touch, but certified and ruled nothing. Only an ending says this.
+    /// A quorum was in touch, but certified and ruled nothing.
+    /// That is told after a quarter of the [wait](crate::Config::quorum_wait).
     Undecided,
 }
 

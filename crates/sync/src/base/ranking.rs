@@ -1,10 +1,51 @@
-//! What a game's ranking must be.
+//! What a game's ranking must be, and what else a game can have its result say.
+
+use serde::{Deserialize, Serialize};
 
 use crate::{Seat, Seats};
 
-/// A ranking, or standings, that no race can have: a bug in the game. A peer signs nothing of it.
+/// What a game adds to its ranking. A quorum signs it as part of the result.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Details {
+    /// Each of these seats has drawn with the one just before it in the ranking.
+    pub tied: Seats,
+    /// The team of each seat, in seat order, or none at all.
+    pub teams: Vec<u8>,
+    /// Anything of the game's own, such as lap times.
+    pub payload: Vec<u8>,
+}
+
+impl Details {
+    /// The most bytes in a payload. With eight signatures, a result's ruling must still fit a datagram.
+    pub const MAX_PAYLOAD: usize = 256;
+
+    /// Finds the first mistake in the details of a race with this ranking.
+    pub fn check(&self, ranking: &[Seat]) -> Result<(), BadRanking> {
+        let followers: Seats = ranking.iter().skip(1).copied().collect();
+        if let Some(seat) = (self.tied - followers).iter().next() {
+            Err(BadRanking::TiedWithNobody(seat.into()))
+        } else if ![0, ranking.len()].contains(&self.teams.len()) {
+            Err(BadRanking::Teams(self.teams.len()))
+        } else if self.payload.len() > Self::MAX_PAYLOAD {
+            Err(BadRanking::Payload(self.payload.len()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The place of each seat, in seat order and from 1. Those who drew share one, as in 1, 1, 3.
+    pub(crate) fn places(&self, ranking: &[Seat]) -> Vec<u8> {
+        let place = |seat| {
+            let at = ranking.iter().position(|&it| it == seat)?;
+            ranking[..=at].iter().rposition(|&it| !self.tied.contains(it)).map(|it| it as u8 + 1)
+        };
+        Seats::ALL.iter().filter_map(place).collect()
+    }
+}
+
+/// A ranking, standings or details that no race can have: a bug in the game. A peer signs nothing of it.
 ///
-/// Each says which of the two it was, and the number of the seat.
+/// The first three say which of the two it was, and the number of the seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadRanking {
     /// A seat of the race is missing.
@@ -16,6 +57,15 @@ pub enum BadRanking {
     /// The race has no such seat.
     #[error("seat {1} is not in this race, but is in the game's {0}")]
     Outsider(&'static str, u8),
+    /// This seat is [tied](Details::tied), but is the winner or not in the race.
+    #[error("seat {0} is tied in the game's details, but no seat is ranked before it")]
+    TiedWithNobody(u8),
+    /// This many seats have a [team](Details::teams).
+    #[error("the game's details give a team to {0} seats, and must give one to all or none")]
+    Teams(usize),
+    /// The [payload](Details::payload) has this many bytes.
+    #[error("the game's payload has {0} bytes, and may have {max}", max = Details::MAX_PAYLOAD)]
+    Payload(usize),
 }
 
 impl BadRanking {

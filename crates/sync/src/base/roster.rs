@@ -20,6 +20,9 @@ pub type Signature = Bytes<64>;
 /// It is what tells an honest restart, which has forgotten what it signed, from a cheat.
 pub type Life = Bytes<8>;
 
+/// The version of the protocol. It rises whenever a peer can no longer race with those before it.
+pub const PROTOCOL_VERSION: u32 = 3;
+
 /// A player's Ed25519 secret key. It is never printed.
 #[derive(Clone)]
 pub struct SecretKey(SigningKey);
@@ -61,8 +64,8 @@ impl fmt::Debug for SecretKey {
 
 /// The name of a race and its players' keys: all that a verifier has to trust.
 ///
-/// In JSON it is `{"race": ID, "keys": [HEX, ...]}`, with `"first_lives"` and `"start_by"` if it
-/// has them, and other fields are ignored. Pass it round in a text format such as that: its binary
+/// In JSON it is `{"race": ID, "keys": [HEX, ...]}`, with `"protocol"`, `"build"`, `"first_lives"` and
+/// `"start_by"` if it has them, and other fields are ignored. Pass it round in a text format such as that: its binary
 /// form is only what the race's hash is taken of.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "RosterFile")]
@@ -71,6 +74,8 @@ pub struct Roster {
     keys: Vec<VerificationKey>,
     first_lives: Option<Vec<Life>>,
     start_by: Option<u64>,
+    protocol: Option<u32>,
+    build: Option<String>,
 }
 
 /// Why some keys don't make a roster.
@@ -91,7 +96,9 @@ pub enum RosterError {
 }
 
 impl Roster {
-    /// A roster with `keys` in seat order. Never use the same `race` with the same keys twice.
+    /// A roster with `keys` in seat order. It names this library's [protocol](PROTOCOL_VERSION).
+    ///
+    /// Never use the same `race` with the same keys twice.
     pub fn new(race: impl Into<String>, keys: &[PublicKey]) -> Result<Roster, RosterError> {
         if !(2..=MAX_SEATS).contains(&keys.len()) {
             return Err(RosterError::Size(keys.len()));
@@ -108,7 +115,8 @@ impl Roster {
                 .ok_or(RosterError::BadKey(seat))
         };
         let keys = keys.iter().enumerate().map(check).collect::<Result<_, _>>()?;
-        Ok(Roster { race: race.into(), keys, first_lives: None, start_by: None })
+        let (race, protocol) = (race.into(), Some(PROTOCOL_VERSION));
+        Ok(Roster { race, keys, first_lives: None, start_by: None, protocol, build: None })
     }
 
     /// Names the life of each seat's first process, in seat order. Only those can start the race, so
@@ -125,6 +133,23 @@ impl Roster {
     /// It is for a roster that is made before its processes, and is not part of what the race is.
     pub fn with_start_by(self, unix_seconds: u64) -> Roster {
         Roster { start_by: Some(unix_seconds), ..self }
+    }
+
+    /// Names the [build](crate::Game::build) that the race is for. A session of another is refused.
+    ///
+    /// That spares honest players a race that would diverge. It is not part of what the race is.
+    pub fn with_build(self, build: impl Into<String>) -> Roster {
+        Roster { build: Some(build.into()), ..self }
+    }
+
+    /// The build of the game that the race is for, if the roster names it.
+    pub fn build(&self) -> Option<&str> {
+        self.build.as_deref()
+    }
+
+    /// The version of the protocol that the race is for, if the roster names it.
+    pub fn protocol(&self) -> Option<u32> {
+        self.protocol
     }
 
     /// The life of the first process of `seat`, if the roster names them.
@@ -175,6 +200,10 @@ struct RosterFile {
     race: String,
     keys: Vec<PublicKey>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    protocol: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    build: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     first_lives: Option<Vec<Life>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     start_by: Option<u64>,
@@ -183,8 +212,9 @@ struct RosterFile {
 impl TryFrom<RosterFile> for Roster {
     type Error = RosterError;
     fn try_from(file: RosterFile) -> Result<Roster, RosterError> {
-        let roster = Roster { start_by: file.start_by, ..Roster::new(file.race, &file.keys)? };
-        match file.first_lives {
+        let RosterFile { race, keys, protocol, build, first_lives, start_by } = file;
+        let roster = Roster { start_by, protocol, build, ..Roster::new(race, &keys)? };
+        match first_lives {
             Some(lives) => roster.with_first_lives(&lives),
             None => Ok(roster),
         }
@@ -193,12 +223,15 @@ impl TryFrom<RosterFile> for Roster {
 
 impl Serialize for Roster {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // The binary form is hashed, and a result must verify with or without the terms of entry.
+        let is_text = serializer.is_human_readable();
         let file = RosterFile {
             race: self.race.clone(),
             keys: self.seats().iter().filter_map(|seat| self.key(seat)).collect(),
             first_lives: self.first_lives.clone(),
-            // The binary form is hashed, and a result must verify with or without the deadline.
-            start_by: self.start_by.filter(|_| serializer.is_human_readable()),
+            start_by: self.start_by.filter(|_| is_text),
+            protocol: self.protocol.filter(|_| is_text),
+            build: self.build.clone().filter(|_| is_text),
         };
         file.serialize(serializer)
     }

@@ -21,10 +21,9 @@ pub struct JoinRequests {
 impl JoinRequests {
     /// With this many lives, voters can't be expected to have seen the same ones.
     const MANY_LIVES: usize = 3;
-    /// A seat gets this many terms at once. Then it waits, twice as long each time, up to the longest.
+    /// A seat gets this many terms at once. Then it waits, twice as long each time, up to 16 s.
     const FREE_TERMS: u8 = 5;
     const FIRST_WAIT: Duration = Duration::from_millis(500);
-    const LONGEST_WAIT: Duration = Duration::from_secs(16);
 
     pub fn is_news(&self, seat: Seat, request: &JoinRequest) -> bool {
         !self.has_asked(seat, request.life) && !self.has_many_lives(seat)
@@ -52,8 +51,7 @@ impl JoinRequests {
     pub fn handle_admission(&mut self, seat: Seat, term: Term, now: Time) {
         self.requests[seat].clear();
         if let Some(over) = term.checked_sub(Self::FREE_TERMS) {
-            self.opens[seat] =
-                now + (Self::FIRST_WAIT * (1 << over.min(8))).min(Self::LONGEST_WAIT);
+            self.opens[seat] = now + Self::FIRST_WAIT * (1 << over.min(5));
         }
     }
 

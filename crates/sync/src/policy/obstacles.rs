@@ -7,7 +7,10 @@ use crate::{Obstacle, PerSeat, Seats, Setting};
 
 /// Causes come before effects: a player who is told of either of the first two may well go away.
 pub fn obstacle(facts: &Facts) -> Option<Obstacle> {
-    other_settings(facts).or_else(|| divergence(facts)).or_else(|| absence(facts))
+    other_settings(facts)
+        .or_else(|| divergence(facts))
+        .or_else(|| absence(facts))
+        .or_else(|| deadlock(facts))
 }
 
 /// The settings that differ, if the race has begun with them or those that are set up as this peer
@@ -45,6 +48,12 @@ fn absence(facts: &Facts) -> Option<Obstacle> {
         true => (!absent.is_empty()).then_some(Obstacle::Absent(absent)),
         false => Some(Obstacle::NotAdmitted),
     }
+}
+
+/// Seats that stay in touch and sign nothing deny a result as well as those that go.
+fn deadlock(facts: &Facts) -> Option<Obstacle> {
+    let lasts = facts.finish.fruitless() >= facts.identity.config().quorum_wait / 4;
+    (lasts && facts.log().started()).then_some(Obstacle::Undecided)
 }
 
 fn divergence(facts: &Facts) -> Option<Obstacle> {

@@ -65,6 +65,21 @@ impl Log {
         Log { entries, members: vec![seats], lineup: Lineup::new(seats), start_quorum }
     }
 
+    /// Checks each entry against the members that the ones before it leave. Fails with the index of a bad one.
+    pub(crate) fn follow(
+        entries: &[Entry],
+        roster: &Roster,
+    ) -> Result<(Log, SigningContext), usize> {
+        let (mut log, mut context) = (Log::new(roster), SigningContext::new(roster.clone()));
+        for (height, entry) in entries.iter().enumerate() {
+            if !log.is_next(entry, &context) {
+                return Err(height);
+            }
+            log.push(entry.clone(), &mut context);
+        }
+        Ok((log, context))
+    }
+
     pub fn height(&self) -> Height {
         self.entries.len() as Height
     }

@@ -6,13 +6,14 @@ use std::collections::BTreeMap;
 
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use sha2::{Digest, Sha256};
 
 use crate::protocol::lineup::Lineup;
 use crate::protocol::log::{Entry, Log};
 use crate::protocol::proof::Proof;
 use crate::protocol::roll::Roll;
 use crate::protocol::signing::SigningContext;
-use crate::{BadRanking, Frame, Hash, Life, Roster, Seat, Seats, Signature};
+use crate::{BadRanking, Bytes, Details, Frame, Hash, Life, Roster, Seat, Seats, Signature};
 pub use conflict::Conflict;
 
 /// How a race ended.
@@ -61,6 +62,12 @@ pub struct Statement {
     pub lives: Vec<Option<Life>>,
     /// For a void race, how it stood at its last certified checkpoint, if it had one.
     pub standings: Option<Standings>,
+    /// For each seat, its place from 1. Those who drew share one, as in 1, 1, 3. A void race has none.
+    pub places: Vec<u8>,
+    /// For each seat, its [team](Details::teams), if the game has teams.
+    pub teams: Vec<u8>,
+    /// The game's own [payload](Details::payload).
+    pub payload: Vec<u8>,
 }
 
 impl Statement {
@@ -71,7 +78,22 @@ impl Statement {
         let (outcome, standings) = (outcome.clone(), tally.standings.clone());
         let life = |seat| Some(log.lineup().terms(seat).last()?.life);
         let (race, lives) = (roster.race().into(), roster.seats().iter().map(life).collect());
-        Some(Statement { race, removed, outcome, charged, lives, standings })
+        let places = match &outcome {
+            Outcome::Finished { ranking, .. } => tally.details.places(ranking),
+            Outcome::Void { .. } => Vec::new(),
+        };
+        let Details { teams, payload, .. } = tally.details.clone();
+        Some(Statement {
+            race,
+            removed,
+            outcome,
+            charged,
+            lives,
+            standings,
+            places,
+            teams,
+            payload,
+        })
     }
 
     /// The one text that every signer signs: compact JSON with its keys in order.
@@ -81,6 +103,11 @@ impl Statement {
             BTreeMap::from([("race", json!(self.race)), ("removed", json!(self.removed))]);
         fields.extend([("charged", json!(self.charged)), ("lives", json!(self.lives))]);
         fields.extend(self.standings.as_ref().map(|standings| ("standings", json!(standings))));
+        let lists = [("places", &self.places), ("teams", &self.teams)];
+        fields.extend(lists.iter().filter(|it| !it.1.is_empty()).map(|it| (it.0, json!(it.1))));
+        if !self.payload.is_empty() {
+            fields.insert("payload", json!(hex::encode(&self.payload)));
+        }
         match &self.outcome {
             Outcome::Finished { frame, hash, ranking } => fields.extend([
                 ("outcome", json!("finished")),
@@ -97,24 +124,27 @@ impl Statement {
 }
 
 /// The game's ranking with leavers and then removed seats last, the earliest removal lowest, unless they
-/// had already finished. `roll` is that of the last frame.
+/// had already finished. Those draw with nobody. `roll` is that of the last frame.
 pub(crate) fn final_ranking(
-    mut by_game: Vec<Seat>,
+    (by_game, details): (&[Seat], &Details),
     (lineup, roll): (&Lineup, &Roll),
     finished_at: impl Fn(Seat) -> Option<Frame>,
-) -> Vec<Seat> {
+) -> (Vec<Seat>, Details) {
     let unfinished = |seat, gone| finished_at(seat).is_none_or(|at| at >= gone);
     // A leaver that is needed races on, and gains nothing by that.
     let gave_up =
         |seat| roll.left(seat).is_some_and(|it| it <= roll.frame() && unfinished(seat, it));
     let is_last = |(gone, seat)| (gave_up(seat) || unfinished(seat, gone)).then_some(seat);
     let last: Vec<_> = lineup.removals().into_iter().filter_map(is_last).collect();
-    by_game.sort_by_key(|&seat| gave_up(seat));
-    by_game
-        .into_iter()
-        .filter(|seat| !last.contains(seat))
-        .chain(last.iter().rev().copied())
-        .collect()
+    let mut ranking = Vec::from_iter(by_game.iter().copied().filter(|seat| !last.contains(seat)));
+    ranking.sort_by_key(|&seat| gave_up(seat));
+    let places = details.places(by_game);
+    let place = |seat: Seat| places.get(seat.index()).filter(|_| !gave_up(seat));
+    let draws =
+        ranking.windows(2).filter(|it| place(it[1]).is_some() && place(it[0]) == place(it[1]));
+    let tied = draws.map(|pair| pair[1]).collect();
+    ranking.extend(last.iter().rev());
+    (ranking, Details { tied, ..details.clone() })
 }
 
 /// A result file.
@@ -152,6 +182,9 @@ pub enum InvalidResult {
     /// A seat is missing from the ranking, or in it twice.
     #[error("the ranking does not have every seat once")]
     BadRanking,
+    /// The draws, teams or payload are none that a race can have.
+    #[error(transparent)]
+    BadDetails(BadRanking),
     /// It is void, but lacks a good proof against this seat.
     #[error("nothing proves that seat {0} cheated")]
     UnprovedCheat(Seat),
@@ -185,6 +218,12 @@ impl RaceResult {
         serde_json::to_string(self).expect("a result always encodes") + "\n"
     }
 
+    /// The result's identity: the SHA-256 hash of its statement. The seats' files differ in whose
+    /// signatures they happen to carry, but all have this. It means nothing unless the result verifies.
+    pub fn id(&self) -> Bytes<32> {
+        Bytes(Sha256::digest(&self.statement).into())
+    }
+
     /// The seats whose signatures it carries.
     pub fn signers(&self) -> Seats {
         self.signatures.iter().map(|&(seat, _)| seat).collect()
@@ -201,6 +240,8 @@ impl RaceResult {
             Outcome::Finished { ref ranking, .. } => {
                 BadRanking::check("ranking", ranking, roster.seats())
                     .or(Err(InvalidResult::BadRanking))?;
+                let details = log.end().map(|(_, tally)| tally.details.check(ranking));
+                details.transpose().map_err(InvalidResult::BadDetails)?;
             }
             Outcome::Void { cheater } => {
                 let proof = self.proof.as_ref().filter(|proof| proof.cheater() == cheater);
@@ -213,20 +254,11 @@ impl RaceResult {
         Ok(statement)
     }
 
-    /// Checks each ruling against the members that the ones before it leave.
     pub(crate) fn follow_log(
         &self,
         roster: &Roster,
     ) -> Result<(Log, SigningContext), InvalidResult> {
-        let mut context = SigningContext::new(roster.clone());
-        let mut log = Log::new(roster);
-        for (height, entry) in self.log.iter().enumerate() {
-            if !log.is_next(entry, &context) {
-                return Err(InvalidResult::UnprovedRuling(height));
-            }
-            log.push(entry.clone(), &mut context);
-        }
-        Ok((log, context))
+        Log::follow(&self.log, roster).map_err(InvalidResult::UnprovedRuling)
     }
 
     fn check_signatures(&self, lineup: &Lineup, roster: &Roster) -> Result<(), InvalidResult> {

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::join_request::JoinRequest;
 use crate::protocol::mark::Terms;
 use crate::protocol::signing::Signed;
-use crate::{Change, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Seats, Standings, Why};
+use crate::{
+    Change, Details, Frame, Hash, Life, MAX_SEATS, Outcome, PerSeat, Seat, Seats, Standings, Why,
+};
 
 /// The number of rulings before the one in question. The start has height 0.
 pub type Height = u32;
@@ -51,9 +53,11 @@ impl Ruling {
     pub fn is_padded(&self) -> bool {
         match self {
             Ruling::Record { decisions, .. } => decisions.len() > MOST_RECORDED,
-            Ruling::End(outcome, Tally { standings, .. }) => {
+            Ruling::End(outcome, Tally { standings, details, .. }) => {
                 matches!(outcome, Outcome::Finished { ranking, .. } if ranking.len() > MAX_SEATS)
                     || standings.as_ref().is_some_and(|it| it.ranking.len() > MAX_SEATS)
+                    || details.teams.len() > MAX_SEATS
+                    || details.payload.len() > Details::MAX_PAYLOAD
             }
             _ => false,
         }
@@ -83,6 +87,8 @@ pub struct Tally {
     pub charged: PerSeat<u32>,
     /// For a void race, how it stood at its last certified checkpoint.
     pub standings: Option<Standings>,
+    /// For a finished race, what the game adds to the ranking.
+    pub details: Details,
 }
 
 /// The votes needed among `members` seats.

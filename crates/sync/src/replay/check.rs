@@ -106,10 +106,17 @@ impl<G: Game> Replayed<G> {
         let by_game = self.game.ranking(&state).filter(|_| frame == self.last);
         let by_game = by_game.ok_or(other("last frame"))?;
         let finished_at = |seat| self.game.finished_at(&state, seat);
+        let (by_game, details) =
+            final_ranking((&by_game, &self.game.details(&state)), record, finished_at);
+        let Statement { places, teams, payload, .. } = &self.statement;
         if Hash::of(&saved(&self.game, &state)) != *hash {
             Err(other("state"))
-        } else if final_ranking(by_game, record, finished_at) != *ranking {
+        } else if by_game != *ranking || details.places(ranking) != *places {
             Err(other("ranking"))
+        } else if details.teams != *teams {
+            Err(other("list of teams"))
+        } else if details.payload != *payload {
+            Err(other("payload"))
         } else {
             Ok(())
         }

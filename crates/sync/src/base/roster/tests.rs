@@ -33,3 +33,14 @@ fn both_come_back_from_json_and_every_seat_needs_a_life() {
     assert_eq!(read.start_by(), Some(5));
     assert!(serde_json::from_str::<Roster>(&json.replace(r#""0101010101010101","#, "")).is_err());
 }
+
+#[test]
+fn the_build_and_the_protocol_come_back_from_json_and_are_not_part_of_the_race() {
+    let json = serde_json::to_string(&plain().with_build("1.2")).unwrap();
+    let named = format!(r#","protocol":{PROTOCOL_VERSION},"build":"1.2""#);
+    let read = |json: &str| serde_json::from_str::<Roster>(json).unwrap();
+    let (full, bare) = (read(&json), read(&json.replace(&named, "")));
+    assert_eq!((full.protocol(), full.build()), (Some(PROTOCOL_VERSION), Some("1.2")));
+    assert_eq!((bare.protocol(), bare.build(), bare.check_build("any")), (None, None, Ok(())));
+    assert_eq!(SigningContext::new(full).race(), SigningContext::new(bare).race());
+}

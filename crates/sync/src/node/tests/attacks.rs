@@ -10,7 +10,7 @@ fn a_void_goes_without_its_standings_once_every_member_has_led_a_round() {
         rig.vouch("1234", earlier).vouch("1234", later).expose(2);
         let give_up = Vote { round: round - 1, ..rig.field.vote(Ballot::GiveUp) };
         rig.hear("12345", Message::Vote, give_up);
-        let padded = Tally { charged: PerSeat([9; _]), standings: None };
+        let padded = Tally { charged: PerSeat([9; _]), ..Tally::default() };
         assert!(!rig.accepts(Ruling::End(Outcome::Void { cheater: seat(2) }, padded)));
         [rig.proposal() == Some(bare.clone()), rig.accepts(bare)]
     };

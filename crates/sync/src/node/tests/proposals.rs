@@ -92,7 +92,7 @@ fn the_finish_says_what_each_seat_was_charged() {
         tally,
         Tally {
             charged: PerSeat([0, 0, 0, 0, 0, 0, 0, 2 * crate::protocol::roll::BLAME as u32]),
-            standings: None
+            ..Tally::default()
         }
     );
     assert!(!rig.accepts(rig.finished()));

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use crate::protocol::result::final_ranking;
 use crate::protocol::roll::Roll;
-use crate::{InvalidResult, RaceResult, Seats, Standings, Statement};
+use crate::{BadRanking, Details, InvalidResult, RaceResult, Seats, Standings, Statement};
 
 fn result(rulings: &[Ruling], proof: Option<Proof>, signers: &str) -> RaceResult {
     let Field { log, context } = Field::after(rulings);
@@ -63,8 +63,8 @@ fn removed_seats_rank_last_the_earliest_lowest_unless_they_had_finished() {
     let roll = Roll::new(Seats::ALL, Seats::ALL);
     let ranking = |finished: Option<i32>| {
         let finished_at = |it| finished.filter(|_| it == seat(1)).map(Frame);
-        let ranking =
-            final_ranking(seats("012").iter().collect(), (field.log.lineup(), &roll), finished_at);
+        let by_game = (&[0, 1, 2].map(seat)[..], &Details::default());
+        let (ranking, _) = final_ranking(by_game, (field.log.lineup(), &roll), finished_at);
         Vec::from_iter(ranking.into_iter().map(Seat::index))
     };
     assert_eq!([None, Some(50), Some(49)].map(ranking), [[2, 0, 1], [2, 0, 1], [1, 2, 0]]);
@@ -95,4 +95,67 @@ fn what_was_charged_and_how_a_void_race_stood_are_proved_and_cannot_be_changed()
             RaceResult { statement: result.statement.replace(said, instead), ..result.clone() };
         assert_eq!(rejection(&changed), Some(InvalidResult::OtherStatement));
     }
+}
+
+fn finished_with(details: Details) -> RaceResult {
+    let Ruling::End(outcome, tally) = finished(&[7, 6, 5, 4, 3, 2, 1, 0]) else { unreachable!() };
+    result(&[Ruling::End(outcome, Tally { details, ..tally })], None, "01234")
+}
+
+#[test]
+fn draws_teams_and_a_payload_are_proved_and_cannot_be_changed() {
+    let (teams, payload) = (vec![0, 0, 0, 0, 1, 1, 1, 1], vec![0xab, 0xcd]);
+    let details = Details { tied: seats("6210"), teams: teams.clone(), payload: payload.clone() };
+    let result = finished_with(details);
+    let proved = result.verify(&roster("field")).unwrap();
+    assert_eq!(proved.places, [5, 5, 5, 5, 4, 3, 1, 1]);
+    assert_eq!((proved.teams, proved.payload), (teams, payload));
+    for (said, instead) in [("3,1,1]", "3,2,1]"), ("0,1,1,1,1]", "1,1,1,1,1]"), ("abcd", "abce")] {
+        let changed =
+            RaceResult { statement: result.statement.replace(said, instead), ..result.clone() };
+        assert_eq!(rejection(&changed), Some(InvalidResult::OtherStatement));
+    }
+}
+
+#[test]
+fn details_that_no_race_can_have_do_not_pass_though_a_quorum_signed_them() {
+    let none = Details::default;
+    for (details, mistake) in [
+        (Details { tied: seats("7"), ..none() }, BadRanking::TiedWithNobody(7)),
+        (Details { teams: vec![0; 7], ..none() }, BadRanking::Teams(7)),
+        (Details { payload: vec![0; 257], ..none() }, BadRanking::Payload(257)),
+    ] {
+        assert_eq!(rejection(&finished_with(details)), Some(InvalidResult::BadDetails(mistake)));
+    }
+}
+
+#[test]
+fn the_ruling_with_the_most_details_fits_a_datagram() {
+    let (teams, payload) = (vec![255; 8], vec![255; Details::MAX_PAYLOAD]);
+    let Ruling::End(outcome, _) = finished(&[7, 6, 5, 4, 3, 2, 1, 0]) else { unreachable!() };
+    let details = Details { tied: seats("0"), teams, payload };
+    let tally = Tally { charged: PerSeat([u32::MAX; _]), standings: None, details };
+    let entry = Field::after(&[]).entry("01234567", Ruling::End(outcome, tally));
+    assert!(Packet::default().push(&Part::Ruled(entry.into())));
+}
+
+#[test]
+fn a_removed_seat_draws_with_nobody_and_those_on_either_side_of_it_still_draw() {
+    let (field, roll) = (Field::after(&[remove(1, 50)]), Roll::new(Seats::ALL, Seats::ALL));
+    let places = |tied| {
+        let by_game =
+            (&[0, 1, 2].map(seat)[..], &Details { tied: seats(tied), ..Details::default() });
+        let (ranking, details) = final_ranking(by_game, (field.log.lineup(), &roll), |_| None);
+        details.places(&ranking)
+    };
+    assert_eq!(["12", "1", "2"].map(places), [[1, 3, 1], [1, 3, 2], [1, 3, 2]]);
+}
+
+#[test]
+fn a_result_has_one_identity_whoever_signed_it_and_another_result_has_another() {
+    let id = |ranking: &[_], signers| result(&[finished(ranking)], None, signers).id();
+    assert_eq!(id(&[0, 1], "01234"), id(&[0, 1], "34567"));
+    assert_ne!(id(&[0, 1], "01234"), id(&[1, 0], "01234"));
+    let abc = RaceResult { statement: "abc".into(), ..result(&[], None, "") };
+    assert!(abc.id().to_string().starts_with("ba7816bf8f01cfea"), "it is plain SHA-256");
 }

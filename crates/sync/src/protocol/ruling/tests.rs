@@ -21,6 +21,12 @@ fn a_ruling_is_padded_once_any_of_its_lists_is_longer_than_a_race_can_need() {
         standings: Some(Standings { frame, hash, ranking: vec![seat; length] }),
         ..Tally::default()
     };
+    let detailed = |teams, payload| {
+        let details =
+            crate::Details { teams: vec![0; teams], payload: vec![0; payload], tied: Seats::NONE };
+        Ruling::End(finished(8), Tally { details, ..Tally::default() }).is_padded()
+    };
+    assert_eq!([detailed(8, 256), detailed(9, 0), detailed(0, 257)], [false, true, true]);
     let lengths = [
         longest(&|length| Ruling::Record { frame, decisions: vec![decision; length] }),
         longest(&|length| Ruling::End(finished(length), Tally::default())),

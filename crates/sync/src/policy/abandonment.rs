@@ -1,0 +1,36 @@
+//! When this peer signs a record of abandonment, and what it puts there.
+
+use std::time::Duration;
+
+use super::Facts;
+use crate::{Abandonment, Account, Ending};
+
+/// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
+/// while it is held up. A leaver may stay on for the others, and its game should not wait for that.
+pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
+    let left = facts.finish.leaving_since().is_some();
+    let is_due = match ending {
+        Some(Ending::NoQuorum(_)) => true,
+        None | Some(Ending::Left) => {
+            left && facts.finish.obstacle().is_some() && facts.finish.abandonment().is_none()
+        }
+        Some(_) => false,
+    };
+    is_due.then(|| record(facts, left))
+}
+
+fn record(facts: &Facts, left: bool) -> Abandonment {
+    let (roster, log, links) = (facts.identity.roster(), facts.log(), facts.network.links());
+    let silence = |seat| Some(links.get(seat)?.silence(facts.now)).filter(|&it| it < Duration::MAX);
+    let account = Account {
+        race: roster.race().into(),
+        seat: facts.me,
+        left,
+        frame: facts.simulation.settled(),
+        in_touch: facts.in_touch().without(facts.me),
+        silent_ms: roster.seats().iter().map(|it| Some(silence(it)?.as_millis() as u64)).collect(),
+    };
+    let proof = facts.inputs.proofs().0.iter().flatten().next().cloned();
+    let certificate = facts.checkpoints.newest().filter(|it| it.has_quorum(log)).cloned();
+    Abandonment::sign(account, facts.identity.key(), log, certificate, proof)
+}

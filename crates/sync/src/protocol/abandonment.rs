@@ -1,0 +1,210 @@
+//! The record of abandonment: what one seat can show of a race that came to no result.
+//!
+//! Nobody can prove who went silent. So it keeps apart what quorums signed and what its signer says.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::checkpoint::CheckpointCertificate;
+use crate::protocol::log::{Entry, Log};
+use crate::protocol::proof::Proof;
+use crate::protocol::signing::SigningContext;
+use crate::{BadRanking, Frame, Outcome, Roster, Seat, Seats, SecretKey, Signature, Standings};
+
+/// One seat's word on how the race broke off. A liar can say anything here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// The name of the race, as in the roster.
+    pub race: String,
+    /// Who says so.
+    pub seat: Seat,
+    /// Its player left, and did not wait to see whether the race would resume.
+    pub left: bool,
+    /// The last frame that it settled.
+    pub frame: Frame,
+    /// The members that it still heard, directly or through another.
+    #[serde(with = "listed")]
+    pub in_touch: Seats,
+    /// For each other seat, how long ago it last heard it directly, if it ever did.
+    pub silent_ms: Vec<Option<u64>>,
+}
+
+/// What a record proves. A liar can't make any of it up, but can leave out the newest of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Abandoned {
+    /// The seats that began the race. None, if the record does not show that it began.
+    #[serde(with = "listed")]
+    pub starters: Seats,
+    /// How many rulings it shows.
+    pub rulings: u32,
+    /// The seats that those removed, earliest first.
+    pub removed: Vec<Seat>,
+    /// How the race stood at the last certified checkpoint. Removed seats are where the game had them.
+    pub standings: Option<Standings>,
+    /// The seats that signed that checkpoint.
+    #[serde(with = "listed")]
+    pub certifiers: Seats,
+    /// The end that a quorum voted for, if it did, and too few then signed the result.
+    pub ruled: Option<Outcome>,
+    /// A seat that is proved to have equivocated.
+    pub cheater: Option<Seat>,
+    /// What is not proved, but only signed.
+    pub account: Account,
+}
+
+impl Abandoned {
+    /// How far into the race it reaches. Among the records of one race, go by the greatest.
+    pub fn progress(&self) -> impl Ord + Copy + use<> {
+        (self.ruled.is_some(), self.standings.as_ref().map(|it| it.frame), self.rulings)
+    }
+
+    fn of(
+        account: Account,
+        log: &Log,
+        certificate: Option<&CheckpointCertificate>,
+        proof: Option<&Proof>,
+    ) -> Abandoned {
+        Abandoned {
+            starters: log.lineup().starters(),
+            rulings: log.height(),
+            removed: log.lineup().removals().into_iter().map(|(_, seat)| seat).collect(),
+            standings: certificate.and_then(|it| it.body.tally().standings),
+            certifiers: certificate.map_or(Seats::NONE, |it| it.signers()),
+            ruled: log.outcome().cloned(),
+            cheater: proof.map(Proof::cheater),
+            account,
+        }
+    }
+
+    /// The signed text. It has no `outcome`, so it can't pass for the statement of a result.
+    fn text(&self) -> String {
+        serde_json::to_string(self).expect("plain values always encode")
+    }
+}
+
+/// A record of abandonment, as a file. It is not a result, and any result of the race overrides it:
+/// a seat can sign one at any time, even of a race that goes on without it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandonment {
+    abandonment: String,
+    signature: Signature,
+    log: Vec<Entry>,
+    certificate: Option<CheckpointCertificate>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    proof: Option<Proof>,
+}
+
+/// A file that is not a record of abandonment at all.
+#[derive(Debug, thiserror::Error)]
+#[error("not a record of abandonment: {0}")]
+pub struct MalformedAbandonment(serde_json::Error);
+
+/// Why a well-formed record proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+#[non_exhaustive]
+pub enum InvalidAbandonment {
+    #[error("it has no account of this race")]
+    BadAccount,
+    #[error("the signature of seat {0} is not good")]
+    BadSignature(Seat),
+    #[error("ruling {0} of the log is not signed by a quorum of this roster")]
+    UnprovedRuling(usize),
+    #[error("the checkpoint is not signed by a quorum of this roster")]
+    UnprovedCheckpoint,
+    #[error("nothing proves that seat {0} cheated")]
+    UnprovedCheat(Seat),
+    #[error("a ranking does not have every seat once")]
+    BadRanking,
+    #[error("its text is not the one that its evidence leads to")]
+    OtherText,
+}
+
+impl Abandonment {
+    /// Signs `account`, and what the rest shows. Nothing is checked.
+    #[doc(hidden)]
+    pub fn sign(
+        account: Account,
+        key: &SecretKey,
+        log: &Log,
+        certificate: Option<CheckpointCertificate>,
+        proof: Option<Proof>,
+    ) -> Abandonment {
+        let abandonment = Abandoned::of(account, log, certificate.as_ref(), proof.as_ref()).text();
+        let (signature, log) = (key.sign(abandonment.as_bytes()), log.entries().to_vec());
+        Abandonment { abandonment, signature, log, certificate, proof }
+    }
+
+    /// Reads the file.
+    pub fn from_json(text: &str) -> Result<Abandonment, MalformedAbandonment> {
+        serde_json::from_str(text).map_err(MalformedAbandonment)
+    }
+
+    /// The file.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a record always encodes") + "\n"
+    }
+
+    /// Checks everything, trusting only `roster`, and gives what is proved.
+    pub fn verify(&self, roster: &Roster) -> Result<Abandoned, InvalidAbandonment> {
+        #[derive(Deserialize)]
+        struct Text {
+            account: Account,
+        }
+        let account = serde_json::from_str(&self.abandonment).ok().map(|it: Text| it.account);
+        let fits = |it: &Account| {
+            (&*it.race, it.silent_ms.len()) == (roster.race(), roster.seats().len())
+                && (it.in_touch - roster.seats()).is_empty()
+        };
+        let account = account.filter(fits).ok_or(InvalidAbandonment::BadAccount)?;
+        if !roster.signed(account.seat, self.abandonment.as_bytes(), &self.signature) {
+            return Err(InvalidAbandonment::BadSignature(account.seat));
+        }
+        let (log, context) =
+            Log::follow(&self.log, roster).map_err(InvalidAbandonment::UnprovedRuling)?;
+        let proved = Abandoned::of(account, &log, self.certificate.as_ref(), self.proof.as_ref());
+        self.check_evidence(&proved, &log, &context)?;
+        (proved.text() == self.abandonment).then_some(proved).ok_or(InvalidAbandonment::OtherText)
+    }
+
+    fn check_evidence(
+        &self,
+        proved: &Abandoned,
+        log: &Log,
+        context: &SigningContext,
+    ) -> Result<(), InvalidAbandonment> {
+        let is_bad =
+            |ranking| BadRanking::check("ranking", ranking, context.roster().seats()).is_err();
+        if self.certificate.as_ref().is_some_and(|it| !it.verify(log, context)) {
+            Err(InvalidAbandonment::UnprovedCheckpoint)
+        } else if let Some(proof) = self.proof.as_ref().filter(|it| !it.verify(context)) {
+            Err(InvalidAbandonment::UnprovedCheat(proof.cheater()))
+        } else if proved
+            .standings
+            .as_ref()
+            .is_some_and(|it| !it.ranking.is_empty() && is_bad(&it.ranking))
+            || matches!(&proved.ruled, Some(Outcome::Finished { ranking, .. }) if is_bad(ranking))
+        {
+            Err(InvalidAbandonment::BadRanking)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A set of seats as a list of their numbers.
+mod listed {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::{Seat, Seats};
+
+    pub fn serialize<S: Serializer>(seats: &Seats, out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(*seats)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Seats, D::Error> {
+        Vec::<Seat>::deserialize(from).map(Seats::from_iter)
+    }
+}
+
+#[cfg(test)]
+mod tests;
