@@ -37,6 +37,11 @@ impl Stamper {
         self.network.set_fault(Time(0) + (Time(line.t) - self.launched), line.fault, line.on);
     }
 
+    /// As [`Network::send_aside`].
+    pub fn send_aside(&mut self, bytes: usize) {
+        self.network.send_aside(Time(0) + (now() - self.launched), bytes);
+    }
+
     /// Gives `send` an envelope for each time that the datagram is to arrive.
     pub fn stamp(&mut self, lane: Lane, to: Seat, datagram: &[u8], mut send: impl FnMut(&[u8])) {
         let sent = Time(0) + (now() - self.launched);

@@ -30,8 +30,14 @@ const SWEEP: Duration = Duration::from_millis(100);
 /// Runs the races to their end, recording them under `out`, or returns `None` if interrupted.
 ///
 /// Returns the race and a line for each process that crashed and each race that hung.
-pub fn run(plans: Vec<Plan>, out: &Path, interrupt: &Flag) -> Result<Option<Vec<(usize, String)>>> {
-    let (spawner, bulletins) = Spawner::new()?;
+pub fn run(
+    plans: Vec<Plan>,
+    out: &Path,
+    feeds: bool,
+    interrupt: &Flag,
+) -> Result<Option<Vec<(usize, String)>>> {
+    let (mut spawner, bulletins) = Spawner::new()?;
+    spawner.feeds = feeds;
     let mut progress = Progress::new(plans.len());
     let mut plans = plans.into_iter().enumerate().peekable();
     let mut field = Field { spawner, heats: BTreeMap::new(), over: 0, troubles: Vec::new() };

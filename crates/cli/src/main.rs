@@ -12,6 +12,7 @@ mod peer;
 mod play;
 mod race;
 mod replay;
+mod watch;
 
 // What they share.
 mod impaired;
@@ -38,6 +39,8 @@ enum Command {
     Host(online::OnlineArgs),
     /// Joins a friend's race with its ticket, or rejoins it after a crash.
     Join(online::OnlineArgs),
+    /// Shows a running race to someone with no seat, who checks all of it and feeds others.
+    Watch(watch::WatchArgs),
     /// Runs races in real time: one process for each peer, real UDP, real signals for faults.
     Race(race::RaceArgs),
     /// Runs races on a virtual clock and network, on all cores.
@@ -63,7 +66,10 @@ enum Command {
     Roster(keys::RosterArgs),
     /// One peer as `race` starts it.
     #[command(hide = true)]
-    RacePeer,
+    RacePeer {
+        #[arg(long)]
+        feed: bool,
+    },
     /// One bare UDP peer as `race --floor` starts it.
     #[cfg(target_os = "linux")]
     #[command(hide = true)]
@@ -76,6 +82,7 @@ fn main() -> ExitCode {
         Command::Play(args) => play::play(args),
         Command::Host(args) => online::hand_over("host", args),
         Command::Join(args) => online::hand_over("join", args),
+        Command::Watch(args) => watch::watch(args),
         Command::Race(args) => race::race(args),
         Command::Sim(args) => sim::sim::<Skidline>(args),
         Command::Search(args) => search::search::<Skidline>(args),
@@ -87,7 +94,7 @@ fn main() -> ExitCode {
         Command::Replay(args) => replay::replay(args),
         Command::Keygen(args) => keys::keygen(args),
         Command::Roster(args) => keys::roster(args),
-        Command::RacePeer => peer::launched(),
+        Command::RacePeer { feed } => peer::launched(feed),
         #[cfg(target_os = "linux")]
         Command::BarePeer(args) => race::floor::bare_peer(args),
     })

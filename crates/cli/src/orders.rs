@@ -18,6 +18,11 @@ use skidline_sync::{Frame, PerSeat, Seat};
 /// The environment variable that holds the orders, as JSON.
 pub const ORDERS: &str = "SKIDLINE_ORDERS";
 
+/// Where in its race's folder a process that feeds spectators leaves its link.
+pub fn link_file(seat: Seat) -> String {
+    format!("seat-{seat}.link")
+}
+
 /// Which process of which race.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Who {

@@ -100,7 +100,11 @@ fn talk<T: Transport>(
             told = true;
             hooks.ended(end.outcome, ending);
         }
-        let Some(wake) = tick.wake else { return Ok(peer.session_mut().trace.close()) };
+        let Some(wake) = tick.wake else {
+            let is_whole = peer.session_mut().trace.close();
+            peer.session_mut().see_off_spectators();
+            return Ok(is_whole);
+        };
         let asleep = now();
         let (due, at_work) = (wake.at.max(asleep), holds.handle_sleep(asleep, wake.at));
         if peer.session().racer.has_one_thread() {

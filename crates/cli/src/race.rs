@@ -1,5 +1,6 @@
 //! `skidline race`: races in real time, with a process for each peer.
 
+mod crowd;
 #[cfg(target_os = "linux")]
 pub mod floor;
 
@@ -16,6 +17,7 @@ use skidline_workbench::findings::{Findings, point_at, scratch_folder};
 use skidline_workbench::run::{Run, RunArgs};
 
 use crate::launcher;
+use crowd::Crowd;
 
 /// What a shell reports for a program ended by Ctrl-C.
 const INTERRUPTED: u8 = 130;
@@ -26,6 +28,9 @@ const OVERLOADED_MS: f64 = 4.0;
 pub struct RaceArgs {
     #[command(flatten)]
     run: RunArgs,
+    /// Also run so many `skidline watch` for each race. They join all through its first half, and must all end with its result.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    spectators: usize,
     /// Also run bare UDP peers, and compare the CPU of the real ones with theirs.
     #[cfg(target_os = "linux")]
     #[arg(long)]
@@ -45,10 +50,13 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
     ensure!(!has_twins, "views: only `sim` can give a seat several processes");
     #[cfg(target_os = "linux")]
     let floor = args.floor.then(|| floor::Floor::start(&plans)).transpose()?;
-    let Some(troubles) = launcher::run(plans, folder, &interrupt)? else {
+    let crowd = (args.spectators > 0).then(|| Crowd::gather(&plans, folder, args.spectators));
+    let Some(mut troubles) = launcher::run(plans, folder, crowd.is_some(), &interrupt)? else {
         warn!("interrupted: every peer is stopped");
         return Ok(INTERRUPTED.into());
     };
+    let turnout = crowd.map(Crowd::disperse).transpose()?;
+    troubles.extend(turnout.iter().flat_map(|turnout| turnout.troubles.clone()));
 
     let folders: Vec<_> = (0..run.races).map(|race| folder.join(race_name(race))).collect();
     let findings = Findings::read(&folders);
@@ -64,6 +72,7 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
     let status = findings.announce(run.out.as_deref())?;
     #[cfg(target_os = "linux")]
     floor.map(|floor| floor.announce(&findings.summary)).transpose()?;
+    turnout.inspect(|turnout| say!("\n{turnout}"));
     warn_of_overload(&findings.summary);
     troubles.iter().for_each(|(race, what)| warn!("skidline: {}: {what}", race_name(*race)));
     point_at(folder, &failed);

@@ -141,6 +141,13 @@ impl Network {
         }
     }
 
+    /// So many bytes, headers included, go through the same uplink to someone with no seat.
+    pub fn send_aside(&mut self, now: Time, bytes: usize) {
+        if bytes > 0 {
+            self.uplink.pass(now, bytes.saturating_sub(HEADER_BYTES));
+        }
+    }
+
     /// The fate of a datagram of `len` bytes sent `now`, which must never go back.
     pub fn send(&mut self, now: Time, to: Seat, len: usize, lane: Lane) -> Fate {
         let Some(left) = self.leave(now, to, len, lane) else { return Fate::default() };

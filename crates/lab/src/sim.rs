@@ -19,7 +19,7 @@ use skidline_sync::{FRAMES_PER_SECOND, Node, PerSeat, Seats, Time};
 
 use crate::network;
 use crate::plan::Plan;
-use crate::racer::{Book, Twin};
+use crate::racer::{Book, Racer, Twin};
 use crate::record::Record;
 use crate::timetable::Timetable;
 pub(crate) use batch::run_judged;
@@ -105,6 +105,12 @@ impl<'a> Sim<'a> {
     /// Shows `probe` every datagram that a process takes in, and its node just afterwards.
     pub fn probe(&mut self, probe: impl FnMut(&Node, &[u8]) + 'a) {
         self.post.probe = Some(Box::new(probe));
+    }
+
+    /// Shows `observer` each process after each of its ticks, and the time. It gives the bytes that it
+    /// has then sent through that process's uplink, as a feed for spectators does.
+    pub fn observe(&mut self, observer: impl FnMut(&Racer<VirtualMachine>, Time) -> usize + 'a) {
+        self.post.observer = Some(Box::new(observer));
     }
 
     /// Does the next thing that is due. Returns false once the race is over or has hung.

@@ -56,9 +56,12 @@ struct Standing {
 
 enum Order {
     Feedback(Feedback),
+    Observe(Observer),
     Leave,
     Stop,
 }
+
+type Observer = Box<dyn FnMut(&Node) + Send>;
 
 /// The game's end of the line to its node.
 struct Line {
@@ -77,6 +80,7 @@ struct Talker<T> {
     peer: Peer<Node, T>,
     orders: Receiver<Order>,
     bulletins: Sender<(Feed, Standing)>,
+    observer: Option<Observer>,
     told_ending: bool,
     abandonment: Option<Arc<Abandonment>>,
 }
@@ -103,6 +107,7 @@ impl<G: Game> Player<G> {
             peer,
             orders: its_orders,
             bulletins: its_bulletins,
+            observer: None,
             told_ending: false,
             abandonment: None,
         };
@@ -158,6 +163,13 @@ impl<G: Game> Player<G> {
     pub fn read_controls(&mut self, input: G::Input) {
         self.simulation.handle_input(now(), input);
         self.send_feedback();
+    }
+
+    /// Shows `observer` the node after each of its ticks, on the thread that talks. It must not block.
+    ///
+    /// That is how `skidline-watch` feeds spectators.
+    pub fn observe(&mut self, observer: impl FnMut(&Node) + Send + 'static) {
+        self.line.get_mut().send(Order::Observe(Box::new(observer)));
     }
 
     /// What the last [`refresh`](Player::refresh) gave.
@@ -316,11 +328,13 @@ impl<T: Transport> Talker<T> {
         for order in self.orders.try_iter() {
             match order {
                 Order::Feedback(feedback) => self.peer.session_mut().handle_feedback(feedback),
+                Order::Observe(observer) => self.observer = Some(observer),
                 Order::Leave => self.peer.session_mut().leave(),
                 Order::Stop => return Ok(None),
             }
         }
         let wake = self.peer.tick()?.wake;
+        self.observer.iter_mut().for_each(|observer| observer(self.peer.session()));
         let ending = self.peer.ending().filter(|_| !self.told_ending).cloned();
         self.told_ending |= ending.is_some();
         if self.peer.abandonment() != self.abandonment.as_deref() {

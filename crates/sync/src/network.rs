@@ -377,6 +377,14 @@ impl Network {
         self.scheduler.depth(0) > 2.0
     }
 
+    /// The bytes that the uplink could carry in the next `span` after all that is sent. None while it has a queue.
+    #[cfg(feature = "internals")]
+    pub fn spare_bytes(&self, span: Duration) -> usize {
+        let idle = span.saturating_sub(FRAME.mul_f64(self.scheduler.depth(0)));
+        let is_clear = self.bloat.queue() < uplink::QUEUEING;
+        if is_clear { (idle.as_secs_f64() * self.uplink.pace()) as usize } else { 0 }
+    }
+
     pub fn stats(&self) -> Stats {
         let Meter { sent_bytes, received_bytes, loss, relayed } = self.meter;
         let links = PerSeat::from_fn(|seat| {

@@ -3,23 +3,24 @@
 //! A session's [`writer::ReplayWriter`] writes the file, [`Replay`] reads it, and [`Replayed`] is what is left
 //! once nothing in it has to be taken on trust.
 
-mod check;
+pub(crate) mod check;
 mod merged;
 pub(crate) mod writer;
 
 use serde::{Deserialize, Serialize};
 
+use crate::base::game::saved;
 use crate::protocol::log::Log;
 use crate::protocol::roll::Rules;
 use crate::protocol::ruling::Ruling;
 use crate::protocol::run::Claim;
 use crate::protocol::signing::encode;
-use crate::{Config, Hash, Setting};
+use crate::{Config, Game, Hash, Setting};
 pub use check::{InvalidReplay, Replayed};
 
 /// What every peer must have the same. The start ruling carries its hash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Conditions {
+pub struct Conditions {
     input_delay: u8,
     max_rollback: u8,
     checkpoint_interval: u16,
@@ -29,6 +30,7 @@ pub(crate) struct Conditions {
     state: Hash,
 }
 
+#[allow(missing_docs)]
 impl Conditions {
     pub fn new(config: &Config, rules: String, state: Hash) -> Conditions {
         let Config { input_delay, max_rollback, checkpoint_interval, .. } = *config;
@@ -41,6 +43,18 @@ impl Conditions {
             rules,
             state,
         }
+    }
+
+    /// Whether the race of `log` began with these.
+    pub fn began(&self, log: &Log) -> bool {
+        matches!(log.ruling(0), Some(Ruling::Start { setup, .. }) if *setup == self.hash())
+    }
+
+    /// The game of these rules and its starting state, unless `make` gives none or another.
+    pub fn game<G: Game>(&self, make: impl FnOnce(&str) -> Option<G>) -> Option<(G, G::State)> {
+        let mut game = make(&self.rules)?;
+        let state = game.start();
+        (Hash::of(&saved(&game, &state)) == self.state).then_some((game, state))
     }
 
     pub fn roll_rules(&self) -> Rules {
@@ -82,9 +96,8 @@ struct Header {
 impl Header {
     /// The header for the race of `log`, if that began with these conditions.
     fn of(log: &Log, conditions: &Conditions) -> Option<Header> {
-        let start = log.ruling(0)?;
-        matches!(start, Ruling::Start { setup, .. } if *setup == conditions.hash())
-            .then(|| Header { start: Hash::of(&encode(start)), conditions: conditions.clone() })
+        let start = log.ruling(0).filter(|_| conditions.began(log))?;
+        Some(Header { start: Hash::of(&encode(start)), conditions: conditions.clone() })
     }
 }
 

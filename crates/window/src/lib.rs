@@ -9,10 +9,12 @@
 mod drive;
 mod paint;
 mod scene;
+mod spectate;
 mod watched;
 mod window;
 
 pub use drive::{Driver, drive};
 pub use scene::{BOT_NAMES, Presence, Readout, Scene, Stage, Verdict};
+pub use spectate::Stand;
 pub use watched::Watched;
 pub use window::{Key, Window};

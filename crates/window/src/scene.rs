@@ -212,7 +212,7 @@ impl Verdict {
         }
     }
 
-    fn unproved(summary: String) -> Verdict {
+    pub(crate) fn unproved(summary: String) -> Verdict {
         Verdict { ranking: Vec::new(), summary, verified: false }
     }
 

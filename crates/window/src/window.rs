@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use minifb::{InputCallback, ScaleMode, WindowOptions};
 use skidline_net::Player;
-use skidline_sync::Seat;
 
 use crate::drive::Metronome;
 use crate::paint::{HEIGHT, Painter, WIDTH};
@@ -87,6 +86,11 @@ impl Window {
         Ok(key)
     }
 
+    /// Whether the space bar has gone down since the last call.
+    pub fn take_space(&mut self) -> bool {
+        self.keys.space_hit.swap(false, Relaxed)
+    }
+
     /// Shows `scene` until the player presses a key.
     pub fn wait(&mut self, scene: &Scene) -> io::Result<Key> {
         loop {
@@ -106,9 +110,8 @@ impl Window {
         verdict: Verdict,
     ) -> io::Result<()> {
         while advance(&mut scene) {
-            if self.keys.space_hit.swap(false, Relaxed) {
-                let next = (scene.seat.index() + 1) % scene.race.karts().len();
-                scene.seat = Seat::new(next).unwrap_or(scene.seat);
+            if self.take_space() {
+                scene.follow_next();
             }
             if self.show(&scene)? == Some(Key::Quit) {
                 return Ok(());

@@ -13,6 +13,8 @@ use crate::system::{Cue, explain, give_cue, hand_over, raise_limits, this_progra
 
 /// Kills whatever still runs when dropped. If it never gets to, the processes see to it themselves.
 pub struct Spawner {
+    /// Whether its peers feed spectators.
+    pub feeds: bool,
     bulletins: PipeWriter,
     running: HashMap<Who, Child>,
 }
@@ -32,12 +34,13 @@ impl Spawner {
                     .try_for_each(|bulletin| sender.send(bulletin))
             })
             .map_err(explain)?;
-        Ok((Spawner { bulletins, running: HashMap::new() }, receiver))
+        Ok((Spawner { feeds: false, bulletins, running: HashMap::new() }, receiver))
     }
 
     /// Starts a peer. A process dies with the thread that started it.
     pub fn spawn(&mut self, orders: &Orders, socket: &mut Option<UdpSocket>) -> Result<()> {
         let mut command = this_program("race-peer")?;
+        command.args(self.feeds.then_some("--feed"));
         command.env(ORDERS, serde_json::to_string(orders)?);
         hand_over(socket, &mut command).map_err(explain)?;
         command.stdout(self.bulletins.try_clone().map_err(explain)?);

@@ -6,12 +6,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use skidline_grandstand::{HoldBack, announce};
 use skidline_lab::plan::Plan;
 use skidline_lab::seed::Seed;
 use skidline_lab::trace::Outcome;
 use skidline_net::{DataFolder, Peer, RosterFile, Udp, fresh_life, read_key};
 use skidline_sync::{Ending, Obstacle, Roster, Seat, SecretKey, Tick};
 use skidline_terminal::{Flag, SIGINT, never_wait_to_print, say, warn};
+use skidline_watch::{Address, Link};
 use skidline_workbench::verify::describe;
 
 use super::traced::{TraceFile, Traced};
@@ -39,6 +41,11 @@ pub struct PeerArgs {
     /// address, and followed if they move.
     #[arg(long = "peer", value_name = "SEAT=IP:PORT", value_parser = pin, value_delimiter = ',')]
     pinned: Vec<(Seat, SocketAddr)>,
+    /// Feed two spectators from this address, and print the link for `skidline watch`.
+    #[arg(long, value_name = "IP:PORT")]
+    feed: Option<SocketAddr>,
+    #[command(flatten)]
+    hold_back: HoldBack,
     #[command(flatten)]
     settings: Settings,
     /// The process to die with.
@@ -76,7 +83,15 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
         say!("{}", describe(&statement));
     } else {
         let udp = Udp::new(socket, file.routes(&pinned))?;
-        let peer = Peer::new(Traced::new(&plan, seat, 0, fresh_life(), trace)?, udp, data);
+        let mut racer = Traced::new(&plan, seat, 0, fresh_life(), trace)?;
+        if let Some(address) = args.feed {
+            let mut feed = racer.feed(address, args.hold_back.span())?;
+            if feed.ip().is_unspecified() {
+                feed.set_ip(file.address(seat).unwrap_or(listen).ip());
+            }
+            announce(&Link::new(roster, vec![Address::Udp(feed)]));
+        }
+        let peer = Peer::new(racer, udp, data);
         drive(peer, &quit, &mut Announcer { roster, told: None })?;
     }
     Ok(ExitCode::SUCCESS)

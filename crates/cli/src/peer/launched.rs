@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use skidline_lab::network::{Network, Queue};
@@ -12,17 +13,19 @@ use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Udp, fresh_life, now};
 use skidline_sync::{Frame, Tick, Time};
 use skidline_terminal::{Flag, never_wait_to_print};
+use skidline_watch::{Address, Link};
 
 use super::traced::{TraceFile, Traced};
 use super::{Hooks, drive};
 use crate::impaired::{Holder, Stamper};
-use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, Who};
+use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, Who, link_file};
 use crate::system::{Cues, die_with, listen_for_cues, take_over};
 
 /// Frames between two reports of progress.
 const REPORT_EVERY: i32 = 60;
 
-pub fn launched() -> Result<ExitCode> {
+/// With `feeds`, it leaves a link for spectators in the race's folder.
+pub fn launched(feeds: bool) -> Result<ExitCode> {
     never_wait_to_print();
     let orders = std::env::var(ORDERS).context("only `skidline race` starts this command")?;
     let orders: Orders = serde_json::from_str(&orders)?;
@@ -41,6 +44,11 @@ pub fn launched() -> Result<ExitCode> {
     let udp = Udp::new(take_over(orders.listen)?, orders.routes())?;
     let life = plan.named_life(seat, restarts).unwrap_or_else(fresh_life);
     let mut racer = Traced::new(&plan, seat, restarts, life, trace)?;
+    if feeds {
+        let feed = racer.feed((orders.listen.ip(), 0).into(), Duration::ZERO)?;
+        let link = Link::new(&plan.roster, vec![Address::Udp(feed)]);
+        fs::write(orders.folder.join(link_file(seat)), format!("{link}\n"))?;
+    }
     let network = Network::new(&plan, seat, restarts);
     racer.stamper = Some(Stamper::new(network, Time(orders.launched_us)));
     let holder = Holder::new(udp, Queue::downlink(&plan, seat), Time(orders.launched_us));

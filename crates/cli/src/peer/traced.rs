@@ -8,13 +8,16 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use skidline_lab::plan::Plan;
 use skidline_lab::racer::{Racer, Setup};
 use skidline_lab::trace::{End, Entry, Line, Outcome, Writer, open_to_append};
-use skidline_net::{Endpoint, Spool, now};
-use skidline_sync::{Abandonment, Divergence, Ending, Life, Roster, Seat, Statement, Tick, Time};
+use skidline_net::{Endpoint, Spool, fresh_key, now};
+use skidline_sync::{
+    Abandonment, Divergence, Ending, FRAMES_PER_SECOND, Life, Roster, Seat, Statement, Tick, Time,
+};
 use skidline_terminal::warn;
+use skidline_watch::{Broadcast, Udp};
 
 use super::machine::{Lateness, RealMachine};
 use crate::impaired::Stamper;
@@ -79,6 +82,7 @@ pub struct Traced {
     pub trace: TraceFile,
     /// The scenario's network, unless the real one is to be used as it is.
     pub stamper: Option<Stamper>,
+    broadcast: Option<Broadcast<Udp>>,
 }
 
 impl Traced {
@@ -90,7 +94,27 @@ impl Traced {
         trace: TraceFile,
     ) -> Result<Traced> {
         let setup = Setup { seat, restarts, life, checked: None, twin: None };
-        Ok(Traced { racer: Racer::new(plan, setup, RealMachine)?, trace, stamper: None })
+        Ok(Traced {
+            racer: Racer::new(plan, setup, RealMachine)?,
+            trace,
+            stamper: None,
+            broadcast: None,
+        })
+    }
+
+    /// Feeds spectators at `address`. Gives the port's own address.
+    pub fn feed(&mut self, address: SocketAddr, hold_back: Duration) -> Result<SocketAddr> {
+        let udp = Udp::bind(address).with_context(|| format!("can't feed from {address}"))?;
+        let (address, secret) = (udp.address()?, fresh_key().expose_seed());
+        self.broadcast = Some(Broadcast::new(self.racer.roster(), udp, hold_back, secret));
+        Ok(address)
+    }
+
+    /// Stays until its spectators have the end of the race.
+    pub fn see_off_spectators(&mut self) {
+        while self.broadcast.as_mut().is_some_and(|it| it.linger(self.racer.own_time())) {
+            std::thread::sleep(Duration::from_secs(1) / FRAMES_PER_SECOND as u32);
+        }
     }
 
     /// Writes the `end` line, if the race is over.
@@ -135,6 +159,10 @@ impl Endpoint for Traced {
         }
         // Only now do the datagrams leave. Their due times were fixed before the physics.
         drop(send);
+        if let Some(broadcast) = &mut self.broadcast {
+            let bytes = broadcast.tick(self.racer.node(), self.racer.own_time());
+            self.stamper.iter_mut().for_each(|stamper| stamper.send_aside(bytes));
+        }
         tick
     }
 

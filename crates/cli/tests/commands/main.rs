@@ -15,6 +15,7 @@ mod records;
 mod replay;
 mod stick;
 mod verify;
+mod watch;
 
 use std::fs;
 use std::path::PathBuf;

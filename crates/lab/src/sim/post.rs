@@ -9,9 +9,11 @@ use std::time::Duration;
 
 use skidline_sync::{Node, PerSeat, Seat, Time};
 
+use super::VirtualMachine;
 use super::views::{Host, Views};
 use crate::network::{Lane, Network, Queue};
 use crate::plan::Plan;
+use crate::racer::Racer;
 use crate::scenario::Fault;
 
 /// A socket's buffer as Linux gives it when asked for more than its default limit.
@@ -81,11 +83,13 @@ pub(super) struct Datagram {
 }
 
 type Tap<'a> = dyn FnMut(Packet) -> Passage + 'a;
+type Observer<'a> = dyn FnMut(&Racer<VirtualMachine>, Time) -> usize + 'a;
 type Probe<'a> = dyn FnMut(&Node, &[u8]) + 'a;
 
 pub(super) struct Post<'a> {
     pub tap: Option<Box<Tap<'a>>>,
     pub probe: Option<Box<Probe<'a>>>,
+    pub observer: Option<Box<Observer<'a>>>,
     pub racing_since: Option<Time>,
     views: Views,
     /// For each number of a twin.
@@ -112,6 +116,7 @@ impl Post<'_> {
         Post {
             tap: None,
             probe: None,
+            observer: None,
             racing_since: None,
             views: Views::new(&plan.scenario),
             inboxes: (0..plan.scenario.twins()).map(|_| PerSeat::default()).collect(),

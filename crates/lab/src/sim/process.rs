@@ -186,6 +186,10 @@ impl Process {
             }
             post.send(now, sent, self.host, route, outgoing, &mut self.network);
         }
+        if let Some(observer) = &mut post.observer {
+            let at = self.busy_until();
+            self.network.send_aside(at, observer(&self.racer, at));
+        }
         self.leads = PerSeat::from_fn(|it| self.racer.locate(it, Some(self.routes[it].socket())));
         self.wake = tick.wake.unwrap_or(self.wake);
         self.scheduler.delay = self.scheduler.draw();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::Time;
 
 /// When all links are this much slower than usual, the queue is on this side.
-const QUEUEING: Duration = Duration::from_millis(4);
+pub const QUEUEING: Duration = Duration::from_millis(4);
 /// How long after slowing down it takes for the reports to show it.
 const REACTION: Duration = Duration::from_millis(1200);
 /// In bytes a second: the slowest line assumed, and how fast a second of calm raises the estimate.

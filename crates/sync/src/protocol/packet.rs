@@ -1,6 +1,6 @@
 //! Datagrams: a short header, any number of parts, and a tag that only the two ends can make.
 
-mod packed;
+pub mod packed;
 
 use std::net::SocketAddr;
 

@@ -74,10 +74,10 @@ impl<G: Game> Replayed<G> {
             Outcome::Void { .. } => None,
         };
         let (inputs, roll) = merged.inputs(roster.seats(), conditions.roll_rules(), last)?;
-        let game = make_game(&conditions.rules).ok_or(InvalidReplay::OtherGame)?;
+        let (game, start) = conditions.game(make_game).ok_or(InvalidReplay::OtherGame)?;
         let (last, seats) = (Frame(inputs.len() as i32 - 1), roster.seats().len());
         let mut race = Replayed { game, statement, last, changes: changes(&log), seats, inputs };
-        race.run(conditions.state, (log.lineup(), &roll))?;
+        race.run(start, (log.lineup(), &roll))?;
         Ok(race)
     }
 
@@ -87,39 +87,43 @@ impl<G: Game> Replayed<G> {
         bits[..self.seats].iter().map(|bits| bits.map(G::Input::from_bits)).collect()
     }
 
-    fn run(&mut self, start: Hash, record: (&Lineup, &Roll)) -> Result<(), InvalidReplay> {
-        let mut state = self.game.start();
-        if Hash::of(&saved(&self.game, &state)) != start {
-            return Err(InvalidReplay::OtherGame);
-        }
+    fn run(&mut self, mut state: G::State, record: (&Lineup, &Roll)) -> Result<(), InvalidReplay> {
         let mut frame = Frame::START;
         while frame < self.last && self.game.ranking(&state).is_none() {
             frame = frame + 1;
             let inputs = self.inputs(frame);
             self.game.step(&mut state, frame, &inputs);
         }
-        let Outcome::Finished { hash, ranking, .. } = &self.statement.outcome else {
-            self.last = frame;
-            return Ok(());
-        };
-        let other = |what| InvalidReplay::OtherEnd { frame, what };
-        let by_game = self.game.ranking(&state).filter(|_| frame == self.last);
-        let by_game = by_game.ok_or(other("last frame"))?;
-        let finished_at = |seat| self.game.finished_at(&state, seat);
-        let (by_game, details) =
-            final_ranking((&by_game, &self.game.details(&state)), record, finished_at);
-        let Statement { places, teams, payload, .. } = &self.statement;
-        if Hash::of(&saved(&self.game, &state)) != *hash {
-            Err(other("state"))
-        } else if by_game != *ranking || details.places(ranking) != *places {
-            Err(other("ranking"))
-        } else if details.teams != *teams {
-            Err(other("list of teams"))
-        } else if details.payload != *payload {
-            Err(other("payload"))
-        } else {
-            Ok(())
-        }
+        self.last = frame;
+        confirm_end(&self.game, (frame, &state), &self.statement, record)
+    }
+}
+
+/// Checks that a race which was run as far as `frame` ends as `statement` says. A void one may end anywhere.
+pub fn confirm_end<G: Game>(
+    game: &G,
+    (frame, state): (Frame, &G::State),
+    statement: &Statement,
+    record: (&Lineup, &Roll),
+) -> Result<(), InvalidReplay> {
+    let Outcome::Finished { frame: last, hash, ranking } = &statement.outcome else {
+        return Ok(());
+    };
+    let other = |what| InvalidReplay::OtherEnd { frame, what };
+    let by_game = game.ranking(state).filter(|_| frame == *last).ok_or(other("last frame"))?;
+    let finished_at = |seat| game.finished_at(state, seat);
+    let (by_game, details) = final_ranking((&by_game, &game.details(state)), record, finished_at);
+    let Statement { places, teams, payload, .. } = statement;
+    if Hash::of(&saved(game, state)) != *hash {
+        Err(other("state"))
+    } else if by_game != *ranking || details.places(ranking) != *places {
+        Err(other("ranking"))
+    } else if details.teams != *teams {
+        Err(other("list of teams"))
+    } else if details.payload != *payload {
+        Err(other("payload"))
+    } else {
+        Ok(())
     }
 }
 

@@ -17,7 +17,7 @@ const _: () = assert!(4 * STRIDE < INPUTS_KEPT, "claims must be written before t
 
 #[derive(Debug)]
 pub struct ReplayWriter {
-    conditions: Conditions,
+    pub conditions: Conditions,
     /// The settled frame at the last write. `None` before the header.
     last_write: Option<Frame>,
     /// For each stream, the frame after its last claim in the file.

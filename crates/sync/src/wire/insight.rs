@@ -1,5 +1,7 @@
 //! A read-only look inside a session, for tools that watch or attack the protocol.
 
+use std::sync::Arc;
+
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::message::Message;
@@ -7,7 +9,9 @@ use crate::protocol::packet::Report;
 use crate::protocol::result::Statement;
 use crate::protocol::roll::history::History;
 use crate::protocol::signing::SigningContext;
+use crate::protocol::snapshot::Snapshot;
 use crate::protocol::streams::Streams;
+use crate::replay::Conditions;
 use crate::{Frame, Node, Roster, Seat, Time};
 
 /// What a session knows just now.
@@ -45,6 +49,22 @@ impl Node {
             certificate: facts.checkpoints.newest(),
             needs_snapshot: facts.recovery.is_needed(),
         }
+    }
+
+    /// What every peer of its race has the same.
+    pub fn conditions(&self) -> &Conditions {
+        self.facts().inputs.conditions()
+    }
+
+    /// Its own snapshot of the newest certified checkpoint, if it has come to the same.
+    pub fn certified_snapshot(&self) -> Option<&Arc<Snapshot>> {
+        let checkpoints = self.facts().checkpoints;
+        checkpoints.snapshots().matching(&checkpoints.newest()?.body)
+    }
+
+    /// What its uplink could carry between `now`, just after a tick, and the next beat.
+    pub fn spare_bytes(&self, now: Time) -> usize {
+        self.facts().network.spare_bytes(self.facts().pacer.next_beat() - now)
     }
 
     /// Whether it has checked `message`, has taken it in, and is passing it on.

@@ -1,0 +1,24 @@
+//! `skidline watch`, for feeds on UDP.
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use skidline_terminal::never_wait_to_print;
+
+use crate::system::die_with;
+
+#[derive(clap::Args)]
+pub struct WatchArgs {
+    #[command(flatten)]
+    watch: skidline_grandstand::WatchArgs,
+    /// The process to die with.
+    #[arg(long, hide = true)]
+    launcher: Option<u32>,
+}
+
+pub fn watch(WatchArgs { watch: args, launcher }: WatchArgs) -> Result<ExitCode> {
+    never_wait_to_print();
+    launcher.map(die_with).transpose()?;
+    let link = args.link()?;
+    skidline_grandstand::watch(&args, &link, args.udp(&link)?)
+}

@@ -1,0 +1,53 @@
+//! `watch`, beside real racers.
+
+use std::fs::File;
+
+use crate::by_hand::{enrol, host};
+use crate::{Bench, Running, wait_until};
+
+/// Starts a command that prints a link for spectators, and gives that link too.
+fn feeding(bench: &Bench, name: &str, arguments: &str) -> (Running, String) {
+    let said = File::create(bench.path(name)).unwrap();
+    let running = Running::spawn(bench.command(arguments).stdout(said));
+    let link =
+        || Some(bench.read(name).split_once("skidline watch ")?.1.split_once('\n')?.0.into());
+    wait_until("it prints a link", || link().is_some());
+    (running, link().unwrap())
+}
+
+#[test]
+fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_result() {
+    let (bench, host) = (enrol(&[7101, 7102, 7103]), host());
+    let peer =
+        |seat| format!("peer --roster roster.json --key {seat}.key --data data-{seat} --seconds 9");
+    let others = [1, 2].map(|seat| bench.start(&peer(seat)));
+    let (racer, link) = feeding(
+        &bench,
+        "racer",
+        &format!("{} --trace trace --feed {host}:0 --hold-back 1", peer(0)),
+    );
+    let watch = "watch --headless --roster roster.json";
+    let (early, link) =
+        feeding(&bench, "early", &format!("{watch} {link} --result early.json --feed {host}:0"));
+    wait_until("the race is under way", || bench.events("trace", "checkpoint").len() >= 3);
+    let said = bench.ok(&format!("{watch} {link} --result late.json"));
+    assert!(said.contains("Result verified") && !said.contains("from frame 0\n"), "{said}");
+    others.into_iter().chain([racer, early]).for_each(|running| drop(running.ok()));
+    for file in ["early.json", "late.json"] {
+        assert_eq!(bench.read(file), bench.read("data-0/result.json"));
+    }
+
+    let other = enrol(&[7104, 7105]);
+    other.fails(&format!("{watch} {link}"), 2, "not to the race of roster.json");
+}
+
+#[test]
+fn a_crowd_of_processes_ends_as_the_race_does() {
+    let bench = Bench::new();
+    bench.write(
+        "two.toml",
+        "players = 2\nseconds = 8\n[network]\nregion = [0, 0]\ndelay_ms = [[5]]",
+    );
+    let said = bench.ok("race two.toml --spectators 7");
+    assert!(said.contains("7 spectators: 7 ended as the racers did, 7 ran the game"), "{said}");
+}

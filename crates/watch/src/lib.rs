@@ -1,0 +1,17 @@
+#![doc = include_str!("../README.md")]
+#![deny(missing_docs)]
+
+mod broadcast;
+mod carrier;
+mod feeder;
+mod link;
+mod spectator;
+mod tape;
+#[doc(hidden)]
+pub mod wire;
+
+pub use broadcast::Broadcast;
+pub use carrier::{Address, Carrier, Udp};
+pub use link::{BadLink, Link};
+pub use spectator::{Lie, MakeGame, News, Options, Spectator, Status, View};
+pub use tape::LONGEST_HOLD;

@@ -1,0 +1,316 @@
+//! Feeds that lie. Each passes on an honest racer's stream with something changed, and may have a racer's key.
+
+use skidline_lab::plan::Plan;
+use skidline_lab::record::Record;
+use skidline_sync::wire::{Ballot, Log, Ruling, SigningContext};
+use skidline_sync::{Frame, Hash, Roster, Time};
+use skidline_watch::wire::{Answer, Ask, Datagram, Item, Visit};
+use skidline_watch::{Address, Carrier, Lie, News, Options, Status};
+
+use crate::air::{Port, STANDS, address};
+use crate::stadium::{Fan, Stadium, at, plan, seat};
+
+const HONEST: u16 = 0;
+const SOURCE: u16 = 1;
+const LIAR: u16 = 50;
+
+/// What the liar knows, as it decides what to send for an item.
+struct Known<'a> {
+    plan: &'a Plan,
+    log: Log,
+    context: SigningContext,
+    now: Time,
+}
+
+/// Stands between one spectator and the source, on links that lose nothing.
+struct Liar<'a> {
+    port: Port,
+    known: Known<'a>,
+    visit: Visit,
+    /// What has come from the source and is no item yet, how much has come, and how much has gone on.
+    stream: Vec<u8>,
+    came: u64,
+    went: u64,
+}
+
+impl Liar<'_> {
+    fn tick(&mut self, edit: &mut impl FnMut(Item, &Known) -> Vec<u8>) {
+        while let Some((from, bytes)) = self.port.receive() {
+            let to = address(if from == address(SOURCE) { STANDS } else { SOURCE });
+            match Datagram::from_bytes(&bytes).unwrap() {
+                Datagram::Ask(visit, ask) => {
+                    if std::mem::replace(&mut self.visit, visit) != visit {
+                        (self.stream, self.came, self.went) = Default::default();
+                    }
+                    let ask = Ask { have: self.came, gaps: Vec::new(), ..ask };
+                    self.port.send(to, &Datagram::Ask(visit, ask).to_bytes());
+                }
+                Datagram::Answer(visit, Answer::Data(_, bytes)) if visit == self.visit => {
+                    self.came += bytes.len() as u64;
+                    self.stream.extend(bytes);
+                    self.pass_on(to, edit);
+                }
+                _ => self.port.send(to, &bytes),
+            }
+        }
+    }
+
+    fn pass_on(&mut self, to: Address, edit: &mut impl FnMut(Item, &Known) -> Vec<u8>) {
+        let mut out = Vec::new();
+        while let Some((item, length)) = Item::first_in(&self.stream) {
+            self.stream.drain(..length);
+            let Known { log, context, .. } = &mut self.known;
+            if let Some(Item::Ruling(entry)) = &item
+                && log.is_next(entry, context)
+            {
+                log.push(entry.clone(), context);
+            }
+            out.extend(edit(item.unwrap(), &self.known));
+        }
+        for bytes in out.chunks(500).chain([&[][..]]) {
+            let data = Datagram::Answer(self.visit, Answer::Data(self.went, bytes.into()));
+            self.port.send(to, &data.to_bytes());
+            self.went += bytes.len() as u64;
+        }
+    }
+}
+
+/// A spectator comes at `from`, and can reach the honest feed only once the liar has given it a place.
+fn watch_with(
+    plan: &Plan,
+    from: f64,
+    mut edit: impl FnMut(Item, &Known) -> Vec<u8>,
+) -> (Fan, Record) {
+    let mut stadium = Stadium::new(plan);
+    stadium.admit(at(from), [HONEST, LIAR], &Options::default());
+    let (log, context) = (Log::new(&plan.roster), SigningContext::new(plan.roster.clone()));
+    let (known, port) = (Known { plan, log, context, now: Time(0) }, stadium.port(LIAR));
+    let mut liar =
+        Liar { port, known, visit: Visit::default(), stream: Vec::new(), came: 0, went: 0 };
+    let record = stadium.run(|stadium, now| {
+        stadium.air.borrow_mut().down =
+            stadium.fans[0].news.is_empty().then_some(HONEST).into_iter().collect();
+        liar.known.now = now;
+        liar.tick(&mut edit);
+    });
+    let mut fan = stadium.fans.remove(0);
+    assert_eq!(fan.news[0], News::Fed(address(LIAR)));
+    assert_eq!(fan.news.last(), Some(&News::Fed(address(HONEST))), "{:?}", fan.news);
+    fan.ended_as(&record);
+    let has_strayed = fan.count(|it| matches!(it, News::Strayed(_))) > 0;
+    assert!(has_strayed || fan.false_frames(&record, seat(0)) == 0);
+    (fan, record)
+}
+
+fn race() -> Plan {
+    plan(5, 20, "[game]\nstate_bytes = 9000\n[[fault]]\nat_s = 7.0\nkind = \"quit\"\nseats = [4]")
+}
+
+/// The spectator comes in mid-race. It must name the lie, show nothing false, and never go back.
+fn is_caught(lie: Lie, mut edit: impl FnMut(&mut Item, &Known)) {
+    let (mut fan, _) = watch_with(&race(), 5.0, |mut item, known| {
+        edit(&mut item, known);
+        item.to_bytes()
+    });
+    assert_eq!(fan.news[1..], [News::Caught(address(LIAR), lie), News::Fed(address(HONEST))]);
+    let is_load = |it: &&skidline_sync::Event<_>| matches!(it, skidline_sync::Event::Loaded { .. });
+    assert_eq!(fan.seen().events.iter().filter(is_load).count(), 1);
+}
+
+#[test]
+fn another_roster_is_caught() {
+    is_caught(Lie::Roster, |item, known| {
+        if let Item::Roster(json) = item {
+            let keys = known.plan.keys.0.each_ref().map(|key| key.public());
+            *json =
+                serde_json::to_string(&Roster::new(known.plan.roster.race(), &keys[1..6]).unwrap())
+                    .unwrap();
+        }
+    });
+}
+
+#[test]
+fn other_rules_are_caught() {
+    is_caught(Lie::Conditions, |item, _| {
+        if let Item::Conditions(conditions) = item {
+            let json = serde_json::to_string(conditions).unwrap();
+            *conditions = serde_json::from_str(&json.replace("10000", "10001")).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_changed_ruling_is_caught() {
+    is_caught(Lie::Ruling, |item, _| {
+        if let Item::Ruling(entry) = item
+            && let Ballot::Precommit(Ruling::Record { decisions, .. }) = &mut entry.body.ballot
+        {
+            decisions[0].seat = seat(0);
+        }
+    });
+}
+
+#[test]
+fn a_ruling_of_a_minority_is_caught() {
+    is_caught(Lie::Ruling, |item, _| {
+        if let Item::Ruling(entry) = item {
+            entry.signatures.truncate(2);
+        }
+    });
+}
+
+#[test]
+fn a_changed_input_is_caught() {
+    is_caught(Lie::Inputs, |item, known| {
+        if let Item::Claim(claim) = item
+            && known.now > at(8.0)
+        {
+            claim.run.body.spans[0].value ^= 1;
+        }
+    });
+}
+
+#[test]
+fn an_input_that_is_held_longer_than_its_chain_shows_is_caught() {
+    is_caught(Lie::Inputs, |item, _| {
+        if let Item::Claim(claim) = item {
+            claim.same.iter_mut().for_each(|(frames, _)| *frames += 1);
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_that_a_minority_certifies_is_caught() {
+    is_caught(Lie::Certificate, |item, _| {
+        if let Item::Join(Some(certificate)) = item {
+            certificate.signatures.truncate(2);
+        }
+    });
+}
+
+#[test]
+fn a_changed_certificate_is_caught() {
+    is_caught(Lie::Certificate, |item, _| {
+        if let Item::Certificate(certificate) = item {
+            certificate.body.state = Hash::default();
+        }
+    });
+}
+
+#[test]
+fn one_changed_bit_of_a_snapshot_is_caught() {
+    let mut pieces = 0;
+    is_caught(Lie::Snapshot, |item, _| {
+        if let Item::Piece(piece) = item {
+            pieces += 1;
+            piece[0] ^= u8::from(pieces == 9);
+        }
+    });
+}
+
+#[test]
+fn a_result_with_too_few_signers_is_caught() {
+    is_caught(Lie::Result, |item, _| {
+        if let Item::Result(json) = item {
+            let mut file: serde_json::Value = serde_json::from_str(json).unwrap();
+            file["signatures"].as_object_mut().unwrap().retain(|seat, _| seat == "0");
+            *json = file.to_string();
+        }
+    });
+}
+
+#[test]
+fn junk_is_caught() {
+    let junk = |item: Item, known: &Known| {
+        if known.now > at(8.0) { vec![0xff; 9] } else { item.to_bytes() }
+    };
+    let (fan, _) = watch_with(&race(), 5.0, junk);
+    assert_eq!(fan.news[1], News::Caught(address(LIAR), Lie::Malformed));
+}
+
+/// Nothing that it sends is false, so it is only left.
+fn is_left(withholds: impl Fn(&Item, &Known) -> bool) -> Fan {
+    let edit = |item: Item, known: &Known| {
+        if withholds(&item, known) { Vec::new() } else { item.to_bytes() }
+    };
+    let (fan, _) = watch_with(&plan(4, 24, ""), 0.0, edit);
+    assert_eq!(fan.news[1..], [News::Left(address(LIAR)), News::Fed(address(HONEST))]);
+    fan
+}
+
+#[test]
+fn a_feed_that_withholds_one_seat_is_left() {
+    is_left(
+        |item, known| matches!(item, Item::Claim(it) if it.seat() == seat(2) && known.now > at(5.0)),
+    );
+}
+
+#[test]
+fn a_feed_that_withholds_certificates_is_not_followed_for_long() {
+    let fan = is_left(|item, _| matches!(item, Item::Certificate(_)));
+    assert!(fan.shown.range(Frame(490)..).all(|(_, &when)| when > at(14.0)));
+}
+
+#[test]
+fn a_feed_that_drips_is_left() {
+    let (mut held, mut count) = (std::collections::VecDeque::new(), 0);
+    let (fan, _) = watch_with(&plan(4, 24, ""), 0.0, |item, _| {
+        held.push_back(item.to_bytes());
+        count += 1;
+        if count % 2 == 0 { held.pop_front().unwrap() } else { Vec::new() }
+    });
+    assert_eq!(fan.news[1], News::Left(address(LIAR)));
+}
+
+/// Only the spectator is shown these inputs, so the race is not void, and every signature is good.
+#[test]
+fn a_racer_who_signs_another_race_for_a_spectator_is_found_out_at_the_next_certificate() {
+    let (mut fan, record) = watch_with(&race(), 0.0, |mut item, known| {
+        if let Item::Claim(claim) = &mut item
+            && claim.seat() == seat(1)
+        {
+            let mut run = claim.run.body.clone();
+            run.spans.iter_mut().for_each(|span| span.value ^= 1);
+            claim.run = known.context.sign(&known.plan.keys[seat(1)], seat(1), run);
+        }
+        item.to_bytes()
+    });
+    assert!(matches!(fan.news[1], News::Strayed(frame) if frame <= Frame(130)), "{:?}", fan.news);
+    assert!((1..=131).contains(&fan.false_frames(&record, seat(0))));
+}
+
+/// The roster names no first lives, so its seats could start the race twice. The liar shows the run that was given up.
+#[test]
+fn a_run_of_the_race_that_was_given_up_does_not_keep_a_spectator_from_the_real_one() {
+    let mut plan = plan(4, 16, "");
+    plan.roster =
+        Roster::new("twice", &plan.keys.0.each_ref().map(|key| key.public())[..4]).unwrap();
+    let context = SigningContext::new(plan.roster.clone());
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [HONEST, LIAR], &Options::default());
+    let (log, port) = (Log::new(&plan.roster), stadium.port(LIAR));
+    let known = Known { plan: &plan, log, context: context.clone(), now: Time(0) };
+    let mut liar =
+        Liar { port, known, visit: Visit::default(), stream: Vec::new(), came: 0, went: 0 };
+    let mut edit = |mut item: Item, known: &Known| {
+        if let Item::Ruling(entry) = &mut item
+            && let Ballot::Precommit(Ruling::Start { lives, .. }) = &mut entry.body.ballot
+        {
+            lives[seat(0)] = Some(Default::default());
+            for (seat, signature) in &mut entry.signatures {
+                *signature =
+                    context.sign(&known.plan.keys[*seat], *seat, entry.body.clone()).signature;
+            }
+        }
+        item.to_bytes()
+    };
+    let record = stadium.run(|stadium, _| {
+        stadium.air.borrow_mut().down =
+            stadium.fans[0].news.is_empty().then_some(HONEST).into_iter().collect();
+        liar.tick(&mut edit);
+    });
+    let fan = &stadium.fans[0];
+    assert_eq!(fan.count(|it| matches!(it, News::Strayed(_))), 1, "{:?}", fan.news);
+    assert_eq!(fan.spectator.status(), Status::Over);
+    fan.ended_as(&record);
+}
