@@ -5,12 +5,10 @@ an assumption that the code doesn't keep. No step of the agreement's own reasoni
 to hold it" or "nobody gives up", and the code has an exception. The searches and the model check had missed them all: the first needs liars that time four messages to
 within 90 ms, and the rest lie in code that the model leaves out.
 
-The first four are mended. Their tests are in `crates/sync/src/node/tests/argument.rs` and `crates/lab/tests/liars/seams.rs`, and each failed before its mend.
+All are mended. Their tests are in `crates/sync/src/node/tests/argument.rs` and `crates/lab/tests/liars/seams.rs`, and each failed before its mend.
 
-**5 and 6 are open.** Their mends and tests are in `0448547`, and were taken out again. So was that of 7, until the search met it with no liar, in
-`window-at-the-finish-outlasts-patience`. With 3, 5 and 6 together, the kept race `flood-crawl-three` crawled on until the simulator's time limit, and with 3 alone, or 5 and 6,
-it did not. That race is near the edge in any case: with none of the mends it broke a promise on 3 of 24 other seeds. Flooded peers that are struck and resumed settle a frame now and then, and so never
-give up. That needs a rule of its own, and then those two can go back in.
+The mends of 5, 6 and 7 were in `0448547`, and were taken out for a while. With them the kept race `flood-crawl-three` crawled on until the simulator's time limit: flooded peers that are
+struck and resumed settle a frame now and then, and so never gave up. All three are back, now that [a crawl is given up](giving-up.md).
 
 ## What broke
 

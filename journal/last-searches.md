@@ -34,11 +34,11 @@ Each of these was a wrong assumption, and each has a race in `crates/lab/tests/f
 - **"Doubters are other peers."** After a fork each side had a certificate, and each peer believed the *other* side's, since it didn't count its own dissent. The argument had counted it.
 - **"A complaint is counted when it comes."** Four complaints were one short among eight. Two removals then made four a quorum, but nobody complains twice, and the race stood still for good.
 - **"A minority is what a quorum can spare."** Among five those are two and one. Two liars told one peer that their logs were longer, and it stopped deciding frames.
+- **"Giving up is a private decision."** Three liars of seven withheld the quorum until one honest peer gave up, and then helped the rest to time it out. [It is now agreed](giving-up.md).
+- **"A certificate's rival has as many honest signers as a quorum has now."** A liar among three forked and left. Among the two who remained, one doubter was too few, since a quorum of two
+  has two honest seats. But each certificate had been signed with the liar, at the height before (`two-certificates-among-three`).
 - **"Frames after the last are no progress."** A window of 19 s at the finish, after a long cut, outlasted the peers' patience with no liar at all.
 
 ## What is still wrong
 
-- **Giving up is a private decision.** Three liars of seven withheld the quorum until one honest peer gave up, and then helped the rest to time it out (`three-of-seven-outwait-a-rival`, at `c91fdf5`). No
-  length of patience mends that. Either the log must not time out a seat that went during a standstill, or giving up must be agreed.
-- **Among three, a forking liar can have two certificates believed** until the void (`two-certificates-among-three`). We did not find out why neither side doubted.
 - **A firm seat races on trust for up to half a second.** Waiting instead for any juror that answers as usual changed almost none of the finds, and we took it out again: those seats were firm for their distance.

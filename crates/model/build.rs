@@ -69,8 +69,8 @@ const MUTANTS: &[[&str; 4]] = &[
     // Believing a certificate.
     ["believes_at_once", "age > $ &&", "2 * GRACE", "Duration::ZERO"],
     ["believes_while_stopped", "&& $;\n        let own", "!self.is_stopped()", "true"],
-    ["own_halt_no_doubt", "unvoted.without(self.me) | $ }", "own", "Seats::NONE"],
-    ["believes_two_doubters", "is_final || $ +", "doubters.len()", "doubters.len().saturating_sub(1)"],
+    ["own_halt_no_doubt", "dissents || $)", "self.halted(frame - 1).contains(me)", "me != self.me"],
+    ["believes_two_doubters", "is_final || $ <", "doubters.len()", "doubters.len().saturating_sub(1)"],
     ["void_certificate_kept", "self.pending.retain(|pending| $)", "pending.certificate.has_quorum(log)", "true"],
     ["any_inputs_clear_doubt", "$ && height <= log.height()", "(its.frame, its.inputs) == (frame, inputs)", "its.frame == frame"],
     ["any_vote_clears_doubt", "$\n", "(its.frame, its.inputs) == (frame, inputs) && height <= log.height()", "its.frame == frame"],

@@ -7,7 +7,8 @@ use crate::identity::Identity;
 use crate::protocol::log::{Enacted, Log};
 use crate::protocol::ruling::Ruling;
 use crate::{
-    Abandonment, Change, Obstacle, PerSeat, RaceResult, Seat, Signature, Statement, Time, Why,
+    Abandonment, Change, Obstacle, PerSeat, RaceResult, Seat, Seats, Signature, Statement, Time,
+    Why,
 };
 
 /// How the race ended for this peer.
@@ -74,6 +75,7 @@ pub struct Finish {
     last_beat: Time,
     out_of_touch: Duration,
     fruitless: Duration,
+    resigned: Seats,
     obstacle: Option<Obstacle>,
     abandonment: Option<Abandonment>,
 }
@@ -88,6 +90,7 @@ impl Finish {
             last_beat: now,
             out_of_touch: Duration::ZERO,
             fruitless: Duration::ZERO,
+            resigned: Seats::NONE,
             obstacle: None,
             abandonment: None,
         }
@@ -128,20 +131,25 @@ impl Finish {
         self.out_of_touch
     }
 
-    /// How long it has been in touch with one, but with no frame settled, nothing certified and nobody removed.
+    /// How long it has been in touch with a majority since something was certified or someone removed, less what
+    /// the frames since have earned.
     pub fn fruitless(&self) -> Duration {
         self.fruitless
     }
 
-    /// Liars can draw a ruling out over many rounds, and that time `is_fruitful` all the same.
-    pub fn handle_beat(&mut self, now: Time, has_quorum: bool, is_fruitful: bool) {
+    pub fn handle_beat(&mut self, now: Time, has_quorum: bool, is_in_vain: bool) {
         let elapsed = now - std::mem::replace(&mut self.last_beat, now);
-        if has_quorum {
-            self.out_of_touch = Duration::ZERO;
-            self.fruitless += if is_fruitful { Duration::ZERO } else { elapsed };
-        } else {
-            self.out_of_touch += elapsed;
-        }
+        self.out_of_touch = if has_quorum { Duration::ZERO } else { self.out_of_touch + elapsed };
+        self.fruitless += if is_in_vain { elapsed } else { Duration::ZERO };
+    }
+
+    /// The seats that have ever signed that they would give up.
+    pub fn resigned(&self) -> Seats {
+        self.resigned
+    }
+
+    pub fn handle_resignation(&mut self, seat: Seat) {
+        self.resigned.insert(seat);
     }
 
     /// What the game was last told is holding up the race.
@@ -156,10 +164,10 @@ impl Finish {
             && std::mem::replace(&mut self.obstacle, obstacle) != obstacle
     }
 
-    /// Takes a settled frame, or one of a window at the finish. A race that crawls may yet finish, and
-    /// would then remove a peer that had given up.
-    pub fn handle_settled(&mut self) {
-        self.fruitless = Duration::ZERO;
+    /// Takes settled frames, or those of a window at the finish. A race that crawls at under four a second is given up.
+    pub fn handle_settled(&mut self, frames: i32) {
+        self.fruitless =
+            self.fruitless.saturating_sub(Duration::from_secs(frames.max(0) as u64) / 4);
     }
 
     /// The race has come a step nearer to its end.

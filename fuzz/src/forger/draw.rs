@@ -28,6 +28,7 @@ pub enum Kind {
     Naming,
     Halt,
     Presence,
+    Resignation,
     Vote,
     Polka,
     Checkpoint,
@@ -44,11 +45,11 @@ pub enum Kind {
 
 impl Kind {
     #[rustfmt::skip]
-    pub const ALL: [Kind; 26] = {
+    pub const ALL: [Kind; 27] = {
         use Kind::*;
         [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
          Naming, Halt, Presence, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk, Fragment,
-         Address, Trail, Prints]
+         Address, Trail, Prints, Resignation]
     };
 }
 
@@ -97,6 +98,7 @@ impl Draw<'_, '_> {
                 let (term, count) = (self.term(liar.seat), self.number(0));
                 gossip(Message::Presence(liar.sign(Presence { term, count, due: self.frame() })))
             }
+            Kind::Resignation => gossip(Message::Resignation(liar.sign(Resignation))),
             Kind::Vote => gossip(Message::Vote(liar.sign(self.vote()))),
             Kind::Polka => gossip(Message::Polka(self.certificate(Self::vote))),
             Kind::Checkpoint => gossip(Message::Checkpoint(self.checkpoint_vote())),

@@ -161,6 +161,7 @@ ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
 COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
 HALT = struct(turn=U32, after=FRAME)
 PRESENCE = struct(term=U8, count=U32, due=FRAME)
+RESIGNATION = struct()
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,
@@ -182,6 +183,7 @@ MESSAGE = enum(
     proof=enum(inputs=row(CLAIM, CLAIM)),
     endorsement=row(SEAT, SIGNATURE),
     presence=signed(PRESENCE),
+    resignation=signed(RESIGNATION),
 )
 PACKED = struct(
     seat=SEAT,

@@ -200,6 +200,7 @@ class Roll:
             elif len(self.active) < self.quorum:
                 for seat, term in fields["terms"]:
                     if seat in self.members - self.active:
+                        self.budgets.out_until.pop(seat, None)
                         self.readmit(seat, term, frame, frame + 1)
 
     def decide(self, step, seat, change, frame, why):

@@ -18,6 +18,7 @@ KINDS = {
     "join_request": (5, codec.JOIN_REQUEST),
     "complaint": (6, codec.COMPLAINT),
     "presence": (7, codec.PRESENCE),
+    "resignation": (8, codec.RESIGNATION),
 }
 
 
@@ -50,7 +51,7 @@ class Binding:
 
     def signed_bytes(self, kind, seat, body):
         number, body_type = KINDS[kind]
-        bound = self.logs[body["height"]] if kind == "vote" else bytes(32) if kind == "join_request" else self.start
+        bound = self.logs[body["height"]] if kind == "vote" else bytes(32) if kind in ("join_request", "resignation") else self.start
         return b"skidline/2" + self.race + bound + bytes([number, seat]) + body_type.write(body)
 
     def good(self, kind, seat, body, signature):

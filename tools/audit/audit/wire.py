@@ -42,7 +42,7 @@ def signatures_in(part):
         yield from signatures_in(fields)
     elif kind == "inputs":
         yield "run", *fields["run"].values()
-    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence"):
+    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence", "resignation"):
         yield kind, *fields.values()
     elif kind in ("polka", "ruled"):
         yield from (("vote", seat, fields["body"], signature) for seat, signature in fields["signatures"])

@@ -49,9 +49,7 @@ impl Node {
                 News::Early => self.pacer.handle_early(),
             }
         }
-        if settled > self.simulation.settled() {
-            self.finish.handle_settled();
-        }
+        self.finish.handle_settled(settled - self.simulation.settled());
         self.simulation.handle_progress(settled, shown);
         self.attendance.handle_settled(settled);
         if stalled {

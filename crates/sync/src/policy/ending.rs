@@ -21,11 +21,8 @@ pub fn to_endorse<'a>(facts: &Facts<'a>) -> Option<&'a str> {
 
 /// The ending, if its time has come.
 pub fn ending(facts: &Facts) -> Option<Ending> {
-    let (finish, config) = (facts.finish, facts.identity.config());
-    // At the finish, nothing is certified or ruled while a window runs.
-    let patience = config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK);
-    let hopeless = finish.out_of_touch() >= config.quorum_wait || finish.fruitless() >= patience;
-    let waited_out = hopeless.then(|| finish.obstacle().unwrap_or(Obstacle::Undecided));
+    let finish = facts.finish;
+    let waited_out = gives_up(facts).then(|| finish.obstacle().unwrap_or(Obstacle::Undecided));
     match finish.removed() {
         Some(Why::Left) => Some(Ending::Left),
         Some(why) => Some(Ending::Removed(why)),
@@ -35,9 +32,46 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
     }
 }
 
-/// Whether a ruling is on its way, however slowly. A round that too few take part in never ends.
-pub fn is_fruitful(facts: &Facts) -> bool {
-    facts.agreement().is_promising() && facts.now - facts.agreement().entered() < WINDOW_SLACK
+/// Whether this peer has yet to sign that it has waited for long enough.
+pub fn resigns(facts: &Facts) -> bool {
+    is_weary(facts) && facts.is_admitted() && !facts.finish.resigned().contains(facts.me)
+}
+
+/// Whether this moment uses up the patience. It reads nothing in which liars can make two timely peers differ for long.
+///
+/// They can draw a ruling out over many rounds, so those are free. But a round that too few take part in never ends.
+pub fn is_waiting_in_vain(facts: &Facts) -> bool {
+    let agreement = facts.agreement();
+    let is_ruling = agreement.is_promising() && facts.now - agreement.entered() < WINDOW_SLACK;
+    has_majority(facts) && !is_ruling
+}
+
+/// This keeps *nobody gives up alone*. It goes by itself only when it is not among a timely majority, or when
+/// such a one would long have resigned too, or when no seat can be removed any more.
+fn gives_up(facts: &Facts) -> bool {
+    let is_safe = !has_majority(facts) || facts.log().outcome().is_some();
+    is_weary(facts) && is_safe
+        || facts.finish.fruitless() >= patience(facts) + WINDOW_SLACK / 2
+        || has_resigned(facts)
+}
+
+fn has_resigned(facts: &Facts) -> bool {
+    facts.log().outcome().is_none() && facts.log().was_majority(facts.finish.resigned())
+}
+
+fn is_weary(facts: &Facts) -> bool {
+    facts.finish.out_of_touch() >= facts.identity.config().quorum_wait
+        || facts.finish.fruitless() >= patience(facts)
+}
+
+/// At the finish, nothing is certified or ruled while a window runs.
+fn patience(facts: &Facts) -> Duration {
+    let config = facts.identity.config();
+    config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK)
+}
+
+fn has_majority(facts: &Facts) -> bool {
+    2 * facts.in_touch().len() > facts.lineup().members().len()
 }
 
 /// Whether a leaver that the log has not removed may go all the same, and count as a crash.
@@ -76,13 +110,14 @@ pub fn others_can_rule(facts: &Facts) -> bool {
         || !facts.network.links().seats(has_ruled).is_empty()
 }
 
-/// Whether some member may still come for the result, or for the ruling that has removed this leaver.
+/// Whether some member may still come for the result, the resignations, or the ruling that has removed this leaver.
 pub fn is_needed(facts: &Facts) -> bool {
     let Some((ending, at)) = facts.finish.ended() else { return true };
     let others = facts.lineup().members().without(facts.me);
     let stragglers = match ending {
         Ending::Finished(_) | Ending::Void(_) => others,
         Ending::Left => facts.network.reporting(|_, its| its.height < facts.log().height()),
+        Ending::NoQuorum(_) if has_resigned(facts) => facts.in_touch(),
         _ => Seats::NONE,
     };
     // Those who stay will see to any that come back later.

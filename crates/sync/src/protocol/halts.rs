@@ -205,12 +205,18 @@ impl<S: Clone> Halts<S> {
             && after <= progress.sure()
     }
 
-    /// Those who could yet vote to undo `frame`, if `unvoted` are in touch and have not vouched for it.
+    /// Those who could yet vote to undo `frame`, if `unvoted` are in touch and have not vouched for it. This
+    /// peer is one of them if it has halted before it, or `dissents` from a signer's inputs.
     ///
     /// Once its certificate has been known for `age`, any strike that could undo it has shown itself.
-    pub fn doubters(&self, frame: Frame, unvoted: Seats, age: Duration) -> Seats {
+    pub fn doubters(
+        &self,
+        frame: Frame,
+        (unvoted, dissents): (Seats, bool),
+        age: Duration,
+    ) -> Seats {
         let has_waited = age > 2 * GRACE && !self.is_stopped();
-        let own = self.halted(frame - 1) & self.me.into();
+        let own = Seats::from(self.me).filter(|me| dissents || self.halted(frame - 1).contains(me));
         if has_waited { Seats::NONE } else { unvoted.without(self.me) | own }
     }
 

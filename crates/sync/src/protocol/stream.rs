@@ -23,6 +23,8 @@ pub struct Stream {
     /// The first frame that is kept, and the last up to which nothing that is needed is missing.
     first: Frame,
     held: Frame,
+    /// The first frame that is needed. A claim that has it is of use, however much another peer has skipped.
+    needed: Frame,
     /// Each cell with the first frame that has it. `None` for frames that nobody needs.
     changes: VecDeque<(Frame, Option<Cell>)>,
     /// In the order they extended the stream, and so of their last frames.
@@ -31,7 +33,8 @@ pub struct Stream {
 
 impl From<Frame> for Stream {
     fn from(first: Frame) -> Stream {
-        Stream { first, held: first - 1, changes: VecDeque::new(), claims: VecDeque::new() }
+        let (changes, claims) = Default::default();
+        Stream { first, held: first - 1, needed: first, changes, claims }
     }
 }
 
@@ -78,8 +81,8 @@ impl Stream {
             return Fit::Contradicts(earlier);
         }
         let (first, last) = (claim.first(), claim.last());
-        let extends = last - first >= MIN_RUN - 1 && (first..=last).contains(&(self.held() + 1));
-        if extends { Fit::Extends } else { Fit::Useless }
+        let follows = first <= self.needed.max(self.held + 1) && last > self.held;
+        if follows && last - first >= MIN_RUN - 1 { Fit::Extends } else { Fit::Useless }
     }
 
     /// The claim that gave `frame` its cell, which is the first to reach it. Later ones may not be searched:
@@ -134,6 +137,12 @@ impl Stream {
     /// The fewest claims that cover what there is from `frame` on.
     pub fn claims_from(&self, frame: Frame) -> impl Iterator<Item = &Claim> {
         std::iter::successors(self.claim_for(frame), |claim| self.claim_for(claim.last() + 1))
+    }
+
+    /// Needs nothing before `frame`. A stream that begins there has a few frames more, so that its first run is long enough.
+    pub fn need_from(&mut self, frame: Frame) {
+        self.needed = frame;
+        self.skip_to(frame - MIN_RUN);
     }
 
     /// No longer waits for the frames before `frame`.

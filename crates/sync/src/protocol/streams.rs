@@ -47,12 +47,11 @@ impl Streams {
         self.get(seat, term)?.cell(frame)
     }
 
-    /// Asks for `term` of `seat`, which is needed from `frame` on. A stream that begins there has a
-    /// few frames before it, so that its first run is long enough.
+    /// Asks for `term` of `seat`, which is needed from `frame` on.
     pub fn follow(&mut self, seat: Seat, term: Term, frame: Frame) {
         self.followed[seat] = term;
         if let Some(stream) = self.get_mut(seat, term) {
-            stream.skip_to(frame - MIN_RUN);
+            stream.need_from(frame);
         }
     }
 

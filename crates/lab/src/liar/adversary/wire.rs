@@ -37,6 +37,7 @@ pub enum PartKind {
     #[serde(alias = "seal")]
     Halt,
     Presence,
+    Resignation,
     Vote,
     Polka,
     Checkpoint,
@@ -186,6 +187,7 @@ impl PartKind {
                 Message::Naming(_) => Kind::Naming,
                 Message::Halt(_) => Kind::Halt,
                 Message::Presence(_) => Kind::Presence,
+                Message::Resignation(_) => Kind::Resignation,
                 Message::Vote(_) => Kind::Vote,
                 Message::Polka(_) => Kind::Polka,
                 Message::Checkpoint(_) => Kind::Checkpoint,
@@ -266,6 +268,7 @@ fn sign(mut part: Part, by: Option<Seat>, forger: &Forger) -> Part {
             Message::Complaint(it) => again(it, by, forger),
             Message::Halt(it) => again(it, by, forger),
             Message::Presence(it) => again(it, by, forger),
+            Message::Resignation(it) => again(it, by, forger),
             Message::Vote(it) => again(it, by, forger),
             Message::Checkpoint(it) => again(it, by, forger),
             _ => {}

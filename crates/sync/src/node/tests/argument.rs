@@ -138,10 +138,25 @@ fn at_the_finish_a_record_goes_before_an_admission() {
     assert_eq!([200, FINISH].map(records), [false, true]);
 }
 
+/// Seat 7 is long gone, and this peer has decided up to `frame` when three more are struck after 100.
+fn standing_still(frame: i32) -> Rig {
+    let mut rig = Rig::without("7", 50);
+    rig.hold("0", frame + 6).hold("123456", frame).rule(strike("456", 100));
+    rig
+}
+
+#[test]
+fn the_claim_that_lets_one_peer_resume_a_seat_is_taken_by_one_that_had_decided_less() {
+    for decided in [108, 100] {
+        let mut rig = standing_still(decided);
+        rig.send(1, Part::Inputs(rig.field.claim(7, 108, &[(1, 8)])));
+        assert!(rig.stream(7).cell(Frame(101)).is_some(), "it had decided {decided}");
+    }
+}
+
 #[test]
 fn while_frames_stand_still_a_peer_asks_for_every_stream_that_another_may_resume() {
-    let mut rig = Rig::without("7", 50);
-    rig.hold("0", 106).hold("123456", 100).rule(strike("456", 100));
+    let mut rig = standing_still(100);
     rig.clock_at(100).report("1234567", |_| {});
     assert_eq!(policy::sending::demand(&rig.node.facts()).awaited, seats("1234567"));
 }
@@ -153,7 +168,7 @@ fn the_frames_of_a_window_that_is_open_at_the_finish_count_as_progress() {
     rig.race_to(FINISH - 10).say("0123456", FINISH + 10, unheard).clock_at(FINISH).catch_up();
     let mut is_progress = |frames| {
         let now = rig.pass(ms(1000)).now();
-        rig.node.finish.handle_beat(now, true, false);
+        rig.node.finish.handle_beat(now, true, true);
         rig.say("0123456", FINISH + frames, unheard).node.finish.fruitless().is_zero()
     };
     assert_eq!([20, 20, 500, 700, 800].map(&mut is_progress), [true, false, true, false, false]);

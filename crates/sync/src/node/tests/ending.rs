@@ -3,6 +3,7 @@
 use super::*;
 use crate::Ending;
 use crate::Obstacle;
+use crate::protocol::resignation::Resignation;
 
 impl Rig {
     fn endorsed_by(&mut self, by: &str) -> &mut Rig {
@@ -11,6 +12,19 @@ impl Rig {
             self.node.publish(Message::Endorsement(by, key(by).sign(text.as_bytes())));
         }
         self
+    }
+
+    fn resigned_by(&mut self, by: &str) -> &mut Rig {
+        for by in seats(by) {
+            assert!(self.takes(Message::Resignation(self.field.sign(by.index(), Resignation))));
+        }
+        self
+    }
+
+    /// The ending after so long with no progress, and with these seats in touch.
+    fn waits(&mut self, wait: u64, in_touch: &str) -> Option<Ending> {
+        self.pass(ms(wait)).report(in_touch, |_| {}).keep_time();
+        self.ending_in(0)
     }
 
     /// The ending, once this many more milliseconds have passed.
@@ -111,18 +125,62 @@ fn a_removed_leaver_stays_until_those_it_hears_have_the_ruling() {
     assert_eq!([0, 1].map(is_needed), [false, true]);
 }
 
+/// Seven members, of whom a quorum is five and a majority four. The removal was the last progress.
+fn among_seven() -> Rig {
+    let mut rig = Rig::racing(100);
+    rig.waits(20_000, "1234");
+    rig.rule(remove(7, 100));
+    rig
+}
+
 #[test]
-fn thirty_seconds_without_a_quorum_or_without_progress_end_the_race() {
+fn thirty_seconds_without_a_majority_end_the_race() {
+    let mut rig = among_seven();
+    let ending = Ending::NoQuorum(Obstacle::Absent(seats("3456")));
+    assert_eq!([29_999, 1].map(|wait| rig.waits(wait, "12")), [None, Some(ending)]);
+}
+
+#[test]
+fn thirty_seconds_without_a_quorum_or_without_progress_end_the_race_for_a_majority_together() {
     for (in_touch, why) in [("123", Obstacle::Absent(seats("456"))), ("1234", Obstacle::Undecided)]
     {
-        let mut rig = Rig::racing(100);
-        rig.pass(ms(20_000)).report(in_touch, |_| {}).keep_time();
-        rig.rule(remove(7, 100));
-        for (wait, ending) in [(29_999, None), (1, Some(Ending::NoQuorum(why)))] {
-            rig.pass(ms(wait)).report(in_touch, |_| {}).keep_time();
-            assert_eq!(rig.ending_in(0), ending);
-        }
+        let mut rig = among_seven();
+        rig.resigned_by("123");
+        let endings = [29_999, 1].map(|wait| rig.waits(wait, in_touch));
+        assert_eq!(endings, [None, Some(Ending::NoQuorum(why))]);
+        assert!(policy::ending::is_needed(&rig.node.facts()), "the others need the resignations");
     }
+}
+
+/// Three liars of seven could otherwise come back at that moment, and time it out with the other three.
+#[test]
+fn a_peer_among_a_majority_goes_alone_only_when_timely_peers_would_long_have_resigned() {
+    let mut rig = among_seven();
+    assert_eq!([30_000, 4_999].map(|wait| rig.waits(wait, "123")), [None, None]);
+    assert_eq!(rig.node.finish.resigned(), seats("0"));
+    assert!(rig.waits(1, "123").is_some());
+}
+
+#[test]
+fn a_peer_goes_with_a_majority_that_has_resigned_even_if_some_were_removed_since() {
+    let mut rig = Rig::racing(100);
+    assert_eq!(rig.resigned_by("1234").ending_in(0), None);
+    assert!(matches!(rig.resigned_by("5").ending_in(0), Some(Ending::NoQuorum(_))));
+    let mut rig = among_seven();
+    assert!(rig.rule(remove(6, 101)).resigned_by("3456").ending_in(0).is_some());
+    assert_eq!(Rig::racing(10).rule(void(2)).resigned_by("12345").ending_in(0), None);
+}
+
+#[test]
+fn a_race_that_crawls_is_given_up() {
+    let gives_up = |frames_a_second| {
+        let mut rig = among_seven();
+        (0..200).any(|_| {
+            rig.node.finish.handle_settled(frames_a_second);
+            rig.waits(1000, "123456").is_some()
+        })
+    };
+    assert_eq!([3, 4].map(gives_up), [true, false]);
 }
 
 #[test]
@@ -146,7 +204,7 @@ fn a_short_wait_for_a_quorum_still_leaves_time_to_rule_on_a_window() {
         setup.config.quorum_wait = ms(1000);
         let mut rig = Rig::set_up(setup);
         let now = rig.pass(ms(wait)).now();
-        rig.node.finish.handle_beat(now, true, false);
+        rig.node.finish.handle_beat(now, true, true);
         rig.ending_in(0).is_some()
     };
     assert_eq!([19_999, 20_000].map(ends), [false, true]);
@@ -161,19 +219,15 @@ fn the_game_is_told_of_an_obstacle_once_and_of_an_ending_in_words() {
 }
 
 #[test]
-fn cuts_are_no_progress_but_removals_are() {
-    let ending = |ruling: fn(usize) -> Ruling| {
+fn strikes_are_no_progress_but_removals_are() {
+    let resigns = |ruling: fn(usize) -> Ruling| {
         let mut rig = Rig::racing(100);
         for of in 5..8 {
             rig.rule(ruling(of)).pass(ms(10_000)).report("1234", |_| {}).keep_time();
         }
-        rig.ending_in(0)
+        policy::ending::resigns(&rig.node.facts())
     };
-    assert_eq!(
-        ending(|of| strike(&of.to_string(), 100)),
-        Some(Ending::NoQuorum(Obstacle::Undecided))
-    );
-    assert_eq!(ending(|of| remove(of, 100)), None);
+    assert!(resigns(|of| strike(&of.to_string(), 100)) && !resigns(|of| remove(of, 100)));
 }
 
 #[test]
@@ -182,7 +236,7 @@ fn admissions_are_no_progress() {
     for _ in 0..3 {
         rig.admit(7, REBORN).pass(ms(10_000)).report("1234", |_| {}).keep_time();
     }
-    assert_eq!(rig.ending_in(0), Some(Ending::NoQuorum(Obstacle::Undecided)));
+    assert_eq!(rig.resigned_by("1234").ending_in(0), Some(Ending::NoQuorum(Obstacle::Undecided)));
 }
 
 #[test]

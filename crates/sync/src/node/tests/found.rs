@@ -207,7 +207,7 @@ fn a_peer_in_touch_with_a_quorum_gives_up_only_on_a_race_that_stands_still() {
         let mut rig = Rig::racing(10);
         rig.pass(ms(20_000)).report("1234", |_| {}).keep_time();
         rig.race_to(10 + frames).pass(ms(10_000)).report("1234", |_| {}).keep_time();
-        policy::ending::ending(&rig.node.facts()).is_some()
+        policy::ending::resigns(&rig.node.facts())
     };
     assert_eq!([0, 1].map(gives_up), [true, false]);
 }

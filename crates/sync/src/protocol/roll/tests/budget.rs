@@ -108,3 +108,14 @@ fn a_removed_seat_is_charged_nothing_more() {
     race.leave("7").blame("0123456", "7").run(9);
     assert_eq!(race.roll.charged(), PerSeat([0; _]));
 }
+
+/// It would otherwise be put out at once, and the liar that is left could stop each frame of its penalty.
+#[test]
+fn a_seat_that_had_to_be_resumed_sits_out_no_longer() {
+    let mut race = Race::of("012367");
+    race.blame("01236", "7").frames_until(false);
+    let both = Terms(PerSeat::from_fn(|it| seats("67").contains(it).then_some(0)));
+    race.roll.amend(Amendment::Strike(seats("6")), &mut race.decisions);
+    race.roll.amend(Amendment::Resume(both), &mut race.decisions);
+    assert_eq!(race.blame("01236", "").run(9).roll.active(), seats("012367"));
+}
