@@ -37,10 +37,12 @@ enum Command {
     Play(play::PlayArgs),
     /// Opens a race and prints a ticket for friends to join with. Bots fill the empty seats.
     Host(online::OnlineArgs),
-    /// Joins a friend's race with its ticket, or rejoins it after a crash.
+    /// Joins a friend's race with its ticket, or a league's queue. After a crash it rejoins the race.
     Join(online::OnlineArgs),
     /// Shows a running race to someone with no seat, who checks all of it and feeds others.
     Watch(watch::WatchArgs),
+    /// Runs a league: it matches players, signs their rosters, counts their results and serves a leaderboard.
+    League(online::OnlineArgs),
     /// Runs races in real time: one process for each peer, real UDP, real signals for faults.
     Race(race::RaceArgs),
     /// Runs races on a virtual clock and network, on all cores.
@@ -83,6 +85,7 @@ fn main() -> ExitCode {
         Command::Host(args) => online::hand_over("host", args),
         Command::Join(args) => online::hand_over("join", args),
         Command::Watch(args) => watch::watch(args),
+        Command::League(args) => online::hand_over("league", args),
         Command::Race(args) => race::race(args),
         Command::Sim(args) => sim::sim::<Skidline>(args),
         Command::Search(args) => search::search::<Skidline>(args),

@@ -1,4 +1,4 @@
-//! `host` and `join`, which are a program of their own: `crates/online` says why.
+//! `host`, `join` and `league`, which are programs of their own: `crates/online` and `crates/league` say why.
 
 use std::env::consts::EXE_SUFFIX;
 use std::ffi::OsString;
@@ -16,8 +16,10 @@ pub struct OnlineArgs {
 }
 
 pub fn hand_over(command: &str, args: OnlineArgs) -> Result<ExitCode> {
-    let program = std::env::current_exe()?.with_file_name(format!("skidline-online{EXE_SUFFIX}"));
-    become_program(Command::new(&program).arg(command).args(args.arguments)).with_context(|| {
+    let (name, first) =
+        if command == "league" { (command, None) } else { ("online", Some(command)) };
+    let program = std::env::current_exe()?.with_file_name(format!("skidline-{name}{EXE_SUFFIX}"));
+    become_program(Command::new(&program).args(first).args(args.arguments)).with_context(|| {
         format!("`{command}` needs {}, which `cargo build --release` makes", program.display())
     })
 }

@@ -21,7 +21,7 @@ const HOST: &str = "host";
 const HEAT: &str = "heat-";
 const CARD: &str = "card";
 /// An empty file: the race has ended for this seat, with a result or without.
-const OVER: &str = "over";
+pub const OVER: &str = "over";
 /// How long to wait for the disk. The other players wait twice as long for this one to start.
 const PATIENCE: Duration = Duration::from_secs(4);
 
@@ -150,7 +150,9 @@ impl Heat {
     }
 }
 
-fn on_disk<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> io::Result<T> {
+pub fn on_disk<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> io::Result<T> {
     unless_stuck(PATIENCE, || work().map_err(|error| io::Error::other(format!("{error:#}"))))
 }
 
@@ -162,7 +164,7 @@ fn last_heat(locker: &Path) -> Option<PathBuf> {
     folders.filter(|folder| folder.join(CARD).exists()).max_by_key(number)
 }
 
-fn lock(folder: &Path) -> io::Result<Option<File>> {
+pub fn lock(folder: &Path) -> io::Result<Option<File>> {
     fs::create_dir_all(folder)?;
     let file = File::create(folder.join("lock"))?;
     match file.try_lock() {

@@ -6,6 +6,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod card;
+mod league;
 mod lobby;
 mod locker;
 mod race;
@@ -23,7 +24,7 @@ use rustls_pki_types::pem::PemObject;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_iroh::{Node, Relay};
 use skidline_net::fresh_life;
-use skidline_sync::Life;
+use skidline_sync::{Life, SecretKey};
 use skidline_terminal::{say, warn};
 
 use card::Player;
@@ -39,8 +40,8 @@ const RELAY_PATIENCE: Duration = Duration::from_secs(5);
 enum Command {
     /// Opens a race and prints a ticket for friends to join with. Bots fill the empty seats.
     Host(HostArgs),
-    /// Joins a friend's race. After a crash the same command rejoins it, for the host too.
-    Join(JoinArgs),
+    /// Joins a friend's race, or a league. After a crash the same command rejoins it, for the host too.
+    Join(Box<JoinArgs>),
 }
 
 #[derive(clap::Args)]
@@ -51,6 +52,14 @@ struct HostArgs {
     /// About how long the race lasts.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=3600))]
     seconds: u32,
+    #[command(flatten)]
+    relay: RelayArgs,
+    #[command(flatten)]
+    player: PlayerArgs,
+}
+
+#[derive(clap::Args)]
+struct RelayArgs {
     /// The iroh relay for the whole race [default: the nearest of iroh's public relays]
     #[arg(long, value_name = "URL")]
     relay: Option<RelayUrl>,
@@ -60,19 +69,22 @@ struct HostArgs {
     /// Use no relay, and so contact nobody but the players. For one LAN.
     #[arg(long, conflicts_with = "relay")]
     no_relay: bool,
-    #[command(flatten)]
-    player: PlayerArgs,
 }
 
 #[derive(clap::Args)]
 struct JoinArgs {
     /// What `skidline host` printed.
-    ticket: String,
+    #[arg(required_unless_present = "league", conflicts_with_all = ["LeagueArgs", "RelayArgs"])]
+    ticket: Option<String>,
     /// Fill an empty seat, as the lobby has asked this machine to.
     #[arg(long, hide = true)]
     bot: bool,
     #[command(flatten)]
     player: PlayerArgs,
+    #[command(flatten)]
+    league: league::LeagueArgs,
+    #[command(flatten)]
+    relay: RelayArgs,
 }
 
 #[derive(clap::Args)]
@@ -108,7 +120,22 @@ impl PlayerArgs {
     }
 }
 
-impl HostArgs {
+impl RelayArgs {
+    /// A node, and the relay that it has reached.
+    fn bind(&self, key: &SecretKey) -> Result<(Node, Relay)> {
+        let relay = self.relay()?;
+        let node = Node::bind(key, &relay)?;
+        if self.no_relay || node.reach_relay(RELAY_PATIENCE) {
+            return Ok((node, relay));
+        }
+        ensure!(
+            self.relay.is_none(),
+            "the relay does not answer, or its certificate is not trusted"
+        );
+        warn!("note: no public relay answers, so only players on your own network can join");
+        Ok((node, Relay::None))
+    }
+
     fn relay(&self) -> Result<Relay> {
         let Some(url) = self.relay.clone() else {
             return Ok(if self.no_relay { Relay::None } else { Relay::Public });
@@ -127,24 +154,16 @@ fn main() -> ExitCode {
     skidline_terminal::log_if_asked();
     let done = match Command::parse() {
         Command::Host(args) => host(args),
-        Command::Join(args) => join(args),
+        Command::Join(args) => join(*args),
     };
     skidline_terminal::exit_status(done.map(|()| ExitCode::SUCCESS))
 }
 
 fn host(args: HostArgs) -> Result<()> {
-    let (mut relay, secret, data) = (args.relay()?, Secret::draw()?, args.player.data()?);
+    let (secret, data) = (Secret::draw()?, args.player.data()?);
     let mut screen = Screen::open(args.player.headless)?;
     let mut locker = Locker::open(&data, &secret, Role::Host);
-    let mut node = Node::bind(&locker.key, &relay)?;
-    if !args.no_relay && !node.reach_relay(RELAY_PATIENCE) {
-        ensure!(
-            args.relay.is_none(),
-            "the relay does not answer, or its certificate is not trusted"
-        );
-        warn!("note: no public relay answers, so only players on your own network can join");
-        relay = Relay::None;
-    }
+    let (mut node, relay) = args.relay.bind(&locker.key)?;
     let ticket = Ticket::new(secret, node.address(), relay);
     say!("Friends join with:\n\n    skidline join {ticket}\n");
     say!("Press Enter to start. Bots take the empty seats.");
@@ -159,7 +178,7 @@ fn host(args: HostArgs) -> Result<()> {
         }
         let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { break };
         let heat = locker.keep(card)?;
-        if !race::run(&node, &mut locker, &heat, me.life, &mut screen)? {
+        if !race::run_heat(&node, &mut locker, &heat, me.life, &mut screen)? {
             break;
         }
     }
@@ -167,7 +186,10 @@ fn host(args: HostArgs) -> Result<()> {
 }
 
 fn join(args: JoinArgs) -> Result<()> {
-    let (ticket, data) = (args.ticket.parse::<Ticket>()?, args.player.data()?);
+    if let Some(url) = &args.league.league {
+        return league::join(url, &args.league, &args.relay, &args.player);
+    }
+    let (ticket, data) = (args.ticket.unwrap_or_default().parse::<Ticket>()?, args.player.data()?);
     let mut screen = Screen::open(args.player.headless)?;
     let mut locker =
         Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest });
@@ -191,7 +213,7 @@ fn join(args: JoinArgs) -> Result<()> {
                 locker.keep(card)?
             }
         };
-        if !race::run(&node, &mut locker, &heat, life, &mut screen)? {
+        if !race::run_heat(&node, &mut locker, &heat, life, &mut screen)? {
             break;
         }
     }

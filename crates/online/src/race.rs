@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
 use skidline_net::{DataFolder, Player, Threads, now};
-use skidline_sync::{Config, Life, Roster, Seats, Setup};
+use skidline_sync::{Config, Life, Roster, Seats, SecretKey, Setup};
 use skidline_terminal::{Warnings, say};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
+use crate::card::Card;
 use crate::locker::{Heat, Locker};
 use crate::screen::Screen;
 
@@ -19,23 +20,47 @@ use crate::screen::Screen;
 const LOBBY_WAIT: Duration = Duration::from_secs(8);
 const PRESSES_PER_S: f64 = 3.0;
 
-/// `life` is this process's own. It is the card's only if this process was in the lobby.
-///
-/// Returns whether the player is still there for another race.
-pub fn run(
+/// One race, whether a host or a league has made it.
+pub struct Race<'a> {
+    pub card: &'a Card,
+    pub roster: Roster,
+    pub folder: &'a std::path::Path,
+    pub lobby_wait: Duration,
+    /// When to stop waiting for it to start.
+    pub called_off_at: Option<Instant>,
+}
+
+/// As [`run`], for one of a ticket's races.
+pub fn run_heat(
     node: &Node,
     locker: &mut Locker,
     heat: &Heat,
     life: Life,
     screen: &mut Screen,
 ) -> Result<bool> {
-    let (Heat { card, folder, .. }, key) = (heat, locker.key.clone());
-    let (roster, data) = (card.roster()?, DataFolder::new(folder));
+    let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
+    let race = Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None };
+    let is_still_there = run(node, race, locker.key.clone(), life, screen)?;
+    locker.close();
+    Ok(is_still_there)
+}
+
+/// `life` is this process's own. It is the card's only if this process was in the lobby.
+///
+/// Returns whether the player is still there for another race.
+pub fn run(
+    node: &Node,
+    race: Race,
+    key: SecretKey,
+    life: Life,
+    screen: &mut Screen,
+) -> Result<bool> {
+    let Race { card, roster, folder, lobby_wait, called_off_at } = race;
+    let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
-    let mut scene = Scene { names: card.names(), ..Scene::new(card.game(), seat) };
+    let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
     if let Some(verdict) = saved_verdict(&data, &roster, &scene) {
         say!("{}", verdict.to_text(&scene.names));
-        locker.close();
         return Ok(true);
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
@@ -43,7 +68,7 @@ pub fn run(
     let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
     let mesh = Mesh::new(node, &roster, &addresses)?;
     let links = mesh.links();
-    let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
+    let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster, key, life) };
     let player = Player::start(Watched::new(card.game()), setup, mesh, data, Threads::Two)?;
     let mut warnings = Warnings::default();
@@ -72,7 +97,6 @@ pub fn run(
         say!("{}", verdict.to_text(&scene.names));
     }
     warnings.update(&scene.unsaved);
-    locker.close();
     Ok(!screen.quit.load(Ordering::Relaxed))
 }
 

@@ -61,6 +61,12 @@ pub fn drive(
         }
         let view = player.refresh(driver.button().into())?;
         let status = view.status;
+        if status == Status::Lobby && scene.called_off_at.is_some_and(|it| it <= Instant::now()) {
+            player.abandon();
+            let summary = "The race is called off: too few of its players came".into();
+            scene.stage = Stage::Over(Verdict { ranking: Vec::new(), summary, verified: false });
+            return Ok(());
+        }
         pulse.take(status, view.is_new, now());
         scene.race.blend(view.previous, view.state, (view.fraction * 256.0) as u16);
         update(scene, &mut player, &pulse);

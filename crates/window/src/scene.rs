@@ -39,6 +39,8 @@ pub struct Scene {
     pub stage: Stage,
     /// What the keys do, shown under a lobby or a result.
     pub prompt: String,
+    /// When to stop waiting for a race that has not started, if sooner than the session would.
+    pub called_off_at: Option<std::time::Instant>,
 }
 
 /// Whether a seat's inputs count.
@@ -107,6 +109,7 @@ impl Scene {
             unsaved: Vec::new(),
             stage: Stage::Racing,
             prompt: "ESC  quit".into(),
+            called_off_at: None,
         }
     }
 

@@ -1,0 +1,204 @@
+//! The player's end. Every call may be made again, so a caller that gets no answer simply repeats it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE};
+use reqwest::{Certificate, Method, RequestBuilder, StatusCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use skidline_sync::{Abandonment, PublicKey, RaceResult, SecretKey};
+
+use crate::{About, Call, Credentials, Entry, Link, Problem, Receipt, Signed, unix_ms};
+
+/// Longer than the league holds a request for a race.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the league does not answer: {}", root_cause(.0))]
+    Unreachable(#[from] reqwest::Error),
+    #[error("the league says: {}", .1.message)]
+    Refused(StatusCode, Problem),
+    #[error("the answer is not from the league whose key is pinned")]
+    NotTheLeague,
+}
+
+impl Error {
+    /// Whether the league refused with this [`Problem::error`].
+    pub fn is(&self, code: &str) -> bool {
+        matches!(self, Error::Refused(_, problem) if problem.error == code)
+    }
+
+    /// Whether the same call may well succeed in a moment.
+    pub fn is_passing(&self) -> bool {
+        match self {
+            Error::Unreachable(_) => true,
+            Error::Refused(status, _) => {
+                status.is_server_error()
+                    || [StatusCode::TOO_MANY_REQUESTS, StatusCode::REQUEST_TIMEOUT].contains(status)
+                    // A proxy may have sent it twice, or it was held up on the way.
+                    || self.is("replayed") || self.is("stale")
+            }
+            Error::NotTheLeague => false,
+        }
+    }
+}
+
+fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+/// An HTTP client that trusts the system's authorities, or else only the one in `pem`.
+pub fn http_client(pem: Option<&[u8]>) -> reqwest::Result<reqwest::Client> {
+    #[allow(
+        deprecated,
+        reason = "iroh has `ring` already, and the other provider is megabytes of C"
+    )]
+    let _already_chosen = rustls::crypto::ring::default_provider().install_default();
+    let builder = || reqwest::Client::builder().timeout(PATIENCE).connect_timeout(PATIENCE / 5);
+    match pem {
+        Some(pem) => builder().tls_certs_only(Certificate::from_pem_bundle(pem)?).build(),
+        // A system that knows no authority can still speak plain HTTP.
+        None => builder().build().or_else(|_| builder().tls_certs_only([]).build()),
+    }
+}
+
+/// One league, known by its key. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: Arc<str>,
+    league: PublicKey,
+    /// How far the league's clock is ahead of this machine's.
+    ahead_ms: Arc<AtomicI64>,
+}
+
+impl Client {
+    pub fn new(http: reqwest::Client, url: &str, league: PublicKey) -> Client {
+        Client { http, url: url.trim_end_matches('/').into(), league, ahead_ms: Arc::default() }
+    }
+
+    /// Pins whichever key the league at `url` says that it has.
+    pub async fn trusting(http: reqwest::Client, url: &str) -> Result<Client, Error> {
+        let unpinned = Client::new(http, url, PublicKey::default());
+        Ok(Client { league: unpinned.read_clock().await?.key, ..unpinned })
+    }
+
+    pub fn league(&self) -> PublicKey {
+        self.league
+    }
+
+    /// The league's clock, as nearly as it is known. `start_by` goes by it.
+    pub fn now_ms(&self) -> i64 {
+        unix_ms().saturating_add(self.ahead_ms.load(Relaxed))
+    }
+
+    /// Checks that it is the pinned league that answers, and reads its clock.
+    pub async fn greet(&self) -> Result<(), Error> {
+        (self.read_clock().await?.key == self.league).then_some(()).ok_or(Error::NotTheLeague)
+    }
+
+    /// Joins the queue or stays in it, and waits a few seconds for a race.
+    pub async fn queue(&self, key: &SecretKey, entry: &Entry) -> Result<Option<Signed>, Error> {
+        let (status, body) = self.signed(key, Method::POST, "/v1/queue", json(entry)).await?;
+        (status == StatusCode::OK).then(|| parse(&body)).transpose()
+    }
+
+    /// What [`queue`](Client::queue) gave, if the league signed it and it seats this player.
+    pub fn open_call(&self, signed: &Signed, player: &PublicKey) -> Result<Call, Error> {
+        let seats = |call: &Call| call.roster.seat_of(player).is_some();
+        signed.open(&self.league).filter(seats).ok_or(Error::NotTheLeague)
+    }
+
+    /// Leaves the queue. It is refused as `called` if a race has been made meanwhile.
+    pub async fn leave(&self, key: &SecretKey) -> Result<(), Error> {
+        self.signed(key, Method::DELETE, "/v1/queue", Vec::new()).await.map(drop)
+    }
+
+    pub async fn hand_in_result(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        result: &RaceResult,
+    ) -> Result<Receipt, Error> {
+        self.hand_in(key, race, "result", json(result)).await
+    }
+
+    pub async fn hand_in_abandonment(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        record: &Abandonment,
+    ) -> Result<Receipt, Error> {
+        self.hand_in(key, race, "abandonment", json(record)).await
+    }
+
+    /// Says where `race` can be watched. A seat has one link of each kind, and may replace it.
+    pub async fn offer_link(&self, key: &SecretKey, race: &str, link: &Link) -> Result<(), Error> {
+        let path = format!("/v1/races/{race}/links");
+        self.signed(key, Method::POST, &path, json(link)).await.map(drop)
+    }
+
+    /// Reads what is public, such as `/v1/leaderboard`. Only TLS vouches for it.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        parse(&send(self.http.get(format!("{}{path}", self.url))).await?.1)
+    }
+
+    async fn hand_in(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        what: &str,
+        body: Vec<u8>,
+    ) -> Result<Receipt, Error> {
+        let path = format!("/v1/races/{race}/{what}");
+        let signed: Signed = parse(&self.signed(key, Method::POST, &path, body).await?.1)?;
+        // An old receipt for a record must not pass for one for the result.
+        let covers = |it: &Receipt| it.race == race && (what != "result" || it.result.is_some());
+        signed.open(&self.league).filter(covers).ok_or(Error::NotTheLeague)
+    }
+
+    async fn read_clock(&self) -> Result<About, Error> {
+        let about: About = self.get("/v1/league").await?;
+        self.ahead_ms.store(about.time.saturating_sub(unix_ms()), Relaxed);
+        Ok(about)
+    }
+
+    async fn signed(
+        &self,
+        key: &SecretKey,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<(StatusCode, Vec<u8>), Error> {
+        let target = format!("{method} {path}");
+        let credentials = Credentials::sign(key, &self.league, self.now_ms(), &target, &body);
+        let request = self.http.request(method, format!("{}{path}", self.url));
+        let request = request.header(AUTHORIZATION, credentials.to_string());
+        let answer = send(request.header(CONTENT_TYPE, "application/json").body(body)).await;
+        if answer.as_ref().is_err_and(|error| error.is("stale")) {
+            self.read_clock().await?;
+        }
+        answer
+    }
+}
+
+async fn send(request: RequestBuilder) -> Result<(StatusCode, Vec<u8>), Error> {
+    let response = request.send().await?;
+    let (status, body) = (response.status(), Vec::from(response.bytes().await?));
+    if status.is_success() {
+        return Ok((status, body));
+    }
+    let a_proxys = || Problem { error: "unknown".into(), message: status.to_string() };
+    Err(Error::Refused(status, serde_json::from_slice(&body).unwrap_or_else(|_| a_proxys())))
+}
+
+fn json(message: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(message).expect("a player's messages always encode")
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(body).or(Err(Error::NotTheLeague))
+}

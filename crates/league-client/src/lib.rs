@@ -1,0 +1,16 @@
+//! What a player and a league say to each other, and the player's end of it.
+//!
+//! A player is a key, and signs every request. The league signs every roster and receipt, and the
+//! [`Client`] believes only the key that it has pinned. `docs/league.md` has the whole exchange.
+
+mod client;
+mod messages;
+mod public;
+mod signing;
+
+pub use client::{Client, Error, http_client};
+pub use messages::{
+    About, Call, Entrant, Entry, Link, LinkKind, Problem, RaceState, Receipt, Wait,
+};
+pub use public::{Leaderboard, Placing, PlayerPage, RacePage, Standing};
+pub use signing::{Credentials, Sealed, Signed, unix_ms};

@@ -1,0 +1,71 @@
+//! What anyone may read.
+
+use serde::{Deserialize, Serialize};
+use skidline_sync::{PublicKey, Roster};
+use utoipa::ToSchema;
+
+use crate::{Link, RaceState};
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Standing {
+    /// From 1. None until a race counts.
+    pub rank: Option<i64>,
+    #[schema(value_type = String)]
+    pub key: PublicKey,
+    pub name: String,
+    /// What the leaderboard goes by: the rating less three times its uncertainty.
+    pub score: f64,
+    pub rating: f64,
+    pub uncertainty: f64,
+    /// The races that count.
+    pub races: i64,
+    pub wins: i64,
+    /// Until when the player may not queue, in milliseconds of Unix time.
+    pub barred_until: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Leaderboard {
+    pub players: Vec<Standing>,
+    /// Give this as `after` for the next page.
+    pub next: Option<String>,
+}
+
+/// What one race did to one player.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Placing {
+    pub race: String,
+    #[schema(value_type = String)]
+    pub key: PublicKey,
+    /// From 1. None if the race was not rated for this player.
+    pub place: Option<i64>,
+    /// How far the player is held to have wrecked the race, from 0 to 1.
+    pub blame: f64,
+    /// Such as `no_show` or `cheated`, or empty.
+    pub note: String,
+    /// Of the rating.
+    pub change: f64,
+    /// In milliseconds of Unix time.
+    pub at: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PlayerPage {
+    pub standing: Standing,
+    /// The latest, newest first.
+    pub placings: Vec<Placing>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RacePage {
+    #[schema(value_type = Object)]
+    pub roster: Roster,
+    /// In seat order.
+    pub names: Vec<String>,
+    pub state: RaceState,
+    /// When it came to be in that state, in milliseconds of Unix time.
+    pub since: i64,
+    pub placings: Vec<Placing>,
+    /// Each with the seat that offered it.
+    pub links: Vec<(usize, Link)>,
+}

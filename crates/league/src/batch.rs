@@ -1,0 +1,61 @@
+//! Group commit: while one batch is at the database, the next gathers.
+//!
+//! So the statements and commits in a second hardly grow with the load. And a client that hangs up cancels nothing half done.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::database::Database;
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
+
+/// More than this waiting, and a request is turned away at once.
+const BACKLOG: usize = 20_000;
+
+pub struct Batcher<Q, A>(mpsc::Sender<(Q, oneshot::Sender<A>)>);
+
+/// How one kind of request is batched.
+pub struct Lane {
+    pub name: &'static str,
+    /// The least time from the start of one batch to that of the next.
+    pub pace_ms: u64,
+    pub most: usize,
+}
+
+impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
+    /// `work` gives an answer to each question, in order.
+    pub fn new<F: Future<Output = Result<Vec<A>>> + Send>(
+        lane: Lane,
+        database: &Database,
+        metrics: &Metrics,
+        work: impl Fn(Database, Vec<Q>) -> F + Send + 'static,
+    ) -> Self {
+        let (sender, mut receiver) = mpsc::channel::<(Q, oneshot::Sender<A>)>(BACKLOG);
+        let (database, metrics) = (database.clone(), metrics.clone());
+        tokio::spawn(async move {
+            let mut batch = Vec::new();
+            while receiver.recv_many(&mut batch, lane.most).await > 0 {
+                let (began, is_full) = (Instant::now(), batch.len() == lane.most);
+                let (questions, askers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                let answers = metrics.timed(lane.name, work(database.clone(), questions)).await;
+                for (asker, answer) in askers.into_iter().zip(answers.unwrap_or_default()) {
+                    let _hung_up = asker.send(answer);
+                }
+                if !is_full {
+                    sleep_until(began + Duration::from_millis(lane.pace_ms)).await;
+                }
+            }
+        });
+        Batcher(sender)
+    }
+
+    /// After a refusal the work may have been done or not, so it must be safe to ask again.
+    pub async fn ask(&self, question: Q) -> Result<A, Refusal> {
+        let (asker, answer) = oneshot::channel();
+        self.0.try_send((question, asker)).or(Err(Refusal::Unavailable))?;
+        answer.await.or(Err(Refusal::Unavailable))
+    }
+}

@@ -1,0 +1,116 @@
+//! What anyone may read, as JSON or as a page.
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::Value;
+use skidline_league_client::{Leaderboard, Link, Placing, PlayerPage, RacePage, Standing};
+use skidline_sync::PublicKey;
+
+use crate::database::{Database, list};
+use crate::tables::{self, Paper, Player, Race};
+
+const PLACINGS: &str = "SELECT race, key, place, blame, note, rating AS change, at FROM placings";
+
+/// The last row of a page of the leaderboard. Unlike an offset, it costs the same at any depth.
+pub struct Cursor {
+    rank: u32,
+    score: f64,
+    key: PublicKey,
+}
+
+impl Cursor {
+    pub fn read(text: &str) -> Option<Cursor> {
+        let mut parts = text.split('_');
+        let (rank, score) = (parts.next()?.parse().ok()?, parts.next()?.parse::<f64>().ok()?);
+        Some(Cursor { rank, score, key: parts.next()?.parse().ok()? }).filter(|_| score.is_finite())
+    }
+}
+
+pub async fn leaderboard(
+    database: &Database,
+    after: Option<Cursor>,
+    limit: u32,
+) -> Result<Leaderboard> {
+    let Cursor { rank, score, key } =
+        after.unwrap_or(Cursor { rank: 0, score: 1e9, key: PublicKey::default() });
+    let sql = "SELECT * FROM players WHERE races > 0 AND (score, key) < ($1, $2) ORDER BY score DESC, key DESC LIMIT $3";
+    let parameters = [score.into(), key.to_string().into(), limit.into()];
+    let players: Vec<Player> = database.connect_for_page().await?.select(sql, parameters).await?;
+    let players = Vec::from_iter(
+        (i64::from(rank) + 1..).zip(players).map(|(rank, it)| standing(Some(rank), it)),
+    );
+    let last = players.last().filter(|_| players.len() == limit as usize);
+    let next = last.map(|it| format!("{}_{}_{}", it.rank.unwrap_or(0), it.score, it.key));
+    Ok(Leaderboard { players, next })
+}
+
+pub async fn player(database: &Database, key: &PublicKey) -> Result<Option<PlayerPage>> {
+    #[derive(Deserialize)]
+    struct Count {
+        ahead: i64,
+    }
+    let (mut connection, key) = (database.connect_for_page().await?, Value::from(key.to_string()));
+    let sql = "SELECT * FROM players WHERE key = $1";
+    let Some(player) = connection.select::<Player>(sql, [key.clone()]).await?.pop() else {
+        return Ok(None);
+    };
+    let sql = "SELECT COUNT(*) AS ahead FROM players WHERE races > 0 AND (score, key) > ($1, $2)";
+    let count = connection.select::<Count>(sql, [player.score.into(), key.clone()]).await?.pop();
+    let rank = count.filter(|_| player.form.races > 0).map(|it| it.ahead + 1);
+    let sql = format!("{PLACINGS} WHERE key = $1 ORDER BY race DESC LIMIT 50");
+    Ok(Some(PlayerPage {
+        standing: standing(rank, player),
+        placings: connection.select(&sql, [key]).await?,
+    }))
+}
+
+/// Those of `ids` that there are, newest first.
+pub async fn races(database: &Database, ids: &[String]) -> Result<Vec<RacePage>> {
+    let mut connection = database.connect_for_page().await?;
+    let sql = "SELECT * FROM races WHERE id IN LIST($1) ORDER BY id DESC";
+    let races: Vec<Race> = connection.select(sql, [list(ids)]).await?;
+    let sql = format!("{PLACINGS} WHERE race IN LIST($1)");
+    let placings: Vec<Placing> = connection.select(&sql, [list(ids)]).await?;
+    let sql = "SELECT * FROM links WHERE race IN LIST($1) ORDER BY seat, kind";
+    let links: Vec<tables::Link> = connection.select(sql, [list(ids)]).await?;
+    let page = |Race { id, roster, names, state, since, .. }| {
+        let link = |it: &tables::Link| (it.seat, Link { kind: it.kind, url: it.url.clone() });
+        Ok(RacePage {
+            roster: serde_json::from_str(&roster)?,
+            placings: placings.iter().filter(|it| it.race == id).cloned().collect(),
+            links: links.iter().filter(|it| it.race == id).map(link).collect(),
+            names,
+            state,
+            since,
+        })
+    };
+    races.into_iter().map(page).collect()
+}
+
+/// The newest races, and the newest that can be watched.
+pub async fn latest(database: &Database) -> Result<Vec<RacePage>> {
+    #[derive(Deserialize)]
+    struct Id {
+        id: String,
+    }
+    let sql = "SELECT id FROM (SELECT id FROM races ORDER BY id DESC LIMIT 10) AS newest
+               UNION SELECT race FROM (SELECT race FROM links ORDER BY race DESC LIMIT 10) AS linked";
+    let ids: Vec<Id> = database.connect_for_page().await?.select(sql, []).await?;
+    races(database, &Vec::from_iter(ids.into_iter().map(|it| it.id))).await
+}
+
+/// The file of the first result, for `skidline verify`.
+pub async fn result(database: &Database, id: &str) -> Result<Option<String>> {
+    let sql = "SELECT papers.* FROM races JOIN papers ON race = id AND slot = result WHERE id = $1";
+    let mut papers: Vec<Paper> =
+        database.connect_for_page().await?.select(sql, [id.into()]).await?;
+    Ok(papers.pop().map(|it| it.file))
+}
+
+fn standing(
+    rank: Option<i64>,
+    Player { key, name, form, score, barred_until, .. }: Player,
+) -> Standing {
+    let (rating, uncertainty, races, wins) = (form.rating, form.uncertainty, form.races, form.wins);
+    Standing { rank, key, name, score, rating, uncertainty, races, wins, barred_until }
+}

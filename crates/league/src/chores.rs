@@ -1,0 +1,49 @@
+//! What a copy does unasked. Every copy tries, so none is special.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use skidline_league_client::unix_ms;
+
+use crate::database::Turn;
+use crate::tables::Race;
+use crate::{League, http, queue};
+
+pub async fn run(league: Arc<League>) -> Infallible {
+    let league = &*league;
+    tokio::select! {
+        never = every(100, league, "matching", || queue::make_races(league)) => never,
+        never = every(1000, league, "hearings", || league.counter.close_hearings(&league.database)) => never,
+        never = every(2000, league, "sweeping", || sweep(league)) => never,
+    }
+}
+
+async fn every<F: Future<Output = Result<()>>>(
+    milliseconds: u64,
+    league: &League,
+    name: &str,
+    chore: impl Fn() -> F,
+) -> Infallible {
+    loop {
+        tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+        league.metrics.timed(name, chore()).await;
+    }
+}
+
+/// A bounded amount at a time, so that it catches up after an outage too.
+async fn sweep(league: &League) -> Result<()> {
+    league.gate.forget_the_idle();
+    let Some(mut turn) = league.database.take_turn(Turn::Sweeping).await? else { return Ok(()) };
+    let now = unix_ms();
+    let sql =
+        "DELETE FROM nonces WHERE time < $1 AND time < (SELECT MIN(time) FROM nonces) + 10000";
+    turn.run(sql, [(now - http::NONCES_KEPT_MS).into()]).await?;
+    let sql = "DELETE FROM calls WHERE race < $1";
+    turn.run(sql, [Race::id_at(now - 2 * queue::CALL_KEPT_MS).into()]).await?;
+    let sql = "DELETE FROM tickets WHERE expires < $1
+               AND key IN (SELECT key FROM tickets WHERE expires < $1 FOR UPDATE SKIP LOCKED)";
+    turn.run(sql, [now.into()]).await?;
+    turn.commit().await
+}

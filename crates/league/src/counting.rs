@@ -1,0 +1,149 @@
+//! Taking results and records of abandonment: each is verified once, and confirmed only when it is on the disk.
+
+mod ledger;
+mod verdict;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, Weak};
+
+use anyhow::Result;
+use skidline_league_client::{RaceState, Receipt, unix_ms};
+use skidline_sync::{Abandonment, PublicKey, RaceResult, Roster};
+use tokio::sync::{Mutex as Turns, Semaphore};
+
+use crate::Settings;
+use crate::batch::{Batcher, Lane};
+use crate::database::{Database, list};
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
+use crate::tables::{Paper, Race};
+use ledger::Filing;
+pub use verdict::Gist;
+
+/// One race as this copy last saw it, for as long as requests about it keep coming.
+type Desk = Turns<Option<Race>>;
+
+pub struct Counter {
+    lookups: Batcher<String, Option<Race>>,
+    filings: Batcher<Filing, Race>,
+    desks: Mutex<HashMap<String, Weak<Desk>>>,
+    verifiers: Arc<Semaphore>,
+    metrics: Metrics,
+}
+
+impl Counter {
+    pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
+        let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
+        let filings = Lane { name: "filings", pace_ms: 10, most: 200 };
+        let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
+        let file =
+            move |database, filings| ledger::file(database, filings, hearing_ms, its.clone());
+        Counter {
+            lookups: Batcher::new(lookups, database, metrics, look_up),
+            filings: Batcher::new(filings, database, metrics, file),
+            desks: Mutex::default(),
+            verifiers: Arc::new(Semaphore::new(
+                std::thread::available_parallelism().map_or(1, usize::from),
+            )),
+            metrics: metrics.clone(),
+        }
+    }
+
+    /// The race, if there is one, and the seat that `key` has in it.
+    pub async fn seat_in(&self, id: &str, key: &PublicKey) -> Result<(Race, usize), Refusal> {
+        let race = self.lookups.ask(id.into()).await?.ok_or(Refusal::Unknown("race"))?;
+        seat_of(&race, key).map(|seat| (race, seat))
+    }
+
+    /// A race's eight results come together. They take turns, so that the first is verified and the rest need not be.
+    pub async fn take_result(
+        &self,
+        id: &str,
+        by: &PublicKey,
+        result: RaceResult,
+    ) -> Result<Receipt, Refusal> {
+        let desk = self.desk(id);
+        let mut known = desk.lock().await;
+        let race = match &*known {
+            Some(race) => seat_of(race, by).map(|_| race)?,
+            None => known.insert(self.seat_in(id, by).await?.0),
+        };
+        if race.result == Some(result.id()) {
+            return Ok(receipt(race));
+        }
+        let paper = self.verify(race, move |roster| verdict::of_result(&result, roster)).await?;
+        Ok(receipt(known.insert(self.filings.ask(Filing::Paper(paper)).await?)))
+    }
+
+    pub async fn take_record(
+        &self,
+        id: &str,
+        by: &PublicKey,
+        record: Abandonment,
+    ) -> Result<Receipt, Refusal> {
+        let (race, _) = self.seat_in(id, by).await?;
+        let paper = self.verify(&race, move |roster| verdict::of_record(&record, roster)).await?;
+        Ok(receipt(&self.filings.ask(Filing::Paper(paper)).await?))
+    }
+
+    /// Rates the abandoned races for which there has been time to hear every side.
+    pub async fn close_hearings(self: &Arc<Self>, database: &Database) -> Result<()> {
+        let sql =
+            "SELECT * FROM races WHERE state = 'reported' AND due <= $1 ORDER BY due LIMIT 500";
+        let due: Vec<Race> = database.connect().await?.select(sql, [unix_ms().into()]).await?;
+        let close = |race: Race| {
+            let counter = self.clone();
+            async move { counter.filings.ask(Filing::Due(race.id)).await }
+        };
+        // One that fails is still due the next time.
+        tokio::task::JoinSet::from_iter(due.into_iter().map(close)).join_all().await;
+        Ok(())
+    }
+
+    /// Off the threads that serve, and no more at once than there are cores.
+    async fn verify(
+        &self,
+        race: &Race,
+        check: impl FnOnce(&Roster) -> Result<Paper, Refusal> + Send + 'static,
+    ) -> Result<Paper, Refusal> {
+        let (core, roster) = (self.verifiers.clone().acquire_owned().await, race.roster.clone());
+        self.metrics.verified.inc();
+        let work = move || {
+            let _core = core;
+            check(&serde_json::from_str(&roster).or(Err(Refusal::Unavailable))?)
+        };
+        tokio::task::spawn_blocking(work).await.or(Err(Refusal::Unavailable))?
+    }
+
+    fn desk(&self, id: &str) -> Arc<Desk> {
+        let mut desks = self.desks.lock().expect("nothing panics while it is held");
+        if desks.len() == desks.capacity() {
+            desks.retain(|_, desk| desk.strong_count() > 0);
+            let in_use = desks.len();
+            desks.reserve(in_use);
+        }
+        desks.get(id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let desk = Arc::default();
+            desks.insert(id.into(), Arc::downgrade(&desk));
+            desk
+        })
+    }
+}
+
+fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
+    let keys = race.keys().or(Err(Refusal::Unavailable))?;
+    keys.iter().position(|it| it == key).ok_or(Refusal::NoSeat)
+}
+
+fn receipt(race: &Race) -> Receipt {
+    debug_assert!(race.state != RaceState::Open, "nothing is confirmed before it is filed");
+    Receipt { race: race.id.clone(), state: race.state, result: race.result, since: race.since }
+}
+
+async fn look_up(database: Database, ids: Vec<String>) -> Result<Vec<Option<Race>>> {
+    let sql = "SELECT * FROM races WHERE id IN LIST($1)";
+    let races: Vec<Race> =
+        database.connect().await?.select(sql, [list(BTreeSet::from_iter(&ids))]).await?;
+    let races = BTreeMap::from_iter(races.iter().map(|race| (&race.id, race)));
+    Ok(ids.iter().map(|id| races.get(id).map(|&race| race.clone())).collect())
+}

@@ -1,0 +1,215 @@
+//! SQLite or PostgreSQL, behind one text of SQL. All that differs between them is here.
+//!
+//! Many rows travel as one JSON parameter, which both can take apart. So a batch of any size is one prepared statement.
+
+use std::ops::DerefMut;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use sqlx::any::{AnyPoolOptions, AnyRow, AnyTypeInfoKind};
+use sqlx::migrate::{Migration, MigrationType, Migrator};
+use sqlx::pool::PoolConnection;
+use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Column, Row, SqlSafeStr, ValueRef};
+
+/// Add to the end, and never change one that has been released.
+const MIGRATIONS: &[(&str, &str)] = &[("league", include_str!("../migrations/1_league.sql"))];
+
+/// Each commit is on the disk before it is confirmed.
+const SQLITE: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_size = -65536";
+/// The same, whatever the server's default. A copy that is paused or cut off soon loses its locks.
+/// And no plan is kept, since one made while a table was empty would scan it for ever.
+const POSTGRES: &str = "
+    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
+    SET idle_in_transaction_session_timeout = '3s'; SET statement_timeout = '8s';
+    SET plan_cache_mode = force_custom_plan; SET jit = off; SET random_page_cost = 1.1";
+
+/// A struct whose fields are the columns of a table.
+pub trait Table: Serialize {
+    const NAME: &str;
+    /// The primary key.
+    const KEY: &str;
+    /// The other columns.
+    const REST: &[&str];
+}
+
+/// Work that one copy at a time is enough for.
+#[derive(Clone, Copy)]
+pub enum Turn {
+    Matching = 0x736b_6964_0001,
+    Sweeping,
+}
+
+#[derive(Clone)]
+pub struct Database {
+    work: AnyPool,
+    /// Of their own, so that no crowd of readers keeps a result waiting.
+    pages: AnyPool,
+    is_sqlite: bool,
+}
+
+impl Database {
+    pub async fn open(url: &str) -> Result<Database> {
+        sqlx::any::install_default_drivers();
+        let is_sqlite = url.starts_with("sqlite:");
+        let (setup, writers) = if is_sqlite { (SQLITE, 1) } else { (POSTGRES, 10) };
+        let pool = |connections| {
+            AnyPoolOptions::new()
+                .max_connections(connections)
+                .acquire_timeout(Duration::from_secs(3))
+                .after_connect(move |connection, _| {
+                    Box::pin(
+                        async move { sqlx::raw_sql(setup).execute(connection).await.map(drop) },
+                    )
+                })
+                .connect_lazy(url)
+        };
+        let database = Database { work: pool(writers)?, pages: pool(4)?, is_sqlite };
+        database.migrate().await.context("can't open the database")?;
+        Ok(database)
+    }
+
+    async fn migrate(&self) -> Result<()> {
+        let migration = |(version, &(name, sql)): (i64, &(&'static str, &str))| {
+            let sql = AssertSqlSafe(dialect(sql, self.is_sqlite)).into_sql_str();
+            Migration::new(version, name.into(), MigrationType::Simple, sql, false)
+        };
+        let migrator = Migrator::with_migrations((1..).zip(MIGRATIONS).map(migration).collect());
+        // Not from a pool, which hides why it can't connect, and limits how long a statement takes.
+        let mut connection = sqlx::ConnectOptions::connect(&*self.work.connect_options()).await?;
+        Ok(migrator.run(&mut connection).await?)
+    }
+
+    /// A connection on which each statement commits by itself.
+    pub async fn connect(&self) -> Result<Connection<PoolConnection<Any>>> {
+        Ok(Connection { inner: self.work.acquire().await?, is_sqlite: self.is_sqlite })
+    }
+
+    pub async fn connect_for_page(&self) -> Result<Connection<PoolConnection<Any>>> {
+        Ok(Connection { inner: self.pages.acquire().await?, is_sqlite: self.is_sqlite })
+    }
+
+    /// SQLite's lock on the whole file stands in for PostgreSQL's on rows.
+    pub async fn begin(&self) -> Result<Transaction> {
+        let begin =
+            if self.is_sqlite { "BEGIN IMMEDIATE" } else { "BEGIN ISOLATION LEVEL READ COMMITTED" };
+        Ok(Connection { inner: self.work.begin_with(begin).await?, is_sqlite: self.is_sqlite })
+    }
+
+    /// A transaction, unless another copy is in one for the same work.
+    pub async fn take_turn(&self, turn: Turn) -> Result<Option<Transaction>> {
+        let mut transaction = self.begin().await?;
+        let lock = "SELECT 1 AS won WHERE pg_try_advisory_xact_lock($1)";
+        let is_ours = self.is_sqlite
+            || !transaction.select::<Value>(lock, [(turn as i64).into()]).await?.is_empty();
+        Ok(is_ours.then_some(transaction))
+    }
+}
+
+/// The statements are written for PostgreSQL, but for `IN LIST($1)`, which takes a [`list`].
+fn dialect(sql: &str, is_sqlite: bool) -> String {
+    if is_sqlite {
+        let sql = sql.replace("IN LIST($1)", "IN (SELECT value FROM json_each($1))");
+        sql.replace(" SKIP LOCKED", "").replace(" FOR UPDATE", "").replace(" COLLATE \"C\"", "")
+    } else {
+        sql.replace("IN LIST($1)", "= ANY (ARRAY(SELECT json_array_elements_text($1::json)))")
+    }
+}
+
+/// Texts, as one parameter.
+pub fn list(items: impl IntoIterator<Item: Serialize>) -> Value {
+    json(&Vec::from_iter(items)).into()
+}
+
+pub fn json(value: &(impl Serialize + ?Sized)) -> String {
+    serde_json::to_string(value).expect("rows always encode")
+}
+
+pub struct Connection<C> {
+    inner: C,
+    is_sqlite: bool,
+}
+
+pub type Transaction = Connection<sqlx::Transaction<'static, Any>>;
+
+impl Transaction {
+    pub async fn commit(self) -> Result<()> {
+        Ok(self.inner.commit().await?)
+    }
+}
+
+impl<C: DerefMut<Target = AnyConnection>> Connection<C> {
+    /// `sql` never holds anything that a client sent: that goes in `parameters`.
+    pub async fn select<T: DeserializeOwned>(
+        &mut self,
+        sql: &str,
+        parameters: impl IntoIterator<Item = Value>,
+    ) -> Result<Vec<T>> {
+        let query = sqlx::query(AssertSqlSafe(dialect(sql, self.is_sqlite)));
+        let query = parameters.into_iter().fold(query, |query, parameter| match parameter {
+            Value::String(text) => query.bind(text),
+            number if number.is_i64() => query.bind(number.as_i64()),
+            number => query.bind(number.as_f64()),
+        });
+        query.fetch_all(&mut *self.inner).await?.iter().map(decode).collect()
+    }
+
+    pub async fn run(
+        &mut self,
+        sql: &str,
+        parameters: impl IntoIterator<Item = Value>,
+    ) -> Result<()> {
+        self.select::<Value>(sql, parameters).await.map(drop)
+    }
+
+    /// Inserts `rows` in their order. `on_conflict` is what follows `DO`.
+    pub async fn insert<T: Table, R: DeserializeOwned>(
+        &mut self,
+        rows: &[T],
+        on_conflict: &str,
+    ) -> Result<Vec<R>> {
+        if rows.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (name, key) = (T::NAME, T::KEY);
+        let columns = Vec::from_iter(key.split(", ").chain(T::REST.iter().copied()));
+        let all = columns.join(", ");
+        let source = if self.is_sqlite {
+            let fields = Vec::from_iter(columns.iter().map(|it| format!("value->>'{it}'")));
+            format!("SELECT {} FROM json_each($1) WHERE true", fields.join(", "))
+        } else {
+            format!("SELECT {all} FROM json_populate_recordset(NULL::{name}, $1::json)")
+        };
+        let sql =
+            format!("INSERT INTO {name} ({all}) {source} ON CONFLICT ({key}) DO {on_conflict}");
+        self.select(&sql, [json(rows).into()]).await
+    }
+
+    /// Inserts `rows`, or replaces those with their keys.
+    pub async fn put<T: Table>(&mut self, rows: &[T]) -> Result<()> {
+        self.insert::<T, Value>(rows, &overwrite(T::REST.iter().copied())).await.map(drop)
+    }
+}
+
+/// What to do on a conflict, so that `columns` take their new values.
+pub fn overwrite<'a>(columns: impl Iterator<Item = &'a str>) -> String {
+    let changes = Vec::from_iter(columns.map(|it| format!("{it} = excluded.{it}")));
+    format!("UPDATE SET {}", changes.join(", "))
+}
+
+fn decode<T: DeserializeOwned>(row: &AnyRow) -> Result<T> {
+    let mut fields = serde_json::Map::new();
+    for (at, column) in row.columns().iter().enumerate() {
+        let raw = row.try_get_raw(at)?;
+        let value = match raw.type_info().kind() {
+            _ if raw.is_null() => Value::Null,
+            AnyTypeInfoKind::Text => row.try_get::<String, _>(at)?.into(),
+            AnyTypeInfoKind::Double => row.try_get::<f64, _>(at)?.into(),
+            _ => row.try_get::<i64, _>(at)?.into(),
+        };
+        fields.insert(column.name().into(), value);
+    }
+    Ok(serde_json::from_value(fields.into())?)
+}

@@ -1,0 +1,221 @@
+//! The routes for programs. Their comments are the OpenAPI description.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router, routing};
+use serde::Deserialize;
+use skidline_league_client::{
+    About, Call, Entry, Leaderboard, Link, PlayerPage, Problem, RacePage, Receipt, Signed, Wait,
+    unix_ms,
+};
+use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
+use utoipa::{IntoParams, OpenApi};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::gate::{ByPlayer, LONGEST_PAPER};
+use super::{Shared, race_id};
+use crate::board::{self, Cursor};
+use crate::queue::{self, Answer};
+use crate::refusal::Refusal;
+use crate::{League, tables};
+
+const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
+const SIGNING: &str = "`Skidline KEY.TIME.NONCE.SIGNATURE`: the player's key, the league's time in milliseconds, 8 random bytes, \
+    and Ed25519 over the lines `skidline league request`, the league's key, `METHOD PATH`, TIME and NONCE, followed by the body. \
+    Bytes are in hex. A request is good once, for 30 s.";
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Skidline league",
+        description = "Any request may be answered 429 or 503, and may then be made again."
+    ),
+    components(schemas(Call, Receipt))
+)]
+struct Description;
+
+pub fn router() -> Router<Arc<League>> {
+    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(about))
+        .routes(routes!(enter, leave))
+        .routes(routes!(hand_in_result, result))
+        .routes(routes!(hand_in_abandonment))
+        .routes(routes!(offer_link))
+        .routes(routes!(leaderboard))
+        .routes(routes!(player))
+        .routes(routes!(race))
+        .routes(routes!(health))
+        .routes(routes!(metrics))
+        .split_for_parts();
+    let scheme = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::with_description(
+        "Authorization",
+        SIGNING,
+    )));
+    description.components.get_or_insert_default().add_security_scheme("player", scheme);
+    let description = axum::body::Bytes::from(crate::database::json(&description));
+    router.route("/openapi.json", routing::get(async move || (JSON, description)))
+}
+
+/// The league's key and clock.
+#[utoipa::path(get, path = "/v1/league", responses((status = 200, body = About)))]
+async fn about(State(league): Shared) -> Json<About> {
+    Json(About { key: league.public_key(), time: unix_ms() })
+}
+
+/// Joins the queue or stays in it, and waits up to 3 s for a race.
+#[utoipa::path(post, path = "/v1/queue", security(("player" = [])), request_body = Entry, responses(
+    (status = 200, description = "Its text is a `Call`", body = Signed),
+    (status = 202, body = Wait),
+    (status = "4XX", body = Problem),
+))]
+async fn enter(State(league): Shared, request: ByPlayer) -> Result<Response, Refusal> {
+    let mut entry: Entry = request.read()?;
+    queue::check(&entry)?;
+    entry.name = league.accounts.admit(&request.key, &entry).await?;
+    Ok(match league.queue.enter(request.key, entry).await? {
+        Answer::Called(signed) => (JSON, signed).into_response(),
+        Answer::Waiting { since } => {
+            (StatusCode::ACCEPTED, Json(Wait { waited_ms: unix_ms() - since })).into_response()
+        }
+    })
+}
+
+/// Leaves the queue, unless the player has been called to a race.
+#[utoipa::path(delete, path = "/v1/queue", security(("player" = [])), responses(
+    (status = 204, description = "The player is not in the queue"),
+    (status = "4XX", body = Problem),
+))]
+async fn leave(State(league): Shared, request: ByPlayer) -> Result<StatusCode, Refusal> {
+    let is_out = league.fetch(queue::leave(&league.database, &request.key)).await?;
+    is_out.then_some(StatusCode::NO_CONTENT).ok_or(Refusal::Called)
+}
+
+/// Hands in `result.json`. It counts once, however often it is sent.
+#[utoipa::path(post, path = "/v1/races/{race}/result", security(("player" = [])), params(("race" = String, Path)),
+    request_body = Object, responses(
+    (status = 200, description = "It is saved. Its text is a `Receipt`", body = Signed),
+    (status = "4XX", body = Problem),
+))]
+async fn hand_in_result(
+    State(league): Shared,
+    Path(race): Path<String>,
+    request: ByPlayer<LONGEST_PAPER>,
+) -> Result<Json<Signed>, Refusal> {
+    let receipt =
+        league.counter.take_result(&race_id(race)?, &request.key, request.read()?).await?;
+    Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// Hands in `abandonment.json`. A seat that hands in none is held to have dropped out.
+#[utoipa::path(post, path = "/v1/races/{race}/abandonment", security(("player" = [])), params(("race" = String, Path)),
+    request_body = Object, responses(
+    (status = 200, description = "It is saved, or of no use. Its text is a `Receipt`", body = Signed),
+    (status = "4XX", body = Problem),
+))]
+async fn hand_in_abandonment(
+    State(league): Shared,
+    Path(race): Path<String>,
+    request: ByPlayer<LONGEST_PAPER>,
+) -> Result<Json<Signed>, Refusal> {
+    let receipt =
+        league.counter.take_record(&race_id(race)?, &request.key, request.read()?).await?;
+    Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// Says where the race can be watched, live or again. Each seat has one link of each kind.
+#[utoipa::path(post, path = "/v1/races/{race}/links", security(("player" = [])), params(("race" = String, Path)),
+    request_body = Link, responses((status = 204, description = "It is saved"), (status = "4XX", body = Problem),
+))]
+async fn offer_link(
+    State(league): Shared,
+    Path(race): Path<String>,
+    request: ByPlayer,
+) -> Result<StatusCode, Refusal> {
+    let Link { kind, url } = request.read()?;
+    let is_plain =
+        |it: &reqwest::Url| ["https", "http"].contains(&it.scheme()) && it.as_str().len() <= 2000;
+    let url = reqwest::Url::parse(&url).ok().filter(is_plain);
+    let url =
+        url.ok_or(Refusal::malformed("a link must be https or http, and up to 2,000 bytes"))?;
+    let (race, seat) = league.counter.seat_in(&race_id(race)?, &request.key).await?;
+    let link = tables::Link { race: race.id, seat, kind, url: url.into() };
+    league.fetch(async { league.database.connect().await?.put(&[link]).await }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The `next` of the page before.
+    after: Option<String>,
+    /// From 1 to 1,000. By default 50.
+    limit: Option<u32>,
+}
+
+/// The best players first.
+#[utoipa::path(get, path = "/v1/leaderboard", params(Paging),
+    responses((status = 200, body = Leaderboard), (status = "4XX", body = Problem)))]
+pub async fn leaderboard(
+    State(league): Shared,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Leaderboard>, Refusal> {
+    let cursor =
+        |text: String| Cursor::read(&text).ok_or(Refusal::malformed("`after` is no page's `next`"));
+    let (after, limit) =
+        (paging.after.map(cursor).transpose()?, paging.limit.unwrap_or(50).clamp(1, 1000));
+    league.fetch(board::leaderboard(&league.database, after, limit)).await.map(Json)
+}
+
+/// A player's standing and latest races.
+#[utoipa::path(get, path = "/v1/players/{key}", params(("key" = String, Path)),
+    responses((status = 200, body = PlayerPage), (status = "4XX", body = Problem)))]
+pub async fn player(
+    State(league): Shared,
+    Path(key): Path<String>,
+) -> Result<Json<PlayerPage>, Refusal> {
+    let key = key.parse().or(Err(Refusal::Unknown("player")))?;
+    league
+        .fetch(board::player(&league.database, &key))
+        .await?
+        .map(Json)
+        .ok_or(Refusal::Unknown("player"))
+}
+
+/// A race's roster, what it did to each player, and where to watch it.
+#[utoipa::path(get, path = "/v1/races/{race}", params(("race" = String, Path)),
+    responses((status = 200, body = RacePage), (status = "4XX", body = Problem)))]
+pub async fn race(
+    State(league): Shared,
+    Path(race): Path<String>,
+) -> Result<Json<RacePage>, Refusal> {
+    let mut races = league.fetch(board::races(&league.database, &[race_id(race)?])).await?;
+    races.pop().map(Json).ok_or(Refusal::Unknown("race"))
+}
+
+/// The result that was counted, for `skidline verify`.
+#[utoipa::path(get, path = "/v1/races/{race}/result", params(("race" = String, Path)),
+    responses((status = 200, body = Object), (status = "4XX", body = Problem)))]
+async fn result(State(league): Shared, Path(race): Path<String>) -> Result<Response, Refusal> {
+    let file = league.fetch(board::result(&league.database, &race_id(race)?)).await?;
+    Ok((JSON, file.ok_or(Refusal::Unknown("result"))?).into_response())
+}
+
+/// Whether this copy can reach the database.
+#[utoipa::path(get, path = "/health", responses((status = 200, body = String), (status = 503, body = Problem)))]
+async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
+    league
+        .fetch(async { league.database.connect().await?.run("SELECT id FROM league", []).await })
+        .await?;
+    Ok("ok\n")
+}
+
+/// This copy's metrics, for Prometheus.
+#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String)))]
+async fn metrics(State(league): Shared) -> impl IntoResponse {
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(header::CONTENT_TYPE, kind)], league.metrics.text())
+}

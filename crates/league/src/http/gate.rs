@@ -1,0 +1,165 @@
+//! Who gets in: a limit for each address and each key, a good signature, and no request twice.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv6Addr};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use axum::body::{Bytes, HttpBody, to_bytes};
+use axum::extract::{FromRequest, Request};
+use axum::http::{Method, header};
+use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use serde::de::DeserializeOwned;
+use skidline_league_client::{Credentials, unix_ms};
+use skidline_sync::PublicKey;
+
+use crate::batch::{Batcher, Lane};
+use crate::database::Database;
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
+use crate::tables::Nonce;
+use crate::{League, Settings};
+
+/// How far a request's time may be from the league's.
+const FRESH_MS: u64 = 30_000;
+/// Longer, for the copies' clocks may differ.
+pub const NONCES_KEPT_MS: i64 = 2 * FRESH_MS as i64;
+/// An ordinary result is 3 kB, and each dropout adds as much.
+pub const LONGEST_PAPER: usize = 512 << 10;
+pub const LONGEST_MESSAGE: usize = 8 << 10;
+/// Each so much of a body counts as a request, for it takes about as long to verify.
+const BYTES_PER_REQUEST: u64 = 8 << 10;
+/// A page can cost the database far more than a write in a batch.
+const REQUESTS_PER_READ: u64 = 3;
+const BODY_PATIENCE: Duration = Duration::from_secs(10);
+/// So many seconds' worth may come at once.
+const BURST: NonZeroU32 = NonZeroU32::new(4).unwrap();
+
+pub struct Gate {
+    league: PublicKey,
+    is_behind_proxy: bool,
+    burst: u64,
+    addresses: DefaultKeyedRateLimiter<IpAddr>,
+    keys: DefaultKeyedRateLimiter<PublicKey>,
+    /// Answers whether each is new. They are in the database, or a replay could go to another copy.
+    nonces: Batcher<Nonce, bool>,
+}
+
+impl Gate {
+    pub fn new(
+        settings: &Settings,
+        league: PublicKey,
+        database: &Database,
+        metrics: &Metrics,
+    ) -> Gate {
+        let quota =
+            |rate: NonZeroU32| Quota::per_second(rate).allow_burst(rate.saturating_mul(BURST));
+        let per_key = NonZeroU32::new(settings.rate.get() / 3).unwrap_or(NonZeroU32::MIN);
+        let lane = Lane { name: "nonces", pace_ms: 5, most: 2000 };
+        Gate {
+            league,
+            is_behind_proxy: settings.behind_proxy,
+            burst: settings.rate.saturating_mul(BURST).get().into(),
+            addresses: RateLimiter::keyed(quota(settings.rate)),
+            keys: RateLimiter::keyed(quota(per_key)),
+            nonces: Batcher::new(lane, database, metrics, spend),
+        }
+    }
+
+    /// Charges a request to its address, before any work is done for it.
+    pub fn pace(&self, peer: IpAddr, request: &Request) -> Result<(), Refusal> {
+        let forwarded = || {
+            let hops = request.headers().get_all("x-forwarded-for").iter().next_back()?;
+            hops.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
+        };
+        let from = self.is_behind_proxy.then(forwarded).flatten().map_or(peer, client);
+        let longest = LONGEST_PAPER as u64;
+        let cost = match *request.method() {
+            Method::GET | Method::HEAD => REQUESTS_PER_READ,
+            _ => {
+                1 + request.body().size_hint().upper().unwrap_or(longest).min(longest)
+                    / BYTES_PER_REQUEST
+            }
+        };
+        let cost = NonZeroU32::new(cost.min(self.burst) as u32).unwrap_or(NonZeroU32::MIN);
+        matches!(self.addresses.check_key_n(&from, cost), Ok(Ok(())))
+            .then_some(())
+            .ok_or(Refusal::TooMany)
+    }
+
+    pub fn forget_the_idle(&self) {
+        self.addresses.retain_recent();
+        self.keys.retain_recent();
+    }
+
+    async fn authenticate(
+        &self,
+        request: Request,
+        longest: usize,
+    ) -> Result<(PublicKey, Bytes), Refusal> {
+        let (head, body) = request.into_parts();
+        if body.size_hint().lower() > longest as u64 {
+            return Err(Refusal::TooLarge(longest));
+        }
+        let body = tokio::time::timeout(BODY_PATIENCE, to_bytes(body, longest)).await;
+        let body = body.or(Err(Refusal::Slow))?.or(Err(Refusal::TooLarge(longest)))?;
+        let header = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+        let credentials: Credentials =
+            header.and_then(|it| it.parse().ok()).ok_or(Refusal::Unsigned)?;
+        let Credentials { key, time, nonce, .. } = credentials;
+        let is_fresh =
+            || (time.abs_diff(unix_ms()) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale);
+        is_fresh()?;
+        if !credentials.cover(&self.league, &format!("{} {}", head.method, head.uri.path()), &body)
+        {
+            return Err(Refusal::BadSignature);
+        }
+        let id = skidline_sync::Bytes::of(&[&key.0[..], &nonce.0].concat());
+        if !self.nonces.ask(Nonce { time, id }).await? {
+            return Err(Refusal::Replayed);
+        }
+        // While it waited, the nonce of its first use may have been swept.
+        is_fresh()?;
+        // Only now, or whoever had overheard one request could use up its key's share.
+        self.keys.check_key(&key).or(Err(Refusal::TooMany))?;
+        Ok((key, body))
+    }
+}
+
+/// One household has a whole /64.
+pub fn client(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
+        it => it,
+    }
+}
+
+async fn spend(database: Database, nonces: Vec<Nonce>) -> Result<Vec<bool>> {
+    let sorted = Vec::from_iter(BTreeSet::from_iter(nonces.iter().copied()));
+    let new = database.connect().await?.insert(&sorted, "NOTHING RETURNING time, id").await?;
+    let mut new = BTreeSet::<Nonce>::from_iter(new);
+    Ok(nonces.iter().map(|nonce| new.remove(nonce)).collect())
+}
+
+/// A request that `key` has signed, and that has never been made before.
+pub struct ByPlayer<const LONGEST: usize = LONGEST_MESSAGE> {
+    pub key: PublicKey,
+    body: Bytes,
+}
+
+impl<const LONGEST: usize> ByPlayer<LONGEST> {
+    pub fn read<T: DeserializeOwned>(&self) -> Result<T, Refusal> {
+        serde_json::from_slice(&self.body).map_err(Refusal::malformed)
+    }
+}
+
+impl<const LONGEST: usize> FromRequest<Arc<League>> for ByPlayer<LONGEST> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, league: &Arc<League>) -> Result<Self, Refusal> {
+        let (key, body) = league.gate.authenticate(request, LONGEST).await?;
+        Ok(ByPlayer { key, body })
+    }
+}

@@ -1,0 +1,82 @@
+//! The league: it makes rosters, counts results, and keeps a leaderboard. It never sees a running race.
+//!
+//! It trusts its own rosters, and nothing that a player says unless it verifies. All that it knows is in one database, so any
+//! number of copies may serve at once, and any of them may be killed at any moment. `docs/league.md` has a map.
+
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+mod accounts;
+mod batch;
+mod board;
+mod chores;
+mod counting;
+mod database;
+mod http;
+mod metrics;
+mod queue;
+mod rating;
+mod refusal;
+mod settings;
+mod tables;
+pub mod trials;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use skidline_sync::{PublicKey, SecretKey};
+use tokio::net::TcpListener;
+
+use accounts::Accounts;
+use counting::Counter;
+use database::Database;
+use http::Gate;
+use metrics::Metrics;
+use queue::Queue;
+pub use settings::Settings;
+
+/// One copy of the service. It holds nothing that would be missed.
+pub struct League {
+    settings: Settings,
+    key: SecretKey,
+    database: Database,
+    metrics: Metrics,
+    gate: Gate,
+    accounts: Accounts,
+    queue: Queue,
+    counter: Arc<Counter>,
+}
+
+impl League {
+    /// Opens the database, and brings its tables up to date.
+    pub async fn open(settings: Settings) -> Result<League> {
+        ensure!(settings.fewest() <= settings.seats, "--fewest is more than --seats");
+        let (key, database) = (settings.key()?, Database::open(&settings.database()?).await?);
+        tables::claim(&database, &key.public()).await?;
+        let metrics = Metrics::new();
+        Ok(League {
+            gate: Gate::new(&settings, key.public(), &database, &metrics),
+            accounts: Accounts::new(settings.accounts.clone())?,
+            queue: Queue::new(&database, &metrics),
+            counter: Arc::new(Counter::new(&settings, &database, &metrics)),
+            settings,
+            key,
+            database,
+            metrics,
+        })
+    }
+
+    /// The key that clients pin.
+    pub fn public_key(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    /// Serves until it is dropped. There is no need to shut it down politely.
+    pub async fn serve(self, listener: TcpListener) -> Infallible {
+        let league = Arc::new(self);
+        tokio::select! {
+            never = http::serve(league.clone(), listener) => never,
+            never = chores::run(league) => never,
+        }
+    }
+}

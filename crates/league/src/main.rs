@@ -1,0 +1,53 @@
+//! `skidline league`. It is a program of its own, so that no peer carries a web server or a database.
+
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use skidline_league::{League, Settings, trials};
+use skidline_terminal::say;
+
+/// Runs a league: it matches players, signs their rosters, counts their results and serves a leaderboard.
+#[derive(Parser)]
+#[command(
+    name = "skidline league",
+    bin_name = "skidline league",
+    version,
+    args_conflicts_with_subcommands = true
+)]
+struct Arguments {
+    #[command(flatten)]
+    settings: Settings,
+    #[command(subcommand)]
+    trial: Option<trials::Trial>,
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    skidline_terminal::log_if_asked();
+    skidline_terminal::exit_status(match Arguments::parse() {
+        Arguments { trial: Some(trial), .. } => trial.run().await,
+        Arguments { settings, .. } => serve(settings).await,
+    })
+}
+
+async fn serve(settings: Settings) -> Result<ExitCode> {
+    skidline_terminal::never_wait_to_print();
+    let listener =
+        listen(settings.listen).with_context(|| format!("can't listen on {}", settings.listen))?;
+    let league = League::open(settings).await?;
+    let (address, key) = (listener.local_addr()?, league.public_key());
+    say!("Players join with:\n\n    skidline join --league http://{address} --league-key {key}\n");
+    match league.serve(listener).await {}
+}
+
+/// With room for the crowd that comes over when another copy dies.
+fn listen(address: std::net::SocketAddr) -> std::io::Result<tokio::net::TcpListener> {
+    use tokio::net::TcpSocket;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(cfg!(unix))?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}

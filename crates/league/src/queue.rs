@@ -1,0 +1,162 @@
+//! The queue, which is a table of tickets. A ticket lapses unless its player keeps asking, so few who have gone are called.
+
+mod calling;
+mod matching;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::Value;
+use skidline_league_client::{Entry, unix_ms};
+use skidline_sync::{Life, PublicKey};
+
+use crate::batch::{Batcher, Lane};
+use crate::database::{Database, Table, list, overwrite};
+use crate::metrics::Metrics;
+use crate::refusal::Refusal;
+use crate::tables::{Player, SignedCall, Ticket};
+pub use calling::make_races;
+
+/// How long a request waits for a race.
+const HOLD_MS: i64 = 3000;
+/// How long after that its player has to ask again.
+const LAPSE_MS: i64 = 2000;
+/// How long a player whose answer was lost can still fetch the call. It is past `start_by`.
+pub const CALL_KEPT_MS: i64 = 20_000;
+/// What a player who names only a region is taken to be from it.
+const WITHIN_REGION_MS: u16 = 20;
+const LONGEST_NAME: usize = 40;
+
+pub struct Queue {
+    /// Answers with the time until which the player is barred.
+    entries: Batcher<Ticket, i64>,
+    looks: Batcher<PublicKey, Option<Look>>,
+}
+
+/// How a ticket stands.
+#[derive(Clone, Deserialize)]
+struct Look {
+    key: PublicKey,
+    life: Life,
+    since: i64,
+    race: Option<String>,
+    call: Option<String>,
+}
+
+pub enum Answer {
+    /// The signed call, as JSON.
+    Called(String),
+    Waiting {
+        since: i64,
+    },
+}
+
+impl Queue {
+    pub fn new(database: &Database, metrics: &Metrics) -> Queue {
+        let entries = Lane { name: "entries", pace_ms: 20, most: 1000 };
+        let looks = Lane { name: "looks", pace_ms: 50, most: 5000 };
+        Queue {
+            entries: Batcher::new(entries, database, metrics, save_tickets),
+            looks: Batcher::new(looks, database, metrics, look),
+        }
+    }
+
+    /// Puts the player in the queue, or keeps them there, and waits a while for a race.
+    pub async fn enter(&self, key: PublicKey, entry: Entry) -> Result<Answer, Refusal> {
+        let (now, life) = (unix_ms(), entry.life);
+        let barred_ms = self.entries.ask(ticket(key, entry, now)).await? - now;
+        if barred_ms > 0 {
+            return Err(Refusal::Barred(barred_ms / 1000 + 1));
+        }
+        loop {
+            match self.looks.ask(key).await?.filter(|look| look.life == life) {
+                Some(Look { call: Some(call), .. }) => return Ok(Answer::Called(call)),
+                Some(_) if unix_ms() < now + HOLD_MS => {}
+                look => return Ok(Answer::Waiting { since: look.map_or(now, |it| it.since) }),
+            }
+        }
+    }
+}
+
+/// Says whether the player is out of the queue, and not already called to a race.
+pub async fn leave(database: &Database, key: &PublicKey) -> Result<bool> {
+    let (mut connection, key) = (database.connect().await?, || [key.to_string().into()]);
+    connection.run("DELETE FROM tickets WHERE key = $1 AND race IS NULL", key()).await?;
+    let sql = "SELECT race FROM tickets WHERE key = $1 AND race IS NOT NULL";
+    Ok(connection.select::<Value>(sql, key()).await?.is_empty())
+}
+
+/// One text that the database can't store would fail the whole batch that it is in.
+pub fn check(entry: &Entry) -> Result<(), Refusal> {
+    let regions = entry.region.iter().chain(entry.delays.keys()).map(|it| ("a region", it, 32));
+    let texts = [
+        ("name", &entry.name, LONGEST_NAME),
+        ("build", &entry.build, 100),
+        ("address", &entry.address, 1500),
+    ];
+    for (what, text, longest) in texts.into_iter().chain(regions) {
+        if text.len() > longest || text.contains(char::is_control) {
+            return Err(Refusal::malformed(format!(
+                "{what} must be up to {longest} bytes of plain text"
+            )));
+        }
+    }
+    if entry.delays.len() > 16 { Err(Refusal::malformed("over 16 delays")) } else { Ok(()) }
+}
+
+fn ticket(key: PublicKey, mut entry: Entry, now: i64) -> Ticket {
+    if let Some(region) = entry.region {
+        entry.delays.entry(region).or_insert(WITHIN_REGION_MS);
+    }
+    Ticket {
+        key,
+        life: entry.life,
+        // It may come from the studio's accounts.
+        name: entry.name.chars().filter(|it| !it.is_control()).take(LONGEST_NAME).collect(),
+        build: (entry.build, entry.protocol),
+        delays: entry.delays,
+        address: entry.address,
+        since: now,
+        expires: now + HOLD_MS + LAPSE_MS,
+        ..Ticket::default()
+    }
+}
+
+async fn save_tickets(database: Database, tickets: Vec<Ticket>) -> Result<Vec<i64>> {
+    let mut connection = database.connect().await?;
+    let keys = list(tickets.iter().map(|it| it.key));
+    let known: Vec<Player> =
+        connection.select("SELECT * FROM players WHERE key IN LIST($1)", [keys]).await?;
+    let known = BTreeMap::from_iter(known.into_iter().map(|it| (it.key, it)));
+    let (mut admitted, mut bars) = (BTreeMap::new(), Vec::new());
+    for ticket in tickets {
+        let player = known.get(&ticket.key).cloned().unwrap_or_else(|| Player::new(ticket.key));
+        bars.push(player.barred_until);
+        if player.barred_until <= ticket.since {
+            admitted.insert(
+                ticket.key,
+                Ticket { rating: player.form.rating, met: player.met, ..ticket },
+            );
+        }
+    }
+    // The same life keeps its place, or the race that it has been called to.
+    let renew = overwrite(Ticket::REST.iter().copied().filter(|&it| it != "since"))
+        + ", since = CASE WHEN tickets.life = excluded.life THEN tickets.since ELSE excluded.since END
+           WHERE tickets.race IS NULL OR tickets.life <> excluded.life";
+    connection.insert::<_, Value>(&Vec::from_iter(admitted.into_values()), &renew).await?;
+    Ok(bars)
+}
+
+async fn look(database: Database, keys: Vec<PublicKey>) -> Result<Vec<Option<Look>>> {
+    let mut connection = database.connect().await?;
+    let sql = "SELECT key, life, since, race FROM tickets WHERE key IN LIST($1)";
+    let looks: Vec<Look> = connection.select(sql, [list(&keys)]).await?;
+    let races = list(BTreeSet::from_iter(looks.iter().filter_map(|it| it.race.as_ref())));
+    let calls: Vec<SignedCall> =
+        connection.select("SELECT * FROM calls WHERE race IN LIST($1)", [races]).await?;
+    let calls = BTreeMap::from_iter(calls.into_iter().map(|it| (Some(it.race), it.signed)));
+    let looks = BTreeMap::from_iter(looks.into_iter().map(|it| (it.key, it)));
+    let with_call = |look: &Look| Look { call: calls.get(&look.race).cloned(), ..look.clone() };
+    Ok(keys.iter().map(|key| looks.get(key).map(with_call)).collect())
+}

@@ -1,0 +1,94 @@
+//! From tickets to signed rosters. A roster is in the database before anyone is told of it.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use skidline_league_client::{Call, Entrant, RaceState, Signed, unix_ms};
+use skidline_net::fresh_life;
+use skidline_sync::{Life, PublicKey};
+
+use super::CALL_KEPT_MS;
+use super::matching::{Sizes, group};
+use crate::League;
+use crate::database::{Turn, json, list, overwrite};
+use crate::tables::{Race, SignedCall, Ticket};
+
+/// From a call to its `start_by`.
+const START_WITHIN_MS: i64 = 9000;
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+struct Held {
+    key: PublicKey,
+    life: Life,
+}
+
+pub async fn make_races(league: &League) -> Result<()> {
+    let Some(mut turn) = league.database.take_turn(Turn::Matching).await? else { return Ok(()) };
+    let (now, settings) = (unix_ms(), &league.settings);
+    let sql =
+        "SELECT * FROM tickets WHERE race IS NULL AND expires > $1 ORDER BY since LIMIT 10000";
+    let waiting: Vec<Ticket> = turn.select(sql, [now.into()]).await?;
+    let sizes = Sizes {
+        full: settings.seats.into(),
+        fewest: settings.fewest().into(),
+        patience_ms: i64::from(settings.patience) * 1000,
+    };
+    let mut groups = group(&waiting, &sizes, now);
+
+    // A player may have left since, or be asking again just now. That race is made next time.
+    let sql = "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL FOR UPDATE SKIP LOCKED";
+    let keys = list(groups.iter().flatten().map(|it| it.key));
+    let held = BTreeSet::from_iter(turn.select::<Held>(sql, [keys]).await?);
+    groups
+        .retain(|group| group.iter().all(|it| held.contains(&Held { key: it.key, life: it.life })));
+
+    let (mut races, mut calls, mut called) = (Vec::new(), Vec::new(), Vec::new());
+    for mut group in groups {
+        // Nobody can choose a seat by when they queue.
+        fastrand::shuffle(&mut group);
+        let (race, call) = call(league, &group, now)?;
+        let (id, expires) = (Some(race.id.clone()), now + CALL_KEPT_MS);
+        let mark =
+            |it: &&Ticket| Ticket { key: it.key, race: id.clone(), expires, ..Ticket::default() };
+        called.extend(group.iter().map(mark));
+        races.push(race);
+        calls.push(call);
+    }
+    turn.put(&races).await?;
+    turn.put(&calls).await?;
+    let marks = overwrite(["race", "expires", "address", "met"].into_iter());
+    turn.insert::<_, Value>(&called, &marks).await?;
+    turn.commit().await?;
+    league.metrics.rosters.inc_by(races.len() as u64);
+    league.metrics.waiting.set((waiting.len() - called.len()) as i64);
+    Ok(())
+}
+
+fn call(league: &League, group: &[&Ticket], now: i64) -> Result<(Race, SignedCall)> {
+    let (id, seconds) = (format!("{}{}", Race::id_at(now), fresh_life()), league.settings.seconds);
+    let (build, protocol) = &group[0].build;
+    // Not by `Roster::new`, which names this program's protocol. The players may have another.
+    let roster = json!({
+        "race": id,
+        "keys": Vec::from_iter(group.iter().map(|it| it.key)),
+        "first_lives": Vec::from_iter(group.iter().map(|it| it.life)),
+        "start_by": (now + START_WITHIN_MS) / 1000,
+        "build": build,
+        "protocol": protocol,
+    });
+    let entrant = |it: &&Ticket| Entrant { name: it.name.clone(), address: it.address.clone() };
+    let entrants = group.iter().map(entrant).collect();
+    let call = Call { roster: serde_json::from_value(roster)?, seconds, entrants };
+    let race = Race {
+        id: id.clone(),
+        roster: json(&call.roster),
+        names: group.iter().map(|it| it.name.clone()).collect(),
+        state: RaceState::Open,
+        result: None,
+        since: now,
+        due: now + i64::from(seconds) * 1200,
+    };
+    Ok((race, SignedCall { race: id, signed: json(&Signed::seal(&league.key, &call)) }))
+}

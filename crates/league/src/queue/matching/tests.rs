@@ -1,0 +1,64 @@
+use skidline_sync::Bytes;
+
+use super::*;
+
+const PAIRS: Sizes = Sizes { full: 2, fewest: 2, patience_ms: 30_000 };
+
+/// Player `n` is the `n`th to queue.
+fn queue<const N: usize>(change: impl Fn(usize, &mut Ticket)) -> [Ticket; N] {
+    std::array::from_fn(|n| {
+        let mut it = Ticket { key: Bytes([n as u8; 32]), since: n as i64, ..Ticket::default() };
+        change(n, &mut it);
+        it
+    })
+}
+
+fn races(waiting: &[Ticket], sizes: &Sizes, seconds: i64) -> Vec<Vec<u8>> {
+    let players = |group: Vec<&Ticket>| BTreeSet::from_iter(group.iter().map(|it| it.key.0[0]));
+    group(waiting, sizes, 10 + seconds * 1000)
+        .into_iter()
+        .map(players)
+        .map(Vec::from_iter)
+        .collect()
+}
+
+#[test]
+fn like_ratings_meet_at_once_and_unlike_ones_after_a_wait() {
+    let waiting = queue::<4>(|n, it| it.rating = [10.0, 25.0, 11.0, 26.0][n]);
+    assert_eq!(races(&waiting, &PAIRS, 0), [[0, 2], [1, 3]]);
+    assert_eq!([7, 9].map(|seconds| races(&waiting[..2], &PAIRS, seconds).len()), [0, 1]);
+}
+
+#[test]
+fn neighbours_meet_before_those_who_are_far_apart() {
+    let delays: [&[_]; 4] =
+        [&[("eu", 20)], &[("us", 20)], &[("eu", 25), ("us", 90)], &[("eu", 95), ("us", 10)]];
+    let waiting =
+        queue::<4>(|n, it| it.delays = delays[n].iter().map(|&(to, ms)| (to.into(), ms)).collect());
+    assert_eq!(races(&waiting, &PAIRS, 0), [[0, 2], [1, 3]]);
+    assert_eq!([13, 15].map(|seconds| races(&waiting[..2], &PAIRS, seconds).len()), [0, 1]);
+}
+
+#[test]
+fn those_who_often_meet_are_kept_apart_while_there_are_others() {
+    let waiting = queue::<4>(|n, it| it.met = vec![Bytes([n as u8 ^ 1; 4]); 8]);
+    for seconds in [0, 60] {
+        let races = races(&waiting, &PAIRS, seconds);
+        assert!(races.len() == 2 && !races.contains(&vec![0, 1]), "{races:?}");
+    }
+    assert_eq!([3, 5].map(|seconds| races(&waiting[..2], &PAIRS, seconds).len()), [0, 1]);
+}
+
+#[test]
+fn other_builds_and_protocols_never_meet() {
+    let waiting = queue::<3>(|n, it| it.build = (["a", "a", "b"][n].into(), [1, 2, 2][n]));
+    assert!(races(&waiting, &PAIRS, 3600).is_empty());
+}
+
+#[test]
+fn a_race_is_short_handed_only_after_a_wait() {
+    let (waiting, sizes) = (queue::<13>(|_, _| {}), Sizes { full: 8, fewest: 4, ..PAIRS });
+    let sizes_at = |seconds| Vec::from_iter(races(&waiting, &sizes, seconds).iter().map(Vec::len));
+    assert_eq!((sizes_at(29), sizes_at(31)), (vec![8], vec![8, 5]));
+    assert!(races(&waiting[..3], &sizes, 3600).is_empty());
+}

@@ -1,0 +1,156 @@
+//! What a race does to a rating. It knows nothing of files or tables, so the simulated season runs just this.
+
+mod blame;
+
+use serde::{Deserialize, Serialize};
+use skillratings::MultiTeamOutcome;
+use skillratings::weng_lin::{WengLinConfig, WengLinRating, weng_lin_multi_team};
+
+pub use blame::blame;
+
+/// A rating never stops moving.
+const LEAST_UNCERTAINTY: f64 = 1.5;
+/// Whoever wrecks a race loses this many times what last place would have cost.
+const PENALTY: f64 = 2.0;
+/// A new key is trusted less than a player with a clean record.
+const FIRST_SUSPICION: f64 = 0.1;
+/// About how many races suspicion remembers, so that no long record can be spent on quitting.
+const MEMORY: f64 = 50.0;
+
+/// What the league thinks of a player.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Form {
+    pub rating: f64,
+    pub uncertainty: f64,
+    /// How much of the player's recent racing was abandoned, above all where they were blamed.
+    pub suspicion: f64,
+    pub races: i64,
+    pub wins: i64,
+}
+
+impl Default for Form {
+    fn default() -> Form {
+        let WengLinRating { rating, uncertainty } = WengLinRating::new();
+        Form { rating, uncertainty, suspicion: FIRST_SUSPICION, races: 0, wins: 0 }
+    }
+}
+
+impl Form {
+    /// What the player is very likely worth at least, so that nobody tops the board by a few lucky races.
+    pub fn score(&self) -> f64 {
+        self.rating - 3.0 * self.uncertainty
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        self.add(change, 1);
+    }
+
+    /// Takes back a change. The races since then stand as they were rated.
+    pub fn undo(&mut self, change: &Change) {
+        self.add(change, -1);
+    }
+
+    fn add(&mut self, change: &Change, times: i64) {
+        self.rating += times as f64 * change.rating;
+        self.uncertainty += times as f64 * change.uncertainty;
+        self.suspicion = (self.suspicion + times as f64 * change.suspicion).clamp(0.0, 1.0);
+        self.races += times * i64::from(change.place.is_some());
+        self.wins += times * i64::from(change.place == Some(1) && change.blame < 0.5);
+    }
+
+    fn skill(&self) -> WengLinRating {
+        WengLinRating { rating: self.rating, uncertainty: self.uncertainty }
+    }
+}
+
+/// How a race ended for one seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fate {
+    /// From 1, and shared in a draw. None if the race is not rated for this seat.
+    pub place: Option<u8>,
+    pub team: Option<u8>,
+    /// How likely it is that this seat wrecked the race.
+    pub blame: f64,
+    pub note: Note,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    #[default]
+    #[serde(rename = "")]
+    None,
+    /// It never came to the start.
+    NoShow,
+    /// It was in a race that was abandoned.
+    Abandoned,
+    /// It is proved to have signed two inputs for one frame, or for two results.
+    Cheated,
+    /// The race had two results, through no fault of its own that can be proved.
+    Undone,
+}
+
+/// What one race did to one [`Form`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub place: Option<u8>,
+    pub blame: f64,
+    pub rating: f64,
+    pub uncertainty: f64,
+    pub suspicion: f64,
+}
+
+/// Both in seat order.
+pub fn rate(forms: &[Form], fates: &[Fate]) -> Vec<Change> {
+    let change = |(seat, after): (usize, WengLinRating)| {
+        let (form, Fate { place, blame, note, .. }) = (&forms[seat], fates[seat]);
+        let earned = after.rating - form.rating;
+        let forfeit = if blame > 0.0 { PENALTY * loss_if_last(forms, seat) } else { 0.0 };
+        let trouble = match note {
+            Note::None => 0.0,
+            Note::Abandoned | Note::Cheated => (1.0 + blame) / 2.0,
+            Note::NoShow | Note::Undone => form.suspicion,
+        };
+        Change {
+            place,
+            blame,
+            rating: (1.0 - blame) * earned - blame * forfeit,
+            uncertainty: after.uncertainty.max(LEAST_UNCERTAINTY) - form.uncertainty,
+            suspicion: (trouble - form.suspicion) / MEMORY,
+        }
+    };
+    by_places(forms, fates).into_iter().enumerate().map(change).collect()
+}
+
+/// Weng and Lin's rating, known as OpenSkill. A team has the best place of its members.
+fn by_places(forms: &[Form], fates: &[Fate]) -> Vec<WengLinRating> {
+    let mut teams: Vec<Vec<usize>> = Vec::new();
+    for (seat, fate) in fates.iter().enumerate().filter(|(_, fate)| fate.place.is_some()) {
+        match teams.iter_mut().find(|it| fate.team.is_some() && fates[it[0]].team == fate.team) {
+            Some(team) => team.push(seat),
+            None => teams.push(vec![seat]),
+        }
+    }
+    let skills = |team: &Vec<usize>| Vec::from_iter(team.iter().map(|&seat| forms[seat].skill()));
+    let place = |team: &Vec<usize>| {
+        let best = team.iter().filter_map(|&seat| fates[seat].place).min();
+        MultiTeamOutcome::new(best.unwrap_or(0).into())
+    };
+    let before = Vec::from_iter(teams.iter().map(skills));
+    let placed = Vec::from_iter(before.iter().map(Vec::as_slice).zip(teams.iter().map(place)));
+    let mut after = Vec::from_iter(forms.iter().map(Form::skill));
+    let rated = weng_lin_multi_team(&placed, &WengLinConfig::new());
+    for (&seat, skill) in teams.iter().flatten().zip(rated.into_iter().flatten()) {
+        after[seat] = skill;
+    }
+    after
+}
+
+fn loss_if_last(forms: &[Form], seat: usize) -> f64 {
+    let fate = |it| Fate { place: Some(1 + u8::from(it == seat)), ..Fate::default() };
+    let fates = Vec::from_iter((0..forms.len()).map(fate));
+    forms[seat].rating - by_places(forms, &fates)[seat].rating
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,28 @@
+//! Who pulled the plug. Nobody can prove it, since each side says that the other went silent.
+//!
+//! But the seats that raced on in good faith all handed in a record, all still heard one another, and were too few for a quorum.
+//! Each such set is one explanation, in which everyone else dropped out. It is as likely as those are to do so, by their past.
+
+use super::Form;
+
+/// Anyone's power can fail.
+const LEAST_SUSPICION: f64 = 0.01;
+
+/// For each of the seats that were still racing, how likely it is to have dropped out.
+///
+/// `heard[a]` is None if `a` handed in no record, and otherwise says of each `b` whether `a` still heard it.
+pub fn blame(forms: &[Form], heard: &[Option<Vec<bool>>], quorum: usize) -> Vec<f64> {
+    let seats = 0..forms.len();
+    let hears = |a: usize, b: usize| heard[a].as_ref().is_some_and(|it| a == b || it[b]);
+    let (mut blame, mut total) = (vec![0.0; forms.len()], 0.0);
+    for set in (0_u32..1 << forms.len()).filter(|set| (set.count_ones() as usize) < quorum) {
+        let (stayed, dropped): (Vec<_>, Vec<_>) = seats.clone().partition(|it| set >> it & 1 == 1);
+        if stayed.iter().all(|&a| stayed.iter().all(|&b| hears(a, b))) {
+            let chance = |&seat: &usize| forms[seat].suspicion.max(LEAST_SUSPICION);
+            let weight: f64 = dropped.iter().map(chance).product();
+            dropped.iter().for_each(|&seat| blame[seat] += weight);
+            total += weight;
+        }
+    }
+    blame.into_iter().map(|weight| weight / total).collect()
+}

@@ -1,0 +1,70 @@
+use super::*;
+
+fn placed(places: &[u8]) -> Vec<Fate> {
+    places.iter().map(|&place| Fate { place: Some(place), ..Fate::default() }).collect()
+}
+
+fn gains(fates: &[Fate]) -> Vec<f64> {
+    rate(&vec![Form::default(); fates.len()], fates).iter().map(|it| it.rating).collect()
+}
+
+/// Each seat has a side, or hands in nothing. Gives the blame in percent.
+fn blamed(sides: &str, suspicions: [f64; 8]) -> Vec<i64> {
+    let forms = suspicions.map(|suspicion| Form { suspicion, ..Form::default() });
+    let heard = |side| (side != '-').then(|| sides.chars().map(|it| it == side).collect());
+    let blames = blame(&forms, &Vec::from_iter(sides.chars().map(heard)), 5);
+    blames.into_iter().map(|it| (100.0 * it).round() as i64).collect()
+}
+
+#[test]
+fn a_draw_moves_both_alike_and_a_team_goes_by_its_best() {
+    let draw = gains(&placed(&[1, 1, 3]));
+    assert!(draw[0] == draw[1] && draw[1] > 0.0 && draw[2] < 0.0);
+    let in_team = |(fate, team)| Fate { team: Some(team), ..fate };
+    let teams =
+        gains(&Vec::from_iter(placed(&[1, 2, 3, 4]).into_iter().zip([7, 9, 9, 7]).map(in_team)));
+    assert!(teams[0] == teams[3] && teams[1] == teams[2] && teams[3] > 0.0 && teams[1] < 0.0);
+}
+
+#[test]
+fn a_seat_with_no_place_moves_nobody() {
+    let with_absentee = [placed(&[1, 2]), vec![Fate::default()]].concat();
+    assert_eq!(gains(&with_absentee), [gains(&placed(&[1, 2])), vec![0.0]].concat());
+}
+
+#[test]
+fn the_blamed_lose_twice_what_last_place_costs_even_from_the_lead() {
+    let mut fates = placed(&[1, 2, 3]);
+    let last = gains(&fates)[2];
+    fates[0].blame = 1.0;
+    assert!((gains(&fates)[0] - 2.0 * last).abs() < 1e-9);
+}
+
+#[test]
+fn a_change_can_be_undone() {
+    let (mut form, change) = (Form::default(), rate(&[Form::default(); 2], &placed(&[1, 2]))[0]);
+    form.apply(&change);
+    assert_eq!((form.races, form.wins), (1, 1));
+    form.undo(&change);
+    assert!(
+        (form.score() - Form::default().score()).abs() < 1e-9 && (form.races, form.wins) == (0, 0)
+    );
+}
+
+#[test]
+fn those_who_hand_in_nothing_are_to_blame() {
+    assert_eq!(blamed("aaaa----", [0.01; 8]), [1, 1, 1, 1, 100, 100, 100, 100]);
+}
+
+#[test]
+fn two_sides_share_the_blame_until_one_keeps_turning_up() {
+    assert_eq!(blamed("aaaabbbb", [0.01; 8]), [50; 8]);
+    let known = [0.01, 0.01, 0.01, 0.01, 0.05, 0.05, 0.05, 0.05];
+    assert_eq!(blamed("aaaabbbb", known), [1, 1, 1, 1, 100, 100, 100, 100]);
+}
+
+#[test]
+fn quitters_gain_nothing_by_disowning_one_another_or_staying_in_touch() {
+    assert!(blamed("aaaabcde", [0.01; 8])[4..].iter().all(|&it| it == 100));
+    assert!(blamed("aaaaaaaa", [0.01; 8]).iter().all(|&it| it >= 50));
+}

@@ -1,0 +1,81 @@
+//! Every way in which a request can be refused.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use skidline_league_client::Problem;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("the request is malformed: {0}")]
+    Malformed(String),
+    #[error("the request needs the header `Authorization: Skidline KEY.TIME.NONCE.SIGNATURE`")]
+    Unsigned,
+    #[error("the signature is not that key's, or is for another request or another league")]
+    BadSignature,
+    #[error("the request's time is too far from the league's, which /v1/league gives")]
+    Stale,
+    #[error("this request has been made before: sign it anew")]
+    Replayed,
+    #[error("you may not queue: {0}")]
+    NotAdmitted(String),
+    #[error("you may not queue for another {0} s, after missing a race or cheating in one")]
+    Barred(i64),
+    #[error("that key has no seat in this race")]
+    NoSeat,
+    #[error("there is no such {0}")]
+    Unknown(&'static str),
+    #[error("it is too late to leave the queue: you have been called to a race")]
+    Called,
+    #[error("the body did not arrive in time")]
+    Slow,
+    #[error("the body is longer than {0} bytes")]
+    TooLarge(usize),
+    #[error("it does not verify against the league's roster: {0}")]
+    Invalid(String),
+    #[error("too many requests: slow down")]
+    TooMany,
+    #[error("it can't do that just now: try again")]
+    Unavailable,
+}
+
+impl Refusal {
+    pub fn status(&self) -> (StatusCode, &'static str) {
+        match self {
+            Refusal::Malformed(_) => (StatusCode::BAD_REQUEST, "malformed"),
+            Refusal::Unsigned => (StatusCode::UNAUTHORIZED, "unsigned"),
+            Refusal::BadSignature => (StatusCode::UNAUTHORIZED, "bad_signature"),
+            Refusal::Stale => (StatusCode::UNAUTHORIZED, "stale"),
+            Refusal::Replayed => (StatusCode::CONFLICT, "replayed"),
+            Refusal::NotAdmitted(_) => (StatusCode::FORBIDDEN, "not_admitted"),
+            Refusal::Barred(_) => (StatusCode::FORBIDDEN, "barred"),
+            Refusal::NoSeat => (StatusCode::FORBIDDEN, "no_seat"),
+            Refusal::Unknown(_) => (StatusCode::NOT_FOUND, "unknown"),
+            Refusal::Called => (StatusCode::CONFLICT, "called"),
+            Refusal::Slow => (StatusCode::REQUEST_TIMEOUT, "slow"),
+            Refusal::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Refusal::Invalid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid"),
+            Refusal::TooMany => (StatusCode::TOO_MANY_REQUESTS, "too_many"),
+            Refusal::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+        }
+    }
+
+    pub fn malformed(why: impl ToString) -> Refusal {
+        Refusal::Malformed(why.to_string())
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let (status, error) = self.status();
+        let hint = match status {
+            StatusCode::UNAUTHORIZED => Some([(header::WWW_AUTHENTICATE, "Skidline")]),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                Some([(header::RETRY_AFTER, "1")])
+            }
+            _ => None,
+        };
+        (status, hint, Json(Problem { error: error.into(), message: self.to_string() }))
+            .into_response()
+    }
+}

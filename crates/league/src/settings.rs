@@ -1,0 +1,86 @@
+//! What a studio may choose.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::value_parser;
+use skidline_net::{create_key, read_key};
+use skidline_sync::SecretKey;
+
+#[derive(Clone, clap::Parser)]
+pub struct Settings {
+    /// Where to serve plain HTTP. Put TLS in front of it.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8420")]
+    pub listen: SocketAddr,
+    /// The folder for the league's key and its SQLite file.
+    #[arg(long, value_name = "DIR", default_value = "league")]
+    pub data: PathBuf,
+    /// Keep everything in PostgreSQL instead, which any number of copies may share.
+    #[arg(long, value_name = "URL", env = "SKIDLINE_DATABASE", hide_env_values = true)]
+    pub database: Option<String>,
+    /// The league's key, from `skidline keygen`. All copies need the same [default: DIR/league.key, made if need be]
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
+    /// The players in a full race.
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(2..=8))]
+    pub seats: u8,
+    /// The fewest in a race, once someone has waited for --patience [default: 4, or --seats if that is less]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u8).range(2..=8))]
+    pub fewest: Option<u8>,
+    /// How long a player waits for a full race.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    pub patience: u32,
+    /// About how long a race lasts.
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u32).range(1..=3600))]
+    pub seconds: u32,
+    /// How long after the first record of abandonment, or the race's likely end, to wait for the rest.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub hearing: u32,
+    /// Ask the studio's accounts here whether each player may queue.
+    #[arg(long, value_name = "URL")]
+    pub accounts: Option<reqwest::Url>,
+    /// The requests a second that each copy takes from one address. A key gets a third of that.
+    #[arg(long, value_name = "N", default_value = "60")]
+    pub rate: NonZeroU32,
+    /// Take each client's address from the end of X-Forwarded-For. Only the proxy must be able to connect.
+    #[arg(long)]
+    pub behind_proxy: bool,
+}
+
+impl Settings {
+    pub(crate) fn fewest(&self) -> u8 {
+        self.fewest.unwrap_or(self.seats.min(4))
+    }
+
+    pub(crate) fn key(&self) -> Result<SecretKey> {
+        let path = self.key.clone().unwrap_or_else(|| self.data.join("league.key"));
+        if self.key.is_some() || path.exists() {
+            return Ok(read_key(&path)?);
+        }
+        let folder = self.folder()?;
+        let key = create_key(&path)?;
+        // A database that outlived its key would be of no use.
+        if cfg!(unix) {
+            folder.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())?;
+        }
+        Ok(key)
+    }
+
+    pub(crate) fn database(&self) -> Result<String> {
+        let Some(url) = &self.database else {
+            let path = self.folder()?.join("league.sqlite");
+            let url = reqwest::Url::from_file_path(path).ok().context("--data is no folder")?;
+            return Ok(format!("sqlite://{}?mode=rwc", url.path()));
+        };
+        ensure!(url.starts_with("postgres"), "--database must be a postgres:// URL");
+        Ok(url.clone())
+    }
+
+    fn folder(&self) -> Result<PathBuf> {
+        let made = fs::create_dir_all(&self.data).and_then(|()| std::path::absolute(&self.data));
+        made.with_context(|| format!("data folder {}", self.data.display()))
+    }
+}

@@ -1,0 +1,182 @@
+//! The rows of the tables in `migrations/`.
+//!
+//! Whoever locks several rows takes races before players, and each kind in the order of its keys. So copies never deadlock.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use skidline_league_client::{LinkKind, RaceState};
+use skidline_sync::{Bytes, Life, PublicKey};
+
+use crate::counting::Gist;
+use crate::database::{Database, Table};
+use crate::rating::{Change, Form, Note};
+
+macro_rules! table {
+    ($row:ty, $name:literal, $key:literal, $($rest:ident)*) => {
+        impl Table for $row {
+            const NAME: &str = $name;
+            const KEY: &str = $key;
+            const REST: &[&str] = &[$(stringify!($rest)),*];
+        }
+    };
+}
+
+/// A column of text that holds JSON.
+mod nested {
+    use serde::de::{DeserializeOwned, Error};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(&crate::database::json(value))
+    }
+
+    pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(D::Error::custom)
+    }
+}
+
+/// The start of a key, which is enough to know a rival again.
+pub type Face = Bytes<4>;
+
+pub fn face(key: &PublicKey) -> Face {
+    Bytes(std::array::from_fn(|at| key.0[at]))
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Player {
+    pub key: PublicKey,
+    pub name: String,
+    #[serde(flatten)]
+    pub form: Form,
+    /// [`Form::score`], for the leaderboard's index.
+    pub score: f64,
+    pub barred_until: i64,
+    /// The latest rivals, oldest first.
+    #[serde(with = "nested")]
+    pub met: Vec<Face>,
+}
+table!(Player, "players", "key", name rating uncertainty suspicion races wins score barred_until met);
+
+impl Player {
+    pub fn new(key: PublicKey) -> Player {
+        let (name, form, met) = Default::default();
+        Player { key, name, score: Form::score(&form), form, barred_until: 0, met }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Race {
+    /// It begins with the time at which it was made: see [`Race::id_at`].
+    pub id: String,
+    /// As JSON, since reading a roster checks its keys, and few requests need that.
+    pub roster: String,
+    #[serde(with = "nested")]
+    pub names: Vec<String>,
+    pub state: RaceState,
+    /// The identity of the first result.
+    pub result: Option<Bytes<32>>,
+    pub since: i64,
+    /// While it is open, when it should be over. Once reported, when it is to be rated.
+    pub due: i64,
+}
+table!(Race, "races", "id", roster names state result since due);
+
+impl Race {
+    /// How the names of races made at `time` begin. They sort by age, and so go to the end of each index.
+    pub fn id_at(time: i64) -> String {
+        format!("{time:011x}")
+    }
+
+    /// In seat order.
+    pub fn keys(&self) -> Result<Vec<PublicKey>> {
+        #[derive(Deserialize)]
+        struct Keys {
+            keys: Vec<PublicKey>,
+        }
+        Ok(serde_json::from_str::<Keys>(&self.roster)?.keys)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Paper {
+    pub race: String,
+    /// A result's identity, or the seat that signed a record.
+    pub slot: String,
+    pub file: String,
+    #[serde(with = "nested")]
+    pub gist: Gist,
+}
+table!(Paper, "papers", "race, slot", file gist);
+
+#[derive(Serialize, Deserialize)]
+pub struct Placing {
+    pub race: String,
+    pub key: PublicKey,
+    pub note: Note,
+    #[serde(flatten)]
+    pub change: Change,
+    pub at: i64,
+}
+table!(Placing, "placings", "race, key", note place blame rating uncertainty suspicion at);
+
+#[derive(Serialize, Deserialize)]
+pub struct Link {
+    pub race: String,
+    pub seat: usize,
+    pub kind: LinkKind,
+    pub url: String,
+}
+table!(Link, "links", "race, seat, kind", url);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ticket {
+    pub key: PublicKey,
+    pub life: Life,
+    pub name: String,
+    /// And the protocol's version.
+    #[serde(with = "nested")]
+    pub build: (String, u32),
+    #[serde(with = "nested")]
+    pub delays: BTreeMap<String, u16>,
+    pub address: String,
+    pub rating: f64,
+    #[serde(with = "nested")]
+    pub met: Vec<Face>,
+    pub since: i64,
+    pub expires: i64,
+    pub race: Option<String>,
+}
+table!(Ticket, "tickets", "key", life name build delays address rating met since expires race);
+
+#[derive(Serialize, Deserialize)]
+pub struct SignedCall {
+    pub race: String,
+    pub signed: String,
+}
+table!(SignedCall, "calls", "race", signed);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Nonce {
+    pub time: i64,
+    pub id: Bytes<16>,
+}
+table!(Nonce, "nonces", "time, id",);
+
+/// Marks the database as that of the league with this key, or finds that it is another's.
+pub async fn claim(database: &Database, key: &PublicKey) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Owner {
+        key: PublicKey,
+    }
+    let sql =
+        "INSERT INTO league VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING key";
+    let mut connection = database.connect().await?;
+    for owner in connection.select::<Owner>(sql, [key.to_string().into()]).await? {
+        ensure!(owner.key == *key, "the database is of the league {}: give its --key", owner.key);
+    }
+    Ok(())
+}

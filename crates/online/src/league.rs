@@ -1,0 +1,242 @@
+//! `skidline join --league`: queue, race, and hand in the result.
+
+mod folder;
+mod outbox;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use skidline_iroh::Node;
+use skidline_iroh::iroh::{EndpointAddr, PublicKey as EndpointId};
+use skidline_league_client::{
+    Call, Client, Entry, Error, Link, LinkKind, Signed, http_client, unix_ms,
+};
+use skidline_net::fresh_life;
+use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey, SecretKey};
+use skidline_terminal::{say, warn};
+use skidline_window::Key;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use crate::card::{Card, Player};
+use crate::race::{self, Race};
+use crate::screen::Screen;
+use crate::{PlayerArgs, RelayArgs};
+use folder::Folder;
+use outbox::Outbox;
+
+/// What a player who never comes costs the rest.
+const LOBBY_WAIT: Duration = Duration::from_secs(4);
+/// After `start_by`, for a start that was being voted on just then.
+const LAST_VOTES_MS: i64 = 2000;
+const LEAVING: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "In a league")]
+#[group(requires = "league")]
+pub struct LeagueArgs {
+    /// Queue for ranked races in this league. After a crash the same command rejoins the race.
+    #[arg(long, value_name = "URL")]
+    pub league: Option<String>,
+    /// The key that the league must have [default: the one that it had at first]
+    #[arg(long, value_name = "HEX")]
+    league_key: Option<PublicKey>,
+    /// The league's TLS certificate, or its authority's, if the system does not trust it.
+    #[arg(long, value_name = "FILE.pem")]
+    league_cert: Option<PathBuf>,
+    /// Where you are, by the league's names.
+    #[arg(long)]
+    region: Option<String>,
+    /// Your delay to a region, one way. Give as many as you have measured.
+    #[arg(long, value_name = "REGION=MS", value_parser = delay)]
+    delay: Vec<(String, u16)>,
+    /// What the studio's accounts know you by.
+    #[arg(long, env = "SKIDLINE_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Have the league's pages link here while you race. {race} stands for the race's name.
+    #[arg(long, value_name = "URL")]
+    live_link: Option<String>,
+    /// The same, for the replay.
+    #[arg(long, value_name = "URL")]
+    replay_link: Option<String>,
+}
+
+fn delay(text: &str) -> Result<(String, u16)> {
+    let (region, ms) = text.split_once('=').context("it must be like eu=25")?;
+    Ok((region.into(), ms.parse()?))
+}
+
+/// A player's dealings with one league. They have a thread of their own, and never hold up a race.
+struct Member {
+    runtime: Runtime,
+    client: Client,
+    key: SecretKey,
+}
+
+pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs) -> Result<()> {
+    let mut screen = Screen::open(player.headless)?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let read = |path: &PathBuf| {
+        std::fs::read(path).with_context(|| format!("certificate {}", path.display()))
+    };
+    let http = http_client(args.league_cert.as_ref().map(read).transpose()?.as_deref())?;
+    let ask = || Ok(runtime.block_on(Client::trusting(http.clone(), url))?.league());
+    let folder = Folder::open(&player.data()?, url, args.league_key, ask)?;
+    let member =
+        Member { client: Client::new(http, url, folder.league), key: folder.key.clone(), runtime };
+    let outbox = Outbox::open(&member, &folder);
+    let (node, _) = relay.bind(&member.key)?;
+
+    let mut unfinished = folder
+        .unfinished()
+        .and_then(|call| member.client.open_call(&call, &folder.key.public()).ok());
+    for _ in 0..player.races() {
+        let life = fresh_life();
+        let call = match unfinished.take() {
+            Some(call) => call,
+            None => {
+                let entry = args.entry(player.at(&node, false, life))?;
+                let Some(signed) = member.queue(entry, &mut screen)? else { break };
+                let call = member.client.open_call(&signed, &member.key.public())?;
+                folder.keep(&signed, &call.roster)?;
+                call
+            }
+        };
+        let race = call.roster.race();
+        for (kind, url) in
+            [(LinkKind::Live, &args.live_link), (LinkKind::Replay, &args.replay_link)]
+        {
+            url.iter().for_each(|url| {
+                member.offer(race, Link { kind, url: url.replace("{race}", race) })
+            });
+        }
+        outbox.expect(race);
+        let is_still_there = member.race(&node, &call, folder.of(race)?, life, &mut screen)?;
+        folder.close(race);
+        if !is_still_there {
+            break;
+        }
+    }
+    outbox.see_out(&member.runtime, &screen.quit);
+    Ok(())
+}
+
+impl LeagueArgs {
+    fn entry(&self, me: Player) -> Result<Entry> {
+        Ok(Entry {
+            name: me.label(),
+            life: me.life,
+            build: skidline_kart::BUILD.into(),
+            protocol: PROTOCOL_VERSION,
+            region: self.region.clone(),
+            delays: self.delay.iter().cloned().collect(),
+            address: serde_json::to_string(&me.address.addrs)?,
+            token: self.token.clone(),
+        })
+    }
+}
+
+impl Member {
+    /// Shows the queue until there is a call, or until the player quits.
+    fn queue(&self, entry: Entry, screen: &mut Screen) -> Result<Option<Signed>> {
+        let (status, shown) = watch::channel(String::from("Waiting for rivals"));
+        let (client, key) = (self.client.clone(), self.key.clone());
+        let asking = self.runtime.spawn(async move {
+            let (mut pause, mut is_greeted) = (Pause::default(), false);
+            loop {
+                let answer = match is_greeted {
+                    true => client.queue(&key, &entry).await,
+                    false => client.greet().await.map(|()| None),
+                };
+                match answer {
+                    Ok(Some(call)) => return Ok(call),
+                    Ok(None) => {
+                        (pause, is_greeted) = (Pause::default(), true);
+                        status.send_replace("Waiting for rivals".into());
+                    }
+                    Err(error) if error.is_passing() || error.is("barred") => {
+                        status.send_replace(format!("Waiting, since {error}"));
+                        pause.take().await;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        });
+        while !asking.is_finished() {
+            let text = shown.borrow().clone();
+            if screen.lobby(&text, "ESC  leave the queue")? == Some(Key::Quit) {
+                asking.abort();
+                let leaving =
+                    async { tokio::time::timeout(LEAVING, self.client.leave(&self.key)).await };
+                match self.runtime.block_on(leaving) {
+                    Ok(Err(error @ Error::Refused(..))) => warn!("warning: {error}"),
+                    _ => say!("You have left the queue."),
+                }
+                return Ok(None);
+            }
+        }
+        Ok(Some(self.runtime.block_on(asking)??))
+    }
+
+    fn offer(&self, race: &str, link: Link) {
+        let (client, key, race) = (self.client.clone(), self.key.clone(), race.to_owned());
+        self.runtime.spawn(async move {
+            let mut pause = Pause::default();
+            while let Err(error) = client.offer_link(&key, &race, &link).await {
+                if !error.is_passing() {
+                    return warn!("warning: your link is not shown, since {error}");
+                }
+                pause.take().await;
+            }
+        });
+    }
+
+    fn race(
+        &self,
+        node: &Node,
+        call: &Call,
+        folder: PathBuf,
+        life: Life,
+        screen: &mut Screen,
+    ) -> Result<bool> {
+        let mut players = Vec::new();
+        for (seat, entrant) in call.roster.seats().iter().zip(&call.entrants) {
+            let (Some(key), Some(life)) = (call.roster.key(seat), call.roster.first_life(seat))
+            else {
+                bail!("the league's roster names no first lives");
+            };
+            // A rival whose address makes no sense can still dial this player.
+            let addrs = serde_json::from_str(&entrant.address).unwrap_or_default();
+            let address = EndpointAddr { id: EndpointId::from_bytes(&key.0)?, addrs };
+            players.push(Player { name: entrant.name.clone(), bot: false, address, life });
+        }
+        let is_first_life = players.iter().any(|it| it.life == life);
+        let card =
+            Card { race: call.roster.race().into(), heat: 1, seconds: call.seconds, players };
+        // It is by the league's clock, and this machine's may be wrong.
+        let left_ms = call.roster.start_by().context("the league's roster has no start_by")? as i64
+            * 1000
+            - self.client.now_ms();
+        let roster =
+            call.roster.clone().with_start_by(((unix_ms() + left_ms) / 1000).max(0) as u64);
+        let wait = Duration::from_millis((left_ms.max(0) + LAST_VOTES_MS) as u64);
+        let called_off_at = is_first_life.then(|| Instant::now() + wait);
+        let race =
+            Race { card: &card, roster, folder: &folder, lobby_wait: LOBBY_WAIT, called_off_at };
+        race::run(node, race, self.key.clone(), life, screen)
+    }
+}
+
+/// Ever longer and partly random, so that a league that comes back is not met by everyone at once.
+#[derive(Default)]
+struct Pause(u32);
+
+impl Pause {
+    async fn take(&mut self) {
+        let longest_ms = 250 << self.0;
+        self.0 = (self.0 + 1).min(5);
+        tokio::time::sleep(Duration::from_millis(fastrand::u64(longest_ms / 2..longest_ms))).await;
+    }
+}

@@ -1,0 +1,125 @@
+//! What a player keeps of a league: one key for good, the league's pinned key, and a folder for each race.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use skidline_league_client::Signed;
+use skidline_net::{RosterFile, create_key, read_key};
+use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
+use skidline_terminal::{say, warn};
+
+use crate::locker::{OVER, lock, on_disk};
+
+const CALL: &str = "call.json";
+/// A race that was called longer ago than this, and its own length, can't be running.
+const SLACK: Duration = Duration::from_secs(120);
+
+pub struct Folder {
+    /// That of the league's races.
+    path: PathBuf,
+    pub key: SecretKey,
+    pub league: PublicKey,
+    _lock: File,
+}
+
+impl Folder {
+    /// The league's key is the one `given`, or else that of last time, or else what `ask` says.
+    pub fn open(
+        data: &Path,
+        url: &str,
+        given: Option<PublicKey>,
+        ask: impl FnOnce() -> Result<PublicKey>,
+    ) -> Result<Folder> {
+        let lock = lock(data).with_context(|| format!("data folder {}", data.display()))?;
+        let lock =
+            lock.context("another process is in a league with this key: give another --data")?;
+        let key = data.join("player.key");
+        let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
+        let pin =
+            data.join(format!("pin-{}", Bytes::<8>::of(url.trim_end_matches('/').as_bytes())));
+        let pinned =
+            fs::read_to_string(&pin).ok().map(|it| it.trim().parse().map_err(anyhow::Error::msg));
+        let league = match given.map(Ok).or(pinned) {
+            Some(league) => league.with_context(|| pin.display().to_string())?,
+            None => ask()
+                .inspect(|league| say!("From now on this league must have the key {league}"))?,
+        };
+        save(&pin, &format!("{league}\n"))?;
+        Ok(Folder { path: data.join(format!("league-{league:?}")), key, league, _lock: lock })
+    }
+
+    pub fn of(&self, race: &str) -> Result<PathBuf> {
+        ensure!(
+            race.chars().all(|it| it.is_ascii_alphanumeric()),
+            "the league gives its race an odd name"
+        );
+        Ok(self.path.join(race))
+    }
+
+    /// Each race that this player has been called to, oldest first.
+    pub fn races(&self) -> Vec<PathBuf> {
+        let mut races = Vec::from_iter(
+            fs::read_dir(&self.path).into_iter().flatten().flatten().map(|it| it.path()),
+        );
+        races.sort();
+        races
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The call to a race that an earlier process was in when it crashed, if that may still be running.
+    pub fn unfinished(&self) -> Option<Signed> {
+        let path = self.races().pop().filter(|it| !it.join(OVER).exists())?.join(CALL);
+        let signed: Signed = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
+        let length = Duration::from_secs(
+            signed.open::<skidline_league_client::Call>(&self.league)?.seconds.into(),
+        );
+        let age = path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
+        (age < 2 * length + SLACK).then_some(signed)
+    }
+
+    /// A disk that fails costs only a warning: the others are waiting.
+    pub fn keep(&self, call: &Signed, roster: &Roster) -> Result<()> {
+        let (folder, call) = (self.of(roster.race())?, serde_json::to_string(call)?);
+        let roster = RosterFile { roster: roster.clone(), addresses: Vec::new() };
+        let write = move || {
+            fs::create_dir_all(&folder)?;
+            roster.write(&folder.join("roster.json"))?;
+            save(&folder.join(CALL), &call)
+        };
+        if let Err(error) = on_disk(write) {
+            warn!("warning: the roster is not saved, so you can't rejoin after a crash: {error}");
+        }
+        Ok(())
+    }
+
+    /// The race has ended for this seat.
+    pub fn close(&self, race: &str) {
+        let path = self.path.join(race).join(OVER);
+        if let Err(error) = on_disk(move || Ok(fs::write(path, "")?)) {
+            warn!("warning: the note that this race is over is not saved: {error}");
+        }
+    }
+}
+
+/// Whole or not at all.
+pub fn save(path: &Path, text: &str) -> Result<()> {
+    let write = || {
+        let folder = path.parent().context("it is in no folder")?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        // Windows can't sync a folder.
+        if cfg!(unix) {
+            File::open(folder)?.sync_all()?;
+        }
+        anyhow::Ok(())
+    };
+    write().with_context(|| path.display().to_string())
+}
