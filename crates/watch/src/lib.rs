@@ -5,6 +5,7 @@ mod broadcast;
 mod carrier;
 mod feeder;
 mod link;
+mod rerun;
 mod spectator;
 mod tape;
 #[doc(hidden)]
@@ -13,5 +14,6 @@ pub mod wire;
 pub use broadcast::Broadcast;
 pub use carrier::{Address, Carrier, Udp};
 pub use link::{BadLink, Link};
+pub use rerun::{BadRecording, Rerun};
 pub use spectator::{Lie, MakeGame, News, Options, Spectator, Status, View};
 pub use tape::LONGEST_HOLD;

@@ -282,7 +282,8 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
     }
 
     fn play(&mut self, now: Time) {
-        let due = self.pace.poll_due(self.follower.ahead(), self.follower.is_live(), now);
+        let expects_more = self.follower.is_live() && now - self.hopeful <= GIVE_UP;
+        let due = self.pace.poll_due(self.follower.ahead(), expects_more, now);
         match self.follower.play(due, &mut self.feeder.tape, now) {
             Ok(false) => {}
             Ok(true) => self.end(Status::Over),

@@ -3,6 +3,7 @@
 mod air;
 mod lies;
 mod races;
+mod reruns;
 mod stadium;
 mod uplink;
 

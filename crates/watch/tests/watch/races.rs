@@ -5,11 +5,11 @@ use std::time::Duration;
 use skidline_lab::report::Report;
 use skidline_lab::search;
 use skidline_lab::seed::Seed;
-use skidline_sync::{Change, Event, Frame};
+use skidline_sync::{Change, Event, Frame, Time};
 use skidline_watch::{Address, News, Options, Status};
 
 use crate::air::STANDS;
-use crate::stadium::{Stadium, at, plan, seat, statement};
+use crate::stadium::{Fan, Stadium, at, plan, seat, statement};
 
 fn port(address: Address) -> u16 {
     let Address::Udp(socket) = address else { panic!("{address}") };
@@ -131,28 +131,55 @@ fn with_no_feed_left_it_gives_up() {
     assert_eq!((spectator.status(), spectator.result()), (Status::Lost, None));
 }
 
-/// Races of the fault search. `WATCHED=A..B` in the environment runs others than the first few.
+#[test]
+fn it_gives_up_too_with_fewer_frames_in_hand_than_it_waits_for() {
+    let plan = plan(4, 8, "");
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [0], &Options::default());
+    stadium.run(|stadium, now| stadium.air.borrow_mut().down.extend((now > at(2.6)).then_some(0)));
+    let fan = &stadium.fans[0];
+    assert_eq!(fan.spectator.status(), Status::Lost);
+    assert!(fan.shown.values().next() > Some(&at(30.0)), "{:?}", fan.shown);
+}
+
+/// What is wrong with how four spectators end a race of the fault search.
+fn troubles(index: usize) -> Vec<String> {
+    let plan = search::plan(Seed(1), index);
+    let mut stadium = Stadium::new(&plan);
+    stadium.air.borrow_mut().loss = 0.02;
+    let feeds = 0..plan.seats() as u16;
+    for share in [0.0, 0.0, 0.3, 0.6] {
+        stadium.admit(at(plan.scenario.seconds * share), feeds.clone(), &Options::default());
+    }
+    let record = stadium.run(|_, _| {});
+    let statement = Report::of(&record).unwrap().statement;
+    // A void can end the race before the last spectators come.
+    let ended =
+        record.traces.0.iter().filter_map(|trace| trace.last()).map(|line| Time(line.t)).max();
+    stadium.fans.retain(|fan| Some(fan.from) < ended);
+    let trouble = |Fan { spectator, news, .. }: &Fan| {
+        let said = spectator.result().map(|result| result.verify(&plan.roster).unwrap());
+        let is_finished = said.as_ref().is_some_and(|it| !it.places.is_empty());
+        let what = if statement.is_some() && said != statement {
+            "has not the result"
+        } else if is_finished && !spectator.has_confirmed() {
+            "has not come to the result"
+        } else if news.iter().any(|it| matches!(it, News::Caught(..))) {
+            "has accused an honest feed"
+        } else {
+            return None;
+        };
+        Some(format!("race {index}: a spectator {what}: {news:?}"))
+    };
+    stadium.fans.iter().filter_map(trouble).collect()
+}
+
+/// `WATCHED=A..B` in the environment runs other races than the first few.
 #[test]
 fn whatever_befalls_a_race_its_spectators_end_as_it_does() {
     let asked = std::env::var("WATCHED").unwrap_or("0..12".into());
     let (first, end) = asked.split_once("..").unwrap();
-    for index in first.parse().unwrap()..end.parse().unwrap() {
-        let plan = search::plan(Seed(1), index);
-        let mut stadium = Stadium::new(&plan);
-        stadium.air.borrow_mut().loss = 0.02;
-        let feeds = 0..plan.seats() as u16;
-        for share in [0.0, 0.0, 0.3, 0.6] {
-            stadium.admit(at(plan.scenario.seconds * share), feeds.clone(), &Options::default());
-        }
-        let record = stadium.run(|_, _| {});
-        let report = Report::of(&record).unwrap();
-        for fan in &stadium.fans {
-            let news = format!("race {index}: {:?}", fan.news);
-            let said = fan.spectator.result().map(|result| result.verify(&plan.roster).unwrap());
-            assert!(report.statement.is_none() || said == report.statement, "{news}");
-            let is_void = said.is_none_or(|it| it.places.is_empty());
-            assert!(is_void || fan.spectator.has_confirmed(), "{news}");
-            assert_eq!(fan.count(|it| matches!(it, News::Caught(..))), 0, "{news}");
-        }
-    }
+    let troubles =
+        Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).flat_map(troubles));
+    assert!(troubles.is_empty(), "{}", troubles.join("\n"));
 }

@@ -105,7 +105,7 @@ pub struct Fan {
     pub shown: BTreeMap<Frame, Time>,
     /// Its refreshes with nothing to show, since the first that had something.
     pub stalled: u32,
-    from: Time,
+    pub from: Time,
 }
 
 /// One process's broadcast.
@@ -171,7 +171,7 @@ impl<'a> Stadium<'a> {
             !fan.spectator.is_done(it.refreshed) && !it.air.borrow().down.contains(&port)
         };
         while self.fans.iter().zip(STANDS..).any(|(fan, port)| is_waited_for(self, fan, port)) {
-            assert!(self.refreshed < limit, "a spectator never ends");
+            assert!(self.refreshed < limit, "a spectator never ends: {:?}", self.plan.seed);
             self.refresh(&mut script);
         }
         record
