@@ -49,13 +49,16 @@ seats to spare, and so on for each of the 90, 960 or 3,840 frames of its penalty
 **7. The frames after the last counted for nothing.** The argument bounds a window in frames, and the patience is in seconds. A liar that one seat hears keeps its window from closing by the clock, and
 two more stall its frames. A fixed script made the result wait for 20 s with the default window, and for 31 s with one of 20 s, of which about 27 counted. It never quite made a peer give up.
 
+**8. Two strikes in turn** might each leave a suspended seat's mark standing for a state that was undone, which would remove it. This was found by reading, and is shown by a test of the roll alone. The roll
+now remembers the last two strikes that left each seat out, and waits for a third wrong mark if they can explain both. We weighed three other mends. Excusing a seat after any one strike lets a really
+divergent one race through three checkpoints. Holding a state out of the marks until no strike can undo it takes 2Δ, which a short interval doesn't have. A few bytes of the inputs' digest in each mark can be ground by liars.
+
 ## Left open
 
-These were found by reading, and none has been run. [The threat model](../docs/threat-model.md) states the first three.
+These were found by reading, and none has been run. [The threat model](../docs/threat-model.md) states the first two.
 
 - **"Timely" asks more than a delay of Δ.** Namings, halts, checkpoint votes and entries are passed on only after a round trip, which fits Δ on links of about 100 ms. One result doesn't rest on those, and the other waits
   have slack, but the argument as written doesn't cover a link across the world.
-- **Two strikes in turn** might each leave a suspended seat's mark standing for the wrong state, which would remove it. It must have signed old frames late, and be resumed at just those, twice running.
 - **Liars can run up the rounds** while nobody waits. A peer proposes no admission of a seat whose stream it sees growing, so they can choose two peers that are not the leader to want one.
 - **Liars' checkpoint votes can be kept from a peer**, by filling their two places with others. *A certificate stands* now goes by the good signers' cells instead.
 

@@ -170,9 +170,10 @@ impl Facts<'_> {
         self.network.links().seats(Link::has_left) | self.standing(Stance::Leaving) | me
     }
 
-    /// Whether those who are racing and in touch are a quorum without any leaver.
+    /// Whether those who are racing, and whom this peer hears for itself, are a quorum without any leaver.
     pub fn can_spare_leavers(&self) -> bool {
-        ((self.racing() & self.in_touch()) - self.leavers()).len() >= self.log().quorum()
+        let there = self.network.heard(self.log()).with(self.me) & self.in_touch();
+        ((self.racing() & there) - self.leavers()).len() >= self.log().quorum()
     }
 
     /// Whether it may put its name to `frame` and all before it.

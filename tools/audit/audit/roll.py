@@ -43,6 +43,7 @@ class Place:
     arrears: int = 0
     unheard: int = 0
     differed: bool = False
+    struck: tuple = FIRST_FRAME - 1, FIRST_FRAME - 1
     returned: int = FIRST_FRAME - BETWEEN_RETURNS
     returns_in_vain: int = 0
     left: int = None
@@ -179,11 +180,12 @@ class Roll:
         for state, holders in Counter(place.says["state"] for place in judged.values()).most_common(1):
             for seat, place in judged.items() if holders >= self.quorum else []:
                 before, place.differed = place.differed, place.says["state"] != state
-                if before and place.differed:
+                checkpoint, (older, newer) = frame + 1 - INTERVAL, place.struck
+                if before and place.differed and (older < checkpoint - 2 * INTERVAL or newer < checkpoint - INTERVAL):
                     self.remove(seat, frame, "divergent")
 
     def readmit_the_ready(self, frame, marks):
-        few = len(self.members) - self.quorum
+        few = (len(self.members) - 1) // 2
         for seat in sorted(self.members - self.active - marks.keys() - self.budgets.sitting_out(frame)):
             place = self.places[seat]
             sponsors = Counter(term for mark in marks.values() for ready, term in mark["ready"] if ready == seat)
@@ -197,6 +199,8 @@ class Roll:
             if kind == "strike":
                 for seat in sorted(codec.seats(fields["out"]) & self.active):
                     self.suspend(seat, frame, frame + 1)
+                for seat in self.members - self.active:
+                    self.places[seat].struck = self.places[seat].struck[1], frame
             elif len(self.active) < self.quorum:
                 for seat, term in fields["terms"]:
                     if seat in self.members - self.active:

@@ -87,11 +87,9 @@ fn may_go(facts: &Facts) -> bool {
         true => proposals::is_finish_due(facts),
         false => !facts.history().roll().members().contains(facts.me),
     };
-    let (voters, quorum) =
-        (facts.racing() & facts.network.heard(facts.log()), facts.log().quorum());
-    let is_spare = (voters & rest).len() >= quorum && !is_ruling_due;
+    let is_spare = facts.can_spare_leavers() && !is_ruling_due;
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
-    let never_met = !facts.log().started() && facts.in_touch().len() < quorum;
+    let never_met = !facts.log().started() && facts.in_touch().len() < facts.log().quorum();
     stayed >= LEAVING.end || stayed >= LEAVING.start && (is_spare || is_deserted || never_met)
 }
 

@@ -340,6 +340,21 @@ fn dropping_out_and_coming_back_does_not_clear_a_seat_that_differed() {
 }
 
 #[test]
+fn a_seat_is_not_removed_for_two_states_that_two_strikes_may_have_undone() {
+    let removed_at = |strikes: &[i32]| {
+        let mut race = Race::full();
+        race.say("7", state(9));
+        for &after in strikes {
+            race.run_to(after).roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
+            race.say("0123", ready(7, 0)).run(1).say("0123", |mark| mark.ready = Terms::default());
+        }
+        race.run_to(600).decided().into_iter().find(|it| it.2 == Why::Divergent).map(|it| it.1)
+    };
+    let strikes: [&[i32]; _] = [&[], &[200], &[10, 100], &[100, 200]];
+    assert_eq!(strikes.map(removed_at), [360, 360, 360, 480].map(Some));
+}
+
+#[test]
 fn a_mark_is_due_to_stand_for_a_state_once_in_each_interval() {
     let due = (100..400).filter(|&frame| RULES.is_state_due(Frame(frame)));
     assert_eq!(Vec::from_iter(due), [209, 329]);
