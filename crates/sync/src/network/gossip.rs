@@ -48,7 +48,10 @@ impl Topic {
     /// Whether someone is frozen, or soon will be, until it arrives.
     fn is_pressing(self) -> bool {
         use Topic::*;
-        !matches!(self, Checkpoint { .. } | Naming(_) | Polka { .. } | Presence | Proof)
+        !matches!(
+            self,
+            Checkpoint { regular: true, .. } | Naming(_) | Polka { .. } | Presence | Proof
+        )
     }
 }
 

@@ -345,7 +345,8 @@ fn a_seat_is_not_removed_for_two_states_that_two_strikes_may_have_undone() {
         let mut race = Race::full();
         race.say("7", state(9));
         for &after in strikes {
-            race.run_to(after).roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
+            race.run_to(after);
+            race.roll.amend(Amendment::Strike(seats("7")), &mut race.decisions);
             race.say("0123", ready(7, 0)).run(1).say("0123", |mark| mark.ready = Terms::default());
         }
         race.run_to(600).decided().into_iter().find(|it| it.2 == Why::Divergent).map(|it| it.1)
