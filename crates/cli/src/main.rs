@@ -35,10 +35,12 @@ use skidline_workbench::{check, report, run, search, sim, verify};
 enum Command {
     /// Opens a window and races you against seven bots, each a real peer.
     Play(play::PlayArgs),
-    /// Opens a race and prints a ticket for friends to join with. Bots fill the empty seats.
+    /// Opens a race and prints a ticket and a link for friends to join with. Bots fill the empty seats.
     Host(online::OnlineArgs),
-    /// Joins a friend's race with its ticket, or a league's queue. After a crash it rejoins the race.
+    /// Joins a friend's race with its ticket or link, or a league's queue. After a crash it rejoins the race.
     Join(online::OnlineArgs),
+    /// Serves the page and introduces its players, so that browsers can host races too.
+    Serve(online::OnlineArgs),
     /// Shows a running race to someone with no seat, who checks all of it and feeds others.
     Watch(watch::WatchArgs),
     /// Runs a league: it matches players, signs their rosters, counts their results and serves a leaderboard.
@@ -86,6 +88,7 @@ fn main() -> ExitCode {
         Command::Join(args) => online::hand_over("join", args),
         Command::Watch(args) => watch::watch(args),
         Command::League(args) => online::hand_over("league", args),
+        Command::Serve(args) => online::hand_over("serve", args),
         Command::Race(args) => race::race(args),
         Command::Sim(args) => sim::sim::<Skidline>(args),
         Command::Search(args) => search::search::<Skidline>(args),

@@ -1,4 +1,4 @@
-//! `host`, `join` and `league`, which are programs of their own: `crates/online` and `crates/league` say why.
+//! `host`, `join`, `serve` and `league`, which are programs of their own: `crates/online` and `crates/league` say why.
 
 use std::env::consts::EXE_SUFFIX;
 use std::ffi::OsString;

@@ -1,6 +1,7 @@
 //! The connections to the other seats, and the datagrams that wait for the game's thread.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ pub enum Path {
 pub struct Links {
     links: Mutex<PerSeat<Link>>,
     arrived: Condvar,
+    interrupted: AtomicBool,
 }
 
 #[derive(Default)]
@@ -45,6 +47,13 @@ impl Links {
         let connection = self.connection(seat)?;
         let direct = connection.paths().iter().find(|path| path.is_selected())?.is_ip();
         Some(if direct { Path::Direct } else { Path::Relayed })
+    }
+
+    /// Ends the mesh's wait for a datagram, or else its next: one has come by another transport.
+    pub fn interrupt(&self) {
+        let _so_that_no_waiter_misses_it = self.lock();
+        self.interrupted.store(true, Relaxed);
+        self.arrived.notify_one();
     }
 
     pub(crate) fn connection(&self, seat: Seat) -> Option<Connection> {
@@ -89,7 +98,9 @@ impl Links {
     }
 
     pub(crate) fn wait_for_datagram(&self, at_most: Duration) {
-        drop(self.arrived.wait_timeout_while(self.lock(), at_most, |links| !any_waiting(links)));
+        let is_quiet =
+            |links: &mut _| !self.interrupted.swap(false, Relaxed) && !any_waiting(links);
+        drop(self.arrived.wait_timeout_while(self.lock(), at_most, is_quiet));
     }
 
     fn lock(&self) -> MutexGuard<'_, PerSeat<Link>> {

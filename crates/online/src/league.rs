@@ -7,11 +7,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use skidline_iroh::Node;
 use skidline_iroh::iroh::{EndpointAddr, PublicKey as EndpointId};
 use skidline_league_client::{
     Call, Client, Entry, Error, Link, LinkKind, Signed, http_client, unix_ms,
 };
+use skidline_lobby::{Card, Player};
 use skidline_net::fresh_life;
 use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey, SecretKey};
 use skidline_terminal::{say, warn};
@@ -19,9 +19,9 @@ use skidline_window::Key;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use crate::card::{Card, Player};
 use crate::race::{self, Race};
 use crate::screen::Screen;
+use crate::ways::Ways;
 use crate::{PlayerArgs, RelayArgs};
 use folder::Folder;
 use outbox::Outbox;
@@ -87,7 +87,7 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
     let member =
         Member { client: Client::new(http, url, folder.league), key: folder.key.clone(), runtime };
     let outbox = Outbox::open(&member, &folder);
-    let (node, _) = relay.bind(&member.key)?;
+    let mut ways = Ways { node: Some(relay.bind(&member.key)?.0), endpoint: None };
 
     let mut unfinished = folder
         .unfinished()
@@ -97,7 +97,7 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
         let call = match unfinished.take() {
             Some(call) => call,
             None => {
-                let entry = args.entry(player.at(&node, false, life))?;
+                let entry = args.entry(player.at(&member.key, &ways, false, life))?;
                 let Some(signed) = member.queue(entry, &mut screen)? else { break };
                 let call = member.client.open_call(&signed, &member.key.public())?;
                 folder.keep(&signed, &call.roster)?;
@@ -113,7 +113,8 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
             });
         }
         outbox.expect(race);
-        let is_still_there = member.race(&node, &call, folder.of(race)?, life, &mut screen)?;
+        let is_still_there =
+            member.race(&mut ways, &call, folder.of(race)?, life, &mut screen, player.trace)?;
         folder.close(race);
         if !is_still_there {
             break;
@@ -125,6 +126,8 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
 
 impl LeagueArgs {
     fn entry(&self, me: Player) -> Result<Entry> {
+        let address: EndpointAddr =
+            postcard::from_bytes(me.address.as_deref().unwrap_or_default())?;
         Ok(Entry {
             name: me.label(),
             life: me.life,
@@ -132,7 +135,7 @@ impl LeagueArgs {
             protocol: PROTOCOL_VERSION,
             region: self.region.clone(),
             delays: self.delay.iter().cloned().collect(),
-            address: serde_json::to_string(&me.address.addrs)?,
+            address: serde_json::to_string(&address.addrs)?,
             token: self.token.clone(),
         })
     }
@@ -195,11 +198,12 @@ impl Member {
 
     fn race(
         &self,
-        node: &Node,
+        ways: &mut Ways,
         call: &Call,
         folder: PathBuf,
         life: Life,
         screen: &mut Screen,
+        is_traced: bool,
     ) -> Result<bool> {
         let mut players = Vec::new();
         for (seat, entrant) in call.roster.seats().iter().zip(&call.entrants) {
@@ -210,11 +214,18 @@ impl Member {
             // A rival whose address makes no sense can still dial this player.
             let addrs = serde_json::from_str(&entrant.address).unwrap_or_default();
             let address = EndpointAddr { id: EndpointId::from_bytes(&key.0)?, addrs };
-            players.push(Player { name: entrant.name.clone(), bot: false, address, life });
+            let address = Some(postcard::to_stdvec(&address)?);
+            players.push(Player { name: entrant.name.clone(), bot: false, key, address, life });
         }
         let is_first_life = players.iter().any(|it| it.life == life);
-        let card =
-            Card { race: call.roster.race().into(), heat: 1, seconds: call.seconds, players };
+        let card = Card {
+            race: call.roster.race().into(),
+            heat: 1,
+            seconds: call.seconds,
+            build: skidline_kart::BUILD.into(),
+            introducer: None,
+            players,
+        };
         // It is by the league's clock, and this machine's may be wrong.
         let left_ms = call.roster.start_by().context("the league's roster has no start_by")? as i64
             * 1000
@@ -223,9 +234,15 @@ impl Member {
             call.roster.clone().with_start_by(((unix_ms() + left_ms) / 1000).max(0) as u64);
         let wait = Duration::from_millis((left_ms.max(0) + LAST_VOTES_MS) as u64);
         let called_off_at = is_first_life.then(|| Instant::now() + wait);
-        let race =
-            Race { card: &card, roster, folder: &folder, lobby_wait: LOBBY_WAIT, called_off_at };
-        race::run(node, race, self.key.clone(), life, screen)
+        let race = Race {
+            card: &card,
+            roster,
+            folder: &folder,
+            lobby_wait: LOBBY_WAIT,
+            called_off_at,
+            is_traced,
+        };
+        race::run(ways, race, self.key.clone(), life, screen)
     }
 }
 

@@ -1,56 +1,25 @@
-//! The lobby: the only time that the host is special.
-//!
-//! A guest says [`Hello`], and the host sends it a [`Notice`] whenever things change. At the start
-//! each machine is told how many bots to run, they join as guests do, and everyone gets the card.
-//! For the next race the host opens the same lobby again.
+//! The lobby as a native player sees it, and its messages over iroh. `skidline-lobby` has its rules.
 
 mod guest;
 mod host;
 
-use std::path::Path;
-use std::process::{Command, Stdio};
+use std::ffi::OsString;
+use std::process::Stdio;
 
 use anyhow::{Context, Result, bail};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use skidline_iroh::iroh::endpoint::Connection;
+use skidline_lobby::{Card, Notice, Player};
 use skidline_window::Key;
 
-use crate::card::{Card, Player};
+use crate::detached;
 use crate::screen::Screen;
-use crate::ticket::{Secret, Ticket};
 pub use guest::Guest;
 pub use host::Host;
 
 const LONGEST_HELLO: usize = 2 * 1024;
 const LONGEST_NOTICE: usize = 10 * LONGEST_HELLO;
-
-#[derive(Serialize, Deserialize)]
-struct Hello {
-    secret: Secret,
-    player: Player,
-    /// The last heat that this player was in, or 0.
-    after: u32,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Notice {
-    /// These people are in, the host first.
-    Gathering(Vec<Player>),
-    /// The race is about to start, and this machine is to run so many bots.
-    Filling(u8),
-    Start(Card),
-    Refused(Refusal),
-    /// The host has not left the last race yet.
-    Closed,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Refusal {
-    WrongTicket,
-    Full,
-    Started,
-}
 
 /// The host's end or a guest's.
 pub trait Lobby {
@@ -60,12 +29,11 @@ pub trait Lobby {
     fn poll(&mut self, start: bool) -> Result<Option<Notice>>;
 }
 
-/// Shows the lobby until there is a card, or until the player quits.
+/// Shows the lobby until there is a card, or until the player quits. `bot` has the arguments that start one.
 pub fn wait<L: Lobby>(
     lobby: &mut L,
     screen: &mut Screen,
-    ticket: &Ticket,
-    data: &Path,
+    bot: &[OsString],
 ) -> Result<Option<Card>> {
     let (mut key, mut bots_started) = (None, false);
     screen.forget_enter();
@@ -79,14 +47,12 @@ pub fn wait<L: Lobby>(
             }
             Some(Notice::Filling(bots)) => {
                 if !std::mem::replace(&mut bots_started, true) {
-                    (0..bots.min(7)).try_for_each(|_| start_bot(ticket, data))?;
+                    (0..bots.min(7)).try_for_each(|_| start_bot(bot))?;
                 }
                 "Bots are taking the empty seats".into()
             }
             Some(Notice::Start(card)) => return Ok(Some(card)),
-            Some(Notice::Refused(Refusal::WrongTicket)) => bail!("the ticket is for another race"),
-            Some(Notice::Refused(Refusal::Full)) => bail!("the race is full"),
-            Some(Notice::Refused(Refusal::Started)) => bail!("the race has started without you"),
+            Some(Notice::Refused(refusal)) => bail!(refusal),
         };
         key = screen.lobby(&text, L::PROMPT)?;
     }
@@ -95,16 +61,9 @@ pub fn wait<L: Lobby>(
 
 /// A bot outlives the player who started it, or one crash would cost the race several seats.
 /// It ends by itself, with the lobby or the race.
-fn start_bot(ticket: &Ticket, data: &Path) -> Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(["join", &ticket.to_string(), "--bot", "--headless", "--data"]).arg(data);
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
-    #[cfg(unix)]
-    std::os::unix::process::CommandExt::process_group(&mut command, 0);
-    // DETACHED_PROCESS, which neither Ctrl-C nor closing the console reaches.
-    #[cfg(windows)]
-    std::os::windows::process::CommandExt::creation_flags(&mut command, 0x8);
-    command.spawn().map(drop).context("can't start a bot")
+fn start_bot(arguments: &[OsString]) -> Result<()> {
+    let started = detached()?.args(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+    started.map(drop).context("can't start a bot")
 }
 
 /// Each message is a stream of its own. Streams are accepted in the order they were opened.

@@ -10,12 +10,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use skidline_lobby::{Card, Secret};
 use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
 use skidline_sync::SecretKey;
 use skidline_terminal::warn;
-
-use crate::card::Card;
-use crate::ticket::Secret;
 
 const HOST: &str = "host";
 const HEAT: &str = "heat-";

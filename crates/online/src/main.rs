@@ -5,16 +5,18 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
-mod card;
 mod league;
 mod lobby;
 mod locker;
 mod race;
 mod screen;
+mod serve;
 mod ticket;
+mod ways;
 
+use std::ffi::OsString;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{ExitCode, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -23,25 +25,30 @@ use rustls_pki_types::CertificateDer;
 use rustls_pki_types::pem::PemObject;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_iroh::{Node, Relay};
+use skidline_lobby::{Link, Player, Room, Secret, Visit};
 use skidline_net::fresh_life;
 use skidline_sync::{Life, SecretKey};
 use skidline_terminal::{say, warn};
+use skidline_webrtc::Endpoint;
 
-use card::Player;
 use lobby::{Guest, Host};
 use locker::{Locker, Role};
 use screen::Screen;
-use ticket::{Secret, Ticket};
+use serve::{LinkArgs, ServeArgs};
+use ticket::Ticket;
+use ways::Ways;
 
 const RELAY_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
 #[command(name = "skidline", bin_name = "skidline", version)]
 enum Command {
-    /// Opens a race and prints a ticket for friends to join with. Bots fill the empty seats.
+    /// Opens a race and prints a ticket and a link for friends to join with. Bots fill the empty seats.
     Host(HostArgs),
     /// Joins a friend's race, or a league. After a crash the same command rejoins it, for the host too.
     Join(Box<JoinArgs>),
+    /// Serves the page and introduces its players, so that browsers can host races too.
+    Serve(ServeArgs),
 }
 
 #[derive(clap::Args)]
@@ -54,6 +61,8 @@ struct HostArgs {
     seconds: u32,
     #[command(flatten)]
     relay: RelayArgs,
+    #[command(flatten)]
+    link: LinkArgs,
     #[command(flatten)]
     player: PlayerArgs,
 }
@@ -73,7 +82,7 @@ struct RelayArgs {
 
 #[derive(clap::Args)]
 struct JoinArgs {
-    /// What `skidline host` printed.
+    /// The ticket or the link that `skidline host` printed, or the link of a race that a browser hosts.
     #[arg(required_unless_present = "league", conflicts_with_all = ["LeagueArgs", "RelayArgs"])]
     ticket: Option<String>,
     /// Fill an empty seat, as the lobby has asked this machine to.
@@ -101,6 +110,9 @@ struct PlayerArgs {
     /// Where keys, rosters and results are kept [default: ~/.skidline]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Leave a trace in each race's folder, for `skidline check`.
+    #[arg(long)]
+    trace: bool,
 }
 
 impl PlayerArgs {
@@ -113,10 +125,19 @@ impl PlayerArgs {
         self.races.unwrap_or(if self.headless { 1 } else { u32::MAX })
     }
 
-    fn at(&self, node: &Node, bot: bool, life: Life) -> Player {
+    fn at(&self, key: &SecretKey, ways: &Ways, bot: bool, life: Life) -> Player {
         let login = std::env::var(if cfg!(windows) { "USERNAME" } else { "USER" });
         let name = self.name.clone().or(login.ok()).unwrap_or_default();
-        Player { name, bot, address: node.address(), life }
+        let address = ways.node.as_ref().and_then(|node| postcard::to_stdvec(&node.address()).ok());
+        Player { name, bot, key: key.public(), address, life }
+    }
+
+    /// The arguments that start a bot on this machine.
+    fn bot(&self, ticket: &str) -> Result<Vec<OsString>> {
+        let flags = ["join", ticket, "--bot", "--headless"]
+            .into_iter()
+            .chain(self.trace.then_some("--trace"));
+        Ok(flags.chain(["--data"]).map(OsString::from).chain([self.data()?.into()]).collect())
     }
 }
 
@@ -155,45 +176,73 @@ fn main() -> ExitCode {
     let done = match Command::parse() {
         Command::Host(args) => host(args),
         Command::Join(args) => join(*args),
+        Command::Serve(args) => serve::serve(args),
     };
     skidline_terminal::exit_status(done.map(|()| ExitCode::SUCCESS))
 }
 
 fn host(args: HostArgs) -> Result<()> {
-    let (secret, data) = (Secret::draw()?, args.player.data()?);
+    let (secret, data) = (Secret::draw(), args.player.data()?);
     let mut screen = Screen::open(args.player.headless)?;
     let mut locker = Locker::open(&data, &secret, Role::Host);
-    let (mut node, relay) = args.relay.bind(&locker.key)?;
+    let (node, relay) = args.relay.bind(&locker.key)?;
     let ticket = Ticket::new(secret, node.address(), relay);
     say!("Friends join with:\n\n    skidline join {ticket}\n");
+    let (server, host) = (args.link.start_server()?, locker.key.public());
+    let link = server.clone().map(|page| Link { introducer: page.clone(), page, secret, host });
+    link.iter().for_each(|link| say!("or in a browser:\n\n    {link}\n"));
     say!("Press Enter to start. Bots take the empty seats.");
 
-    let mut me = args.player.at(&node, false, fresh_life());
-    let mut lobby = Host::open(&mut node, secret, me.clone(), args.players.into(), args.seconds)?;
+    let endpoint = link.map(|it| Endpoint::open(locker.key.clone(), &it.meeting())).transpose()?;
+    let (mut ways, bot) =
+        (Ways { node: Some(node), endpoint }, args.player.bot(&ticket.to_string())?);
+    let mut me = args.player.at(&locker.key, &ways, false, fresh_life());
+    let room = Room::new(secret, me.clone(), args.players.into(), args.seconds, server);
+    let mut lobby = Host::open(&mut ways, room)?;
     screen.listen_for_enter();
     for race in 0..args.player.races() {
         if race > 0 {
-            me = args.player.at(&node, false, fresh_life());
+            me = args.player.at(&locker.key, &ways, false, fresh_life());
             lobby.reopen(me.clone());
         }
-        let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else { break };
+        let Some(card) = lobby::wait(&mut lobby, &mut screen, &bot)? else { break };
         let heat = locker.keep(card)?;
-        if !race::run_heat(&node, &mut locker, &heat, me.life, &mut screen)? {
+        if !race::run_heat(&mut ways, &mut locker, &heat, me.life, &mut screen, args.player.trace)?
+        {
             break;
         }
     }
     Ok(())
 }
 
+/// What a guest was given.
+enum Invitation {
+    Ticket(Ticket),
+    Link(Link),
+}
+
 fn join(args: JoinArgs) -> Result<()> {
     if let Some(url) = &args.league.league {
         return league::join(url, &args.league, &args.relay, &args.player);
     }
-    let (ticket, data) = (args.ticket.unwrap_or_default().parse::<Ticket>()?, args.player.data()?);
+    let given = args.ticket.unwrap_or_default();
+    let (invitation, secret) = if given.trim().starts_with("http") {
+        given.parse().map(|link: Link| (Invitation::Link(link.clone()), link.secret))?
+    } else {
+        let ticket: Ticket = given.parse()?;
+        let secret = ticket.secret;
+        (Invitation::Ticket(ticket), secret)
+    };
+    let (data, bot) = (args.player.data()?, args.player.bot(&given)?);
     let mut screen = Screen::open(args.player.headless)?;
-    let mut locker =
-        Locker::open(&data, &ticket.secret, if args.bot { Role::Bot } else { Role::Guest });
-    let node = Node::bind(&locker.key, &ticket.relay())?;
+    let mut locker = Locker::open(&data, &secret, if args.bot { Role::Bot } else { Role::Guest });
+    let mut ways = Ways::default();
+    match &invitation {
+        Invitation::Ticket(ticket) => ways.node = Some(Node::bind(&locker.key, &ticket.relay())?),
+        Invitation::Link(link) => {
+            ways.endpoint = Some(Endpoint::open(locker.key.clone(), &link.meeting())?)
+        }
+    }
     for _ in 0..args.player.races() {
         let life = fresh_life();
         let heat = match locker.last_heat() {
@@ -204,18 +253,36 @@ fn join(args: JoinArgs) -> Result<()> {
                 break;
             }
             last => {
-                let (me, after) =
-                    (args.player.at(&node, args.bot, life), last.map_or(0, |it| it.card.heat));
-                let mut lobby = Guest::knock(&node, &ticket, me, after);
-                let Some(card) = lobby::wait(&mut lobby, &mut screen, &ticket, &data)? else {
-                    break;
+                let me = args.player.at(&locker.key, &ways, args.bot, life);
+                let after = last.map_or(0, |it| it.card.heat);
+                let card = match (&invitation, &ways) {
+                    (Invitation::Ticket(ticket), Ways { node: Some(node), .. }) => {
+                        lobby::wait(&mut Guest::knock(node, ticket, me, after), &mut screen, &bot)
+                    }
+                    (Invitation::Link(link), Ways { endpoint: Some(endpoint), .. }) => {
+                        lobby::wait(&mut Visit::new(endpoint, link, me, after), &mut screen, &bot)
+                    }
+                    _ => unreachable!("each invitation has its way"),
                 };
+                let Some(card) = card? else { break };
                 locker.keep(card)?
             }
         };
-        if !race::run_heat(&node, &mut locker, &heat, life, &mut screen)? {
+        if !race::run_heat(&mut ways, &mut locker, &heat, life, &mut screen, args.player.trace)? {
             break;
         }
     }
     Ok(())
+}
+
+/// This program again, as a process that neither Ctrl-C nor a crash of this one reaches.
+fn detached() -> Result<std::process::Command> {
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command.stdin(Stdio::null());
+    #[cfg(unix)]
+    std::os::unix::process::CommandExt::process_group(&mut command, 0);
+    // DETACHED_PROCESS, which closing the console doesn't reach either.
+    #[cfg(windows)]
+    std::os::windows::process::CommandExt::creation_flags(&mut command, 0x8);
+    Ok(command)
 }

@@ -1,23 +1,23 @@
 //! The race itself, in which the host is a peer like any other.
 
-use std::sync::Arc;
+use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use skidline_iroh::{Links, Mesh, Node, Path};
 use skidline_kart::Bot;
-use skidline_net::{DataFolder, Player, Threads, now};
-use skidline_sync::{Config, Life, Roster, Seats, SecretKey, Setup};
-use skidline_terminal::{Warnings, say};
+use skidline_lobby::{Card, LOBBY_WAIT};
+use skidline_net::{DataFolder, Player, Spool, Threads, now};
+use skidline_sync::{Config, Life, Roster, SecretKey, Setup};
+use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
-use crate::card::Card;
 use crate::locker::{Heat, Locker};
 use crate::screen::Screen;
+use crate::ways::{Survey, Ways};
 
-/// Longer than usual, because connections are still being made.
-const LOBBY_WAIT: Duration = Duration::from_secs(8);
+/// How long to wait for the disk to take the end of a trace.
+const LAST_LINES: Duration = Duration::from_secs(5);
 const PRESSES_PER_S: f64 = 3.0;
 
 /// One race, whether a host or a league has made it.
@@ -28,19 +28,22 @@ pub struct Race<'a> {
     pub lobby_wait: Duration,
     /// When to stop waiting for it to start.
     pub called_off_at: Option<Instant>,
+    pub is_traced: bool,
 }
 
 /// As [`run`], for one of a ticket's races.
 pub fn run_heat(
-    node: &Node,
+    ways: &mut Ways,
     locker: &mut Locker,
     heat: &Heat,
     life: Life,
     screen: &mut Screen,
+    is_traced: bool,
 ) -> Result<bool> {
     let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
-    let race = Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None };
-    let is_still_there = run(node, race, locker.key.clone(), life, screen)?;
+    let race =
+        Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
+    let is_still_there = run(ways, race, locker.key.clone(), life, screen)?;
     locker.close();
     Ok(is_still_there)
 }
@@ -49,13 +52,13 @@ pub fn run_heat(
 ///
 /// Returns whether the player is still there for another race.
 pub fn run(
-    node: &Node,
+    ways: &mut Ways,
     race: Race,
     key: SecretKey,
     life: Life,
     screen: &mut Screen,
 ) -> Result<bool> {
-    let Race { card, roster, folder, lobby_wait, called_off_at } = race;
+    let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
@@ -65,12 +68,16 @@ pub fn run(
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
-    let addresses: Vec<_> = card.players.iter().map(|player| player.address.clone()).collect();
-    let mesh = Mesh::new(node, &roster, &addresses)?;
-    let links = mesh.links();
+    let (meshes, links) = ways.mesh(card, &roster, &key, seat)?;
+    let (mut game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
+    let trace =
+        is_traced.then(|| Spool::new(|| File::options().append(true).create(true).open(path)));
+    if let Some(trace) = trace.clone() {
+        game = game.traced(seat, move |lines| trace.push(lines.as_bytes()));
+    }
     let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster, key, life) };
-    let player = Player::start(Watched::new(card.game()), setup, mesh, data, Threads::Two)?;
+    let player = Player::start(game, setup, meshes, data, Threads::Two)?;
     let mut warnings = Warnings::default();
     match &mut screen.window {
         Some(window) => {
@@ -97,6 +104,9 @@ pub fn run(
         say!("{}", verdict.to_text(&scene.names));
     }
     warnings.update(&scene.unsaved);
+    if let Some(Err(error)) = trace.map(|trace| trace.drain(LAST_LINES)) {
+        warn!("warning: the trace is not saved: {error}");
+    }
     Ok(!screen.quit.load(Ordering::Relaxed))
 }
 
@@ -109,7 +119,7 @@ fn saved_verdict(data: &DataFolder, roster: &Roster, scene: &Scene) -> Option<Ve
 struct Headless<'a> {
     bot: Bot,
     quit: &'a AtomicBool,
-    links: Arc<Links>,
+    links: Survey,
     warnings: &'a mut Warnings,
     news_told: usize,
     status_told: String,
@@ -130,12 +140,7 @@ impl Driver for Headless<'_> {
         self.news_told = scene.news.len();
         let status = match &scene.stage {
             Stage::Waiting(reason) => reason.clone(),
-            Stage::Racing => {
-                let paths: Vec<_> =
-                    Seats::ALL.iter().filter_map(|seat| self.links.path(seat)).collect();
-                let direct = paths.iter().filter(|&&path| path == Path::Direct).count();
-                format!("Racing: {direct} links direct, {} relayed", paths.len() - direct)
-            }
+            Stage::Racing => format!("Racing: {}", self.links.to_text()),
             _ => return Ok(()),
         };
         if status != self.status_told {

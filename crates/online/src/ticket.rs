@@ -4,31 +4,12 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 use skidline_iroh::Relay;
 use skidline_iroh::iroh::{EndpointAddr, TransportAddr};
-use skidline_sync::Hash;
+use skidline_lobby::{Secret, from_code, to_code};
 
 const PREFIX: &str = "skid1";
-/// Bytes of a hash at the end, to tell a ticket that was damaged in a chat from a host that is gone.
-const CHECK: usize = 2;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Secret([u8; 16]);
-
-impl Secret {
-    pub fn draw() -> Result<Secret> {
-        let mut bytes = [0; 16];
-        getrandom::fill(&mut bytes).context("the system has no source of randomness")?;
-        Ok(Secret(bytes))
-    }
-
-    /// How the names of the ticket's races begin. It is public, and gives the secret away to nobody.
-    pub fn name(&self) -> String {
-        format!("race-{}", &Hash::of(&self.0).to_string()[..24])
-    }
-}
 
 #[derive(Serialize, Deserialize)]
 pub struct Ticket {
@@ -59,9 +40,7 @@ impl Ticket {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
-        bytes.extend_from_slice(&Hash::of(&bytes).0[..CHECK]);
-        write!(f, "{PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+        write!(f, "{PREFIX}{}", to_code(self))
     }
 }
 
@@ -70,11 +49,8 @@ impl FromStr for Ticket {
 
     fn from_str(text: &str) -> Result<Ticket> {
         let text: String = text.split_whitespace().collect();
-        let decode = || {
-            let bytes = BASE32_DNSSEC.decode(text.strip_prefix(PREFIX)?.as_bytes()).ok()?;
-            let (body, check) = bytes.split_last_chunk::<CHECK>()?;
-            postcard::from_bytes(body).ok().filter(|_| Hash::of(body).0.starts_with(check))
-        };
-        decode().context("that is not a whole ticket: copy all of what `skidline host` printed")
+        text.strip_prefix(PREFIX)
+            .and_then(from_code)
+            .context("that is not a whole ticket: copy all of what `skidline host` printed")
     }
 }

@@ -2,19 +2,28 @@
 //!
 //! A [`Scene`] is everything on the screen, and a [`Window`] draws it. [`Window::race`] puts a
 //! person at the controls of a peer, [`Window::watch`] shows recorded states, and [`drive`] is the
-//! same race with no window.
+//! same race with no window. In a browser there is only a [`Live`] race, and a `Painter`.
 
 #![deny(missing_docs)]
 
+#[cfg(not(target_arch = "wasm32"))]
 mod drive;
+mod live;
 mod paint;
 mod scene;
 mod spectate;
+mod tracer;
 mod watched;
+#[cfg(not(target_arch = "wasm32"))]
 mod window;
 
+#[cfg(not(target_arch = "wasm32"))]
 pub use drive::{Driver, drive};
+pub use live::Live;
+#[cfg(target_arch = "wasm32")]
+pub use paint::Painter;
 pub use scene::{BOT_NAMES, Presence, Readout, Scene, Stage, Verdict};
 pub use spectate::Stand;
 pub use watched::Watched;
+#[cfg(not(target_arch = "wasm32"))]
 pub use window::{Key, Window};

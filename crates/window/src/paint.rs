@@ -1,4 +1,4 @@
-//! Turns a [`Scene`] into pixels, on the CPU. It needs no display, and never changes the race.
+//! Turns a [`Scene`] into pixels: on the CPU with no display, or on a browser's canvas. It never changes the race.
 
 mod camera;
 mod canvas;
@@ -11,7 +11,7 @@ use skidline_sync::{MAX_SEATS, Seat, Seats};
 
 use crate::{Presence, Scene, Stage};
 use camera::Camera;
-use canvas::{Canvas, Colour};
+use canvas::{Canvas, Colour, Surface};
 use land::{Prop, SkidMarks};
 
 pub const WIDTH: usize = 1024;
@@ -38,18 +38,40 @@ enum Upright {
     Prop(Prop),
 }
 
+/// Draws one scene after another.
 pub struct Painter {
     canvas: Canvas,
     marks: SkidMarks,
 }
 
+#[cfg(not(target_arch = "wasm32"))]
 impl Painter {
     pub fn new() -> Painter {
-        Painter { canvas: Canvas::new(), marks: SkidMarks::default() }
+        Painter { canvas: Canvas(Surface::new()), marks: SkidMarks::default() }
     }
 
     /// Rows of `0x00RRGGBB`, top first.
     pub fn paint(&mut self, scene: &Scene) -> &[u32] {
+        self.draw(scene);
+        self.canvas.0.pixels()
+    }
+}
+
+#[cfg(target_arch = "wasm32")]
+impl Painter {
+    /// The picture fills `element`, which should be 16 wide to 9 high. `None` if that has no 2D context.
+    pub fn on(element: web_sys::HtmlCanvasElement) -> Option<Painter> {
+        Some(Painter { canvas: Canvas(Surface::on(element)?), marks: SkidMarks::default() })
+    }
+
+    /// Draws over the last picture.
+    pub fn paint(&mut self, scene: &Scene) {
+        self.draw(scene);
+    }
+}
+
+impl Painter {
+    fn draw(&mut self, scene: &Scene) {
         let (canvas, track, karts) = (&mut self.canvas, scene.game.track(), scene.race.karts());
         let camera = Camera::behind(track, &karts[scene.seat.index()]);
         self.marks.extend(track, &scene.race);
@@ -82,7 +104,6 @@ impl Painter {
             hud::draw(canvas, scene);
         }
         overlay::draw(canvas, scene);
-        canvas.pixels()
     }
 }
 

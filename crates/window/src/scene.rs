@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use skidline_kart::{Race, Skidline};
-use skidline_net::Unsaved;
 use skidline_sync::LineStats;
 use skidline_sync::{
     Change, Ending, FRAMES_PER_SECOND, Frame, Game, MAX_SEATS, Obstacle, Outcome, PerSeat,
@@ -34,13 +33,16 @@ pub struct Scene {
     /// How the network is doing, in a live race.
     pub readout: Option<Readout>,
     /// What the disk has not taken.
-    pub unsaved: Vec<Unsaved>,
+    #[cfg(not(target_arch = "wasm32"))]
+    pub unsaved: Vec<skidline_net::Unsaved>,
     /// What is laid over the track.
     pub stage: Stage,
     /// What the keys do, shown under a lobby or a result.
     pub prompt: String,
     /// When to stop waiting for a race that has not started, if sooner than the session would.
     pub called_off_at: Option<std::time::Instant>,
+    /// Whether the button is a touch screen, and not the space bar.
+    pub has_touch: bool,
 }
 
 /// Whether a seat's inputs count.
@@ -106,10 +108,12 @@ impl Scene {
             lagged: PerSeat::default(),
             news: Vec::new(),
             readout: None,
+            #[cfg(not(target_arch = "wasm32"))]
             unsaved: Vec::new(),
             stage: Stage::Racing,
             prompt: "ESC  quit".into(),
             called_off_at: None,
+            has_touch: false,
         }
     }
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skidline_iroh::Node;
 use skidline_iroh::iroh::endpoint::Connection;
+use skidline_lobby::{Hello, Notice, Player, Visit};
 
-use super::{Hello, LONGEST_NOTICE, Lobby, Notice, receive, send};
-use crate::card::Player;
+use super::{LONGEST_NOTICE, Lobby, receive, send};
 use crate::ticket::Ticket;
 
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -21,7 +21,7 @@ pub struct Guest {
 impl Guest {
     pub fn knock(node: &Node, ticket: &Ticket, player: Player, after: u32) -> Guest {
         let (visit, hello) =
-            (node.visit(ticket.host.clone()), Hello { secret: ticket.secret, player, after });
+            (node.visit(ticket.host.clone()), Hello::new(&ticket.secret, player, after));
         let (sender, notices) = mpsc::sync_channel(64);
         node.runtime().spawn(async move {
             let stay = async {
@@ -62,5 +62,13 @@ impl Lobby for Guest {
             self.newest = Some(notice?);
         }
         Ok(self.newest.clone())
+    }
+}
+
+impl Lobby for Visit {
+    const PROMPT: &str = Guest::PROMPT;
+
+    fn poll(&mut self, _start: bool) -> Result<Option<Notice>> {
+        Ok(Visit::poll(self)?)
     }
 }

@@ -149,6 +149,7 @@ fn coach(canvas: &mut Canvas, scene: &Scene) {
     } else {
         ("TAP SPACE to change lane", WHITE, draft)
     };
+    let text = &text.replace(" SPACE", if scene.has_touch { "" } else { " SPACE" });
     canvas.plate((MIDDLE - 140.0, BOTTOM - 44.0), (280.0, 44.0), INK.faded(0.7));
     canvas.text((MIDDLE, BOTTOM - 22.0), text, Type::centred(20, colour));
     canvas.plate((MIDDLE - 128.0, BOTTOM - 14.0), (252.0, 8.0), WHITE.faded(0.2));

@@ -8,7 +8,7 @@ use skidline_sync::{Frame, MAX_SEATS};
 
 use super::camera::{Camera, HORIZON, Stand};
 use super::canvas::{Canvas, Colour, Shape, Type};
-use super::{BANNER, CYAN, GOLD, HEIGHT, INK, WHITE, WIDTH};
+use super::{BANNER, CYAN, GOLD, INK, WHITE, WIDTH};
 
 const ZENITH: Colour = Colour::hex(0x2f6fd6);
 const HAZE: Colour = Colour::hex(0xffe3bd);
@@ -20,15 +20,14 @@ const PIECE: i64 = 2 * METRE;
 const MOST_SKID_MARKS: usize = 900;
 
 pub fn sky(canvas: &mut Canvas, camera: &Camera) {
-    for y in 0..HEIGHT {
+    canvas.backdrop(|y| {
         let below = y as f32 - HORIZON;
-        let colour = if below < 0.0 {
+        if below < 0.0 {
             ZENITH.toward(HAZE, (y as f32 / HORIZON).powf(1.7))
         } else {
             GRASS.toward(HAZE, 0.55 / (1.0 + below / 14.0))
-        };
-        canvas.row(y, colour);
-    }
+        }
+    });
     // Whole numbers of waves to a turn, so that the skyline meets itself.
     let ranges = [(0x8fa3d1, 62.0, [5.0, 13.0, 29.0]), (0x5f9c86, 26.0, [7.0, 11.0, 19.0])];
     for (colour, height, waves) in ranges {

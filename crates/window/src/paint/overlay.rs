@@ -38,6 +38,7 @@ pub fn draw(canvas: &mut Canvas, scene: &Scene) {
             result(canvas, scene, verdict);
         }
     }
+    #[cfg(not(target_arch = "wasm32"))]
     if !scene.unsaved.is_empty() {
         let files = Vec::from_iter(scene.unsaved.iter().map(|it| it.file.to_string()));
         let warning = format!("NOT SAVED: {}", files.join(", "));

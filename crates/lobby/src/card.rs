@@ -1,20 +1,23 @@
 //! The race card: all that the lobby settles, and all that a peer needs to race or to rejoin.
 
-use anyhow::Result;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use skidline_iroh::iroh::EndpointAddr;
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{Bytes, Hash, Life, PerSeat, Roster};
+use skidline_sync::{Hash, Life, PerSeat, PublicKey, Roster, RosterError, Seat, Seats};
 use skidline_window::BOT_NAMES;
 
 const LONGEST_NAME: usize = 10;
+/// Longer than usual, because connections are still being made.
+pub const LOBBY_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Player {
     pub name: String,
     pub bot: bool,
-    /// Its `id` is the player's key.
-    pub address: EndpointAddr,
+    pub key: PublicKey,
+    /// Its address on iroh, encoded. One that came by a link has none, and is reached by WebRTC.
+    pub address: Option<Vec<u8>>,
     /// Of the process that was in the lobby, which alone can start the race in this seat.
     pub life: Life,
 }
@@ -34,15 +37,32 @@ pub struct Card {
     /// Which race of the ticket it is, from 1.
     pub heat: u32,
     pub seconds: u32,
+    pub build: String,
+    /// Where seats are introduced for WebRTC, if the host gave out a link.
+    pub introducer: Option<String>,
     /// In seat order.
     pub players: Vec<Player>,
 }
 
 impl Card {
-    pub fn roster(&self) -> Result<Roster> {
-        let keys = self.players.iter().map(|player| Bytes(*player.address.id.as_bytes()));
+    pub fn roster(&self) -> Result<Roster, RosterError> {
+        let keys = self.players.iter().map(|player| player.key);
         let lives: Vec<_> = self.players.iter().map(|player| player.life).collect();
-        Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>())?.with_first_lives(&lives)?)
+        Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>())?
+            .with_first_lives(&lives)?
+            .with_build(&self.build))
+    }
+
+    /// The seats that `seat` reaches by WebRTC, because it or they came by a link.
+    pub fn by_webrtc(&self, seat: Seat) -> Seats {
+        let by_link =
+            |seat: Seat| self.players.get(seat.index()).is_some_and(|it| it.address.is_none());
+        Seats::first(self.players.len()).without(seat).filter(|it| by_link(seat) || by_link(it))
+    }
+
+    /// Where its players are introduced: the [name](crate::Secret::name) of the ticket or the link.
+    pub fn room(&self) -> &str {
+        self.race.rsplit_once('-').map_or(&self.race, |(room, _heat)| room)
     }
 
     pub fn names(&self) -> PerSeat<String> {

@@ -1,0 +1,161 @@
+// node tests.mjs TEST FOLDER, by .ci/browsers.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Record } from "./record.mjs";
+import { HERE, PHONE, Tab, chromium, firefox, home, native, network, out, program, sh, skidline, until } from "./world.mjs";
+
+const LINK = /http:\S+#race=\S+/;
+const TICKET = /skid1\S+/;
+
+const host = (players, seconds, flags = [], on) => native("host", ["host", "--no-relay", "--players", players, "--seconds", seconds, ...flags], on);
+
+async function reload(tab) {
+  await tab.page.reload();
+  await tab.reaches("racing");
+}
+
+/** Presses and lets go a few times. */
+async function play(down, up) {
+  for (let presses = 0; presses < 4; presses++) {
+    await down();
+    await sleep(120);
+    await up();
+    await sleep(120);
+  }
+}
+
+/** How often a seat's button went down in the race as `witness` settled it. */
+function presses(record, seat, witness) {
+  const inputs = record.trace(witness).filter((it) => it.ev === "settle").map((it) => it.inputs[seat]);
+  return inputs.filter((input, at) => input === 1 && inputs[at - 1] !== 1).length;
+}
+
+const tests = {
+  /** Chromium, a phone, Firefox and native peers, through two reloads, a hidden tab, a crash of the host, and the death of the server. */
+  async mixed() {
+    const [record, hosting] = [new Record(50), host(6, 50)];
+    const [link, ticket] = [await hosting.says(LINK), await hosting.says(TICKET)];
+    const [desk, phone, fox] = await Promise.all([
+      chromium().then((it) => Tab.open("Desk", it, { width: 1024, height: 576 })),
+      chromium().then((it) => Tab.open("Phone", it, PHONE)),
+      firefox().then((it) => Tab.open("Fox", it)),
+    ]);
+    await Promise.all([desk.enter(`${link}&trace`), phone.enter(`${link}&trace`), fox.enter(`${link}&trace&bot`)]);
+    await Promise.all([desk, phone, fox].map((tab) => tab.reaches("lobby")));
+    native("Ticket", ["join", ticket]);
+    await phone.page.waitForSelector("#names li:nth-child(5)");
+    await phone.shoot("lobby");
+    native("Link", ["join", link]);
+    await Promise.all([desk, phone, fox].map((tab) => tab.shows(120)));
+    await Promise.all([
+      play(() => desk.page.keyboard.down("Space"), () => desk.page.keyboard.up("Space")),
+      play(() => phone.page.touchscreen.touchStart(200, 500), () => phone.page.touchscreen.touchEnd()),
+    ]);
+    await hosting.says(/4 by WebRTC/);
+
+    await phone.shows(360);
+    await record.fault("kill", desk.seat, 360, () => reload(desk));
+    await phone.shows(780);
+    await record.fault("kill", fox.seat, 780, () => reload(fox));
+    await phone.shows(1200);
+    await record.fault("pause", phone.seat, 1200, async () => {
+      const other = await phone.browser.newPage();
+      await until("the tab is hidden", () => phone.page.evaluate(() => document.hidden));
+      await sleep(3000);
+      await other.close();
+      await phone.page.bringToFront();
+    });
+    await desk.shows(1740);
+    await record.fault("kill", 0, 1740, async () => {
+      hosting.child.kill("SIGKILL");
+      await hosting.exited;
+      await native("host", ["join", ticket]).says(/You have seat 0[^]*You have seat 0/);
+    });
+    await desk.shows(2280);
+    process.kill(Number(sh("pgrep -f '[s]erve --until-idle'")), "SIGKILL");
+    await Promise.all([desk, phone, fox].map((tab) => tab.shoot("race")));
+
+    for (const tab of [desk, phone, fox]) await record.takeTab(tab);
+    await phone.shoot("result");
+    await until("the native seats have ended", () => record.takeNatives() === 5);
+    record.check();
+    const witness = 7;
+    for (const seat of [desk.seat, fox.seat, phone.seat, 0]) assert(record.readmissions(seat, witness) > 0, `seat ${seat} never came back`);
+    for (const tab of [desk, phone]) assert(presses(record, tab.seat, witness) > 0, `no press of ${tab.name} counted`);
+  },
+
+  /** Eight browsers and no native seat. The host's tab is closed, and another player leaves. */
+  async browsers_only() {
+    const record = new Record(30);
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const small = { width: 400, height: 300 };
+    const open = async (_, index) => Tab.open(`Tab${index}`, await (index < 6 ? chromium() : firefox()), small);
+    const tabs = await Promise.all(Array.from({ length: 8 }, open));
+    const [first, leaver, ...rest] = tabs;
+    await first.enter(`${page}/#seconds=30&trace&bot`);
+    await first.reaches("lobby");
+    const link = await first.page.$eval("#link", (it) => it.value);
+    await Promise.all(tabs.slice(1).map((tab) => tab.enter(`${link}&trace&bot`)));
+    await Promise.all(tabs.map((tab) => tab.shows(180)));
+
+    const reader = await first.browser.newPage();
+    await record.fault("kill", first.seat, 180, () => first.page.close(), true);
+    await rest[0].shows(1020);
+    await record.fault("quit", leaver.seat, 1020, () => leaver.page.click("#leave"), true);
+    await record.takeTab(leaver, false);
+    for (const tab of rest) await record.takeTab(tab);
+    await reader.goto(page);
+    record.write("seat-0.jsonl", await reader.evaluate(() => Object.entries(localStorage).find(([name]) => name.includes("/trace/"))[1]));
+    record.check([first.seat, leaver.seat]);
+  },
+
+  /** Browsers and native peers behind home routers. The cones find each other by STUN, and the rest need TURN. */
+  async through_nat() {
+    const record = new Record(10, 5);
+    const flags = `-n --listening-ip ${HERE} --relay-ip ${HERE} --no-cli --no-tls --no-dtls --lt-cred-mech --user ann:secret --realm test`;
+    await program("turn", ["turnserver", ...flags.split(" "), "--log-file", "stdout", "--pidfile", `${out}/turn.pid`, "--db", `${out}/turn.db`]).says(/Total General servers/);
+    const page = await program("serve", [skidline, "serve", `--ice=stun:${HERE}:3478`, `--ice=turn:ann:secret@${HERE}:3478`]).says(/http:\S+/);
+    const open = async (kind, index) => Tab.open(kind, await chromium(home(index + 1, kind)), { width: 400, height: 300 });
+    const tabs = await Promise.all(["cone", "symmetric"].map(open));
+    await tabs[0].enter(`${page}/#seconds=10&players=5&trace&bot`);
+    await tabs[0].reaches("lobby");
+    const link = await tabs[0].page.$eval("#link", (it) => it.value);
+    await tabs[1].enter(`${link}&trace&bot`);
+    const natives = ["cone", "symmetric", "symmetric"].map((kind, index) => native(`${kind}${index}`, ["join", link], home(index + 3, kind)));
+    await Promise.all(tabs.map((tab) => tab.shows(1)));
+    // A race can do without a link, by passing its datagrams on through another seat.
+    for (const player of natives) await player.says(/Racing: 4 links by WebRTC/);
+    for (const tab of tabs) await record.takeTab(tab);
+    await until("the native seats have ended", () => record.takeNatives() === 3);
+    record.check();
+  },
+
+  /** Whatever is missing is named. */
+  async lacking() {
+    const link = await host(8, 10).says(LINK);
+    const says = async (browser, url, words) => {
+      const tab = await Tab.open("lacking", browser);
+      await tab.page.goto(url);
+      await tab.reaches("problem");
+      assert.match((await tab.state()).problem, words);
+    };
+    await says(await firefox({ "media.peerconnection.enabled": false }), link, /lacks WebRTC data channels,/);
+    await says(await chromium(null, ["--js-flags=--jitless", "--disable-features=WebAssemblyInterpreter"]), link, /lacks WebAssembly,/);
+    await says(await chromium(), link.slice(0, -4), /not a whole link/);
+
+    fs.mkdirSync(`${out}/tmp/bin`);
+    fs.copyFileSync(`${skidline}-online`, `${out}/tmp/bin/skidline-online`);
+    const alone = program("pageless", [`${out}/tmp/bin/skidline-online`, "host", "--no-relay", "--headless", "--players=1", "--seconds=3", `--data=${out}/pageless`]);
+    await alone.says(/no link, because the page for browsers is not built: `cargo page`/);
+    await alone.says(/Result verified/);
+    fs.rmSync(`${out}/tmp/bin`, { recursive: true });
+  },
+};
+
+network();
+await tests[process.argv[2]]();
+console.log("passed");
+process.exit();

@@ -1,0 +1,279 @@
+//! The host's end of the lobby.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use skidline_kart::BUILD;
+use skidline_sync::{MAX_SEATS, PROTOCOL_VERSION, PublicKey, Time};
+use skidline_webrtc::{Endpoint, Mail};
+
+use crate::{Card, Player, Secret};
+
+/// How long bots have to take their seats.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// With this many, the host's whole machine can die and leave a quorum of five.
+const MOST_BOTS_AT_THE_HOST: u8 = 2;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hello {
+    /// First, so that any later version can read it.
+    version: String,
+    pass: [u8; 32],
+    pub player: Player,
+    /// The last heat that this player was in, or 0.
+    pub after: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    /// First, so that any later version can read it.
+    Refused(Refusal),
+    /// These people are in, the host first.
+    Gathering(Vec<Player>),
+    /// The race is about to start, and this machine is to run so many bots.
+    Filling(u8),
+    Start(Card),
+    /// The host has not left the last race yet.
+    Closed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the host runs {}, and you {}", .0.escape_debug(), version())]
+    OtherVersion(String),
+    #[error("the ticket is for another race")]
+    WrongTicket,
+    #[error("the race is full")]
+    Full,
+    #[error("the race has started without you")]
+    Started,
+}
+
+/// How a player came in.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Door {
+    Host,
+    /// On this connection. A player who comes back may get in before the old one times out.
+    Ticket(usize),
+    Link(PublicKey),
+}
+
+pub struct Room {
+    secret: Secret,
+    /// The next race, with no players yet.
+    card: Card,
+    /// It starts by itself with this many people.
+    expected: usize,
+    /// The host first.
+    members: Vec<Member>,
+    phase: Phase,
+}
+
+struct Member {
+    player: Player,
+    door: Door,
+    bots: u8,
+    /// What it was last sent through the introducer.
+    told: Option<Notice>,
+}
+
+enum Phase {
+    Gathering,
+    Filling { since: Time },
+    Started(Card),
+}
+
+fn version() -> String {
+    format!("{BUILD} with protocol {PROTOCOL_VERSION}")
+}
+
+impl Hello {
+    pub fn new(secret: &Secret, player: Player, after: u32) -> Hello {
+        Hello { version: version(), pass: secret.pass(&player.key), player, after }
+    }
+}
+
+impl Room {
+    pub fn new(
+        secret: Secret,
+        me: Player,
+        expected: usize,
+        seconds: u32,
+        introducer: Option<String>,
+    ) -> Room {
+        let (race, build) = (String::new(), BUILD.into());
+        let card = Card { race, heat: 1, seconds, build, introducer, players: Vec::new() };
+        Room {
+            secret,
+            card,
+            expected,
+            members: vec![Member::new(me, Door::Host)],
+            phase: Phase::Gathering,
+        }
+    }
+
+    /// The room of a host that has lost its memory since it gave out `card`.
+    pub fn resume(secret: Secret, card: &Card) -> Room {
+        let member = |(seat, player): (usize, &Player)| {
+            Member::new(player.clone(), if seat == 0 { Door::Host } else { Door::Link(player.key) })
+        };
+        let members = card.players.iter().enumerate().map(member).collect();
+        Room {
+            secret,
+            card: card.clone(),
+            expected: MAX_SEATS,
+            members,
+            phase: Phase::Started(card.clone()),
+        }
+    }
+
+    /// Gathers for another race, which starts by itself once as many people are in as last time.
+    pub fn reopen(&mut self, me: Player) {
+        self.expected = self.members.iter().filter(|member| !member.player.bot).count();
+        self.members = vec![Member::new(me, Door::Host)];
+        (self.card.heat, self.phase) = (self.card.heat + 1, Phase::Gathering);
+    }
+
+    /// Whether it has a race for a player whose last heat was `after`.
+    pub fn is_open(&self, after: u32) -> bool {
+        self.card.heat > after
+    }
+
+    /// Moves on toward the start, and says whether it has. `start` is whether the host has just asked to.
+    pub fn advance(&mut self, now: Time, start: bool) -> bool {
+        let present = self.members.len();
+        let has_bots = self.members.iter().any(Member::can_run_bots);
+        self.phase = match self.phase {
+            Phase::Gathering
+                if (start || present >= self.expected) && (has_bots || present > 1) =>
+            {
+                self.deal_bots();
+                Phase::Filling { since: now }
+            }
+            Phase::Filling { .. } if !has_bots && present < 2 => Phase::Gathering,
+            Phase::Filling { since }
+                if present == MAX_SEATS || !has_bots || now - since > PATIENCE =>
+            {
+                let race = format!("{}-{}", self.secret.name(), self.card.heat);
+                Phase::Started(Card { race, players: self.players(), ..self.card.clone() })
+            }
+            _ => return false,
+        };
+        true
+    }
+
+    /// The caller has made sure that `hello` is from the key that it names.
+    pub fn admit(&mut self, hello: Hello, door: Door) -> Result<(), Refusal> {
+        let Hello { version: its, pass, player, .. } = hello;
+        if its != version() {
+            return Err(Refusal::OtherVersion(version()));
+        }
+        // These compare in constant time.
+        if blake3::Hash::from(pass) != self.secret.pass(&player.key) {
+            return Err(Refusal::WrongTicket);
+        }
+        let full = self.members.len() == MAX_SEATS;
+        let known = self.members.iter_mut().find(|member| member.player.key == player.key);
+        match (known, &self.phase, player.bot) {
+            (Some(member), ..) => {
+                *member = Member { bots: member.bots, ..Member::new(player, door) }
+            }
+            (None, Phase::Gathering, false) | (None, Phase::Filling { .. }, true) => {
+                if full {
+                    return Err(Refusal::Full);
+                }
+                self.members.push(Member::new(player, door));
+            }
+            (None, ..) => return Err(Refusal::Started),
+        }
+        Ok(())
+    }
+
+    /// If a guest leaves before the start, its seat is free again. Says whether one is.
+    pub fn see_out(&mut self, door: Door) -> bool {
+        let present = self.members.len();
+        if !matches!(self.phase, Phase::Started(_)) {
+            self.members.retain(|member| member.door != door);
+        }
+        self.members.len() < present
+    }
+
+    pub fn notice(&self, to: &PublicKey) -> Notice {
+        let member = self.members.iter().find(|member| member.player.key == *to);
+        match &self.phase {
+            Phase::Gathering => Notice::Gathering(self.players()),
+            Phase::Filling { .. } => Notice::Filling(member.map_or(0, |member| member.bots)),
+            Phase::Started(card) => Notice::Start(card.clone()),
+        }
+    }
+
+    /// Looks after the guests who come by the link. Says whether who is in has changed.
+    pub fn answer(&mut self, endpoint: &Endpoint) -> bool {
+        let post = |to, notice: &Notice| {
+            endpoint.post(to, postcard::to_stdvec(notice).unwrap_or_default())
+        };
+        let before = self.players();
+        while let Some(mail) = endpoint.mail() {
+            match mail {
+                Mail::Gone(key) => _ = self.see_out(Door::Link(key)),
+                Mail::Letter(from, bytes) => {
+                    self.read(from, &bytes).iter().for_each(|it| post(from, it))
+                }
+            }
+        }
+        for index in 0..self.members.len() {
+            let Door::Link(key) = self.members[index].door else { continue };
+            let notice = self.notice(&key);
+            if self.members[index].told.replace(notice.clone()).as_ref() != Some(&notice) {
+                post(key, &notice);
+            }
+        }
+        self.players() != before
+    }
+
+    /// Takes a guest's letter, and gives the answer if the guest is not let in.
+    fn read(&mut self, from: PublicKey, letter: &[u8]) -> Option<Notice> {
+        let Ok(mut hello) = postcard::from_bytes::<Hello>(letter) else {
+            return Some(Notice::Refused(Refusal::OtherVersion(version())));
+        };
+        if !self.is_open(hello.after) {
+            return Some(Notice::Closed);
+        }
+        // A long name would make every notice too long for the introducer.
+        let name = hello.player.label();
+        hello.player = Player { name, key: from, bot: false, address: None, ..hello.player };
+        self.admit(hello, Door::Link(from)).err().map(Notice::Refused)
+    }
+
+    /// Spreads the bots over the machines that can run them, so that as few seats as possible die together.
+    fn deal_bots(&mut self) {
+        let people = self.members.len();
+        let machines =
+            Vec::from_iter((0..people).rev().filter(|&it| self.members[it].can_run_bots()));
+        let mut turns = machines.iter().copied().cycle();
+        for _ in people..MAX_SEATS {
+            let host_has_room = machines.len() == 1 || self.members[0].bots < MOST_BOTS_AT_THE_HOST;
+            if let Some(turn) = turns.find(|&turn| turn > 0 || host_has_room) {
+                self.members[turn].bots += 1;
+            }
+        }
+    }
+
+    fn players(&self) -> Vec<Player> {
+        self.members.iter().map(|member| member.player.clone()).collect()
+    }
+}
+
+impl Member {
+    fn new(player: Player, door: Door) -> Member {
+        Member { player, door, bots: 0, told: None }
+    }
+
+    /// A bot is a process that joins with the ticket.
+    fn can_run_bots(&self) -> bool {
+        self.player.address.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests;

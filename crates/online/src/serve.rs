@@ -1,0 +1,139 @@
+//! `skidline serve`: the page and the introducer, and the one that `host` starts for its link.
+
+use std::io::{BufRead, BufReader, Read};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use skidline_terminal::say;
+use skidline_webrtc::{IceServer, Introducer};
+
+use crate::detached;
+
+/// How long a host's own server outlasts its last visitor.
+const IDLE: Duration = Duration::from_secs(15);
+const ANNOUNCEMENT: &str = "The page is at ";
+const NOT_BUILT: &str = "the page for browsers is not built: `cargo page` builds it";
+
+#[derive(clap::Args)]
+pub struct ServerArgs {
+    /// Where to serve the page and introduce browsers. Port 0 is any that is free.
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:0")]
+    listen: SocketAddr,
+    /// The folder with the built page [default: the one that `cargo page` makes]
+    #[arg(long, value_name = "DIR")]
+    page: Option<PathBuf>,
+    /// A server that helps WebRTC through routers: stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT. May be repeated.
+    #[arg(long, value_name = "SERVER", value_parser = checked)]
+    ice: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ServeArgs {
+    #[command(flatten)]
+    server: ServerArgs,
+    /// Exit when nobody has been there for a while.
+    #[arg(long, hide = true)]
+    until_idle: bool,
+}
+
+#[derive(clap::Args)]
+pub struct LinkArgs {
+    /// Make the link point at this `skidline serve`, and start no server here. For friends across the internet.
+    #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "page", "ice"], value_parser = http)]
+    server: Option<String>,
+    /// Give out no link, and let in only those with the ticket.
+    #[arg(long, conflicts_with_all = ["server", "listen", "page", "ice"])]
+    no_link: bool,
+    #[command(flatten)]
+    own: ServerArgs,
+}
+
+fn checked(text: &str) -> Result<String> {
+    Ok(text.parse::<IceServer>().map(|_| text.into())?)
+}
+
+fn http(text: &str) -> Result<String> {
+    let is_http = text.starts_with("http://") || text.starts_with("https://");
+    is_http.then(|| text.trim_end_matches('/').into()).context("expected http://... or https://...")
+}
+
+impl ServerArgs {
+    /// It is beside the program, as when shipped, or beside the program's folder, as in `target`.
+    fn page(&self) -> Result<PathBuf> {
+        let has_page = |folder: &PathBuf| folder.join("index.html").exists();
+        if let Some(folder) = &self.page {
+            return Some(folder.clone())
+                .filter(has_page)
+                .with_context(|| format!("{} has no page", folder.display()));
+        }
+        let program = std::env::current_exe()?;
+        program
+            .ancestors()
+            .skip(1)
+            .take(2)
+            .map(|it| it.join("page"))
+            .find(has_page)
+            .context(NOT_BUILT)
+    }
+}
+
+pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
+    let page = Some(server.page()?);
+    let ice_servers = server.ice.iter().map(|it| it.parse()).collect::<Result<_, _>>()?;
+    let listener = TcpListener::bind(server.listen);
+    let listener = listener.with_context(|| format!("can't listen on {}", server.listen))?;
+    let mut address = listener.local_addr()?;
+    if address.ip().is_unspecified() {
+        address.set_ip(own_address());
+    }
+    say!("{ANNOUNCEMENT}http://{address}");
+    Ok(Introducer { page, ice_servers, until_idle: until_idle.then_some(IDLE) }.serve(listener)?)
+}
+
+impl LinkArgs {
+    /// The address of the link's server, if there is to be a link.
+    ///
+    /// The host's own is a process apart. It outlives a crash of the host's, so browsers can still reload, and the host come back.
+    pub fn start_server(&self) -> Result<Option<String>> {
+        let LinkArgs { server: None, no_link: false, own } = self else {
+            return Ok(self.server.clone());
+        };
+        let page = match own.page() {
+            Err(problem) if own.page.is_none() => {
+                say!("There is no link, because {problem}.");
+                return Ok(None);
+            }
+            page => page?,
+        };
+        let mut command = detached()?;
+        command
+            .args(["serve", "--until-idle", "--listen", &own.listen.to_string(), "--page"])
+            .arg(page);
+        command.args(own.ice.iter().map(|server| format!("--ice={server}")));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        let mut said = String::new();
+        child.stdout.take().map(|it| BufReader::new(it).read_line(&mut said)).transpose()?;
+        if let Some(address) = said.trim().strip_prefix(ANNOUNCEMENT) {
+            return Ok(Some(address.into()));
+        }
+        child.stderr.take().map(|mut it| it.read_to_string(&mut said)).transpose()?;
+        bail!("the link's server did not start: {}", said.trim())
+    }
+}
+
+/// Where the others on this machine's network reach it.
+fn own_address() -> IpAddr {
+    // Connecting sends nothing. It only has the system choose a route.
+    let routed = UdpSocket::bind("0.0.0.0:0").and_then(|socket| {
+        socket.connect("192.0.2.1:9")?;
+        Ok(socket.local_addr()?.ip())
+    });
+    let any = || {
+        let addresses = if_addrs::get_if_addrs().ok()?.into_iter().map(|it| it.ip());
+        addresses.into_iter().find(|it| it.is_ipv4() && !it.is_loopback())
+    };
+    routed.ok().or_else(any).unwrap_or(Ipv4Addr::LOCALHOST.into())
+}

@@ -1,0 +1,127 @@
+//! The ways to the other seats: iroh between those who have a ticket, and WebRTC to or from one who came by a link.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use skidline_iroh::{Links, Node, Path};
+use skidline_lobby::Card;
+use skidline_net::{Arrival, Transport};
+use skidline_sync::{Roster, Seat, Seats, SecretKey, Wake};
+use skidline_webrtc::{Endpoint, Meeting};
+
+/// What a player has before there is a race. One who came by a link has only the endpoint.
+#[derive(Default)]
+pub struct Ways {
+    pub node: Option<Node>,
+    pub endpoint: Option<Endpoint>,
+}
+
+/// Both, as one race's transport.
+pub struct Meshes {
+    iroh: Option<skidline_iroh::Mesh>,
+    webrtc: Option<(skidline_webrtc::Mesh, Seats)>,
+}
+
+/// How a race's links stand.
+pub struct Survey {
+    links: Option<Arc<Links>>,
+    endpoint: Option<Endpoint>,
+    roster: Roster,
+}
+
+impl Ways {
+    pub fn mesh(
+        &mut self,
+        card: &Card,
+        roster: &Roster,
+        key: &SecretKey,
+        seat: Seat,
+    ) -> Result<(Meshes, Survey)> {
+        let (roster, by_webrtc) = (roster.clone(), card.by_webrtc(seat));
+        let has_ticket = card.players[seat.index()].address.is_some();
+        ensure!(
+            self.node.is_some() || !has_ticket,
+            "you joined this race with the ticket, so rejoin with that"
+        );
+        if self.endpoint.is_none() && !by_webrtc.is_empty() {
+            let introducer = card.introducer.as_ref().context("the host names no introducer")?;
+            self.endpoint =
+                Some(Endpoint::open(key.clone(), &Meeting::new(introducer, card.room()))?);
+        }
+        let addresses = card.players.iter().filter_map(|player| player.address.as_ref());
+        let addresses = Vec::from_iter(addresses.filter_map(|it| postcard::from_bytes(it).ok()));
+        let iroh =
+            self.node.as_ref().map(|node| skidline_iroh::Mesh::new(node, &roster, &addresses));
+        let iroh = iroh.transpose()?;
+        let links = iroh.as_ref().map(skidline_iroh::Mesh::links);
+        let endpoint = self.endpoint.clone().filter(|_| !by_webrtc.is_empty());
+        let webrtc =
+            endpoint.as_ref().map(|it| skidline_webrtc::Mesh::among(it, &roster, by_webrtc));
+        if let (Some(webrtc), Some(links)) = (&webrtc, links.clone()) {
+            webrtc.on_datagram(move || links.interrupt());
+        }
+        let webrtc = webrtc.map(|mesh| (mesh, by_webrtc));
+        Ok((Meshes { iroh, webrtc }, Survey { links, endpoint, roster }))
+    }
+}
+
+impl Survey {
+    pub fn to_text(&self) -> String {
+        let paths = Seats::ALL.iter().filter_map(|seat| self.links.as_ref()?.path(seat));
+        let (direct, relayed): (Vec<_>, Vec<_>) = paths.partition(|&path| path == Path::Direct);
+        let text = format!("{} links direct, {} relayed", direct.len(), relayed.len());
+        let Some(endpoint) = &self.endpoint else { return text };
+        let keys = self.roster.seats().iter().filter_map(|seat| self.roster.key(seat));
+        let linked = keys.filter(|key| endpoint.is_linked(key)).count();
+        if self.links.is_some() {
+            format!("{text}, {linked} by WebRTC")
+        } else {
+            format!("{linked} links by WebRTC")
+        }
+    }
+}
+
+impl Transport for Meshes {
+    /// Which of iroh's connections, if any.
+    type Source = Option<usize>;
+
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        match &mut self.webrtc {
+            Some((webrtc, seats)) if seats.contains(to) => webrtc.send(to, datagram),
+            _ => self.iroh.iter_mut().for_each(|iroh| iroh.send(to, datagram)),
+        }
+    }
+
+    /// Neither holds anything back.
+    fn flush(&mut self) {}
+
+    fn receive(&mut self, mut deliver: impl FnMut(Arrival<Option<usize>>)) -> io::Result<bool> {
+        let mut more = false;
+        if let Some(iroh) = &mut self.iroh {
+            more |= iroh.receive(|Arrival { bytes, at, source }| {
+                deliver(Arrival { bytes, at, source: Some(source) })
+            })?;
+        }
+        if let Some((webrtc, _)) = &mut self.webrtc {
+            more |= webrtc.receive(|Arrival { bytes, at, .. }| {
+                deliver(Arrival { bytes, at, source: None })
+            })?;
+        }
+        Ok(more)
+    }
+
+    fn follow(&mut self, seat: Seat, source: Option<usize>) {
+        if let (Some(iroh), Some(source)) = (&mut self.iroh, source) {
+            iroh.follow(seat, source);
+        }
+    }
+
+    fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        match (&mut self.iroh, &mut self.webrtc) {
+            (Some(iroh), _) => iroh.wait(wake),
+            (None, Some((webrtc, _))) => webrtc.wait(wake),
+            (None, None) => Err(io::Error::other("there is no way to any other seat")),
+        }
+    }
+}

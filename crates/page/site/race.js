@@ -1,0 +1,151 @@
+// A seat in a race: `#race=CODE` joins one, and a link with no code hosts one. docs/browser.md has the other options.
+
+import { findLocker, keepLocker, keepName, lastName, leaveLocker, storedTrace } from "./locker.js";
+import { $, download, enter, fail, fitCanvas } from "./screen.js";
+
+export const needs = [
+  ["WebRTC data channels", () => RTCPeerConnection.prototype.createDataChannel],
+  ["WebSockets", () => WebSocket],
+];
+
+export async function run(wasm, options) {
+  const locker = (options.has("race") && findLocker(options.get("race"))) || (await newLocker(wasm, options));
+  const racer = new wasm.Racer($("track"), locker, options.has("bot"), options.has("trace"));
+  let status = JSON.parse(racer.status());
+  const code = new URLSearchParams(new URL(status.link).hash.slice(1)).get("race");
+  if (!options.has("race")) history.replaceState(null, "", `#race=${code}${location.hash.replace("#", "&")}`);
+
+  const trace = options.has("trace") && traceOf(racer);
+  let kept, shown;
+  // A race's card is stored before the race has had a turn.
+  function update() {
+    const [locker, text] = [racer.locker(), racer.status()];
+    if (locker !== kept) keepLocker(code, (kept = locker));
+    if (text !== shown) show((status = JSON.parse((shown = text))), JSON.parse(locker));
+    if (trace) trace.gather(JSON.parse(locker).card?.race, status.seat);
+  }
+
+  // After an error the seat does nothing more, which the others take for a crash.
+  let hasFailed = false;
+  const guarded = (work) => (event) => {
+    if (hasFailed) return;
+    try {
+      work(event);
+    } catch (error) {
+      hasFailed = true;
+      fail(error);
+      racer.free();
+    }
+  };
+  const act = (work) => guarded(() => (work(), update()));
+  act(() => {})();
+  setInterval(act(() => racer.poll(false)), 100);
+  const frame = guarded(() => {
+    requestAnimationFrame(frame);
+    racer.frame();
+    if (status.phase === "racing") racer.paint();
+  });
+  requestAnimationFrame(frame);
+
+  fitCanvas($("track"));
+  listenToButton(guarded(([isDown, byTouch]) => racer.press(isDown, byTouch)));
+  $("start").onclick = act(() => racer.poll(true));
+  $("leave").onclick = act(() => racer.leave());
+  $("again").onclick = act(() => racer.again());
+  $("copy").onclick = () => ($("link").select(), document.execCommand("copy"));
+  $("save-result").onclick = () => download("result.json", JSON.parse(kept).result);
+  $("save-roster").onclick = () => download("roster.json", racer.roster());
+  $("save-trace").onclick = () => download(`seat-${status.seat}.jsonl`, trace.text());
+  $("save-trace").hidden = !trace;
+  addEventListener("keydown", (event) => event.code === "Escape" && $("leave").click());
+
+  // Nothing tells a reload from a closed tab, so neither is a polite leave. Freeing it closes its links at once.
+  addEventListener("pagehide", guarded(() => {
+    update();
+    if (trace) trace.store();
+    if (status.phase === "racing") leaveLocker(code, kept);
+    hasFailed = true;
+    racer.free();
+  }));
+  // A page that comes back from the browser's history has to be a new process.
+  addEventListener("pageshow", (event) => event.persisted && location.reload());
+}
+
+async function newLocker(wasm, options) {
+  const isGuest = options.has("race");
+  // A broken link is refused before anyone is asked for a name.
+  if (isGuest) wasm.locker_to_join(location.href, "");
+  const name = options.get("name") ?? (await askName(isGuest ? "Join the race" : "Host a race"));
+  if (isGuest) return wasm.locker_to_join(location.href, name);
+  const page = new URL(".", location).href.replace(/\/$/, "");
+  const number = (option, usual) => Number(options.get(option)) || usual;
+  return wasm.locker_to_host(page, options.get("via") ?? page, name, number("seconds", 60), number("players", 8));
+}
+
+function askName(action) {
+  enter("name");
+  $("enter").textContent = action;
+  $("name").value = lastName();
+  $("name").focus();
+  return new Promise((resolve) => {
+    $("entry").onsubmit = (event) => {
+      event.preventDefault();
+      keepName($("name").value);
+      resolve($("name").value);
+    };
+  });
+}
+
+function show(status, locker) {
+  enter(status.phase);
+  Object.assign(document.body.dataset, { frame: status.frame, seat: status.seat ?? "" });
+  $("text").textContent = status.text;
+  if (status.phase === "racing") return;
+  const item = (name, index) => Object.assign(document.createElement("li"), { textContent: name, className: index === status.own ? "own" : "" });
+  $("names").replaceChildren(...status.names.map(item));
+  $("link").value = status.link;
+  Object.assign($("start"), { hidden: !status.is_host, disabled: !status.can_start });
+  $("save-result").disabled = !locker.result;
+  $("again").disabled = status.is_busy;
+}
+
+/** Calls `press` with whether the space bar, the mouse or any finger is down, and whether this was a finger. */
+function listenToButton(press) {
+  const down = new Set();
+  const isRacing = () => document.body.dataset.phase === "racing";
+  function change(what, isDown, byTouch) {
+    isDown ? down.add(what) : down.delete(what);
+    document.body.classList.toggle("pressed", down.size > 0);
+    press([down.size > 0, byTouch]);
+  }
+  for (const [name, isDown] of [["keydown", true], ["keyup", false]]) {
+    addEventListener(name, (event) => {
+      if (event.code !== "Space") return;
+      if (isRacing()) event.preventDefault();
+      change("space", isDown, false);
+    });
+  }
+  for (const [name, isDown] of [["pointerdown", true], ["pointerup", false], ["pointercancel", false]]) {
+    addEventListener(name, (event) => {
+      if (!(isDown && event.target.closest("button"))) change(event.pointerId, isDown, event.pointerType === "touch");
+    });
+  }
+  addEventListener("contextmenu", (event) => isRacing() && event.preventDefault());
+  // A key that is let go in another window is never heard of.
+  const hasTouch = matchMedia("(pointer: coarse)").matches;
+  addEventListener("blur", () => (down.clear(), change(null, false, hasTouch)));
+  press([false, hasTouch]);
+}
+
+/** The trace of this seat in its latest race, with that of any page before a reload. */
+function traceOf(racer) {
+  let [race, seat, text] = [null, null, ""];
+  return {
+    gather(latest, its) {
+      if (its !== null && latest !== race) [race, seat, text] = [latest, its, storedTrace(latest, its)];
+      text += racer.take_trace();
+    },
+    store: () => race && storedTrace(race, seat, text),
+    text: () => text,
+  };
+}

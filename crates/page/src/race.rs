@@ -1,0 +1,361 @@
+//! A seat in a browser, from the lobby to the result and on to the next race.
+
+use std::cell::RefCell;
+
+use serde::{Deserialize, Serialize};
+use skidline_kart::{Bot, Rules, Skidline};
+use skidline_lobby::{Card, LOBBY_WAIT, Link, Notice, Room, Secret, Visit};
+use skidline_sync::{Bytes, Config, Life, MAX_SEATS, RaceResult, Seat, SecretKey, Setup};
+use skidline_webrtc::{Endpoint, Player, now, random};
+use skidline_window::{Live, Painter, Scene, Stage, Verdict, Watched};
+use wasm_bindgen::prelude::*;
+use web_sys::HtmlCanvasElement;
+
+const BOT_PRESSES_PER_S: f64 = 3.0;
+
+thread_local! {
+    static TRACE: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+/// All that must outlast a reload. The page stores it as JSON. It never holds a life.
+#[derive(Serialize, Deserialize)]
+struct Locker {
+    link: Link,
+    seed: Bytes<32>,
+    name: String,
+    /// For a host: how long its races last, and with how many people the first starts by itself.
+    seconds: u32,
+    expected: usize,
+    /// The last race that got as far as the start.
+    card: Option<Card>,
+    is_over: bool,
+    result: Option<String>,
+    /// The player has asked for another race since.
+    wants_more: bool,
+}
+
+/// What the page shows around the canvas.
+#[derive(Default, Serialize)]
+struct Status {
+    /// `lobby`, `racing`, `leaving` or `over`.
+    phase: &'static str,
+    link: String,
+    is_host: bool,
+    can_start: bool,
+    /// Who is in the lobby, or the ranking.
+    names: Vec<String>,
+    /// Which of those is this player.
+    own: Option<usize>,
+    text: String,
+    seat: Option<Seat>,
+    frame: i32,
+    /// The others may still need this tab.
+    is_busy: bool,
+}
+
+/// The locker of a player who follows `link`.
+#[wasm_bindgen]
+pub fn locker_to_join(link: &str, name: String) -> Result<String, JsError> {
+    Ok(serde_json::to_string(&Locker::new(link.parse()?, random(), name))?)
+}
+
+/// The locker of a player who opens a race of their own.
+#[wasm_bindgen]
+pub fn locker_to_host(
+    page: String,
+    introducer: String,
+    name: String,
+    seconds: u32,
+    expected: usize,
+) -> Result<String, JsError> {
+    let seed = random();
+    let link = Link {
+        page,
+        introducer,
+        secret: Secret::draw(),
+        host: SecretKey::from_seed(seed.0).public(),
+    };
+    let (seconds, expected) = (seconds.clamp(1, 3600), expected.clamp(2, MAX_SEATS));
+    Ok(serde_json::to_string(&Locker { seconds, expected, ..Locker::new(link, seed, name) })?)
+}
+
+impl Locker {
+    fn new(link: Link, seed: Bytes<32>, name: String) -> Locker {
+        let (card, result) = (None, None);
+        Locker {
+            link,
+            seed,
+            name,
+            seconds: 0,
+            expected: 0,
+            card,
+            is_over: false,
+            result,
+            wants_more: false,
+        }
+    }
+}
+
+#[wasm_bindgen]
+pub struct Racer {
+    locker: Locker,
+    key: SecretKey,
+    /// A guest has none between races, so that an open tab keeps no introducer waiting.
+    endpoint: Option<Endpoint>,
+    /// A host's, even in the race: a guest may have missed the card.
+    room: Option<Room>,
+    phase: Phase,
+    painter: Painter,
+    scene: Scene,
+    /// Whether the button is down, and whether it has gone down since the last frame.
+    button: (bool, bool),
+    bot: Option<Bot>,
+    is_traced: bool,
+    has_touch: bool,
+}
+
+enum Phase {
+    /// With the life that this page has announced.
+    Lobby {
+        life: Life,
+        visit: Option<Visit>,
+        notice: Option<Notice>,
+    },
+    Racing(Box<Player<Watched>>, Live),
+    Over,
+}
+
+#[wasm_bindgen]
+impl Racer {
+    /// Takes up where `locker` says that this player was.
+    #[wasm_bindgen(constructor)]
+    pub fn new(
+        canvas: HtmlCanvasElement,
+        locker: &str,
+        has_bot: bool,
+        is_traced: bool,
+    ) -> Result<Racer, JsError> {
+        let locker: Locker = serde_json::from_str(locker)?;
+        let rules = Rules { seats: MAX_SEATS, seconds: 50, state_bytes: 0, stick_bits: 0, seed: 0 };
+        let mut racer = Racer {
+            key: SecretKey::from_seed(locker.seed.0),
+            endpoint: None,
+            room: None,
+            phase: Phase::Over,
+            painter: Painter::on(canvas)
+                .ok_or_else(|| JsError::new("the canvas can't be drawn on"))?,
+            scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
+            button: (false, false),
+            bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
+            is_traced,
+            has_touch: false,
+            locker,
+        };
+        let Some(card) = racer.locker.card.clone() else {
+            racer.gather()?;
+            return Ok(racer);
+        };
+        if racer.is_host() {
+            racer.endpoint()?;
+            racer.room = Some(Room::resume(racer.locker.link.secret, &card));
+        }
+        match (racer.locker.is_over, racer.locker.wants_more) {
+            // A fresh life, which can rejoin the race but never start it.
+            (false, _) => racer.race(card, random())?,
+            (true, false) => racer.recall(&card)?,
+            (true, true) => racer.gather()?,
+        }
+        Ok(racer)
+    }
+
+    /// Looks after the lobby. Call it from a timer, which goes on in a hidden tab. `start` is the host's wish.
+    pub fn poll(&mut self, start: bool) -> Result<(), JsError> {
+        let mut own = None;
+        if let (Some(room), Some(endpoint)) = (&mut self.room, &self.endpoint) {
+            room.advance(now(), start);
+            room.answer(endpoint);
+            own = Some(room.notice(&endpoint.key()));
+        }
+        let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
+        *notice = visit.as_mut().map_or(Ok(own), Visit::poll)?;
+        match (notice.clone(), *life) {
+            (Some(Notice::Refused(refusal)), _) => Err(refusal.into()),
+            (Some(Notice::Start(card)), life) => self.race(card, life),
+            _ => Ok(()),
+        }
+    }
+
+    /// One animation frame.
+    pub fn frame(&mut self) -> Result<(), JsError> {
+        if let Phase::Racing(player, live) = &mut self.phase {
+            let pressed = self.button.0 | std::mem::take(&mut self.button.1);
+            let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
+            live.refresh(player, button, &mut self.scene)?;
+            if let Some(ending) = player.ending().filter(|_| !self.locker.is_over) {
+                (self.locker.is_over, self.locker.result) =
+                    (true, ending.result().map(RaceResult::to_json));
+            }
+            if player.is_done() {
+                self.phase = Phase::Over;
+                self.endpoint.take_if(|_| self.room.is_none());
+            }
+        }
+        self.scene.has_touch = self.has_touch;
+        Ok(())
+    }
+
+    /// Draws the scene as the last frame left it.
+    pub fn paint(&mut self) {
+        self.painter.paint(&self.scene);
+    }
+
+    /// The button has gone down or up, by a touch or a key.
+    pub fn press(&mut self, is_down: bool, by_touch: bool) {
+        (self.button, self.has_touch) = ((is_down, self.button.1 | is_down), by_touch);
+    }
+
+    /// Leaves politely. The tab should stay open while its status `is_busy`.
+    pub fn leave(&mut self) {
+        if let Phase::Racing(player, _) = &mut self.phase {
+            player.leave();
+        }
+    }
+
+    /// Goes back to the lobby, once this race needs the tab no more.
+    pub fn again(&mut self) -> Result<(), JsError> {
+        if matches!(self.phase, Phase::Over) { self.gather() } else { Ok(()) }
+    }
+
+    /// What to store, as JSON.
+    pub fn locker(&self) -> Result<String, JsError> {
+        Ok(serde_json::to_string(&self.locker)?)
+    }
+
+    /// The last race's `roster.json`.
+    pub fn roster(&self) -> Option<String> {
+        serde_json::to_string(&self.locker.card.as_ref()?.roster().ok()?).ok()
+    }
+
+    /// The trace's lines since the last call.
+    pub fn take_trace(&self) -> String {
+        TRACE.take()
+    }
+
+    /// What to show, as JSON.
+    pub fn status(&self) -> Result<String, JsError> {
+        let (link, is_host) = (self.locker.link.to_string(), self.is_host());
+        let mut status =
+            Status { link, is_host, frame: self.scene.race.frame().0, ..Status::default() };
+        match (&self.phase, &self.scene.stage) {
+            (Phase::Lobby { notice, .. }, _) => {
+                let is_introduced = self.endpoint.as_ref().is_some_and(Endpoint::is_introduced);
+                if let Some(Notice::Gathering(people)) = notice {
+                    status.names = people.iter().map(|it| it.label()).collect();
+                    status.own = people.iter().position(|it| it.key == self.key.public());
+                }
+                status.can_start = is_host && status.names.len() > 1;
+                (status.phase, status.text) =
+                    ("lobby", lobby_text(notice, is_host, is_introduced).into());
+            }
+            (_, Stage::Over(verdict)) => {
+                status.names =
+                    verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
+                status.own = verdict.ranking.iter().position(|&it| it == self.scene.seat);
+                (status.phase, status.text) = ("over", verdict.summary.clone());
+            }
+            (Phase::Racing(player, _), _) if player.has_left() => {
+                (status.phase, status.text) =
+                    ("leaving", "The others need your vote for a few seconds more.".into());
+            }
+            (_, Stage::Waiting(reason)) => (status.phase, status.text) = ("racing", reason.clone()),
+            _ => status.phase = "racing",
+        }
+        status.is_busy = matches!(self.phase, Phase::Racing(..));
+        status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");
+        Ok(serde_json::to_string(&status)?)
+    }
+}
+
+impl Racer {
+    fn is_host(&self) -> bool {
+        self.key.public() == self.locker.link.host
+    }
+
+    fn endpoint(&mut self) -> Result<Endpoint, JsError> {
+        let open = || Endpoint::open(self.key.clone(), &self.locker.link.meeting());
+        let endpoint = self.endpoint.take().map_or_else(open, Ok)?;
+        Ok(self.endpoint.insert(endpoint).clone())
+    }
+
+    fn gather(&mut self) -> Result<(), JsError> {
+        let (endpoint, life, is_host) = (self.endpoint()?, random(), self.is_host());
+        let Locker { link, name, seconds, expected, card, .. } = &self.locker;
+        let (key, mut visit) = (self.key.public(), None);
+        let me =
+            skidline_lobby::Player { name: name.clone(), bot: false, key, address: None, life };
+        match &mut self.room {
+            Some(room) => room.reopen(me),
+            None if is_host => {
+                self.room = Some(Room::new(link.secret, me, *expected, *seconds, None))
+            }
+            None => {
+                visit = Some(Visit::new(&endpoint, link, me, card.as_ref().map_or(0, |it| it.heat)))
+            }
+        }
+        (self.phase, self.locker.wants_more) = (Phase::Lobby { life, visit, notice: None }, true);
+        (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
+        Ok(())
+    }
+
+    fn race(&mut self, card: Card, life: Life) -> Result<(), JsError> {
+        self.set_scene(&card)?;
+        let mut game = Watched::new(card.game());
+        if self.is_traced {
+            game = game.traced(self.scene.seat, |lines| TRACE.with_borrow_mut(|it| *it += lines));
+        }
+        let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
+        let setup = Setup { config, ..Setup::new(card.roster()?, self.key.clone(), life) };
+        let player = Player::start(game, setup, &self.endpoint()?)?;
+        self.phase = Phase::Racing(Box::new(player), Live::default());
+        let locker = &mut self.locker;
+        (locker.card, locker.result, locker.is_over, locker.wants_more) =
+            (Some(card), None, false, false);
+        Ok(())
+    }
+
+    /// Shows how the race ended before the reload.
+    fn recall(&mut self, card: &Card) -> Result<(), JsError> {
+        self.set_scene(card)?;
+        let result = self.locker.result.as_deref().and_then(|it| RaceResult::from_json(it).ok());
+        self.scene.stage = Stage::Over(match result {
+            Some(result) => Verdict::of_result(&result, &card.roster()?, &self.scene.names),
+            None => Verdict {
+                ranking: Vec::new(),
+                summary: "You have no result of this race".into(),
+                verified: false,
+            },
+        });
+        Ok(())
+    }
+
+    fn set_scene(&mut self, card: &Card) -> Result<(), JsError> {
+        let seat = card.roster()?.seat_of(&self.key.public());
+        let seat = seat.ok_or_else(|| JsError::new("the host gave you no seat"))?;
+        self.scene =
+            Scene { names: card.names(), prompt: String::new(), ..Scene::new(card.game(), seat) };
+        Ok(())
+    }
+}
+
+fn lobby_text(notice: &Option<Notice>, is_host: bool, is_introduced: bool) -> &'static str {
+    match notice {
+        _ if !is_introduced => "Looking for the server that introduces the players…",
+        Some(Notice::Gathering(_)) if is_host => {
+            "Send your friends the link, and start when they are in."
+        }
+        Some(Notice::Gathering(_)) => "The host starts the race. Keep this tab in view.",
+        Some(Notice::Filling(_)) => "The race is about to start…",
+        Some(Notice::Closed) => "Waiting for the host to open the next race…",
+        _ => "Looking for the host…",
+    }
+}

@@ -1,0 +1,158 @@
+//! An endpoint in a browser, on the page's own thread. Every event ends in one turn of the switchboard.
+
+mod connection;
+mod events;
+mod player;
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use js_sys::{Reflect, Uint8Array};
+use skidline_sync::{SecretKey, Time};
+use wasm_bindgen::JsCast;
+use web_sys::{BinaryType, Event, MessageEvent, Performance, WebSocket};
+
+use crate::Meeting;
+use crate::letter::LONGEST_MESSAGE;
+use crate::switchboard::Switchboard;
+use connection::Rtc;
+use events::{Alarm, Listener};
+pub use player::{Player, StartError};
+
+/// In a hidden tab timers come once a second or less, but messages still come at once.
+const NAP: Duration = Duration::from_millis(100);
+const REDIAL: Duration = Duration::from_millis(500);
+
+type Board = Switchboard<Rtc>;
+
+/// The time now, in microseconds. It counts on from the wall clock as it was when the page was loaded.
+pub fn now() -> Time {
+    thread_local! {
+        static CLOCK: (Performance, f64) = {
+            let performance = window().performance().expect("a browser with wasm has this clock");
+            let origin = performance.time_origin();
+            (performance, origin)
+        };
+    }
+    CLOCK.with(|(performance, origin)| Time(((origin + performance.now()) * 1e3) as u64))
+}
+
+fn window() -> web_sys::Window {
+    web_sys::window().expect("WebRTC runs only on a page's own thread")
+}
+
+#[derive(Clone)]
+pub struct Station(Rc<Shared>);
+
+struct Shared {
+    board: RefCell<Board>,
+    url: String,
+    socket: RefCell<Option<Socket>>,
+    redial: Alarm,
+    alarm: Alarm,
+    /// Told when a seat's datagram has come.
+    bell: RefCell<Option<Rc<dyn Fn()>>>,
+}
+
+struct Socket {
+    socket: WebSocket,
+    _listeners: [Listener; 2],
+}
+
+impl Station {
+    pub fn open(key: SecretKey, meeting: &Meeting) -> io::Result<Station> {
+        if !Reflect::has(&window(), &"RTCPeerConnection".into()).unwrap_or(false) {
+            return Err(io::Error::other("this browser has no WebRTC, or it is switched off"));
+        }
+        let shared = Rc::new_cyclic(|shared: &Weak<Shared>| {
+            let call = |method: fn(&Rc<Shared>)| {
+                let shared = shared.clone();
+                move || shared.upgrade().iter().for_each(method)
+            };
+            Shared {
+                board: RefCell::new(Board::new(Rc::new(call(Shared::turn)), key, meeting)),
+                url: meeting.socket_url(),
+                socket: RefCell::default(),
+                redial: Alarm::new(call(Shared::dial)),
+                alarm: Alarm::new(call(Shared::nap)),
+                bell: RefCell::default(),
+            }
+        });
+        shared.dial();
+        if shared.socket.borrow().is_none() {
+            return Err(io::Error::other(format!("this page may not connect to {}", shared.url)));
+        }
+        shared.nap();
+        Ok(Station(shared))
+    }
+
+    /// For what sends nothing.
+    pub fn peek<T>(&self, look: impl FnOnce(&mut Board) -> T) -> T {
+        look(&mut self.0.board.borrow_mut())
+    }
+
+    pub fn act(&self, change: impl FnOnce(&mut Board)) {
+        self.0.act(change);
+    }
+}
+
+impl Shared {
+    fn act(&self, change: impl FnOnce(&mut Board)) {
+        let mut board = self.board.borrow_mut();
+        change(&mut board);
+        for letter in board.poll_outbox() {
+            self.socket.borrow().iter().for_each(|it| drop(it.socket.send_with_u8_array(&letter)));
+        }
+    }
+
+    fn turn(self: &Rc<Self>) {
+        self.act(|board| board.tick(now()));
+        let bell = self.bell.borrow().clone().filter(|_| self.board.borrow().has_datagram(true));
+        bell.inspect(|ring| ring());
+    }
+
+    fn nap(self: &Rc<Self>) {
+        self.alarm.set(NAP);
+        self.turn();
+    }
+
+    fn dial(self: &Rc<Self>) {
+        let Ok(socket) = WebSocket::new(&self.url) else { return };
+        socket.set_binary_type(BinaryType::Arraybuffer);
+        let listen = |name, handle: fn(&Rc<Shared>, Event)| {
+            let shared = Rc::downgrade(self);
+            Listener::new(&socket, name, move |event| {
+                _ = shared.upgrade().map(|it| handle(&it, event))
+            })
+        };
+        let _listeners = [listen("message", Shared::hear), listen("close", Shared::lose)];
+        self.socket.replace(Some(Socket { socket, _listeners }));
+    }
+
+    fn hear(self: &Rc<Self>, event: Event) {
+        if let Some(message) = bytes_of(&event, LONGEST_MESSAGE) {
+            self.act(|board| board.handle_message(now(), &message));
+            self.turn();
+        }
+    }
+
+    fn lose(self: &Rc<Self>, _: Event) {
+        self.act(Board::handle_introducer_lost);
+        self.redial.set(REDIAL);
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        let _ = self.socket.close();
+    }
+}
+
+/// The content of a binary message that is not too long.
+fn bytes_of(event: &Event, longest: usize) -> Option<Vec<u8>> {
+    let buffer =
+        event.unchecked_ref::<MessageEvent>().data().dyn_into::<js_sys::ArrayBuffer>().ok()?;
+    (buffer.byte_length() as usize <= longest).then(|| Uint8Array::new(&buffer).to_vec())
+}

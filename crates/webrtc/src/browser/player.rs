@@ -1,0 +1,211 @@
+//! A race inside a page: one call at each animation frame.
+//!
+//! The node doesn't wait for those. It also runs between them, when its alarm rings or a datagram
+//! that it is waiting for comes, as it would on a thread of its own.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use skidline_sync::{
+    Ending, Feed, Frame, Game, Node, Obstacle, Roster, Schedule, Seat, Seats, Session, Setup,
+    SetupError, Simulation, Stats, Status, View, Wake,
+};
+
+use super::events::Alarm;
+use super::{now, window};
+use crate::Endpoint;
+use crate::endpoint::Claim;
+
+/// How long one refresh may go on catching up, beyond the physics that any refresh may need.
+const CATCH_UP: Duration = Duration::from_millis(4);
+/// How long one turn may spend reading datagrams.
+const DRAIN_BUDGET: Duration = Duration::from_millis(2);
+
+/// Why [`Player::start`] gave no player.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum StartError {
+    /// A page has no disk that could keep a race from being started twice.
+    #[error("a race with a browser in it needs a roster that names first lives")]
+    NoFirstLives,
+    /// The key or the settings are wrong.
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+}
+
+/// One player's end of a race, in a browser. It has the methods of `skidline-net`'s `Player` that don't block.
+///
+/// While its tab is hidden it does nothing, as if its process were paused. Dropping it is a crash: to go politely,
+/// [`leave`](Player::leave) and refresh until it [is done](Player::is_done). It saves nothing.
+pub struct Player<G: Game> {
+    simulation: Simulation<G>,
+    roster: Roster,
+    ending: Option<Ending>,
+    talker: Rc<RefCell<Talker>>,
+}
+
+struct Talker {
+    node: Node,
+    links: Claim,
+    feeds: Vec<Feed>,
+    /// `None` once it is done.
+    wake: Option<Wake>,
+    alarm: Alarm,
+}
+
+impl<G: Game> Player<G> {
+    /// Joins a race, or after a reload rejoins it with the same key and a fresh life.
+    pub fn start(game: G, setup: Setup, endpoint: &Endpoint) -> Result<Player<G>, StartError> {
+        let (node, simulation) = Session::new(game, setup, now())?.split(Schedule::TwoThreads);
+        let roster = node.roster().clone();
+        roster.first_life(node.seat()).ok_or(StartError::NoFirstLives)?;
+        let talker = Rc::new_cyclic(|talker: &Weak<RefCell<Talker>>| {
+            let call = |method: fn(&mut Talker)| {
+                let talker = talker.clone();
+                move || talker.upgrade().iter().for_each(|it| method(&mut it.borrow_mut()))
+            };
+            endpoint.0.0.bell.replace(Some(Rc::new(call(Talker::handle_datagram))));
+            RefCell::new(Talker {
+                node,
+                links: Claim::new(endpoint, &roster, roster.seats()),
+                feeds: Vec::new(),
+                wake: Some(Wake { at: now(), on_datagram: true }),
+                alarm: Alarm::new(call(Talker::turn)),
+            })
+        });
+        Ok(Player { simulation, roster, ending: None, talker })
+    }
+
+    /// Takes the controls as they are now, runs the physics that is due, and says what to draw.
+    ///
+    /// Call it in each `requestAnimationFrame` until it [is done](Player::is_done). It fails only if the game
+    /// gives a [`BadRanking`](skidline_sync::BadRanking), and the player is then out of the race.
+    pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
+        let (began, mut talker) = (now(), self.talker.borrow_mut());
+        self.simulation.handle_refresh(began, input);
+        talker.node.handle_feedback(self.simulation.poll_feedback());
+        talker.turn();
+        talker.feeds.drain(..).for_each(|feed| self.simulation.handle_feed(feed));
+        let deadline = now() + CATCH_UP;
+        self.simulation.tick(began, || now() < deadline);
+        if let Some(mistake) = self.simulation.mistake() {
+            talker.wake = None;
+            return Err(io::Error::new(io::ErrorKind::InvalidData, mistake));
+        }
+        talker.node.handle_feedback(self.simulation.poll_feedback());
+        self.ending = self.ending.take().or_else(|| talker.node.ending().cloned());
+        Ok(self.simulation.view())
+    }
+
+    /// Takes the controls between two refreshes, so that a press that is over by the next is not lost.
+    pub fn read_controls(&mut self, input: G::Input) {
+        self.simulation.handle_input(now(), input);
+    }
+
+    /// What the last [`refresh`](Player::refresh) gave.
+    pub fn view(&self) -> View<'_, G::State> {
+        self.simulation.view()
+    }
+
+    /// Leaves the race. The rest may need this seat's vote, so go on refreshing until it [is done](Player::is_done).
+    pub fn leave(&mut self) {
+        self.simulation.mute();
+        self.with_node(Node::leave);
+    }
+
+    /// Whether it has been told to [`leave`](Player::leave).
+    pub fn has_left(&self) -> bool {
+        self.simulation.is_muted()
+    }
+
+    /// How the race ended. Its result is only in memory.
+    pub fn ending(&self) -> Option<&Ending> {
+        self.ending.as_ref()
+    }
+
+    /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers.
+    pub fn is_done(&self) -> bool {
+        let talker = self.talker.borrow();
+        talker.wake.is_none() && self.ending.is_some() == talker.node.ending().is_some()
+    }
+
+    /// As [`Session::stats`].
+    pub fn stats(&self) -> Stats {
+        self.simulation.stats(self.with_node(|node| node.stats()))
+    }
+
+    /// As [`Node::obstacle`].
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.with_node(|node| node.obstacle())
+    }
+
+    /// As [`Node::waiting_for`].
+    pub fn waiting_for(&self) -> (Frame, Seats) {
+        self.with_node(|node| node.waiting_for())
+    }
+
+    /// This player's seat.
+    pub fn seat(&self) -> Seat {
+        self.with_node(|node| node.seat())
+    }
+
+    /// Who is racing.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// The game.
+    pub fn game(&self) -> &G {
+        self.simulation.game()
+    }
+
+    /// The same, to change. Nothing that affects its physics may change.
+    pub fn game_mut(&mut self) -> &mut G {
+        self.simulation.game_mut()
+    }
+
+    /// Lends the half that talks, for example to [take the replay](Node::take_replay). Don't tick or feed it.
+    pub fn with_node<T>(&self, borrow: impl FnOnce(&mut Node) -> T) -> T {
+        borrow(&mut self.talker.borrow_mut().node)
+    }
+}
+
+impl Talker {
+    fn handle_datagram(&mut self) {
+        // With the race over it may be hidden, and its alarm then comes too seldom for the stragglers.
+        if self.wake.is_some_and(|wake| wake.on_datagram || wake.at <= now()) {
+            self.turn();
+        }
+    }
+
+    fn turn(&mut self) {
+        // A hidden tab gets no frames and few timers. Half running would be worse for the others than a clean pause.
+        let is_hidden = || window().document().is_some_and(|document| document.hidden());
+        if self.wake.is_none() || self.node.ending().is_none() && is_hidden() {
+            return;
+        }
+        self.mind_the_deadline();
+        let deadline = now() + DRAIN_BUDGET;
+        let mut is_behind = false;
+        while !is_behind && let Some(datagram) = self.links.receive() {
+            self.node.receive(now(), datagram.at, &datagram.bytes);
+            is_behind = now() >= deadline;
+        }
+        self.node.tick(now(), |to, datagram| self.links.send(to, datagram));
+        self.feeds.push(self.node.poll_feed());
+        self.wake =
+            self.node.wake().map(|wake| if is_behind { Wake { at: now(), ..wake } } else { wake });
+        self.wake.inspect(|wake| self.alarm.set(wake.at - now()));
+    }
+
+    fn mind_the_deadline(&mut self) {
+        let has_passed = |by: u64| js_sys::Date::now() / 1e3 > by as f64;
+        if self.node.roster().start_by().is_some_and(has_passed)
+            && self.node.status() == Status::Lobby
+        {
+            self.node.recall_start();
+        }
+    }
+}

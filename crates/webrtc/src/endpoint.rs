@@ -1,0 +1,106 @@
+//! One player's end of all its links.
+
+use std::io;
+
+use skidline_sync::{PublicKey, Roster, Seat, Seats, SecretKey};
+
+use crate::letter::Body;
+use crate::platform::Station;
+use crate::switchboard::Role;
+use crate::{Datagram, Mail, Meeting, now};
+
+/// Links to other keys, and letters to them through the introducer. Nothing here blocks.
+///
+/// A clone is the same endpoint. Its links close when the last is dropped.
+#[derive(Clone)]
+pub struct Endpoint(pub(crate) Station);
+
+impl Endpoint {
+    /// Begins to look for the introducer, and looks again whenever it is lost.
+    ///
+    /// It fails if the machine has no network, or the browser no WebRTC.
+    pub fn open(key: SecretKey, meeting: &Meeting) -> io::Result<Endpoint> {
+        Station::open(key, meeting).map(Endpoint)
+    }
+
+    /// This end's key.
+    pub fn key(&self) -> PublicKey {
+        self.0.peek(|board| board.key())
+    }
+
+    /// Whether the introducer is there. Without it no letter goes, and no new link is made.
+    pub fn is_introduced(&self) -> bool {
+        self.0.peek(|board| board.servers().is_some())
+    }
+
+    /// Sends a signed letter of up to 16 kB through the introducer, as for a lobby. It is lost if `to` is not there.
+    pub fn post(&self, to: PublicKey, bytes: Vec<u8>) {
+        self.0.act(|board| board.post(to, Body::Mail(bytes)));
+    }
+
+    /// The next thing that has come through the introducer.
+    pub fn mail(&self) -> Option<Mail> {
+        self.0.peek(|board| board.poll_mail())
+    }
+
+    /// Keeps a link to `key`, dialling as often as it takes. The other end must want it too, or admit strangers.
+    pub fn connect(&self, key: PublicKey) {
+        self.0.act(|board| board.connect(now(), key, Role::Wanted));
+    }
+
+    /// Closes the link to `key`, unless a race is using it.
+    pub fn disconnect(&self, key: &PublicKey) {
+        self.0.act(|board| board.disconnect(key, Role::Wanted));
+    }
+
+    /// Lets so many keys that nobody asked for have a link at a time. At first none may.
+    pub fn admit_strangers(&self, most: usize) {
+        self.0.peek(|board| board.admit_strangers(most));
+    }
+
+    /// Whether there is a link to `key`, on which it has lately been heard.
+    pub fn is_linked(&self, key: &PublicKey) -> bool {
+        self.0.peek(|board| board.is_linked(now(), key))
+    }
+
+    /// Sends up to [`MAX_DATAGRAM`](skidline_sync::MAX_DATAGRAM) bytes, once. With no link they are lost.
+    pub fn send(&self, to: &PublicKey, datagram: &[u8]) {
+        self.0.act(|board| board.send(now(), to, datagram));
+    }
+
+    /// The next datagram from a key that no race is using.
+    pub fn receive(&self) -> Option<Datagram> {
+        self.0.peek(|board| board.poll_datagram(false))
+    }
+}
+
+/// The links of one race, which are closed when it is dropped.
+pub(crate) struct Claim {
+    pub endpoint: Endpoint,
+    pub roster: Roster,
+}
+
+impl Claim {
+    pub fn new(endpoint: &Endpoint, roster: &Roster, seats: Seats) -> Claim {
+        for key in seats.iter().filter_map(|seat| roster.key(seat)) {
+            endpoint.0.act(|board| board.connect(now(), key, Role::Seat));
+        }
+        Claim { endpoint: endpoint.clone(), roster: roster.clone() }
+    }
+
+    pub fn send(&self, to: Seat, datagram: &[u8]) {
+        self.roster.key(to).inspect(|key| self.endpoint.send(key, datagram));
+    }
+
+    pub fn receive(&self) -> Option<Datagram> {
+        self.endpoint.0.peek(|board| board.poll_datagram(true))
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        for key in self.roster.seats().iter().filter_map(|seat| self.roster.key(seat)) {
+            self.endpoint.0.act(|board| board.disconnect(&key, Role::Seat));
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The server that passes letters between the peers of a room, and serves a page.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Path, State};
+use axum::http::header::{CACHE_CONTROL, HeaderValue};
+use axum::middleware::map_response;
+use axum::response::Response;
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use skidline_sync::PublicKey;
+use tokio::sync::mpsc;
+use tokio::time::{interval, sleep, timeout};
+use tower_http::services::ServeDir;
+
+use crate::letter::{Down, LONGEST_MESSAGE, Up, encode, hello_bytes, signed};
+use crate::{IceServer, random};
+
+/// How often a peer is pinged, and how long it has to say hello or take a message.
+const PATIENCE: Duration = Duration::from_secs(15);
+const MOST_VISITORS: usize = 10_000;
+const LONGEST_ROOM: usize = 100;
+/// Letters that a peer has yet to take. Any more are lost.
+const BACKLOG: usize = 128;
+/// A peer's letters are read at this pace, so that it can't fill another's backlog.
+const PACE: Duration = Duration::from_millis(1);
+
+/// Introduces peers to one another. It keeps nothing, and holds no key.
+///
+/// It speaks plain HTTP. To serve the internet, put it behind a proxy that adds TLS and passes WebSockets.
+#[derive(Clone, Debug, Default)]
+pub struct Introducer {
+    /// A folder to serve, such as a game's page. A file with a `.gz` beside it is sent compressed.
+    pub page: Option<PathBuf>,
+    /// The servers that every peer is told of. Anyone who can reach the introducer learns their passwords.
+    pub ice_servers: Vec<IceServer>,
+    /// Stop once nobody has been in any room for this long.
+    pub until_idle: Option<Duration>,
+}
+
+struct Hall {
+    ice_servers: Vec<IceServer>,
+    rooms: Mutex<HashMap<String, HashMap<PublicKey, mpsc::Sender<Bytes>>>>,
+}
+
+impl Introducer {
+    /// Serves on this thread, for ever or [until it is idle](Introducer::until_idle).
+    pub fn serve(self, listener: TcpListener) -> io::Result<()> {
+        let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
+        let mut routes = Router::new().route("/meet/{room}", get(upgrade)).with_state(hall.clone());
+        if let Some(folder) = self.page {
+            let files = ServeDir::new(folder).precompressed_gzip();
+            routes = routes.fallback_service(files).layer(map_response(revalidate));
+        }
+        listener.set_nonblocking(true)?;
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let listener = tokio::net::TcpListener::from_std(listener)?;
+            let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+            tokio::select! {
+                served = axum::serve(listener, routes).into_future() => served,
+                () = hall.idle(self.until_idle.unwrap_or(Duration::MAX)) => Ok(()),
+            }
+        })
+    }
+}
+
+/// Or a browser might mix one build's script with another's wasm.
+async fn revalidate(mut response: Response) -> Response {
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+    response
+}
+
+async fn upgrade(
+    State(hall): State<Arc<Hall>>,
+    Path(room): Path<String>,
+    request: WebSocketUpgrade,
+) -> Response {
+    let request = request.max_message_size(LONGEST_MESSAGE).max_frame_size(LONGEST_MESSAGE);
+    request.read_buffer_size(4096).on_upgrade(async move |mut socket| {
+        let Ok(Some(key)) = timeout(PATIENCE, hall.greet(&mut socket, &room)).await else { return };
+        let (pigeonhole, letters) = mpsc::channel(BACKLOG);
+        // The newest socket of a key gets its letters: the player may have reloaded.
+        hall.rooms().entry(room.clone()).or_default().insert(key, pigeonhole);
+        hall.attend(socket, &room, key, letters).await;
+        hall.see_out(&room, key);
+    })
+}
+
+impl Hall {
+    async fn greet(&self, socket: &mut WebSocket, room: &str) -> Option<PublicKey> {
+        let visitors: usize = self.rooms().values().map(HashMap::len).sum();
+        if visitors >= MOST_VISITORS || room.len() > LONGEST_ROOM {
+            return None;
+        }
+        let nonce = random();
+        let challenge = Down::Challenge { nonce, ice_servers: self.ice_servers.clone() };
+        socket.send(Message::binary(encode(&challenge))).await.ok()?;
+        let hello = postcard::from_bytes(&socket.recv().await?.ok()?.into_data()).ok()?;
+        let Up::Hello { key, signature } = hello else { return None };
+        signed(&key, &hello_bytes(room, &nonce), &signature).then_some(key)
+    }
+
+    async fn attend(
+        &self,
+        mut socket: WebSocket,
+        room: &str,
+        key: PublicKey,
+        mut letters: mpsc::Receiver<Bytes>,
+    ) -> Option<()> {
+        let (mut pings, mut heard, mut is_newest) = (interval(PATIENCE), Instant::now(), true);
+        while heard.elapsed() < 3 * PATIENCE {
+            let message = tokio::select! {
+                letter = letters.recv(), if is_newest => {
+                    // One that was hung up on would dial again, and take the place back.
+                    is_newest = letter.is_some();
+                    letter.map(Message::Binary)
+                }
+                _ = pings.tick() => Some(Message::Ping(Bytes::new())),
+                message = socket.recv() => {
+                    heard = Instant::now();
+                    self.forward(room, key, &message?.ok()?.into_data());
+                    sleep(PACE).await;
+                    None
+                }
+            };
+            if let Some(message) = message {
+                timeout(PATIENCE, socket.send(message)).await.ok()?.ok()?;
+            }
+        }
+        None
+    }
+
+    fn forward(&self, room: &str, from: PublicKey, message: &[u8]) {
+        if let Ok(Up::Letter(letter)) = postcard::from_bytes(message)
+            && letter.from == from
+            && let Some(pigeonhole) = self.rooms().get(room).and_then(|it| it.get(&letter.to))
+        {
+            let _lost = pigeonhole.try_send(encode(&Down::Letter(letter)).into());
+        }
+    }
+
+    fn see_out(&self, name: &str, key: PublicKey) {
+        let mut rooms = self.rooms();
+        let Some(room) = rooms.get_mut(name) else { return };
+        if room.get(&key).is_some_and(mpsc::Sender::is_closed) {
+            room.remove(&key);
+            let gone = Bytes::from(encode(&Down::Gone(key)));
+            room.values().for_each(|pigeonhole| drop(pigeonhole.try_send(gone.clone())));
+        }
+        if room.is_empty() {
+            rooms.remove(name);
+        }
+    }
+
+    async fn idle(&self, long: Duration) {
+        let mut since = Instant::now();
+        while since.elapsed() < long {
+            sleep(Duration::from_secs(1)).await;
+            if !self.rooms().is_empty() {
+                since = Instant::now();
+            }
+        }
+    }
+
+    fn rooms(&self) -> MutexGuard<'_, HashMap<String, HashMap<PublicKey, mpsc::Sender<Bytes>>>> {
+        self.rooms.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

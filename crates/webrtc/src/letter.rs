@@ -1,0 +1,90 @@
+//! All that passes between a peer and the introducer.
+//!
+//! An offer names the fingerprint of its sender's DTLS certificate, and a letter is signed by its
+//! sender's key. So a link is with that key, whatever the introducer does.
+
+use ed25519_zebra::VerificationKey;
+use serde::{Deserialize, Serialize};
+use skidline_sync::{Bytes, PublicKey, SecretKey, Signature};
+
+use crate::IceServer;
+
+/// The longest message, either way.
+pub const LONGEST_MESSAGE: usize = 32 * 1024;
+
+pub type Nonce = Bytes<16>;
+
+/// From the introducer.
+#[derive(Serialize, Deserialize)]
+pub enum Down {
+    Challenge { nonce: Nonce, ice_servers: Vec<IceServer> },
+    Letter(Letter),
+    Gone(PublicKey),
+}
+
+/// To the introducer.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    /// Proves the key, so that nobody else in the room can take its letters.
+    Hello {
+        key: PublicKey,
+        signature: Signature,
+    },
+    Letter(Letter),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Letter {
+    pub from: PublicKey,
+    pub to: PublicKey,
+    body: Body,
+    signature: Signature,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Body {
+    Offer(Description),
+    Answer(Description),
+    /// The game's own.
+    Mail(Vec<u8>),
+}
+
+/// One end of a connection, with all the candidates that it has so far. It may be repeated.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Description {
+    /// Drawn by whoever made the offer.
+    pub attempt: Bytes<8>,
+    pub sdp: String,
+}
+
+impl Letter {
+    pub fn sign(key: &SecretKey, room: &str, to: PublicKey, body: Body) -> Letter {
+        let signature = key.sign(&letter_bytes(room, &to, &body));
+        Letter { from: key.public(), to, body, signature }
+    }
+
+    /// What it says, if its sender wrote that to `me` in this room.
+    pub fn open(self, room: &str, me: &PublicKey) -> Option<Body> {
+        signed(&self.from, &letter_bytes(room, me, &self.body), &self.signature)
+            .then_some(self.body)
+    }
+}
+
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("plain values, written to memory")
+}
+
+pub fn signed(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+    VerificationKey::try_from(key.0).is_ok_and(|key| key.verify(&signature, message).is_ok())
+}
+
+// The same key signs a race's messages and its result. Those begin with `skidline/` and a digit, or with `{`.
+
+pub fn hello_bytes(room: &str, nonce: &Nonce) -> Vec<u8> {
+    encode(&(b"skidline/hello/1", room, nonce))
+}
+
+fn letter_bytes(room: &str, to: &PublicKey, body: &Body) -> Vec<u8> {
+    encode(&(b"skidline/letter/1", room, to, body))
+}

@@ -1,0 +1,36 @@
+#![doc = include_str!("../README.md")]
+#![deny(missing_docs)]
+
+#[cfg(target_arch = "wasm32")]
+mod browser;
+mod endpoint;
+#[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
+mod introducer;
+mod letter;
+mod meeting;
+#[cfg(not(target_arch = "wasm32"))]
+mod native;
+mod switchboard;
+
+#[cfg(target_arch = "wasm32")]
+use browser as platform;
+#[cfg(not(target_arch = "wasm32"))]
+use native as platform;
+
+#[cfg(target_arch = "wasm32")]
+pub use browser::{Player, StartError};
+pub use endpoint::Endpoint;
+#[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
+pub use introducer::Introducer;
+pub use meeting::{BadIceServer, IceServer, Meeting};
+#[cfg(not(target_arch = "wasm32"))]
+pub use native::Mesh;
+pub use platform::now;
+pub use switchboard::{Datagram, Mail};
+
+/// Bytes from the system's secure source, or the browser's: for a key's seed, or a life.
+pub fn random<const N: usize>() -> skidline_sync::Bytes<N> {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the system has no source of randomness");
+    skidline_sync::Bytes(bytes)
+}

@@ -1,0 +1,200 @@
+//! An endpoint outside a browser: `str0m`, on a thread that reads the sockets and talks to the introducer.
+
+mod connection;
+mod mesh;
+mod sockets;
+
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use futures_util::{SinkExt, StreamExt};
+use skidline_sync::SecretKey;
+use tokio::net::{UdpSocket, lookup_host};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::connect_async_with_config;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use crate::Meeting;
+use crate::letter::LONGEST_MESSAGE;
+use crate::switchboard::Switchboard;
+use connection::Str0m;
+pub use mesh::Mesh;
+pub use skidline_net::now;
+use sockets::Sockets;
+
+/// The longest sleep. A timer that another thread has set in between is late by at most this.
+const NAP: Duration = Duration::from_millis(25);
+const REDIAL: Duration = Duration::from_millis(500);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The introducer pings three times in this.
+const INTRODUCERS_SILENCE: Duration = Duration::from_secs(45);
+
+type Board = Switchboard<Str0m>;
+
+#[derive(Clone)]
+pub struct Station {
+    shared: Arc<Shared>,
+    /// The thread ends when this is dropped.
+    _alive: Arc<oneshot::Sender<()>>,
+}
+
+struct Shared {
+    board: Mutex<Board>,
+    arrived: Condvar,
+    /// Also told when a seat's datagram has come.
+    bell: Mutex<Option<Box<dyn Fn() + Send>>>,
+    posted: Notify,
+    outbox: Mutex<Vec<Vec<u8>>>,
+}
+
+impl Station {
+    pub fn open(key: SecretKey, meeting: &Meeting) -> io::Result<Station> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let sockets = Sockets::bind(meeting.bind)?;
+        let readers = sockets.readers()?;
+        let shared = Arc::new(Shared {
+            board: Mutex::new(Switchboard::new(sockets, key, meeting)),
+            arrived: Condvar::new(),
+            bell: Mutex::default(),
+            posted: Notify::new(),
+            outbox: Mutex::default(),
+        });
+        for reader in readers {
+            runtime.spawn(read(shared.clone(), reader));
+        }
+        runtime.spawn(keep_time(shared.clone()));
+        runtime.spawn(stay_introduced(shared.clone(), meeting.socket_url()));
+        let (alive, dropped) = oneshot::channel();
+        std::thread::Builder::new()
+            .name("webrtc".into())
+            .spawn(move || runtime.block_on(dropped))?;
+        Ok(Station { shared, _alive: Arc::new(alive) })
+    }
+
+    /// For what sends nothing.
+    pub fn peek<T>(&self, look: impl FnOnce(&mut Board) -> T) -> T {
+        look(&mut lock(&self.shared.board))
+    }
+
+    pub fn act(&self, change: impl FnOnce(&mut Board)) {
+        self.shared.act(change);
+    }
+
+    fn wait_for_seat(&self, at_most: Duration) {
+        let board = lock(&self.shared.board);
+        drop(self.shared.arrived.wait_timeout_while(board, at_most, |it| !it.has_datagram(true)));
+    }
+}
+
+impl Shared {
+    /// Makes a change, and sends whatever comes of it.
+    fn act(&self, change: impl FnOnce(&mut Board)) {
+        let mut board = lock(&self.board);
+        change(&mut board);
+        let (sockets, connections) = board.connections();
+        connections.flat_map(Str0m::poll_transmits).for_each(|it| sockets.send(&it));
+        let letters = board.poll_outbox();
+        if !letters.is_empty() {
+            lock(&self.outbox).extend(letters);
+            self.posted.notify_one();
+        }
+    }
+}
+
+async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
+    let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
+    let mut buffer = [0; 2048];
+    loop {
+        // Windows reports here that an earlier datagram found no port.
+        let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
+        let mut is_for_the_race = false;
+        shared.act(|board| {
+            let (sockets, mut connections) = board.connections();
+            sockets.unwrap(source, local, &buffer[..length], |source, destination, bytes| {
+                connections.any(|it| it.handle_datagram(source, destination, bytes));
+            });
+            drop(connections);
+            board.tick(now());
+            is_for_the_race = board.has_datagram(true);
+        });
+        if is_for_the_race {
+            shared.arrived.notify_one();
+            lock(&shared.bell).iter().for_each(|ring| ring());
+        }
+    }
+}
+
+async fn keep_time(shared: Arc<Shared>) {
+    loop {
+        let mut wake = Instant::now() + NAP;
+        shared.act(|board| {
+            let (sockets, connections) = board.connections();
+            sockets.tick();
+            wake = connections.map(|it| it.tick(sockets.candidates())).fold(wake, Instant::min);
+            board.tick(now());
+        });
+        tokio::time::sleep_until(wake.into()).await;
+    }
+}
+
+async fn stay_introduced(shared: Arc<Shared>, url: String) {
+    // Deprecated only for lacking post-quantum ciphers. Nothing secret passes here.
+    #[allow(deprecated)]
+    let _unless_the_game_chose = rustls::crypto::ring::default_provider().install_default();
+    loop {
+        if let Err(error) = converse(&shared, &url).await {
+            tracing::debug!(target: "skidline", %error, "the introducer is not there");
+        }
+        shared.act(Board::handle_introducer_lost);
+        lock(&shared.outbox).clear();
+        sleep(REDIAL).await;
+    }
+}
+
+async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::error::Error>> {
+    let longest = Some(LONGEST_MESSAGE);
+    let config = WebSocketConfig::default().max_message_size(longest).max_frame_size(longest);
+    let dial = connect_async_with_config(url, Some(config), true);
+    let (mut socket, _) = timeout(DIAL_TIMEOUT, dial).await??;
+    let (mut heard, mut is_first) = (Instant::now(), true);
+    loop {
+        tokio::select! {
+            message = socket.next() => {
+                heard = Instant::now();
+                let Message::Binary(message) = message.ok_or("it hung up")?? else { continue };
+                shared.act(|board| {
+                    board.handle_message(now(), &message);
+                    board.tick(now());
+                });
+                if std::mem::take(&mut is_first) {
+                    tokio::spawn(find_servers(shared.clone()));
+                }
+            }
+            () = shared.posted.notified() => {
+                let letters = std::mem::take(&mut *lock(&shared.outbox));
+                for letter in letters {
+                    timeout(DIAL_TIMEOUT, socket.send(Message::binary(letter))).await??;
+                }
+            }
+            () = sleep(INTRODUCERS_SILENCE.saturating_sub(heard.elapsed())) => Err("it is silent")?,
+        }
+    }
+}
+
+async fn find_servers(shared: Arc<Shared>) {
+    let servers = lock(&shared.board).servers().unwrap_or_default().to_vec();
+    for server in servers {
+        let Some(host) = sockets::host_of(&server) else { continue };
+        match lookup_host(host).await.map(|mut found| found.find(|it| it.is_ipv4())) {
+            Ok(Some(address)) => shared.act(|board| board.context.add_server(address, &server)),
+            _ => tracing::warn!(target: "skidline", "{} has no IPv4 address", server.url),
+        }
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

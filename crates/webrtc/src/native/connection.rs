@@ -1,0 +1,160 @@
+//! One `str0m` peer connection, with its one data channel.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use skidline_sync::Time;
+use str0m::change::{SdpAnswer, SdpOffer, SdpPendingOffer};
+use str0m::channel::{ChannelConfig, ChannelId, Reliability};
+use str0m::net::{Protocol, Receive, Transmit};
+use str0m::{Candidate, Event, Input, Output, Rtc, RtcError};
+
+use super::now;
+use super::sockets::Sockets;
+use crate::IceServer;
+use crate::switchboard::Connection;
+
+/// Bytes that are unsent or unacknowledged. A datagram that had to wait behind more would be of no use.
+const MOST_BUFFERED: usize = 24 * 1024;
+/// ICE goes on checking a silent path for this long, which outlasts any cut that a seat can come back from.
+const ICE_CHECKS: (Duration, usize) = (Duration::from_secs(1), 40);
+
+pub struct Str0m {
+    rtc: Rtc,
+    sdp: String,
+    pending: Option<SdpPendingOffer>,
+    channel: Option<ChannelId>,
+    /// How many of the sockets' candidates it has.
+    candidates: usize,
+    wake: Instant,
+    transmits: Vec<Transmit>,
+    messages: VecDeque<(Time, Option<Vec<u8>>)>,
+}
+
+impl Connection for Str0m {
+    type Context = Sockets;
+
+    fn new(sockets: &Sockets, _: &[IceServer], offer: Option<&str>) -> Option<Str0m> {
+        let mut config = Rtc::builder().clear_codecs();
+        config.set_max_stun_rto(ICE_CHECKS.0);
+        config.set_max_stun_retransmits(ICE_CHECKS.1);
+        let mut rtc = config.set_sctp_max_buffered_amount(MOST_BUFFERED).build(Instant::now());
+        // Both ends make it, so that it needs no handshake of its own.
+        let channel = ChannelConfig {
+            label: "skidline".into(),
+            ordered: false,
+            reliability: Reliability::MaxRetransmits { retransmits: 0 },
+            negotiated: Some(0),
+            protocol: String::new(),
+        };
+        let (sdp, pending) = match offer {
+            Some(offer) => {
+                let answer = rtc.sdp_api().accept_offer(SdpOffer::from_sdp_string(offer).ok()?);
+                rtc.direct_api().create_data_channel(channel);
+                (answer.ok()?.to_sdp_string(), None)
+            }
+            None => {
+                let mut change = rtc.sdp_api();
+                change.add_channel_with_config(channel);
+                change.apply().map(|(offer, pending)| (offer.to_sdp_string(), Some(pending)))?
+            }
+        };
+        let (wake, (transmits, messages)) = (Instant::now(), Default::default());
+        let mut connection =
+            Str0m { rtc, sdp, pending, channel: None, candidates: 0, wake, transmits, messages };
+        connection.tick(sockets.candidates());
+        Some(connection)
+    }
+
+    fn handle_answer(&mut self, sdp: &str) {
+        if let (Some(pending), Ok(answer)) = (self.pending.take(), SdpAnswer::from_sdp_string(sdp))
+        {
+            self.change(|rtc| rtc.sdp_api().accept_answer(pending, answer));
+        }
+    }
+
+    /// A browser hides its local address behind an mDNS name, which doesn't parse. Its first check reveals it.
+    fn handle_candidate(&mut self, candidate: &str) {
+        if let Ok(candidate) = Candidate::from_sdp_string(candidate) {
+            self.rtc.add_remote_candidate(candidate);
+            self.change(|rtc| rtc.handle_input(Input::Timeout(Instant::now())));
+        }
+    }
+
+    fn sdp(&self) -> Option<String> {
+        Some(self.sdp.clone())
+    }
+
+    fn is_open(&self) -> bool {
+        self.channel.is_some() && self.rtc.is_alive()
+    }
+
+    fn send(&mut self, datagram: Option<&[u8]>) {
+        let Some(id) = self.channel else { return };
+        let (is_binary, bytes) = (datagram.is_some(), datagram.unwrap_or(b"."));
+        self.change(|rtc| {
+            // SCTP times a round trip from the last time that it was given.
+            rtc.handle_input(Input::Timeout(Instant::now()))?;
+            rtc.channel(id).map_or(Ok(()), |mut it| it.write(is_binary, bytes).map(drop))
+        });
+    }
+
+    fn poll_message(&mut self) -> Option<(Time, Option<Vec<u8>>)> {
+        self.messages.pop_front()
+    }
+}
+
+impl Str0m {
+    /// Says whether the datagram was for this connection.
+    pub fn handle_datagram(&mut self, source: SocketAddr, to: SocketAddr, bytes: &[u8]) -> bool {
+        let Ok(received) = Receive::new(Protocol::Udp, source, to, bytes) else { return false };
+        let input = Input::Receive(Instant::now(), received);
+        let is_its = self.rtc.accepts(&input);
+        if is_its {
+            self.change(|rtc| rtc.handle_input(input));
+        }
+        is_its
+    }
+
+    /// Takes any of `candidates` that are new, and does what is due. Gives when to call again.
+    pub fn tick(&mut self, candidates: &[Candidate]) -> Instant {
+        let known = std::mem::replace(&mut self.candidates, candidates.len());
+        for candidate in &candidates[known..] {
+            if let Some(added) = self.rtc.add_local_candidate(candidate.clone()) {
+                self.sdp += &format!("a={}\r\n", added.to_sdp_string());
+            }
+        }
+        if known < candidates.len() || self.wake <= Instant::now() {
+            self.change(|rtc| rtc.handle_input(Input::Timeout(Instant::now())));
+        }
+        self.wake
+    }
+
+    pub fn poll_transmits(&mut self) -> Vec<Transmit> {
+        std::mem::take(&mut self.transmits)
+    }
+
+    /// `str0m` must be drained after every change. A change that it refuses, such as a spoofed datagram, ends nothing.
+    fn change(&mut self, change: impl FnOnce(&mut Rtc) -> Result<(), RtcError>) {
+        if let Err(error) = change(&mut self.rtc) {
+            tracing::debug!(target: "skidline", %error, "a WebRTC connection refused something");
+        }
+        loop {
+            match self.rtc.poll_output() {
+                Ok(Output::Timeout(wake)) => return self.wake = wake,
+                Ok(Output::Transmit(transmit)) => self.transmits.push(transmit),
+                Ok(Output::Event(Event::ChannelOpen(id, _))) => _ = self.channel.get_or_insert(id),
+                Ok(Output::Event(Event::ChannelClose(_))) => self.channel = None,
+                Ok(Output::Event(Event::ChannelData(message))) if self.channel.is_some() => {
+                    self.messages.push_back((now(), message.binary.then_some(message.data)));
+                }
+                Ok(Output::Event(_)) => {}
+                Err(error) => {
+                    tracing::debug!(target: "skidline", %error, "a WebRTC connection failed");
+                    self.rtc.disconnect();
+                }
+            }
+        }
+    }
+}

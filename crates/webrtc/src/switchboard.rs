@@ -1,0 +1,357 @@
+//! Who is linked with whom, and the letters that link them. It is the same on both targets, and has no I/O.
+//!
+//! Either end may dial. If both do at once, the lower key's offer wins. A new connection replaces a
+//! peer's link only once it is open, so no letter, old or new, can cut a link that works.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use skidline_sync::{Bytes, MAX_DATAGRAM, PublicKey, SecretKey, Time};
+
+use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
+use crate::{IceServer, Meeting, random};
+
+/// How often an offer or an answer is repeated.
+const REPEAT: Duration = Duration::from_secs(1);
+/// How long a connection may take to open once both ends know of it.
+const OPENING: Duration = Duration::from_secs(5);
+/// A link with nothing to carry says so this often, so that silence means a dead path or a dead peer.
+const KEEP_ALIVE: Duration = Duration::from_millis(400);
+/// After this much silence a link is dialled anew, and kept meanwhile.
+const SILENCE: Duration = Duration::from_secs(2);
+/// After this much, a stranger's place is free again.
+const STRANGERS_SILENCE: Duration = Duration::from_secs(10);
+/// Datagrams for each peer apart, so that a flood loses only its own. Also letters, of all peers together.
+const MOST_WAITING: usize = 256;
+const MOST_CANDIDATES: usize = 32;
+
+/// A datagram as it came in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Datagram {
+    /// The key at the other end of the link, which is proved.
+    pub from: PublicKey,
+    /// Its content.
+    pub bytes: Vec<u8>,
+    /// When it came, by [`now`](crate::now).
+    pub at: Time,
+}
+
+/// What has come through the introducer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Mail {
+    /// This key signed these bytes, for this reader and room. The introducer may have read, held or repeated them.
+    Letter(PublicKey, Vec<u8>),
+    /// The introducer says that this key has left the room. Nothing proves it.
+    Gone(PublicKey),
+}
+
+/// One peer connection with one data channel: `str0m`'s, or the browser's.
+pub trait Connection: Sized {
+    /// What all the connections of an endpoint are made from.
+    type Context;
+
+    /// Makes an offer, or else the answer to this one.
+    fn new(context: &Self::Context, servers: &[IceServer], offer: Option<&str>) -> Option<Self>;
+    fn handle_answer(&mut self, sdp: &str);
+    fn handle_candidate(&mut self, candidate: &str);
+    /// This end's description, with its candidates so far, once it has one.
+    fn sdp(&self) -> Option<String>;
+    fn is_open(&self) -> bool;
+    /// Sends a datagram, or with `None` a keep-alive.
+    fn send(&mut self, datagram: Option<&[u8]>);
+    fn poll_message(&mut self) -> Option<(Time, Option<Vec<u8>>)>;
+}
+
+pub struct Switchboard<C: Connection> {
+    pub context: C::Context,
+    key: SecretKey,
+    room: String,
+    own_servers: Vec<IceServer>,
+    /// Those and the introducer's, while it is there.
+    servers: Option<Vec<IceServer>>,
+    peers: BTreeMap<PublicKey, Peer<C>>,
+    most_strangers: usize,
+    /// The key that [`poll_datagram`](Self::poll_datagram) last took from, for each kind of reader.
+    turns: [Option<PublicKey>; 2],
+    outbox: Vec<Vec<u8>>,
+    mail: VecDeque<Mail>,
+}
+
+/// Why a key has a link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// It dialled, and there was room.
+    Stranger,
+    /// The game asked for it.
+    Wanted,
+    /// It is in the race, which takes its datagrams.
+    Seat,
+}
+
+struct Peer<C> {
+    role: Role,
+    link: Option<(Bytes<8>, C)>,
+    attempt: Option<Attempt<C>>,
+    inbox: VecDeque<(Time, Vec<u8>)>,
+    heard: Time,
+    sent: Time,
+}
+
+struct Attempt<C> {
+    id: Bytes<8>,
+    connection: C,
+    is_offer: bool,
+    /// When both ends' descriptions were known here.
+    agreed: Option<Time>,
+    /// The other end's.
+    candidates: BTreeSet<String>,
+    /// What was last said of this end, and when.
+    told: Option<(String, Time)>,
+}
+
+impl<C: Connection> Switchboard<C> {
+    pub fn new(context: C::Context, key: SecretKey, meeting: &Meeting) -> Self {
+        Switchboard {
+            context,
+            key,
+            room: meeting.room.clone(),
+            own_servers: meeting.ice_servers.clone(),
+            servers: None,
+            peers: BTreeMap::new(),
+            most_strangers: 0,
+            turns: [None; 2],
+            outbox: Vec::new(),
+            mail: VecDeque::new(),
+        }
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    /// The STUN and TURN servers, while the introducer is there.
+    pub fn servers(&self) -> Option<&[IceServer]> {
+        self.servers.as_deref()
+    }
+
+    pub fn connect(&mut self, now: Time, key: PublicKey, role: Role) {
+        if key != self.key() {
+            let peer = self.peers.entry(key).or_insert_with(|| Peer::new(now, role));
+            peer.role = peer.role.max(role);
+        }
+    }
+
+    /// Closes the link, unless it is there for a weightier reason than `role`.
+    pub fn disconnect(&mut self, key: &PublicKey, role: Role) {
+        self.peers.retain(|its, peer| its != key || peer.role > role);
+    }
+
+    pub fn admit_strangers(&mut self, most: usize) {
+        self.most_strangers = most;
+    }
+
+    pub fn is_linked(&self, now: Time, key: &PublicKey) -> bool {
+        self.peers.get(key).is_some_and(|peer| peer.is_linked(now))
+    }
+
+    pub fn send(&mut self, now: Time, to: &PublicKey, datagram: &[u8]) {
+        if let Some(peer) = self.peers.get_mut(to) {
+            peer.send(now, Some(datagram));
+        }
+    }
+
+    pub fn post(&mut self, to: PublicKey, body: Body) {
+        if self.servers.is_some() && self.outbox.len() < MOST_WAITING {
+            self.outbox.push(encode(&Up::Letter(Letter::sign(&self.key, &self.room, to, body))));
+        }
+    }
+
+    /// Takes a message of the introducer's.
+    pub fn handle_message(&mut self, now: Time, message: &[u8]) {
+        match postcard::from_bytes(message) {
+            Ok(Down::Challenge { nonce, ice_servers }) => {
+                let signature = self.key.sign(&hello_bytes(&self.room, &nonce));
+                self.outbox = vec![encode(&Up::Hello { key: self.key(), signature })];
+                self.servers = Some([&self.own_servers[..], &ice_servers].concat());
+            }
+            Ok(Down::Letter(letter)) => match (letter.from, letter.open(&self.room, &self.key())) {
+                (from, Some(Body::Offer(offer))) => self.handle_offer(now, from, offer),
+                (from, Some(Body::Answer(answer))) => self.handle_answer(now, from, answer),
+                (from, Some(Body::Mail(bytes))) => self.deliver(Mail::Letter(from, bytes)),
+                (from, None) => tracing::debug!(target: "skidline", %from, "a letter is forged"),
+            },
+            Ok(Down::Gone(key)) => self.deliver(Mail::Gone(key)),
+            Err(_) => tracing::debug!(target: "skidline", "the introducer talks nonsense"),
+        }
+    }
+
+    pub fn handle_introducer_lost(&mut self) {
+        self.servers = None;
+    }
+
+    /// Takes in what the connections have for it, and dials or gives up where that is due.
+    pub fn tick(&mut self, now: Time) {
+        let mut letters = Vec::new();
+        for (&key, peer) in &mut self.peers {
+            peer.tick(now);
+            let Some(servers) = &self.servers else { continue };
+            if peer.role > Role::Stranger && peer.attempt.is_none() && !peer.is_linked(now) {
+                let connection = C::new(&self.context, servers, None);
+                peer.attempt = connection.map(|it| Attempt::new(random(), it, None));
+            }
+            letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
+        }
+        letters.into_iter().for_each(|(to, body)| self.post(to, body));
+        self.peers.retain(|_, it| it.role > Role::Stranger || now - it.heard < STRANGERS_SILENCE);
+    }
+
+    /// The next datagram of a seat, or else of anyone else. The peers take turns.
+    pub fn poll_datagram(&mut self, of_seat: bool) -> Option<Datagram> {
+        let turn = &mut self.turns[usize::from(of_seat)];
+        let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.has_datagram(of_seat));
+        let (&from, peer) = waiting.min_by_key(|(key, _)| Some(**key) <= *turn)?;
+        *turn = Some(from);
+        peer.inbox.pop_front().map(|(at, bytes)| Datagram { from, bytes, at })
+    }
+
+    pub fn has_datagram(&self, of_seat: bool) -> bool {
+        self.peers.values().any(|peer| peer.has_datagram(of_seat))
+    }
+
+    pub fn poll_mail(&mut self) -> Option<Mail> {
+        self.mail.pop_front()
+    }
+
+    /// The messages for the introducer.
+    pub fn poll_outbox(&mut self) -> Vec<Vec<u8>> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn connections(&mut self) -> (&mut C::Context, impl Iterator<Item = &mut C>) {
+        let connections = self.peers.values_mut().flat_map(|Peer { link, attempt, .. }| {
+            let link = link.iter_mut().map(|(_, connection)| connection);
+            link.chain(attempt.iter_mut().map(|it| &mut it.connection))
+        });
+        (&mut self.context, connections)
+    }
+
+    fn deliver(&mut self, mail: Mail) {
+        if self.mail.len() == MOST_WAITING {
+            self.mail.pop_front();
+        }
+        self.mail.push_back(mail);
+    }
+
+    fn handle_offer(&mut self, now: Time, from: PublicKey, offer: Description) {
+        let strangers = self.peers.values().filter(|peer| peer.role == Role::Stranger);
+        if strangers.count() < self.most_strangers {
+            self.connect(now, from, Role::Stranger);
+        }
+        let is_lower = self.key() < from;
+        let (Some(peer), Some(servers)) = (self.peers.get_mut(&from), &self.servers) else {
+            return;
+        };
+        match &mut peer.attempt {
+            _ if peer.link.as_ref().is_some_and(|(id, _)| *id == offer.attempt) => return,
+            Some(known) if known.id == offer.attempt => {}
+            // It is in the room now, which it may not have been when this offer was last sent.
+            Some(own) if own.agreed.is_none() && is_lower => return own.told = None,
+            other => {
+                let connection =
+                    C::new(&self.context, servers, Some(&without_candidates(&offer.sdp)));
+                *other = connection.map(|it| Attempt::new(offer.attempt, it, Some(now)));
+            }
+        }
+        peer.attempt.iter_mut().for_each(|attempt| attempt.take_candidates(&offer.sdp));
+    }
+
+    fn handle_answer(&mut self, now: Time, from: PublicKey, answer: Description) {
+        let attempt = self.peers.get_mut(&from).and_then(|peer| peer.attempt.as_mut());
+        let Some(attempt) = attempt.filter(|it| it.is_offer && it.id == answer.attempt) else {
+            return;
+        };
+        if attempt.agreed.is_none() {
+            attempt.agreed = Some(now);
+            attempt.connection.handle_answer(&without_candidates(&answer.sdp));
+        }
+        attempt.take_candidates(&answer.sdp);
+    }
+}
+
+impl<C: Connection> Peer<C> {
+    fn new(now: Time, role: Role) -> Self {
+        Peer { role, link: None, attempt: None, inbox: VecDeque::new(), heard: now, sent: now }
+    }
+
+    fn is_linked(&self, now: Time) -> bool {
+        self.link.is_some() && now - self.heard < SILENCE
+    }
+
+    fn has_datagram(&self, of_seat: bool) -> bool {
+        (self.role == Role::Seat) == of_seat && !self.inbox.is_empty()
+    }
+
+    fn send(&mut self, now: Time, datagram: Option<&[u8]>) {
+        if let Some((_, connection)) = &mut self.link {
+            connection.send(datagram);
+            self.sent = now;
+        }
+    }
+
+    fn tick(&mut self, now: Time) {
+        if let Some(opened) = self.attempt.take_if(|it| it.connection.is_open()) {
+            (self.link, self.heard) = (Some((opened.id, opened.connection)), now);
+        }
+        self.attempt.take_if(|it| it.agreed.is_some_and(|since| now - since > OPENING));
+        while let Some((at, message)) = self.link.as_mut().and_then(|(_, it)| it.poll_message()) {
+            self.heard = at;
+            self.inbox.extend(message.filter(|it| it.len() <= MAX_DATAGRAM).map(|it| (at, it)));
+            if self.inbox.len() > MOST_WAITING {
+                self.inbox.pop_front();
+            }
+        }
+        self.link.take_if(|(_, connection)| !connection.is_open());
+        if now - self.sent >= KEEP_ALIVE {
+            self.send(now, None);
+        }
+    }
+}
+
+impl<C: Connection> Attempt<C> {
+    fn new(id: Bytes<8>, connection: C, agreed: Option<Time>) -> Self {
+        let (is_offer, candidates) = (agreed.is_none(), BTreeSet::new());
+        Attempt { id, connection, is_offer, agreed, candidates, told: None }
+    }
+
+    fn take_candidates(&mut self, sdp: &str) {
+        for line in sdp.lines().filter(|line| is_candidate(line)) {
+            if self.candidates.len() < MOST_CANDIDATES && self.candidates.insert(line.into()) {
+                self.connection.handle_candidate(&line["a=".len()..]);
+            }
+        }
+    }
+
+    fn poll_letter(&mut self, now: Time) -> Option<Body> {
+        let sdp = self.connection.sdp()?;
+        if self.told.as_ref().is_some_and(|(told, at)| *told == sdp && now - *at < REPEAT) {
+            return None;
+        }
+        self.told = Some((sdp.clone(), now));
+        let description = Description { attempt: self.id, sdp };
+        Some(if self.is_offer { Body::Offer(description) } else { Body::Answer(description) })
+    }
+}
+
+fn is_candidate(line: &str) -> bool {
+    line.starts_with("a=candidate:")
+}
+
+/// Candidates are handed over one by one, so that one which can't be used spoils no other.
+fn without_candidates(sdp: &str) -> String {
+    let kept = sdp.lines().filter(|line| !is_candidate(line) && *line != "a=end-of-candidates");
+    kept.flat_map(|line| [line, "\r\n"]).collect()
+}
+
+#[cfg(test)]
+mod tests;

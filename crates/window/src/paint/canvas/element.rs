@@ -1,0 +1,91 @@
+//! Drawing on a browser's canvas, which is sharp at any size and needs no font to be downloaded.
+
+use std::cell::Cell;
+use std::f64::consts::TAU;
+
+use wasm_bindgen::JsCast;
+use web_sys::{CanvasGradient, CanvasRenderingContext2d, HtmlCanvasElement};
+
+use super::{Colour, Shape, Spot};
+use crate::paint::{HEIGHT, WIDTH};
+
+const FONTS: &str = "'DejaVu Sans Condensed','Roboto Condensed','Arial Narrow',sans-serif-condensed,Arial,sans-serif";
+/// A size here is the height of a line, and in CSS that of the letters alone.
+const LETTERS_TO_LINE: f32 = 0.8;
+
+pub struct Surface {
+    element: HtmlCanvasElement,
+    context: CanvasRenderingContext2d,
+    backdrop: Option<CanvasGradient>,
+    font_size: Cell<Option<u16>>,
+}
+
+impl Surface {
+    pub fn on(element: HtmlCanvasElement) -> Option<Surface> {
+        let context = element.get_context("2d").ok()??.dyn_into().ok()?;
+        Some(Surface { element, context, backdrop: None, font_size: Cell::new(None) })
+    }
+
+    /// It begins each picture. The page may have resized the canvas since the last, which resets its context.
+    pub fn backdrop(&mut self, colour: impl Fn(usize) -> Colour) {
+        let (context, (width, height)) = (&self.context, (WIDTH as f64, HEIGHT as f64));
+        let scale =
+            (f64::from(self.element.width()) / width, f64::from(self.element.height()) / height);
+        let _ = context.set_transform(scale.0, 0.0, 0.0, scale.1, 0.0, 0.0);
+        self.font_size.set(None);
+        context.set_fill_style_canvas_gradient(self.backdrop.get_or_insert_with(|| {
+            let gradient = context.create_linear_gradient(0.0, 0.0, 0.0, height);
+            for y in (0..=HEIGHT).step_by(HEIGHT / 48) {
+                let _ = gradient.add_color_stop(y as f32 / HEIGHT as f32, &css(colour(y)));
+            }
+            gradient
+        }));
+        context.fill_rect(0.0, 0.0, width, height);
+    }
+
+    pub fn fill(&mut self, shape: &Shape, colour: Colour, _anti_alias: bool) {
+        self.context.begin_path();
+        for (&(x, y), rest) in shape.outlines() {
+            self.context.move_to(x.into(), y.into());
+            rest.iter().for_each(|&(x, y)| self.context.line_to(x.into(), y.into()));
+        }
+        self.dipped(colour).fill();
+    }
+
+    pub fn circle(&mut self, (x, y): Spot, radius: f32, colour: Colour) {
+        self.context.begin_path();
+        let _ = self.context.arc(x.into(), y.into(), radius.into(), 0.0, TAU);
+        self.dipped(colour).fill();
+    }
+
+    pub fn rectangle(&mut self, (x, y): Spot, (width, height): Spot, colour: Colour) {
+        self.dipped(colour).fill_rect(x.into(), y.into(), width.into(), height.into());
+    }
+
+    pub fn width(&self, text: &str, size: u16) -> f32 {
+        self.set_font(size);
+        self.context.measure_text(text).map_or(0.0, |metrics| metrics.width() as f32)
+    }
+
+    pub fn ink(&mut self, (x, y): Spot, text: &str, size: u16, colour: Colour) {
+        self.set_font(size);
+        let _ = self.dipped(colour).fill_text(text, x.into(), y.into());
+    }
+
+    fn set_font(&self, size: u16) {
+        if self.font_size.replace(Some(size)) != Some(size) {
+            let pixels = (f32::from(size) * LETTERS_TO_LINE).round() as u16;
+            self.context.set_font(&format!("italic bold {pixels}px {FONTS}"));
+        }
+    }
+
+    fn dipped(&self, colour: Colour) -> &CanvasRenderingContext2d {
+        self.context.set_fill_style_str(&css(colour));
+        &self.context
+    }
+}
+
+fn css(colour: Colour) -> String {
+    let [r, g, b] = colour.rgb.map(|value| value as u8);
+    format!("#{:08x}", u32::from_be_bytes([r, g, b, (colour.alpha * 255.0) as u8]))
+}

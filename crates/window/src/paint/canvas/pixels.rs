@@ -1,0 +1,121 @@
+//! Drawing on the CPU, into a plain buffer.
+
+use std::collections::HashMap;
+
+use ab_glyph::{Font, FontRef, ScaleFont};
+use tiny_skia::{FillRule, IntSize, Paint, Path, PathBuilder, Pixmap, Rect, Transform};
+
+use super::{Colour, Shape, Spot};
+use crate::paint::{HEIGHT, WIDTH};
+
+/// An inked pixel of a glyph: right, down and coverage.
+type Dot = (i32, i32, f32);
+
+pub struct Surface {
+    pixmap: Pixmap,
+    pixels: Vec<u32>,
+    font: FontRef<'static>,
+    /// By letter and size.
+    glyphs: HashMap<(char, u16), Vec<Dot>>,
+}
+
+impl Surface {
+    pub fn new() -> Surface {
+        let size = IntSize::from_wh(WIDTH as u32, HEIGHT as u32);
+        let pixmap = size.and_then(|size| Pixmap::from_vec(vec![255; WIDTH * HEIGHT * 4], size));
+        let font = FontRef::try_from_slice(dejavu::sans_condensed::bold_oblique());
+        Surface {
+            pixmap: pixmap.expect("the size is a constant"),
+            pixels: Vec::new(),
+            font: font.expect("the font is built in"),
+            glyphs: HashMap::new(),
+        }
+    }
+
+    pub fn pixels(&mut self) -> &[u32] {
+        let (rgba, _) = self.pixmap.data().as_chunks();
+        self.pixels.clear();
+        self.pixels.extend(rgba.iter().map(|&pixel| u32::from_be_bytes(pixel) >> 8));
+        &self.pixels
+    }
+
+    pub fn backdrop(&mut self, colour: impl Fn(usize) -> Colour) {
+        for (y, row) in self.pixmap.data_mut().as_chunks_mut().0.chunks_mut(WIDTH).enumerate() {
+            let [r, g, b] = colour(y).rgb.map(|value| value as u8);
+            row.fill([r, g, b, 255]);
+        }
+    }
+
+    pub fn fill(&mut self, shape: &Shape, colour: Colour, anti_alias: bool) {
+        let mut path = PathBuilder::new();
+        for (&(x, y), rest) in shape.outlines() {
+            path.move_to(x, y);
+            rest.iter().for_each(|&(x, y)| path.line_to(x, y));
+            path.close();
+        }
+        self.fill_path(path.finish(), &Paint { anti_alias, ..paint(colour) });
+    }
+
+    pub fn circle(&mut self, (x, y): Spot, radius: f32, colour: Colour) {
+        self.fill_path(PathBuilder::from_circle(x, y, radius), &paint(colour));
+    }
+
+    fn fill_path(&mut self, path: Option<Path>, paint: &Paint) {
+        let Some(path) = path else { return };
+        self.pixmap.fill_path(&path, paint, FillRule::Winding, Transform::identity(), None);
+    }
+
+    pub fn rectangle(&mut self, (x, y): Spot, (width, height): Spot, colour: Colour) {
+        if let Some(rect) = Rect::from_xywh(x, y, width, height) {
+            let paint = Paint { anti_alias: false, ..paint(colour) };
+            self.pixmap.fill_rect(rect, &paint, Transform::identity(), None);
+        }
+    }
+
+    pub fn width(&self, text: &str, size: u16) -> f32 {
+        let font = self.font.as_scaled(f32::from(size));
+        text.chars().map(|letter| font.h_advance(font.glyph_id(letter))).sum()
+    }
+
+    pub fn ink(&mut self, (mut x, y): Spot, text: &str, size: u16, colour: Colour) {
+        let font = self.font.as_scaled(f32::from(size));
+        let data = self.pixmap.data_mut();
+        for letter in text.chars() {
+            let dots = self.glyphs.entry((letter, size)).or_insert_with(|| {
+                let mut dots = Vec::new();
+                if let Some(outline) = font.outline_glyph(font.scaled_glyph(letter)) {
+                    let corner = outline.px_bounds().min;
+                    let (left, top) = (corner.x as i32, corner.y as i32);
+                    outline.draw(|x, y, ink| {
+                        dots.push((left + x as i32, top + y as i32, ink.min(1.0)))
+                    });
+                }
+                dots.retain(|&(_, _, coverage)| coverage > 0.01);
+                dots
+            });
+            for &(right, down, coverage) in dots.iter() {
+                let (column, row) =
+                    ((x.round() as i32 + right) as usize, (y as i32 + down) as usize);
+                if column < WIDTH && row < HEIGHT {
+                    colour.blend_into(&mut data[(row * WIDTH + column) * 4..], coverage);
+                }
+            }
+            x += font.h_advance(font.glyph_id(letter));
+        }
+    }
+}
+
+fn paint(colour: Colour) -> Paint<'static> {
+    let (mut paint, [r, g, b]) = (Paint::default(), colour.rgb.map(|value| value as u8));
+    paint.set_color_rgba8(r, g, b, (colour.alpha * 255.0) as u8);
+    paint
+}
+
+impl Colour {
+    fn blend_into(self, pixel: &mut [u8], coverage: f32) {
+        let alpha = (self.alpha * coverage * 256.0) as u16;
+        for (channel, value) in pixel.iter_mut().zip(self.rgb) {
+            *channel = ((value as u16 * alpha + u16::from(*channel) * (256 - alpha)) >> 8) as u8;
+        }
+    }
+}
