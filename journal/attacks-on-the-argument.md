@@ -52,6 +52,7 @@ two more stall its frames. A fixed script made the result wait for 20 s with the
 **8. Two strikes in turn** might each leave a suspended seat's mark standing for a state that was undone, which would remove it. This was found by reading, and is shown by a test of the roll alone. The roll
 now remembers the last two strikes that left each seat out, and waits for a third wrong mark if they can explain both. We weighed three other mends. Excusing a seat after any one strike lets a really
 divergent one race through three checkpoints. Holding a state out of the marks until no strike can undo it takes 2Δ, which a short interval doesn't have. A few bytes of the inputs' digest in each mark can be ground by liars.
+The first version also counted a strike of nobody, for which a peer that is past its frame doesn't go back. So rolls differed, and one race in 12,400 removed a sound seat (`strike-of-nobody-before-a-replay`).
 
 ## Left open
 

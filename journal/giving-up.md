@@ -24,16 +24,23 @@ These were weighed by argument. Only the last was built, since each of the other
 
 ## The rule
 
-After 30 s a peer signs a `Resignation`, and races on. Whoever holds them from a majority passes them on and goes. Three details each close a gap.
+After 30 s a peer signs a `Resignation`, and races on. Whoever holds them from a majority passes them on and goes. Two details each close a gap.
 
 - The threshold is a majority, and not one more than the liars. Among eight that is five, so one honest peer with a bad line and three liars can't end a race.
 - They count against the members of any height, and never expire. With an expiry, or with only the present members, liars complete the count at one peer just as it stops counting at another.
-- The fruitless clock runs while a *majority* is in touch. It used to go by a quorum, which the liars could switch on and off. The honest seats are a majority by themselves.
 
 A peer must still end when too few honest seats are left to make a majority. It goes alone after 30 s if it hears no majority, as before, and otherwise after 35 s. If it were among
 a timely honest majority, that would have resigned by then.
 
 With that, giving up on a crawl is safe. A frame now earns back 250 ms of patience instead of all of it. `flood-crawl-three` ends, and both mends are back in.
+
+## Wrong guesses
+
+At first the fruitless clock ran while a *majority* was in touch, and not only a quorum, so that liars could not switch it on and off. That was needless: the honest seats lack one of a quorum at most, and their
+reports tell each other of any liar that one of them hears.
+
+The next search flagged 33 of 12,400 races for giving up too soon, and we blamed that clock. Putting it back changed almost none of them. They were restarted processes that nobody could admit any more, which went with
+the majority a few seconds after they had begun. Such a process now waits out its own 30 s, as it did before.
 
 ## The price
 

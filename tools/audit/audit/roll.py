@@ -199,7 +199,7 @@ class Roll:
             if kind == "strike":
                 for seat in sorted(codec.seats(fields["out"]) & self.active):
                     self.suspend(seat, frame, frame + 1)
-                for seat in self.members - self.active:
+                for seat in self.members - self.active if fields["out"] else []:
                     self.places[seat].struck = self.places[seat].struck[1], frame
             elif len(self.active) < self.quorum:
                 for seat, term in fields["terms"]:

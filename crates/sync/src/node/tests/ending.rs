@@ -204,7 +204,7 @@ fn a_short_wait_for_a_quorum_still_leaves_time_to_rule_on_a_window() {
         setup.config.quorum_wait = ms(1000);
         let mut rig = Rig::set_up(setup);
         let now = rig.pass(ms(wait)).now();
-        rig.node.finish.handle_beat(now, true, true);
+        rig.node.finish.handle_beat(now, true, false);
         rig.ending_in(0).is_some()
     };
     assert_eq!([19_999, 20_000].map(ends), [false, true]);
