@@ -19,6 +19,7 @@ mod impaired;
 mod launcher;
 mod orders;
 mod system;
+mod tail;
 
 use std::process::ExitCode;
 

@@ -5,13 +5,14 @@ use std::io;
 use std::net::UdpSocket;
 
 use anyhow::Result;
-use skidline_lab::record::{replay_file, result_file};
+use skidline_lab::record::{replay_file, result_file, trace_file};
 use skidline_lab::scenario::Fault;
 use skidline_net::{DataFolder, Transport, Udp};
 
 use super::spawner::Spawner;
 use crate::orders::{Orders, Who};
 use crate::system::{Cue, bind};
+use crate::tail;
 
 pub struct Station {
     /// For its next process.
@@ -156,13 +157,14 @@ impl Station {
         Ok(fs::remove_dir_all(&self.orders.data)?)
     }
 
-    /// Kills the process, and puts its replay and any result in the race's record.
+    /// Kills the process, and puts the rest of its trace, its replay and any result in the race's record.
     fn stop(&mut self, spawner: &mut Spawner) -> Result<()> {
         if let Some(process) = self.process.take() {
             spawner.kill(process.who);
         }
         let (data, Orders { folder, who, .. }) =
             (DataFolder::open(&self.orders.data)?, &self.orders);
+        tail::salvage(&folder.join(trace_file(who.seat)))?;
         let (result, replay) = (data.result_path(), data.replay_path());
         if result.exists() {
             fs::copy(&result, folder.join(result_file(who.seat)))?;

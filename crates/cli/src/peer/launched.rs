@@ -34,7 +34,8 @@ pub fn launched(feeds: bool) -> Result<ExitCode> {
     let Who { seat, restarts, .. } = orders.who;
     let Cues { quit, read_faults } = listen_for_cues()?;
     let mut launcher = LauncherLink::new(&orders, read_faults);
-    let trace = TraceFile::start(&orders.folder.join(trace_file(seat)), None);
+    let trace =
+        TraceFile::start_with_tail(&orders.folder.join(trace_file(seat))).context("the trace")?;
     let plan = Plan::new(scenario(&orders)?, Seed(orders.seed));
     let data = DataFolder::new(&orders.data);
     if let Some(statement) = data.saved_result(&plan.roster) {

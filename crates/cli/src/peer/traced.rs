@@ -2,8 +2,10 @@
 //!
 //! While the disk keeps up, no datagram leaves before the lines that led to it are written. So
 //! whatever another seat saw of this one is in its trace even after SIGKILL, for one write in each
-//! tick that sends. A disk that doesn't keep up is not waited for: see [`Spool`].
+//! tick that sends. A disk that doesn't keep up is not waited for: see [`Spool`]. A peer with a launcher
+//! has the same for less: see [`Tail`].
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -22,6 +24,7 @@ use skidline_watch::{Broadcast, Udp};
 use super::machine::{Lateness, RealMachine};
 use crate::impaired::Stamper;
 use crate::system::{cpu_time, peak_rss_kb};
+use crate::tail::Tail;
 
 /// How long a process that is ending waits for the disk to take the rest of its trace.
 const LAST_LINES: Duration = Duration::from_secs(5);
@@ -29,7 +32,7 @@ const LAST_LINES: Duration = Duration::from_secs(5);
 /// A trace file. If the disk fails it ends early, and the race goes on.
 pub struct TraceFile {
     path: PathBuf,
-    writer: Writer<Spool>,
+    writer: Writer<Box<dyn Write>>,
     spool: Spool,
     has_warned: bool,
     pub started: Time,
@@ -38,9 +41,19 @@ pub struct TraceFile {
 impl TraceFile {
     /// Opens it, and adds this process's `start`.
     pub fn start(path: &Path, clock: Option<String>) -> TraceFile {
-        let its = path.to_owned();
-        let spool = Spool::new(move || open_to_append(&its));
-        let writer = Writer::new(spool.clone());
+        let spool = spool_to(path);
+        TraceFile::begin(path, clock, Box::new(spool.clone()), spool)
+    }
+
+    /// The same for a process whose launcher will [salvage](crate::tail::salvage) its tail.
+    pub fn start_with_tail(path: &Path) -> io::Result<TraceFile> {
+        let length = open_to_append(path)?.metadata()?.len();
+        let spool = spool_to(path);
+        Ok(TraceFile::begin(path, None, Box::new(Tail::new(path, length, spool.clone())?), spool))
+    }
+
+    fn begin(path: &Path, clock: Option<String>, out: Box<dyn Write>, spool: Spool) -> TraceFile {
+        let writer = Writer::new(out);
         let mut trace =
             TraceFile { path: path.into(), writer, spool, has_warned: false, started: now() };
         trace.write(&Line { t: trace.started.0, entry: Entry::Start { clock } });
@@ -57,7 +70,7 @@ impl TraceFile {
 
     /// Says whether all of it was written, and warns if not.
     pub fn close(&mut self) -> bool {
-        self.flush();
+        self.writer.close().expect("a spool never fails");
         self.spool.drain(LAST_LINES).map_err(|error| self.warn(error)).is_ok()
     }
 
@@ -75,6 +88,11 @@ impl TraceFile {
             warn!("warning: the trace is not saved: {}: {error}", self.path.display());
         }
     }
+}
+
+fn spool_to(path: &Path) -> Spool {
+    let path = path.to_owned();
+    Spool::new(move || open_to_append(&path))
 }
 
 pub struct Traced {

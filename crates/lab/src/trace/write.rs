@@ -60,6 +60,11 @@ impl<W: Write> Writer<W> {
         self.waiting.clear();
         written
     }
+
+    /// The same, and has whatever it writes to pass them on.
+    pub fn close(&mut self) -> io::Result<()> {
+        self.flush().and_then(|()| self.out.flush())
+    }
 }
 
 impl<W: Write> Drop for Writer<W> {
