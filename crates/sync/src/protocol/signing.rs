@@ -150,7 +150,14 @@ impl SigningContext {
     pub(crate) fn sign_bytes(&self, key: &SecretKey, message: &[u8]) -> Signature {
         #[cfg(feature = "internals")]
         self.operations.set(self.operations.get() + 1);
-        key.sign(message)
+        let signature = key.sign(message);
+        #[cfg(feature = "internals")]
+        if let Some(checked) = &self.checked
+            && let Some(seat) = self.roster.seat_of(&key.public())
+        {
+            checked.check((self.race, seat), message, &signature, || true);
+        }
+        signature
     }
 
     pub(crate) fn check_bytes(&self, seat: Seat, message: &[u8], signature: &Signature) -> bool {
@@ -159,9 +166,7 @@ impl SigningContext {
         let verify = || self.roster.signed(seat, message, signature);
         #[cfg(feature = "internals")]
         if let Some(checked) = &self.checked {
-            let mut key = blake3::Hasher::new_keyed(&self.race.0);
-            key.update(&[seat.into()]).update(&signature.0).update(message);
-            return checked.check(key.finalize().into(), verify);
+            return checked.check((self.race, seat), message, signature, verify);
         }
         verify()
     }
