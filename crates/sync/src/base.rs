@@ -13,9 +13,13 @@ pub mod seat;
 pub mod stats;
 pub mod time;
 
+/// A list that takes no allocation while it is this short.
+pub type Few<T, const N: usize = { seat::MAX_SEATS }> = smallvec::SmallVec<[T; N]>;
+
 /// The values, least first: nearly every figure that liars could sway is taken from the middle of some.
-pub fn sorted<T: Ord>(values: impl IntoIterator<Item = T>) -> Vec<T> {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    values
+pub fn sorted<T: Ord>(values: impl IntoIterator<Item = T>) -> Few<T> {
+    let mut few = Few::<T>::new();
+    values.into_iter().for_each(|value| few.push(value));
+    few.sort_unstable();
+    few
 }

@@ -1,5 +1,6 @@
 //! All that passes between the two halves of a session. They share nothing else.
 
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use crate::{Certified, Details, Event, Frame, LoadReason, PerSeat, Seat, Seats, 
 pub struct Feed {
     pub(crate) cues: Vec<Cue>,
     pub(crate) outlook: Outlook,
+    pub(crate) emptied: Vec<News>,
 }
 
 impl Feed {
@@ -26,6 +28,8 @@ impl Feed {
 pub(crate) enum Cue {
     /// The next frame may be settled.
     Decided(Decided),
+    /// The likeliest inputs of a frame after the last decided one, until the next feed.
+    Guess(FrameInputs),
     /// Give up everything for this state. The node waits for [`News::Loaded`].
     Load(Load),
     Notice(Event<u64>),
@@ -51,8 +55,6 @@ pub(crate) struct Load {
 /// How things stand at the node. Each replaces the last.
 #[derive(Debug)]
 pub(crate) struct Outlook {
-    /// The likeliest inputs of the frames after the last decided one.
-    pub guesses: Vec<FrameInputs>,
     /// The frame of the race clock.
     pub clock: Frame,
     /// The game's state is of no use, or the race has ended: simulate nothing.
@@ -67,6 +69,37 @@ pub struct Feedback {
     pub(crate) news: Vec<News>,
     pub(crate) settled: Frame,
     pub(crate) shown: Frame,
+    pub(crate) emptied: Vec<Cue>,
+}
+
+/// What one half has for the other. Each list comes back emptied, so that a beat allocates nothing.
+#[derive(Debug)]
+pub(crate) struct Outbox<T, Theirs> {
+    pub items: Vec<T>,
+    spare: Vec<T>,
+    emptied: Vec<Theirs>,
+}
+
+impl<T, Theirs> Outbox<T, Theirs> {
+    pub fn new() -> Self {
+        Outbox { items: Vec::new(), spare: Vec::new(), emptied: Vec::new() }
+    }
+
+    /// The items, and a list to give back.
+    pub fn poll(&mut self) -> (Vec<T>, Vec<Theirs>) {
+        let fresh = (!self.items.is_empty()).then(|| take(&mut self.spare));
+        (fresh.map_or(Vec::new(), |it| replace(&mut self.items, it)), take(&mut self.emptied))
+    }
+
+    /// Takes one of its own that has come back, and one of the other half's that has been emptied.
+    pub fn handle_lists(&mut self, own: Vec<T>, theirs: Vec<Theirs>) {
+        if own.capacity() > 0 {
+            self.spare = own;
+        }
+        if theirs.capacity() > 0 {
+            self.emptied = theirs;
+        }
+    }
 }
 
 #[derive(Debug)]

@@ -110,10 +110,10 @@ impl Network {
         let now = self.now.session;
         self.downlink.handle_time(now);
         let in_touch = self.links.iter().filter(|link| link.counts(now));
-        self.bloat.handle_beat(in_touch.filter_map(Link::excess).collect());
+        self.bloat.handle_beat(in_touch.filter_map(Link::excess));
         // A liar can make the line seem faster than it is, which only leaves it to the queue to tell.
         let speeds = self.links.iter().filter(|link| link.counts(now)).filter_map(Link::speed);
-        self.uplink.handle_speeds(speeds.collect());
+        self.uplink.handle_speeds(speeds);
         self.links.iter_mut().for_each(|link| link.spacing.handle_beat());
         // A link is judged only while there is something to send over it.
         let judged = racing & self.flowing() & self.links.seats(|it| it.silence(now) < 4 * FRAME);

@@ -127,7 +127,9 @@ impl Facts<'_> {
     ///
     /// Relayed inputs aren't enough to go by: they stop when the race stalls.
     pub fn in_touch(&self) -> Seats {
-        let others = (self.heard_of() | self.network.flowing()).without(self.me);
+        let flowing = self.network.flowing().with(self.me);
+        let is_everyone = (self.lineup().members() - flowing).is_empty();
+        let others = if is_everyone { flowing } else { flowing | self.heard_of() }.without(self.me);
         self.lineup().members() & if self.is_admitted() { others.with(self.me) } else { others }
     }
 
@@ -146,7 +148,7 @@ impl Facts<'_> {
     pub fn heard_of(&self) -> Seats {
         let heard = self.network.heard(self.log());
         let reports = heard.iter().filter_map(|seat| self.network.fresh_report(seat));
-        let second_hand: Seats = reports.flat_map(|its| its.heard).collect();
+        let second_hand = reports.fold(Seats::NONE, |all, its| all | its.heard);
         (heard | second_hand).without(self.me) & self.lineup().members()
     }
 

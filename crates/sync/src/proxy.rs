@@ -5,13 +5,13 @@ mod controls;
 use std::time::Duration;
 
 use crate::base::time::Micros;
-use crate::feed::{Cue, Decided, Feed, Load, Outlook, Placings, Reading};
+use crate::feed::{Cue, Decided, Feed, Load, News, Outbox, Outlook, Placings, Reading};
 use crate::{Event, FRAMES_PER_SECOND, Frame, Status, Time};
 use controls::Controls;
 
 #[derive(Debug)]
 pub struct SimulationProxy {
-    cues: Vec<Cue>,
+    cues: Outbox<Cue, News>,
     controls: Controls,
     /// The beats since the simulation was last heard from.
     missed: u32,
@@ -29,7 +29,7 @@ impl SimulationProxy {
     /// `buttons` are those of [`Game::buttons`](crate::Game::buttons).
     pub fn new(buttons: u64) -> SimulationProxy {
         SimulationProxy {
-            cues: Vec::new(),
+            cues: Outbox::new(),
             controls: Controls::new(buttons),
             missed: 0,
             released: Frame::START,
@@ -116,7 +116,7 @@ impl SimulationProxy {
     }
 
     pub fn handle_cue(&mut self, cue: Cue) {
-        self.cues.push(cue);
+        self.cues.items.push(cue);
     }
 
     /// Lets the simulation settle the frame after the last that was [released](Self::released).
@@ -141,7 +141,12 @@ impl SimulationProxy {
         if matches!(outlook.status, Status::Lobby | Status::Rejoining) {
             self.controls.forget_presses();
         }
-        Feed { cues: std::mem::take(&mut self.cues), outlook }
+        let (cues, emptied) = self.cues.poll();
+        Feed { cues, outlook, emptied }
+    }
+
+    pub fn handle_lists(&mut self, cues: Vec<Cue>, news: Vec<News>) {
+        self.cues.handle_lists(cues, news);
     }
 
     /// Takes the simulation's answer to a [`load`](Self::handle_load), and gives what it has loaded.

@@ -10,7 +10,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::base::game::saved;
-use crate::feed::{Cue, Decided, Feed, Feedback, Load, News, Outlook, Placings, Reading};
+use crate::feed::{Cue, Decided, Feed, Feedback, Load, News, Outbox, Outlook, Placings, Reading};
+use crate::protocol::FrameInputs;
 use crate::{
     BadRanking, Config, Event, Frame, Game, Input, PerSeat, Seats, Stats, Status, Time, Wake,
 };
@@ -55,16 +56,17 @@ pub struct Simulation<G: Game> {
     timeline: Timeline<G>,
     /// The frames after the settled one whose inputs are decided.
     decided: VecDeque<Decided>,
+    guesses: Vec<FrameInputs>,
     outlook: Outlook,
     /// The last call left physics undone.
     behind: bool,
     muted: bool,
     screen: Screen,
     showing: Showing,
-    news: Vec<News>,
+    news: Outbox<News, Cue>,
     mistake: Option<BadRanking>,
-    rollbacks: u64,
-    rolled_back_frames: u64,
+    /// How many there have been, and of how many frames in all.
+    rollbacks: (u64, u64),
 }
 
 impl<G: Game> Simulation<G> {
@@ -76,15 +78,15 @@ impl<G: Game> Simulation<G> {
             timeline: Timeline::new(state, seats.len(), config.max_rollback),
             config,
             decided: VecDeque::new(),
-            outlook: Outlook { guesses: Vec::new(), clock, halted: false, status },
+            guesses: Vec::new(),
+            outlook: Outlook { clock, halted: false, status },
             behind: false,
             muted: false,
             screen: Screen::new(None),
             showing: Showing::Same,
-            news: Vec::new(),
+            news: Outbox::new(),
             mistake: None,
-            rollbacks: 0,
-            rolled_back_frames: 0,
+            rollbacks: (0, 0),
         }
     }
 
@@ -100,14 +102,14 @@ impl<G: Game> Simulation<G> {
     /// straight away, so that they are sent while the physics runs.
     pub fn handle_refresh(&mut self, now: Time, input: G::Input) {
         self.handle_input(now, input);
-        self.news.extend(
+        self.news.items.extend(
             self.screen.handle_refresh(now).map(|(at, period)| News::Refreshed { at, period }),
         );
     }
 
     /// Takes the state of the controls. Every press that it is shown is signed, however short.
     pub fn handle_input(&mut self, now: Time, input: G::Input) {
-        self.news.push(News::Controls(Reading { bits: input.to_bits(), at: now }));
+        self.news.items.push(News::Controls(Reading { bits: input.to_bits(), at: now }));
     }
 
     /// For a player who has left. The physics runs on, but [`Game::settled`] and [`Game::notice`] are not called again.
@@ -121,9 +123,11 @@ impl<G: Game> Simulation<G> {
     }
 
     /// Takes the node's news, and tells the game of any events. It runs no physics.
-    pub fn handle_feed(&mut self, feed: Feed) {
-        for cue in feed.cues {
+    pub fn handle_feed(&mut self, mut feed: Feed) {
+        self.guesses.clear();
+        for cue in feed.cues.drain(..) {
             match cue {
+                Cue::Guess(inputs) => self.guesses.push(inputs),
                 Cue::Decided(decided) => self.decided.push_back(decided),
                 Cue::Load(load) => self.load(load),
                 Cue::Notice(_) if self.muted => {}
@@ -133,6 +137,7 @@ impl<G: Game> Simulation<G> {
             }
         }
         self.outlook = feed.outlook;
+        self.news.handle_lists(feed.emptied, feed.cues);
     }
 
     /// Runs the physics that is due, and gives any new frame for the screen.
@@ -161,8 +166,8 @@ impl<G: Game> Simulation<G> {
             self.showing = self.screen.show(now, target, head, last);
         }
         if self.showing == Showing::Starved {
-            self.news.push(News::Stalled);
-            self.news.extend(self.screen.has_one_thread().then_some(News::Early));
+            self.news.items.push(News::Stalled);
+            self.news.items.extend(self.screen.has_one_thread().then_some(News::Early));
         }
         if matches!(self.status(), Status::Racing | Status::Stalled | Status::Rejoining) {
             self.screen.count(now, self.showing);
@@ -182,7 +187,8 @@ impl<G: Game> Simulation<G> {
     /// What the node must be told.
     pub fn poll_feedback(&mut self) -> Feedback {
         let (settled, shown) = (self.timeline.settled(), self.screen.shown());
-        Feedback { news: std::mem::take(&mut self.news), settled, shown }
+        let (news, emptied) = self.news.poll();
+        Feedback { news, settled, shown, emptied }
     }
 
     /// What to draw, as of the last [`tick`](Self::tick).
@@ -209,7 +215,7 @@ impl<G: Game> Simulation<G> {
     /// Adds the rollbacks and stalls to what the [node counts](crate::Node::stats).
     pub fn stats(&self, of_node: Stats) -> Stats {
         let (stalls, stalled_frames) = self.screen.stalls().totals();
-        let (rollbacks, rolled_back_frames) = (self.rollbacks, self.rolled_back_frames);
+        let (rollbacks, rolled_back_frames) = self.rollbacks;
         Stats { stalls, stalled_frames, rollbacks, rolled_back_frames, ..of_node }
     }
 
@@ -234,14 +240,13 @@ impl<G: Game> Simulation<G> {
         let mut checked = false;
         while !self.outlook.halted && self.mistake.is_none() {
             let settled = self.timeline.settled();
-            let known = || {
-                self.decided.iter().map(|it| it.inputs).chain(self.outlook.guesses.iter().copied())
-            };
+            let known =
+                || self.decided.iter().map(|it| it.inputs).chain(self.guesses.iter().copied());
             let inputs = |frame| known().nth((frame - settled - 1) as usize).unwrap_or_default();
             if !std::mem::replace(&mut checked, true) {
                 let undone = self.timeline.roll_back(inputs);
-                self.rollbacks += u64::from(undone > 0);
-                self.rolled_back_frames += undone as u64;
+                self.rollbacks.0 += u64::from(undone > 0);
+                self.rollbacks.1 += undone as u64;
             }
             let dropped = self.decided.front().map_or(Seats::NONE, |it| it.dropped);
             let limits = Limits {
@@ -270,20 +275,20 @@ impl<G: Game> Simulation<G> {
             if !standings.is_empty() {
                 BadRanking::check("standings", &standings, self.seats)?;
             }
-            self.news.push(News::Saved { frame, state: saved(&self.game, state), standings });
-            self.news.extend(finish);
+            self.news.items.push(News::Saved { frame, state: saved(&self.game, state), standings });
+            self.news.items.extend(finish);
         }
         Ok(())
     }
 
     fn load(&mut self, Load { snapshot, certified, why }: Load) {
         let state = self.game.load(snapshot.saved());
-        self.news.push(News::Loaded(state.is_some()));
+        self.news.items.push(News::Loaded(state.is_some()));
         let Some(state) = state else { return };
         self.timeline.load(&self.game, certified.frame, state);
         self.decided.clear();
         self.behind = true;
-        self.mistake = self.mistake.or(self.finish().map(|it| self.news.extend(it)).err());
+        self.mistake = self.mistake.or(self.finish().map(|it| self.news.items.extend(it)).err());
         if !self.muted {
             self.game.notice(Event::Loaded { snapshot: certified, why });
         }

@@ -8,8 +8,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::base::sorted;
 use crate::base::time::{Beat, FRAME};
+use crate::base::{Few, sorted};
 use crate::protocol::mark::Deadlines;
 use crate::protocol::roll::{BLAME, Roll};
 use crate::{Config, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
@@ -196,8 +196,9 @@ impl Line {
 
     /// The third longest. One gap can fall in two seconds, and is no reason to expect another.
     fn common_gap(&self) -> i32 {
-        let mut gaps: [i32; MEMORY] = std::array::from_fn(|second| self.gaps[second]);
-        *gaps.select_nth_unstable(MEMORY - 3).1
+        let longest =
+            |[a, b, c]: [i32; 3], &gap: &i32| [a.max(gap), b.max(a.min(gap)), c.max(b.min(gap))];
+        self.gaps.iter().fold([0; 3], longest)[2]
     }
 
     fn is_rough(&self) -> bool {
@@ -222,7 +223,7 @@ impl Line {
     }
 
     /// The usual one-way time of each link, shortest first.
-    fn ways(&self) -> Vec<i32> {
+    fn ways(&self) -> Few<i32> {
         let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
         sorted(self.round_trips.0.into_iter().flatten().map(one_way))
     }

@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use crate::base::sorted;
 use crate::base::time::Beat;
+use crate::base::{Few, sorted};
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::{Deadlines, Mark, Term, Terms};
 use crate::protocol::roll::{BLAME, Roll, Rules, SeatState};
@@ -202,7 +202,7 @@ impl Witness {
         if seen.busy {
             self.busy_until = seen.due + BACK_IN_STEP / 2;
         }
-        let is_late = |seat| seen.age(seat) > self.watches[seat].blameless(tolerance);
+        let is_late = |seat| self.watches[seat].is_to_blame(seen.age(seat), tolerance);
         self.blame(roll.jurors().filter(is_late), seen);
     }
 
@@ -434,7 +434,7 @@ impl Witness {
 }
 
 /// The deadlines that the other jurors give `seat`, shortest first.
-fn deadlines_of_others(me: Seat, seat: Seat, roll: &Roll) -> Vec<i32> {
+fn deadlines_of_others(me: Seat, seat: Seat, roll: &Roll) -> Few<i32> {
     let jurors = roll.jurors().without(me).without(seat);
     sorted(jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)))
 }
@@ -452,12 +452,12 @@ impl Watch {
         lacked
     }
 
-    /// The age up to which it is not blamed. The cushion is for long routes. A stream that has just been
+    /// Whether it is blamed at this age. The cushion is for long routes. A stream that has just been
     /// much quicker must not use it up, or the near seats would say nothing while the far ones stall.
-    fn blameless(&self, tolerance: i32) -> i32 {
+    fn is_to_blame(&self, age: i32, tolerance: i32) -> bool {
         let quickest =
-            self.transits.iter().take(tolerance as usize).min().map_or(0, |&it| it.into());
-        (quickest + 2 * CUSHION).clamp(tolerance - CUSHION, tolerance)
+            || self.transits.iter().take(tolerance as usize).min().map_or(0, |&it| it.into());
+        age > tolerance - CUSHION && age > (quickest() + 2 * CUSHION).min(tolerance)
     }
 
     /// How many times running it has been put out soon after a return, if it is out now.
@@ -470,8 +470,10 @@ impl Watch {
         self.transits.truncate(SAMPLES - 1);
         self.transits.push_front(transit.max(0) as u8);
         if resample {
-            let all = sorted(self.transits.clone());
-            let [quick, usual] = [1, 4].map(|fifths| i32::from(all[all.len() * fifths / 5]));
+            let mut all: Few<u8, SAMPLES> = self.transits.iter().copied().collect();
+            let [quick, usual] = [1, 4]
+                .map(|fifths| self.transits.len() * fifths / 5)
+                .map(|nth| i32::from(*all.select_nth_unstable(nth).1));
             (self.usual, self.ample) = (usual, usual + (usual - quick).max(1));
         }
     }

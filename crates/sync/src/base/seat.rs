@@ -21,7 +21,8 @@ impl Seat {
 
     /// Its position in the roster.
     pub fn index(self) -> usize {
-        self.0.into()
+        // It is less already. Saying so spares every lookup its check.
+        usize::from(self.0) % MAX_SEATS
     }
 }
 
@@ -101,7 +102,7 @@ impl Seats {
 
     /// The seats for which `keep` holds.
     pub fn filter(self, mut keep: impl FnMut(Seat) -> bool) -> Seats {
-        self.iter().filter(|&seat| keep(seat)).collect()
+        self.iter().fold(Seats::NONE, |kept, seat| Seats(kept.0 | u8::from(keep(seat)) << seat.0))
     }
 }
 
@@ -112,9 +113,9 @@ pub struct SeatsIter(Seats);
 impl Iterator for SeatsIter {
     type Item = Seat;
     fn next(&mut self) -> Option<Seat> {
-        let seat = Seat::new(self.0.0.trailing_zeros() as usize)?;
-        self.0.remove(seat);
-        Some(seat)
+        let seats = std::num::NonZeroU8::new(self.0.0)?;
+        self.0.0 &= self.0.0 - 1;
+        Some(Seat(seats.trailing_zeros() as u8))
     }
 }
 
@@ -186,7 +187,7 @@ impl<T> PerSeat<T> {
 
     /// Each seat with its value.
     pub fn iter(&self) -> impl Iterator<Item = (Seat, &T)> {
-        Seats::ALL.iter().zip(&self.0)
+        self.0.iter().enumerate().map(|(index, value)| (Seat(index as u8), value))
     }
 }
 

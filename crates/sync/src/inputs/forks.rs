@@ -91,7 +91,7 @@ impl Forks {
         }
         let new = (0..).map(|back| confirmed - back);
         let new = new.take_while(|&at| at > last || self.digests.is_empty()).map_while(digest);
-        for digest in new.collect::<Vec<_>>().into_iter().rev() {
+        for digest in (0..new.count() as i32).rev().filter_map(|back| digest(confirmed - back)) {
             self.digests.truncate(self.digests.capacity() - 1);
             self.digests.push_front(digest);
         }

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use crate::base::sorted;
+
 /// What a queue must exceed if some links don't show it.
 const UNMISTAKABLE: Duration = Duration::from_millis(12);
 /// The share of the past that the usual difference forgets in each beat: it remembers two seconds.
@@ -20,8 +22,8 @@ pub struct Bloat {
 
 impl Bloat {
     /// Takes how much longer than usual the way out takes on each link in touch.
-    pub fn handle_beat(&mut self, mut excess: Vec<Duration>) {
-        excess.sort_unstable();
+    pub fn handle_beat(&mut self, excess: impl IntoIterator<Item = Duration>) {
+        let excess = sorted(excess);
         let Some(last) = excess.len().checked_sub(1) else { return self.queue = Duration::ZERO };
         // A liar can fake its own link, and one first measured on a full line has no unloaded round trip.
         let (low, middle) = (excess[last / 3], excess[last.div_ceil(2)]);

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::base::Few;
 use crate::base::least::Least;
 use crate::protocol::packet::STAMP_US;
 use crate::{PerSeat, Seat, Seats, Time};
@@ -65,7 +66,7 @@ impl Downlink {
             return;
         }
         let creep = ((now - std::mem::replace(&mut self.stepped, now)) / CREEP).as_micros() as i64;
-        let mut queues = Vec::new();
+        let mut queues = Few::<u64>::new();
         for seat in Seats::ALL {
             let Some(path) = &mut self.paths[seat] else { continue };
             let Some(transit) = path.recent.lately(now) else { continue };

@@ -348,7 +348,7 @@ impl Link {
     }
 
     pub fn in_touch(&self, now: Time) -> bool {
-        self.silence(now) < IN_TOUCH
+        self.far.as_ref().is_some_and(|far| now < far.heard + IN_TOUCH)
     }
 
     /// Whether it is in touch, and to a member.
@@ -433,8 +433,7 @@ impl Links {
     /// The round trip to the farthest of the nearest `quorum`, which is what timeouts allow for.
     pub fn quorum_round_trip(&self, quorum: usize, now: Time) -> Duration {
         let links = self.iter().filter(|link| link.counts(now));
-        let mut times: Vec<_> = links.map(Link::round_trip_or_guess).collect();
-        times.sort_unstable();
+        let mut times = crate::base::sorted(links.map(Link::round_trip_or_guess));
         times.truncate(quorum.saturating_sub(1));
         times.pop().unwrap_or_default().min(LONGEST_ROUND_TRIP)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::base::time::Micros;
+use crate::base::{Few, sorted};
 use crate::network::link::{Link, Links};
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Relays;
@@ -114,7 +115,7 @@ impl Routes {
             links.seats(|link| link.silence(now) < 2 * QUIET && sound(link) && !link.is_removed);
         let mut requests = PerSeat::<Relays>::default();
         // Each with its rank, and whether it is needed.
-        let mut extras: Vec<(usize, Seat, Seat, bool)> = Vec::new();
+        let mut extras = Few::<(u8, Seat, Seat, bool)>::new();
         for seat in wants.awaited {
             let (route, (term, held)) = (&mut self.seats[seat], wants.held[seat]);
             // What a peer reports holding is what this one would hold, had that peer passed it on.
@@ -122,8 +123,14 @@ impl Routes {
                 let its = links.get(relay)?.report().filter(|its| its.term(seat) >= term)?;
                 Some((its.holds(seat, term).unwrap_or(Frame::NEVER), relay))
             };
-            let mut relays: Vec<_> = heard.without(seat).iter().filter_map(holds).collect();
-            relays.sort_unstable_by(|a, b| b.cmp(a));
+            let quiet = links.get(seat).map_or(QUIET, longest_gap);
+            let direct = route.direct.is_some_and(|(_, at)| now - at < quiet);
+            let direct = direct && links.get(seat).is_some_and(sound);
+            let is_out = links.get(seat).is_some_and(|link| link.silence(now) >= quiet);
+            let is_fine = direct && !is_out && !wants.urgent.contains(seat);
+            let relays = if is_fine { Seats::NONE } else { heard.without(seat) };
+            let mut relays = sorted(relays.iter().filter_map(holds));
+            relays.reverse();
             let ahead = relays.partition_point(|&(holds, _)| holds > held);
             // Liars can claim the most, so as to be asked.
             let rich = relays.partition_point(|&(holds, _)| holds - held > WITHHELD.0);
@@ -137,23 +144,20 @@ impl Routes {
             let standing = now < route.standing_until.max(self.wary_until);
             route.choose_standby(heard.without(seat), standing, held < UNTRIED);
             let needed = route.is_detoured();
-            extras.extend(route.standby.map(|relay| (RELAYS, seat, relay, needed)));
-            let quiet = links.get(seat).map_or(QUIET, longest_gap);
-            let direct = route.direct.is_some_and(|(_, at)| now - at < quiet);
+            extras.extend(route.standby.map(|relay| (RELAYS as u8, seat, relay, needed)));
             let missed = route.direct.zip(relays.first()).map(|(own, theirs)| theirs.0 - own.0);
-            let is_out = links.get(seat).is_some_and(|link| link.silence(now) >= quiet);
             if is_out && missed.is_some_and(|frames| (3..WITHHELD.0).contains(&frames)) {
                 self.wary_until = now + 4 * STANDING;
             }
             let count = match () {
                 () if starved => ahead.max(RELAYS),
-                () if direct && links.get(seat).is_some_and(sound) => 0,
+                () if direct => 0,
                 () => RELAYS,
             };
             for (rank, &(_, relay)) in relays.iter().take(count).enumerate() {
                 match rank {
                     0 => requests[relay].needed.insert(seat),
-                    _ => extras.push((rank, seat, relay, true)),
+                    _ => extras.push((rank as u8, seat, relay, true)),
                 }
             }
         }
@@ -185,7 +189,7 @@ impl Route {
         let wait = |relay: Seat| {
             Some((self.relayed_wait[relay]? - loyalty(self.standby == Some(relay)), relay))
         };
-        let best = heard.iter().filter(|_| tight).filter_map(wait).min();
+        let best = tight.then(|| heard.iter().filter_map(wait).min()).flatten();
         self.standby = best.filter(|&(wait, _)| wait < TOO_SLOW).map(|(_, relay)| relay);
     }
 }

@@ -76,7 +76,7 @@ impl Network {
         self.scheduler.handle_time(now, self.uplink.pace());
         // Each datagram waits on the line for those before it, so the farthest peers go first.
         let worth_sending = self.links.iter().filter(|link| self.is_worth_sending(supply, link));
-        let mut order: Vec<Seat> = worth_sending.map(|link| link.seat).collect();
+        let mut order: crate::base::Few<Seat> = worth_sending.map(|link| link.seat).collect();
         order.sort_by_key(|&seat| Reverse(self.links.get(seat).and_then(Link::round_trip)));
         let mut packet = Packet::default();
         if let Some(demand) = demand {

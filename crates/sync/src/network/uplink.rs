@@ -127,8 +127,9 @@ impl Uplink {
     }
 
     /// Takes the speeds that links show. One alone may be a liar's, and the fastest is a tenth too fast by chance.
-    pub fn handle_speeds(&mut self, speeds: Vec<f64>) {
-        let fastest = speeds.iter().copied().reduce(f64::max).filter(|_| speeds.len() >= 2);
+    pub fn handle_speeds(&mut self, speeds: impl IntoIterator<Item = f64>) {
+        let mut speeds = speeds.into_iter();
+        let fastest = speeds.next().zip(speeds.reduce(f64::max)).map(|(one, rest)| one.max(rest));
         self.speed = fastest.map_or(self.limit, |speed| (speed * 0.85).max(SLOWEST));
     }
 

@@ -4,6 +4,7 @@
 //! those who hear one tell the other. Liars are too few to make up an address, and even a true one is
 //! only tried beside the old: nothing but a seat's own datagram changes where it is answered.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use crate::tuning::LONGEST_ROUND_TRIP;
@@ -13,18 +14,19 @@ use crate::{PerSeat, Seat, Seats, Time};
 pub struct Whereabouts {
     known: PerSeat<Option<SocketAddr>>,
     /// For each seat, where each witness hears it, and since when it has said so.
-    told: PerSeat<PerSeat<Option<(SocketAddr, Time)>>>,
+    told: PerSeat<BTreeMap<Seat, (SocketAddr, Time)>>,
 }
 
 impl Whereabouts {
     /// This peer hears `seat`, and its transport may know where.
     pub fn handle_heard(&mut self, seat: Seat, address: Option<SocketAddr>) {
-        (self.known[seat], self.told[seat]) = (address, PerSeat::default());
+        (self.known[seat], self.told[seat]) = (address, BTreeMap::new());
     }
 
     pub fn handle_word(&mut self, witness: Seat, seat: Seat, address: SocketAddr, now: Time) {
-        let told = &mut self.told[seat][witness];
-        *told = told.filter(|it| it.0 == address).or(Some((address, now)));
+        if self.told[seat].get(&witness).is_none_or(|told| told.0 != address) {
+            self.told[seat].insert(witness, (address, now));
+        }
     }
 
     pub fn known(&self, seat: Seat) -> Option<SocketAddr> {
@@ -41,8 +43,11 @@ impl Whereabouts {
     ) -> Option<SocketAddr> {
         // A process that has just started may so far have been answered by liars alone.
         let settled = |&(_, since): &(SocketAddr, Time)| now - since > LONGEST_ROUND_TRIP;
-        let words =
-            || witnesses.iter().filter_map(|by| Some(self.told[seat][by].filter(settled)?.0));
+        let words = || {
+            witnesses
+                .iter()
+                .filter_map(|by| Some(self.told[seat].get(&by).copied().filter(settled)?.0))
+        };
         let needed = witnesses.len().min(liars + 1);
         words().find(|&address| words().filter(|&it| it == address).count() >= needed)
     }

@@ -1,7 +1,7 @@
 //! Feeding the simulation, and acting on what it has settled.
 
 use super::Node;
-use crate::feed::{Decided, Feed, Feedback, Load, News, Outlook};
+use crate::feed::{Cue, Decided, Feed, Feedback, Load, News, Outlook};
 use crate::policy::{explain, permits, signing};
 use crate::protocol::snapshot::Snapshot;
 use crate::{Frame, LoadReason, Seat};
@@ -10,8 +10,7 @@ impl Node {
     /// What the simulation must be told. Call it after each tick.
     pub fn poll_feed(&mut self) -> Feed {
         let (halted, history) = (!permits::may_simulate(&self.facts()), self.attendance.history());
-        let (clock, mut guesses) = (self.pacer.frame(), Vec::new());
-        let before = self.simulation.released();
+        let (clock, before) = (self.pacer.frame(), self.simulation.released());
         if !halted && !self.simulation.is_over() {
             // Taking back a released frame costs a rejoin, so release none until the screen needs it.
             // Stopping at a halt keeps *a strike undoes only the struck*.
@@ -23,20 +22,21 @@ impl Node {
                 self.simulation
                     .handle_release(Decided { inputs: roll.inputs(), dropped: roll.dropped() });
             }
-            let (released, evidence) = (self.simulation.released(), self.facts().evidence());
-            let ahead = 1..=i32::from(self.identity.config().max_rollback);
-            guesses.extend(ahead.map(|ahead| history.inputs(released + ahead, &evidence)));
+            let (released, evidence) =
+                (self.simulation.released(), self.inputs.evidence(self.consensus.log().lineup()));
+            for ahead in 1..=i32::from(self.identity.config().max_rollback) {
+                self.simulation.handle_cue(Cue::Guess(history.inputs(released + ahead, &evidence)));
+            }
         }
-        let feed =
-            self.simulation.poll_feed(Outlook { guesses, clock, halted, status: self.status() });
+        let feed = self.simulation.poll_feed(Outlook { clock, halted, status: self.status() });
         explain::feed(&self.facts(), before, &feed);
         feed
     }
 
     /// Takes the simulation's news.
-    pub fn handle_feedback(&mut self, Feedback { news, settled, shown }: Feedback) {
+    pub fn handle_feedback(&mut self, Feedback { mut news, settled, shown, emptied }: Feedback) {
         let mut stalled = false;
-        for news in news {
+        for news in news.drain(..) {
             match news {
                 News::Controls(reading) => self.simulation.handle_controls(reading),
                 News::Refreshed { at, period } => self.pacer.handle_refresh(at, period),
@@ -49,6 +49,7 @@ impl Node {
                 News::Early => self.pacer.handle_early(),
             }
         }
+        self.simulation.handle_lists(emptied, news);
         self.finish.handle_settled(settled - self.simulation.settled());
         self.simulation.handle_progress(settled, shown);
         self.attendance.handle_settled(settled);

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use crate::base::least::Least;
-use crate::base::sorted;
 use crate::base::time::Micros;
+use crate::base::{Few, sorted};
 use crate::{Frame, PerSeat, Seat, Seats, Time};
 
 /// The share of the gap to the median that is closed in each beat.
@@ -120,25 +120,22 @@ impl Clock {
         abstaining: usize,
         round_trip: impl Fn(Seat) -> Option<Duration>,
     ) {
-        let mut gaps = self.gaps(now, racing, round_trip);
-        let informed = !gaps.is_empty() && 2 * gaps.len() >= racing.len();
+        let gaps = self.gaps(now, racing, round_trip);
+        if now < self.deaf_until || gaps.is_empty() {
+            return;
+        }
+        let informed = 2 * gaps.len() >= racing.len();
         let proven = proven_gap(&gaps, racing.len() + abstaining).min(LONGEST_SETBACK);
         // With few links to go by, only the gentle steering is safe.
         let abstaining = if informed { abstaining } else { abstaining.max(gaps.len()) };
-        let blind = gaps.is_empty();
-        gaps.extend(std::iter::repeat_n(Micros(0), abstaining));
-        gaps.sort_unstable();
-        if now < self.deaf_until || blind {
-            return;
-        }
-        let gap = median(&gaps);
+        let (gap, count) = (proven_gap(&gaps, gaps.len() + abstaining), gaps.len() + abstaining);
         if proven.abs() > if self.is_unseen() { COUNTDOWN_JUMP } else { JUMP } {
             self.jump(now, proven);
         } else {
             // Uneven routes can leave the median content with clocks that are far apart. The mean
             // is not, but a liar can move it, so it gets only a very light touch.
             let plausible = gaps.iter().filter(|gap| gap.abs() < PLAUSIBLE);
-            let nudge = (Micros(plausible.map(|gap| gap.0).sum()) / gaps.len() as i64 / GAIN)
+            let nudge = (Micros(plausible.map(|gap| gap.0).sum()) / count as i64 / GAIN)
                 .clamp(-MAX_NUDGE, MAX_NUDGE);
             self.origin = self.origin + (gap / GAIN + nudge).clamp(-MAX_SLEW, MAX_SLEW);
         }
@@ -162,7 +159,7 @@ impl Clock {
         if !is_charged && !self.is_unseen() {
             return;
         }
-        let gaps = sorted(self.gaps(now, racing, round_trip));
+        let gaps = self.gaps(now, racing, round_trip);
         let Some(&gap) = gaps.get(leaders.saturating_sub(1)) else { return };
         self.answered = self.answered.map(|answered| answered.max(charged));
         if gap < -JUMP && is_charged {
@@ -191,18 +188,18 @@ impl Clock {
         }
     }
 
-    /// How far behind this clock those of `seats` are, as far as they have been measured.
+    /// How far behind this clock those of `seats` are, as far as they have been measured, least first.
     fn gaps(
         &self,
         now: Time,
         seats: Seats,
         round_trip: impl Fn(Seat) -> Option<Duration>,
-    ) -> Vec<Micros> {
+    ) -> Few<Micros> {
         let gap_to = |seat: Seat| {
             let phase = Some(&self.phases[seat]).filter(|phase| phase.samples >= 6)?;
             Some(Micros(phase.least.get(now)?) - Micros::of(round_trip(seat)?) / 2 - self.origin)
         };
-        seats.iter().filter_map(gap_to).collect()
+        sorted(seats.iter().filter_map(gap_to))
     }
 
     fn jump(&mut self, now: Time, by: Micros) {
@@ -217,16 +214,15 @@ impl Clock {
     }
 }
 
-fn median(sorted: &[Micros]) -> Micros {
-    (sorted[(sorted.len() - 1) / 2] + sorted[sorted.len() / 2]) / 2
-}
-
 /// The median gap of all `seats`, counting those not heard as none, so that liars alone can't cause a jump.
 fn proven_gap(known: &[Micros], seats: usize) -> Micros {
-    let mut gaps = known.to_vec();
-    gaps.resize(seats.max(1), Micros(0));
-    gaps.sort_unstable();
-    median(&gaps)
+    let (ahead, unheard) = (known.partition_point(|gap| gap.0 < 0), seats.max(1) - known.len());
+    let nth = |n| match n {
+        _ if n < ahead => known[n],
+        _ if n < ahead + unheard => Micros(0),
+        _ => known[n - unheard],
+    };
+    (nth(seats.saturating_sub(1) / 2) + nth(seats / 2)) / 2
 }
 
 #[cfg(test)]

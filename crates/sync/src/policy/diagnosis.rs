@@ -40,14 +40,13 @@ pub enum Remedy {
 pub fn diagnose(facts: &Facts) -> Option<Diagnosis> {
     if facts.recovery.has_lost_state() {
         None
-    } else if is_left_behind(facts) && has_dropped_out(facts) {
+    } else if has_dropped_out(facts) && is_left_behind(facts) {
         Some(Diagnosis::LeftBehind)
-    } else if super::pacing::height_ahead(facts).is_some() {
-        // A strike that it has yet to hear of explains another state better than a fault of the game.
-        None
     } else {
-        let frame = outvoted_at(facts).or_else(|| contradicted_at(facts));
-        frame.filter(|&frame| frame > facts.recovery.repaired()).map(Diagnosis::Diverged)
+        let frame = outvoted_at(facts).or_else(|| contradicted_at(facts))?;
+        // A strike that it has yet to hear of explains another state better than a fault of the game.
+        let is_level = super::pacing::height_ahead(facts).is_none();
+        (is_level && frame > facts.recovery.repaired()).then_some(Diagnosis::Diverged(frame))
     }
 }
 
@@ -102,12 +101,14 @@ fn is_left_behind(facts: &Facts) -> bool {
 /// This peer's latest checkpoint, if a rival lacks only its vote and the certificate is overdue.
 fn outvoted_at(facts: &Facts) -> Option<Frame> {
     let checkpoints = facts.checkpoints;
-    let own = checkpoints.snapshots().latest()?;
+    let own = checkpoints
+        .snapshots()
+        .latest()
+        .filter(|it| checkpoints.certificate(it.frame).is_none())?;
     // A vote that a ruling or a bad link is holding up may be on this peer's side.
     let awaited = facts.racing() - checkpoints.voters_at(own.frame);
     let due_by = if awaited.is_empty() { CERTIFIED_BY } else { interval(facts) * 3 / 4 };
-    let overdue =
-        checkpoints.certificate(own.frame).is_none() && facts.pacer.frame() - own.frame > due_by;
+    let overdue = facts.pacer.frame() - own.frame > due_by;
     (overdue && checkpoints.outvoted(own, facts.lineup())).then_some(own.frame)
 }
 

@@ -22,6 +22,10 @@ pub fn hopeless_settings(facts: &Facts) -> Option<Obstacle> {
 }
 
 fn other_settings(facts: &Facts) -> Option<Obstacle> {
+    if matches!(facts.log().ruling(0), Some(Ruling::Start { setup, .. }) if *setup == facts.identity.setup())
+    {
+        return None;
+    }
     let differences = differences(facts);
     let setting = differences.0.into_iter().flatten().next()?;
     let seats = Seats::ALL.filter(|seat| differences[seat] == Some(setting));

@@ -67,7 +67,7 @@ fn awaited(facts: &Facts, resumable: Seats) -> Seats {
         record.is_some_and(|record| (seat, record.life) != (facts.me, facts.identity.life()))
     };
     // A suspended seat that this peer can't hear must be able to show it that it is back.
-    let heard: Seats = facts.network.fresh_reports().flat_map(|its| its.heard).collect();
+    let heard = facts.network.fresh_reports().fold(Seats::NONE, |all, its| all | its.heard);
     let returning = heard - facts.network.connected();
     let confirmed = history.at(history.confirmed()).filter(|_| !facts.recovery.has_lost_state());
     let racing = facts.racing() | confirmed.map_or(Seats::NONE, Roll::jurors);
@@ -79,22 +79,26 @@ fn awaited(facts: &Facts, resumable: Seats) -> Seats {
 pub fn stream_to_follow(facts: &Facts, seat: Seat) -> Follow {
     let (history, oldest) = (facts.history(), facts.streams().needed_from());
     let (roll, next) = (history.roll(), history.frame() + 1);
-    let (lineup, latest) = (facts.lineup(), facts.lineup().latest(seat).unwrap_or(0));
+    let (lineup, latest) = (facts.lineup(), || facts.lineup().latest(seat).unwrap_or(0));
     if next < oldest {
-        return Follow { term: latest, from: oldest, needs: None };
+        return Follow { term: latest(), from: oldest, needs: None };
     }
-    let confirmed = history.before(history.confirmed() + 1, &facts.evidence());
-    let confirmed = confirmed.as_deref().unwrap_or(roll);
-    let (term, from) = match (roll.state(seat), confirmed.state(seat)) {
-        (SeatState::Active { term, since }, _) => (term, since),
-        (_, SeatState::Active { term, since }) if seat != facts.me => (term, since),
-        _ => (latest, next),
+    let state = match roll.term(seat).is_some() || seat == facts.me {
+        true => Some(roll.state(seat)),
+        false => {
+            history.before(history.confirmed() + 1, &facts.evidence()).map(|it| it.state(seat))
+        }
     };
+    let (term, from) = match state {
+        Some(SeatState::Active { term, since }) => (term, since),
+        _ => (latest(), next),
+    };
+    if seat != facts.me || facts.inputs.own().is_none_or(|own| own.term != term) {
+        return Follow { term, from, needs: Some(next) };
+    }
     // A strike can take the race back, and call on any seat from there. Others can ask again for what they
     // skipped, but a gap in this peer's own stream is for good. So it skips only what no strike can undo.
-    let signs = seat == facts.me && facts.inputs.own().is_some_and(|own| own.term == term);
     let certified = facts.checkpoints.newest().map(|newest| newest.body.frame);
     let lasting = certified.max(lineup.floor()).map_or(oldest, |frame| oldest.max(frame + 1));
-    let from = if signs { from.min(lasting) } else { from };
-    Follow { term, from, needs: (!signs).then_some(next) }
+    Follow { term, from: from.min(lasting), needs: None }
 }

@@ -208,7 +208,9 @@ impl LinkKey {
     /// The receipt for the gossip with this id. It differs by link, so that nobody can make two
     /// messages whose receipts match everywhere.
     pub fn receipt(&self, id: &Bytes<16>) -> Bytes<4> {
-        blake3::keyed_hash(&self.0, &[&[0xff][..], &id.0].concat()).into()
+        let mut bytes = [0xff; 17];
+        bytes[1..].copy_from_slice(&id.0);
+        blake3::keyed_hash(&self.0, &bytes).into()
     }
 
     /// The header and parts of `datagram`, if this key made its tag.

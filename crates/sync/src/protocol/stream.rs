@@ -64,10 +64,14 @@ impl Stream {
 
     /// How many changes there are up to `frame`. It is nearly always one of the newest that is wanted.
     fn changes_until(&self, frame: Frame) -> usize {
-        match self.changes.iter().rev().take(MIN_RUN as usize).position(|it| it.0 <= frame) {
-            Some(later) => self.changes.len() - later,
-            None => self.changes.partition_point(|it| it.0 <= frame),
+        let mut count = self.changes.len();
+        while count > 0 && self.changes[count - 1].0 > frame {
+            count -= 1;
+            if count + MIN_RUN as usize <= self.changes.len() {
+                return self.changes.partition_point(|it| it.0 <= frame);
+            }
         }
+        count
     }
 
     pub fn newest_cell(&self) -> Option<&Cell> {
@@ -101,8 +105,13 @@ impl Stream {
 
     /// Takes in a link, if it belongs to the newest claim's chain and adds to it.
     pub fn prolong(&mut self, frame: Frame, link: ChainLink) -> bool {
+        let goes_on = self.signed() == self.held && self.cell(self.held).is_some();
         let good = self.claims.back_mut().is_some_and(|newest| newest.prolong(frame, link));
-        self.follow_newest();
+        if good && goes_on {
+            self.held = frame;
+        } else {
+            self.follow_newest();
+        }
         good
     }
 

@@ -5,6 +5,9 @@ use super::*;
 impl SimulationProxy {
     /// The notices that have yet to be sent.
     pub fn notices(&self) -> impl Iterator<Item = &Event<u64>> {
-        self.cues.iter().filter_map(|cue| if let Cue::Notice(it) = cue { Some(it) } else { None })
+        self.cues
+            .items
+            .iter()
+            .filter_map(|cue| if let Cue::Notice(it) = cue { Some(it) } else { None })
     }
 }

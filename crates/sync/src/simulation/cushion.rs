@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Frame;
-use crate::base::sorted;
+use crate::base::Few;
 use crate::base::time::FRAME;
 
 /// The cushion when most inputs come too late for any screen that keeps the input delay.
@@ -80,7 +80,8 @@ impl Cushion {
         self.waits.push_front(wait);
         self.sampled = self.sampled.wrapping_add(1);
         if self.sampled.is_multiple_of(RESAMPLE_EVERY) {
-            let waits = sorted(self.waits.clone());
+            let mut waits: Few<i64, SAMPLES> = self.waits.iter().copied().collect();
+            waits.sort_unstable();
             let (usual, long) = (waits[waits.len() / 2], waits[waits.len() * 4 / 5]);
             let far = LARGEST + if self.wanted > LARGEST + spread { 0 } else { STICKY };
             // A peer on a display sends a whole frame later or earlier from time to time. But the first

@@ -6,7 +6,7 @@ fn queue_after(beats: u64, excess_ms: impl Fn(u64, u64) -> u64) -> u128 {
     let mut bloat = Bloat::default();
     for beat in 0..beats {
         let links = (0..7).map(|link| Duration::from_millis(excess_ms(beat, link)));
-        bloat.handle_beat(links.collect());
+        bloat.handle_beat(links);
     }
     bloat.queue().as_millis()
 }

@@ -33,7 +33,7 @@ fn a_line_is_probed_again_after_a_transfer_but_not_after_probing_has_filled_it()
 fn the_fastest_of_two_links_or_more_caps_the_pace() {
     let pace = |kbit: &[f64]| {
         let mut uplink = Uplink::new(950, Time(0));
-        uplink.handle_speeds(kbit.iter().map(|it| it * 125.0).collect());
+        uplink.handle_speeds(kbit.iter().map(|it| it * 125.0));
         uplink.pace() / 125.0
     };
     assert_eq!([pace(&[600.0]), pace(&[1.0, 600.0]), pace(&[1.0, 1.0])], [950.0, 510.0, 352.0]);

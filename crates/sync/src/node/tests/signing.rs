@@ -32,7 +32,12 @@ fn the_stalls_of_the_screen_are_blamed_on_the_seat_that_it_waits_for() {
     let (settled, shown) = (Frame(100), Frame(102));
     for clock in 103..108 {
         rig.hold("123456", 120).clock_at(clock);
-        rig.node.handle_feedback(Feedback { news: vec![News::Stalled], settled, shown });
+        rig.node.handle_feedback(Feedback {
+            news: vec![News::Stalled],
+            settled,
+            shown,
+            emptied: vec![],
+        });
     }
     rig.node.sign_inputs();
     assert_eq!(rig.stream(0).newest_cell().unwrap().mark.blamed, seats("7"));
@@ -50,7 +55,12 @@ fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
         let (settled, shown) = (Frame(100), Frame(102));
         for clock in 103..140 {
             rig.clock_at(clock);
-            rig.node.handle_feedback(Feedback { news: vec![News::Stalled], settled, shown });
+            rig.node.handle_feedback(Feedback {
+                news: vec![News::Stalled],
+                settled,
+                shown,
+                emptied: vec![],
+            });
         }
         rig.node.sign_inputs();
         rig.stream(0).cell(Frame(104)).unwrap().mark.blamed

@@ -19,8 +19,8 @@ pub type Made = (Frame, Decision);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct History {
     rules: Rules,
-    /// As each frame left it, newest last. Never empty. Boxed, since spare room would be large.
-    rolls: VecDeque<Box<Roll>>,
+    /// As each frame left it, newest last. Never empty.
+    rolls: VecDeque<Roll>,
     /// The newest, with so many amendments that the log has made to it since.
     present: Roll,
     amended: usize,
@@ -37,7 +37,7 @@ impl History {
     pub fn new(rules: Rules, roll: Roll) -> History {
         History {
             rules,
-            rolls: [roll.clone().into()].into(),
+            rolls: [roll.clone()].into(),
             present: roll,
             amended: 0,
             decisions: Vec::new(),
@@ -94,7 +94,7 @@ impl History {
     }
 
     pub fn at(&self, frame: Frame) -> Option<&Roll> {
-        self.rolls.iter().rev().nth(usize::try_from(self.frame() - frame).ok()?).map(Box::as_ref)
+        self.rolls.iter().nth_back(usize::try_from(self.frame() - frame).ok()?)
     }
 
     pub fn decisions(&self) -> &[Made] {
@@ -151,7 +151,7 @@ impl History {
                     self.amended = 0;
                     self.note(self.frame(), &mut decisions);
                     self.on_trust.extend(count.on_trust.then_some(self.frame()));
-                    self.rolls.push_back(self.present.clone().into());
+                    self.rolls.push_back(self.present.clone());
                 }
                 Err(waiting) => {
                     self.waiting = waiting;
@@ -177,7 +177,9 @@ impl History {
 
     /// The reverse of [`save`](Self::save).
     pub fn read(saved: &[u8]) -> Option<(Roll, Vec<Made>)> {
-        postcard::from_bytes(saved).ok()
+        let (mut roll, decisions): (Roll, _) = postcard::from_bytes(saved).ok()?;
+        roll.muster();
+        Some((roll, decisions))
     }
 
     /// Goes on from what a certified snapshot carries, unless this history has come the same way.
@@ -190,8 +192,9 @@ impl History {
     }
 
     pub fn forget_before(&mut self, frame: Frame) {
-        let forgotten = (frame.min(self.frame()) - self.rolls[0].frame()).max(0);
-        self.rolls.drain(..forgotten as usize);
+        let kept = (self.frame() - frame).max(0) as usize + 1;
+        self.rolls.drain(..self.rolls.len().saturating_sub(kept));
+        self.rolls.shrink_to(2 * kept);
     }
 
     /// The first frame from `last` on by which each of `seats` has been heard or removed, or has had its time.
