@@ -30,6 +30,9 @@ pub struct RosterArgs {
     /// The same, in seconds from now.
     #[arg(long, value_name = "SECONDS", conflicts_with = "start_by")]
     start_within: Option<u32>,
+    /// The build of the game that every peer must have.
+    #[arg(long, default_value = skidline_kart::BUILD)]
+    build: String,
     /// The file to write.
     #[arg(long, default_value = "roster.json")]
     out: PathBuf,
@@ -46,7 +49,7 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     let (keys, addresses): (Vec<_>, _) = players.collect::<Result<_>>()?;
     let race = args.race.unwrap_or_else(|| format!("race-{}", fresh_life()));
     let now = UNIX_EPOCH.elapsed()?.as_secs();
-    let mut roster = Roster::new(race, &keys)?;
+    let mut roster = Roster::new(race, &keys)?.with_build(args.build);
     if let Some(deadline) = args.start_by.or(args.start_within.map(|it| now + u64::from(it))) {
         roster = roster.with_start_by(deadline);
     }

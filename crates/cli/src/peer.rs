@@ -14,7 +14,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use skidline_lab::trace::{Line, Outcome};
-use skidline_net::{Peer, Transport, now};
+use skidline_net::{DataFile, Peer, Transport, now};
 use skidline_sync::{Ending, Tick};
 use skidline_terminal::{Flag, Warnings};
 
@@ -35,6 +35,8 @@ trait Hooks<T> {
         Ok(())
     }
     fn leaving(&mut self) {}
+    /// There is a record of abandonment on disk.
+    fn abandoned(&mut self) {}
     /// The race is over for this seat, and any result is on disk or has been warned of.
     fn ended(&mut self, _outcome: Outcome, _ending: &Ending) {}
 }
@@ -91,6 +93,10 @@ fn talk<T: Transport>(
         let tick = peer.tick().context("the socket failed")?;
         hooks.after_tick(peer.session(), &tick)?;
         warnings.update(peer.unsaved());
+        let is_unsaved = peer.unsaved().iter().any(|it| it.file == DataFile::Abandonment);
+        if peer.abandonment().is_some() && !is_unsaved {
+            hooks.abandoned();
+        }
         // Whoever reads an `end` may look for the result, so a slow disk gets all of its time first.
         if !ended && peer.ending().is_some() && !peer.is_saving() {
             ended = true;

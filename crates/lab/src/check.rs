@@ -1,5 +1,6 @@
 //! Holds a race's evidence against each promise. `docs/checking.md` lists every clause.
 
+mod abandonment;
 mod certificates;
 mod ending;
 mod inputs;
@@ -99,7 +100,10 @@ impl Verdict {
                 Promise::Inputs => inputs::check(race, found),
                 Promise::Rejoin => rejoin::check(race, found),
                 Promise::Result => result::check(race, found),
-                Promise::Ending => ending::check(race, found),
+                Promise::Ending => {
+                    ending::check(race, found);
+                    abandonment::check(race, found);
+                }
             }
         }
         Verdict { violations }

@@ -51,7 +51,8 @@ impl Plan {
         let roster =
             Roster::new(name, &keys.0.each_ref().map(SecretKey::public)[..scenario.players])
                 .and_then(|roster| roster.with_first_lives(&lives))
-                .expect("keys made from different seeds are good and distinct");
+                .expect("keys made from different seeds are good and distinct")
+                .with_build(skidline_kart::BUILD);
         let config = scenario.config.to_config();
         Plan {
             scenario: scenario.seated(),
@@ -74,7 +75,7 @@ impl Plan {
         if saved.len().abs_diff(*stated) > 1024 {
             *stated = saved.len().min(1 << 20);
         }
-        Plan { game: Maker::of::<G>(), ..self }
+        Plan { game: Maker::of::<G>(), roster: self.roster.with_build(game.build()), ..self }
     }
 
     /// How many seats the race has.

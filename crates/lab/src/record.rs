@@ -27,6 +27,11 @@ pub fn result_file(seat: Seat) -> String {
     format!("seat-{seat}.result.json")
 }
 
+/// The name of a seat's record of abandonment in a race's folder.
+pub fn abandonment_file(seat: Seat) -> String {
+    format!("seat-{seat}.abandonment.json")
+}
+
 /// The name of a seat's replay in a race's folder.
 pub fn replay_file(seat: Seat) -> String {
     format!("seat-{seat}.replay")
@@ -56,6 +61,8 @@ pub struct Record {
     pub traces: PerSeat<Vec<Line>>,
     /// The text of each result file.
     pub results: PerSeat<Option<String>>,
+    /// The text of each record of abandonment. `None` if whoever made the folder may not have collected them.
+    pub abandonments: Option<PerSeat<Option<String>>>,
     /// Each seat's replay file, if the simulator was asked to keep them. The checks don't read them.
     pub replays: Option<PerSeat<Vec<u8>>>,
 }
@@ -101,8 +108,8 @@ impl BadFile {
 impl Record {
     /// A race in which nothing has happened yet.
     pub fn new(roster: Roster, scenario: Option<String>) -> Record {
-        let (faults, outages, traces, results) = Default::default();
-        Record { roster, scenario, played: false, faults, outages, traces, results, replays: None }
+        let (played, faults, outages, traces, results, abandonments, replays) = Default::default();
+        Record { roster, scenario, played, faults, outages, traces, results, abandonments, replays }
     }
 
     /// Reads one race's folder. Only the roster must be there.
@@ -115,11 +122,19 @@ impl Record {
         record.played = folder.join(PLAYED_FILE).exists();
         record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
         record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
+        let mut abandonments = PerSeat::default();
         for seat in record.roster.seats() {
+            abandonments[seat] =
+                read_file(&folder.join(abandonment_file(seat)), String::from_utf8)?;
             let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
             record.traces[seat] = trace.unwrap_or_default();
             record.results[seat] = read_file(&folder.join(result_file(seat)), String::from_utf8)?;
         }
+        // Only this program's own launchers name both. An outside one need not know of these files.
+        let is_launched = record.roster.protocol().is_some()
+            && record.roster.seats().iter().all(|seat| record.roster.first_life(seat).is_some());
+        record.abandonments =
+            Some(abandonments).filter(|it| is_launched || !it.present().is_empty());
         Ok(record)
     }
 
@@ -138,6 +153,8 @@ impl Record {
             lines.iter().for_each(|line| line.encode(&mut trace));
             put(&trace_file(seat), self.roster.seats().contains(seat).then_some(&trace))?;
             put(&result_file(seat), self.results[seat].as_deref().map(str::as_bytes))?;
+            let abandonment = self.abandonments.as_ref().and_then(|all| all[seat].as_deref());
+            put(&abandonment_file(seat), abandonment.map(str::as_bytes))?;
             let replay = self.replays.as_ref().map(|replays| &replays[seat][..]);
             put(&replay_file(seat), replay.filter(|bytes| !bytes.is_empty()))?;
         }

@@ -46,6 +46,8 @@ pub enum Entry {
     Delay { frames: u32 },
     /// A snapshot replaced the seat's own state.
     Load { snapshot: Certified, why: LoadReason },
+    /// The player is told that this is holding up the race, or with `None`, that nothing is any longer.
+    Blocked { why: Option<String> },
     /// The operating system has kept a thread of the process from running for this long, until now.
     Held { us: u64 },
     /// The seat tried this lie so many more times.
@@ -64,6 +66,9 @@ impl Entry {
             Event::Certified(certified) => Some(Entry::Checkpoint(certified)),
             Event::Ruled { seat, change, frame, why } => {
                 Some(Entry::Ruling(Ruling { kind: change, seat, frame, why: Some(why) }))
+            }
+            Event::Blocked(obstacle) => {
+                Some(Entry::Blocked { why: obstacle.map(|it| it.to_string()) })
             }
             _ => None,
         }

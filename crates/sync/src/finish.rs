@@ -76,6 +76,7 @@ pub struct Finish {
     out_of_touch: Duration,
     fruitless: Duration,
     resigned: Seats,
+    advanced_at: Time,
     obstacle: Option<Obstacle>,
     abandonment: Option<Abandonment>,
 }
@@ -91,6 +92,7 @@ impl Finish {
             out_of_touch: Duration::ZERO,
             fruitless: Duration::ZERO,
             resigned: Seats::NONE,
+            advanced_at: now,
             obstacle: None,
             abandonment: None,
         }
@@ -153,6 +155,16 @@ impl Finish {
         self.resigned.insert(seat);
     }
 
+    /// When a quorum last signed the start, a checkpoint or a removal. Frames can go on without that.
+    pub fn advanced_at(&self) -> Time {
+        self.advanced_at
+    }
+
+    pub fn handle_certificate(&mut self, now: Time) {
+        self.advanced_at = now;
+        self.handle_progress();
+    }
+
     /// What the game was last told is holding up the race.
     pub fn obstacle(&self) -> Option<Obstacle> {
         self.obstacle
@@ -181,6 +193,9 @@ impl Finish {
         let removes = enacted.decisions.iter().any(|it| it.change == Change::Remove);
         if removes || matches!(enacted.ruling, Ruling::Start { .. } | Ruling::End(..)) {
             self.handle_progress();
+        }
+        if removes || enacted.height == 0 {
+            self.advanced_at = now;
         }
         for decision in &enacted.decisions {
             if (decision.seat, decision.change) == (identity.seat(), Change::Remove) {

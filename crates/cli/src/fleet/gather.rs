@@ -5,7 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use skidline_lab::record::{
-    ROSTER_FILE, SCENARIO_FILE, race_folders, replay_file, result_file, trace_file,
+    ROSTER_FILE, SCENARIO_FILE, abandonment_file, race_folders, replay_file, result_file,
+    trace_file,
 };
 use skidline_lab::scenario::Scenario;
 use skidline_workbench::findings::Findings;
@@ -32,9 +33,9 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
         for from in race_folders(host)? {
             let to = args.out.join(from.file_name().unwrap_or_default());
             let seats = enter(&from.join(ROSTER_FILE), &to)?.roster.seats();
-            let names = seats
-                .iter()
-                .flat_map(|seat| [trace_file(seat), result_file(seat), replay_file(seat)]);
+            let names = seats.iter().flat_map(|seat| {
+                [trace_file(seat), result_file(seat), abandonment_file(seat), replay_file(seat)]
+            });
             for name in names.filter(|name| from.join(name).exists()) {
                 copy(&from.join(&name), &to.join(&name))?;
             }

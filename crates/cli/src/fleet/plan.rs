@@ -52,7 +52,9 @@ pub fn plan(args: PlanArgs) -> Result<ExitCode> {
     let start_by = UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.start_within);
     for race in 0..args.races {
         let address = |host: &SocketAddr| Some(SocketAddr::new(host.ip(), host.port() + race));
-        let roster = Roster::new(format!("race-{}", fresh_life()), &keys)?.with_start_by(start_by);
+        let roster = Roster::new(format!("race-{}", fresh_life()), &keys)?
+            .with_start_by(start_by)
+            .with_build(skidline_kart::BUILD);
         let file = RosterFile { roster, addresses: hosts.iter().map(address).collect() };
         for folder in folders.iter().map(|folder| folder.join(race_name(race.into()))) {
             fs::create_dir_all(&folder)?;

@@ -9,7 +9,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_lab::record::{ROSTER_FILE, race_folders, replay_file, result_file, trace_file};
+use skidline_lab::record::{
+    ROSTER_FILE, abandonment_file, race_folders, replay_file, result_file, trace_file,
+};
 use skidline_net::{DataFolder, FileError, RosterFile, read_key};
 use skidline_sync::{PublicKey, Seat};
 use skidline_terminal::{say, warn};
@@ -95,6 +97,7 @@ impl Entrant {
         }
         let status = self.process.wait()?;
         self.keep(self.data.result_path(), result_file(self.seat))?;
+        self.keep(self.data.abandonment_path(), abandonment_file(self.seat))?;
         self.keep(self.data.replay_path(), replay_file(self.seat))?;
         ensure!(status.success(), "{}: the peer ended with {status}", self.race);
         Ok(())

@@ -5,7 +5,7 @@ use std::io;
 use std::net::UdpSocket;
 
 use anyhow::Result;
-use skidline_lab::record::{replay_file, result_file, trace_file};
+use skidline_lab::record::{abandonment_file, replay_file, result_file, trace_file};
 use skidline_lab::scenario::Fault;
 use skidline_net::{DataFolder, Transport, Udp};
 
@@ -157,7 +157,7 @@ impl Station {
         Ok(fs::remove_dir_all(&self.orders.data)?)
     }
 
-    /// Kills the process, and puts the rest of its trace, its replay and any result in the race's record.
+    /// Kills the process, and puts the rest of its trace, its replay and any result or abandonment in the race's record.
     fn stop(&mut self, spawner: &mut Spawner) -> Result<()> {
         if let Some(process) = self.process.take() {
             spawner.kill(process.who);
@@ -168,6 +168,9 @@ impl Station {
         let (result, replay) = (data.result_path(), data.replay_path());
         if result.exists() {
             fs::copy(&result, folder.join(result_file(who.seat)))?;
+        }
+        if data.abandonment_path().exists() {
+            fs::copy(data.abandonment_path(), folder.join(abandonment_file(who.seat)))?;
         }
         if replay.exists() {
             let kept = folder.join(replay_file(who.seat));

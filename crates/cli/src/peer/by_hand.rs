@@ -28,7 +28,7 @@ pub struct PeerArgs {
     /// The roster of the race.
     #[arg(long)]
     roster: PathBuf,
-    /// The folder that gets result.json.
+    /// The folder that gets result.json, or abandonment.json if the race breaks off.
     #[arg(long)]
     data: PathBuf,
     /// The address to listen on [default: this seat's in the roster]
@@ -64,6 +64,7 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
     let quit = Flag::to_leave(&[SIGINT])?;
     let (key, file) = (read_key(&args.key)?, RosterFile::read(&args.roster)?);
     let roster = &file.roster;
+    roster.check_build(skidline_kart::BUILD)?;
     let seat = roster.seat_of(&key.public());
     let seat =
         seat.with_context(|| format!("the key in {} is not in the roster", args.key.display()))?;
@@ -91,8 +92,8 @@ pub fn by_hand(args: PeerArgs) -> Result<ExitCode> {
             }
             announce(&Link::new(roster, vec![Address::Udp(feed)]));
         }
-        let peer = Peer::new(racer, udp, data);
-        drive(peer, &quit, &mut Announcer { roster, told: None })?;
+        let peer = Peer::new(racer, udp, data.clone());
+        drive(peer, &quit, &mut Announcer { roster, data, told: None, has_record: false })?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -109,7 +110,9 @@ fn plan(args: &PeerArgs, roster: &Roster, seat: Seat, key: SecretKey) -> Result<
 /// Prints what holds up the race, and how it ended.
 struct Announcer<'a> {
     roster: &'a Roster,
+    data: DataFolder,
     told: Option<Obstacle>,
+    has_record: bool,
 }
 
 impl Hooks<Udp> for Announcer<'_> {
@@ -119,6 +122,12 @@ impl Hooks<Udp> for Announcer<'_> {
             obstacle.inspect(|obstacle| warn!("waiting: {obstacle}"));
         }
         Ok(())
+    }
+
+    fn abandoned(&mut self) {
+        if !std::mem::replace(&mut self.has_record, true) {
+            warn!("the record of abandonment is {}", self.data.abandonment_path().display());
+        }
     }
 
     fn leaving(&mut self) {

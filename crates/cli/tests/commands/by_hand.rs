@@ -17,7 +17,7 @@ pub fn enrol(ports: &[u16]) -> Bench {
     enrol_with(ports, "")
 }
 
-fn enrol_with(ports: &[u16], flags: &str) -> Bench {
+pub fn enrol_with(ports: &[u16], flags: &str) -> Bench {
     let bench = Bench::new();
     let player = |(seat, port)| {
         format!("{}@{}:{port} ", bench.ok(&format!("keygen {seat}.key")).trim(), host())
@@ -29,7 +29,7 @@ fn enrol_with(ports: &[u16], flags: &str) -> Bench {
     bench
 }
 
-fn peer(bench: &Bench, seat: usize, more: &str) -> Running {
+pub fn peer(bench: &Bench, seat: usize, more: &str) -> Running {
     let files = format!("--key {seat}.key --data data-{seat} --trace seat-{seat}.jsonl");
     bench.start(&format!("peer --roster roster.json {files} {more}"))
 }
@@ -40,6 +40,13 @@ fn peers_race_to_one_result_which_a_later_process_reports() {
     let said = [0, 1, 2].map(|seat| peer(&bench, seat, "--seconds 3")).map(Running::ok);
     assert!(said[0].contains("finished") && said.iter().all(|text| *text == said[0]), "{said:?}");
     bench.ok("verify data-1/result.json --roster roster.json");
+    let id = |seat| {
+        let said = bench.ok(&format!("verify data-{seat}/result.json --roster roster.json"));
+        assert!(said.contains("\npayload: "), "{said}");
+        said.lines().find_map(|line| Some(line.strip_prefix("id: ")?.to_owned())).unwrap()
+    };
+    assert!(id(0) == id(1) && id(1) == id(2));
+    assert!(!bench.path("data-0/abandonment.json").exists());
     assert!(bench.ok("replay data-1 --roster roster.json").contains(said[0].trim()));
     assert!(!bench.read("seat-0.jsonl").contains(bench.read("0.key").trim()));
 
@@ -75,6 +82,22 @@ fn peers_that_are_set_up_differently_say_how_and_who() {
     let why = "no_quorum; no result: the text of the game's rules differs from that of seat";
     assert_eq!(said.map(Running::ok), [1, 0].map(|other| format!("{why} {other}\n")));
     assert_eq!(bench.events("seat-0.jsonl", "end")[0]["outcome"], "no_quorum");
+}
+
+#[test]
+fn a_peer_of_another_build_or_protocol_is_told_so_before_the_start() {
+    let bench = enrol_with(&[7061, 7062], "--build next-week");
+    let command = "peer --roster roster.json --key 0.key --data data";
+    let own = skidline_kart::BUILD;
+    bench.fails(
+        command,
+        2,
+        &format!(r#"for build "next-week" of the game, and this is build "{own}""#),
+    );
+    let mut roster: serde_json::Value = serde_json::from_str(&bench.read("roster.json")).unwrap();
+    roster["protocol"] = 99.into();
+    bench.write("roster.json", &roster.to_string());
+    bench.fails(command, 2, "this race is for version 99 of the protocol, and this program speaks");
 }
 
 #[test]

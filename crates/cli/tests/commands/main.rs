@@ -2,6 +2,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod abandonment;
 mod bad_input;
 mod by_hand;
 mod closed_pipe;

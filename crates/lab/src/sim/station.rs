@@ -1,7 +1,7 @@
 //! One seat's simulated machine, or one of its twins': a disk, and at most one process.
 
 use skidline_sync::wire::CheckedSignatures;
-use skidline_sync::{RaceResult, Seat, Status, Time};
+use skidline_sync::{Abandonment, RaceResult, Seat, Status, Time};
 
 use super::Ledger;
 use super::post::Post;
@@ -21,6 +21,8 @@ pub(super) struct Station {
     lives: usize,
     /// The result on its disk, and since when.
     disk: Option<(Time, String)>,
+    /// The last record that a process of it signed.
+    abandonment: Option<Abandonment>,
     /// Since when its disk has said that the race has begun.
     start_note: Option<Time>,
     /// How many faults of each of these kinds are on.
@@ -105,6 +107,20 @@ impl Station {
         }
         if !matches!(tick.status, Status::Lobby | Status::Ended) {
             self.start_note.get_or_insert(at);
+        }
+        let abandonments = record.abandonments.get_or_insert_default();
+        if let Some(new) =
+            racer.node().abandonment().filter(|&it| self.abandonment.as_ref() != Some(it))
+        {
+            let progress =
+                |it: &Abandonment| it.verify(&record.roster).ok().map(|it| it.progress());
+            let saved =
+                abandonments[seat].as_deref().and_then(|it| Abandonment::from_json(it).ok());
+            // A data folder keeps the one that reaches furthest.
+            if saved.as_ref().and_then(progress).is_none_or(|saved| Some(saved) <= progress(new)) {
+                abandonments[seat] = Some(new.to_json());
+            }
+            self.abandonment = Some(new.clone());
         }
         if let Some(end) = racer.end().filter(|_| !process.ended) {
             process.ended = true;

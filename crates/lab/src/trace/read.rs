@@ -152,6 +152,8 @@ impl Fields<'_> {
                 frames: needed(self.frames, "frames")?,
             },
             "load" => Entry::Load { snapshot: self.certified()?, why: self.why::<LoadReason>()? },
+            "blocked" => Entry::Blocked { why: Some(needed(self.why, "why")?) },
+            "unblocked" => Entry::Blocked { why: None },
             "held" => Entry::Held { us: needed(self.us, "us")? },
             "delay" => Entry::Delay { frames: needed(self.frames, "frames")? },
             "lie" => Entry::Lie {

@@ -104,6 +104,8 @@ impl Line {
                 json.ev("drop").field("seat", seat).frame(*frame).field("frames", frames)
             }
             Entry::Load { snapshot, why } => json.ev("load").certified(snapshot).field("why", why),
+            Entry::Blocked { why: Some(why) } => json.ev("blocked").field("why", why),
+            Entry::Blocked { why: None } => json.ev("unblocked"),
             Entry::Held { us } => json.ev("held").field("us", us),
             Entry::Delay { frames } => json.ev("delay").field("frames", frames),
             Entry::Lie { lie, attempts } => {

@@ -1,6 +1,7 @@
 //! Races with faults and no liars, in virtual time. Each is held to every promise, and then to what
 //! the test is about.
 
+mod abandonment;
 mod absence;
 mod displays;
 mod divergence;

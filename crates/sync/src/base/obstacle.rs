@@ -26,8 +26,7 @@ pub enum Obstacle {
         /// The seats whose state there is not this peer's.
         seats: Seats,
     },
-    /// A quorum was in touch, but certified and ruled nothing.
-    /// That is told after a quarter of the [wait](crate::Config::quorum_wait).
+    /// A quorum is in touch, but has certified nothing for 13 s, or for 3 s more than a longer rejoin window.
     Undecided,
 }
 

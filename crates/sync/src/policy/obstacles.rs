@@ -3,6 +3,7 @@
 use super::Facts;
 use crate::protocol::ruling::Ruling;
 use crate::replay::Conditions;
+use crate::tuning::{CATCH_UP, WINDOW_SLACK};
 use crate::{Obstacle, PerSeat, Seats, Setting};
 
 /// Causes come before effects: a player who is told of either of the first two may well go away.
@@ -56,8 +57,11 @@ fn absence(facts: &Facts) -> Option<Obstacle> {
 
 /// Seats that stay in touch and sign nothing deny a result as well as those that go.
 fn deadlock(facts: &Facts) -> Option<Obstacle> {
-    let lasts = facts.finish.fruitless() >= facts.identity.config().quorum_wait / 4;
-    (lasts && facts.log().started()).then_some(Obstacle::Undecided)
+    let config = facts.identity.config();
+    // Nothing is certified in the lobby, or while a window runs at the finish.
+    let lull = if facts.log().started() { config.rejoin_window } else { config.lobby_wait };
+    let lasts = facts.now - facts.finish.advanced_at() >= lull.max(WINDOW_SLACK) + CATCH_UP;
+    lasts.then_some(Obstacle::Undecided)
 }
 
 fn divergence(facts: &Facts) -> Option<Obstacle> {

@@ -1,0 +1,100 @@
+//! A race that breaks off: the player is told soon, and is left with a true record of it.
+
+use skidline_sync::{Abandoned, Change, Seat, Seats};
+
+use super::Found;
+use crate::evidence::{Evidence, Life, SECOND, Us, us};
+use crate::scenario::FaultKind;
+use crate::trace::Entry;
+use crate::trace::Outcome::{Left, NoQuorum};
+
+/// The longest that a player may look at a dead race without a word, unless its rejoin window is longer than usual.
+const TOLD_WITHIN: Us = 15 * SECOND;
+
+pub fn check(race: &Evidence, found: &mut Found) {
+    let Some(records) = &race.abandonments else { return };
+    for seat in race.seats - race.liars {
+        let lives = &race.lives[seat];
+        lives.iter().for_each(|life| is_told_in_time(race, life, found));
+        match &records[seat] {
+            Some(Ok(record)) => is_true(race, seat, record, found),
+            Some(Err(problem)) => {
+                found.add(seat, None, format_args!("bad record of abandonment: {problem}"))
+            }
+            None if lives.iter().any(is_owed) => {
+                found.add(seat, None, "has no record of abandonment")
+            }
+            None => {}
+        }
+    }
+}
+
+/// Whether it gave up, or left a race that was held up.
+fn is_owed(life: &Life) -> bool {
+    let mut told = life.entries().rev().filter_map(blockage);
+    life.end.is_some_and(|(_, end)| {
+        end.outcome == NoQuorum || end.outcome == Left && told.next() == Some(true)
+    })
+}
+
+fn blockage(entry: &Entry) -> Option<bool> {
+    if let Entry::Blocked { why } = entry { Some(why.is_some()) } else { None }
+}
+
+/// Of a process that gives up, the time is counted from its last sign of a quorum. Frames are none.
+fn is_told_in_time(race: &Evidence, life: &Life, found: &mut Found) {
+    let Some((ended, _)) = life.end.filter(|(_, end)| end.outcome == NoQuorum) else { return };
+    let is_signed = |entry: &Entry| match entry {
+        Entry::Ruling(ruling) => ruling.kind == Change::Remove,
+        _ => matches!(entry, Entry::Checkpoint(_) | Entry::Load { .. }),
+    };
+    let begun = life.entries().position(|entry| matches!(entry, Entry::Input { .. }));
+    let since = life.lines.iter().rposition(|line| is_signed(&line.entry)).max(begun).unwrap_or(0);
+    let (before, after) = life.lines.split_at(since);
+    if before.iter().rev().find_map(|line| blockage(&line.entry)) == Some(true)
+        && after.iter().all(|line| blockage(&line.entry).is_none())
+    {
+        return;
+    }
+    let told = after.iter().find(|line| blockage(&line.entry) == Some(true));
+    let from = race.clocks.at(life, life.lines[since].t);
+    let until = race.clocks.at(life, told.map_or(ended, |line| line.t));
+    let stops = race.timeliness.faults.iter().filter(|(_, fault)| {
+        fault.seats.contains(life.seat) && matches!(fault.kind, FaultKind::Pause | FaultKind::Hitch)
+    });
+    let stopped: Us = stops.map(|(on, _)| (on.end.min(until) - on.start.max(from)).max(0)).sum();
+    let untold = until - from - stopped;
+    if untold > TOLD_WITHIN.max(us(race.config.window()) + 5 * SECOND) {
+        let what = format_args!("its player was told nothing for {:.1} s", untold as f64 / 1e6);
+        found.add(life.seat, life.last_settled(), what);
+    }
+}
+
+fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
+    let certified = |life: &Life| {
+        Vec::from_iter(life.entries().filter_map(|entry| match entry {
+            Entry::Checkpoint(certified) => Some((certified.frame, certified.hash)),
+            _ => None,
+        }))
+    };
+    let (lives, stood) =
+        (&race.lives[seat], record.standings.as_ref().map(|it| (it.frame, it.hash)));
+    let frame = stood.map(|(frame, _)| frame);
+    let newest = lives.last().filter(|life| life.end.is_some_and(|it| it.1.outcome == NoQuorum));
+    let newest = newest.and_then(|life| certified(life).into_iter().map(|(frame, _)| frame).max());
+    let removed: Seats = record.removed.iter().copied().collect();
+    let what = if record.account.seat != seat {
+        "is another seat's"
+    } else if stood.is_some_and(|it| !lives.iter().any(|life| certified(life).contains(&it))) {
+        "has standings that it never saw certified"
+    } else if frame < newest {
+        "lacks the last standings that it saw certified"
+    } else if !(removed - race.rulings.removed()).is_empty() {
+        "removes a seat that no ruling does"
+    } else if record.cheater.is_some_and(|cheater| !race.liars.contains(cheater)) {
+        "names a cheater that never lied"
+    } else {
+        return;
+    };
+    found.add(seat, frame, format_args!("its record of abandonment {what}"));
+}
