@@ -41,8 +41,8 @@ impl Mesh {
         tasks.spawn_on(answer(links.clone(), roster.clone(), node.racers.clone()), node.runtime());
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
-                let dial =
-                    dial(links.clone(), node.endpoint.clone(), seat, address.clone(), me < seat);
+                let address = node.safe_to_dial(address.clone());
+                let dial = dial(links.clone(), node.endpoint.clone(), seat, address, me < seat);
                 tasks.spawn_on(dial, node.runtime());
             }
         }

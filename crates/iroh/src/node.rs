@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use iroh::endpoint::{Connection, presets};
 use iroh::tls::CaTlsConfig;
-use iroh::{Endpoint, EndpointAddr, RelayMode, RelayUrl};
+use iroh::{Endpoint, EndpointAddr, RelayMap, RelayMode, RelayUrl, TransportAddr};
 use skidline_sync::SecretKey;
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{Mutex, mpsc};
@@ -38,6 +38,25 @@ pub enum Relay {
     },
 }
 
+impl Relay {
+    fn mode(&self) -> RelayMode {
+        match self {
+            Relay::None => RelayMode::Disabled,
+            Relay::Public => RelayMode::Default,
+            Relay::At { url, .. } => RelayMode::custom([url.clone()]),
+        }
+    }
+
+    /// Whether it is run by iroh's makers.
+    pub fn is_public(&self) -> bool {
+        match self {
+            Relay::None => false,
+            Relay::Public => true,
+            Relay::At { url, .. } => RelayMode::Default.relay_map().contains(url),
+        }
+    }
+}
+
 /// An endpoint whose identity is the player's key. It must outlive its [`Mesh`](crate::Mesh).
 pub struct Node {
     pub(crate) endpoint: Endpoint,
@@ -45,26 +64,44 @@ pub struct Node {
     pub(crate) racers: Arc<Mutex<mpsc::Receiver<Connection>>>,
     guests: Option<mpsc::Receiver<Connection>>,
     relay: Relay,
+    /// For a node that hides its address, the only relays that may learn it.
+    confidants: Option<RelayMap>,
     runtime: Runtime,
 }
 
 impl Node {
     /// Binds the sockets and starts a thread.
     pub fn bind(key: &SecretKey, relay: &Relay) -> io::Result<Node> {
+        Node::open(key, relay, None)
+    }
+
+    /// A node that talks through `relay` alone, so that no other player learns its address. It has no
+    /// UDP socket, and so is never heard directly, even by mistake. The others need not do the same.
+    ///
+    /// The relay does see the address, so don't let a rival choose it. This node reaches only those
+    /// who use the same one, or for [`Relay::Public`] any of the public ones.
+    pub fn bind_relay_only(key: &SecretKey, relay: &Relay) -> io::Result<Node> {
+        if let Relay::None = relay {
+            return Err(io::Error::other("there is no relay to race through"));
+        }
+        Node::open(key, relay, Some(relay.mode().relay_map()))
+    }
+
+    fn open(key: &SecretKey, relay: &Relay, confidants: Option<RelayMap>) -> io::Result<Node> {
         let runtime =
             runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let builder = Endpoint::builder(presets::Minimal)
+        let mut builder = Endpoint::builder(presets::Minimal)
             .secret_key(iroh::SecretKey::from_bytes(&key.expose_seed()))
             .alpns(vec![RACE_ALPN.into(), LOBBY_ALPN.into()])
-            .transport_config(quic::config());
-        let builder = match relay.clone() {
-            Relay::None => builder.relay_mode(RelayMode::Disabled),
-            Relay::Public => builder.relay_mode(RelayMode::Default),
-            Relay::At { url, certificate } => {
-                let roots = CaTlsConfig::default().with_extra_roots(certificate.map(Into::into));
-                builder.relay_mode(RelayMode::custom([url])).ca_tls_config(roots)
-            }
-        };
+            .transport_config(quic::config())
+            .relay_mode(relay.mode());
+        if let Relay::At { certificate, .. } = relay.clone() {
+            let roots = CaTlsConfig::default().with_extra_roots(certificate.map(Into::into));
+            builder = builder.ca_tls_config(roots);
+        }
+        if confidants.is_some() {
+            builder = builder.clear_ip_transports();
+        }
         let endpoint = runtime.block_on(builder.bind()).map_err(io::Error::other)?;
         let [(to_race, racers), (to_lobby, guests)] = [(); 2].map(|()| mpsc::channel(BACKLOG));
         runtime.spawn(accept(endpoint.clone(), to_race, to_lobby));
@@ -73,6 +110,7 @@ impl Node {
             racers: Arc::new(Mutex::new(racers)),
             guests: Some(guests),
             relay: relay.clone(),
+            confidants,
             runtime,
         })
     }
@@ -99,13 +137,23 @@ impl Node {
         &self,
         host: EndpointAddr,
     ) -> impl Future<Output = io::Result<Connection>> + use<> {
-        let endpoint = self.endpoint.clone();
+        let (endpoint, host) = (self.endpoint.clone(), self.safe_to_dial(host));
         async move { endpoint.connect(host, LOBBY_ALPN).await.map_err(io::Error::other) }
     }
 
     /// The connections of nodes that [`visit`](Node::visit) this one. Only the first call gets them.
     pub fn guests(&mut self) -> Option<mpsc::Receiver<Connection>> {
         self.guests.take()
+    }
+
+    /// A rival could name a relay of its own, only to see who connects to it.
+    pub(crate) fn safe_to_dial(&self, mut address: EndpointAddr) -> EndpointAddr {
+        if let Some(confidants) = &self.confidants {
+            address
+                .addrs
+                .retain(|it| matches!(it, TransportAddr::Relay(url) if confidants.contains(url)));
+        }
+        address
     }
 
     /// Where to run a lobby's tasks.
