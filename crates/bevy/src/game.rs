@@ -4,7 +4,7 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use bevy_ecs::prelude::*;
-use skidline_sync::{Event, Frame, Game, Input, Seat, Seats};
+use skidline_sync::{Details, Event, Frame, Game, Input, Seat, Seats};
 
 use crate::simulation::{Scoreboard, SharedSimulation};
 use crate::snapshot::Snapshot;
@@ -37,6 +37,7 @@ pub struct RollbackGame<I: RollbackInput> {
     simulation: SharedSimulation,
     seats: Seats,
     rules: String,
+    build: String,
     /// The last frame whose messages were taken. After a load, frames may be settled again.
     announced: Frame,
     news: Vec<News<I>>,
@@ -62,8 +63,8 @@ impl<I: RollbackInput> RollbackGame<I> {
     pub fn new(world: &mut World, seats: usize) -> Self {
         let simulation = world.get_resource_or_init::<SharedSimulation>().clone();
         simulation.lock().adopt_schedules(world);
-        let (seats, rules) = (Seats::first(seats), String::new());
-        RollbackGame { simulation, seats, rules, announced: Frame::START, news: Vec::new() }
+        let (seats, (rules, build)) = (Seats::first(seats), Default::default());
+        RollbackGame { simulation, seats, rules, build, announced: Frame::START, news: Vec::new() }
     }
 
     /// Gives the rollback schedules a resource that never changes, such as the choice of a level.
@@ -75,6 +76,11 @@ impl<I: RollbackInput> RollbackGame<I> {
     /// Says what the game was made from. Peers start together only if they say the same.
     pub fn with_rules(self, rules: impl Into<String>) -> Self {
         RollbackGame { rules: rules.into(), ..self }
+    }
+
+    /// Names this build of the game. Joining a race whose roster names another fails, and says why.
+    pub fn with_build(self, build: impl Into<String>) -> Self {
+        RollbackGame { build: build.into(), ..self }
     }
 
     pub(crate) fn take_news(&mut self) -> Vec<News<I>> {
@@ -92,6 +98,10 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
 
     fn rules(&self) -> String {
         self.rules.clone()
+    }
+
+    fn build(&self) -> String {
+        self.build.clone()
     }
 
     fn start(&mut self) -> Arc<Snapshot> {
@@ -117,6 +127,10 @@ impl<I: RollbackInput> Game for RollbackGame<I> {
 
     fn ranking(&self, state: &Arc<Snapshot>) -> Option<Vec<Seat>> {
         scoreboard(state).over.then(|| self.standings(state))
+    }
+
+    fn details(&self, state: &Arc<Snapshot>) -> Details {
+        scoreboard(state).details.clone()
     }
 
     fn standings(&self, state: &Arc<Snapshot>) -> Vec<Seat> {

@@ -13,7 +13,7 @@ use bevy_ecs::schedule::{LogLevel, ScheduleBuildSettings, ScheduleLabel, SingleT
 use bevy_ecs::world::DeferredWorld;
 use bevy_time::Time;
 use serde::{Deserialize, Serialize};
-use skidline_sync::{FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat};
+use skidline_sync::{Details, FRAMES_PER_SECOND, Frame, MAX_SEATS, Seat};
 
 use crate::snapshot::{Announcement, Kind, RollbackId, Saved, Snapshot};
 
@@ -39,6 +39,8 @@ pub struct Scoreboard {
     pub standings: Vec<Seat>,
     /// By seat, the frame in which it crossed the line. It keeps its place if it drops out later.
     pub finished_at: [Option<Frame>; MAX_SEATS],
+    /// Draws, teams and a payload for the result. They are read once the race is over.
+    pub details: Details,
     /// Ends the race, with the standings as its result.
     pub over: bool,
 }

@@ -10,7 +10,7 @@ use bevy_ecs::prelude::*;
 use serde::{Deserialize, Serialize};
 use skidline_bevy::*;
 use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, fresh_life, now};
-use skidline_sync::{Config, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
+use skidline_sync::{Config, Details, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
 use tempfile::TempDir;
 
 type Queue = Arc<Mutex<VecDeque<(Time, Vec<u8>)>>>;
@@ -68,6 +68,8 @@ fn burn(
         lit.write(Lit(frame.0.0, seat));
     }
     (scoreboard.standings, scoreboard.over) = (players.0.iter().collect(), frame.0.0 == 150);
+    let tied = players.0.iter().skip(1).collect();
+    scoreboard.details = Details { tied, teams: vec![4, 5], payload: vec![frame.0.0 as u8] };
 }
 
 fn press(session: Res<Session<bool>>, mut input: ResMut<LocalInput<bool>>) {
@@ -94,6 +96,7 @@ fn watch(
 fn duel(folder: &TempDir) -> [App; 2] {
     let keys = [fresh_key(), fresh_key()];
     let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let roster = roster.with_build("sparks 1");
     let queues = [Queue::default(), Queue::default()];
     [0, 1].map(|seat| {
         let mut app = App::new();
@@ -101,7 +104,7 @@ fn duel(folder: &TempDir) -> [App; 2] {
         app.rollback_component::<Spark>().rollback_message::<Lit>();
         app.add_systems(RollbackSchedule, burn).add_systems(ReadInputs, press);
         app.add_systems(bevy_app::Update, watch);
-        let game = RollbackGame::<bool>::new(app.world_mut(), 2);
+        let game = RollbackGame::<bool>::new(app.world_mut(), 2).with_build("sparks 1");
         let config = Config { input_delay: 1, max_rollback: 8, ..Config::default() };
         let setup =
             Setup { config, ..Setup::new(roster.clone(), keys[seat].clone(), fresh_life()) };
@@ -153,7 +156,9 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
     let sparks = |app: &mut App| app.world_mut().query::<&Spark>().iter(app.world()).count();
     let [first, second] = apps.map(|mut app| {
         let session = app.world_mut().remove_resource::<Session<bool>>().unwrap();
-        assert!(session.ending().unwrap().result().is_some() && session.stats().rollbacks > 0);
+        let proved = session.ending().unwrap().result().unwrap().verify(session.roster()).unwrap();
+        assert_eq!([proved.places, proved.teams, proved.payload], [&[1, 1][..], &[4, 5], &[150]]);
+        assert!(session.stats().rollbacks > 0);
         let Heard(heard) = app.world_mut().remove_resource().unwrap();
         assert_eq!(sparks(&mut app), heard.iter().filter(|lit| lit.0 > 140).count());
         app.update();
@@ -161,6 +166,30 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
         heard
     });
     assert!(first.len() > 10 && first == second);
+}
+
+#[test]
+fn an_app_whose_rival_is_gone_is_told_and_leaves_with_a_record() {
+    let folder = tempfile::tempdir().unwrap();
+    let [mut stayer, mut quitter] = duel(&folder);
+    while session(&stayer).abandonment().is_none() {
+        if session(&quitter).view().frame.0 < 20 {
+            quitter.update();
+        }
+        stayer.update();
+        if session(&stayer).obstacle().is_some() && session(&stayer).view().frame.0 > 0 {
+            stayer.world_mut().resource_mut::<Session<bool>>().leave();
+        }
+        std::thread::sleep(Duration::from_millis(7));
+    }
+    let proved = session(&stayer).abandonment().unwrap().verify(session(&stayer).roster()).unwrap();
+    assert!(
+        proved.account.left && proved.starters.len() == 2 && proved.account.in_touch.is_empty()
+    );
+    assert!(DataFolder::new(folder.path().join("0")).read_abandonment().is_some());
+    for mut app in [stayer, quitter] {
+        app.world_mut().remove_resource::<Session<bool>>().unwrap().0.abandon();
+    }
 }
 
 #[test]
