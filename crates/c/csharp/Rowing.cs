@@ -12,13 +12,15 @@ using Skidline;
 
 sealed class Rowing : Game
 {
-    const uint Line = 400000, Strongest = 2000;
+    const uint Line = 400000, Strongest = 2000, Length = 10000;
 
     public override int Seats => 4;
 
     public override int StateSize => Seats * sizeof(uint);
 
     public override ulong Buttons => 0;
+
+    public override string Build => "rowing 1";
 
     public static uint Distance(ReadOnlySpan<byte> state, int seat) => MemoryMarshal.Read<uint>(state.Slice(seat * sizeof(uint)));
 
@@ -37,6 +39,17 @@ sealed class Rowing : Game
     }
 
     public override bool IsOver(ReadOnlySpan<byte> state) => MemoryMarshal.Cast<byte, uint>(state).ToArray().Max() >= Line;
+
+    public override int Details(ReadOnlySpan<byte> state, Span<bool> tied, Span<byte> teams, Span<byte> payload)
+    {
+        var seats = new byte[Seats];
+        Rank(state, seats);
+        for (var place = 1; place < Seats; place++)
+            tied[seats[place]] = Distance(state, seats[place - 1]) - Distance(state, seats[place]) < Length;
+        for (var seat = 0; seat < Seats; seat++) teams[seat] = (byte)(seat % 2);
+        state.CopyTo(payload);
+        return state.Length;
+    }
 
     public override void Settled(ReadOnlySpan<byte> state, int frame, ReadOnlySpan<SeatInput> inputs)
     {
@@ -82,9 +95,12 @@ static class Program
 {
     static ulong Rower(int frame, int seat) => (ulong)(500 + 100 * seat + frame / 10 % 5 * 100);
 
+    static string Hex(byte[] bytes) => string.Concat(bytes.Select(part => part.ToString("x2")));
+
     static IPEndPoint Address(string text) => new IPEndPoint(IPAddress.Parse(text.Split(':')[0]), int.Parse(text.Split(':')[1]));
 
-    static Statement Row(Peer peer)
+    // Gives null if the race was abandoned.
+    static Statement? Row(Peer peer)
     {
         ulong pull = 0;
         float drawn = 0;
@@ -99,6 +115,7 @@ static class Program
         }
         Console.WriteLine($"rowed {drawn:F0}, and sent {peer.Stats().SentBytes} bytes");
         if (refresh.Unsaved) Console.Write(peer.Unsaved());
+        if (refresh.Abandoned && peer.AbandonmentJson().EndsWith("}\n")) return null;
         if (!peer.ResultJson().EndsWith("}\n")) throw new Exception("the result's file is cut short");
         return peer.Result();
     }
@@ -113,18 +130,28 @@ static class Program
         // A matchmaker would collect the lives, and hand out the roster.
         Console.WriteLine($"life {Race.DrawLife()}");
         while (!File.Exists(options.RosterPath)) Thread.Sleep(16);
-        Statement result;
+        Statement? proved;
         try
         {
-            using (var peer = new Peer(new Rowing(), options)) result = Row(peer);
+            using (var peer = new Peer(new Rowing(), options)) proved = Row(peer);
         }
         catch (SkidlineException error) when (error.Code == Code.AlreadyOver)
         {
-            result = Race.Verify(Path.Combine(options.DataPath, "result.json"), options.RosterPath);
+            proved = Race.Verify(Path.Combine(options.DataPath, "result.json"), options.RosterPath);
         }
 
-        var hash = string.Concat(result.Hash.Select(part => part.ToString("x2")));
-        Console.WriteLine($"verified: frame {result.Frame}, hash {hash}, ranking {string.Join(" ", result.Ranking.Take(result.Seats))}");
+        if (proved == null)
+        {
+            var record = Race.VerifyAbandonment(Path.Combine(options.DataPath, "abandonment.json"), options.RosterPath);
+            var lost = Enumerable.Range(0, 4).Where(seat => !record.WasInTouch(seat) && record.SilentMs[seat] > 1000);
+            Console.WriteLine($"abandoned: seat {record.Ranking[0]} led at frame {record.Frame}, and lost {string.Join(" ", lost)}");
+            return 0;
+        }
+        var result = proved.Value;
+        Console.Write($"verified: frame {result.Frame}, hash {Hex(result.Hash)}, ranking {string.Join(" ", result.Ranking.Take(result.Seats))}");
+        for (var seat = 0; seat < 4; seat++)
+            Console.Write($"; place {result.Places[seat]} team {result.Teams[seat]} rowed {Rowing.Distance(result.Payload, seat)}");
+        Console.WriteLine($"; id {Hex(result.Id)}");
         return result.Finished ? 0 : 1;
     }
 }

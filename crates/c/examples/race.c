@@ -1,17 +1,19 @@
 // One player in a race of rowing boats: race KEY ROSTER DATA
 //
 // Each seat's input is how hard it pulls, and the first boat past the line ends the race.
+// The even seats row against the odd, and boats within a length of each other have drawn.
 
 #define _POSIX_C_SOURCE 200809L
 
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <time.h>
 #include <unistd.h>
 
 #include "skidline.h"
 
-enum { SEATS = 4, LINE = 400000, STRONGEST = 2000 };
+enum { SEATS = 4, LINE = 400000, STRONGEST = 2000, LENGTH = 10000 };
 
 typedef struct {
     uint32_t distance[SEATS];
@@ -44,6 +46,16 @@ static bool ranking(void *user, const void *state, uint8_t *seats) {
     return ((const River *)state)->distance[seats[0]] >= LINE;
 }
 
+static size_t details(void *user, const void *state, bool *tied, uint8_t *teams, uint8_t *payload) {
+    const uint32_t *distance = ((const River *)state)->distance;
+    uint8_t seats[SEATS];
+    standings(user, state, seats);
+    for (int place = 1; place < SEATS; place++) tied[seats[place]] = distance[seats[place - 1]] - distance[seats[place]] < LENGTH;
+    for (int seat = 0; seat < SEATS; seat++) teams[seat] = seat % 2;
+    memcpy(payload, state, sizeof(River));
+    return sizeof(River);
+}
+
 static void settled(void *user, const void *state, int32_t frame, const SkidlineInput *inputs) {
     (void)user, (void)state, (void)inputs;
     if (frame % 60 == 0) printf("frame %d is final\n", frame);
@@ -72,7 +84,8 @@ static void wait_for_the_display(void) {
     nanosleep(&(struct timespec){.tv_nsec = 1000000000 / 60}, NULL);
 }
 
-static void race(SkidlinePeer peer) {
+// Says whether the race was abandoned.
+static bool race(SkidlinePeer peer) {
     uint8_t seat;
     check(skidline_peer_seat(peer, &seat));
     uint64_t pull = 0;
@@ -91,13 +104,29 @@ static void race(SkidlinePeer peer) {
     SkidlineStats stats;
     check(skidline_peer_stats(peer, &stats));
     printf("rowed %.0f, and sent %llu bytes\n", drawn, (unsigned long long)stats.sent_bytes);
+    // This is what a game would send in place of a result. Here it only asks for the size.
+    if (refresh.abandoned) check(skidline_peer_abandonment_json(peer, NULL, 0, &needed));
+    return refresh.abandoned;
+}
+
+static int report_abandonment(const SkidlineOptions *options) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/abandonment.json", options->data_path);
+    SkidlineAbandoned record;
+    check(skidline_verify_abandonment(path, options->roster_path, &record));
+    printf("abandoned: seat %d led at frame %d, and lost", record.ranking[0], record.frame);
+    for (int seat = 0; seat < SEATS; seat++)
+        if (seat != record.seat && !record.in_touch[seat] && record.silent_ms[seat] > 1000) printf(" %d", seat);
+    puts("");
+    return 0;
 }
 
 int main(int argc, char **argv) {
     if (argc != 4) return fputs("usage: race KEY ROSTER DATA\n", stderr), 2;
     setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
     SkidlineGame game = {.state_size = sizeof(River), .seats = SEATS, .start = start, .step = step,
-                         .ranking = ranking, .standings = standings, .settled = settled, .notice = notice};
+                         .ranking = ranking, .standings = standings, .settled = settled, .notice = notice,
+                         .details = details, .build = "rowing 1"};
     check(skidline_check_determinism(&game, 1000, rower));
 
     SkidlineOptions options = {.key_path = argv[1], .roster_path = argv[2], .data_path = argv[3]};
@@ -113,7 +142,7 @@ int main(int argc, char **argv) {
     SkidlineCode joined = skidline_peer_join(&game, &options, &peer);
     if (joined != SKIDLINE_CODE_ALREADY_OVER) {
         check(joined);
-        race(peer);
+        if (race(peer)) return check(skidline_peer_free(peer)), report_abandonment(&options);
         check(skidline_peer_result(peer, &result));
         check(skidline_peer_free(peer));
     } else {
@@ -126,6 +155,12 @@ int main(int argc, char **argv) {
     for (size_t at = 0; at < sizeof result.hash; at++) printf("%02x", result.hash[at]);
     printf(", ranking");
     for (int place = 0; place < result.seats; place++) printf(" %d", result.ranking[place]);
+    River end;
+    memcpy(&end, result.payload, sizeof end);
+    for (int seat = 0; seat < SEATS; seat++)
+        printf("; place %d team %d rowed %lu", result.places[seat], result.teams[seat], (unsigned long)end.distance[seat]);
+    printf("; id ");
+    for (size_t at = 0; at < sizeof result.id; at++) printf("%02x", result.id[at]);
     puts("");
     return result.finished ? 0 : 1;
 }

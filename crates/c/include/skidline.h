@@ -14,6 +14,12 @@
 // The most seats a race can have.
 #define SKIDLINE_MAX_SEATS 8
 
+// The most bytes in a result's payload.
+#define SKIDLINE_MAX_PAYLOAD 256
+
+// Stands for the team of each seat in a game that has none.
+#define SKIDLINE_NO_TEAM 255
+
 // Stands for no frame at all.
 #define SKIDLINE_NO_FRAME -1
 
@@ -37,6 +43,8 @@ typedef enum {
   SKIDLINE_CODE_INVALID,
   // A bug in the library, or a callback broke its contract. The peer can only be freed.
   SKIDLINE_CODE_BROKEN,
+  // The roster names another build of the game, or another version of the protocol. Show the error.
+  SKIDLINE_CODE_OTHER_BUILD,
 } SkidlineCode;
 
 // What happened. Later versions may add kinds.
@@ -68,8 +76,10 @@ typedef enum {
   SKIDLINE_EVENT_KIND_OUT_OF_SYNC,
   // This process restarted or came late, and too few others are in touch to admit it.
   SKIDLINE_EVENT_KIND_NOT_ADMITTED,
-  // None of those four holds any longer.
+  // None of those four holds any longer, nor UNDECIDED.
   SKIDLINE_EVENT_KIND_UNBLOCKED,
+  // A quorum is in touch, but has certified nothing for 13 s or so.
+  SKIDLINE_EVENT_KIND_UNDECIDED,
 } SkidlineEventKind;
 
 // Where the race stands for this peer.
@@ -107,6 +117,29 @@ typedef enum {
   // Its inputs don't count just now.
   SKIDLINE_QUALITY_DOWN,
 } SkidlineQuality;
+
+// One player's end of one race. Never 0, and never reused. Any thread may use it, one at a time.
+typedef uint64_t SkidlinePeer;
+
+// What a record of abandonment shows. It is no result, and any result of the race overrides it.
+typedef struct {
+  // The checkpoint of the standings, or SKIDLINE_NO_FRAME. Among one race's records, go by the latest.
+  int32_t frame;
+  // How many seats `ranking` has: none if no standings were certified.
+  uint8_t seats;
+  // The standings that a quorum certified there, leader first.
+  uint8_t ranking[SKIDLINE_MAX_SEATS];
+  // By seat, whether a quorum had removed it.
+  bool removed[SKIDLINE_MAX_SEATS];
+  // Who signed the record. What follows is only its word.
+  uint8_t seat;
+  // Its player left, and did not wait to see whether the race would resume.
+  bool left;
+  // By seat, whether it still heard it, directly or through another.
+  bool in_touch[SKIDLINE_MAX_SEATS];
+  // By seat, how long ago it last heard it directly, or -1.
+  int64_t silent_ms[SKIDLINE_MAX_SEATS];
+} SkidlineAbandoned;
 
 // What one seat does in one frame.
 typedef struct {
@@ -156,6 +189,13 @@ typedef struct {
   // Which bits of an input are buttons. Every press of one counts for at least a frame, however
   // short it was. The other bits, such as a stick's, count as they were last read.
   uint64_t buttons;
+  // Optional: adds to the result, once there is a ranking. By seat, it may set `tied` for each that
+  // drew with the one ranked just before it, and `teams` for all or none. It may write up to
+  // SKIDLINE_MAX_PAYLOAD bytes of the game's own, and returns how many. Every peer must give the same.
+  size_t (*details)(void *user, const void *state, bool *tied, uint8_t *teams, uint8_t *payload);
+  // Optional: the name of this build, which must be the roster's "build" if it has one. Only
+  // skidline_peer_join reads it.
+  const char *build;
 } SkidlineGame;
 
 // A life as a roster has it: 16 hex digits, and a zero.
@@ -218,9 +258,6 @@ typedef struct {
   bool one_thread;
 } SkidlineOptions;
 
-// One player's end of one race. Never 0, and never reused. Any thread may use it, one at a time.
-typedef uint64_t SkidlinePeer;
-
 // What one refresh came to.
 typedef struct {
   SkidlineStatus status;
@@ -233,6 +270,9 @@ typedef struct {
   // The disk has refused something, or is late with it: see skidline_peer_unsaved. If not, and
   // the race has ended, all of it is safely on disk.
   bool unsaved;
+  // The race has broken off, and skidline_peer_abandonment_json has this seat's signed record of that.
+  // It comes with NO_QUORUM, or a moment after leaving a race that is held up.
+  bool abandoned;
 } SkidlineRefresh;
 
 // A public key as a roster has it: 64 hex digits, and a zero.
@@ -258,6 +298,16 @@ typedef struct {
   uint8_t hash[32];
   // By seat, the refreshes that a quorum of the others missed for want of its inputs.
   uint32_t charged[SKIDLINE_MAX_SEATS];
+  // By seat, its place from 1, which those who drew share. All 0 if void.
+  uint8_t places[SKIDLINE_MAX_SEATS];
+  // By seat, its team, or SKIDLINE_NO_TEAM.
+  uint8_t teams[SKIDLINE_MAX_SEATS];
+  // How many bytes `payload` has.
+  uint16_t payload_size;
+  // The game's own.
+  uint8_t payload[SKIDLINE_MAX_PAYLOAD];
+  // The result's identity, which is the same whichever seat hands it in.
+  uint8_t id[32];
 } SkidlineStatement;
 
 // The link to one other seat. All zero for this peer's own seat.
@@ -297,6 +347,18 @@ typedef struct {
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
+
+// Gives the text of this peer's record of abandonment once a refresh says `abandoned`, to send to
+// whoever counts results. The last three arguments are those of skidline_peer_result_json.
+SkidlineCode skidline_peer_abandonment_json(SkidlinePeer peer,
+                                            char *text,
+                                            size_t size,
+                                            size_t *needed);
+
+// Checks a record of abandonment, such as abandonment.json in a data folder, trusting only the roster.
+SkidlineCode skidline_verify_abandonment(const char *record_path,
+                                         const char *roster_path,
+                                         SkidlineAbandoned *out);
 
 // A sentence on this thread's last error. Never null, and good until its next failing call.
 const char *skidline_last_error(void);

@@ -25,6 +25,8 @@ pub enum Code {
     Invalid,
     /// A bug in the library, or a callback broke its contract. The peer can only be freed.
     Broken,
+    /// The roster names another build of the game, or another version of the protocol. Show the error.
+    OtherBuild,
 }
 
 pub struct Failure(pub Code, pub String);

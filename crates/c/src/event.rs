@@ -35,8 +35,10 @@ pub enum EventKind {
     OutOfSync,
     /// This process restarted or came late, and too few others are in touch to admit it.
     NotAdmitted,
-    /// None of those four holds any longer.
+    /// None of those four holds any longer, nor UNDECIDED.
     Unblocked,
+    /// A quorum is in touch, but has certified nothing for 13 s or so.
+    Undecided,
 }
 
 /// News from the session.
@@ -85,6 +87,9 @@ impl Event {
             sync::Event::Diverged(ref divergence) => (EventKind::Diverged, None, divergence.frame),
             sync::Event::Blocked(Some(Obstacle::NotAdmitted)) => {
                 (EventKind::NotAdmitted, None, Frame(NO_FRAME))
+            }
+            sync::Event::Blocked(Some(Obstacle::Undecided)) => {
+                (EventKind::Undecided, None, Frame(NO_FRAME))
             }
             sync::Event::Blocked(None) => (EventKind::Unblocked, None, Frame(NO_FRAME)),
             _ => return None,

@@ -1,8 +1,8 @@
 //! A game made of C callbacks, whose state is one flat block of bytes.
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_char, c_void};
 
-use skidline_sync::{self as sync, BadRanking, Frame, Seat, Seats};
+use skidline_sync::{self as sync, BadRanking, Details, Frame, Seat, Seats};
 
 use crate::boundary::{Code, Failure, guard, read};
 use crate::event::Event;
@@ -10,6 +10,11 @@ use crate::event::Event;
 /// The most seats a race can have.
 pub const MAX_SEATS: usize = 8;
 const _: () = assert!(MAX_SEATS == sync::MAX_SEATS);
+/// The most bytes in a result's payload.
+pub const MAX_PAYLOAD: usize = 256;
+const _: () = assert!(MAX_PAYLOAD == Details::MAX_PAYLOAD);
+/// Stands for the team of each seat in a game that has none.
+pub const NO_TEAM: u8 = 255;
 /// Stands for no frame at all.
 pub const NO_FRAME: i32 = -1;
 const LARGEST_STATE: usize = 1 << 28;
@@ -77,6 +82,21 @@ pub struct Game {
     /// Which bits of an input are buttons. Every press of one counts for at least a frame, however
     /// short it was. The other bits, such as a stick's, count as they were last read.
     pub buttons: u64,
+    /// Optional: adds to the result, once there is a ranking. By seat, it may set `tied` for each that
+    /// drew with the one ranked just before it, and `teams` for all or none. It may write up to
+    /// SKIDLINE_MAX_PAYLOAD bytes of the game's own, and returns how many. Every peer must give the same.
+    pub details: Option<
+        unsafe extern "C" fn(
+            user: *mut c_void,
+            state: *const c_void,
+            tied: *mut bool,
+            teams: *mut u8,
+            payload: *mut u8,
+        ) -> usize,
+    >,
+    /// Optional: the name of this build, which must be the roster's "build" if it has one. Only
+    /// skidline_peer_join reads it.
+    pub build: *const c_char,
 }
 
 // SAFETY: `user` is only handed back to the callbacks, on the thread that C chose to call from.
@@ -126,6 +146,11 @@ impl sync::Game for Game {
     type State = Vec<Block>;
     type Input = u64;
 
+    fn build(&self) -> String {
+        let build = (!self.build.is_null()).then(|| unsafe { CStr::from_ptr(self.build) });
+        build.unwrap_or_default().to_string_lossy().into()
+    }
+
     fn buttons(&self) -> u64 {
         self.buttons
     }
@@ -159,6 +184,27 @@ impl sync::Game for Game {
         let (ranking, mut seats) = (self.ranking.expect("checked"), [UNWRITTEN; MAX_SEATS]);
         unsafe { ranking(self.user, state.as_ptr().cast(), seats.as_mut_ptr()) }
             .then(|| self.ranked("ranking", seats))
+    }
+
+    fn details(&self, state: &Vec<Block>) -> Details {
+        let Some(details) = self.details else { return Details::default() };
+        let (mut tied, mut teams, mut payload) =
+            ([0u8; MAX_SEATS], [NO_TEAM; MAX_SEATS], [0; MAX_PAYLOAD]);
+        let size = unsafe {
+            details(
+                self.user,
+                state.as_ptr().cast(),
+                tied.as_mut_ptr().cast(),
+                teams.as_mut_ptr(),
+                payload.as_mut_ptr(),
+            )
+        };
+        assert!(size <= MAX_PAYLOAD, "{}", BadRanking::Payload(size));
+        Details {
+            tied: Seats::ALL.filter(|seat| tied[seat.index()] != 0),
+            teams: teams.into_iter().take(self.seats).filter(|&it| it != NO_TEAM).collect(),
+            payload: payload[..size].into(),
+        }
     }
 
     fn standings(&self, state: &Vec<Block>) -> Vec<Seat> {

@@ -9,6 +9,7 @@
 #[cfg(panic = "abort")]
 compile_error!("panics are caught at the boundary, so they must unwind");
 
+mod abandonment;
 mod boundary;
 mod event;
 mod game;

@@ -5,7 +5,7 @@ use std::ffi::{c_char, c_void};
 use std::net::{SocketAddr, UdpSocket};
 
 use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, read_key};
-use skidline_sync::{self as sync, Seat, Setup};
+use skidline_sync::{self as sync, Seat, Setup, SetupError};
 
 use crate::boundary::{Code, Failure, fill, guard, path, read, text, usable};
 use crate::game::Game;
@@ -92,6 +92,9 @@ pub struct Refresh {
     /// The disk has refused something, or is late with it: see skidline_peer_unsaved. If not, and
     /// the race has ended, all of it is safely on disk.
     pub unsaved: bool,
+    /// The race has broken off, and skidline_peer_abandonment_json has this seat's signed record of that.
+    /// It comes with NO_QUORUM, or a moment after leaving a race that is held up.
+    pub abandoned: bool,
 }
 
 /// Joins a race, or after a crash rejoins it. Refresh straight away.
@@ -139,6 +142,9 @@ unsafe fn join(game: Game, options: Options) -> Result<Peer, Failure> {
         };
         player.map(handles::insert).map_err(|error| match error {
             JoinError::AlreadyOver(_) => Code::AlreadyOver.of(error),
+            JoinError::Setup(SetupError::OtherBuild { .. } | SetupError::OtherProtocol { .. }) => {
+                Code::OtherBuild.of(error)
+            }
             JoinError::Setup(_) => Code::BadArgument.of(error),
             _ => Code::Io.of(error),
         })
@@ -190,7 +196,15 @@ pub unsafe extern "C" fn skidline_peer_refresh(
         }
         let status = Status::of(view.status, player.ending());
         let (done, unsaved) = (player.is_done(), !player.unsaved().is_empty());
-        Ok(Refresh { status, frame: view.frame.0, fraction: view.fraction, done, unsaved })
+        let abandoned = player.abandonment().is_some();
+        Ok(Refresh {
+            status,
+            frame: view.frame.0,
+            fraction: view.fraction,
+            done,
+            unsaved,
+            abandoned,
+        })
     };
     unsafe { fill(out, || handles::with(peer, refresh)) }
 }

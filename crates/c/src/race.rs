@@ -4,10 +4,10 @@ use std::ffi::c_char;
 use std::time::Duration;
 
 use skidline_net::{RosterFile, create_key};
-use skidline_sync::{self as sync, Outcome, RaceResult, Standings};
+use skidline_sync::{self as sync, Outcome, RaceResult, Roster, Standings};
 
 use crate::boundary::{Code, Failure, c_string, fill, path};
-use crate::game::{MAX_SEATS, NO_FRAME};
+use crate::game::{MAX_PAYLOAD, MAX_SEATS, NO_FRAME, NO_TEAM};
 
 /// A public key as a roster has it: 64 hex digits, and a zero.
 #[repr(C)]
@@ -85,7 +85,6 @@ pub unsafe extern "C" fn skidline_default_config(out: *mut Config) -> Code {
 
 /// What a result proves.
 #[repr(C)]
-#[derive(Default)]
 pub struct Statement {
     /// The race was run to the end. If not, it is void.
     pub finished: bool,
@@ -103,13 +102,50 @@ pub struct Statement {
     pub hash: [u8; 32],
     /// By seat, the refreshes that a quorum of the others missed for want of its inputs.
     pub charged: [u32; MAX_SEATS],
+    /// By seat, its place from 1, which those who drew share. All 0 if void.
+    pub places: [u8; MAX_SEATS],
+    /// By seat, its team, or SKIDLINE_NO_TEAM.
+    pub teams: [u8; MAX_SEATS],
+    /// How many bytes `payload` has.
+    pub payload_size: u16,
+    /// The game's own.
+    pub payload: [u8; MAX_PAYLOAD],
+    /// The result's identity, which is the same whichever seat hands it in.
+    pub id: [u8; 32],
+}
+
+/// The items, and then `rest` to the end of the array.
+pub fn padded<T: Copy, const N: usize>(items: impl IntoIterator<Item = T>, rest: T) -> [T; N] {
+    let mut items = items.into_iter();
+    std::array::from_fn(|_| items.next().unwrap_or(rest))
+}
+
+impl Statement {
+    pub fn of(result: &RaceResult, roster: &Roster) -> Result<Statement, Failure> {
+        let proved = result.verify(roster).map_err(|it| Code::Invalid.of(it))?;
+        Ok(Statement { id: result.id().0, ..proved.into() })
+    }
 }
 
 impl From<sync::Statement> for Statement {
     fn from(proved: sync::Statement) -> Statement {
-        let mut out = Statement { frame: NO_FRAME, ..Statement::default() };
+        let (finished, cheater, seats, ranking, removed, hash, id) = Default::default();
+        let mut out = Statement {
+            finished,
+            cheater,
+            seats,
+            ranking,
+            removed,
+            frame: NO_FRAME,
+            hash,
+            charged: padded(proved.charged, 0),
+            places: padded(proved.places, 0),
+            teams: padded(proved.teams, NO_TEAM),
+            payload_size: proved.payload.len().min(MAX_PAYLOAD) as u16,
+            payload: padded(proved.payload, 0),
+            id,
+        };
         proved.removed.iter().for_each(|seat| out.removed[seat.index()] = true);
-        out.charged.iter_mut().zip(proved.charged).for_each(|(slot, charge)| *slot = charge);
         let standings = match proved.outcome {
             Outcome::Void { cheater } => {
                 out.cheater = cheater.into();
@@ -146,7 +182,7 @@ pub unsafe extern "C" fn skidline_verify(
         let json = std::fs::read_to_string(file)
             .map_err(|error| Code::Io.of(format_args!("result {}: {error}", file.display())))?;
         let result = RaceResult::from_json(&json).map_err(|it| Code::Invalid.of(it))?;
-        Ok(result.verify(&roster.roster).map_err(|it| Code::Invalid.of(it))?.into())
+        Statement::of(&result, &roster.roster)
     };
     unsafe { fill(out, verify) }
 }

@@ -16,7 +16,7 @@ fn result(player: &Player<Game>) -> Result<&RaceResult, Failure> {
 }
 
 /// Writes as much of `whole` as fits, and a zero. Gives the size that it all takes.
-unsafe fn copy_out(whole: &str, text: *mut c_char, size: usize) -> Result<usize, Failure> {
+pub unsafe fn copy_out(whole: &str, text: *mut c_char, size: usize) -> Result<usize, Failure> {
     if let Some(room) = size.checked_sub(1) {
         usable(text, "text")?;
         let part = &whole[..whole.floor_char_boundary(room)];
@@ -30,9 +30,7 @@ unsafe fn copy_out(whole: &str, text: *mut c_char, size: usize) -> Result<usize,
 /// Checks the result that the peer holds once its status is FINISHED or VOID. It needs no disk.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn skidline_peer_result(peer: Peer, out: *mut Statement) -> Code {
-    let verify = |player: &mut Player<Game>| {
-        Ok(result(player)?.verify(player.roster()).map_err(|it| Code::Invalid.of(it))?.into())
-    };
+    let verify = |player: &mut Player<Game>| Statement::of(result(player)?, player.roster());
     unsafe { fill(out, || handles::with(peer, verify)) }
 }
 

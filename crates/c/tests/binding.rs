@@ -17,7 +17,7 @@ fn members(body: &str) -> Vec<String> {
         match member.split_once("(*") {
             Some((_, function)) => words(function).next(),
             None => words(member)
-                .filter(|it| it.parse::<u8>().is_err() && *it != "SKIDLINE_MAX_SEATS")
+                .filter(|it| it.parse::<u8>().is_err() && !it.starts_with("SKIDLINE_MAX_"))
                 .last(),
         }
     });

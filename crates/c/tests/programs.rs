@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use skidline_net::{DataFolder, Player, RosterFile, Threads, Udp, create_key, fresh_life};
 use skidline_sync::{
-    Config, Frame, Game, Life, Outcome, Roster, Seat, Seats, SecretKey, Setup, Statement,
+    Config, Details, Frame, Game, Life, Outcome, Roster, Seat, Seats, SecretKey, Setup, Statement,
 };
 
 /// The game of `examples/race.c`, written again in Rust.
@@ -22,6 +22,10 @@ struct Rowing;
 impl Game for Rowing {
     type State = [u32; 4];
     type Input = u64;
+
+    fn build(&self) -> String {
+        "rowing 1".into()
+    }
 
     fn start(&mut self) -> [u32; 4] {
         [0; 4]
@@ -45,6 +49,14 @@ impl Game for Rowing {
         let mut seats = Vec::from_iter(Seats::first(4));
         seats.sort_by_key(|seat| !river[seat.index()]);
         seats
+    }
+
+    fn details(&self, river: &[u32; 4]) -> Details {
+        let (seats, mut payload) = (self.standings(river), Vec::new());
+        let draws =
+            seats.windows(2).filter(|it| river[it[0].index()] - river[it[1].index()] < 10_000);
+        self.save(river, &mut payload);
+        Details { tied: draws.map(|it| it[1]).collect(), teams: vec![0, 1, 0, 1], payload }
     }
 
     fn ranking(&self, river: &[u32; 4]) -> Option<Vec<Seat>> {
@@ -150,7 +162,7 @@ fn regatta(
     let (mut doomed, steady) = (row(2), row(3));
     let lives = [fresh_life(), fresh_life(), doomed.life, steady.life];
     let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
-    let roster = roster.with_first_lives(&lives).unwrap();
+    let roster = roster.with_first_lives(&lives).unwrap().with_build("rowing 1");
     let roster = &RosterFile { roster, addresses: addresses.map(Some).into() };
     roster.write(&folder.join("draft")).unwrap();
     std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
@@ -171,7 +183,15 @@ fn regatta(
     let Outcome::Finished { frame, hash, ranking } = &proved[0].outcome else { panic!() };
     assert_eq!(ranking[0].index(), 3, "the strongest rower is not in Rust");
     let ranking = String::from_iter(ranking.iter().map(|seat| format!(" {seat}")));
-    let verified = format!("verified: frame {frame}, hash {hash}, ranking{ranking}\n");
+    let Statement { places, teams, payload, .. } = &proved[0];
+    assert_eq!((places[0], &teams[..]), (places[1], &[0, 1, 0, 1][..]), "the two in Rust drew");
+    let rowed = Rowing.load(payload).unwrap();
+    let details =
+        |at: usize| format!("; place {} team {} rowed {}", places[at], teams[at], rowed[at]);
+    let details = String::from_iter((0..4).map(details));
+    let id = DataFolder::new(folder.join("0")).read_result().unwrap().id();
+    let verified =
+        format!("verified: frame {frame}, hash {hash}, ranking{ranking}{details}; id {id}\n");
     for printed in &printed {
         assert!(printed.ends_with(&verified) && printed.contains("seat 0 is here"));
         assert!(!printed.contains("diverged"));
@@ -254,6 +274,74 @@ fn so_is_a_c_sharp_peer() {
     let mono = compile_sharp("csharp/Rowing.cs", folder.path());
     let addresses = [7110, 7111, 7112, 7113].map(address);
     row_without_a_disk(folder.path(), addresses, |seat, files| {
+        let mut command = mono();
+        command.args(files).arg(addresses[seat].to_string());
+        command.args(addresses.map(|it| it.to_string()));
+        command
+    });
+}
+
+/// All four seats are `program`. One is first given a roster for another build, and two pull the plug.
+fn desert(
+    folder: &Path,
+    addresses: [SocketAddr; 4],
+    program: impl Fn(usize, [String; 3]) -> Command,
+) {
+    let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
+    let files =
+        |seat: usize, roster: &str| [format!("{seat}.key"), roster.into(), seat.to_string()];
+    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let mut file =
+        RosterFile { roster: roster.with_build("rowing 2"), addresses: addresses.map(Some).into() };
+    file.write(&folder.join("newer.json")).unwrap();
+    let refused = program(0, files(0, "newer.json")).current_dir(folder).output().unwrap();
+    let said = String::from_utf8_lossy(&refused.stderr);
+    assert!(
+        said.contains(r#"for build "rowing 2" of the game, and this is build "rowing 1""#),
+        "{said}"
+    );
+
+    let mut rowers = [0, 1, 2, 3]
+        .map(|seat| Rower::start(program(seat, files(seat, "roster.json")).current_dir(folder)));
+    file.roster = file.roster.with_build("rowing 1");
+    file.write(&folder.join("draft")).unwrap();
+    std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
+    assert!(rowers[0].lines.any(|line| line.unwrap() == "frame 240 is final"));
+    let [mut first, mut second, stayers @ ..] = rowers;
+    for quitter in [&mut first.child, &mut second.child] {
+        quitter.kill().and_then(|()| quitter.wait()).unwrap();
+    }
+    for (said, data) in stayers.map(Rower::said).iter().zip(["2", "3"]) {
+        let record = DataFolder::new(folder.join(data)).read_abandonment().unwrap();
+        let stood = record.verify(&file.roster).unwrap().standings.unwrap();
+        let (leader, frame) = (stood.ranking[0], stood.frame);
+        assert!(
+            said.ends_with(&format!(
+                "abandoned: seat {leader} led at frame {frame}, and lost 0 1\n"
+            ))
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs a C compiler"]
+fn c_peers_are_refused_by_build_and_get_a_record_of_abandonment() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = compile("examples/race.c", "libskidline_c.a", folder.path());
+    desert(folder.path(), [7200, 7201, 7202, 7203].map(address), |_, files| {
+        let mut command = Command::new(&program);
+        command.args(files);
+        command
+    });
+}
+
+#[test]
+#[ignore = "needs Mono"]
+fn so_are_and_so_do_c_sharp_peers() {
+    let folder = tempfile::tempdir().unwrap();
+    let mono = compile_sharp("csharp/Rowing.cs", folder.path());
+    let addresses = [7210, 7211, 7212, 7213].map(address);
+    desert(folder.path(), addresses, |seat, files| {
         let mut command = mono();
         command.args(files).arg(addresses[seat].to_string());
         command.args(addresses.map(|it| it.to_string()));

@@ -22,6 +22,7 @@ namespace Skidline
         [UnmanagedFunctionPointer(C)] delegate void FrameCall(IntPtr user, void* state, int frame, void* inputs);
         [UnmanagedFunctionPointer(C)] delegate byte RankingCall(IntPtr user, void* state, void* seats);
         [UnmanagedFunctionPointer(C)] delegate void StandingsCall(IntPtr user, void* state, void* seats);
+        [UnmanagedFunctionPointer(C)] delegate UIntPtr DetailsCall(IntPtr user, void* state, void* tied, void* teams, void* payload);
         [UnmanagedFunctionPointer(C)] delegate int FinishedCall(IntPtr user, void* state, byte seat);
         [UnmanagedFunctionPointer(C)] delegate void NoticeCall(IntPtr user, RaceEvent* news);
         [UnmanagedFunctionPointer(C)] delegate ulong InputCall(IntPtr user, int frame, byte seat);
@@ -37,6 +38,7 @@ namespace Skidline
             Settled = Pointer<FrameCall>(Settled),
             Notice = Pointer<NoticeCall>(Notice),
             Standings = Pointer<StandingsCall>(Standings),
+            Details = Pointer<DetailsCall>(Details),
         };
         static readonly IntPtr SendPointer = Pointer<SendCall>(Send), ReceivePointer = Pointer<ReceiveCall>(Receive);
         public static readonly IntPtr InputPointer = Pointer<InputCall>(Input);
@@ -136,6 +138,17 @@ namespace Skidline
             var it = Of(user);
             try { it.game.Rank(it.State(state), it.Each<byte>(seats)); }
             catch (Exception error) { it.Keep(error); }
+        }
+
+        [MonoPInvokeCallback(typeof(DetailsCall))]
+        static UIntPtr Details(IntPtr user, void* state, void* tied, void* teams, void* payload)
+        {
+            var it = Of(user);
+            var room = new Span<byte>(payload, Race.MaxPayload);
+            try { return (UIntPtr)(uint)it.game.Details(it.State(state), it.Each<bool>(tied), it.Each<byte>(teams), room); }
+            catch (Exception error) { it.Keep(error); }
+            // No payload is this long, so nothing is signed.
+            return (UIntPtr)uint.MaxValue;
         }
 
         [MonoPInvokeCallback(typeof(FinishedCall))]

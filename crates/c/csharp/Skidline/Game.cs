@@ -15,6 +15,9 @@ namespace Skidline
         /// <summary>Which bits of an input are buttons, whose every press counts, however short.</summary>
         public abstract ulong Buttons { get; }
 
+        /// <summary>The name of this build, which must be the roster's "build" if it has one.</summary>
+        public virtual string Build => null;
+
         /// <summary>Fills in the state before frame 0, which comes zeroed.</summary>
         public abstract void Start(Span<byte> state);
 
@@ -25,6 +28,12 @@ namespace Skidline
         public abstract void Rank(ReadOnlySpan<byte> state, Span<byte> seats);
 
         public abstract bool IsOver(ReadOnlySpan<byte> state);
+
+        /// <summary>
+        /// Adds to the result once the race is over. By seat, set `tied` for each that drew with the one ranked just before it, and
+        /// `teams` for all or none. Returns how many bytes it has written to `payload`.
+        /// </summary>
+        public virtual int Details(ReadOnlySpan<byte> state, Span<bool> tied, Span<byte> teams, Span<byte> payload) => 0;
 
         /// <summary>The frame in which a seat crossed the line. It keeps its place if it drops out later.</summary>
         public virtual int FinishedAt(ReadOnlySpan<byte> state, int seat) => Race.NoFrame;

@@ -28,6 +28,8 @@ namespace Skidline
             public IntPtr Notice;
             public IntPtr Standings;
             public ulong Buttons;
+            public IntPtr Details;
+            public byte* Build;
         }
 
         public struct Transport
@@ -70,6 +72,10 @@ namespace Skidline
         public static extern Code skidline_check_determinism(Game* game, uint frames, IntPtr input);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_verify(byte[] resultPath, byte[] rosterPath, out Statement statement);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_verify_abandonment(byte[] recordPath, byte[] rosterPath, out Abandoned abandoned);
+        [DllImport(Library, CallingConvention = C)]
+        public static extern Code skidline_peer_abandonment_json(ulong peer, byte* text, UIntPtr size, out UIntPtr needed);
         [DllImport(Library, CallingConvention = C)]
         public static extern Code skidline_peer_join(Game* game, Options* options, out ulong peer);
         [DllImport(Library, CallingConvention = C)]

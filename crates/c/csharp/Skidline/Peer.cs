@@ -28,7 +28,7 @@ namespace Skidline
             callbacks = new Callbacks(game) { Transport = options.Transport };
             try
             {
-                callbacks.Check(Join(options));
+                callbacks.Check(Join(options, game.Build));
                 Native.Check(Native.skidline_peer_seat(handle, out var seat));
                 Seat = seat;
             }
@@ -73,6 +73,9 @@ namespace Skidline
 
         /// <summary>The text of that result's file, to send to whoever counts results.</summary>
         public string ResultJson() => Text(Native.skidline_peer_result_json);
+
+        /// <summary>The text of this seat's record that the race broke off, once a refresh says Abandoned. Send it likewise.</summary>
+        public string AbandonmentJson() => Text(Native.skidline_peer_abandonment_json);
 
         /// <summary>What is not saved and why, a line for each file. Show it whenever a refresh says Unsaved.</summary>
         public string Unsaved() => Text(Native.skidline_peer_unsaved);
@@ -149,14 +152,15 @@ namespace Skidline
             }
         }
 
-        Code Join(Options options)
+        Code Join(Options options, string build)
         {
             var game = callbacks.NativeGame();
             var transport = callbacks.NativeTransport();
             var config = options.Config;
             fixed (byte* key = Native.Utf8(options.KeyPath), roster = Native.Utf8(options.RosterPath),
-                data = Native.Utf8(options.DataPath), listen = Native.Utf8(options.Listen))
+                data = Native.Utf8(options.DataPath), listen = Native.Utf8(options.Listen), name = Native.Utf8(build))
             {
+                game.Build = name;
                 var native = new Native.Options
                 {
                     KeyPath = key,

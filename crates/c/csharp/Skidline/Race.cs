@@ -5,7 +5,7 @@ namespace Skidline
     /// <summary>What comes before and after a race. A call that fails throws a SkidlineException.</summary>
     public static unsafe class Race
     {
-        public const int MaxSeats = 8, MaxDatagram = 1200, NoFrame = -1;
+        public const int MaxSeats = 8, MaxDatagram = 1200, MaxPayload = 256, NoFrame = -1, NoTeam = 255;
 
         /// <summary>Draws a secret key into a new file, and gives its public key as a roster has it.</summary>
         public static string CreateKey(string keyPath)
@@ -44,6 +44,13 @@ namespace Skidline
         {
             Native.Check(Native.skidline_verify(Native.Utf8(resultPath), Native.Utf8(rosterPath), out var statement));
             return statement;
+        }
+
+        /// <summary>The same for abandonment.json. That is no result, and any result of the race overrides it.</summary>
+        public static Abandoned VerifyAbandonment(string recordPath, string rosterPath)
+        {
+            Native.Check(Native.skidline_verify_abandonment(Native.Utf8(recordPath), Native.Utf8(rosterPath), out var abandoned));
+            return abandoned;
         }
     }
 }

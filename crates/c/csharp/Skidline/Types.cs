@@ -5,7 +5,7 @@ using System.Runtime.InteropServices;
 
 namespace Skidline
 {
-    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken }
+    public enum Code { Ok, BadArgument, BadHandle, Busy, Io, AlreadyOver, Invalid, Broken, OtherBuild }
 
     public enum Status
     {
@@ -15,7 +15,7 @@ namespace Skidline
     public enum EventKind
     {
         LinkUp, LinkDown, Suspended, Readmitted, Removed, Certified, Loaded, Diverged, Dropped,
-        OtherSettings, Absent, OutOfSync, NotAdmitted, Unblocked
+        OtherSettings, Absent, OutOfSync, NotAdmitted, Unblocked, Undecided
     }
 
     public struct SeatInput
@@ -54,6 +54,7 @@ namespace Skidline
         public float Fraction;
         [MarshalAs(UnmanagedType.U1)] public bool Done;
         [MarshalAs(UnmanagedType.U1)] public bool Unsaved;
+        [MarshalAs(UnmanagedType.U1)] public bool Abandoned;
     }
 
     public struct LinkStats
@@ -95,8 +96,31 @@ namespace Skidline
         public int Frame;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = 32)] public byte[] Hash;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public uint[] Charged;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public byte[] Places;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public byte[] Teams;
+        ushort payloadSize;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxPayload)] byte[] payload;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = 32)] public byte[] Id;
 
         public bool WasRemoved(int seat) => removed[seat] != 0;
+
+        public ReadOnlySpan<byte> Payload => new ReadOnlySpan<byte>(payload, 0, payloadSize);
+    }
+
+    public struct Abandoned
+    {
+        public int Frame;
+        public byte Seats;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public byte[] Ranking;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] byte[] removed;
+        public byte Seat;
+        [MarshalAs(UnmanagedType.U1)] public bool Left;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] byte[] inTouch;
+        [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public long[] SilentMs;
+
+        public bool WasRemoved(int seat) => removed[seat] != 0;
+
+        public bool WasInTouch(int seat) => inTouch[seat] != 0;
     }
 
     public sealed class SkidlineException : Exception
