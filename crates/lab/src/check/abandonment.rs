@@ -51,8 +51,9 @@ fn is_told_in_time(race: &Evidence, life: &Life, found: &mut Found) {
     let begun = life.entries().position(|entry| matches!(entry, Entry::Input { .. }));
     let since = life.lines.iter().rposition(|line| is_signed(&line.entry)).max(begun).unwrap_or(0);
     let (before, after) = life.lines.split_at(since);
+    // A warning that was up already counts, unless it is taken down.
     if before.iter().rev().find_map(|line| blockage(&line.entry)) == Some(true)
-        && after.iter().all(|line| blockage(&line.entry).is_none())
+        && after.iter().find_map(|line| blockage(&line.entry)) != Some(false)
     {
         return;
     }
