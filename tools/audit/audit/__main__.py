@@ -1,6 +1,7 @@
 """Runs drawn races as processes, some behind the proxy, and holds each to every promise."""
 
 import argparse
+import hashlib
 import json
 import multiprocessing
 import os
@@ -54,10 +55,11 @@ def tally(race):
     seen["checked decisions"] = sum(map(len, race.log.records.values())) if race.log else 0
     seen["checked drops"] = sum(map(len, race.drops.values()))
     seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
+    seen["checked abandonments"] = len(race.abandonments)
     return seen
 
 
-def command(*arguments):
+def command(*arguments, says=""):
     process = subprocess.Popen(
         arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
     )
@@ -65,13 +67,20 @@ def command(*arguments):
         output, _ = process.communicate(timeout=400)
     finally:
         end_group(process)
-    return [f"`{arguments[1]}` exited with {process.returncode}: {output[:1500]}"] if process.returncode else []
+    failed = process.returncode or says not in output
+    return [f"`{arguments[1]}` exited with {process.returncode}: {output[:1500]}"] if failed else []
 
 
 def own_tools_accept(binary, race):
+    roster = race.folder / "roster.json"
+    for seat in [seat for seat in race.honest if seat in race.abandonments][:1]:
+        record = race.folder / f"seat-{seat}.abandonment.json"
+        yield from command(binary, "verify", record, "--roster", roster, "--abandonment")
+        if not command(binary, "verify", record, "--roster", roster):
+            yield "`verify` took a record of abandonment for a result"
     for seat in [seat for seat in race.honest if seat in race.results][:1]:
-        result, roster = race.folder / f"seat-{seat}.result.json", race.folder / "roster.json"
-        yield from command(binary, "verify", result, "--roster", roster)
+        result, identity = race.folder / f"seat-{seat}.result.json", race.results[seat]["statement"].encode()
+        yield from command(binary, "verify", result, "--roster", roster, says=hashlib.sha256(identity).hexdigest())
         for other in [other for other in race.honest if other in race.results][1:][-1:]:
             yield from command(binary, "verify", result, race.folder / f"seat-{other}.result.json", "--roster", roster)
         files = [race.folder / f"seat-{holder}.replay" for holder in race.honest if race.replays[holder]]

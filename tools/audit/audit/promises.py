@@ -4,7 +4,7 @@ from itertools import pairwise
 from math import inf
 from statistics import median
 
-from . import codec
+from . import abandonment, codec
 from .log import QUORUM, QUORUM_OF_UNNAMED_LIVES, Invalid
 from .record import EQUIVOCATIONS, GHOSTWRITERS, SECOND, counted, dropped_by, only, told
 from .signing import digest
@@ -646,6 +646,35 @@ def nobody_gives_up_early(race):
             # A certificate can be completed by a datagram that was held up.
             if end["outcome"] == "no_quorum" and end["t"] - since < 28 * SECOND and seat not in race.named("clock"):
                 yield f"seat {seat} gave up after {(end['t'] - since) / SECOND:.1f} s"
+
+
+@check
+def those_who_give_up_were_told(race):
+    for seat, events in race.lives:
+        if any(end["outcome"] == "no_quorum" for end in only(events, "end")) and seat not in race.named("pause", "hitch"):
+            since = max(event["t"] for event in events if event["ev"] in ("start", "checkpoint", "load"))
+            news = [event for event in events if event["ev"] in ("blocked", "unblocked")]
+            in_time = [event for event in news if event["t"] <= since + 15 * SECOND]
+            if not any(event["ev"] == "blocked" for event in in_time[-1:] + [e for e in in_time if e["t"] > since]):
+                yield f"seat {seat} was not told within 15 s"
+
+
+@check
+def abandoned_races_leave_true_records(race):
+    for seat, events in dict(race.lives).items():
+        gave_up = any(end["outcome"] == "no_quorum" for end in only(events, "end"))
+        if seat not in race.abandonments:
+            yield from [f"seat {seat} gave up with no record"] if gave_up and seat not in race.bad_disks else []
+            continue
+        try:
+            said = abandonment.verify(race.abandonments[seat], race.roster)
+        except Invalid as why:
+            yield f"seat {seat}'s record: {why}"
+            continue
+        stood = [(said["standings"]["frame"], said["standings"]["hash"])] if said["standings"] else []
+        newest = [(event["frame"], event["hash"]) for event in only(events, "checkpoint")][-1:]
+        if said["account"]["seat"] != seat or gave_up and stood < newest:
+            yield f"seat {seat}'s record is another's, or has {stood} and not {newest}"
 
 
 @check

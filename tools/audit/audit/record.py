@@ -70,6 +70,7 @@ class Record:
         self.faults = self.scenario.get("fault", [])
         self.fault_times, _ = json_lines(folder / "faults.jsonl", bool)
         self.traces, self.replays, self.results, self.torn = [], [], {}, []
+        self.abandonments = {}
         for seat in self.seats:
             trace, torn = json_lines(folder / f"seat-{seat}.jsonl", lambda line: line["ev"] == "start")
             replay, more = json_lines(folder / f"seat-{seat}.replay", lambda line: "race" in line)
@@ -78,6 +79,8 @@ class Record:
             self.torn += torn + more
             if (path := folder / f"seat-{seat}.result.json").exists():
                 self.results[seat] = json.loads(path.read_text())
+            if (path := folder / f"seat-{seat}.abandonment.json").exists():
+                self.abandonments[seat] = json.loads(path.read_text())
 
     def output(self, seat):
         """What it printed, in a proxied race."""

@@ -94,8 +94,9 @@ class Rig:
             self.proxy.close()
         for seat in self.seats:
             self.keep_replay(seat)
-            if (self.data(seat) / "result.json").is_file():
-                shutil.copy2(self.data(seat) / "result.json", self.folder / f"seat-{seat}.result.json")
+            for name in ("result.json", "abandonment.json"):
+                if (self.data(seat) / name).is_file():
+                    shutil.copy2(self.data(seat) / name, self.folder / f"seat-{seat}.{name}")
 
     def race(self):
         absent = {seat for fault in self.faults if fault["kind"] == "absent" for seat in fault["seats"]}

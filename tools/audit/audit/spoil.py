@@ -36,7 +36,8 @@ QUEUED["seat"] = [{"seat": 7, "queue_ms": 600}]
 STRUCK = scenario(
     "struck", 8, kill(5, 2.5, 60.0) | {"seats": [5, 6]}, kill(4, 3.5, 60.0), {"kind": "quit", "seats": [7], "at_s": 4.0}
 )
-GOOD = (EVENTFUL, VOID, QUEUED, STRUCK)
+ABANDONED = scenario("abandoned", 12, {"kind": "kill", "seats": [4, 5, 6, 7], "at_s": 5.0})
+GOOD = (EVENTFUL, VOID, QUEUED, STRUCK, ABANDONED)
 # Two seats that fall silent at once leave the verdicts undecided, and so bring about halts and a strike.
 PROXIED = scenario("spoiled", 12, kill(5, 3.0, 2.0) | {"seats": [4, 5]})
 NONSENSE = "ab" * 32
@@ -215,6 +216,10 @@ FOLDERS = [
     (promises.races_end, EVENTFUL, change(0, "end", outcome="no_quorum")),
     (promises.one_liar_delays_a_result_by_one_window, EVENTFUL, keep_waiting),
     (promises.nobody_gives_up_early, EVENTFUL, change(0, "end", outcome="no_quorum")),
+    (promises.those_who_give_up_were_told, ABANDONED, drop(0, "blocked")),
+    (promises.abandoned_races_leave_true_records, ABANDONED, lambda race: race.abandonments.pop(0)),
+    (promises.abandoned_races_leave_true_records, ABANDONED, lambda race: race.abandonments[0]["log"].pop()),
+    (promises.abandoned_races_leave_true_records, ABANDONED, change(0, "checkpoint", -1, frame=360)),
     (promises.clocks_are_not_dragged_on, EVENTFUL, change(0, "input", -1, t=20 * SECOND)),
     (promises.races_last_their_time, EVENTFUL, lambda race: race.scenario.update(seconds=30)),
 ]
@@ -234,6 +239,8 @@ RESULTS = [
     (EVENTFUL, lambda result: result["log"][1]["signatures"].append(result["log"][1]["signatures"][0])),
     (EVENTFUL, lambda result: result["log"][1]["body"].update(round=7)),
     (EVENTFUL, lambda result: result["log"].pop()),
+    (EVENTFUL, lambda result: result["log"][-1]["body"]["ballot"]["precommit"]["end"][1]["details"]["payload"].pop()),
+    (EVENTFUL, lambda result: result.update(statement=result["statement"].replace('"payload":"', '"payload":"00'))),
     (VOID, lambda result: result.pop("proof")),
     (VOID, lambda result: result["proof"].update(inputs=result["proof"]["inputs"][:1] * 2)),
 ]
