@@ -146,6 +146,11 @@ impl Node {
         self.guests.take()
     }
 
+    /// Whether it was made by [`bind_relay_only`](Node::bind_relay_only).
+    pub fn is_relay_only(&self) -> bool {
+        self.confidants.is_some()
+    }
+
     /// A rival could name a relay of its own, only to see who connects to it.
     pub(crate) fn safe_to_dial(&self, mut address: EndpointAddr) -> EndpointAddr {
         if let Some(confidants) = &self.confidants {

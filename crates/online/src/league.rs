@@ -87,7 +87,7 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
     let member =
         Member { client: Client::new(http, url, folder.league), key: folder.key.clone(), runtime };
     let outbox = Outbox::open(&member, &folder);
-    let mut ways = Ways { node: Some(relay.bind(&member.key)?.0), endpoint: None };
+    let mut ways = Ways { node: Some(relay.bind(&member.key, player)?.0), endpoint: None };
 
     let mut unfinished = folder
         .unfinished()

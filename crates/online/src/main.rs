@@ -76,7 +76,7 @@ struct RelayArgs {
     #[arg(long, value_name = "FILE.pem", requires = "relay")]
     relay_cert: Option<PathBuf>,
     /// Use no relay, and so contact nobody but the players. For one LAN.
-    #[arg(long, conflicts_with = "relay")]
+    #[arg(long, conflicts_with_all = ["relay", "relay_only"])]
     no_relay: bool,
 }
 
@@ -88,6 +88,9 @@ struct JoinArgs {
     /// Fill an empty seat, as the lobby has asked this machine to.
     #[arg(long, hide = true)]
     bot: bool,
+    /// A relay that may learn your address, besides the public ones. The host chooses which is used.
+    #[arg(long, value_name = "URL", requires = "relay_only")]
+    trust_relay: Option<RelayUrl>,
     #[command(flatten)]
     player: PlayerArgs,
     #[command(flatten)]
@@ -113,12 +116,28 @@ struct PlayerArgs {
     /// Leave a trace in each race's folder, for `skidline check`.
     #[arg(long)]
     trace: bool,
+    /// Race through the relay alone, so that no other player learns your address. It adds delay.
+    #[arg(long)]
+    relay_only: bool,
 }
 
 impl PlayerArgs {
     fn data(&self) -> Result<PathBuf> {
         let default = || Some(std::env::home_dir()?.join(".skidline"));
         self.data.clone().or_else(default).context("you have no home folder, so give --data")
+    }
+
+    fn bind(&self, key: &SecretKey, relay: &Relay) -> Result<Node> {
+        let bind = if self.relay_only { Node::bind_relay_only } else { Node::bind };
+        Ok(bind(key, relay)?)
+    }
+
+    /// This machine's bots have the player's address, and so must hide it too.
+    fn hiding_flags(&self, ticket: &Ticket) -> Vec<OsString> {
+        let url = ticket.host.relay_urls().next().filter(|_| self.relay_only);
+        url.map_or(Vec::new(), |url| {
+            vec!["--relay-only".into(), format!("--trust-relay={url}").into()]
+        })
     }
 
     fn races(&self) -> u32 {
@@ -143,14 +162,14 @@ impl PlayerArgs {
 
 impl RelayArgs {
     /// A node, and the relay that it has reached.
-    fn bind(&self, key: &SecretKey) -> Result<(Node, Relay)> {
+    fn bind(&self, key: &SecretKey, player: &PlayerArgs) -> Result<(Node, Relay)> {
         let relay = self.relay()?;
-        let node = Node::bind(key, &relay)?;
+        let node = player.bind(key, &relay)?;
         if self.no_relay || node.reach_relay(RELAY_PATIENCE) {
             return Ok((node, relay));
         }
         ensure!(
-            self.relay.is_none(),
+            self.relay.is_none() && !player.relay_only,
             "the relay does not answer, or its certificate is not trusted"
         );
         warn!("note: no public relay answers, so only players on your own network can join");
@@ -185,17 +204,19 @@ fn host(args: HostArgs) -> Result<()> {
     let (secret, data) = (Secret::draw(), args.player.data()?);
     let mut screen = Screen::open(args.player.headless)?;
     let mut locker = Locker::open(&data, &secret, Role::Host);
-    let (node, relay) = args.relay.bind(&locker.key)?;
+    let (node, relay) = args.relay.bind(&locker.key, &args.player)?;
     let ticket = Ticket::new(secret, node.address(), relay);
     say!("Friends join with:\n\n    skidline join {ticket}\n");
-    let (server, host) = (args.link.start_server()?, locker.key.public());
+    // A link names the host's address, and so does WebRTC.
+    let server = if args.player.relay_only { None } else { args.link.start_server()? };
+    let host = locker.key.public();
     let link = server.clone().map(|page| Link { introducer: page.clone(), page, secret, host });
     link.iter().for_each(|link| say!("or in a browser:\n\n    {link}\n"));
     say!("Press Enter to start. Bots take the empty seats.");
 
     let endpoint = link.map(|it| Endpoint::open(locker.key.clone(), &it.meeting())).transpose()?;
-    let (mut ways, bot) =
-        (Ways { node: Some(node), endpoint }, args.player.bot(&ticket.to_string())?);
+    let mut ways = Ways { node: Some(node), endpoint };
+    let bot = [args.player.bot(&ticket.to_string())?, args.player.hiding_flags(&ticket)].concat();
     let mut me = args.player.at(&locker.key, &ways, false, fresh_life());
     let room = Room::new(secret, me.clone(), args.players.into(), args.seconds, server);
     let mut lobby = Host::open(&mut ways, room)?;
@@ -233,13 +254,26 @@ fn join(args: JoinArgs) -> Result<()> {
         let secret = ticket.secret;
         (Invitation::Ticket(ticket), secret)
     };
-    let (data, bot) = (args.player.data()?, args.player.bot(&given)?);
+    let (data, mut bot) = (args.player.data()?, args.player.bot(&given)?);
     let mut screen = Screen::open(args.player.headless)?;
     let mut locker = Locker::open(&data, &secret, if args.bot { Role::Bot } else { Role::Guest });
     let mut ways = Ways::default();
     match &invitation {
-        Invitation::Ticket(ticket) => ways.node = Some(Node::bind(&locker.key, &ticket.relay())?),
+        Invitation::Ticket(ticket) => {
+            let relay = ticket.relay();
+            if let Relay::At { url, .. } = &relay {
+                ensure!(
+                    !args.player.relay_only
+                        || relay.is_public()
+                        || args.trust_relay.as_ref() == Some(url),
+                    "the host chose the relay {url}, which would learn your address. If no rival runs it, add --trust-relay {url}"
+                );
+            }
+            bot.extend(args.player.hiding_flags(ticket));
+            ways.node = Some(args.player.bind(&locker.key, &relay)?);
+        }
         Invitation::Link(link) => {
+            ensure!(!args.player.relay_only, "a link can't hide your address: ask for the ticket");
             ways.endpoint = Some(Endpoint::open(locker.key.clone(), &link.meeting())?)
         }
     }

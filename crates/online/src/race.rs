@@ -77,7 +77,7 @@ pub fn run(
     }
     let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster, key, life) };
-    let player = Player::start(game, setup, meshes, data, Threads::Two)?;
+    let player = Player::start(game, setup, meshes, data.clone(), Threads::Two)?;
     let mut warnings = Warnings::default();
     match &mut screen.window {
         Some(window) => {
@@ -102,6 +102,9 @@ pub fn run(
     }
     if let Stage::Over(verdict) = &scene.stage {
         say!("{}", verdict.to_text(&scene.names));
+    }
+    if data.read_result().is_none() && data.read_abandonment().is_some() {
+        say!("Your record of abandonment is {}", data.abandonment_path().display());
     }
     warnings.update(&scene.unsaved);
     if let Some(Err(error)) = trace.map(|trace| trace.drain(LAST_LINES)) {

@@ -38,7 +38,9 @@ impl Ways {
         key: &SecretKey,
         seat: Seat,
     ) -> Result<(Meshes, Survey)> {
-        let (roster, by_webrtc) = (roster.clone(), card.by_webrtc(seat));
+        // WebRTC would give a hidden address away. The other peers pass on what those seats send.
+        let is_hidden = self.node.as_ref().is_some_and(Node::is_relay_only);
+        let (roster, by_webrtc) = (roster.clone(), card.by_webrtc(seat).filter(|_| !is_hidden));
         let has_ticket = card.players[seat.index()].address.is_some();
         ensure!(
             self.node.is_some() || !has_ticket,
