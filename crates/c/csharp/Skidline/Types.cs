@@ -98,13 +98,13 @@ namespace Skidline
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public uint[] Charged;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public byte[] Places;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxSeats)] public byte[] Teams;
-        ushort payloadSize;
+        public ushort PayloadSize;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = Race.MaxPayload)] byte[] payload;
         [MarshalAs(UnmanagedType.ByValArray, SizeConst = 32)] public byte[] Id;
 
         public bool WasRemoved(int seat) => removed[seat] != 0;
 
-        public ReadOnlySpan<byte> Payload => new ReadOnlySpan<byte>(payload, 0, payloadSize);
+        public ReadOnlySpan<byte> Payload => new ReadOnlySpan<byte>(payload, 0, PayloadSize);
     }
 
     public struct Abandoned

@@ -37,7 +37,7 @@ impl Details {
     pub(crate) fn places(&self, ranking: &[Seat]) -> Vec<u8> {
         let place = |seat| {
             let at = ranking.iter().position(|&it| it == seat)?;
-            ranking[..=at].iter().rposition(|&it| !self.tied.contains(it)).map(|it| it as u8 + 1)
+            ranking[..=at].iter().rposition(|&it| !self.tied.contains(it)).map(|it| (it + 1) as u8)
         };
         Seats::ALL.iter().filter_map(place).collect()
     }

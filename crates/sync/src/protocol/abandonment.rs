@@ -34,6 +34,9 @@ pub struct Abandoned {
     /// The seats that began the race. None, if the record does not show that it began.
     #[serde(with = "listed")]
     pub starters: Seats,
+    /// Those, and the seats that were let in later.
+    #[serde(with = "listed")]
+    pub admitted: Seats,
     /// How many rulings it shows.
     pub rulings: u32,
     /// The seats that those removed, earliest first.
@@ -65,6 +68,7 @@ impl Abandoned {
     ) -> Abandoned {
         Abandoned {
             starters: log.lineup().starters(),
+            admitted: Seats::ALL.filter(|seat| log.lineup().latest(seat).is_some()),
             rulings: log.height(),
             removed: log.lineup().removals().into_iter().map(|(_, seat)| seat).collect(),
             standings: certificate.and_then(|it| it.body.tally().standings),

@@ -43,6 +43,7 @@ fn it_proves_the_start_the_removals_the_standings_and_a_cheater() {
         Standings { frame: Frame(120), hash: Bytes([1; _]), ranking: ORDER.map(seat).into() };
     let expected = Abandoned {
         starters: Seats::ALL,
+        admitted: Seats::ALL,
         rulings: 2,
         removed: vec![seat(7)],
         standings: Some(standings),
@@ -52,6 +53,15 @@ fn it_proves_the_start_the_removals_the_standings_and_a_cheater() {
         account: account(0),
     };
     assert_eq!(proved, expected);
+}
+
+#[test]
+fn a_seat_that_came_late_does_not_pass_for_one_that_never_came() {
+    let mut field = Field::lobby();
+    field.rule(start("012345", Hash::default()));
+    field.rule(field.admission(7, life(seat(7)), Hash::default()));
+    let proved = verified(&signed(&field, None, None)).unwrap();
+    assert_eq!((proved.starters, proved.admitted), (seats("012345"), seats("0123457")));
 }
 
 #[test]
