@@ -5,6 +5,7 @@ import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Record } from "./record.mjs";
+import { replays, sitDown, spectators } from "./watching.mjs";
 import { HERE, PHONE, Tab, chromium, firefox, home, native, network, out, program, sh, skidline, until } from "./world.mjs";
 
 const LINK = /http:\S+#race=\S+/;
@@ -34,16 +35,16 @@ function presses(record, seat, witness) {
 }
 
 const tests = {
-  /** Chromium, a phone, Firefox and native peers, through two reloads, a hidden tab, a crash of the host, and the death of the server. */
+  /** Chromium, a phone, Firefox and native peers, through two reloads, a hidden tab, a crash of the host, and the death of the server. A spectator comes late. */
   async mixed() {
-    const [record, hosting] = [new Record(50), host(6, 50)];
+    const [record, hosting] = [new Record(50), host(6, 50, ["--feed"])];
     const [link, ticket] = [await hosting.says(LINK), await hosting.says(TICKET)];
     const [desk, phone, fox] = await Promise.all([
       chromium().then((it) => Tab.open("Desk", it, { width: 1024, height: 576 })),
       chromium().then((it) => Tab.open("Phone", it, PHONE)),
       firefox().then((it) => Tab.open("Fox", it)),
     ]);
-    await Promise.all([desk.enter(`${link}&trace`), phone.enter(`${link}&trace`), fox.enter(`${link}&trace&bot`)]);
+    await Promise.all([desk.enter(`${link}&trace&feed=0`), phone.enter(`${link}&trace`), fox.enter(`${link}&trace&bot`)]);
     await Promise.all([desk, phone, fox].map((tab) => tab.reaches("lobby")));
     native("Ticket", ["join", ticket]);
     await phone.page.waitForSelector("#names li:nth-child(5)");
@@ -60,6 +61,7 @@ const tests = {
     await record.fault("kill", desk.seat, 360, () => reload(desk));
     await phone.shows(780);
     await record.fault("kill", fox.seat, 780, () => reload(fox));
+    const late = await sitDown("Late", await chromium(), await hosting.says(/http:\S+#follow=\S+/));
     await phone.shows(1200);
     await record.fault("pause", phone.seat, 1200, async () => {
       const other = await phone.browser.newPage();
@@ -82,6 +84,7 @@ const tests = {
     await phone.shoot("result");
     await until("the native seats have ended", () => record.takeNatives() === 5);
     record.check();
+    await late.endsWith(fs.readFileSync(`${record.folder}/seat-7.result.json`, "utf8"));
     const witness = 7;
     for (const seat of [desk.seat, fox.seat, phone.seat, 0]) assert(record.readmissions(seat, witness) > 0, `seat ${seat} never came back`);
     for (const tab of [desk, phone]) assert(presses(record, tab.seat, witness) > 0, `no press of ${tab.name} counted`);
@@ -131,6 +134,10 @@ const tests = {
     for (const tab of tabs) await record.takeTab(tab);
     await until("the native seats have ended", () => record.takeNatives() === 3);
     record.check();
+  },
+
+  async watching() {
+    await replays(await spectators());
   },
 
   /** Whatever is missing is named. */

@@ -12,7 +12,7 @@ use crate::system::become_program;
 #[command(disable_help_flag = true)]
 pub struct OnlineArgs {
     #[arg(allow_hyphen_values = true, trailing_var_arg = true)]
-    arguments: Vec<OsString>,
+    pub arguments: Vec<OsString>,
 }
 
 pub fn hand_over(command: &str, args: OnlineArgs) -> Result<ExitCode> {

@@ -1,10 +1,11 @@
-//! `skidline watch`, for feeds on UDP.
+//! `skidline watch`, for feeds on UDP. A link that names a page is for the program that has WebRTC.
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use skidline_terminal::never_wait_to_print;
 
+use crate::online::{OnlineArgs, hand_over};
 use crate::system::die_with;
 
 #[derive(clap::Args)]
@@ -17,6 +18,9 @@ pub struct WatchArgs {
 }
 
 pub fn watch(WatchArgs { watch: args, launcher }: WatchArgs) -> Result<ExitCode> {
+    if args.needs_page() {
+        return hand_over("watch", OnlineArgs { arguments: std::env::args_os().skip(2).collect() });
+    }
     never_wait_to_print();
     launcher.map(die_with).transpose()?;
     let link = args.link()?;

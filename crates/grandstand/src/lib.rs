@@ -2,6 +2,7 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+use std::fmt::Display;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -17,14 +18,14 @@ use skidline_terminal::{Flag, SIGINT, SIGTERM, say, warn};
 use skidline_watch::{Address, Carrier, LONGEST_HOLD, Link, News, Options, Status, Udp};
 use skidline_window::{Key, Stage, Stand, Window};
 
-const REFRESH: Duration = Duration::from_micros(1_000_000 / FRAMES_PER_SECOND as u64);
+pub const REFRESH: Duration = Duration::from_micros(1_000_000 / FRAMES_PER_SECOND as u64);
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct WatchArgs {
     /// What a racer or another spectator printed. Several links to one race give it more feeds to try.
     #[arg(required = true, value_name = "LINK")]
-    links: Vec<Link>,
+    pub links: Vec<String>,
     /// Refuse a link that is not to the race of this roster. Without it, the link says which to trust.
     #[arg(long)]
     roster: Option<PathBuf>,
@@ -36,13 +37,16 @@ pub struct WatchArgs {
     result: Option<PathBuf>,
     /// How many other spectators to feed. With any, they learn your address.
     #[arg(long, value_name = "N", default_value_t = Options::default().places)]
-    places: usize,
+    pub places: usize,
     /// The most to upload to them. Each takes about 50.
     #[arg(long, value_name = "KBIT", default_value_t = Options::default().uplink_kbit)]
     uplink_kbit: u32,
     /// Ask and feed from this UDP address, and print a link to it [default: any free port]
     #[arg(long, value_name = "IP:PORT")]
     feed: Option<SocketAddr>,
+    /// Also feed browsers, through this `skidline serve`, and print a link for them.
+    #[arg(long, value_name = "URL")]
+    pub server: Option<String>,
     #[command(flatten)]
     hold_back: HoldBack,
     /// Where to write a [`Report`].
@@ -51,6 +55,7 @@ pub struct WatchArgs {
 }
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct HoldBack {
     /// Keep the feed this far behind, so that nobody can coach from it. At most 120.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
@@ -81,15 +86,25 @@ pub struct Report {
 }
 
 /// Prints a link for spectators.
-pub fn announce(link: &Link) {
+pub fn announce(link: &impl Display) {
     say!("Spectators watch with:\n\n    skidline watch {link}\n");
 }
 
 impl WatchArgs {
+    /// Whether it takes WebRTC.
+    pub fn needs_page(&self) -> bool {
+        self.server.is_some() || self.links.iter().any(|link| link.trim().starts_with("http"))
+    }
+
     /// The links as one.
     pub fn link(&self) -> Result<Link> {
-        let mut link = self.links[0].clone();
+        self.checked(self.links[0].parse()?)
+    }
+
+    /// The same, with `link` for the first.
+    pub fn checked(&self, mut link: Link) -> Result<Link> {
         for other in &self.links[1..] {
+            let other: Link = other.parse()?;
             ensure!(other.race == link.race, "the links are to different races");
             link.feeds.extend(&other.feeds);
         }

@@ -54,7 +54,7 @@ pub struct LeagueArgs {
     /// What the studio's accounts know you by.
     #[arg(long, env = "SKIDLINE_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// Have the league's pages link here while you race. {race} stands for the race's name.
+    /// Have the league's pages link here while you race. {race} stands for the race's name. [default: that of --feed-at]
     #[arg(long, value_name = "URL")]
     live_link: Option<String>,
     /// The same, for the replay.
@@ -87,7 +87,11 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
     let member =
         Member { client: Client::new(http, url, folder.league), key: folder.key.clone(), runtime };
     let outbox = Outbox::open(&member, &folder);
-    let mut ways = Ways { node: Some(relay.bind(&member.key, player)?.0), endpoint: None };
+    let mut ways = Ways {
+        node: Some(relay.bind(&member.key, player)?.0),
+        endpoint: None,
+        feed: player.feed.feed(),
+    };
 
     let mut unfinished = folder
         .unfinished()
@@ -105,9 +109,9 @@ pub fn join(url: &str, args: &LeagueArgs, relay: &RelayArgs, player: &PlayerArgs
             }
         };
         let race = call.roster.race();
-        for (kind, url) in
-            [(LinkKind::Live, &args.live_link), (LinkKind::Replay, &args.replay_link)]
-        {
+        let own = ways.feed.as_mut().and_then(|it| it.announce(member.key.public(), race, None));
+        let live_link = args.live_link.clone().or(own.map(|follow| follow.to_string()));
+        for (kind, url) in [(LinkKind::Live, &live_link), (LinkKind::Replay, &args.replay_link)] {
             url.iter().for_each(|url| {
                 member.offer(race, Link { kind, url: url.replace("{race}", race) })
             });

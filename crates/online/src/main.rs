@@ -5,6 +5,7 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod feed;
 mod league;
 mod lobby;
 mod locker;
@@ -49,6 +50,8 @@ enum Command {
     Join(Box<JoinArgs>),
     /// Serves the page and introduces its players, so that browsers can host races too.
     Serve(ServeArgs),
+    /// Shows a running race to someone with no seat, who checks all of it and feeds others.
+    Watch(skidline_grandstand::WatchArgs),
 }
 
 #[derive(clap::Args)]
@@ -119,6 +122,8 @@ struct PlayerArgs {
     /// Race through the relay alone, so that no other player learns your address. It adds delay.
     #[arg(long)]
     relay_only: bool,
+    #[command(flatten)]
+    feed: feed::FeedArgs,
 }
 
 impl PlayerArgs {
@@ -196,6 +201,7 @@ fn main() -> ExitCode {
         Command::Host(args) => host(args),
         Command::Join(args) => join(*args),
         Command::Serve(args) => serve::serve(args),
+        Command::Watch(args) => return skidline_terminal::exit_status(feed::watch(args)),
     };
     skidline_terminal::exit_status(done.map(|()| ExitCode::SUCCESS))
 }
@@ -212,10 +218,12 @@ fn host(args: HostArgs) -> Result<()> {
     let host = locker.key.public();
     let link = server.clone().map(|page| Link { introducer: page.clone(), page, secret, host });
     link.iter().for_each(|link| say!("or in a browser:\n\n    {link}\n"));
+    let mut feed = args.player.feed.feed();
+    feed.as_mut().map(|feed| feed.announce(host, &secret.name(), server.as_deref()));
     say!("Press Enter to start. Bots take the empty seats.");
 
     let endpoint = link.map(|it| Endpoint::open(locker.key.clone(), &it.meeting())).transpose()?;
-    let mut ways = Ways { node: Some(node), endpoint };
+    let mut ways = Ways { node: Some(node), endpoint, feed };
     let bot = [args.player.bot(&ticket.to_string())?, args.player.hiding_flags(&ticket)].concat();
     let mut me = args.player.at(&locker.key, &ways, false, fresh_life());
     let room = Room::new(secret, me.clone(), args.players.into(), args.seconds, server);
@@ -257,7 +265,7 @@ fn join(args: JoinArgs) -> Result<()> {
     let (data, mut bot) = (args.player.data()?, args.player.bot(&given)?);
     let mut screen = Screen::open(args.player.headless)?;
     let mut locker = Locker::open(&data, &secret, if args.bot { Role::Bot } else { Role::Guest });
-    let mut ways = Ways::default();
+    let mut ways = Ways { feed: args.player.feed.feed(), ..Ways::default() };
     match &invitation {
         Invitation::Ticket(ticket) => {
             let relay = ticket.relay();

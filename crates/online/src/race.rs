@@ -76,8 +76,9 @@ pub fn run(
         game = game.traced(seat, move |lines| trace.push(lines.as_bytes()));
     }
     let config = Config { lobby_wait, ..Config::default() };
-    let setup = Setup { config, ..Setup::new(roster, key, life) };
-    let player = Player::start(game, setup, meshes, data.clone(), Threads::Two)?;
+    let setup = Setup { config, ..Setup::new(roster, key.clone(), life) };
+    let mut player = Player::start(game, setup, meshes, data.clone(), Threads::Two)?;
+    ways.feed.iter_mut().for_each(|feed| feed.open(card, key.clone(), &mut player));
     let mut warnings = Warnings::default();
     match &mut screen.window {
         Some(window) => {

@@ -55,7 +55,7 @@ fn checked(text: &str) -> Result<String> {
     Ok(text.parse::<IceServer>().map(|_| text.into())?)
 }
 
-fn http(text: &str) -> Result<String> {
+pub fn http(text: &str) -> Result<String> {
     let is_http = text.starts_with("http://") || text.starts_with("https://");
     is_http.then(|| text.trim_end_matches('/').into()).context("expected http://... or https://...")
 }

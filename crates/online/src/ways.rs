@@ -10,11 +10,15 @@ use skidline_net::{Arrival, Transport};
 use skidline_sync::{Roster, Seat, Seats, SecretKey, Wake};
 use skidline_webrtc::{Endpoint, Meeting};
 
+use crate::feed::Feed;
+
 /// What a player has before there is a race. One who came by a link has only the endpoint.
 #[derive(Default)]
 pub struct Ways {
     pub node: Option<Node>,
     pub endpoint: Option<Endpoint>,
+    /// The way to spectators, for a player who lets them watch.
+    pub feed: Option<Feed>,
 }
 
 /// Both, as one race's transport.

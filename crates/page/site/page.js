@@ -3,7 +3,7 @@
 import { demand, fail } from "./screen.js";
 
 // By the first name in the link's fragment that is here. Each module has its `needs`, and a function `run`.
-const MODES = { race: "./race.js" };
+const MODES = { race: "./race.js", watch: "./watch.js", follow: "./watch.js", replay: "./replay.js" };
 
 async function main() {
   const options = new URLSearchParams(location.hash.slice(1));

@@ -1,7 +1,7 @@
 // A seat in a race: `#race=CODE` joins one, and a link with no code hosts one. docs/browser.md has the other options.
 
 import { findLocker, keepLocker, keepName, lastName, leaveLocker, storedTrace } from "./locker.js";
-import { $, download, enter, fail, fitCanvas } from "./screen.js";
+import { $, download, enter, fail, fitCanvas, list, warn } from "./screen.js";
 
 export const needs = [
   ["WebRTC data channels", () => RTCPeerConnection.prototype.createDataChannel],
@@ -11,6 +11,7 @@ export const needs = [
 export async function run(wasm, options) {
   const locker = (options.has("race") && findLocker(options.get("race"))) || (await newLocker(wasm, options));
   const racer = new wasm.Racer($("track"), locker, options.has("bot"), options.has("trace"));
+  if (options.has("feed")) racer.set_feed(Number(options.get("feed")));
   let status = JSON.parse(racer.status());
   const code = new URLSearchParams(new URL(status.link).hash.slice(1)).get("race");
   if (!options.has("race")) history.replaceState(null, "", `#race=${code}${location.hash.replace("#", "&")}`);
@@ -55,6 +56,9 @@ export async function run(wasm, options) {
   $("copy").onclick = () => ($("link").select(), document.execCommand("copy"));
   $("save-result").onclick = () => download("result.json", JSON.parse(kept).result);
   $("save-roster").onclick = () => download("roster.json", racer.roster());
+  $("feed").onchange = act(() => racer.set_feed($("feed").value ? Number($("feed").value) : undefined));
+  $("watch-link").onfocus = () => $("watch-link").select();
+  $("save-replay").onclick = () => (racer.replay() ? download("race.skid", racer.replay()) : warn("This page has not seen the race's inputs."));
   $("save-trace").onclick = () => download(`seat-${status.seat}.jsonl`, trace.text());
   $("save-trace").hidden = !trace;
   addEventListener("keydown", (event) => event.code === "Escape" && $("leave").click());
@@ -101,8 +105,9 @@ function show(status, locker) {
   Object.assign(document.body.dataset, { frame: status.frame, seat: status.seat ?? "" });
   $("text").textContent = status.text;
   if (status.phase === "racing") return;
-  const item = (name, index) => Object.assign(document.createElement("li"), { textContent: name, className: index === status.own ? "own" : "" });
-  $("names").replaceChildren(...status.names.map(item));
+  list(status.names, status.own);
+  $("feed").value = locker.feed ?? "";
+  Object.assign($("watch-link"), { value: status.watch_link ?? "", hidden: !status.watch_link });
   $("link").value = status.link;
   Object.assign($("start"), { hidden: !status.is_host, disabled: !status.can_start });
   $("save-result").disabled = !locker.result;

@@ -11,6 +11,12 @@ export function enter(phase) {
   }
 }
 
+/** Shows these names, in the lobby or as a ranking. `own` is the place of this player's. */
+export function list(names, own) {
+  const item = (name, index) => Object.assign(document.createElement("li"), { textContent: name, className: index === own ? "own" : "" });
+  $("names").replaceChildren(...names.map(item));
+}
+
 export function fail(problem) {
   const text = String(problem?.message ?? problem);
   $("problem").textContent = text[0].toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? "" : ".");

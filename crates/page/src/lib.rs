@@ -5,6 +5,8 @@
 #![cfg(target_arch = "wasm32")]
 
 mod race;
+mod replay;
+mod watch;
 
 use wasm_bindgen::prelude::*;
 

@@ -1,11 +1,13 @@
 //! A seat in a browser, from the lobby to the result and on to the next race.
 
 use std::cell::RefCell;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Bot, Rules, Skidline};
 use skidline_lobby::{Card, LOBBY_WAIT, Link, Notice, Room, Secret, Visit};
 use skidline_sync::{Bytes, Config, Life, MAX_SEATS, RaceResult, Seat, SecretKey, Setup};
+use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
 use skidline_window::{Live, Painter, Scene, Stage, Verdict, Watched};
 use wasm_bindgen::prelude::*;
@@ -32,6 +34,8 @@ struct Locker {
     result: Option<String>,
     /// The player has asked for another race since.
     wants_more: bool,
+    /// If spectators may watch through this seat, how many seconds behind.
+    feed: Option<u32>,
 }
 
 /// What the page shows around the canvas.
@@ -40,6 +44,8 @@ struct Status {
     /// `lobby`, `racing`, `leaving` or `over`.
     phase: &'static str,
     link: String,
+    /// For spectators, if they may watch.
+    watch_link: Option<String>,
     is_host: bool,
     can_start: bool,
     /// Who is in the lobby, or the ranking.
@@ -92,6 +98,7 @@ impl Locker {
             is_over: false,
             result,
             wants_more: false,
+            feed: None,
         }
     }
 }
@@ -112,6 +119,9 @@ pub struct Racer {
     bot: Option<Bot>,
     is_traced: bool,
     has_touch: bool,
+    booth: Option<Booth>,
+    /// The last race's inputs, as far as this page saw them.
+    replay: Vec<u8>,
 }
 
 enum Phase {
@@ -149,6 +159,8 @@ impl Racer {
             bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
             is_traced,
             has_touch: false,
+            booth: None,
+            replay: Vec::new(),
             locker,
         };
         let Some(card) = racer.locker.card.clone() else {
@@ -170,6 +182,7 @@ impl Racer {
 
     /// Looks after the lobby. Call it from a timer, which goes on in a hidden tab. `start` is the host's wish.
     pub fn poll(&mut self, start: bool) -> Result<(), JsError> {
+        self.see_off_spectators();
         let mut own = None;
         if let (Some(room), Some(endpoint)) = (&mut self.room, &self.endpoint) {
             room.advance(now(), start);
@@ -191,6 +204,10 @@ impl Racer {
             let pressed = self.button.0 | std::mem::take(&mut self.button.1);
             let button = self.bot.as_mut().map_or(pressed, |bot| bot.button(now()));
             live.refresh(player, button, &mut self.scene)?;
+            player.with_node(|node| {
+                self.booth.iter_mut().for_each(|booth| booth.tick(node, now()));
+                self.replay.extend(node.take_replay());
+            });
             if let Some(ending) = player.ending().filter(|_| !self.locker.is_over) {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
@@ -200,6 +217,7 @@ impl Racer {
                 self.endpoint.take_if(|_| self.room.is_none());
             }
         }
+        self.see_off_spectators();
         self.scene.has_touch = self.has_touch;
         Ok(())
     }
@@ -212,6 +230,11 @@ impl Racer {
     /// The button has gone down or up, by a touch or a key.
     pub fn press(&mut self, is_down: bool, by_touch: bool) {
         (self.button, self.has_touch) = ((is_down, self.button.1 | is_down), by_touch);
+    }
+
+    /// Lets spectators watch the next races, so many seconds behind, or none.
+    pub fn set_feed(&mut self, hold_back: Option<u32>) {
+        self.locker.feed = hold_back;
     }
 
     /// Leaves politely. The tab should stay open while its status `is_busy`.
@@ -234,6 +257,12 @@ impl Racer {
     /// The last race's `roster.json`.
     pub fn roster(&self) -> Option<String> {
         serde_json::to_string(&self.locker.card.as_ref()?.roster().ok()?).ok()
+    }
+
+    /// The last race as one file for `#replay`, if this page has its result and any of its inputs.
+    pub fn replay(&self) -> Option<Vec<u8>> {
+        let result = self.locker.result.as_ref().filter(|_| !self.replay.is_empty())?;
+        Some([self.roster()?.as_bytes(), b"\n", result.as_bytes(), &self.replay].concat())
     }
 
     /// The trace's lines since the last call.
@@ -270,6 +299,7 @@ impl Racer {
             (_, Stage::Waiting(reason)) => (status.phase, status.text) = ("racing", reason.clone()),
             _ => status.phase = "racing",
         }
+        status.watch_link = self.locker.feed.map(|_| self.follow().to_string());
         status.is_busy = matches!(self.phase, Phase::Racing(..));
         status.seat = Some(self.scene.seat).filter(|_| status.phase != "lobby");
         Ok(serde_json::to_string(&status)?)
@@ -279,6 +309,16 @@ impl Racer {
 impl Racer {
     fn is_host(&self) -> bool {
         self.key.public() == self.locker.link.host
+    }
+
+    fn follow(&self) -> Follow {
+        let Link { page, introducer, secret, .. } = &self.locker.link;
+        Follow { player: self.key.public(), venue: Venue::beside(page, introducer, &secret.name()) }
+    }
+
+    fn see_off_spectators(&mut self) {
+        self.booth
+            .take_if(|booth| !matches!(self.phase, Phase::Racing(..)) && !booth.linger(now()));
     }
 
     fn endpoint(&mut self) -> Result<Endpoint, JsError> {
@@ -316,6 +356,12 @@ impl Racer {
         let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
         let setup = Setup { config, ..Setup::new(card.roster()?, self.key.clone(), life) };
         let player = Player::start(game, setup, &self.endpoint()?)?;
+        // A feed that can't be opened is no reason not to race.
+        self.booth = self.locker.feed.and_then(|seconds| {
+            let (venue, hold_back) = (self.follow().venue, Duration::from_secs(seconds.into()));
+            Booth::open(self.key.clone(), player.roster(), &venue, hold_back, card.names().0).ok()
+        });
+        self.replay.clear();
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
         (locker.card, locker.result, locker.is_over, locker.wants_more) =

@@ -12,7 +12,7 @@ use crate::{Carrier, Link};
 use camera::Camera;
 
 /// A racer feeds this many. They feed the rest.
-const PLACES: usize = 2;
+pub const PLACES: usize = 2;
 /// The most datagrams that are read in one beat, however many come.
 const MOST_READ: usize = 16;
 /// The most bytes that are sent in one beat: 480 kbit/s.
@@ -63,11 +63,6 @@ impl<C: Carrier> Broadcast<C> {
     /// How many spectators it is feeding.
     pub fn viewers(&self) -> usize {
         self.feeder.viewers()
-    }
-
-    /// The carrier.
-    pub fn carrier_mut(&mut self) -> &mut C {
-        &mut self.carrier
     }
 
     fn take_turn(&mut self, allowance: usize, now: Time) -> usize {

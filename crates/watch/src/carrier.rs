@@ -83,6 +83,27 @@ pub trait Carrier {
     fn dial(&mut self, _feed: Option<Address>) {}
 }
 
+/// Two networks at once. Each loses what is not for it.
+impl<A: Carrier, B: Carrier> Carrier for (A, B) {
+    fn send(&mut self, to: Address, datagram: &[u8]) {
+        self.0.send(to, datagram);
+        self.1.send(to, datagram);
+    }
+
+    fn receive(&mut self) -> Option<(Address, Vec<u8>)> {
+        self.0.receive().or_else(|| self.1.receive())
+    }
+
+    fn reaches(&self, address: Address) -> bool {
+        self.0.reaches(address) || self.1.reaches(address)
+    }
+
+    fn dial(&mut self, feed: Option<Address>) {
+        self.0.dial(feed);
+        self.1.dial(feed);
+    }
+}
+
 /// The feed on a UDP socket of its own. A spectator asks from the port that it feeds from.
 #[derive(Debug)]
 pub struct Udp(UdpSocket);

@@ -8,6 +8,8 @@ mod link;
 mod rerun;
 mod spectator;
 mod tape;
+#[cfg(feature = "webrtc")]
+pub mod webrtc;
 #[doc(hidden)]
 pub mod wire;
 

@@ -48,11 +48,28 @@ impl fmt::Display for Link {
             None => write!(f, "skidline:watch={}", self.race)?,
         }
         self.feeds.iter().try_for_each(|feed| write!(f, ",{feed}"))?;
-        self.notes.iter().try_for_each(|(key, value)| {
+        Notes(&self.notes).fmt(f)
+    }
+}
+
+/// Each behind a comma.
+pub struct Notes<'a>(pub &'a [(String, String)]);
+
+impl fmt::Display for Notes<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(key, value)| {
             let mut note = form_urlencoded::Serializer::new(String::new());
             write!(f, ",{}", note.append_pair(key, value).finish())
         })
     }
+}
+
+/// The plain fields of a link, and its notes. What follows an `&` is for the page.
+pub fn split(text: &str) -> (Vec<&str>, Vec<(String, String)>) {
+    let parts = text.split('&').next().unwrap_or_default().split(',');
+    let (notes, fields): (Vec<_>, _) = parts.partition(|part| part.contains('='));
+    let notes = notes.iter().flat_map(|note| form_urlencoded::parse(note.as_bytes()).into_owned());
+    (fields, notes.collect())
 }
 
 impl FromStr for Link {
@@ -63,11 +80,10 @@ impl FromStr for Link {
             Some((page, rest)) => (Some(page.into()), rest),
             None => (None, text.trim().strip_prefix("skidline:watch=").ok_or(BadLink)?),
         };
-        let (race, rest) = rest.split_once(',').ok_or(BadLink)?;
-        let (notes, feeds): (Vec<_>, Vec<_>) = rest.split(',').partition(|it| it.contains('='));
-        let feeds = feeds.into_iter().map(str::parse).collect::<Result<Vec<_>, _>>();
-        let feeds = feeds.ok().filter(|feeds| !feeds.is_empty()).ok_or(BadLink)?;
-        let notes = notes.iter().flat_map(|it| form_urlencoded::parse(it.as_bytes()).into_owned());
-        Ok(Link { page, race: race.parse().or(Err(BadLink))?, feeds, notes: notes.collect() })
+        let (fields, notes) = split(rest);
+        let (race, feeds) = fields.split_first().filter(|it| !it.1.is_empty()).ok_or(BadLink)?;
+        let feeds =
+            feeds.iter().map(|feed| feed.parse()).collect::<Result<_, _>>().or(Err(BadLink))?;
+        Ok(Link { page, race: race.parse().or(Err(BadLink))?, feeds, notes })
     }
 }

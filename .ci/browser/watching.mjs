@@ -1,0 +1,106 @@
+// Spectators and replays in the page.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import http from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { HERE, PHONE, Tab, chromium, firefox, native, out, program, sh, skidline, until } from "./world.mjs";
+
+const SMALL = { width: 480, height: 340 };
+
+const frameOf = async (tab) => Number((await tab.state()).frame);
+const statement = (result) => JSON.parse(result).statement;
+
+/** Opens a spectator's link in mid-race, and waits until it shows the race. */
+export async function sitDown(name, browser, link, viewport = SMALL) {
+  const tab = await Tab.open(name, browser, viewport);
+  await tab.page.goto(link);
+  await tab.reaches("watching");
+  const first = await until(`${name} shows a frame`, async () => Math.max(await frameOf(tab), 0));
+  assert(first >= 120, `${name} began at frame ${first}, and not from a snapshot`);
+  tab.endsWith = async (result) => {
+    await tab.reaches("seen");
+    assert.equal(statement(await tab.save("result")), statement(result));
+    assert.equal((await tab.state()).has_confirmed, "true");
+  };
+  return tab;
+}
+
+/** A browser is the only racer who feeds, and holds its feed back. Of four spectators, two are fed by the others. */
+export async function spectators() {
+  const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+  const [browser, other, fox] = await Promise.all([chromium(), chromium(), firefox()]);
+  const racer = await Tab.open("Racer", browser, PHONE);
+  await racer.enter(`${page}/#seconds=40&players=4&bot`);
+  await racer.reaches("lobby");
+  await racer.page.select("#feed", "10");
+  const [link, follow] = await Promise.all(["#link", "#watch-link"].map((it) => racer.page.$eval(it, (input) => input.value)));
+  await racer.shoot("lobby");
+  const watch = (name) => program(name, [skidline, "watch", follow, "--headless", "--places=0", `--result=${out}/${name}.json`]);
+  const natives = [watch("early")];
+  await natives[0].says(/Waiting for the race/);
+  ["Ann", "Bob", "Cy"].forEach((name) => native(name, ["join", link]));
+
+  await natives[0].says(/Watching from frame 0/);
+  await racer.shows(960);
+  const tabs = await Promise.all([sitDown("Phone", other, follow, PHONE), sitDown("Fox", fox, follow)]);
+  natives.push(watch("late"));
+  await natives[1].says(/Watching from frame/);
+  const states = () => Promise.all(tabs.map((tab) => tab.state()));
+  await until("the browsers feed the others", async () => (await states()).reduce((sum, it) => sum + Number(it.viewers), 0) === 2);
+  const [seen, raced] = [await frameOf(tabs[0]), await frameOf(racer)];
+  assert((await racer.state()).phase === "racing" && raced - seen >= 570, `it saw frame ${seen} at frame ${raced}`);
+  await tabs[0].shoot("watching");
+
+  await racer.reaches("over");
+  const result = await racer.save("result");
+  for (const tab of tabs) await tab.endsWith(result);
+  await tabs[0].shoot("seen");
+  for (const { name, exited } of natives) {
+    assert.equal(await exited, 0);
+    assert.equal(statement(fs.readFileSync(`${out}/${name}.json`, "utf8")), statement(result));
+  }
+  return { page, tab: tabs[0], file: await racer.save("replay") };
+}
+
+/** The file that a browser saved, from another server, and a native seat's three files, from the disk. */
+export async function replays({ page, tab, file }) {
+  const files = { "/good": file, "/changed": file.replace('"value":1,', '"value":0,') };
+  const server = http.createServer((request, answer) => answer.writeHead(200, { "access-control-allow-origin": "*" }).end(files[request.url]));
+  await new Promise((resolve) => server.listen(8099, HERE, resolve));
+  async function open(fragment, phase) {
+    await tab.page.goto("about:blank");
+    await tab.page.goto(`${page}/#${fragment}`);
+    await tab.reaches(phase);
+  }
+  const picture = () => tab.page.$eval("#track", (canvas) => canvas.toDataURL());
+  async function seek(frame) {
+    await tab.page.$eval("#seek", (slider, value) => Object.assign(slider, { value }).dispatchEvent(new Event("input")), frame);
+    await until(`it is at frame ${frame}`, async () => (await frameOf(tab)) === frame);
+    return picture();
+  }
+
+  await open(`replay=http://${HERE}:8099/good`, "replay");
+  await until("it plays", async () => (await frameOf(tab)) > 30);
+  await tab.page.tap("#pause");
+  const there = await seek(600);
+  await sleep(500);
+  assert.equal(await frameOf(tab), 600);
+  await tab.shoot("replay");
+  assert((await seek(1500)) !== there && (await seek(600)) === there, "a frame looks the same from either side");
+  await tab.page.keyboard.press("ArrowLeft");
+  await until("it has gone back", async () => (await frameOf(tab)) === 300);
+  await tab.page.keyboard.press("Space");
+  await until("it plays on", async () => (await frameOf(tab)) > 330);
+
+  await open(`replay=http://${HERE}:8099/changed`, "problem");
+  assert.match((await tab.state()).problem, /the seat did not sign/);
+
+  await open("replay", "files");
+  const folder = sh(`dirname $(find ${out}/Ann -name inputs.replay)`);
+  await (await tab.page.$("#files")).uploadFile(...["inputs.replay", "result.json", "roster.json"].map((name) => `${folder}/${name}`));
+  await tab.reaches("replay");
+  await seek(Number(await tab.page.$eval("#seek", (slider) => slider.max)));
+  await tab.shoot("finish");
+}

@@ -1,0 +1,126 @@
+//! Spectators over WebRTC: a player's feed, and `skidline watch` for a link that names a page.
+
+use std::process::ExitCode;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle, sleep};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use skidline_grandstand::{HoldBack, REFRESH, WatchArgs, announce};
+use skidline_lobby::Card;
+use skidline_net::{Player, now};
+use skidline_sync::{PublicKey, SecretKey};
+use skidline_terminal::{say, warn};
+use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
+use skidline_window::Watched;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "For spectators")]
+pub struct FeedArgs {
+    /// Let spectators watch through you, and print a link for them. They can learn your address.
+    #[arg(long, group = "feeds", conflicts_with = "relay_only")]
+    feed: bool,
+    /// The same, through this `skidline serve`. For a league, or a host who gives out no link.
+    #[arg(long, value_name = "URL", group = "feeds", conflicts_with = "relay_only", value_parser = crate::serve::http)]
+    feed_at: Option<String>,
+    #[command(flatten)]
+    hold_back: HoldBack,
+}
+
+/// How a player feeds its races.
+pub struct Feed {
+    server: Option<String>,
+    hold_back: Duration,
+    /// The link that was printed last.
+    announced: Option<Follow>,
+    /// A thread for each race, which gives its spectators the end once the node is done.
+    lingerers: Vec<JoinHandle<()>>,
+}
+
+impl FeedArgs {
+    pub fn feed(&self) -> Option<Feed> {
+        let (server, hold_back) = (self.feed_at.clone(), self.hold_back.span());
+        (self.feed || server.is_some()).then_some(Feed {
+            server,
+            hold_back,
+            announced: None,
+            lingerers: Vec::new(),
+        })
+    }
+}
+
+impl Feed {
+    /// Prints the link to the races of `room`. `server` is the one that their browsers use.
+    pub fn announce(
+        &mut self,
+        player: PublicKey,
+        room: &str,
+        server: Option<&str>,
+    ) -> Option<Follow> {
+        let page = self.server.as_deref().or(server)?;
+        let follow = Follow { player, venue: Venue::beside(page, page, room) };
+        announce(&follow);
+        Some(self.announced.insert(follow).clone())
+    }
+
+    /// A feed that can't be opened is no reason not to race.
+    pub fn open(&mut self, card: &Card, key: SecretKey, player: &mut Player<Watched>) {
+        let follow = self.announced.clone();
+        let follow =
+            follow.or_else(|| self.announce(key.public(), card.room(), card.introducer.as_deref()));
+        let booth = follow.context("the race has no link, so give --feed-at").and_then(|follow| {
+            Ok(Booth::open(key, player.roster(), &follow.venue, self.hold_back, card.names().0)?)
+        });
+        let booth = match booth {
+            Ok(booth) => Arc::new(Mutex::new(booth)),
+            Err(error) => return warn!("warning: nobody can watch: {error}"),
+        };
+        let (shared, (observing, observed)) = (booth.clone(), mpsc::channel::<()>());
+        player.observe(move |node| {
+            let _until_the_node_is_done = &observing;
+            shared.lock().into_iter().for_each(|mut booth| booth.tick(node, now()));
+        });
+        self.lingerers.retain(|thread| !thread.is_finished());
+        self.lingerers.push(thread::spawn(move || {
+            let _closed = observed.recv();
+            while booth.lock().is_ok_and(|mut booth| booth.linger(now())) {
+                sleep(REFRESH);
+            }
+        }));
+    }
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.lingerers.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+pub fn watch(args: WatchArgs) -> Result<ExitCode> {
+    let (link, endpoint) = match args.links[0].parse::<Follow>() {
+        Ok(follow) => {
+            say!("Waiting for the race to begin");
+            let endpoint = follow.venue.enter()?;
+            let mut usher = Usher::new(endpoint.clone(), &follow);
+            loop {
+                match usher.poll(now()) {
+                    Some(link) => break (args.checked(link)?, Some(endpoint)),
+                    None => sleep(REFRESH),
+                }
+            }
+        }
+        Err(_) => (args.link()?, None),
+    };
+    let room = &link.race.to_string()[..24];
+    let own = args.server.as_ref().map(|page| Venue::beside(page, page, room));
+    let venue = Venue::of(&link).or(own).context("the link names no room to meet in")?;
+    let endpoint = endpoint.map_or_else(|| venue.enter(), Ok)?;
+    if args.server.is_some() {
+        announce(&venue.link(link.clone(), endpoint.key()));
+    }
+    skidline_grandstand::watch(
+        &args,
+        &link,
+        (args.udp(&link)?, Channels::new(endpoint, args.places)),
+    )
+}

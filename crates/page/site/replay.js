@@ -1,0 +1,72 @@
+// A recorded race: `#replay=URL` fetches its files, with commas between, and `#replay` asks for them.
+
+import { $, enter, fail, fitCanvas } from "./screen.js";
+
+export const needs = [];
+
+const FRAMES_PER_SECOND = 60;
+const SKIP = 5 * FRAMES_PER_SECOND;
+
+export async function run(wasm) {
+  // A URL may have an `&` or a `+` of its own.
+  const urls = location.hash.replace(/^#replay=?/, "").split(",").filter(Boolean);
+  const blobs = urls.length > 0 ? await Promise.all(urls.map(get)) : await ask();
+  const files = new wasm.Files();
+  for (const blob of blobs) files.add(new Uint8Array(await blob.arrayBuffer()));
+  play(new wasm.Projector($("track"), files));
+}
+
+async function get(url) {
+  const response = await fetch(url, { credentials: "omit" }).catch(() => null);
+  if (!response?.ok) throw new Error(`the replay can't be fetched from ${url}`);
+  return response.blob();
+}
+
+function ask() {
+  enter("files");
+  return new Promise((resolve) => {
+    $("files").onchange = () => resolve([...$("files").files]);
+    addEventListener("dragover", (event) => event.preventDefault());
+    addEventListener("drop", (event) => (event.preventDefault(), resolve([...event.dataTransfer.files])));
+  });
+}
+
+function play(projector) {
+  const last = projector.last_frame();
+  let [at, isPlaying, then] = [0, true, null];
+  const seek = (frame) => (at = Math.min(Math.max(frame, 0), last));
+  const toggle = () => ([at, isPlaying] = at >= last ? [0, true] : [at, !isPlaying]);
+  const clock = (frame) => new Date((frame / FRAMES_PER_SECOND) * 1000).toISOString().slice(14, 19);
+
+  function frame(now) {
+    // A tab that was hidden goes on from where it was.
+    if (isPlaying) seek(at + (Math.min(now - (then ?? now), 100) / 1000) * FRAMES_PER_SECOND);
+    then = now;
+    try {
+      projector.paint(at);
+    } catch (error) {
+      return fail(error);
+    }
+    $("seek").value = document.body.dataset.frame = Math.ceil(at);
+    // Replacing the text of a button would lose a click that is under way.
+    const action = at >= last ? "Again" : isPlaying ? "Pause" : "Play";
+    if ($("pause").textContent !== action) $("pause").textContent = action;
+    $("time").textContent = `${clock(at)} / ${clock(last)}`;
+    requestAnimationFrame(frame);
+  }
+
+  enter("replay");
+  fitCanvas($("track"));
+  $("which").textContent = projector.title();
+  $("seek").max = last;
+  $("seek").oninput = () => seek(Number($("seek").value));
+  $("pause").onclick = toggle;
+  $("track").onclick = $("next-kart").onclick = () => projector.follow_next();
+  addEventListener("keydown", (event) => {
+    const act = { Space: toggle, ArrowLeft: () => seek(at - SKIP), ArrowRight: () => seek(at + SKIP) }[event.code];
+    if (act) event.preventDefault(), act();
+  });
+  // Or the space bar would also press the button that was last clicked.
+  addEventListener("keyup", (event) => event.code === "Space" && event.preventDefault());
+  requestAnimationFrame(frame);
+}

@@ -1,0 +1,265 @@
+//! The feed over WebRTC, for browsers and for players behind routers.
+//!
+//! Spectators meet in a room apart from the race's, so a racer's links to them share nothing with those to the other seats.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, io};
+
+use skidline_sync::{Node, PublicKey, Roster, SecretKey, Time};
+use skidline_webrtc::{Endpoint, Mail, Meeting, now, random};
+
+use crate::broadcast::PLACES;
+use crate::link::{Notes, split};
+use crate::wire::SILENCE;
+use crate::{Address, BadLink, Broadcast, Carrier, Link};
+
+/// Besides those that have a place, so many strangers may have a link, to ask for one.
+const ASKERS: usize = 2;
+/// The letters of a racer's: that it feeds, and the same in reply. A follower's is empty, and is answered with a link.
+const FEEDING: &[u8] = &[0];
+const FEEDING_TOO: &[u8] = &[1];
+/// How often a follower asks, and the least time between two answers of one racer.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+const ANSWER_GAP: Duration = Duration::from_millis(50);
+const MOST_WAITING: usize = 256;
+
+/// Where a race's spectators meet, and the page that shows it to them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Venue {
+    /// The page's address.
+    pub page: String,
+    /// The introducer's, which is usually the same.
+    pub introducer: String,
+    /// Any name of letters, digits and dashes, other than the room of the race itself.
+    pub room: String,
+}
+
+/// A link to whatever race a player is in: `PAGE#follow=KEY,room=ROOM`. It can be shared before there is a roster.
+///
+/// Whoever follows it trusts that player to name the roster, and for nothing else.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Follow {
+    /// The player's key.
+    pub player: PublicKey,
+    /// Where its [`Booth`] will be.
+    pub venue: Venue,
+}
+
+/// The [`Carrier`] of an endpoint. It closes the links of strangers who have stopped asking.
+pub struct Channels {
+    endpoint: Endpoint,
+    dialled: Option<PublicKey>,
+    heard: BTreeMap<PublicKey, Time>,
+}
+
+/// A racer's [`Broadcast`] over WebRTC. It also tells those who [`Follow`] that racer which race this is, and who feeds it.
+pub struct Booth {
+    broadcast: Broadcast<Channels>,
+    endpoint: Endpoint,
+    link: Link,
+    was_introduced: bool,
+    /// Who is waiting for a letter.
+    askers: VecDeque<PublicKey>,
+    next_answer: Time,
+}
+
+/// Waits for the race of a [`Follow`] link to begin.
+pub struct Usher {
+    endpoint: Endpoint,
+    player: PublicKey,
+    next_ask: Time,
+}
+
+impl Venue {
+    /// The one for the races that meet in `room`.
+    pub fn beside(page: &str, introducer: &str, room: &str) -> Venue {
+        let [page, introducer] = [page, introducer].map(|url| url.trim_end_matches('/').into());
+        Venue { page, introducer, room: format!("{room}-feed") }
+    }
+
+    /// The one that `link` names, if it has a page and a room.
+    pub fn of(link: &Link) -> Option<Venue> {
+        Venue::noted(link.page.as_deref()?, &link.notes)
+    }
+
+    /// `link`, to the same race, with one feed that is here.
+    pub fn link(&self, mut link: Link, feed: PublicKey) -> Link {
+        link.notes.retain(|(key, _)| key != "room" && key != "via");
+        link.notes.splice(..0, self.notes());
+        Link { page: Some(format!("{}/", self.page)), feeds: vec![Address::Key(feed)], ..link }
+    }
+
+    /// An endpoint here, for a spectator. Its key is fresh, and stands for nothing.
+    pub fn enter(&self) -> io::Result<Endpoint> {
+        Endpoint::open(
+            SecretKey::from_seed(random().0),
+            &Meeting::new(&self.introducer, &self.room),
+        )
+    }
+
+    fn noted(page: &str, notes: &[(String, String)]) -> Option<Venue> {
+        let note = |key| notes.iter().find(|note| note.0 == key).map(|note| note.1.clone());
+        let page = page.split('?').next()?.trim_end_matches("index.html").trim_end_matches('/');
+        Some(Venue {
+            page: page.into(),
+            introducer: note("via").unwrap_or(page.into()),
+            room: note("room")?,
+        })
+    }
+
+    fn notes(&self) -> Vec<(String, String)> {
+        let via = (self.introducer != self.page).then(|| ("via".into(), self.introducer.clone()));
+        [("room".into(), self.room.clone())].into_iter().chain(via).collect()
+    }
+}
+
+impl fmt::Display for Follow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/#follow={}{}", self.venue.page, self.player, Notes(&self.venue.notes()))
+    }
+}
+
+impl FromStr for Follow {
+    type Err = BadLink;
+
+    fn from_str(text: &str) -> Result<Follow, BadLink> {
+        let (page, rest) = text.trim().split_once("#follow=").ok_or(BadLink)?;
+        let (fields, notes) = split(rest);
+        let [player] = fields[..] else { return Err(BadLink) };
+        let venue = Venue::noted(page, &notes).ok_or(BadLink)?;
+        Ok(Follow { player: player.parse().or(Err(BadLink))?, venue })
+    }
+}
+
+impl Channels {
+    /// For a feed with so many places.
+    pub fn new(endpoint: Endpoint, places: usize) -> Channels {
+        endpoint.admit_strangers(if places == 0 { 0 } else { places + ASKERS });
+        Channels { endpoint, dialled: None, heard: BTreeMap::new() }
+    }
+}
+
+impl Carrier for Channels {
+    fn send(&mut self, to: Address, datagram: &[u8]) {
+        if let Address::Key(key) = to {
+            self.endpoint.send(&key, datagram);
+        }
+    }
+
+    fn receive(&mut self) -> Option<(Address, Vec<u8>)> {
+        let Some(datagram) = self.endpoint.receive() else {
+            let now = now();
+            let gone = self.heard.extract_if(.., |_, heard| now - *heard > SILENCE);
+            let gone = gone.filter(|&(key, _)| Some(key) != self.dialled);
+            gone.for_each(|(key, _)| self.endpoint.disconnect(&key));
+            return None;
+        };
+        self.heard.insert(datagram.from, datagram.at);
+        Some((Address::Key(datagram.from), datagram.bytes))
+    }
+
+    fn reaches(&self, address: Address) -> bool {
+        matches!(address, Address::Key(key) if key != self.endpoint.key())
+    }
+
+    fn dial(&mut self, feed: Option<Address>) {
+        let key = if let Some(Address::Key(key)) = feed { Some(key) } else { None };
+        std::mem::replace(&mut self.dialled, key).inspect(|last| self.endpoint.disconnect(last));
+        key.inspect(|&key| self.endpoint.connect(key));
+    }
+}
+
+impl Booth {
+    /// `key` is the seat's. `names` go into the link, in seat order. It fails as [`Endpoint::open`] does.
+    pub fn open(
+        key: SecretKey,
+        roster: &Roster,
+        venue: &Venue,
+        hold_back: Duration,
+        names: impl IntoIterator<Item = String>,
+    ) -> io::Result<Booth> {
+        let mut link = venue.link(Link::new(roster, Vec::new()), key.public());
+        let names = roster.seats().iter().zip(names);
+        link.notes.extend(names.map(|(_, name)| ("name".into(), name)));
+        let endpoint = Endpoint::open(key, &Meeting::new(&venue.introducer, &venue.room))?;
+        let channels = Channels::new(endpoint.clone(), PLACES);
+        let broadcast = Broadcast::new(roster, channels, hold_back, random().0);
+        let (was_introduced, askers, next_answer) = Default::default();
+        Ok(Booth { broadcast, endpoint, link, was_introduced, askers, next_answer })
+    }
+
+    /// The link to this race, with every racer who is known to feed it.
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    /// As [`Broadcast::tick`].
+    pub fn tick(&mut self, node: &Node, now: Time) {
+        let sent = self.broadcast.tick(node, now);
+        if now < self.next_answer {
+            return;
+        }
+        self.next_answer = now + ANSWER_GAP;
+        self.read_mail(node.roster());
+        let Some(&asker) = self.askers.front() else { return };
+        // By the start the racers have met. After the end a follower waits for the next race.
+        let is_on = node.insight().log.started() && node.ending().is_none();
+        let letter = match node.roster().seat_of(&asker) {
+            Some(_) => Some(FEEDING_TOO.into()),
+            None => is_on.then(|| self.link.to_string().into_bytes()),
+        };
+        if letter.as_ref().is_none_or(|letter| sent + letter.len() <= node.spare_bytes(now)) {
+            self.askers.pop_front();
+            letter.into_iter().for_each(|letter| self.endpoint.post(asker, letter));
+        }
+    }
+
+    /// As [`Broadcast::linger`].
+    pub fn linger(&mut self, now: Time) -> bool {
+        self.broadcast.linger(now)
+    }
+
+    fn read_mail(&mut self, roster: &Roster) {
+        let (me, is_introduced) = (self.endpoint.key(), self.endpoint.is_introduced());
+        // Of any two racers, the one who comes later is heard.
+        if !std::mem::replace(&mut self.was_introduced, is_introduced) && is_introduced {
+            let others = roster.seats().iter().filter_map(|seat| roster.key(seat));
+            others.filter(|&key| key != me).for_each(|key| self.endpoint.post(key, FEEDING.into()));
+        }
+        while let Some(mail) = self.endpoint.mail() {
+            let Mail::Letter(from, letter) = mail else { continue };
+            if roster.seat_of(&from).is_some() && !self.link.feeds.contains(&Address::Key(from)) {
+                self.link.feeds.push(Address::Key(from));
+            }
+            if letter != FEEDING_TOO
+                && !self.askers.contains(&from)
+                && self.askers.len() < MOST_WAITING
+            {
+                self.askers.push_back(from);
+            }
+        }
+    }
+}
+
+impl Usher {
+    /// `endpoint` is one that has [entered](Venue::enter) the link's venue.
+    pub fn new(endpoint: Endpoint, follow: &Follow) -> Usher {
+        Usher { endpoint, player: follow.player, next_ask: Time(0) }
+    }
+
+    /// The link to the player's race, once there is one.
+    pub fn poll(&mut self, now: Time) -> Option<Link> {
+        if now >= self.next_ask && self.endpoint.is_introduced() {
+            self.next_ask = now + ASK_AGAIN;
+            self.endpoint.post(self.player, Vec::new());
+        }
+        std::iter::from_fn(|| self.endpoint.mail()).find_map(|mail| match mail {
+            Mail::Letter(from, text) if from == self.player => {
+                str::from_utf8(&text).ok()?.parse().ok()
+            }
+            _ => None,
+        })
+    }
+}
