@@ -49,7 +49,13 @@ The price is the spectators'. Those of the thin seat were given no other feed, a
 
 `skidline race scenarios/NAME.toml --seed S --spectators 200`, with the same race beside it and no crowd. The spectators join all through the first half.
 
-REAL
+| | racers' stall, alone | with 200 | ended with the result | median and worst seconds to the first frame |
+|---|---|---|---|---|
+| `world`, 101 | 0.92% | 0.87% | 200 | 0.2, 2.9 |
+| `metro`, 102 | 3.54% | 1.40% | 200 | 0.2, 2.5 |
+| `dropout`, 103 | 2.80% | 1.84% | 200 | 0.2, 2.9 |
+
+The machine was busy with other work, and woke peers 8 to 19 ms late, so the stall is mostly its own. The simulator's table is the better measure.
 
 ## Wrong guesses
 
@@ -57,4 +63,4 @@ REAL
 - It gave up only once it had shown all that it had, and it didn't begin to show fewer frames than its cushion. The search found that too, and it has a test.
 - A link named the roster's hash, which exists only once the race has begun, when its player has no hand free to share it. So there is a second kind, which names the player.
 
-After those, SEARCHED races of `WATCHED=A..B cargo test -p skidline-watch whatever_befalls`, with four spectators each, had none that lacked the result or accused an honest feed.
+After those, 170 races of `WATCHED=A..B cargo test -p skidline-watch whatever_befalls`, with four spectators each, had none that lacked the result or accused an honest feed.
