@@ -78,7 +78,10 @@ fn may_go(facts: &Facts) -> bool {
     // Liars that never vote look like spare voters, so it sees a ruling through that is due.
     let is_ruling_due = match facts.simulation.is_over() {
         true => proposals::is_finish_due(facts),
-        false => !facts.history().roll().members().contains(facts.me),
+        false => {
+            let roll = facts.history().roll();
+            !roll.members().contains(facts.me) || facts.is_active() && roll.left(facts.me).is_some()
+        }
     };
     let is_spare = facts.can_spare_leavers() && !is_ruling_due;
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
