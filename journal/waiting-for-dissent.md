@@ -46,3 +46,7 @@ whatever replaces it.
 - **That a peer which is offered a certificate would have its votes.** A new process declines votes on frames that it thinks are far ahead, so it took every signer for a doubter. Meanwhile four offers had come, and it was about to load the starting state.
 - **That another's word could show a suspended seat to be alive.** It would, but then one liar could keep an absent friend's seat for ever. So the seat signs a `Presence`. The first of those had no frame in it, and one that
   was passed on 8 s late kept a dead seat from being removed.
+
+**The wait for the result.** Waiting for all but one prevote made the result a whole crossing later in 15% of races on `edge`: 610 / 752 ms at the median and worst of 60, against 590 / 605. We first
+took that for the price of the design. It was lost votes on the last frame, which went only once in a round trip. A quorum had never needed them all, and now two such losses held up two prevotes. They are now repeated in
+the next beat like any ballot, and the wait is 608 / 614 ms in 100 races.

@@ -1,0 +1,47 @@
+# The journal
+
+One page for each decision: the problem, what was tried with its numbers, what was chosen, and the wrong guesses. A page is not rewritten when
+the design moves on, so its figures are those of the commits that it names. The [README](../README.md) has today's.
+
+## Decisions that stand
+
+| about | page | the decision |
+|---|---|---|
+| **Inputs** | [signatures](signatures.md) | Sign a run of inputs when they change, and reveal a hash chain while they don't. |
+| | [verdicts](verdicts.md) | A late input is dropped only if every other racer signs that it lacked it. |
+| | [roll](roll.md) | Who races is worked out from those signatures, and not voted on. |
+| | [budgets](budgets.md) | A seat is charged what a quorum has each waited for it. |
+| | [poor-lines](poor-lines.md) | A poor line pays in lag of its own. |
+| | [forks](forks.md) | Two histories are searched for the first frame that differs. Work and uplink are bounded for each seat. |
+| **The log** | [agreement](agreement.md) | Our own Tendermint, and not a library's. |
+| | [waiting-for-dissent](waiting-for-dissent.md) | Five of eight, made safe against three liars by time. |
+| | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
+| | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
+| | [giving-up](giving-up.md) | A hopeless race is given up together. |
+| | [two-results](two-results.md) | Which keys two results may name. |
+| **Smoothness** | [pacing](pacing.md) | How eight clocks keep in step. |
+| | [button-through-a-stall](button-through-a-stall.md) | Inputs are signed on through a stall. |
+| | [cushion](cushion.md), [display](display.md) | When to show a frame, and how to on a real display. |
+| | [redundancy](redundancy.md), [queues](queues.md), [scheduler](scheduler.md) | Second copies and relays, and what goes when a line is full. |
+| **Cost** | [upload](upload.md), [cpu](cpu.md), [density](density.md) | What a player pays, and what was saved. |
+| **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
+| | [nat](nat.md), [ports](ports.md), [disks](disks.md) | Home routers, Windows and ARM, and no disk on a race's threads. |
+| | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
+| **The code** | [structure](structure.md) | One owner for each piece of state. |
+| **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |
+| | [checker](checker.md) | The checker asks what each seat was owed. |
+| | [adversary](adversary.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [found-races](found-races.md) | Bred liars, a model with time, fuzzers, and a direct test for each race that was found. |
+
+## Records of what was measured or attacked
+
+[last-searches](last-searches.md) is what the long searches find today. [attacks-on-the-argument](attacks-on-the-argument.md), [audit](audit.md) and [mutants](mutants.md) are the work of
+people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
+
+## Decisions that were replaced
+
+| page | what it was | replaced by |
+|---|---|---|
+| [sealing](sealing.md) | Each peer sealed a late stream on its own timer, and the log voted. | [verdicts](verdicts.md) and [roll](roll.md) |
+| [seals](seals.md) | The log said where each lost stream ends. | [strikes](strikes.md) |
+| [attacks](attacks.md), [liars](liars.md), [fault-search](fault-search.md) | Attacks on the first design, and its court. The lab's liars and search are still in use. | [roll](roll.md) |
+| [attacks-on-the-roll](attacks-on-the-roll.md) | Thirty-one attacks, mended one at a time. | [the argument](../docs/protocol.md#14-the-argument) |
