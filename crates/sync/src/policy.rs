@@ -172,9 +172,8 @@ impl Facts<'_> {
         self.network.links().seats(Link::has_left) | self.standing(Stance::Leaving) | me
     }
 
-    /// Whether those who are racing, and whom this peer hears for itself, are a quorum without any leaver.
-    pub fn can_spare_leavers(&self) -> bool {
-        let there = self.network.heard(self.log()).with(self.me) & self.in_touch();
+    /// Whether those of `there` who are racing are a quorum without any leaver.
+    pub fn can_spare_leavers(&self, there: Seats) -> bool {
         ((self.racing() & there) - self.leavers()).len() >= self.log().quorum()
     }
 

@@ -83,7 +83,8 @@ fn may_go(facts: &Facts) -> bool {
             !roll.members().contains(facts.me) || facts.is_active() && roll.left(facts.me).is_some()
         }
     };
-    let is_spare = facts.can_spare_leavers() && !is_ruling_due;
+    // Going can't be taken back, as a mark can, so it takes nobody's word for who is there.
+    let is_spare = facts.can_spare_leavers(facts.network.heard(facts.log())) && !is_ruling_due;
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
     let never_met = !facts.log().started() && facts.in_touch().len() < facts.log().quorum();
     stayed >= LEAVING.end || stayed >= LEAVING.start && (is_spare || is_deserted || never_met)
