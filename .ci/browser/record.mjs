@@ -1,6 +1,7 @@
 // Gathers one race's files into a folder, and holds them against the promises.
 
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 
 import { out, sh, skidline } from "./world.mjs";
@@ -45,6 +46,7 @@ export class Record {
     return traces.filter((trace) => {
       const [, folder, seat] = trace.match(/(.*)\/(seat-\d)\.jsonl/);
       fs.copyFileSync(trace, `${this.folder}/${seat}.jsonl`);
+      fs.copyFileSync(`${folder}/roster.json`, `${this.folder}/roster.json`);
       if (fs.existsSync(`${folder}/result.json`)) fs.copyFileSync(`${folder}/result.json`, `${this.folder}/${seat}.result.json`);
       return fs.existsSync(`${folder}/over`);
     }).length;
@@ -58,7 +60,7 @@ export class Record {
   check(removed = []) {
     this.write("scenario.toml", this.scenario);
     this.write("faults.jsonl", this.faults.map((it) => `${JSON.stringify(it)}\n`).join(""));
-    console.log(sh(`${skidline} check ${this.folder} >&2`));
+    assert.equal(spawnSync(skidline, ["check", this.folder], { stdio: "inherit" }).status, 0, "the check failed");
     const seats = [...Array(this.players).keys()].filter((seat) => !removed.includes(seat));
     const statements = seats.map((seat) => {
       const result = `${this.folder}/seat-${seat}.result.json`;

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { figures } from "./figures.mjs";
 import { Record } from "./record.mjs";
 import { replays, sitDown, spectators } from "./watching.mjs";
 import { HERE, PHONE, Tab, chromium, firefox, home, native, network, out, program, sh, skidline, until } from "./world.mjs";
@@ -140,6 +141,43 @@ const tests = {
     await replays(await spectators());
   },
 
+  /** A closed tab's seat is taken up by the next to open the link. A result outlasts a reload, and the host and guest race again. */
+  async again() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const browser = await chromium();
+    const [hosting, first] = await Promise.all([chromium().then((it) => Tab.open("Host", it)), Tab.open("Guest", browser)]);
+    await hosting.enter(`${page}/#seconds=12`);
+    await hosting.reaches("lobby");
+    const link = await hosting.page.$eval("#link", (it) => it.value);
+    await first.enter(link);
+    const natives = ["Ann", "Bob"].map((name) => native(name, ["join", link, "--races", 2]));
+    await hosting.page.waitForSelector("#names li:nth-child(4)");
+    await hosting.page.click("#start");
+    await first.shows(60);
+    await first.page.close();
+    const guest = await Tab.open("Guest", browser);
+    await guest.page.goto(link);
+    await guest.shows(120);
+    assert.equal(guest.seat, first.seat);
+
+    for (const heat of [1, 2]) {
+      const statements = [];
+      for (const tab of [guest, hosting]) {
+        await tab.reaches("over");
+        await tab.page.waitForSelector("#again:enabled", { timeout: 60_000 });
+        await tab.page.reload();
+        await tab.reaches("over");
+        statements.push(JSON.parse(await tab.save("result")).statement);
+      }
+      const { race, removed } = JSON.parse(statements[0]);
+      assert.deepEqual([statements[1], race.slice(-2), removed], [statements[0], `-${heat}`, []]);
+      if (heat === 2) break;
+      for (const tab of [guest, hosting]) await tab.page.click("#again");
+      await Promise.all([guest.shows(1), hosting.shows(1)]);
+    }
+    assert.deepEqual(await Promise.all(natives.map((it) => it.exited)), [0, 0]);
+  },
+
   /** Whatever is missing is named. */
   async lacking() {
     const link = await host(8, 10).says(LINK);
@@ -160,6 +198,11 @@ const tests = {
     await alone.says(/Result verified/);
     fs.rmSync(`${out}/tmp/bin`, { recursive: true });
   },
+
+  figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
+  /** The same network with no browser: by WebRTC alone, and by iroh alone. */
+  figures_of_links: () => figures(Array(7).fill("link")),
+  figures_of_tickets: () => figures(Array(7).fill("ticket")),
 };
 
 network();

@@ -41,6 +41,18 @@ export function machine(number, bridge = "core") {
   return name;
 }
 
+/** Joins `bridge`, which it makes if need be, to the bridge `wan` through a line with these `wirefilter` settings, each way. */
+export function line(bridge, settings) {
+  const [near, far, hub] = [`${bridge}a`, `${bridge}b`, `${process.env.TMPDIR}/${bridge}`];
+  sh(`for it in wan ${bridge}; do ip link show $it >/dev/null 2>&1 || ip link add $it up type bridge; done
+      echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore
+      for tap in ${near} ${far}; do ip tuntap add $tap mode tap; done
+      ip link set ${near} up master ${bridge}; ip link set ${far} up master wan
+      vde_switch --daemon --hub --tap ${near} --sock ${hub} </dev/null >/dev/null 2>&1
+      setsid -f sh -c 'sleep infinity | wirefilter -v ${hub}:tap://${far} ${settings}' </dev/null >>${out}/lines.log 2>&1`);
+  return bridge;
+}
+
 /** A machine behind a router. A cone keeps a socket's port for all destinations, and a symmetric NAT doesn't. */
 export function home(number, kind) {
   const [router, name] = [machine(number), `home${number}`];
@@ -94,7 +106,8 @@ export class Tab {
   static async open(name, browser, viewport = { width: 800, height: 450 }) {
     const page = await browser.newPage();
     await page.setViewport(viewport);
-    page.on("pageerror", (error) => assert.fail(`${name}: ${error.stack}`));
+    // Firefox counts a WebSocket that is refused or cut as one.
+    page.on("pageerror", (error) => assert(/ ws:\/\//.test(error.message), `${name}: ${error.stack}`));
     page.on("console", (message) => fs.appendFileSync(`${out}/${name}.log`, `${message.text()}\n`));
     return Object.assign(new Tab(), { name, page, browser });
   }

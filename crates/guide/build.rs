@@ -5,15 +5,29 @@ use std::{env, fs, io};
 
 fn main() -> io::Result<()> {
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
-    let guide = code("../../docs/guide.md")?;
+    let guide = blocks("../../docs/guide.md")?;
+    let webrtc = blocks("../../docs/webrtc.md")?;
+    // Both halves have the guide's game, and the native one its `play` too. Each has imports of its own.
+    let borrowed = |count: usize| {
+        let code = guide[..count].concat();
+        String::from_iter(code.split_inclusive('\n').filter(|line| !line.starts_with("use ")))
+    };
+    fs::write(out.join("webrtc.rs"), borrowed(3) + &webrtc[0])?;
+    fs::write(out.join("page.rs"), borrowed(2) + &webrtc[1])?;
+    let guide = guide.concat();
     // The lab has the guide's game, and a `main` of its own.
-    let lab = guide.replace("fn main(", "fn race_over_udp(") + &code("../../docs/lab.md")?;
+    let lab =
+        guide.replace("fn main(", "fn race_over_udp(") + &blocks("../../docs/lab.md")?.concat();
     fs::write(out.join("guide.rs"), guide)?;
     fs::write(out.join("lab.rs"), lab)
 }
 
-fn code(page: &str) -> io::Result<String> {
+fn blocks(page: &str) -> io::Result<Vec<String>> {
     println!("cargo::rerun-if-changed={page}");
     let page = fs::read_to_string(page)?.replace('\r', "");
-    Ok(page.split("```").filter_map(|block| block.strip_prefix("rust\n")).collect())
+    Ok(page
+        .split("```")
+        .filter_map(|block| block.strip_prefix("rust\n"))
+        .map(String::from)
+        .collect())
 }

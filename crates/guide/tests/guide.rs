@@ -10,8 +10,17 @@ fn it_is_under_a_hundred_lines() {
 
 #[test]
 fn three_players_verify_the_same_result() {
+    race(env!("CARGO_BIN_EXE_skidline-guide"));
+}
+
+#[test]
+fn so_they_do_over_webrtc() {
+    race(env!("CARGO_BIN_EXE_coins-webrtc"));
+}
+
+fn race(program: &str) {
     let folder = tempfile::tempdir().unwrap();
-    let mut guide = Command::new(env!("CARGO_BIN_EXE_skidline-guide"));
+    let mut guide = Command::new(program);
     let output = guide.current_dir(&folder).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let said = String::from_utf8(output.stdout).unwrap();

@@ -57,11 +57,13 @@ struct Standing {
 enum Order {
     Feedback(Feedback),
     Observe(Observer),
+    Overhear(Listener),
     Leave,
     Stop,
 }
 
 type Observer = Box<dyn FnMut(&Node) + Send>;
+type Listener = Box<dyn FnMut(&Feed) + Send>;
 
 /// The game's end of the line to its node.
 struct Line {
@@ -81,6 +83,7 @@ struct Talker<T> {
     orders: Receiver<Order>,
     bulletins: Sender<(Feed, Standing)>,
     observer: Option<Observer>,
+    listener: Option<Listener>,
     told_ending: bool,
     abandonment: Option<Arc<Abandonment>>,
 }
@@ -108,6 +111,7 @@ impl<G: Game> Player<G> {
             orders: its_orders,
             bulletins: its_bulletins,
             observer: None,
+            listener: None,
             told_ending: false,
             abandonment: None,
         };
@@ -170,6 +174,13 @@ impl<G: Game> Player<G> {
     /// That is how `skidline-watch` feeds spectators.
     pub fn observe(&mut self, observer: impl FnMut(&Node) + Send + 'static) {
         self.line.get_mut().send(Order::Observe(Box::new(observer)));
+    }
+
+    /// Shows `listener` each feed as the node gives it up, on the thread that talks. It must not block.
+    ///
+    /// The game hears of an event only at its next refresh, which a crash may forestall. A trace can't wait for that.
+    pub fn overhear(&mut self, listener: impl FnMut(&Feed) + Send + 'static) {
+        self.line.get_mut().send(Order::Overhear(Box::new(listener)));
     }
 
     /// What the last [`refresh`](Player::refresh) gave.
@@ -329,6 +340,7 @@ impl<T: Transport> Talker<T> {
             match order {
                 Order::Feedback(feedback) => self.peer.session_mut().handle_feedback(feedback),
                 Order::Observe(observer) => self.observer = Some(observer),
+                Order::Overhear(listener) => self.listener = Some(listener),
                 Order::Leave => self.peer.session_mut().leave(),
                 Order::Stop => return Ok(None),
             }
@@ -352,7 +364,9 @@ impl<T: Transport> Talker<T> {
             unsaved,
             done: wake.is_none(),
         };
-        let heard = self.bulletins.send((node.poll_feed(), standing)).is_ok();
+        let feed = node.poll_feed();
+        self.listener.iter_mut().for_each(|listener| listener(&feed));
+        let heard = self.bulletins.send((feed, standing)).is_ok();
         Ok(wake.filter(|_| heard))
     }
 }

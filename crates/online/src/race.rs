@@ -1,6 +1,7 @@
 //! The race itself, in which the host is a peer like any other.
 
 use std::fs::File;
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -68,12 +69,16 @@ pub fn run(
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
-    let (meshes, links) = ways.mesh(card, &roster, &key, seat)?;
+    let (mut meshes, links) = ways.mesh(card, &roster, &key, seat)?;
     let (mut game, path) = (Watched::new(card.game()), folder.join(format!("seat-{seat}.jsonl")));
     let trace =
         is_traced.then(|| Spool::new(|| File::options().append(true).create(true).open(path)));
     if let Some(trace) = trace.clone() {
-        game = game.traced(seat, move |lines| trace.push(lines.as_bytes()));
+        game = game.traced(seat, move |lines, is_signed| match is_signed {
+            true => drop(trace.clone().write_all(lines.as_bytes())),
+            false => trace.push(lines.as_bytes()),
+        });
+        meshes.hold_until_idle();
     }
     let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster, key.clone(), life) };

@@ -25,6 +25,8 @@ pub struct Ways {
 pub struct Meshes {
     iroh: Option<skidline_iroh::Mesh>,
     webrtc: Option<(skidline_webrtc::Mesh, Seats)>,
+    /// What is to be sent at the next wait, if datagrams are held at all.
+    held: Option<Vec<(Seat, Vec<u8>)>>,
 }
 
 /// How a race's links stand.
@@ -68,7 +70,7 @@ impl Ways {
             webrtc.on_datagram(move || links.interrupt());
         }
         let webrtc = webrtc.map(|mesh| (mesh, by_webrtc));
-        Ok((Meshes { iroh, webrtc }, Survey { links, endpoint, roster }))
+        Ok((Meshes { iroh, webrtc, held: None }, Survey { links, endpoint, roster }))
     }
 }
 
@@ -88,18 +90,44 @@ impl Survey {
     }
 }
 
-impl Transport for Meshes {
-    /// Which of iroh's connections, if any.
-    type Source = Option<usize>;
+impl Meshes {
+    /// Sends a tick's datagrams only when the node goes to sleep. By then what it signed is in the
+    /// trace, so whatever another seat saw of this one is there even after SIGKILL.
+    pub fn hold_until_idle(&mut self) {
+        self.held = Some(Vec::new());
+    }
 
-    fn send(&mut self, to: Seat, datagram: &[u8]) {
+    fn release(&mut self) {
+        for (to, datagram) in self.held.as_mut().map(std::mem::take).unwrap_or_default() {
+            self.dispatch(to, &datagram);
+        }
+    }
+
+    fn dispatch(&mut self, to: Seat, datagram: &[u8]) {
         match &mut self.webrtc {
             Some((webrtc, seats)) if seats.contains(to) => webrtc.send(to, datagram),
             _ => self.iroh.iter_mut().for_each(|iroh| iroh.send(to, datagram)),
         }
     }
+}
 
-    /// Neither holds anything back.
+impl Drop for Meshes {
+    fn drop(&mut self) {
+        self.release();
+    }
+}
+
+impl Transport for Meshes {
+    /// Which of iroh's connections, if any.
+    type Source = Option<usize>;
+
+    fn send(&mut self, to: Seat, datagram: &[u8]) {
+        match &mut self.held {
+            Some(held) => held.push((to, datagram.into())),
+            None => self.dispatch(to, datagram),
+        }
+    }
+
     fn flush(&mut self) {}
 
     fn receive(&mut self, mut deliver: impl FnMut(Arrival<Option<usize>>)) -> io::Result<bool> {
@@ -124,6 +152,7 @@ impl Transport for Meshes {
     }
 
     fn wait(&mut self, wake: Wake) -> io::Result<()> {
+        self.release();
         match (&mut self.iroh, &mut self.webrtc) {
             (Some(iroh), _) => iroh.wait(wake),
             (None, Some((webrtc, _))) => webrtc.wait(wake),

@@ -41,14 +41,16 @@ export async function run(wasm, options) {
   const act = (work) => guarded(() => (work(), update()));
   act(() => {})();
   setInterval(act(() => racer.poll(false)), 100);
+  const fit = fitCanvas($("track"));
   const frame = guarded(() => {
     requestAnimationFrame(frame);
     racer.frame();
-    if (status.phase === "racing") racer.paint();
+    if (status.phase !== "racing") return;
+    fit();
+    racer.paint();
   });
   requestAnimationFrame(frame);
 
-  fitCanvas($("track"));
   listenToButton(guarded(([isDown, byTouch]) => racer.press(isDown, byTouch)));
   $("start").onclick = act(() => racer.poll(true));
   $("leave").onclick = act(() => racer.leave());

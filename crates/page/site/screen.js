@@ -27,12 +27,31 @@ export function warn(text) {
   Object.assign($("warning"), { textContent: text, hidden: false });
 }
 
-/** Gives the canvas a pixel for each of the screen's, up to a width beyond which they only cost time. */
+/**
+ * Gives the canvas a pixel for each of the screen's, or fewer while frames take too long: a race's talking shares this thread.
+ * Call what it returns just before each picture.
+ */
 export function fitCanvas(canvas) {
-  new ResizeObserver(() => {
-    const width = Math.min(Math.round(canvas.clientWidth * devicePixelRatio), 1600);
-    if (width > 0) Object.assign(canvas, { width, height: Math.round((width * 9) / 16) });
-  }).observe(canvas);
+  const [NARROWEST, WIDEST, SLOW_MS, QUICK_MS] = [480, 1600, 10, 5];
+  let [shown, affordable, began, times] = [canvas.width, WIDEST, 0, []];
+  function resize() {
+    const width = Math.round(Math.min(shown, affordable));
+    if (width > 0 && width !== canvas.width) Object.assign(canvas, { width, height: Math.round((width * 9) / 16) });
+  }
+  new ResizeObserver(() => ((shown = canvas.clientWidth * devicePixelRatio), resize())).observe(canvas);
+  // A message that is posted in a frame comes once the browser has rendered it.
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    if (times.push(performance.now() - began) < 20) return;
+    const usual = times.splice(0).sort((a, b) => a - b)[10];
+    const change = usual > SLOW_MS ? 0.8 : usual < QUICK_MS ? 1.1 : 1;
+    affordable = Math.max(NARROWEST, Math.min(WIDEST, change === 1 ? affordable : canvas.width * change));
+  };
+  return () => {
+    began = performance.now();
+    resize();
+    port2.postMessage(null);
+  };
 }
 
 export function download(name, text) {

@@ -351,7 +351,8 @@ impl Racer {
         self.set_scene(&card)?;
         let mut game = Watched::new(card.game());
         if self.is_traced {
-            game = game.traced(self.scene.seat, |lines| TRACE.with_borrow_mut(|it| *it += lines));
+            game =
+                game.traced(self.scene.seat, |lines, _| TRACE.with_borrow_mut(|it| *it += lines));
         }
         let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
         let setup = Setup { config, ..Setup::new(card.roster()?, self.key.clone(), life) };

@@ -76,6 +76,7 @@ pub struct Network {
 #[derive(Debug, Default)]
 struct Meter {
     sent_bytes: u64,
+    sent_datagrams: u64,
     received_bytes: u64,
     loss: PerSeat<Loss>,
     /// The seats whose inputs others were last asked to pass on.
@@ -386,7 +387,7 @@ impl Network {
     }
 
     pub fn stats(&self) -> Stats {
-        let Meter { sent_bytes, received_bytes, loss, relayed } = self.meter;
+        let Meter { sent_bytes, sent_datagrams, received_bytes, loss, relayed } = self.meter;
         let links = PerSeat::from_fn(|seat| {
             self.links.get(seat).map(|link| LinkStats {
                 round_trip: link.round_trip(),
@@ -396,6 +397,6 @@ impl Network {
                 relayed: relayed.contains(seat),
             })
         });
-        Stats { links, sent_bytes, received_bytes, ..Stats::default() }
+        Stats { links, sent_bytes, sent_datagrams, received_bytes, ..Stats::default() }
     }
 }

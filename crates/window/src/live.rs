@@ -9,6 +9,7 @@ use skidline_sync::{Event, PerSeat, Seats, Status, Time};
 #[cfg(target_arch = "wasm32")]
 use skidline_webrtc::{Player, now};
 
+use crate::tracer::{Tracer, outcome};
 use crate::{Readout, Scene, Stage, Verdict, Watched};
 
 /// About how long a session counts down.
@@ -30,6 +31,9 @@ impl Live {
         button: bool,
         scene: &mut Scene,
     ) -> io::Result<()> {
+        if let Some(listener) = player.game_mut().tracer.as_mut().and_then(Tracer::poll_listener) {
+            player.overhear(listener);
+        }
         let (pulse, began) = (&mut self.pulse, now());
         let view = player.refresh(button.into())?;
         let (status, shown) = (view.status, view.is_new.then_some(view.frame));
@@ -48,6 +52,7 @@ impl Live {
             (_, None) if let Some(obstacle) = player.obstacle() => scene.block(obstacle),
             (_, None) => scene.stage = pulse.stage(status, now(), || scene.waiting_for(at_fault)),
         }
+        let shown = shown.filter(|_| !player.has_left());
         if let Some(tracer) = &mut player.game_mut().tracer {
             tracer.handle_refresh(began, shown);
         }
@@ -58,7 +63,7 @@ impl Live {
 
 /// Ends any trace, if the race has ended.
 pub(crate) fn trace_ending(player: &mut Player<Watched>) {
-    let Some(outcome) = player.ending().map(crate::tracer::outcome) else { return };
+    let Some(outcome) = player.ending().map(outcome) else { return };
     if let Some(tracer) = player.game_mut().tracer.take() {
         tracer.end(outcome, &player.stats());
     }

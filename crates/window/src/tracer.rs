@@ -2,23 +2,33 @@
 //!
 //! The lab writes those of its own bots. This is for the window and the page, which carry no lab.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use skidline_kart::Controls;
 #[cfg(not(target_arch = "wasm32"))]
 use skidline_net::now;
-use skidline_sync::{Certified, Ending, Event, Frame, Hash, PerSeat, Seat, Seats, Stats, Time};
+use skidline_sync::{
+    Certified, Ending, Event, Feed, Frame, Hash, Input, PerSeat, Seat, Seats, Stats, Time,
+};
 #[cfg(target_arch = "wasm32")]
 use skidline_webrtc::now;
 
 /// Two frames. With no refresh for longer than this, something has held the game's thread for over one.
 const HELD: Duration = Duration::from_micros(33_334);
 
+/// The IP and UDP headers that a trace counts for each datagram, whatever really carries it.
+const HEADER_BYTES: u64 = 28;
+
+/// Takes whole lines, and whether they say what was signed. Those should be written before the others see it.
+pub type Sink = Arc<dyn Fn(&str, bool) + Send + Sync>;
+
 pub struct Tracer {
-    write: Box<dyn FnMut(&str) + Send>,
+    write: Sink,
     /// From this machine's clock to the wall clock, which a driver of browsers can read too.
     to_wall: i64,
+    is_listening: bool,
     lines: String,
     /// The newest frame simulated since the last load, and the deepest rewind since the last show.
     newest: Frame,
@@ -31,7 +41,7 @@ pub struct Tracer {
 }
 
 impl Tracer {
-    pub fn start(seat: Seat, write: Box<dyn FnMut(&str) + Send>) -> Tracer {
+    pub fn start(seat: Seat, write: Sink) -> Tracer {
         #[cfg(not(target_arch = "wasm32"))]
         let wall = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
         #[cfg(target_arch = "wasm32")]
@@ -39,6 +49,7 @@ impl Tracer {
         let mut tracer = Tracer {
             write,
             to_wall: wall as i64 - now().0 as i64,
+            is_listening: false,
             lines: String::new(),
             newest: Frame::START,
             rewind: 0,
@@ -49,6 +60,22 @@ impl Tracer {
         tracer.add(now(), "start", json!({ "clock": format!("wall clock of seat {seat}") }));
         tracer.flush();
         tracer
+    }
+
+    /// What writes the `input` lines, where the node runs. Only the first call gives it.
+    pub fn poll_listener(&mut self) -> Option<impl FnMut(&Feed) + Send + use<>> {
+        let (write, to_wall) = (self.write.clone(), self.to_wall);
+        (!std::mem::replace(&mut self.is_listening, true)).then_some(move |feed: &Feed| {
+            for event in feed.events() {
+                if let Event::Signed { frame, input, read_at } = *event {
+                    let value = u8::from(Controls::from_bits(input).button);
+                    write(
+                        &line(read_at, to_wall, "input", json!({ "frame": frame, "value": value })),
+                        true,
+                    );
+                }
+            }
+        })
     }
 
     pub fn handle_step(&mut self, frame: Frame) {
@@ -71,13 +98,6 @@ impl Tracer {
     pub fn handle_event(&mut self, event: &Event<Controls>) {
         let certified = |Certified { frame, hash, signers }| json!({ "frame": frame, "hash": hash, "signers": Vec::from_iter(signers) });
         match *event {
-            Event::Signed { frame, input, read_at } => {
-                self.add(
-                    read_at,
-                    "input",
-                    json!({ "frame": frame, "value": u8::from(input.button) }),
-                );
-            }
             Event::Certified(checkpoint) => self.add(now(), "checkpoint", certified(checkpoint)),
             Event::Ruled { seat, change, frame, why } => {
                 self.add(
@@ -90,6 +110,8 @@ impl Tracer {
                 let mut fields = certified(snapshot);
                 (fields["why"], self.newest) = (json!(why), snapshot.frame);
                 self.add(now(), "load", fields);
+                // The node may sign as soon as it hears of this.
+                self.flush();
             }
             Event::Dropped { frame, seats } => {
                 self.dropped = seats;
@@ -124,23 +146,28 @@ impl Tracer {
 
     /// Its `cpu_us` is only the time in the game's refreshes, since a page can know no more.
     pub fn end(mut self, outcome: &str, stats: &Stats) {
+        let sent_bytes = stats.sent_bytes + stats.sent_datagrams * HEADER_BYTES;
         let cpu_us = self.work.1.as_micros() as u64;
         self.add(
             now(),
             "end",
-            json!({ "outcome": outcome, "sent_bytes": stats.sent_bytes, "cpu_us": cpu_us }),
+            json!({ "outcome": outcome, "sent_bytes": sent_bytes, "cpu_us": cpu_us }),
         );
         self.flush();
     }
 
     fn add(&mut self, at: Time, ev: &str, fields: Value) {
-        let t = at.0.saturating_add_signed(self.to_wall);
-        self.lines += &format!("{{\"t\":{t},\"ev\":\"{ev}\",{}\n", &fields.to_string()[1..]);
+        self.lines += &line(at, self.to_wall, ev, fields);
     }
 
     fn flush(&mut self) {
-        (self.write)(&std::mem::take(&mut self.lines));
+        (self.write)(&std::mem::take(&mut self.lines), false);
     }
+}
+
+fn line(at: Time, to_wall: i64, ev: &str, fields: Value) -> String {
+    let t = at.0.saturating_add_signed(to_wall);
+    format!("{{\"t\":{t},\"ev\":\"{ev}\",{}\n", &fields.to_string()[1..])
 }
 
 pub fn outcome(ending: &Ending) -> &'static str {

@@ -18,9 +18,10 @@ impl Watched {
         Watched { game, events: Vec::new(), tracer: None }
     }
 
-    /// Has the race's trace handed to `write`, some whole lines at a time.
-    pub fn traced(self, seat: Seat, write: impl FnMut(&str) + Send + 'static) -> Watched {
-        Watched { tracer: Some(Tracer::start(seat, Box::new(write))), ..self }
+    /// Has the race's trace handed to `write`, some whole lines at a time, with whether they are of
+    /// inputs that have just been signed.
+    pub fn traced(self, seat: Seat, write: impl Fn(&str, bool) + Send + Sync + 'static) -> Watched {
+        Watched { tracer: Some(Tracer::start(seat, std::sync::Arc::new(write))), ..self }
     }
 }
 

@@ -24,6 +24,8 @@ pub struct Stats {
     pub sent_bytes: u64,
     /// The same of all datagrams received that were authentic and not repeats.
     pub received_bytes: u64,
+    /// How many datagrams were sent.
+    pub sent_datagrams: u64,
 }
 
 /// A seat's own line, which every peer sees alike.

@@ -222,6 +222,7 @@ impl Network {
             let datagram = link.authenticate(packet, self.uplink.handle_datagram(bytes), self.now);
             self.scheduler.handle_datagram(bytes, burst);
             self.meter.sent_bytes += datagram.len() as u64;
+            self.meter.sent_datagrams += 1;
             send(to, datagram);
         }
     }

@@ -19,7 +19,7 @@ use crate::IceServer;
 use crate::switchboard::Connection;
 
 /// Bytes that are unsent. A datagram that had to wait behind more would be of no use.
-const MOST_BUFFERED: u32 = 16 * 1024;
+const MOST_BUFFERED: u32 = 4 * 1024;
 
 pub struct Rtc {
     connection: RtcPeerConnection,

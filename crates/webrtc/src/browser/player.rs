@@ -50,6 +50,7 @@ struct Talker {
     node: Node,
     links: Claim,
     feeds: Vec<Feed>,
+    listener: Box<dyn FnMut(&Feed)>,
     /// `None` once it is done.
     wake: Option<Wake>,
     alarm: Alarm,
@@ -71,6 +72,7 @@ impl<G: Game> Player<G> {
                 node,
                 links: Claim::new(endpoint, &roster, roster.seats()),
                 feeds: Vec::new(),
+                listener: Box::new(|_| ()),
                 wake: Some(Wake { at: now(), on_datagram: true }),
                 alarm: Alarm::new(call(Talker::turn)),
             })
@@ -166,6 +168,11 @@ impl<G: Game> Player<G> {
         self.simulation.game_mut()
     }
 
+    /// Shows `listener` each feed as the node gives it up, which may be between two refreshes.
+    pub fn overhear(&mut self, listener: impl FnMut(&Feed) + 'static) {
+        self.talker.borrow_mut().listener = Box::new(listener);
+    }
+
     /// Lends the half that talks, for example to [take the replay](Node::take_replay). Don't tick or feed it.
     pub fn with_node<T>(&self, borrow: impl FnOnce(&mut Node) -> T) -> T {
         borrow(&mut self.talker.borrow_mut().node)
@@ -194,7 +201,9 @@ impl Talker {
             is_behind = now() >= deadline;
         }
         self.node.tick(now(), |to, datagram| self.links.send(to, datagram));
-        self.feeds.push(self.node.poll_feed());
+        let feed = self.node.poll_feed();
+        (self.listener)(&feed);
+        self.feeds.push(feed);
         self.wake =
             self.node.wake().map(|wake| if is_behind { Wake { at: now(), ..wake } } else { wake });
         self.wake.inspect(|wake| self.alarm.set(wake.at - now()));

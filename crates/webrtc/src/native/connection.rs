@@ -16,7 +16,8 @@ use crate::IceServer;
 use crate::switchboard::Connection;
 
 /// Bytes that are unsent or unacknowledged. A datagram that had to wait behind more would be of no use.
-const MOST_BUFFERED: usize = 24 * 1024;
+/// On a lossy path SCTP lets about 4 kB be in flight: `journal/webrtc.md`.
+const MOST_BUFFERED: usize = 8 * 1024;
 /// ICE goes on checking a silent path for this long, which outlasts any cut that a seat can come back from.
 const ICE_CHECKS: (Duration, usize) = (Duration::from_secs(1), 40);
 

@@ -1,1 +1,227 @@
+//! Switchboards on a virtual clock, with connections that open once each end has the other's description.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use super::*;
+
+/// Every connection that was ever made, by its number.
+type Wires = Rc<RefCell<Vec<End>>>;
+
+#[derive(Default)]
+struct End {
+    far: Option<usize>,
+    is_closed: bool,
+    messages: VecDeque<Option<Vec<u8>>>,
+}
+
+struct Fake(Wires, usize, Rc<RefCell<Time>>);
+
+fn number(sdp: &str) -> Option<usize> {
+    sdp.trim().parse().ok()
+}
+
+impl Connection for Fake {
+    type Context = (Wires, Rc<RefCell<Time>>);
+
+    fn new((wires, clock): &Self::Context, _: &[IceServer], offer: Option<&str>) -> Option<Fake> {
+        wires.borrow_mut().push(End { far: offer.and_then(number), ..End::default() });
+        Some(Fake(wires.clone(), wires.borrow().len() - 1, clock.clone()))
+    }
+
+    fn handle_answer(&mut self, sdp: &str) {
+        self.0.borrow_mut()[self.1].far = number(sdp);
+    }
+
+    fn handle_candidate(&mut self, _: &str) {}
+
+    fn sdp(&self) -> Option<String> {
+        Some(self.1.to_string())
+    }
+
+    /// Like a real one, it doesn't notice that the far end has died.
+    fn is_open(&self) -> bool {
+        let wires = self.0.borrow();
+        wires[self.1].far.is_some_and(|far| wires[far].far == Some(self.1))
+    }
+
+    fn send(&mut self, datagram: Option<&[u8]>) {
+        let far = self.0.borrow()[self.1].far.unwrap();
+        self.0.borrow_mut()[far].messages.push_back(datagram.map(Vec::from));
+    }
+
+    fn poll_message(&mut self) -> Option<(Time, Option<Vec<u8>>)> {
+        Some((*self.2.borrow(), self.0.borrow_mut()[self.1].messages.pop_front()?))
+    }
+}
+
+impl Drop for Fake {
+    fn drop(&mut self) {
+        self.0.borrow_mut()[self.1].is_closed = true;
+    }
+}
+
+#[derive(Default)]
+struct World {
+    context: <Fake as Connection>::Context,
+    boards: Vec<Switchboard<Fake>>,
+    /// All that the introducer has passed on, and whether it still does.
+    letters: Vec<Letter>,
+    is_down: bool,
+}
+
+fn key(peer: usize) -> SecretKey {
+    SecretKey::from_seed([peer as u8; 32])
+}
+
+impl World {
+    fn of(peers: usize) -> World {
+        let mut world = World::default();
+        world.boards = (0..peers).map(|peer| world.process(peer)).collect();
+        world
+    }
+
+    /// Of two peers that want each other, and are linked.
+    fn pair() -> World {
+        let mut world = World::of(2);
+        world.want(0, 1);
+        world.want(1, 0);
+        world.run(100);
+        world
+    }
+
+    fn process(&self, peer: usize) -> Switchboard<Fake> {
+        let mut board =
+            Switchboard::new(self.context.clone(), key(peer), &Meeting::new("", "room"));
+        let challenge = Down::Challenge { nonce: random(), ice_servers: Vec::new() };
+        board.handle_message(self.now(), &encode(&challenge));
+        board
+    }
+
+    fn now(&self) -> Time {
+        *self.context.1.borrow()
+    }
+
+    fn want(&mut self, peer: usize, other: usize) {
+        let now = self.now();
+        self.boards[peer].connect(now, key(other).public(), Role::Wanted);
+    }
+
+    fn deliver(&mut self, letter: Letter) {
+        let now = self.now();
+        let board = self.boards.iter_mut().find(|board| board.key() == letter.to).unwrap();
+        board.handle_message(now, &encode(&Down::Letter(letter)));
+    }
+
+    fn run(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds / 10 {
+            *self.context.1.borrow_mut() += Duration::from_millis(10);
+            let now = self.now();
+            self.boards.iter_mut().for_each(|board| board.tick(now));
+            let sent = Vec::from_iter(self.boards.iter_mut().flat_map(Switchboard::poll_outbox));
+            for message in sent {
+                if let (Ok(Up::Letter(letter)), false) =
+                    (postcard::from_bytes(&message), self.is_down)
+                {
+                    self.letters.push(letter.clone());
+                    self.deliver(letter);
+                }
+            }
+        }
+    }
+
+    fn carries(&mut self, from: usize, to: usize) -> bool {
+        let now = self.now();
+        self.boards[from].send(now, &key(to).public(), b"hi");
+        self.boards[to].tick(now);
+        self.boards[to].poll_datagram(false).is_some_and(|it| it.from == key(from).public())
+    }
+
+    fn connections(&self) -> (usize, usize) {
+        let wires = self.context.0.borrow();
+        (wires.len(), wires.iter().filter(|end| !end.is_closed).count())
+    }
+}
+
+#[test]
+fn two_that_dial_at_once_end_with_one_link_and_keep_it_while_idle() {
+    let mut world = World::pair();
+    world.run(60_000);
+    assert!(world.carries(0, 1) && world.carries(1, 0));
+    assert_eq!(world.connections(), (3, 2));
+}
+
+#[test]
+fn either_end_is_linked_again_at_once_after_a_restart_however_long_it_was_away() {
+    for (peer, away_ms) in [(0, 0), (1, 0), (0, 4_500), (1, 4_500)] {
+        let mut world = World::pair();
+        world.boards[peer] = world.process(peer);
+        world.run(away_ms);
+        world.want(peer, 1 - peer);
+        world.run(50);
+        assert!(world.carries(0, 1) && world.carries(1, 0), "{peer} after {away_ms} ms");
+    }
+}
+
+#[test]
+fn a_link_outlasts_the_introducer_and_all_its_old_letters() {
+    let mut world = World::pair();
+    world.boards[0] = world.process(0);
+    world.want(0, 1);
+    world.run(100);
+    world.is_down = true;
+    for letter in world.letters.clone() {
+        world.deliver(letter);
+        world.run(6_000);
+        assert!(world.carries(0, 1) && world.carries(1, 0));
+    }
+    world.boards.iter_mut().for_each(Switchboard::handle_introducer_lost);
+    world.run(60_000);
+    assert!(world.carries(0, 1) && world.carries(1, 0));
+}
+
+#[test]
+fn the_introducer_can_forge_redirect_and_move_no_letter() {
+    let mut world = World::of(3);
+    let (reader, mail) = (key(0).public(), || Body::Mail(vec![7]));
+    let mut forged = Letter::sign(&key(2), "room", reader, mail());
+    forged.from = key(1).public();
+    let mut redirected = Letter::sign(&key(1), "room", key(2).public(), mail());
+    redirected.to = reader;
+    for letter in [forged, redirected, Letter::sign(&key(1), "another", reader, mail())] {
+        world.deliver(letter);
+        assert_eq!(world.boards[0].poll_mail(), None);
+    }
+    world.deliver(Letter::sign(&key(1), "room", reader, mail()));
+    assert_eq!(world.boards[0].poll_mail(), Some(Mail::Letter(key(1).public(), vec![7])));
+}
+
+#[test]
+fn only_so_many_strangers_get_in_and_one_that_dies_makes_room() {
+    let mut world = World::of(3);
+    world.want(1, 0);
+    world.run(2_000);
+    assert!(!world.carries(1, 0));
+    world.boards[0].admit_strangers(1);
+    world.run(2_000);
+    world.want(2, 0);
+    world.run(20_000);
+    assert!(world.carries(1, 0) && !world.carries(2, 0));
+    world.boards[1] = world.process(1);
+    world.run(12_000);
+    assert!(world.carries(2, 0));
+}
+
+#[test]
+fn a_flood_is_bounded_and_keeps_nobody_else_waiting() {
+    let mut world = World::of(3);
+    [(0, 1), (0, 2), (1, 0), (2, 0)].into_iter().for_each(|(peer, other)| world.want(peer, other));
+    world.run(100);
+    let (now, victim) = (world.now(), key(0).public());
+    (0..5_000).for_each(|_| world.boards[1].send(now, &victim, b"junk"));
+    world.boards[2].send(now, &victim, b"hi");
+    world.run(10);
+    let taken = Vec::from_iter(std::iter::from_fn(|| world.boards[0].poll_datagram(false)));
+    assert_eq!(taken.len(), MOST_WAITING + 1);
+    assert!(taken[..2].iter().any(|it| it.bytes == b"hi"));
+}

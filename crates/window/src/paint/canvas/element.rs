@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::f64::consts::TAU;
 
 use wasm_bindgen::JsCast;
-use web_sys::{CanvasGradient, CanvasRenderingContext2d, HtmlCanvasElement};
+use web_sys::{CanvasRenderingContext2d, HtmlCanvasElement};
 
 use super::{Colour, Shape, Spot};
 use crate::paint::{HEIGHT, WIDTH};
@@ -12,35 +12,43 @@ use crate::paint::{HEIGHT, WIDTH};
 const FONTS: &str = "'DejaVu Sans Condensed','Roboto Condensed','Arial Narrow',sans-serif-condensed,Arial,sans-serif";
 /// A size here is the height of a line, and in CSS that of the letters alone.
 const LETTERS_TO_LINE: f32 = 0.8;
+/// Flat bands this high look like a gradient, and with no GPU are much cheaper.
+const BAND: usize = 4;
 
 pub struct Surface {
     element: HtmlCanvasElement,
     context: CanvasRenderingContext2d,
-    backdrop: Option<CanvasGradient>,
+    /// The backdrop: the row at which each band ends, and its colour.
+    bands: Vec<(usize, String)>,
     font_size: Cell<Option<u16>>,
 }
 
 impl Surface {
     pub fn on(element: HtmlCanvasElement) -> Option<Surface> {
         let context = element.get_context("2d").ok()??.dyn_into().ok()?;
-        Some(Surface { element, context, backdrop: None, font_size: Cell::new(None) })
+        Some(Surface { element, context, bands: Vec::new(), font_size: Cell::new(None) })
     }
 
     /// It begins each picture. The page may have resized the canvas since the last, which resets its context.
     pub fn backdrop(&mut self, colour: impl Fn(usize) -> Colour) {
-        let (context, (width, height)) = (&self.context, (WIDTH as f64, HEIGHT as f64));
-        let scale =
-            (f64::from(self.element.width()) / width, f64::from(self.element.height()) / height);
-        let _ = context.set_transform(scale.0, 0.0, 0.0, scale.1, 0.0, 0.0);
+        let (width, height) = (f64::from(self.element.width()), f64::from(self.element.height()));
+        let scale = (width / WIDTH as f64, height / HEIGHT as f64);
+        if self.bands.is_empty() {
+            self.bands.extend((0..HEIGHT).step_by(BAND).map(|y| (y + BAND, css(colour(y)))));
+            self.bands
+                .dedup_by(|lower, upper| (lower.1 == upper.1).then(|| upper.0 = lower.0).is_some());
+        }
+        // On whole pixels, so that no seam shows.
+        let _ = self.context.reset_transform();
+        let mut top = 0.0;
+        for (bottom, colour) in &self.bands {
+            let bottom = (*bottom as f64 * scale.1).round();
+            self.context.set_fill_style_str(colour);
+            self.context.fill_rect(0.0, top, width, bottom - top);
+            top = bottom;
+        }
+        let _ = self.context.scale(scale.0, scale.1);
         self.font_size.set(None);
-        context.set_fill_style_canvas_gradient(self.backdrop.get_or_insert_with(|| {
-            let gradient = context.create_linear_gradient(0.0, 0.0, 0.0, height);
-            for y in (0..=HEIGHT).step_by(HEIGHT / 48) {
-                let _ = gradient.add_color_stop(y as f32 / HEIGHT as f32, &css(colour(y)));
-            }
-            gradient
-        }));
-        context.fill_rect(0.0, 0.0, width, height);
     }
 
     pub fn fill(&mut self, shape: &Shape, colour: Colour, _anti_alias: bool) {

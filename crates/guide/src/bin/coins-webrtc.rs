@@ -1,0 +1,3 @@
+//! The native program in `docs/webrtc.md`. Edit it there.
+
+include!(concat!(env!("OUT_DIR"), "/webrtc.rs"));

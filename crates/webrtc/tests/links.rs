@@ -1,0 +1,115 @@
+//! Real endpoints and a real introducer, on loopback.
+
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use std::thread::{sleep, spawn};
+use std::time::{Duration, Instant};
+
+use skidline_sync::{MAX_DATAGRAM, SecretKey};
+use skidline_webrtc::{Endpoint, IceServer, Introducer, Mail, Meeting};
+
+/// An introducer behind a proxy, so that it can seem to die.
+struct Server {
+    address: SocketAddr,
+    /// `None` once it is dead.
+    streams: Arc<Mutex<Option<Vec<TcpStream>>>>,
+}
+
+impl Server {
+    fn start() -> Server {
+        let [real, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let (behind, streams) =
+            (real.local_addr().unwrap(), Arc::new(Mutex::new(Some(Vec::new()))));
+        let server = Server { address: proxy.local_addr().unwrap(), streams: streams.clone() };
+        spawn(|| Introducer::default().serve(real));
+        spawn(move || {
+            for near in proxy.incoming().flatten() {
+                let Some(streams) = &mut *streams.lock().unwrap() else { return };
+                let far = TcpStream::connect(behind).unwrap();
+                for (from, to) in [(&near, &far), (&far, &near)] {
+                    let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                    spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+                }
+                streams.push(near);
+            }
+        });
+        server
+    }
+
+    fn kill(&self) {
+        let streams = self.streams.lock().unwrap().take().unwrap();
+        streams.iter().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
+    }
+
+    fn endpoint(&self, number: u8) -> Endpoint {
+        let meeting = Meeting::new(format!("http://{}", self.address), "room");
+        let meeting = Meeting { bind: Some(self.address.ip()), ..meeting };
+        let endpoint = Endpoint::open(SecretKey::from_seed([number; 32]), &meeting).unwrap();
+        until(|| endpoint.is_introduced());
+        endpoint
+    }
+}
+
+/// The limit only turns a hang into a failure.
+#[track_caller]
+fn until(mut is_so: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never came about");
+        sleep(Duration::from_millis(10));
+    }
+}
+
+#[track_caller]
+fn exchange(ends: [&Endpoint; 2], datagram: &[u8]) {
+    for [from, to] in [ends, [ends[1], ends[0]]] {
+        until(|| {
+            from.send(&to.key(), datagram);
+            to.receive().is_some_and(|it| (it.from, &it.bytes[..]) == (from.key(), datagram))
+        });
+    }
+}
+
+#[test]
+fn a_link_carries_whole_datagrams_across_a_restart_and_after_the_introducer_has_died() {
+    let server = Server::start();
+    let (stayer, first) = (server.endpoint(1), server.endpoint(2));
+    stayer.connect(first.key());
+    first.connect(stayer.key());
+    exchange([&stayer, &first], &[1; MAX_DATAGRAM]);
+    drop(first);
+    let second = server.endpoint(2);
+    second.connect(stayer.key());
+    exchange([&stayer, &second], b"2");
+    server.kill();
+    until(|| !stayer.is_introduced() && !second.is_introduced());
+    exchange([&stayer, &second], b"3");
+}
+
+#[test]
+fn letters_reach_their_reader_who_is_told_when_the_writer_has_gone() {
+    let server = Server::start();
+    let (reader, writer) = (server.endpoint(1), server.endpoint(2));
+    let key = writer.key();
+    until(|| {
+        writer.post(reader.key(), vec![5; 16_000]);
+        reader.mail() == Some(Mail::Letter(key, vec![5; 16_000]))
+    });
+    drop(writer);
+    until(|| reader.mail() == Some(Mail::Gone(key)));
+}
+
+#[test]
+fn servers_are_read_with_their_logins() {
+    let read = |text: &str| {
+        text.parse().ok().map(|it: IceServer| [it.url, it.username, it.password].join(" "))
+    };
+    assert_eq!(read("stun:a.example:3478").unwrap(), "stun:a.example:3478  ");
+    assert_eq!(read("turns:17:ann:p@ss@a.example").unwrap(), "turns:a.example 17:ann p@ss");
+    for bad in
+        ["a.example:3478", "turn:a.example", "stun:ann:pw@a.example", "stun://a.example", "stun:"]
+    {
+        assert_eq!(read(bad), None, "{bad}");
+    }
+}
