@@ -15,7 +15,7 @@ const MUTANTS: &[[&str; 4]] = &[
     ["blind_trust", "self.on_trust.extend($.then_some", "count.on_trust", "false"],
     ["strike_unnoticed", "self.at(after).and($)?", "self.at(after + 1)", "None"],
     ["no_resumption", "Resume(terms) if $ =>", "self.stands_still()", "false"],
-    ["sure_of_all", "roll.is_none_or(|roll| $)", "count(&roll, &Public(evidence)).is_err()", "false"],
+    ["sure_of_all", "roll.is_none_or(|roll| $)", "is_undecided(&roll, &Public(evidence))", "false"],
     // Precommitting.
     ["no_wait", "now - polka.seen > $;", "2 * GRACE", "Duration::ZERO"],
     ["half_the_wait", "$ || !self.is_doubted(", "has_waited", "now - polka.seen > GRACE"],

@@ -27,6 +27,8 @@ pub struct Stream {
     needed: Frame,
     /// Each cell with the first frame that has it. `None` for frames that nobody needs.
     changes: VecDeque<(Frame, Option<Cell>)>,
+    /// The frame of the last change, and a bit for each of the 64 frames from there back that has one.
+    recent: (Frame, u64),
     /// In the order they extended the stream, and so of their last frames.
     claims: VecDeque<Claim>,
 }
@@ -34,8 +36,12 @@ pub struct Stream {
 impl From<Frame> for Stream {
     fn from(first: Frame) -> Stream {
         let (changes, claims) = Default::default();
-        Stream { first, held: first - 1, needed: first, changes, claims }
+        Stream { first, held: first - 1, needed: first, changes, recent: (first - 1, 0), claims }
     }
+}
+
+fn with_change((last, bits): (Frame, u64), at: Frame) -> (Frame, u64) {
+    (at, bits.unbounded_shl((at - last) as u32) | 1)
 }
 
 impl Stream {
@@ -64,14 +70,13 @@ impl Stream {
 
     /// How many changes there are up to `frame`. It is nearly always one of the newest that is wanted.
     fn changes_until(&self, frame: Frame) -> usize {
-        let mut count = self.changes.len();
-        while count > 0 && self.changes[count - 1].0 > frame {
-            count -= 1;
-            if count + MIN_RUN as usize <= self.changes.len() {
-                return self.changes.partition_point(|it| it.0 <= frame);
+        let (last, bits) = self.recent;
+        match 1u64.checked_shl((last - frame).max(0) as u32) {
+            Some(bit) => {
+                self.changes.len().saturating_sub((bits & (bit - 1)).count_ones() as usize)
             }
+            None => self.changes.partition_point(|it| it.0 <= frame),
         }
-        count
     }
 
     pub fn newest_cell(&self) -> Option<&Cell> {
@@ -125,6 +130,7 @@ impl Stream {
             let cell = newest.cell(frame);
             if self.changes.back().is_none_or(|(_, last)| *last != cell) {
                 self.changes.push_back((frame, cell));
+                self.recent = with_change(self.recent, frame);
             }
             self.held = frame;
         }
@@ -159,6 +165,7 @@ impl Stream {
         if frame > self.held + 1 {
             if self.changes.back().is_none_or(|(_, last)| last.is_some()) {
                 self.changes.push_back((self.held + 1, None));
+                self.recent = with_change(self.recent, self.held + 1);
             }
             self.held = frame - 1;
         }
@@ -172,6 +179,7 @@ impl Stream {
         if let Some(frame) = gap.filter(|&frame| frame <= self.held) {
             self.held = frame - 1;
             self.changes.retain(|&(from, _)| from < frame);
+            self.recent = self.changes.iter().map(|it| it.0).fold((frame, 0), with_change);
             self.claims.retain(|claim| claim.last() < frame);
         }
     }

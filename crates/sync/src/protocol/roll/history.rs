@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::collections::VecDeque;
 
-use super::verdict::{Evidence, Fate, Public, Waiting, count, fate};
+use super::verdict::{Evidence, Fate, Public, Waiting, count, fate, is_undecided};
 use super::{Amendment, MOST_DROPS, Roll, Rules, SeatState};
 use crate::protocol::FrameInputs;
 use crate::protocol::mark::{Deadlines, Term};
@@ -74,7 +74,7 @@ impl History {
         let first = self.proven.map_or(first, |proven| proven.max(first));
         let is_last = |&frame: &Frame| {
             let roll = self.before(frame + 1, evidence);
-            roll.is_none_or(|roll| count(&roll, &Public(evidence)).is_err())
+            roll.is_none_or(|roll| is_undecided(&roll, &Public(evidence)))
         };
         (first.0..self.frame().0).map(Frame).find(is_last).unwrap_or(self.frame())
     }

@@ -127,6 +127,13 @@ pub struct Count {
     pub on_trust: bool,
 }
 
+/// Whether some input of the frame after `roll` is open, if none is taken on trust.
+pub fn is_undecided(roll: &Roll, evidence: &impl Evidence) -> bool {
+    let is_open =
+        |seat| matches!(fate(roll, seat, evidence), Fate::Unconfirmed(..) | Fate::Awaited(_));
+    roll.active().iter().any(is_open)
+}
+
 /// Decides every input of the frame after `roll`.
 pub fn count(roll: &Roll, evidence: &impl Evidence) -> Result<Count, Waiting> {
     let (mut count, mut waiting) = (Count::default(), Waiting::default());
