@@ -27,21 +27,34 @@ pub struct Stream {
     needed: Frame,
     /// Each cell with the first frame that has it. `None` for frames that nobody needs.
     changes: VecDeque<(Frame, Option<Cell>)>,
-    /// The frame of the last change, and a bit for each of the 64 frames from there back that has one.
-    recent: (Frame, u64),
+    recent: Recent,
     /// In the order they extended the stream, and so of their last frames.
     claims: VecDeque<Claim>,
 }
 
-impl From<Frame> for Stream {
-    fn from(first: Frame) -> Stream {
-        let (changes, claims) = Default::default();
-        Stream { first, held: first - 1, needed: first, changes, recent: (first - 1, 0), claims }
+/// What nearly every lookup needs to know of the changes. After a sleep, each line of memory is a wait.
+#[derive(Clone, Copy, Debug, Default)]
+struct Recent {
+    last: (Frame, Option<Cell>),
+    /// A bit for each of the 64 frames from that one back that has a change.
+    bits: u64,
+    /// Where the last gap before it ended.
+    whole_from: Option<Frame>,
+}
+
+impl Recent {
+    fn with(self, change: (Frame, Option<Cell>)) -> Recent {
+        let bits = self.bits.unbounded_shl((change.0 - self.last.0) as u32) | 1;
+        let whole_from = if self.last.1.is_some() { self.whole_from } else { Some(change.0) };
+        Recent { last: change, bits, whole_from }
     }
 }
 
-fn with_change((last, bits): (Frame, u64), at: Frame) -> (Frame, u64) {
-    (at, bits.unbounded_shl((at - last) as u32) | 1)
+impl From<Frame> for Stream {
+    fn from(first: Frame) -> Stream {
+        let (changes, recent, claims) = Default::default();
+        Stream { first, held: first - 1, needed: first, changes, recent, claims }
+    }
 }
 
 impl Stream {
@@ -59,8 +72,11 @@ impl Stream {
     }
 
     pub fn cell(&self, frame: Frame) -> Option<&Cell> {
-        let kept = (self.first..=self.held).contains(&frame);
-        kept.then(|| self.changes.get(self.changes_until(frame).checked_sub(1)?)?.1.as_ref())?
+        match frame {
+            _ if !(self.first..=self.held).contains(&frame) => None,
+            _ if frame >= self.recent.last.0 => self.recent.last.1.as_ref(),
+            _ => self.changes.get(self.changes_until(frame).checked_sub(1)?)?.1.as_ref(),
+        }
     }
 
     /// The first frame after `frame` that has another cell, or is not held.
@@ -70,7 +86,7 @@ impl Stream {
 
     /// How many changes there are up to `frame`. It is nearly always one of the newest that is wanted.
     fn changes_until(&self, frame: Frame) -> usize {
-        let (last, bits) = self.recent;
+        let Recent { last: (last, _), bits, .. } = self.recent;
         match 1u64.checked_shl((last - frame).max(0) as u32) {
             Some(bit) => {
                 self.changes.len().saturating_sub((bits & (bit - 1)).count_ones() as usize)
@@ -130,7 +146,7 @@ impl Stream {
             let cell = newest.cell(frame);
             if self.changes.back().is_none_or(|(_, last)| *last != cell) {
                 self.changes.push_back((frame, cell));
-                self.recent = with_change(self.recent, frame);
+                self.recent = self.recent.with((frame, cell));
             }
             self.held = frame;
         }
@@ -165,7 +181,7 @@ impl Stream {
         if frame > self.held + 1 {
             if self.changes.back().is_none_or(|(_, last)| last.is_some()) {
                 self.changes.push_back((self.held + 1, None));
-                self.recent = with_change(self.recent, self.held + 1);
+                self.recent = self.recent.with((self.held + 1, None));
             }
             self.held = frame - 1;
         }
@@ -174,12 +190,15 @@ impl Stream {
     /// Waits after all for any frame from `from` on that was skipped. What came after the gap has to come again.
     pub fn go_back_to(&mut self, from: Frame) {
         let from = from.max(self.first);
+        if self.recent.last.1.is_some() && self.recent.whole_from <= Some(from) {
+            return;
+        }
         let mut later = self.changes.range(self.changes_until(from).saturating_sub(1)..);
         let gap = later.find(|(_, cell)| cell.is_none()).map(|&(first, _)| first.max(from));
         if let Some(frame) = gap.filter(|&frame| frame <= self.held) {
             self.held = frame - 1;
             self.changes.retain(|&(from, _)| from < frame);
-            self.recent = self.changes.iter().map(|it| it.0).fold((frame, 0), with_change);
+            self.recent = self.changes.iter().copied().fold(Recent::default(), Recent::with);
             self.claims.retain(|claim| claim.last() < frame);
         }
     }
