@@ -14,8 +14,8 @@ use skidline_net::Spool;
 
 /// The file is a ring of this many bytes, and then how long the trace is with all of them.
 const RING: usize = 1 << 17;
-/// The lines go on to the disk once there are so many bytes, which is about half a second.
-const BATCH: usize = RING / 16;
+/// The lines go on to the disk once there are so many bytes, which is about a second.
+const BATCH: usize = RING / 8;
 
 pub struct Tail {
     ring: MmapMut,

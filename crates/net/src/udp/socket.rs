@@ -7,13 +7,15 @@ use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, UNIX_EPOCH};
 
-use quinn_udp::{BATCH_SIZE as BATCH, RecvMeta, UdpSocketState};
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, poll};
 use skidline_sync::Time;
 
 use super::LONGEST;
 use crate::{Arrival, now};
 
+/// Room for two datagrams from each peer. Every place is prepared at every read, whether or not it is filled.
+const BATCH: usize = if BATCH_SIZE > 16 { 16 } else { BATCH_SIZE };
 /// One byte longer than any good datagram, so that a cut one shows. To Windows that is an error.
 const BUFFER: usize = if cfg!(windows) { 1 << 16 } else { LONGEST + 1 };
 /// The kernel grants less if its own limit is lower.
