@@ -1,4 +1,4 @@
-//! Result files, mutated from genuine ones.
+//! Result files and records of abandonment, mutated from genuine ones.
 
 #![no_main]
 
