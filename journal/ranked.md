@@ -16,7 +16,9 @@ only as much as the evidence in it. So it has two parts that never mix: what fol
 | The signature covers the account, or everything | everything | Otherwise whoever passes a record on could take its certificate out, and its signer would seem to have shown a stale one. |
 | `verify` checks whichever file it is given, or needs a flag | a flag | A script that reads only the exit status must never count a record as a result. |
 
-A restarted process that nobody admits knows less than the one before it. So a data folder keeps whichever record reaches further.
+A restarted process that nobody admits knows less than the one before it. So a data folder replaces a record only by one that reaches further. At first it also
+did so for one that reached as far. Between real processes, a restarted seat was then handed the same certificate by one that still waited, and replaced a true account
+by "never heard seats 2 and 3".
 
 **A wrong guess.** Being out of touch was told after a second already. For seats that stay in touch, I first told the player when no frame had been settled
 for 10 s. A test with four seats that stop voting at 5 s found the player told 32 s later: frames need no votes, so the race ran on to its finish with nothing certified. The

@@ -83,13 +83,13 @@ impl DataFolder {
         self.sync()
     }
 
-    /// Stores `record`, unless one of this race is there that reaches further. A process that
-    /// restarts into a race with no quorum knows less than the one before it.
+    /// Stores `record`, unless one of this race is there that reaches as far. A process that
+    /// restarts into a race with no quorum may be handed the same evidence, but did not see who went.
     pub(crate) fn save_abandonment(&self, record: &Abandonment, roster: &Roster) -> io::Result<()> {
         let progress = |it: &Abandonment| it.verify(roster).ok().map(|it| it.progress());
         let saved = read_plain_file(&self.abandonment_path()).unwrap_or_default();
         let saved = Abandonment::from_json(&String::from_utf8_lossy(&saved)).ok();
-        match saved.as_ref().and_then(progress) > progress(record) {
+        match saved.as_ref().and_then(progress).is_some_and(|it| Some(it) >= progress(record)) {
             true => self.sync(),
             false => self.replace(&self.abandonment_path(), &record.to_json()),
         }

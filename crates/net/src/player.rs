@@ -232,7 +232,8 @@ impl<G: Game> Player<G> {
     /// This player's signed record that the race broke off, to hand to whoever counts results.
     ///
     /// It comes with [`Ending::NoQuorum`], or a moment after [leaving](Player::leave) while there is an
-    /// [obstacle](Player::obstacle). By then it is on disk, or among the [`unsaved`](Player::unsaved).
+    /// [obstacle](Player::obstacle). By then it is on disk, unless it is among the [`unsaved`](Player::unsaved)
+    /// or an earlier record that reaches as far is there.
     pub fn abandonment(&self) -> Option<&Abandonment> {
         self.standing.abandonment.as_deref()
     }

@@ -116,8 +116,8 @@ impl Station {
                 |it: &Abandonment| it.verify(&record.roster).ok().map(|it| it.progress());
             let saved =
                 abandonments[seat].as_deref().and_then(|it| Abandonment::from_json(it).ok());
-            // A data folder keeps the one that reaches furthest.
-            if saved.as_ref().and_then(progress).is_none_or(|saved| Some(saved) <= progress(new)) {
+            // A data folder keeps the first that reaches furthest.
+            if saved.as_ref().and_then(progress).is_none_or(|saved| Some(saved) < progress(new)) {
                 abandonments[seat] = Some(new.to_json());
             }
             self.abandonment = Some(new.clone());
