@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { figures } from "./figures.mjs";
 import { Record } from "./record.mjs";
-import { replays, sitDown, spectators } from "./watching.mjs";
+import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
 import { HERE, PHONE, Tab, chromium, firefox, home, native, network, out, program, sh, skidline, until } from "./world.mjs";
 
 const LINK = /http:\S+#race=\S+/;
@@ -177,6 +177,7 @@ const tests = {
     }
     assert.deepEqual(await Promise.all(natives.map((it) => it.exited)), [0, 0]);
   },
+  league_links: leagueLinks,
 
   /** Whatever is missing is named. */
   async lacking() {

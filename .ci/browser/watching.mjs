@@ -8,9 +8,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { HERE, PHONE, Tab, chromium, firefox, native, out, program, sh, skidline, until } from "./world.mjs";
 
 const SMALL = { width: 480, height: 340 };
+const FILES = `http://${HERE}:8099`;
 
 const frameOf = async (tab) => Number((await tab.state()).frame);
 const statement = (result) => JSON.parse(result).statement;
+
+function serveFiles(read) {
+  const server = http.createServer((request, answer) => answer.writeHead(200, { "access-control-allow-origin": "*" }).end(read(request.url)));
+  return new Promise((resolve) => server.listen(new URL(FILES).port, HERE, resolve));
+}
 
 /** Opens a spectator's link in mid-race, and waits until it shows the race. */
 export async function sitDown(name, browser, link, viewport = SMALL) {
@@ -67,8 +73,7 @@ export async function spectators() {
 /** The file that a browser saved, from another server, and a native seat's three files, from the disk. */
 export async function replays({ page, tab, file }) {
   const files = { "/good": file, "/changed": file.replace('"value":1,', '"value":0,') };
-  const server = http.createServer((request, answer) => answer.writeHead(200, { "access-control-allow-origin": "*" }).end(files[request.url]));
-  await new Promise((resolve) => server.listen(8099, HERE, resolve));
+  await serveFiles((path) => files[path]);
   async function open(fragment, phase) {
     await tab.page.goto("about:blank");
     await tab.page.goto(`${page}/#${fragment}`);
@@ -81,7 +86,7 @@ export async function replays({ page, tab, file }) {
     return picture();
   }
 
-  await open(`replay=http://${HERE}:8099/good`, "replay");
+  await open(`replay=${FILES}/good`, "replay");
   await until("it plays", async () => (await frameOf(tab)) > 30);
   await tab.page.tap("#pause");
   const there = await seek(600);
@@ -94,7 +99,7 @@ export async function replays({ page, tab, file }) {
   await tab.page.keyboard.press("Space");
   await until("it plays on", async () => (await frameOf(tab)) > 330);
 
-  await open(`replay=http://${HERE}:8099/changed`, "problem");
+  await open(`replay=${FILES}/changed`, "problem");
   assert.match((await tab.state()).problem, /the seat did not sign/);
 
   await open("replay", "files");
@@ -103,4 +108,46 @@ export async function replays({ page, tab, file }) {
   await tab.reaches("replay");
   await seek(Number(await tab.page.$eval("#seek", (slider) => slider.max)));
   await tab.shoot("finish");
+}
+
+/** A league's pages lead to a race while it runs, and then to its replay. Beside it a spectator shows browsers a race on plain UDP. */
+export async function leagueLinks() {
+  const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+  const league = await program("league", [skidline, "league", `--listen=${HERE}:8420`, `--data=${out}/league`, "--seats=2", "--seconds=30"]).says(/http:\S+/);
+  await serveFiles((path) => fs.readFileSync(sh(`find ${out}/Ann -path '*${path}'`)));
+  const replay = ["roster.json", "result.json", "inputs.replay"].map((name) => `${FILES}/{race}/${name}`);
+  const browser = await chromium();
+  const offers = [`--feed-at=${page}`, `--replay-link=${page}/#replay=${replay}`];
+  const [ann] = [["Ann", offers], ["Bob", []]].map(([name, flags]) => native(name, ["join", "--league", league, "--no-relay", ...flags]));
+  const bridged = bridge(page);
+  const reader = await Tab.open("Reader", browser, SMALL);
+  const offered = (text) =>
+    until(`the league shows the link "${text}"`, async () => {
+      await reader.page.goto(league);
+      return reader.page.$$eval("a", (links, text) => links.find((it) => it.textContent.includes(text))?.href, text);
+    });
+
+  await ann.says(/Racing/);
+  await sleep(5000);
+  const tab = await sitDown("Live", browser, await offered("Live"));
+  await ann.says(/Result verified/);
+  await tab.endsWith(sh(`cat $(find ${out}/Ann -name result.json)`));
+  await tab.page.close();
+  await reader.page.goto(await offered("Replay"));
+  await reader.reaches("replay");
+  await bridged;
+}
+
+async function bridge(page) {
+  const keys = [0, 1].map((seat) => `${sh(`${skidline} keygen ${out}/${seat}.key`)}@${HERE}:700${seat}`);
+  sh(`${skidline} roster ${keys.join(" ")} --out ${out}/roster.json`);
+  const browser = await chromium();
+  const flags = (seat) => [`--key=${out}/${seat}.key`, `--roster=${out}/roster.json`, `--data=${out}/${seat}`, `--feed=${HERE}:0`, "--seconds=30"];
+  const [peer] = [0, 1].map((seat) => program(`peer${seat}`, [skidline, "peer", ...flags(seat)]));
+  const relay = program("relay", [skidline, "watch", await peer.says(/skidline:watch=\S+/), "--headless", `--server=${page}`]);
+  await relay.says(/Watching from frame/);
+  await sleep(5000);
+  const tab = await sitDown("Bridged", browser, await relay.says(/http:\S+#watch=\S+/));
+  await peer.exited;
+  await tab.endsWith(fs.readFileSync(`${out}/0/result.json`, "utf8"));
 }

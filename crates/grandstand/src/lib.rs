@@ -37,7 +37,7 @@ pub struct WatchArgs {
     result: Option<PathBuf>,
     /// How many other spectators to feed. With any, they learn your address.
     #[arg(long, value_name = "N", default_value_t = Options::default().places)]
-    pub places: usize,
+    places: usize,
     /// The most to upload to them. Each takes about 50.
     #[arg(long, value_name = "KBIT", default_value_t = Options::default().uplink_kbit)]
     uplink_kbit: u32,

@@ -1,7 +1,7 @@
 //! Spectators over WebRTC: a player's feed, and `skidline watch` for a link that names a page.
 
 use std::process::ExitCode;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::Duration;
 
@@ -33,8 +33,9 @@ pub struct Feed {
     hold_back: Duration,
     /// The link that was printed last.
     announced: Option<Follow>,
-    /// A thread for each race, which gives its spectators the end once the node is done.
-    lingerers: Vec<JoinHandle<()>>,
+    /// The last race's booth, and the thread that gives its spectators the end once the node is done.
+    booth: Arc<Mutex<Option<Booth>>>,
+    lingerer: Option<JoinHandle<()>>,
 }
 
 impl FeedArgs {
@@ -44,7 +45,8 @@ impl FeedArgs {
             server,
             hold_back,
             announced: None,
-            lingerers: Vec::new(),
+            booth: Arc::default(),
+            lingerer: None,
         })
     }
 }
@@ -71,29 +73,34 @@ impl Feed {
         let booth = follow.context("the race has no link, so give --feed-at").and_then(|follow| {
             Ok(Booth::open(key, player.roster(), &follow.venue, self.hold_back, card.names().0)?)
         });
-        let booth = match booth {
-            Ok(booth) => Arc::new(Mutex::new(booth)),
-            Err(error) => return warn!("warning: nobody can watch: {error}"),
-        };
-        let (shared, (observing, observed)) = (booth.clone(), mpsc::channel::<()>());
+        let booth = booth.inspect_err(|error| warn!("warning: nobody can watch: {error}")).ok();
+        // The last race's goes now. It no longer minds the uplink, which this race needs.
+        lock(&self.booth).take();
+        self.booth = Arc::new(Mutex::new(booth));
+        let (booth, (observing, observed)) = (self.booth.clone(), mpsc::channel::<()>());
         player.observe(move |node| {
             let _until_the_node_is_done = &observing;
-            shared.lock().into_iter().for_each(|mut booth| booth.tick(node, now()));
+            lock(&booth).iter_mut().for_each(|booth| booth.tick(node, now()));
         });
-        self.lingerers.retain(|thread| !thread.is_finished());
-        self.lingerers.push(thread::spawn(move || {
+        let booth = self.booth.clone();
+        self.lingerer = Some(thread::spawn(move || {
             let _closed = observed.recv();
-            while booth.lock().is_ok_and(|mut booth| booth.linger(now())) {
+            while lock(&booth).as_mut().is_some_and(|booth| booth.linger(now())) {
                 sleep(REFRESH);
             }
+            lock(&booth).take();
         }));
     }
 }
 
 impl Drop for Feed {
     fn drop(&mut self) {
-        self.lingerers.drain(..).for_each(|thread| drop(thread.join()));
+        self.lingerer.take().map(JoinHandle::join);
     }
+}
+
+fn lock(booth: &Mutex<Option<Booth>>) -> MutexGuard<'_, Option<Booth>> {
+    booth.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub fn watch(args: WatchArgs) -> Result<ExitCode> {
@@ -118,9 +125,5 @@ pub fn watch(args: WatchArgs) -> Result<ExitCode> {
     if args.server.is_some() {
         announce(&venue.link(link.clone(), endpoint.key()));
     }
-    skidline_grandstand::watch(
-        &args,
-        &link,
-        (args.udp(&link)?, Channels::new(endpoint, args.places)),
-    )
+    skidline_grandstand::watch(&args, &link, (args.udp(&link)?, Channels::new(endpoint)))
 }

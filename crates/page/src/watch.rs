@@ -122,7 +122,7 @@ impl Viewer {
 
 impl Viewer {
     fn sit_down(&mut self, link: Link) {
-        let channels = Channels::new(self.endpoint.clone(), self.options.places);
+        let channels = Channels::new(self.endpoint.clone());
         let stand = Stand::new(&link, channels, &self.options, random().0, now());
         (self.usher, self.stand) = (None, Some((link, stand)));
     }

@@ -12,7 +12,7 @@ use crate::{Carrier, Link};
 use camera::Camera;
 
 /// A racer feeds this many. They feed the rest.
-pub const PLACES: usize = 2;
+const PLACES: usize = 2;
 /// The most datagrams that are read in one beat, however many come.
 const MOST_READ: usize = 16;
 /// The most bytes that are sent in one beat: 480 kbit/s.
@@ -24,7 +24,7 @@ const BEAT: Duration = Duration::from_micros(1_000_000 / FRAMES_PER_SECOND as u6
 /// It only reads the node, so nothing that a spectator says can reach the race.
 #[derive(Debug)]
 pub struct Broadcast<C> {
-    carrier: C,
+    pub(crate) carrier: C,
     camera: Camera,
     feeder: Feeder,
     next_turn: Time,
@@ -52,6 +52,8 @@ impl<C: Carrier> Broadcast<C> {
     }
 
     /// Once the node is done, call this at each refresh for as long as it says, so that spectators get the end.
+    ///
+    /// That takes from 3 to 30 s, and no longer minds the uplink. So stop when another race begins.
     pub fn linger(&mut self, now: Time) -> bool {
         if now >= self.next_turn {
             self.next_turn = now + BEAT / 2;

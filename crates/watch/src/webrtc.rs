@@ -10,13 +10,12 @@ use std::{fmt, io};
 use skidline_sync::{Node, PublicKey, Roster, SecretKey, Time};
 use skidline_webrtc::{Endpoint, Mail, Meeting, now, random};
 
-use crate::broadcast::PLACES;
 use crate::link::{Notes, split};
-use crate::wire::SILENCE;
+use crate::wire::{Answer, Datagram, SILENCE};
 use crate::{Address, BadLink, Broadcast, Carrier, Link};
 
-/// Besides those that have a place, so many strangers may have a link, to ask for one.
-const ASKERS: usize = 2;
+/// The least time between setting up two links to spectators. Each costs some kilobytes that no allowance covers.
+const DIAL_GAP: Duration = Duration::from_millis(500);
 /// The letters of a racer's: that it feeds, and the same in reply. A follower's is empty, and is answered with a link.
 const FEEDING: &[u8] = &[0];
 const FEEDING_TOO: &[u8] = &[1];
@@ -47,11 +46,17 @@ pub struct Follow {
     pub venue: Venue,
 }
 
-/// The [`Carrier`] of an endpoint. It closes the links of strangers who have stopped asking.
+/// The [`Carrier`] of an endpoint.
+///
+/// Asking for a place goes by letter, through the introducer. So only those who are given one get a link.
 pub struct Channels {
     endpoint: Endpoint,
     dialled: Option<PublicKey>,
-    heard: BTreeMap<PublicKey, Time>,
+    /// Those who have a place here, and when each was last sent any of its stream.
+    fed: BTreeMap<PublicKey, Time>,
+    next_dial: Time,
+    /// The letters that are too short to be datagrams, for a [`Booth`].
+    notes: VecDeque<(PublicKey, Vec<u8>)>,
 }
 
 /// A racer's [`Broadcast`] over WebRTC. It also tells those who [`Follow`] that racer which race this is, and who feeds it.
@@ -134,30 +139,62 @@ impl FromStr for Follow {
 }
 
 impl Channels {
-    /// For a feed with so many places.
-    pub fn new(endpoint: Endpoint, places: usize) -> Channels {
-        endpoint.admit_strangers(if places == 0 { 0 } else { places + ASKERS });
-        Channels { endpoint, dialled: None, heard: BTreeMap::new() }
+    /// `endpoint` is one that has [entered](Venue::enter) the link's venue.
+    pub fn new(endpoint: Endpoint) -> Channels {
+        let (dialled, fed, next_dial, notes) = Default::default();
+        Channels { endpoint, dialled, fed, next_dial, notes }
+    }
+
+    fn keep_link(&mut self, key: PublicKey, now: Time) {
+        if let Some(last) = self.fed.get_mut(&key) {
+            *last = now;
+        } else if now >= self.next_dial {
+            self.next_dial = now + DIAL_GAP;
+            self.fed.insert(key, now);
+            self.endpoint.connect(key);
+        }
+    }
+
+    fn close_idle_links(&mut self, now: Time) {
+        let idle = self.fed.extract_if(.., |_, last| now - *last > SILENCE);
+        let idle = idle.filter(|&(key, _)| Some(key) != self.dialled);
+        idle.for_each(|(key, _)| self.endpoint.disconnect(&key));
     }
 }
 
 impl Carrier for Channels {
     fn send(&mut self, to: Address, datagram: &[u8]) {
-        if let Address::Key(key) = to {
+        let Address::Key(key) = to else { return };
+        let is_stream =
+            matches!(Datagram::from_bytes(datagram), Some(Datagram::Answer(_, Answer::Data(..))));
+        if is_stream {
+            self.keep_link(key, now());
+        }
+        // What the stream loses until the link is up is asked for again.
+        if is_stream || self.endpoint.is_linked(&key) {
             self.endpoint.send(&key, datagram);
+        } else {
+            self.endpoint.post(key, datagram.into());
         }
     }
 
     fn receive(&mut self) -> Option<(Address, Vec<u8>)> {
-        let Some(datagram) = self.endpoint.receive() else {
-            let now = now();
-            let gone = self.heard.extract_if(.., |_, heard| now - *heard > SILENCE);
-            let gone = gone.filter(|&(key, _)| Some(key) != self.dialled);
-            gone.for_each(|(key, _)| self.endpoint.disconnect(&key));
-            return None;
-        };
-        self.heard.insert(datagram.from, datagram.at);
-        Some((Address::Key(datagram.from), datagram.bytes))
+        if let Some(datagram) = self.endpoint.receive() {
+            return Some((Address::Key(datagram.from), datagram.bytes));
+        }
+        while let Some(mail) = self.endpoint.mail() {
+            match mail {
+                Mail::Letter(from, bytes) if bytes.len() > FEEDING.len() => {
+                    return Some((Address::Key(from), bytes));
+                }
+                Mail::Letter(from, note) if self.notes.len() < MOST_WAITING => {
+                    self.notes.push_back((from, note))
+                }
+                _ => {}
+            }
+        }
+        self.close_idle_links(now());
+        None
     }
 
     fn reaches(&self, address: Address) -> bool {
@@ -166,7 +203,9 @@ impl Carrier for Channels {
 
     fn dial(&mut self, feed: Option<Address>) {
         let key = if let Some(Address::Key(key)) = feed { Some(key) } else { None };
-        std::mem::replace(&mut self.dialled, key).inspect(|last| self.endpoint.disconnect(last));
+        let last = std::mem::replace(&mut self.dialled, key);
+        last.filter(|last| !self.fed.contains_key(last))
+            .inspect(|last| self.endpoint.disconnect(last));
         key.inspect(|&key| self.endpoint.connect(key));
     }
 }
@@ -184,7 +223,7 @@ impl Booth {
         let names = roster.seats().iter().zip(names);
         link.notes.extend(names.map(|(_, name)| ("name".into(), name)));
         let endpoint = Endpoint::open(key, &Meeting::new(&venue.introducer, &venue.room))?;
-        let channels = Channels::new(endpoint.clone(), PLACES);
+        let channels = Channels::new(endpoint.clone());
         let broadcast = Broadcast::new(roster, channels, hold_back, random().0);
         let (was_introduced, askers, next_answer) = Default::default();
         Ok(Booth { broadcast, endpoint, link, was_introduced, askers, next_answer })
@@ -228,8 +267,7 @@ impl Booth {
             let others = roster.seats().iter().filter_map(|seat| roster.key(seat));
             others.filter(|&key| key != me).for_each(|key| self.endpoint.post(key, FEEDING.into()));
         }
-        while let Some(mail) = self.endpoint.mail() {
-            let Mail::Letter(from, letter) = mail else { continue };
+        for (from, letter) in self.broadcast.carrier.notes.drain(..) {
             if roster.seat_of(&from).is_some() && !self.link.feeds.contains(&Address::Key(from)) {
                 self.link.feeds.push(Address::Key(from));
             }
