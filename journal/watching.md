@@ -61,7 +61,10 @@ The machine was busy with other work, and woke peers 8 to 19 ms late, so the sta
 
 - A spectator gave up when no feed answered. In races of the fault search that ended with no result, spectators answered one another for ever. Only the link's own feeds now count, or a new frame.
 - It gave up only once it had shown all that it had, and it didn't begin to show fewer frames than its cushion. The search found that too, and it has a test.
-- Over WebRTC a spectator first set up a link, and then asked for a place. A racer can afford few of those, so forty processes took 18 s to get in below two racers. Asking by letter, they take TIME.
+- Over WebRTC a spectator first set up a link, and then asked for a place. A racer can afford few of those, so forty processes took 18 s to get in below two racers. Asking by letter they take 4 s, and two hundred take 18,
+  most of it waiting for the one racer who answers their link. All two hundred ended with the result, and neither racer stalled.
+- The first try of that took 36 s, because a letter had to fit what one beat could spare. It is now paid from what several have left over.
+- A feed that outlives its race doesn't mind the uplink, so the next race ends it. With bots that came so soon that half of a crowd missed the result. A player now waits up to 2 s between races.
 - A link named the roster's hash, which exists only once the race has begun, when its player has no hand free to share it. So there is a second kind, which names the player.
 
 After those, 170 races of `WATCHED=A..B cargo test -p skidline-watch whatever_befalls`, with four spectators each, had none that lacked the result or accused an honest feed.

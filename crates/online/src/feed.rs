@@ -14,6 +14,8 @@ use skidline_terminal::{say, warn};
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
 use skidline_window::Watched;
 
+const SEE_OFF: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "For spectators")]
 pub struct FeedArgs {
@@ -90,6 +92,14 @@ impl Feed {
             }
             lock(&booth).take();
         }));
+    }
+
+    /// Waits, after a race, until its spectators have had a moment to get the end.
+    pub fn see_off(&self) {
+        let until = now() + SEE_OFF;
+        while now() < until && lock(&self.booth).is_some() {
+            sleep(REFRESH);
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use skidline_sync::{Config, Life, Roster, SecretKey, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
+use crate::feed::Feed;
 use crate::locker::{Heat, Locker};
 use crate::screen::Screen;
 use crate::ways::{Survey, Ways};
@@ -116,6 +117,7 @@ pub fn run(
     if let Some(Err(error)) = trace.map(|trace| trace.drain(LAST_LINES)) {
         warn!("warning: the trace is not saved: {error}");
     }
+    ways.feed.iter().for_each(Feed::see_off);
     Ok(!screen.quit.load(Ordering::Relaxed))
 }
 

@@ -32,7 +32,7 @@ function ask() {
 }
 
 function play(projector) {
-  const last = projector.last_frame();
+  const [last, fit] = [projector.last_frame(), fitCanvas($("track"))];
   let [at, isPlaying, then] = [0, true, null];
   const seek = (frame) => (at = Math.min(Math.max(frame, 0), last));
   const toggle = () => ([at, isPlaying] = at >= last ? [0, true] : [at, !isPlaying]);
@@ -43,6 +43,8 @@ function play(projector) {
     if (isPlaying) seek(at + (Math.min(now - (then ?? now), 100) / 1000) * FRAMES_PER_SECOND);
     then = now;
     try {
+      // Fewer pixels would not make a still picture any smoother.
+      if (isPlaying) fit();
       projector.paint(at);
     } catch (error) {
       return fail(error);
@@ -56,7 +58,6 @@ function play(projector) {
   }
 
   enter("replay");
-  fitCanvas($("track"));
   $("which").textContent = projector.title();
   $("seek").max = last;
   $("seek").oninput = () => seek(Number($("seek").value));

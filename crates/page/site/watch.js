@@ -37,14 +37,16 @@ export function run(wasm, options) {
     }
   };
   setInterval(guarded(update), 100);
+  const fit = fitCanvas($("track"));
   const frame = guarded(() => {
     requestAnimationFrame(frame);
     viewer.tick();
-    if (document.body.dataset.phase === "watching") viewer.paint();
+    if (document.body.dataset.phase !== "watching") return;
+    fit();
+    viewer.paint();
   });
   requestAnimationFrame(frame);
 
-  fitCanvas($("track"));
   $("track").onclick = $("next-kart").onclick = () => viewer.follow_next();
   addEventListener("keydown", (event) => {
     if (event.code !== "Space" || document.body.dataset.phase !== "watching") return;

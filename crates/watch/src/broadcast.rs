@@ -28,6 +28,8 @@ pub struct Broadcast<C> {
     camera: Camera,
     feeder: Feeder,
     next_turn: Time,
+    /// What its last turns have left of their allowances.
+    pub(crate) unspent: usize,
 }
 
 impl<C: Carrier> Broadcast<C> {
@@ -35,7 +37,7 @@ impl<C: Carrier> Broadcast<C> {
     /// or the race has its result. `secret` is 32 random bytes.
     pub fn new(roster: &Roster, carrier: C, hold_back: Duration, secret: [u8; 32]) -> Self {
         let feeder = Feeder::new(Link::new(roster, Vec::new()).race, PLACES, hold_back, secret);
-        Broadcast { carrier, camera: Camera::default(), feeder, next_turn: Time(0) }
+        Broadcast { carrier, camera: Camera::default(), feeder, next_turn: Time(0), unspent: 0 }
     }
 
     /// Call it after each tick of `node`, once that has sent its datagrams, by the same clock.
@@ -48,12 +50,15 @@ impl<C: Carrier> Broadcast<C> {
         }
         self.next_turn = node.insight().next_beat.max(now + BEAT / 4);
         // Half, so that a vote or a relay in mid-beat doesn't wait long either.
-        self.take_turn(node.spare_bytes(now) / 2, now)
+        let allowance = node.spare_bytes(now) / 2;
+        let sent = self.take_turn(allowance, now);
+        self.unspent = (self.unspent + allowance - sent).min(2 * MOST_SENT);
+        sent
     }
 
     /// Once the node is done, call this at each refresh for as long as it says, so that spectators get the end.
     ///
-    /// That takes from 3 to 30 s, and no longer minds the uplink. So stop when another race begins.
+    /// That takes from 5 to 30 s, and no longer minds the uplink. So stop when another race begins.
     pub fn linger(&mut self, now: Time) -> bool {
         if now >= self.next_turn {
             self.next_turn = now + BEAT / 2;

@@ -29,8 +29,8 @@ impl Address {
         }
     }
 
-    /// How long it may take to answer for the first time. A channel has to be set up first.
-    pub(crate) fn answers_within(self) -> Duration {
+    /// How long its stream may take to begin, once it has answered. A channel has to be set up first.
+    pub(crate) fn feeds_within(self) -> Duration {
         Duration::from_millis(if matches!(self, Address::Udp(_)) { 1500 } else { 6000 })
     }
 

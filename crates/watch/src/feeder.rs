@@ -19,7 +19,7 @@ use viewer::Viewer;
 /// The most answers that wait for strangers. They ask again.
 const MOST_REPLIES: usize = 16;
 /// How long a feed stays after the result: at least, for spectators between two feeds, and at most.
-const STAY: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
+const STAY: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 
 #[derive(Debug)]
 pub struct Feeder {

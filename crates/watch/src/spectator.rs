@@ -238,7 +238,7 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
             self.hopeful = now;
         }
         match answer {
-            Answer::Pass(pass) => inbox.handle_pass(pass),
+            Answer::Pass(pass) => inbox.handle_pass(pass, now),
             Answer::Full(others) => {
                 self.inbox = None;
                 self.finder.handle_referral(feed, others);

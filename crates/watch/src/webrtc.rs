@@ -22,6 +22,8 @@ const FEEDING_TOO: &[u8] = &[1];
 /// How often a follower asks, and the least time between two answers of one racer.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 const ANSWER_GAP: Duration = Duration::from_millis(50);
+/// About what a letter's keys, signature and headers take.
+const ENVELOPE: usize = 220;
 const MOST_WAITING: usize = 256;
 
 /// Where a race's spectators meet, and the page that shows it to them.
@@ -236,7 +238,7 @@ impl Booth {
 
     /// As [`Broadcast::tick`].
     pub fn tick(&mut self, node: &Node, now: Time) {
-        let sent = self.broadcast.tick(node, now);
+        self.broadcast.tick(node, now);
         if now < self.next_answer {
             return;
         }
@@ -249,7 +251,9 @@ impl Booth {
             Some(_) => Some(FEEDING_TOO.into()),
             None => is_on.then(|| self.link.to_string().into_bytes()),
         };
-        if letter.as_ref().is_none_or(|letter| sent + letter.len() <= node.spare_bytes(now)) {
+        let cost = letter.as_ref().map_or(0, |letter| letter.len() + ENVELOPE);
+        if let Some(left) = self.broadcast.unspent.checked_sub(cost) {
+            self.broadcast.unspent = left;
             self.askers.pop_front();
             letter.into_iter().for_each(|letter| self.endpoint.post(asker, letter));
         }

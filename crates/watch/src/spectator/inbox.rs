@@ -8,6 +8,8 @@ use skidline_sync::{FRAMES_PER_SECOND, Time};
 use crate::Address;
 use crate::wire::{Ask, Datagram, Item, LONGEST_LIST, PULSE, Pass, SILENCE, Visit, WINDOW};
 
+/// How long a feed has to answer at all.
+const ANSWER: Duration = Duration::from_millis(1500);
 /// How far a feed may fall behind before another is tried.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// What each new frame earns it: a tenth more than a frame lasts, since races stall a little.
@@ -37,7 +39,7 @@ pub struct Inbox {
 impl Inbox {
     pub fn new(feed: Address, visit: Visit, ask: Ask, now: Time) -> Inbox {
         let (asked, stream, early, sent, heard) = Default::default();
-        let deadline = now + feed.answers_within();
+        let deadline = now + ANSWER;
         Inbox { feed, visit, ask, asked, stream, early, sent, heard, deadline }
     }
 
@@ -53,9 +55,10 @@ impl Inbox {
         now > self.deadline || self.heard.is_some_and(|heard| now - heard > SILENCE)
     }
 
-    pub fn handle_pass(&mut self, pass: Pass) {
-        if std::mem::replace(&mut self.ask.pass, pass) == Pass::default() {
-            self.asked = None;
+    pub fn handle_pass(&mut self, pass: Pass, now: Time) {
+        if self.ask.pass == Pass::default() && pass != Pass::default() && !self.has_place() {
+            (self.ask.pass, self.asked, self.deadline) =
+                (pass, None, now + self.feed.feeds_within());
         }
     }
 
