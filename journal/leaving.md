@@ -72,3 +72,10 @@ the game may have shut down its sound. Bevy's races share one rollback world, so
 - If every living player leaves before the last frame, they all go, and there is no result.
 - With no quorum in touch, a leaver can't tell a pause from a crash, and stays its 19 s.
 - A leaver that has the result waits for a stuck disk as any peer does, which can take it past 20 s.
+
+## A bare quorum is not enough to go on
+
+A leaver that the log had not removed went after 2 s if the rest were a quorum. The search then found five members, of whom one lied and could be heard only through the leaver (`leaver-just-readmitted-beside-a-liar`).
+We first kept a leaver only while its removal was half a second away, and another timing of the same race got past that. It now goes early only if the rest are a quorum with one to spare. Otherwise it stays for its removal, in the background.
+
+A suspended leaver's window also started afresh when a cut healed, because the first datagrams over a link need not carry the report that says "leaving" (`farewell-only-by-relay`). Such a seat is now heard only by its report.

@@ -172,9 +172,9 @@ impl Facts<'_> {
         self.network.links().seats(Link::has_left) | self.standing(Stance::Leaving) | me
     }
 
-    /// Whether those of `there` who are racing are a quorum without any leaver.
-    pub fn can_spare_leavers(&self, there: Seats) -> bool {
-        ((self.racing() & there) - self.leavers()).len() >= self.log().quorum()
+    /// How many more than a quorum those of `there` are, who are racing and not leaving.
+    pub fn slack_without_leavers(&self, there: Seats) -> Option<usize> {
+        ((self.racing() & there) - self.leavers()).len().checked_sub(self.log().quorum())
     }
 
     /// Whether it may put its name to `frame` and all before it.

@@ -78,13 +78,11 @@ fn may_go(facts: &Facts) -> bool {
     // Liars that never vote look like spare voters, so it sees a ruling through that is due.
     let is_ruling_due = match facts.simulation.is_over() {
         true => proposals::is_finish_due(facts),
-        false => {
-            let roll = facts.history().roll();
-            !roll.members().contains(facts.me) || facts.is_active() && roll.left(facts.me).is_some()
-        }
+        false => !facts.history().roll().members().contains(facts.me),
     };
-    // Going can't be taken back, as a mark can, so it takes nobody's word for who is there.
-    let is_spare = facts.can_spare_leavers(facts.network.heard(facts.log())) && !is_ruling_due;
+    // Going can't be taken back, so it takes nobody's word for who is there, and allows for one of them to fail.
+    let slack = facts.slack_without_leavers(facts.network.heard(facts.log()));
+    let is_spare = slack >= Some(1) && !is_ruling_due;
     let is_deserted = rest.is_empty() && !facts.simulation.is_over() && !facts.has_failed_closed();
     let never_met = !facts.log().started() && facts.in_touch().len() < facts.log().quorum();
     stayed >= LEAVING.end || stayed >= LEAVING.start && (is_spare || is_deserted || never_met)

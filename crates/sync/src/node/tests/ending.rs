@@ -81,9 +81,12 @@ fn a_peer_with_the_result_tries_for_three_seconds_to_show_the_finish() {
 
 #[test]
 fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_while_the_rest_need_it() {
-    for (in_touch, leavers, stay) in
-        [("12345", "", 2000), ("1234", "", 19_000), ("12345", "5", 19_000), ("", "1234567", 2000)]
-    {
+    for (in_touch, leavers, stay) in [
+        ("123456", "", 2000),
+        ("12345", "", 19_000),
+        ("123456", "5", 19_000),
+        ("", "1234567", 2000),
+    ] {
         let mut rig = Rig::racing(100);
         rig.clock_at(101).node.leave();
         rig.node.sign_inputs();
