@@ -179,6 +179,22 @@ const tests = {
   },
   league_links: leagueLinks,
 
+  /** One of two crashes for good. The other is told why it waits, and on leaving has the signed record of it. */
+  async abandoned() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const stayer = await Tab.open("Stayer", await chromium(), { width: 400, height: 300 });
+    await stayer.enter(`${page}/#players=2`);
+    await stayer.reaches("lobby");
+    const quitter = native("Quitter", ["join", await stayer.page.$eval("#link", (it) => it.value)]);
+    await stayer.shows(200);
+    quitter.child.kill("SIGKILL");
+    await until("it is told", () => stayer.page.$eval("#text", (it) => it.textContent === "Too few in touch without Quitter"));
+    await stayer.page.keyboard.press("Escape");
+    await stayer.reaches("over");
+    for (const what of ["abandonment", "roster"]) fs.writeFileSync(`${out}/${what}.json`, await stayer.save(what));
+    console.log(sh(`${skidline} verify --abandonment ${out}/abandonment.json --roster ${out}/roster.json`));
+  },
+
   /** Whatever is missing is named. */
   async lacking() {
     const link = await host(8, 10).says(LINK);

@@ -57,6 +57,7 @@ export async function run(wasm, options) {
   $("again").onclick = act(() => racer.again());
   $("copy").onclick = () => ($("link").select(), document.execCommand("copy"));
   $("save-result").onclick = () => download("result.json", JSON.parse(kept).result);
+  $("save-abandonment").onclick = () => download("abandonment.json", JSON.parse(kept).abandonment);
   $("save-roster").onclick = () => download("roster.json", racer.roster());
   $("feed").onchange = act(() => racer.set_feed($("feed").value ? Number($("feed").value) : undefined));
   $("watch-link").onfocus = () => $("watch-link").select();
@@ -113,6 +114,7 @@ function show(status, locker) {
   $("link").value = status.link;
   Object.assign($("start"), { hidden: !status.is_host, disabled: !status.can_start });
   $("save-result").disabled = !locker.result;
+  $("save-abandonment").hidden = !locker.abandonment;
   $("again").disabled = status.is_busy;
 }
 

@@ -32,6 +32,8 @@ struct Locker {
     card: Option<Card>,
     is_over: bool,
     result: Option<String>,
+    /// The signed record of a race that broke off with no result.
+    abandonment: Option<String>,
     /// The player has asked for another race since.
     wants_more: bool,
     /// If spectators may watch through this seat, how many seconds behind.
@@ -97,6 +99,7 @@ impl Locker {
             card,
             is_over: false,
             result,
+            abandonment: None,
             wants_more: false,
             feed: None,
         }
@@ -211,6 +214,7 @@ impl Racer {
             if let Some(ending) = player.ending().filter(|_| !self.locker.is_over) {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
+                self.locker.abandonment = player.abandonment().map(|it| it.to_json());
             }
             if player.is_done() {
                 self.phase = Phase::Over;
@@ -365,6 +369,7 @@ impl Racer {
         self.replay.clear();
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
+        locker.abandonment = None;
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
         Ok(())

@@ -30,7 +30,7 @@ const MOST_VISITORS: usize = 10_000;
 const LONGEST_ROOM: usize = 100;
 /// Letters that a peer has yet to take. Any more are lost.
 const BACKLOG: usize = 128;
-/// A peer's letters are read at this pace, so that it can't fill another's backlog.
+/// A peer's letters are read, and those for it sent, at this pace. So no crowd can keep a page busy with them.
 const PACE: Duration = Duration::from_millis(1);
 
 /// Introduces peers to one another. It keeps nothing, and holds no key.
@@ -127,13 +127,13 @@ impl Hall {
                 message = socket.recv() => {
                     heard = Instant::now();
                     self.forward(room, key, &message?.ok()?.into_data());
-                    sleep(PACE).await;
                     None
                 }
             };
             if let Some(message) = message {
                 timeout(PATIENCE, socket.send(message)).await.ok()?.ok()?;
             }
+            sleep(PACE).await;
         }
         None
     }

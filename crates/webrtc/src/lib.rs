@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 #![deny(missing_docs)]
 
+mod allowance;
 #[cfg(target_arch = "wasm32")]
 mod browser;
 mod endpoint;

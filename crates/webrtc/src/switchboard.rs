@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use skidline_sync::{Bytes, MAX_DATAGRAM, PublicKey, SecretKey, Time};
 
+use crate::allowance::Allowance;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
 use crate::{IceServer, Meeting, random};
 
@@ -24,6 +25,10 @@ const STRANGERS_SILENCE: Duration = Duration::from_secs(10);
 /// Datagrams for each peer apart, so that a flood loses only its own. Also letters, of all peers together.
 const MOST_WAITING: usize = 256;
 const MOST_CANDIDATES: usize = 32;
+/// Each letter that is read costs a signature check. Every peer has this for itself, and all other keys share one.
+const LETTERS: Allowance = Allowance::new(100, Duration::from_millis(20));
+/// A connection is dear, and a page may have only a few hundred before they are collected.
+const ANSWERS: Allowance = Allowance::new(4, Duration::from_secs(2));
 
 /// A datagram as it came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +76,7 @@ pub struct Switchboard<C: Connection> {
     servers: Option<Vec<IceServer>>,
     peers: BTreeMap<PublicKey, Peer<C>>,
     most_strangers: usize,
+    outsiders_letters: Allowance,
     /// The key that [`poll_datagram`](Self::poll_datagram) last took from, for each kind of reader.
     turns: [Option<PublicKey>; 2],
     outbox: Vec<Vec<u8>>,
@@ -95,6 +101,8 @@ struct Peer<C> {
     inbox: VecDeque<(Time, Vec<u8>)>,
     heard: Time,
     sent: Time,
+    letters: Allowance,
+    answers: Allowance,
 }
 
 struct Attempt<C> {
@@ -119,6 +127,7 @@ impl<C: Connection> Switchboard<C> {
             servers: None,
             peers: BTreeMap::new(),
             most_strangers: 0,
+            outsiders_letters: LETTERS,
             turns: [None; 2],
             outbox: Vec::new(),
             mail: VecDeque::new(),
@@ -174,6 +183,7 @@ impl<C: Connection> Switchboard<C> {
                 self.outbox = vec![encode(&Up::Hello { key: self.key(), signature })];
                 self.servers = Some([&self.own_servers[..], &ice_servers].concat());
             }
+            Ok(Down::Letter(letter)) if !self.may_write(now, &letter.from) => {}
             Ok(Down::Letter(letter)) => match (letter.from, letter.open(&self.room, &self.key())) {
                 (from, Some(Body::Offer(offer))) => self.handle_offer(now, from, offer),
                 (from, Some(Body::Answer(answer))) => self.handle_answer(now, from, answer),
@@ -236,6 +246,10 @@ impl<C: Connection> Switchboard<C> {
         (&mut self.context, connections)
     }
 
+    fn may_write(&mut self, now: Time, from: &PublicKey) -> bool {
+        self.peers.get_mut(from).map_or(&mut self.outsiders_letters, |it| &mut it.letters).take(now)
+    }
+
     fn deliver(&mut self, mail: Mail) {
         if self.mail.len() == MOST_WAITING {
             self.mail.pop_front();
@@ -257,6 +271,7 @@ impl<C: Connection> Switchboard<C> {
             Some(known) if known.id == offer.attempt => {}
             // It is in the room now, which it may not have been when this offer was last sent.
             Some(own) if own.agreed.is_none() && is_lower => return own.told = None,
+            _ if !peer.answers.take(now) => return,
             other => {
                 let connection =
                     C::new(&self.context, servers, Some(&without_candidates(&offer.sdp)));
@@ -281,7 +296,16 @@ impl<C: Connection> Switchboard<C> {
 
 impl<C: Connection> Peer<C> {
     fn new(now: Time, role: Role) -> Self {
-        Peer { role, link: None, attempt: None, inbox: VecDeque::new(), heard: now, sent: now }
+        Peer {
+            role,
+            link: None,
+            attempt: None,
+            inbox: VecDeque::new(),
+            heard: now,
+            sent: now,
+            letters: LETTERS,
+            answers: ANSWERS,
+        }
     }
 
     fn is_linked(&self, now: Time) -> bool {

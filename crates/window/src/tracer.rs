@@ -119,6 +119,10 @@ impl Tracer {
                     self.add(now(), "drop", json!({ "seat": seat, "frame": frame, "frames": 1 }));
                 }
             }
+            Event::Blocked(Some(obstacle)) => {
+                self.add(now(), "blocked", json!({ "why": obstacle.to_string() }))
+            }
+            Event::Blocked(None) => self.add(now(), "unblocked", json!({})),
             _ => {}
         }
     }
@@ -165,9 +169,10 @@ impl Tracer {
     }
 }
 
-fn line(at: Time, to_wall: i64, ev: &str, fields: Value) -> String {
+fn line(at: Time, to_wall: i64, ev: &str, mut fields: Value) -> String {
     let t = at.0.saturating_add_signed(to_wall);
-    format!("{{\"t\":{t},\"ev\":\"{ev}\",{}\n", &fields.to_string()[1..])
+    (fields["t"], fields["ev"]) = (t.into(), ev.into());
+    format!("{fields}\n")
 }
 
 pub fn outcome(ending: &Ending) -> &'static str {

@@ -9,8 +9,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use skidline_sync::{
-    Ending, Feed, Frame, Game, Node, Obstacle, Roster, Schedule, Seat, Seats, Session, Setup,
-    SetupError, Simulation, Stats, Status, View, Wake,
+    Abandonment, Ending, Feed, Frame, Game, Node, Obstacle, Roster, Schedule, Seat, Seats, Session,
+    Setup, SetupError, Simulation, Stats, Status, View, Wake,
 };
 
 use super::events::Alarm;
@@ -125,6 +125,11 @@ impl<G: Game> Player<G> {
     /// How the race ended. Its result is only in memory.
     pub fn ending(&self) -> Option<&Ending> {
         self.ending.as_ref()
+    }
+
+    /// As [`Node::abandonment`]: the signed record of a race that broke off.
+    pub fn abandonment(&self) -> Option<Abandonment> {
+        self.with_node(|node| node.abandonment().cloned())
     }
 
     /// Whether nothing is left to do. That is a little after the ending, as a peer stays for stragglers.

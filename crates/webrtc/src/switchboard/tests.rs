@@ -225,3 +225,29 @@ fn a_flood_is_bounded_and_keeps_nobody_else_waiting() {
     assert_eq!(taken.len(), MOST_WAITING + 1);
     assert!(taken[..2].iter().any(|it| it.bytes == b"hi"));
 }
+
+#[test]
+fn a_rival_who_keeps_dialling_gets_few_connections_made() {
+    let mut world = World::pair();
+    for _ in 0..1_000 {
+        let offer = Body::Offer(Description { attempt: random(), sdp: "0".into() });
+        world.deliver(Letter::sign(&key(1), "room", key(0).public(), offer));
+        world.run(60);
+    }
+    assert!(world.connections().0 < 50, "{:?}", world.connections());
+}
+
+#[test]
+fn a_flood_of_letters_from_outsiders_goes_unread_and_keeps_no_peer_from_coming_back() {
+    let mut world = World::pair();
+    let mut read = 0;
+    for outsider in (0..2_000).map(|number| key(2 + number % 200)) {
+        world.deliver(Letter::sign(&outsider, "room", key(0).public(), Body::Mail(Vec::new())));
+        read += usize::from(world.boards[0].poll_mail().is_some());
+    }
+    assert!(read <= 100, "{read}");
+    world.boards[1] = world.process(1);
+    world.want(1, 0);
+    world.run(50);
+    assert!(world.carries(1, 0));
+}

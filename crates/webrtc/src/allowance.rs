@@ -1,0 +1,28 @@
+//! A limit on how often someone may cause work.
+
+use std::time::Duration;
+
+use skidline_sync::Time;
+
+/// Allows a burst, and after that one in each period.
+pub struct Allowance {
+    burst: u32,
+    period: Duration,
+    /// When all that it has allowed will have been paid for.
+    paid_at: Time,
+}
+
+impl Allowance {
+    pub const fn new(burst: u32, period: Duration) -> Allowance {
+        Allowance { burst, period, paid_at: Time(0) }
+    }
+
+    pub fn take(&mut self, now: Time) -> bool {
+        let paid_at = self.paid_at.max(now) + self.period;
+        let is_allowed = paid_at - now <= self.period * self.burst;
+        if is_allowed {
+            self.paid_at = paid_at;
+        }
+        is_allowed
+    }
+}
