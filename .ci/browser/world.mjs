@@ -23,11 +23,14 @@ export async function until(what, test, seconds = 90) {
   assert.fail(`it never came about that ${what}`);
 }
 
-/** A bridge with this machine on it. A browser offers no address unless there is a default route. */
+/**
+ * A bridge with this machine on it. A browser offers no address unless there is a default route. Without a MAC address of
+ * its own a bridge changes it as machines are added, and those that knew the old one are cut off.
+ */
 export function network() {
   assert.equal(process.pid, 1, "run this by .ci/browsers");
   sh(`mkdir -p /run/netns; mount -t tmpfs none /run/netns; mkdir ${out}/tmp
-      ip link set lo up; ip link add core up type bridge; ip link add up0 up master core type veth peer name up1; ip link set up1 up
+      ip link set lo up; ip link add core up address 02:00:00:00:00:01 type bridge; ip link add up0 up master core type veth peer name up1; ip link set up1 up
       ip address add ${HERE}/24 dev core; ip route add default via 198.51.100.254`);
   process.env.TMPDIR = process.env.HOME = fs.mkdtempSync("/run/netns/tmp");
 }
