@@ -27,16 +27,28 @@ const REDIAL: Duration = Duration::from_millis(500);
 
 type Board = Switchboard<Rtc>;
 
+thread_local! {
+    /// The page's clock, and its origin in milliseconds of Unix time.
+    static CLOCK: (Performance, f64) = {
+        let performance = window().performance().expect("a browser with wasm has this clock");
+        let origin = performance.time_origin();
+        (performance, origin)
+    };
+}
+
 /// The time now, in microseconds. It counts on from the wall clock as it was when the page was loaded.
 pub fn now() -> Time {
-    thread_local! {
-        static CLOCK: (Performance, f64) = {
-            let performance = window().performance().expect("a browser with wasm has this clock");
-            let origin = performance.time_origin();
-            (performance, origin)
-        };
-    }
     CLOCK.with(|(performance, origin)| Time(((origin + performance.now()) * 1e3) as u64))
+}
+
+/// The time of the display's refresh for which this animation frame was called, which is steadier than the call.
+pub fn refresh_time() -> Time {
+    let began = window().document().and_then(|document| {
+        let timeline = Reflect::get(&document, &"timeline".into()).ok()?;
+        Reflect::get(&timeline, &"currentTime".into()).ok()?.as_f64()
+    });
+    let began = began.map(|since| CLOCK.with(|(_, origin)| Time(((origin + since) * 1e3) as u64)));
+    began.map_or(now(), |began| began.min(now()))
 }
 
 fn window() -> web_sys::Window {

@@ -19,7 +19,7 @@ use browser as platform;
 use native as platform;
 
 #[cfg(target_arch = "wasm32")]
-pub use browser::{Player, StartError};
+pub use browser::{Player, StartError, refresh_time};
 pub use endpoint::Endpoint;
 #[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
 pub use introducer::Introducer;

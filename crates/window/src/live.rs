@@ -54,7 +54,10 @@ impl Live {
         }
         let shown = shown.filter(|_| !player.has_left());
         if let Some(tracer) = &mut player.game_mut().tracer {
-            tracer.handle_refresh(began, shown);
+            #[cfg(target_arch = "wasm32")]
+            tracer.handle_refresh(began, shown.map(|it| (skidline_webrtc::refresh_time(), it)));
+            #[cfg(not(target_arch = "wasm32"))]
+            tracer.handle_refresh(began, shown.map(|it| (began, it)));
         }
         trace_ending(player);
         Ok(())

@@ -127,20 +127,20 @@ impl Tracer {
         }
     }
 
-    /// The refresh that `began` then is over.
-    pub fn handle_refresh(&mut self, began: Time, shown: Option<Frame>) {
+    /// The refresh that `began` then is over. A frame is `shown` at the time of the display's own refresh.
+    pub fn handle_refresh(&mut self, began: Time, shown: Option<(Time, Frame)>) {
         let took = now() - began;
         self.work = (self.work.0.max(took), self.work.1 + took);
         let away = self.refreshed.replace(now()).map_or(Duration::ZERO, |last| began - last);
         if away > HELD {
             self.add(began, "held", json!({ "us": (away - HELD / 2).as_micros() as u64 }));
         }
-        if let Some(frame) = shown {
+        if let Some((at, frame)) = shown {
             let (rollback, work) =
                 (std::mem::take(&mut self.rewind), std::mem::take(&mut self.work.0));
             let work_us = work.as_micros() as u64;
             self.add(
-                began,
+                at,
                 "show",
                 json!({ "frame": frame, "rollback": rollback, "work_us": work_us }),
             );

@@ -14,7 +14,7 @@ use skidline_sync::{
 };
 
 use super::events::Alarm;
-use super::{now, window};
+use super::{now, refresh_time, window};
 use crate::Endpoint;
 use crate::endpoint::Claim;
 
@@ -85,7 +85,7 @@ impl<G: Game> Player<G> {
     /// Call it in each `requestAnimationFrame` until it [is done](Player::is_done). It fails only if the game
     /// gives a [`BadRanking`](skidline_sync::BadRanking), and the player is then out of the race.
     pub fn refresh(&mut self, input: G::Input) -> io::Result<View<'_, G::State>> {
-        let (began, mut talker) = (now(), self.talker.borrow_mut());
+        let (began, mut talker) = (refresh_time(), self.talker.borrow_mut());
         self.simulation.handle_refresh(began, input);
         talker.node.handle_feedback(self.simulation.poll_feedback());
         talker.turn();
