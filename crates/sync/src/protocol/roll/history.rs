@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use super::verdict::{Evidence, Fate, Public, Waiting, count, fate, is_undecided};
-use super::{Amendment, MOST_DROPS, Roll, Rules, SeatState};
+use super::{Amendment, MOST_DROPS, Roll, Rules};
 use crate::protocol::FrameInputs;
 use crate::protocol::mark::{Deadlines, Term};
 use crate::protocol::ruling::Decision;
@@ -199,11 +199,16 @@ impl History {
 
     /// The first frame from `last` on by which each of `seats` has been heard or removed, or has had its time.
     pub fn windows_closed(&self, last: Frame, mut seats: Seats) -> Option<Frame> {
+        // Seats that return and say nothing hold a window still, and liars can do so in turn for ever.
+        let is_late = |frame: Frame| self.rules.outlasts_window(frame - last - 2 * MOST_DROPS);
+        let is_open = |seat| self.present.is_unheard_for(seat, self.frame() - last);
+        if seats.iter().any(is_open) && !is_late(self.frame()) {
+            return None;
+        }
         let mut rolls = (last.0..=self.frame().0).map_while(|frame| self.at(Frame(frame)));
         let closed = rolls.find(|roll| {
-            seats = seats.filter(|it| roll.is_unheard(it) && roll.state(it) != SeatState::Removed);
-            // Seats that return and say nothing hold a window still, and liars can do so in turn for ever.
-            seats.is_empty() || self.rules.outlasts_window(roll.frame() - last - 2 * MOST_DROPS)
+            seats = seats.filter(|it| roll.is_unheard_for(it, 0));
+            seats.is_empty() || is_late(roll.frame())
         });
         closed.map(Roll::frame)
     }
