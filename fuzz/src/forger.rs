@@ -3,8 +3,8 @@
 mod draw;
 
 use skidline_sync::wire::{
-    Cell, Chain, Claim, Header, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Run, STAMP_US,
-    Signable, Signed, SigningContext, Span, Term, claimed_sender, encode,
+    Cell, Chain, Claim, Header, LinkKey, MIN_RUN, Mark, Message, Packet, Part, Parts, Run,
+    STAMP_US, Sequel, Signable, Signed, SigningContext, Span, Term, append, encode,
 };
 use skidline_sync::{Bytes, Frame, Seat, SecretKey};
 
@@ -17,6 +17,7 @@ pub struct Liar {
     /// What its datagrams' headers say.
     pub life: Bytes<4>,
     pub stamp_shift: u32,
+    pub has_short_headers: bool,
     key: SecretKey,
     context: SigningContext,
     /// To and from each seat.
@@ -35,7 +36,7 @@ impl Liar {
         let pair = |peer| LinkKey::pair(&context, &key, seat, peer);
         let links = table.roster.seats().iter().filter_map(pair).collect();
         let life = Bytes(*first_life(seat).0.first_chunk().expect("a life is longer"));
-        Liar { seat, life, stamp_shift: 0, key, context, links, sent: 0 }
+        Liar { seat, life, stamp_shift: 0, has_short_headers: false, key, context, links, sent: 0 }
     }
 
     /// Learns what signatures are bound to, which changes at the start.
@@ -79,12 +80,24 @@ impl Liar {
 
     /// Its stream as seat 0 holds it, with `cell` for some frames more. That contradicts nothing if
     /// its own session has stopped.
-    pub fn sequel(&self, table: &Table, cell: Cell, frames: u8) -> Claim {
+    pub fn continuation(&self, table: &Table, cell: Cell, frames: u8) -> Claim {
         let (term, held, older) = self.newest(table);
         let cells = || [(cell, frames)].into_iter().chain(older.iter().map(|&cell| (cell, 1)));
         let spans = cells().map(|(cell, frames)| Span { value: cell.value, frames }).collect();
         let marks = cells().map(|(cell, frames)| Span { value: cell.mark, frames }).collect();
         self.run(term, held + i32::from(frames), spans, marks, 0)
+    }
+
+    /// The same as an honest signer has it, with no two spans alike, and then without the cells that seat 0 holds.
+    pub fn sequel(&self, table: &Table, cell: Cell, frames: u8) -> Sequel {
+        let (term, held, older) = self.newest(table);
+        let (mut spans, mut marks) = (Vec::new(), Vec::new());
+        for cell in std::iter::repeat_n(&cell, frames.into()).chain(&older) {
+            append(&mut spans, cell.value);
+            append(&mut marks, cell.mark);
+        }
+        let whole = self.run(term, held + i32::from(frames), spans, marks, 0);
+        Sequel::new(whole, frames, older.first().unwrap_or(&cell))
     }
 
     /// Stops its session, once all that it has signed has arrived, so that it can sign for itself.
@@ -102,7 +115,10 @@ impl Liar {
         let stamp = (table.now.0 / STAMP_US) as u32 - 230 + self.sent % 220;
         let stamp = stamp.wrapping_add(self.stamp_shift);
         let header = Header { from: self.seat, life: self.life, stamp };
-        table.deliver(to, packet.authenticate(&header, &self.links[to.index()][0]));
+        table.deliver(
+            to,
+            packet.authenticate_with(&header, self.has_short_headers, &self.links[to.index()][0]),
+        );
     }
 
     pub fn tell_everyone(&mut self, table: &mut Table, part: &Part) {
@@ -114,8 +130,6 @@ impl Liar {
     /// The parts that honest peers have lately sent to this seat.
     pub fn overheard(&self, table: &Table) -> Vec<Part> {
         let own = table.overheard.iter().filter(|(to, _)| *to == self.seat);
-        own.filter_map(|(_, it)| self.links[claimed_sender(it)?.index()][1].open(it))
-            .flat_map(|(_, parts)| parts)
-            .collect()
+        own.filter_map(|(_, it)| Parts::of(it)).flatten().collect()
     }
 }

@@ -1,6 +1,7 @@
 //! One seat does its worst in a live race, which is then run to its end and held to the promises.
 
 use arbitrary::Unstructured;
+use skidline_sync::wire::{Part, encode};
 use skidline_sync::{Bytes, Ending, Outcome, Seats};
 
 use crate::forger::{Draw, Kind, Liar};
@@ -14,13 +15,16 @@ pub fn play(script: &[u8]) {
     let mut table = Table::at(phase);
     let mut liar = Liar::new(&table);
     while let Ok(&[choice, detail]) = script.bytes(2) {
-        match Kind::ALL.get(usize::from(choice % 32)) {
+        let step = usize::from(choice) % (Kind::ALL.len() + 12);
+        match Kind::ALL.get(step) {
             Some(&kind) => {
                 let part = Draw { bytes: &mut script, table: &table, liar: &liar }.part(kind);
+                let plain = Part::unpack(&part).filter(|_| choice >= 192);
+                let part = plain.map(|(part, _)| encode(&part)).unwrap_or(part);
                 let victims = table.roster.seats().filter(|to| detail >> to.index() & 1 == 0);
                 victims.iter().for_each(|to| liar.send(&mut table, to, &part));
             }
-            None => manoeuvre(&mut table, &mut liar, choice % 32, detail),
+            None => manoeuvre(&mut table, &mut liar, step - Kind::ALL.len(), detail),
         }
     }
     table.finish();
@@ -28,13 +32,14 @@ pub fn play(script: &[u8]) {
 }
 
 /// A move that is not a part.
-fn manoeuvre(table: &mut Table, liar: &mut Liar, choice: u8, detail: u8) {
+fn manoeuvre(table: &mut Table, liar: &mut Liar, choice: usize, detail: u8) {
     match choice {
-        21 => liar.life = Bytes([detail; _]),
-        22 => liar.stamp_shift = u32::from(detail).rotate_right(u32::from(detail % 32)),
-        23 => liar.take_over(table),
-        24 => table.dead.remove(liar.seat),
-        25 => {
+        0 => liar.life = Bytes([detail; _]),
+        1 => liar.stamp_shift = u32::from(detail).rotate_right(u32::from(detail % 32)),
+        2 => liar.take_over(table),
+        3 => table.dead.remove(liar.seat),
+        4 => liar.has_short_headers ^= true,
+        5 => {
             let (to, again) = table.overheard[usize::from(detail) % table.overheard.len()].clone();
             table.deliver(to, &again);
         }

@@ -7,6 +7,8 @@ use crate::table::seat;
 
 /// Sends `input` as it is, and then as changes to an overheard datagram. Neither may be noticed.
 pub fn intrude(table: &mut Table, input: &[u8]) {
+    // A seat could send the same under a good tag.
+    crate::codec::round_trip(input);
     let Some((&choice, bytes)) = input.split_first() else { return };
     expect_ignored(table, seat(usize::from(choice) % table.sessions.len()), bytes);
     let (to, genuine) = table.overheard[usize::from(choice) % table.overheard.len()].clone();

@@ -68,7 +68,7 @@ fn a_seat_whose_marks_stand_for_another_state_is_removed_by_the_third_checkpoint
     liar.take_over(&mut table);
     let cell = Cell { value: 0, mark: Mark { state: Bytes([9; _]), ..Mark::default() } };
     for _ in 0..8 {
-        let sequel = Part::Inputs(liar.sequel(&table, cell, 50));
+        let sequel = Part::Inputs(liar.continuation(&table, cell, 50));
         liar.tell_everyone(&mut table, &sequel);
     }
     table.finish();
@@ -106,7 +106,7 @@ fn a_seat_that_signs_any_marks_in_good_time_costs_no_honest_seat_an_input() {
                 noise.fill(&mut bytes);
                 let part =
                     Draw { bytes: &mut Unstructured::new(&bytes), table: &table, liar: &liar }
-                        .part(Kind::Sequel);
+                        .part(Kind::Continuation);
                 Seats::first(3).iter().for_each(|to| liar.send(&mut table, to, &part));
             }
             table.step();
@@ -154,7 +154,7 @@ fn a_seat_that_leaves_in_the_countdown_does_not_deadlock_the_race() {
         let mut liar = Liar::new(&table);
         liar.take_over(&mut table);
         let cell = Cell { value: 0, mark: Mark { stance: Stance::Leaving, ..Mark::default() } };
-        let farewell = Part::Inputs(liar.sequel(&table, cell, 16));
+        let farewell = Part::Inputs(liar.continuation(&table, cell, 16));
         // The others hear of it only by relay.
         liar.send(&mut table, Seat::new(0).unwrap(), &encode(&farewell));
         table.finish();

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::wire::{CheckpointCertificate, Claim, Conditions, Entry, encode, packed};
+use skidline_sync::wire::{CheckpointCertificate, Claim, Conditions, Entry, encode};
 use skidline_sync::{Bytes, Frame};
 
 use crate::Address;
@@ -80,6 +80,24 @@ pub enum Item {
     Certificate(CheckpointCertificate),
     /// The result file.
     Result(String),
+}
+
+/// A claim as it is packed in a racer's datagram.
+mod packed {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use skidline_sync::wire::{Claim, Part};
+
+    pub fn serialize<S: Serializer>(claim: &Claim, to: S) -> Result<S::Ok, S::Error> {
+        Part::Inputs(claim.clone()).packed().serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Claim, D::Error> {
+        match Part::unpack(&Vec::deserialize(from)?) {
+            Some((Part::Inputs(claim), [])) => Ok(claim),
+            _ => Err(Error::custom("that is no claim")),
+        }
+    }
 }
 
 /// How a hash begins.

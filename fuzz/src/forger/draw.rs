@@ -15,7 +15,7 @@ pub enum Kind {
     Report,
     Inputs,
     /// A run that goes on from its stream as it stands, with any mark.
-    Sequel,
+    Continuation,
     Same,
     Digest,
     Have,
@@ -41,15 +41,17 @@ pub enum Kind {
     Address,
     Trail,
     Prints,
+    /// Such a run with its oldest cells left out, rightly or not.
+    Sequel,
 }
 
 impl Kind {
     #[rustfmt::skip]
-    pub const ALL: [Kind; 27] = {
+    pub const ALL: [Kind; 28] = {
         use Kind::*;
-        [Report, Inputs, Sequel, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
+        [Report, Inputs, Continuation, Same, Digest, Have, Ruled, Offer, Ask, Piece, JoinRequest, Complaint,
          Naming, Halt, Presence, Vote, Polka, Checkpoint, Proof, Endorsement, Overheard, Junk, Fragment,
-         Address, Trail, Prints, Resignation]
+         Address, Trail, Prints, Resignation, Sequel]
     };
 }
 
@@ -64,12 +66,19 @@ impl Draw<'_, '_> {
     /// An encoded part of this kind.
     pub fn part(&mut self, kind: Kind) -> Vec<u8> {
         let liar = self.liar;
-        encode(&match kind {
+        let part = match kind {
             Kind::Report => Part::Report(self.report()),
             Kind::Inputs => Part::Inputs(self.claim()),
+            Kind::Continuation => {
+                let cell = Cell { value: self.number(0).into(), mark: self.mark() };
+                Part::Inputs(liar.continuation(self.table, cell, 1 + self.below(16) as u8))
+            }
             Kind::Sequel => {
                 let cell = Cell { value: self.number(0).into(), mark: self.mark() };
-                Part::Inputs(liar.sequel(self.table, cell, 1 + self.below(16) as u8))
+                let new = 1 + self.below(16) as u8;
+                let Sequel { rest, frames, unknown } = liar.sequel(self.table, cell, new);
+                let [frames, unknown] = [frames, unknown].map(|it| self.number(it.into()) as u8);
+                Part::Sequel(Sequel { rest, frames, unknown })
             }
             Kind::Same => Part::Same(self.seat(), self.frame(), self.hash()),
             Kind::Digest => Part::Digest(self.frame(), self.hash()),
@@ -106,7 +115,10 @@ impl Draw<'_, '_> {
             Kind::Endorsement => gossip(Message::Endorsement(self.seat(), liar.key.sign(b"{}"))),
             Kind::Overheard => return self.overheard(),
             Kind::Junk => return self.list(Self::byte),
-        })
+        };
+        let packed = part.packed();
+        crate::codec::round_trip(&packed);
+        packed
     }
 
     fn byte(&mut self) -> u8 {
@@ -398,7 +410,7 @@ impl Draw<'_, '_> {
     fn overheard(&mut self) -> Vec<u8> {
         let parts = self.liar.overheard(self.table);
         let Some(part) = parts.get(self.below(parts.len().max(1))) else { return Vec::new() };
-        let mut bytes = encode(part);
+        let mut bytes = part.packed();
         let at = self.below(bytes.len());
         bytes[at] ^= self.byte().saturating_sub(127);
         bytes

@@ -1,8 +1,12 @@
 """The encoding of protocol.md. Values have the JSON form that they have in results and replays."""
 
+from contextlib import suppress
+from itertools import groupby
 from typing import Callable, NamedTuple
 
 from blake3 import blake3
+
+from . import packed
 
 
 class Type(NamedTuple):
@@ -115,7 +119,7 @@ U16, U32, U64 = varint(16), varint(32), varint(64)
 FRAME = mapped(U32, lambda n: (n << 1) ^ (n >> 31), lambda z: (z >> 1) ^ -(z & 1))
 SEAT = mapped(U8, int, range(8).index)
 TEXT = mapped(vec(U8), str.encode, lambda v: bytes(v).decode())
-HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(16)
+HASH, SIGNATURE, LIFE, LINK = raw(32), raw(64), raw(8), raw(12)
 
 TERMS = vec(row(SEAT, U8))
 MARK_FIELDS = dict(
@@ -185,16 +189,6 @@ MESSAGE = enum(
     presence=signed(PRESENCE),
     resignation=signed(RESIGNATION),
 )
-PACKED = struct(
-    seat=SEAT,
-    term=U8,
-    last=FRAME,
-    spans=vec(struct(value=U64, frames=U8)),
-    marks=vec(struct(value=vec(enum(**MARK_FIELDS)), frames=U8)),
-    same=row(U8, LINK),
-    signature=SIGNATURE,
-)
-BLANK_MARK, _ = MARK.read(bytes(15), 0)
 
 
 def seats(byte):
@@ -204,36 +198,15 @@ def seats(byte):
 def walk(link, seat, frame, back_to):
     link = bytes.fromhex(link)
     for step in range(frame, back_to, -1):
-        link = blake3(link + step.to_bytes(4, "little", signed=True) + bytes([seat])).digest(16)
+        link = blake3(link + step.to_bytes(4, "little", signed=True) + bytes([seat])).digest(12)
     return link.hex()
-
-
-def pack(claim):
-    run, before, marks = claim["run"]["body"], BLANK_MARK, []
-    for span in run["marks"]:
-        marks.append(span | {"value": [{name: new} for name, new in span["value"].items() if new != before[name]]})
-        before = span["value"]
-    return claim["run"] | run | {"marks": marks, "same": claim["same"] or [0, run["anchor"]]}
-
-
-def unpack(packed):
-    seat, last, (steps, link), mark, marks = packed["seat"], packed["last"], packed["same"], BLANK_MARK, []
-    if steps > 64:
-        raise ValueError("no chain is that long")
-    for span in packed["marks"]:
-        mark = mark | dict(map(variant, span["value"]))
-        marks.append(span | {"value": mark})
-    anchor = walk(link, seat, last + steps, last)
-    body = {"term": packed["term"], "last": last, "spans": packed["spans"], "marks": marks, "anchor": anchor}
-    run = {"seat": seat, "body": body, "signature": packed["signature"]}
-    return {"run": run, "same": [steps, link] if steps else None}
 
 
 # A report's fields from `transit` to `spread`, and from `need` to `unanchored`, are not looked into.
 REPORT = struct(timing=raw(4), height=U32, flags=raw(6), heard=U8, highest=FRAME, behind=per_seat(U32), terms=TERMS)
 PART = enum(
     report=REPORT,
-    inputs=mapped(PACKED, pack, unpack),
+    inputs=CLAIM,
     same=row(SEAT, FRAME, LINK),
     digest=row(FRAME, raw(8)),
     gossip=MESSAGE,
@@ -248,15 +221,89 @@ PART = enum(
     skipped=None,
     trail=row(FRAME, vec(raw(2))),
     prints=row(FRAME, vec(row(SEAT, U8, vec(raw(2))))),
+    sequel=struct(rest=CLAIM, frames=U8, unknown=U8),
 )
 SETUP = row(U8, U8, U16, U64, TEXT, HASH)
 
-HEADER_BYTES, TAG_BYTES = 9, 8
+HEADER_BYTES, TAG_BYTES = 9, 5
+
+
+class Lengthened(bytes):
+    """A datagram with the long header that its tag is over. `sent` is how it travels."""
+
+    sent: bytes
+
+
+def sender(datagram):
+    return None if not datagram else datagram[0] & 7 if datagram[0] >= 128 else datagram[0]
+
+
+def as_sent(datagram):
+    return getattr(datagram, "sent", datagram)
+
+
+def lengthened(datagram, last):
+    """`last` is the datagram before it from the same process on the same link, if there was one."""
+    if datagram[0] < 128 or not last:
+        return datagram
+    before, low = int.from_bytes(last[5:9], "little"), (datagram[0] >> 3 & 15) << 16 | datagram[1] << 8 | datagram[2]
+    stamp = (before + (low - before + 2**19) % 2**20 - 2**19) % 2**32
+    long = Lengthened(bytes([datagram[0] & 7]) + last[1:5] + stamp.to_bytes(4, "little") + datagram[3:])
+    long.sent = datagram
+    return long
+
+
+def part(data, at):
+    if data[at] < 128:
+        return PART.read(data, at)
+    kind, fields, at = packed.read(data, at)
+    claim = fields if kind == "inputs" else fields["rest"] if kind == "sequel" else None
+    if claim and claim["same"]:
+        run, (steps, link) = claim["run"]["body"], claim["same"]
+        run["anchor"] = walk(link, claim["run"]["seat"], run["last"] + steps, run["last"])
+    return {kind: fields}, at
 
 
 def parts(datagram):
     body, at, found = datagram[:-TAG_BYTES], HEADER_BYTES, []
     while at < len(body):
-        part, at = PART.read(body, at)
-        found.append(part)
+        one, at = part(body, at)
+        found.append(one)
     return found
+
+
+class Streams:
+    """The cells that have been sent, by which sequels are completed."""
+
+    def __init__(self):
+        self.cells = {}  # by (seat, term, frame), of runs alone
+
+    def in_full(self, part):
+        """Takes each part in turn. Gives a sequel as its whole claim, if what it leaves out has been seen."""
+        with suppress(LookupError):
+            part = {"inputs": self.complete(**part["sequel"])} if "sequel" in part else part
+        if "inputs" in part:
+            seat, run = part["inputs"]["run"]["seat"], part["inputs"]["run"]["body"]
+            for back, cell in enumerate(zip(unrolled(run["spans"]), unrolled(run["marks"]))):
+                self.cells.setdefault((seat, run["term"], run["last"] - back), cell)
+        return part
+
+    def cell(self, seat, term, frame):
+        """A frame that no run has is of a chain."""
+        for back in range(65):
+            if cell := self.cells.get((seat, term, frame - back)):
+                return cell
+        raise LookupError
+
+    def complete(self, rest, frames, unknown):
+        seat, run = rest["run"]["seat"], dict(rest["run"]["body"])
+        for index, name in enumerate(("spans", "marks")):
+            values = unrolled(run[name])
+            older = (run["last"] - max(back, unknown) for back in range(len(values), frames))
+            values += [self.cell(seat, run["term"], frame)[index] for frame in older]
+            run[name] = [{"value": value, "frames": len(list(same))} for value, same in groupby(values)]
+        return rest | {"run": rest["run"] | {"body": run}}
+
+
+def unrolled(spans):
+    return [span["value"] for span in spans for _ in range(span["frames"])]

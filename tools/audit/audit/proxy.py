@@ -43,6 +43,9 @@ class Proxy:
         self.faults = {}  # those that are on
         self.turned, self.longest_turn = None, 0  # a proxy that is kept waiting delays every link
         self.addresses = {}  # of the peers, as learned from their datagrams
+        self.last = {}  # the last datagram on each link from each address, which a short header follows
+        self.liars = {seat for fault in scenario.get("fault", []) if fault["kind"] == "lie" for seat in fault["seats"]}
+        self.streams = codec.Streams()  # of the liars
         self.busy_until = {}  # each seat's queue, "in" and "out"
         self.seen, self.queue, self.order = [], [], count()
         self.delivered = []  # all that was handed on uncorrupted
@@ -78,14 +81,17 @@ class Proxy:
             elif receiver in self.addresses:
                 if isinstance(data, bytes):
                     self.delivered.append(Datagram(now(), sender, receiver, data))
-                self.sockets[receiver, sender].sendto(data, self.addresses[receiver])
+                self.sockets[receiver, sender].sendto(codec.as_sent(data), self.addresses[receiver])
         time.sleep(0.001)
 
     def take_in(self, link):
         data, source = self.sockets[link].recvfrom(65536)
+        data = codec.lengthened(data, self.last.get((link, source))) if len(data) > 2 else data
         # Ports are reused, so a stray datagram of some other race can come.
-        if data[:1] == bytes(link[:1]) and self.authentic(data, link, source):
-            self.addresses[link[0]] = source
+        if codec.sender(data) == link[0] and self.authentic(data, link, source):
+            self.addresses[link[0]], self.last[link, source] = source, data
+            for part in codec.parts(data) if link[0] in self.liars else []:
+                self.streams.in_full(part)
             self.seen.append(Datagram(now(), *link, data))
             self.carry(self.seen[-1])
 
@@ -122,7 +128,7 @@ class Proxy:
         begins = max(t + filled * (depth - SECOND / 60), self.busy_until.get((seat, direction), 0))
         if begins > t + depth:
             return None
-        self.busy_until[seat, direction] = begins + (len(data) + 28) * 8000 / kbit
+        self.busy_until[seat, direction] = begins + (len(codec.as_sent(data)) + 28) * 8000 / kbit
         return self.busy_until[seat, direction]
 
     def carry(self, datagram):
@@ -144,7 +150,7 @@ class Proxy:
         if rng.random() < network["loss"]:
             return
         if rng.random() < network["corrupt"]:
-            data = bytearray(data)
+            data = bytearray(codec.as_sent(data))
             data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
         delays = [delay_ms + rng.uniform(0, network["jitter_ms"])]
         if rng.random() < network["duplicate"]:
@@ -156,7 +162,7 @@ class Proxy:
     def equivocate(self, datagram):
         """The datagram with the newest input of each of its sender's runs flipped, and signed with the real key."""
         _, sender, receiver, data = datagram
-        parts = codec.parts(data)
+        parts = [self.streams.in_full(part) for part in codec.parts(data)]
         for kind, claim in map(codec.variant, parts):
             if kind == "inputs" and (run := claim["run"])["seat"] == sender and (start := self.start()):
                 self.binding.start = start

@@ -7,6 +7,7 @@ from itertools import count
 from typing import NamedTuple
 
 from . import codec
+from .packed import BLANK_MARK
 from .budgets import Budgets
 from .log import QUORUM
 from .signing import digest
@@ -38,7 +39,7 @@ def read(mark):
 class Place:
     term: int = None  # while it is active
     since: int = FIRST_FRAME
-    last: tuple = 0, codec.MARK.write(codec.BLANK_MARK)
+    last: tuple = 0, codec.MARK.write(BLANK_MARK)
     counted: int = FIRST_FRAME - 2
     arrears: int = 0
     unheard: int = 0
@@ -224,6 +225,6 @@ class Roll:
             raise Unproved(f"seat {seat} races in a term that the log never gave it")
         place = self.places[seat]
         place.term, place.since, place.returned, place.arrears, place.unheard = term, after + 1, after + 1, 0, 0
-        place.last = 0, codec.MARK.write(codec.BLANK_MARK | {"blamed": place.says["blamed"]})
+        place.last = 0, codec.MARK.write(BLANK_MARK | {"blamed": place.says["blamed"]})
         place.counted, place.returns_in_vain = min(place.counted, after - 1), place.returns_in_vain + 1
         self.decide(step, seat, "readmit", after + 1, "returned")

@@ -9,6 +9,7 @@ from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
 from . import codec
+from .packed import NO_CHAIN
 
 KINDS = {
     "run": (1, codec.RUN),
@@ -72,6 +73,8 @@ class Binding:
             return False
         if claim["same"]:
             steps, link = claim["same"]
+            if run["anchor"] == NO_CHAIN:
+                return False
             if not 1 <= steps <= 64 or codec.walk(link, seat, run["last"] + steps, run["last"]) != run["anchor"]:
                 return False
         return self.good("run", **claim["run"])
@@ -89,7 +92,7 @@ class Binding:
 def cells(claim):
     """What a claim says of each frame: the input, and the encoded mark."""
     run = claim["run"]["body"]
-    values = [span["value"] for span in run["spans"] for _ in range(span["frames"])]
+    values = codec.unrolled(run["spans"])
     marks = [mark for span in run["marks"] for mark in [codec.MARK.write(span["value"])] * span["frames"]]
     newest_first, further = list(zip(values, marks)), claim["same"][0] if claim["same"] else 0
     return {run["last"] + further - i: cell for i, cell in enumerate(newest_first[:1] * further + newest_first)}

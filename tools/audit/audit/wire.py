@@ -65,7 +65,7 @@ def joined(part, fragments):
     name, index, piece = part["fragment"]
     fragments[name][index] = bytes(piece)
     whole = b"".join(piece for _, piece in sorted(fragments[name].items()))
-    return codec.PART.read(whole, 0)[0] if digest(whole, 4).hex() == name else None
+    return codec.part(whole, 0)[0] if digest(whole, 4).hex() == name else None
 
 
 class Wire:
@@ -90,12 +90,13 @@ class Wire:
 
     def read(self):
         known, fragments, carried, in_pieces = set(), defaultdict(dict), defaultdict(list), []
+        sent = codec.Streams()
         for t, sender, _, data in self.datagrams:
             try:
-                parts = codec.parts(data)
+                parts = [sent.in_full(part) for part in codec.parts(data)]
             except (ValueError, IndexError):
                 parts = None
-            if parts is None or len(parts) > 24:
+            if parts is None or len(parts) > 24 or any("sequel" in part for part in parts):
                 self.malformed.append(f"seat {sender} sent {data.hex()}")
             for piece, part in ((piece, whole) for piece in parts or [] if (whole := joined(piece, fragments))):
                 if "report" in part and sender not in codec.seats(part["report"]["heard"]):
@@ -170,7 +171,8 @@ def datagrams_are_well_formed(wire):
     yield from wire.malformed
     stamps = {}
     for _, sender, receiver, data in wire.datagrams:
-        if len(data) > 548 or tag(wire.keys[sender, receiver], data[:-8]) != data[-8:]:
+        body, its_tag = data[: -codec.TAG_BYTES], data[-codec.TAG_BYTES :]
+        if len(codec.as_sent(data)) > 548 or tag(wire.keys[sender, receiver], body) != its_tag:
             yield f"seat {sender} sent {len(data)} bytes, or a bad tag"
         link, stamp = (sender, receiver, data[1:5]), int.from_bytes(data[5:9], "little")
         if not 0 < (stamp - stamps.get(link, stamp - 1)) % 2**32 < 2**31:
@@ -322,7 +324,7 @@ def uploads_are_not_understated(wire):
         for end in only(events, "end"):
             # An earlier life's last datagrams may be taken in late, so count one life: the last seen.
             sent = [d.data for d in wire.datagrams if d.sender == seat and events[0]["t"] < d.t < end["t"]]
-            if (seen := sum(len(data) + 28 for data in sent if data[1:5] == sent[-1][1:5])) > end["sent_bytes"]:
+            if (seen := sum(len(codec.as_sent(it)) + 28 for it in sent if it[1:5] == sent[-1][1:5])) > end["sent_bytes"]:
                 yield f"seat {seat} sent {seen} bytes, and owned to {end['sent_bytes']}"
 
 

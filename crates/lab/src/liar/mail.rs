@@ -1,7 +1,9 @@
 //! Steaming datagrams open and sealing them again, with the link keys that the seat really has.
+//!
+//! Cheats deal in whole claims, so sequels are completed from the streams of the liar's `own` session.
 
 use skidline_sync::wire::{
-    Header, LinkKey, Packet, Part, STAMP_US, SigningContext, claimed_sender,
+    Header, LinkKey, Packet, Part, STAMP_US, SigningContext, Streams, claimed_sender,
 };
 use skidline_sync::{PerSeat, Seat, SecretKey, Time};
 
@@ -42,6 +44,9 @@ struct Link {
     /// That of the last datagram sent, whose stamp the next must pass.
     header: Option<Header>,
     last_sent: Vec<u8>,
+    /// Those of the last datagrams from the seat and from the liar's session, which short headers follow.
+    heard: Option<Header>,
+    overheard: Option<Header>,
 }
 
 pub(super) struct Mail {
@@ -57,7 +62,14 @@ impl Mail {
     pub fn new(context: &SigningContext, key: &SecretKey, me: Seat) -> Mail {
         let link = |seat| {
             let [outgoing, incoming] = LinkKey::pair(context, key, me, seat)?;
-            Some(Link { outgoing, incoming, header: None, last_sent: Vec::new() })
+            Some(Link {
+                outgoing,
+                incoming,
+                header: None,
+                last_sent: Vec::new(),
+                heard: None,
+                overheard: None,
+            })
         };
         Mail {
             links: PerSeat::from_fn(link),
@@ -68,9 +80,10 @@ impl Mail {
         }
     }
 
-    pub fn open_incoming(&self, datagram: &[u8]) -> Option<(Header, Vec<Part>)> {
-        let link = self.links[claimed_sender(datagram)?].as_ref()?;
-        link.incoming.open(datagram).map(|(header, parts)| (header, parts.collect()))
+    pub fn open_incoming(&mut self, datagram: &[u8], own: &Streams) -> Option<(Header, Vec<Part>)> {
+        let link = self.links[claimed_sender(datagram)?].as_mut()?;
+        let (header, parts) = link.incoming.open(datagram, link.heard)?;
+        Some((*link.heard.insert(header), parts.map(|part| own.in_full(part)).collect()))
     }
 
     pub fn reseal_incoming(&self, header: &Header, parts: &[Part]) -> Option<Vec<u8>> {
@@ -102,11 +115,12 @@ impl Mail {
         self.reseal_incoming(&header, std::slice::from_ref(part))
     }
 
-    pub fn open_outgoing(&mut self, to: Seat, datagram: &[u8]) -> Option<Vec<Part>> {
+    pub fn open_outgoing(&mut self, to: Seat, datagram: &[u8], own: &Streams) -> Option<Vec<Part>> {
         let link = self.links[to].as_mut()?;
-        let (header, parts) = link.outgoing.open(datagram)?;
+        let (header, parts) = link.outgoing.open(datagram, link.overheard)?;
+        link.overheard = Some(header);
         link.header.get_or_insert(Header { stamp: header.stamp.wrapping_sub(1), ..header });
-        Some(parts.collect())
+        Some(parts.map(|part| own.in_full(part)).collect())
     }
 
     /// Seals a letter into as many datagrams as it takes, and sends or holds them.

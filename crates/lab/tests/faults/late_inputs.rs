@@ -6,7 +6,7 @@ use skidline_lab::sim::Passage;
 use skidline_lab::trace::Entry;
 use skidline_sync::{Change, Frame};
 
-use crate::race::{Race, open, plan, seat};
+use crate::race::{Race, parts, plan, seat};
 
 #[test]
 fn a_dying_peers_last_inputs_reach_only_one_other_and_count_everywhere() {
@@ -21,7 +21,7 @@ fn a_dying_peers_last_inputs_reach_only_one_other_and_count_everywhere() {
                 return Passage::Drop;
             }
             let newest = if packet.to == seat(heir) { &mut to_heir } else { &mut to_rest };
-            for part in open(&plan, packet).1 {
+            for part in parts(packet) {
                 let own = crate::rejoining::inputs_in(&part).filter(|&(of, _)| of == seat(3));
                 *newest = own.map_or(*newest, |(_, frame)| frame.max(*newest));
             }

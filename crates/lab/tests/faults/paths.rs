@@ -5,7 +5,7 @@ use skidline_lab::trace::Outcome;
 use skidline_sync::wire::Part;
 use skidline_sync::{PerSeat, Seats};
 
-use crate::race::{Race, open, plan, seats};
+use crate::race::{Race, parts, plan, seats};
 
 #[test]
 fn a_restart_behind_the_least_mtu_loads_a_snapshot_and_is_readmitted() {
@@ -23,7 +23,7 @@ fn seats_that_have_all_moved_come_to_hear_each_other() {
     let mut heard = PerSeat([Seats::NONE; _]);
     let race = Race::tapped(&plan, |packet| {
         let is_racing = packet.racing_for.is_some_and(|it| it.as_secs() < 6);
-        for part in open(&plan, packet).1 {
+        for part in parts(packet) {
             if let Part::Report(report) = part
                 && is_racing
             {

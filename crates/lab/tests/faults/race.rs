@@ -10,7 +10,7 @@ use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Packet, Passage, Sim};
 use skidline_lab::trace::{Entry, Outcome, Ruling};
-use skidline_sync::wire::{Header, LinkKey, Part, SigningContext};
+use skidline_sync::wire::{Part, Parts};
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
 /// Two regions 40 ms apart, with some jitter and loss.
@@ -42,13 +42,9 @@ pub fn plans(name: &str, seeds: u64) -> impl Iterator<Item = Plan> + use<> {
     (1..=seeds).map(move |seed| Plan::new(scenario.clone(), Seed(seed)))
 }
 
-/// What a datagram of `plan`'s race says.
-pub fn open(plan: &Plan, packet: Packet) -> (Header, Vec<Part>) {
-    let context = SigningContext::new(plan.roster.clone());
-    let [key, _] =
-        LinkKey::pair(&context, &plan.keys[packet.from], packet.from, packet.to).unwrap();
-    let (header, parts) = key.open(packet.bytes).unwrap();
-    (header, parts.collect())
+/// What a datagram says.
+pub fn parts(packet: Packet) -> Vec<Part> {
+    Parts::of(packet.bytes).unwrap().collect()
 }
 
 pub struct Race {

@@ -6,15 +6,17 @@ use std::time::Duration;
 use skidline_lab::figures::Figure;
 use skidline_lab::sim::Passage;
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{Ballot, Message, Part, Ruling};
+use skidline_sync::wire::{Ballot, Header, Message, Part, Ruling, Sequel};
 use skidline_sync::{Frame, PerSeat, Seat};
 
-use crate::race::{Race, open, plan, seat};
+use crate::race::{Race, parts, plan, seat};
 
 /// Whose inputs a part of a datagram carries, and up to which frame.
 pub fn inputs_in(part: &Part) -> Option<(Seat, Frame)> {
     match part {
-        Part::Inputs(claim) => Some((claim.seat(), claim.last())),
+        Part::Inputs(claim) | Part::Sequel(Sequel { rest: claim, .. }) => {
+            Some((claim.seat(), claim.last()))
+        }
         Part::Same(seat, frame, _) => Some((*seat, *frame)),
         _ => None,
     }
@@ -44,12 +46,15 @@ fn a_restarted_process_signs_no_input_and_casts_no_vote_before_it_has_caught_up_
         );
         let plan = plan(10, &faults);
         let (mut first_life, mut said_before, mut said_after) = (None, BTreeSet::new(), Vec::new());
-        let mut admitters = PerSeat::<Option<u64>>::default();
+        let (mut admitters, mut header) = (PerSeat::<Option<u64>>::default(), None);
         let race = Race::tapped(&plan, |packet| {
-            for voter in open(&plan, packet).1.iter().filter_map(|it| admitter(it, seat(3))) {
+            for voter in parts(packet).iter().filter_map(|it| admitter(it, seat(3))) {
                 admitters[voter].get_or_insert(packet.sent.0);
             }
-            let (header, parts) = (packet.from == seat(3)).then(|| open(&plan, packet)).unzip();
+            let parts = (packet.from == seat(3)).then(|| parts(packet));
+            if packet.from == seat(3) {
+                header = Header::of(packet.bytes, header);
+            }
             let restarted = header.is_some_and(|it| *first_life.get_or_insert(it.life) != it.life);
             for part in parts.iter().flatten().filter(|part| binding(part) == Some(seat(3))) {
                 match restarted {

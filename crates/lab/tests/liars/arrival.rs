@@ -12,8 +12,8 @@ use skidline_lab::plan::Plan;
 use skidline_lab::scenario::{Fault, Lie};
 use skidline_lab::sim::Sim;
 use skidline_sync::wire::{
-    Ballot, Checkpoint, Claim, Insight, JoinRequest, LinkKey, MIN_RUN, Mark, Message, Part, Report,
-    Ruling, Signed, Vote, claimed_sender, encode,
+    Ballot, Checkpoint, Claim, Header, Insight, JoinRequest, LinkKey, MIN_RUN, Mark, Message, Part,
+    Report, Ruling, Signed, Vote, claimed_sender, encode,
 };
 use skidline_sync::{Bytes, Change, Frame, Node, Outcome, PerSeat, Seat, Seats, Status};
 
@@ -556,6 +556,7 @@ fn is_first_ruling(at: &Moment, part: &Part) -> bool {
 /// Looks into every process of one race for the signs of its lies.
 pub struct Arrivals {
     keys: PerSeat<PerSeat<LinkKey>>,
+    headers: PerSeat<PerSeat<Option<Header>>>,
     honest: Seats,
     kept: Vec<Part>,
     known: HashSet<Vec<u8>>,
@@ -572,6 +573,7 @@ impl Arrivals {
         };
         Arrivals {
             keys: link_keys(plan),
+            headers: PerSeat::default(),
             honest: plan.scenario.honest(),
             kept: Vec::new(),
             known: HashSet::new(),
@@ -585,7 +587,11 @@ impl Arrivals {
         let Some(from) = claimed_sender(datagram).filter(|_| !self.awaited.is_empty()) else {
             return;
         };
-        let Some((header, parts)) = self.keys[from][node.seat()].open(datagram) else { return };
+        let last = &mut self.headers[from][node.seat()];
+        let Some((header, parts)) = self.keys[from][node.seat()].open(datagram, *last) else {
+            return;
+        };
+        *last = Some(header);
         self.lives[from] = header.life;
         let (parts, insight) = (Vec::from_iter(parts), node.insight());
         let is_honest = self.honest.contains(node.seat());

@@ -11,7 +11,7 @@ use skidline_lab::scenario::{Lie, Scenario};
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Packet, Passage, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{LinkKey, Message, Part, Ruling, SigningContext};
+use skidline_sync::wire::{LinkKey, Message, Part, Parts, Ruling, SigningContext};
 use skidline_sync::{Certified, Change, Frame, LoadReason, Outcome, PerSeat, RaceResult};
 use skidline_sync::{Game, Seat, Seats};
 
@@ -168,10 +168,8 @@ impl Race {
         faults: &[&str],
         mut banned: impl FnMut(Packet, &Part) -> bool,
     ) -> Race {
-        let plan = plan(keys, seconds, seed, faults);
-        let keys = link_keys(&plan);
-        Race::tapped(plan, |packet| {
-            let (_, mut parts) = keys[packet.from][packet.to].open(packet.bytes).unwrap();
+        Race::tapped(plan(keys, seconds, seed, faults), |packet| {
+            let mut parts = Parts::of(packet.bytes).unwrap();
             if parts.any(|part| banned(packet, &part)) { Passage::Drop } else { Passage::Pass }
         })
     }

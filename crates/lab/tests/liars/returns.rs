@@ -10,7 +10,7 @@ use skidline_lab::scenario::Lie;
 use skidline_lab::seed::Seed;
 use skidline_lab::sim::{Finished, Passage, Sim};
 use skidline_lab::trace::Entry;
-use skidline_sync::wire::{Header, Message, Packet, Part, encode};
+use skidline_sync::wire::{Header, Message, Packet, Part, Parts, encode};
 use skidline_sync::{Change, PerSeat, RaceResult, Roster, Seat, SecretKey, Time};
 
 use crate::race::{
@@ -82,12 +82,19 @@ type Script = VecDeque<(Time, Part)>;
 
 /// Every signed part that `plan` sends to `listener`, once, with when.
 fn overhear(plan: &Plan, listener: Seat) -> (Finished, Script) {
-    let (keys, mut seen, mut heard) = (link_keys(plan), HashSet::new(), VecDeque::new());
+    let (mut seen, mut heard) = (HashSet::new(), VecDeque::new());
     let mut sim = Sim::new(plan);
     sim.tap(|packet| {
-        let (_, parts) = keys[packet.from][packet.to].open(packet.bytes).unwrap();
+        let parts = Parts::of(packet.bytes).unwrap();
         let signed = |part: &Part| {
-            matches!(part, Part::Inputs(_) | Part::Gossip(_) | Part::Ruled(_) | Part::Offer(_))
+            matches!(
+                part,
+                Part::Inputs(_)
+                    | Part::Sequel(_)
+                    | Part::Gossip(_)
+                    | Part::Ruled(_)
+                    | Part::Offer(_)
+            )
         };
         let parts = parts.filter(|part| packet.to == listener && signed(part));
         heard.extend(parts.filter(|part| seen.insert(encode(part))).map(|it| (packet.sent, it)));
@@ -98,12 +105,13 @@ fn overhear(plan: &Plan, listener: Seat) -> (Finished, Script) {
 
 /// Runs `plan` with `liar` saying each of `script` at its time, beside its own datagrams.
 fn run_with_script(plan: &Plan, liar: Seat, script: Script) -> Finished {
-    let keys = link_keys(plan);
+    let (keys, mut headers) = (link_keys(plan), PerSeat::<PerSeat<Option<Header>>>::default());
     let mut scripts = PerSeat::from_fn(|_| script.clone());
     let mut sim = Sim::new(plan);
     sim.tap(|packet| {
         let key = &keys[packet.from][packet.to];
-        let (header, _) = key.open(packet.bytes).unwrap();
+        let last = &mut headers[packet.from][packet.to];
+        let header = *last.insert(key.open(packet.bytes, *last).unwrap().0);
         let mut extra = Packet::default();
         let mut fits = |(at, part): &mut (Time, Part)| *at <= packet.sent && extra.push(part);
         while packet.from == liar && scripts[packet.to].pop_front_if(&mut fits).is_some() {}

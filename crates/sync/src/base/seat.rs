@@ -47,7 +47,7 @@ impl fmt::Display for Seat {
 
 /// A set of seats. Iterates in seat order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Seats(u8);
+pub struct Seats(pub(crate) u8);
 
 impl Seats {
     /// The empty set.

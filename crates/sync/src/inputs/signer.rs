@@ -2,7 +2,7 @@
 
 use crate::protocol::chain::{Chain, ChainLink};
 use crate::protocol::mark::{Cell, Term};
-use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span};
+use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Span, append};
 use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::stream::Stream;
 use crate::{Frame, Life, Seat, SecretKey};
@@ -42,12 +42,17 @@ impl Signer {
         if link.is_some_and(|link| stream.prolong(last, link)) {
             return;
         }
-        let secret: ChainLink = blake3::keyed_hash(&self.secret, &encode(&(term, last))).into();
-        let anchor = self.chain.insert(Chain::new(self.seat, last, secret)).anchor();
-        let mut run = Run { term, last, spans: Vec::new(), marks: Vec::new(), anchor };
+        let mut run = Run { term, last, ..Run::default() };
         let older = (0..).map_while(|back| stream.cell(stream.held() - back));
         let needed = unacknowledged.min(last - (MIN_RUN - 1));
         fill(&mut run, cells.iter().rev().chain(older), needed);
+        // A stick that is moving will most likely go on, and have no use for a chain.
+        let is_moving = run.spans.iter().take_while(|span| span.frames == 1).count() >= 3;
+        self.chain = (!is_moving).then(|| {
+            let secret = blake3::keyed_hash(&self.secret, &encode(&(term, last)));
+            Chain::new(self.seat, last, secret.into())
+        });
+        run.anchor = self.chain.as_ref().map_or(ChainLink::default(), Chain::anchor);
         stream.extend(Claim { run: context.sign(key, self.seat, run), same: None });
     }
 }
@@ -72,11 +77,4 @@ fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame)
 
 fn count_with<T: PartialEq>(spans: &[Span<T>], value: &T) -> usize {
     spans.len() + usize::from(spans.last().is_none_or(|span| span.value != *value))
-}
-
-fn append<T: PartialEq>(spans: &mut Vec<Span<T>>, value: T) {
-    match spans.last_mut() {
-        Some(span) if span.value == value => span.frames += 1,
-        _ => spans.push(Span { value, frames: 1 }),
-    }
 }

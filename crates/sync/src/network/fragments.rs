@@ -19,6 +19,6 @@ impl Fragments {
         *self.pieces.get_mut(usize::from(index))? = bytes;
         let whole = Some(self.pieces.concat()).filter(|whole| Bytes::of(whole) == id)?;
         *self = Fragments::default();
-        postcard::from_bytes(&whole).ok().filter(|part| !matches!(part, Part::Fragment(..)))
+        Some(Part::unpack(&whole)?.0).filter(|part| !matches!(part, Part::Fragment(..)))
     }
 }

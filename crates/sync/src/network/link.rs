@@ -104,6 +104,8 @@ pub struct Owed {
     pub skipped: u32,
     /// The beats since it was sent a report, and whether that asked for something.
     report: (u32, bool),
+    /// It hears this very process, and so can read a short header.
+    pub is_known: bool,
     pub cursors: PerSeat<Cursor>,
     /// The next ruling to send.
     pub ruling: (Height, Resend),
@@ -162,7 +164,14 @@ impl Link {
         arrived: Time,
         now: Time,
     ) -> Option<(Arrival, u32, Parts<'a>)> {
-        let (Header { life, stamp, .. }, parts) = self.incoming.open(datagram)?;
+        let open = |last: Option<(Bytes<4>, u32)>| {
+            let last = last.map(|(life, stamp)| Header { from: self.seat, life, stamp });
+            self.incoming.open(datagram, last)
+        };
+        // A stray datagram of another life must not make the true one's short headers unreadable.
+        let (Header { life, stamp, .. }, parts) =
+            open(self.far.as_ref().map(|far| (far.life, far.newest.0)))
+                .or_else(|| open(Some(*self.past_lives.front()?)))?;
         if self.debts.reading.left(now) > 2000 * READING {
             return None;
         }
@@ -225,14 +234,19 @@ impl Link {
         Some(())
     }
 
+    /// Whether the far end can tell a datagram's life and stamp from those before it.
+    pub fn has_short_header(&self, now: Now) -> bool {
+        self.owed.is_known && lead(stamp_of(now.caller), self.header.stamp) < TOO_OLD
+    }
+
     /// Finishes a datagram, by the end of which the line will have been given `sent` bytes.
     pub fn authenticate<'a>(&mut self, packet: &'a mut Packet, sent: u64, now: Now) -> &'a [u8] {
-        let stamp = stamp_of(now.caller);
+        let (stamp, is_short) = (stamp_of(now.caller), self.has_short_header(now));
         let ahead =
             !std::mem::replace(&mut self.sent_any, true) || lead(stamp, self.header.stamp) > 0;
         self.header.stamp = if ahead { stamp } else { self.header.stamp.wrapping_add(1) };
         self.spacing.handle_sent(sent, !ahead);
-        packet.authenticate(&self.header, &self.outgoing)
+        packet.authenticate_with(&self.header, is_short, &self.outgoing)
     }
 
     /// Both ends use the key of the direction that leaves the lower seat.

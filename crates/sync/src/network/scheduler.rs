@@ -9,7 +9,6 @@ use std::time::Duration;
 use crate::base::debt::Debt;
 use crate::base::time::FRAME;
 use crate::protocol::packet::{Packet, Part};
-use crate::protocol::signing::encode;
 use crate::{MAX_SEATS, Seat, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,15 +99,24 @@ impl Scheduler {
 
     /// Adds `part` if that is allowed and there is space.
     pub fn push(&mut self, class: Class, packet: &mut Packet, part: &Part) -> bool {
-        self.allows(class, packet) && self.push_encoded(class, packet, &encode(part))
+        self.allows(class, packet) && self.push_with(class, packet, |packet| packet.push(part))
+    }
+
+    pub fn push_encoded(&mut self, class: Class, packet: &mut Packet, part: &[u8]) -> bool {
+        self.push_with(class, packet, |packet| packet.push_encoded(part))
     }
 
     /// Adds a part whether or not that is allowed, and charges for it if it goes too deep.
-    pub fn push_encoded(&mut self, class: Class, packet: &mut Packet, part: &[u8]) -> bool {
+    pub fn push_with(
+        &mut self,
+        class: Class,
+        packet: &mut Packet,
+        push: impl FnOnce(&mut Packet) -> bool,
+    ) -> bool {
         let payer = class.rule().share.filter(|_| !self.fits(class, packet));
-        let pushed = packet.push_encoded(part);
+        let (before, pushed) = (packet.len(), push(packet));
         if let Some((account, share)) = payer.filter(|_| pushed) {
-            let price = self.price(part.len(), share);
+            let price = self.price(packet.len() - before, share);
             self.accounts[account].charge(price, self.now);
             self.accounts[account].cap(Duration::from_millis(500), self.now);
         }

@@ -13,7 +13,7 @@ use crate::protocol::mark::Terms;
 use crate::protocol::packet::{
     Held, Need, Packet, Part, Redundancy, Relays, Report, SAFE_DATAGRAM,
 };
-use crate::protocol::signing::encode;
+use crate::protocol::run::{Claim, Sequel};
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
 use crate::tuning::DIGEST_BEATS;
@@ -35,6 +35,29 @@ pub struct Supply<'a> {
     /// The newest certified checkpoint.
     pub certificate: Option<&'a CheckpointCertificate>,
     pub situation: Situation,
+}
+
+impl Supply<'_> {
+    /// A claim of this peer's own as a sequel to what `to` reports holding, and any other part as it is.
+    fn abridged(&self, part: Part, (me, to): (Seat, Seat), theirs: Option<Report>) -> Part {
+        // A seat that has just come back has skipped frames, and one that lacks a cell says so.
+        let racing = self.situation.racing;
+        let is_level = |its: &Report| {
+            racing.contains(me) && racing.contains(to) && !its.unanchored.contains(me)
+        };
+        let known = |claim: &Claim| {
+            let held = theirs.filter(is_level)?.holds(claim.seat(), claim.term())?;
+            let unknown = u8::try_from(claim.run.body.last - held).ok()?;
+            Some((unknown, self.streams.cell(me, claim.term(), held)?))
+        };
+        match part {
+            Part::Inputs(claim) if claim.seat() == me => match known(&claim) {
+                Some((unknown, cell)) => Part::Sequel(Sequel::new(claim, unknown, cell)),
+                None => Part::Inputs(claim),
+            },
+            other => other,
+        }
+    }
 }
 
 /// How things stand with this peer.
@@ -139,10 +162,8 @@ impl Network {
                     && let Some(claim) = stream.newest()
                 {
                     packet.push(&Part::Extra);
-                    packet.push(&Part::of(
-                        claim,
-                        theirs.is_none_or(|it| it.unanchored.contains(self.me)),
-                    ));
+                    let whole = theirs.is_none_or(|it| it.unanchored.contains(self.me));
+                    packet.push(&supply.abridged(Part::of(claim, whole), (self.me, to), theirs));
                     self.write_standby(supply, to, packet);
                     self.flush(to, packet, false, send);
                 }
@@ -218,7 +239,8 @@ impl Network {
         if packet.len() > SAFE_DATAGRAM {
             packet.split().iter_mut().for_each(|packet| self.flush(to, packet, burst, send));
         } else if let Some(link) = self.links.get_mut(to).filter(|_| !packet.is_empty()) {
-            let bytes = (packet.len() + HEADERS) * (1 + usize::from(self.sought.contains(to)));
+            let bytes = packet.len_with(link.has_short_header(self.now)) + HEADERS;
+            let bytes = bytes * (1 + usize::from(self.sought.contains(to)));
             let datagram = link.authenticate(packet, self.uplink.handle_datagram(bytes), self.now);
             self.scheduler.handle_datagram(bytes, burst);
             self.meter.sent_bytes += datagram.len() as u64;
@@ -282,6 +304,11 @@ impl Network {
         report: Report,
         packet: &mut Packet,
     ) {
+        // With the same log, the process that it says it hears is the one that may vote.
+        let hears = |its: &Report| its.heard.contains(self.me) && its.height == report.height;
+        let is_admitted = supply.log.started() && supply.situation.may_vote;
+        let is_known = is_admitted && self.fresh_report(to).is_some_and(hears);
+        self.links.get_mut(to).into_iter().for_each(|link| link.owed.is_known = is_known);
         let Some(link) = self.links.get(to) else { return };
         (0..skipped).for_each(|_| _ = packet.push(&Part::Skipped));
         let (now, asked) = (self.now.session, self.asked_redundancy(to));
@@ -393,7 +420,7 @@ impl Network {
         let (now, newest) = (self.now.session, stream.newest()?);
         let (link, scheduler) = (self.links.get_mut(to)?, &mut self.scheduler);
         let mut push = |packet: &mut Packet, part: Part| match class {
-            Some(class) => scheduler.push_encoded(class, packet, &encode(&part)),
+            Some(class) => scheduler.push_with(class, packet, |packet| packet.push(&part)),
             None => packet.push(&part),
         };
         let Some(its) = theirs else { return push(packet, Part::of(newest, true)).then_some(()) };
@@ -407,8 +434,8 @@ impl Network {
             }
         }
         let is_standby = seat != self.me && !its.relays.needed.contains(seat);
-        push(packet, cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat), now))
-            .then_some(())
+        let part = cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat), now);
+        push(packet, supply.abridged(part, (self.me, to), theirs)).then_some(())
     }
 
     fn write_gossip(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {

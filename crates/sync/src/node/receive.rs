@@ -72,7 +72,7 @@ impl Node {
 
     fn take_part(&mut self, source: Source, stamp: u32, part: Part) {
         let Source { from, arrived } = source;
-        match part {
+        match self.inputs.streams().in_full(part) {
             Part::Extra | Part::Skipped => {}
             Part::Fragment(id, index, bytes) => {
                 if let Some(part) = self.network.handle_fragment(from, id, index, bytes) {
@@ -85,14 +85,15 @@ impl Node {
                 self.network.handle_report((from, stamp), report, self.facts().racing(), lateness);
             }
             Part::Inputs(claim) => self.take_claim(source, claim),
+            Part::Sequel(sequel) => self.network.handle_unanchored(from, sequel.rest.seat()),
             Part::Same(seat, frame, link) => self.take_chain_link(
                 source,
                 (seat, self.inputs.streams().followed_term(seat)),
                 frame,
                 link,
             ),
-            Part::Digest(..) | Part::Trail(..) | Part::Prints(..) => {
-                self.inputs.handle_search_step(from, part)
+            step @ (Part::Digest(..) | Part::Trail(..) | Part::Prints(..)) => {
+                self.inputs.handle_search_step(from, step)
             }
             Part::Gossip(message) => self.take_message(from, *message),
             Part::Have(receipts) => self.network.handle_receipts(from, receipts),

@@ -280,7 +280,9 @@ impl Rig {
 
     pub fn open(&self, to: Seat, datagram: &[u8]) -> Vec<Part> {
         let [key, _] = LinkKey::pair(&self.field.context, &key(seat(0)), seat(0), to).unwrap();
-        key.open(datagram).unwrap().1.collect()
+        let (life, stamp) = (self.node.identity.life().prefix(), (self.now.0 / STAMP_US) as u32);
+        let (_, parts) = key.open(datagram, Some(Header { from: seat(0), life, stamp })).unwrap();
+        parts.map(|part| self.node.inputs.streams().in_full(part)).collect()
     }
 
     /// The datagrams of the next beat, and whom each is for. No time passes.

@@ -9,14 +9,15 @@ use crate::{Bytes, Frame, Seat};
 /// The most frames that one chain stands for. After that the input is signed again.
 pub const CHAIN: u8 = 64;
 
-pub type ChainLink = Bytes<16>;
+/// `docs/threat-model.md` works out what it takes to forge one. An anchor of zeros is no chain's.
+pub type ChainLink = Bytes<12>;
 
 /// The link of the frame before `frame`. The seat and frame go into the hash so that a guess at
 /// one link is no guess at any other.
 fn previous(seat: Seat, frame: Frame, link: ChainLink) -> ChainLink {
-    let mut bytes = [seat.into(); 21];
-    bytes[..16].copy_from_slice(&link.0);
-    bytes[16..20].copy_from_slice(&frame.0.to_le_bytes());
+    let mut bytes = [seat.into(); 17];
+    bytes[..12].copy_from_slice(&link.0);
+    bytes[12..16].copy_from_slice(&frame.0.to_le_bytes());
     ChainLink::of(&bytes)
 }
 

@@ -1,6 +1,7 @@
 //! Datagrams: a short header, any number of parts, and a tag that only the two ends can make.
 
-pub mod packed;
+mod bits;
+mod packed;
 
 use std::net::SocketAddr;
 
@@ -12,7 +13,7 @@ use crate::protocol::log::Entry;
 use crate::protocol::mark::{Term, Terms};
 use crate::protocol::message::Message;
 use crate::protocol::ruling::Height;
-use crate::protocol::run::Claim;
+use crate::protocol::run::{Claim, Sequel};
 use crate::protocol::signing::{SigningContext, encode};
 use crate::protocol::snapshot::{PIECE, PieceId};
 use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, SecretKey};
@@ -21,7 +22,8 @@ use crate::{Bytes, Frame, MAX_SEATS, PerSeat, Seat, Seats, SecretKey};
 pub const MAX_DATAGRAM: usize = 1200;
 /// None that this library sends is: every path takes 576 bytes with their headers.
 pub const SAFE_DATAGRAM: usize = 548;
-const TAG: usize = 8;
+/// `docs/threat-model.md` works out what it takes to forge one.
+const TAG: usize = 5;
 
 /// Sixty-four microseconds, the unit of [`Header::stamp`].
 pub const STAMP_US: u64 = 64;
@@ -36,10 +38,34 @@ pub struct Header {
     pub stamp: u32,
 }
 
+impl Header {
+    /// The header of `datagram`, which nothing vouches for yet. A short one has only the low 20 bits of
+    /// its stamp, and takes the rest from the `last` on its link.
+    pub fn of(datagram: &[u8], last: Option<Header>) -> Option<Header> {
+        let &[first @ 0x80..=0xff, middle, low, ..] = datagram else {
+            return postcard::from_bytes(datagram).ok();
+        };
+        let (last, stamp) = (last?, u32::from_be_bytes([0, first >> 3, middle, low]));
+        let lead = (stamp.wrapping_sub(last.stamp) << 12) as i32 >> 12;
+        let stamp = last.stamp.wrapping_add_signed(lead);
+        Some(Header { from: claimed_sender(datagram)?, stamp, ..last })
+    }
+
+    fn long(&self) -> [u8; Packet::HEADER] {
+        let ([a, b, c, d], [e, f, g, h]) = (self.life.0, self.stamp.to_le_bytes());
+        [self.from.into(), a, b, c, d, e, f, g, h]
+    }
+
+    fn short(&self) -> [u8; 3] {
+        let [_, high, middle, low] = self.stamp.to_be_bytes();
+        [0x80 | high << 3 | u8::from(self.from), middle, low]
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     Report(Report),
-    Inputs(#[serde(with = "packed")] Claim),
+    Inputs(Claim),
     /// A link of the chain of the seat's newest run, in the term that the receiver follows: its
     /// cell is still the same at that frame.
     Same(Seat, Frame, ChainLink),
@@ -66,6 +92,7 @@ pub enum Part {
     Trail(Frame, Vec<Print>),
     /// The prints of the cells that the sender holds of some streams, from a frame on.
     Prints(Frame, Vec<StreamPrints>),
+    Sequel(Sequel),
 }
 
 /// Stands for a digest or a cell on one link. It is keyed, so no third seat can make two alike.
@@ -74,6 +101,20 @@ pub type Print = Bytes<2>;
 pub type StreamPrints = (Seat, Term, Vec<Print>);
 
 impl Part {
+    /// As it goes on the wire.
+    pub fn packed(&self) -> Vec<u8> {
+        let mut room = [0; MAX_DATAGRAM];
+        packed::write(self, &mut room).map_or_else(|| encode(self), |used| room[..used].to_vec())
+    }
+
+    /// The part that `bytes` begin with, packed or plain, and what follows it.
+    pub fn unpack(bytes: &[u8]) -> Option<(Part, &[u8])> {
+        match bytes.first()? {
+            0x80.. => packed::read(bytes).map(|(part, used)| (part, &bytes[used..])),
+            _ => postcard::take_from_bytes(bytes).ok(),
+        }
+    }
+
     /// The `whole` of a claim, or else only its newest link, if it has one.
     pub(crate) fn of(claim: &Claim, whole: bool) -> Part {
         match claim.same.filter(|_| !whole) {
@@ -85,7 +126,9 @@ impl Part {
     /// The newest frame of `seat`'s stream that it carries.
     pub(crate) fn input_of(&self, seat: Seat) -> Option<Frame> {
         match self {
-            Part::Inputs(claim) if claim.seat() == seat => Some(claim.last()),
+            Part::Inputs(claim) | Part::Sequel(Sequel { rest: claim, .. }) => {
+                (claim.seat() == seat).then(|| claim.last())
+            }
             Part::Same(of, frame, _) if *of == seat => Some(*frame),
             _ => None,
         }
@@ -93,7 +136,7 @@ impl Part {
 }
 
 /// Where the sender stands. Only the newest counts, and it affects little but what it is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The least recent (arrival − stamp) of the receiver's datagrams, in stamp units, modulo 2^16.
     /// The two directions add up to the round trip. All zero if there have been none.
@@ -154,8 +197,9 @@ pub struct Relays {
     pub standby: Seats,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Need {
+    #[default]
     Inputs,
     Snapshot,
     /// It has ended.
@@ -165,7 +209,7 @@ pub enum Need {
 }
 
 /// The last frame held of each stream, as the highest and how far each is behind that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held(Frame, [u32; MAX_SEATS]);
 
 impl Held {
@@ -201,8 +245,9 @@ impl LinkKey {
         Some([derive(me, peer), derive(peer, me)])
     }
 
-    fn tag(&self, body: &[u8]) -> u64 {
-        u64::from_le_bytes(Bytes::<TAG>::from(blake3::keyed_hash(&self.0, body)).0)
+    /// It is over the long header, whichever is sent.
+    fn tag(&self, header: &Header, parts: &[u8]) -> Bytes<TAG> {
+        blake3::Hasher::new_keyed(&self.0).update(&header.long()).update(parts).finalize().into()
     }
 
     /// The receipt for the gossip with this id. It differs by link, so that nobody can make two
@@ -213,28 +258,41 @@ impl LinkKey {
         blake3::keyed_hash(&self.0, &bytes).into()
     }
 
-    /// The header and parts of `datagram`, if this key made its tag.
-    pub fn open<'a>(&self, datagram: &'a [u8]) -> Option<(Header, Parts<'a>)> {
-        let (body, tag) = datagram.split_last_chunk::<TAG>()?;
-        if datagram.len() > MAX_DATAGRAM || u64::from_le_bytes(*tag) != self.tag(body) {
-            return None;
-        }
-        postcard::take_from_bytes(body).ok().map(|(header, rest)| (header, Parts(rest)))
+    /// The header and parts of `datagram`, if this key made its tag. `last` is as for [`Header::of`].
+    pub fn open<'a>(
+        &self,
+        datagram: &'a [u8],
+        last: Option<Header>,
+    ) -> Option<(Header, Parts<'a>)> {
+        let (header, parts) = (Header::of(datagram, last)?, Parts::of(datagram)?);
+        let pairs = self.tag(&header, parts.0).0.into_iter().zip(datagram.last_chunk::<TAG>()?);
+        // It takes as long whichever byte is wrong.
+        let wrong = pairs.fold(0, |wrong, (ours, theirs)| wrong | ours ^ theirs);
+        (wrong == 0).then_some((header, parts))
     }
 }
 
 /// The seat that a datagram says it is from, and so the key to open it with.
 pub fn claimed_sender(datagram: &[u8]) -> Option<Seat> {
-    Seat::new((*datagram.first()?).into())
+    Seat::new(datagram.first().map(|&it| if it < 0x80 { it } else { it & 7 })?.into())
 }
 
 /// The parts of a datagram, up to the first that doesn't parse.
 pub struct Parts<'a>(&'a [u8]);
 
+impl Parts<'_> {
+    /// Those of `datagram`, whose tag is not looked at.
+    pub fn of(datagram: &[u8]) -> Option<Parts<'_>> {
+        let header = Packet::header_len(*datagram.first()? >= 0x80);
+        let parts = datagram.get(header..datagram.len().checked_sub(TAG)?)?;
+        (datagram.len() <= MAX_DATAGRAM).then_some(Parts(parts))
+    }
+}
+
 impl Iterator for Parts<'_> {
     type Item = Part;
     fn next(&mut self) -> Option<Part> {
-        let (part, rest) = postcard::take_from_bytes(self.0).ok()?;
+        let (part, rest) = Part::unpack(self.0)?;
         self.0 = rest;
         Some(part)
     }
@@ -265,19 +323,29 @@ impl Default for Packet {
 impl Packet {
     const HEADER: usize = 9;
 
+    fn header_len(is_short: bool) -> usize {
+        if is_short { 3 } else { Self::HEADER }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len == Self::HEADER
     }
 
-    /// Its length so far, tag included.
+    /// Its length so far, with a long header and the tag.
     pub fn len(&self) -> usize {
-        self.len + TAG
+        self.len_with(false)
+    }
+
+    pub(crate) fn len_with(&self, short_header: bool) -> usize {
+        Self::header_len(short_header) + self.len - Self::HEADER + TAG
     }
 
     /// Adds `part` if it fits.
     pub fn push(&mut self, part: &Part) -> bool {
         let room = &mut self.bytes[self.len..MAX_DATAGRAM - TAG];
-        postcard::to_slice(part, room).map(|used| self.len += used.len()).is_ok()
+        let used = packed::write(part, room);
+        let used = used.or_else(|| Some(postcard::to_slice(part, room).ok()?.len()));
+        used.map(|used| self.len += used).is_some()
     }
 
     /// Adds an encoded part if it fits.
@@ -290,7 +358,7 @@ impl Packet {
     pub fn split(&mut self) -> Vec<Packet> {
         let len = std::mem::replace(&mut self.len, Self::HEADER);
         let mut packets: Vec<Packet> = Vec::new();
-        for part in Parts(&self.bytes[Self::HEADER..len]).flat_map(|it| fragments(encode(&it))) {
+        for part in Parts(&self.bytes[Self::HEADER..len]).flat_map(|it| fragments(it.packed())) {
             if packets.last().is_none_or(|last| last.len() + part.len() > SAFE_DATAGRAM) {
                 packets.push(Packet::default());
             }
@@ -301,11 +369,18 @@ impl Packet {
 
     /// The finished datagram. The packet is empty again afterwards.
     pub fn authenticate(&mut self, header: &Header, key: &LinkKey) -> &[u8] {
-        postcard::to_slice(header, &mut self.bytes[..Self::HEADER]).expect("headers have one size");
+        self.authenticate_with(header, false, key)
+    }
+
+    /// The same, with a header that may be short if the receiver has lately had another of this life.
+    pub fn authenticate_with(&mut self, header: &Header, is_short: bool, key: &LinkKey) -> &[u8] {
         let len = std::mem::replace(&mut self.len, Self::HEADER);
-        let tag = key.tag(&self.bytes[..len]);
-        self.bytes[len..len + TAG].copy_from_slice(&tag.to_le_bytes());
-        &self.bytes[..len + TAG]
+        let tag = key.tag(header, &self.bytes[Self::HEADER..len]);
+        let start = Self::HEADER - Self::header_len(is_short);
+        let written: &[u8] = if is_short { &header.short() } else { &header.long() };
+        self.bytes[start..Self::HEADER].copy_from_slice(written);
+        self.bytes[len..len + TAG].copy_from_slice(&tag.0);
+        &self.bytes[start..len + TAG]
     }
 }
 

@@ -20,7 +20,7 @@ pub struct Span<T = u64> {
     pub frames: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     /// Which of the seat's terms it belongs to. The log names that term's life.
     pub term: Term,
@@ -29,7 +29,7 @@ pub struct Run {
     pub spans: Vec<Span>,
     /// The marks of the same frames, newest first.
     pub marks: Vec<Span<Mark>>,
-    /// The end of the chain whose links say that the last cell goes on.
+    /// The end of the chain whose links say that the last cell goes on, or zeros if there is none.
     pub anchor: ChainLink,
 }
 
@@ -43,6 +43,14 @@ impl Run {
 
 fn frames_in<T>(spans: &[Span<T>]) -> i32 {
     spans.iter().fold(0, |sum, span| sum.saturating_add(span.frames.into()))
+}
+
+/// Gives `value` to the frame before those of `spans`.
+pub fn append<T: PartialEq>(spans: &mut Vec<Span<T>>, value: T) {
+    match spans.last_mut() {
+        Some(span) if span.value == value => span.frames += 1,
+        _ => spans.push(Span { value, frames: 1 }),
+    }
 }
 
 /// What `spans` give each frame, newest first.
@@ -97,7 +105,7 @@ impl Claim {
             && Run::has_room_for(spans.len(), marks.len())
             && spans.iter().all(|span| span.frames > 0)
             && marks.iter().all(|span| span.frames > 0)
-            && self.same.is_none_or(|(frames, _)| (1..=CHAIN).contains(&frames))
+            && self.same.is_none_or(|(frames, _)| (1..=CHAIN).contains(&frames) && self.has_chain())
             // Frames saturate, and a claim at either end would cover some of them twice.
             && last.0.unsigned_abs() < 1 << 30
     }
@@ -127,16 +135,71 @@ impl Claim {
 
     /// Makes it reach `frame`, if `link` is that frame's link of its chain.
     pub fn prolong(&mut self, frame: Frame, link: ChainLink) -> bool {
-        let (known, known_link) = self.newest_link();
-        let frames = u8::try_from(frame - self.run.body.last).ok();
-        let good = frames.filter(|&frames| {
-            (known + 1..=CHAIN).contains(&frames)
-                && walk_back(self.seat(), frame, link, frames - known) == known_link
+        let (seat, (known, known_link)) = (self.seat(), self.newest_link());
+        let frames = u8::try_from(frame - self.run.body.last).ok().filter(|_| self.has_chain());
+        let good = frames.filter(|frames| (known + 1..=CHAIN).contains(frames)).filter(|frames| {
+            // A signer can afford to find two links that lead to one. Either must do, or it could part the peers.
+            let reached = walk_back(seat, frame, link, frames - known);
+            reached == known_link
+                || walk_back(seat, self.last(), reached, known) == self.run.body.anchor
         });
         good.map(|frames| self.same = Some((frames, link))).is_some()
     }
 
+    pub fn has_chain(&self) -> bool {
+        self.run.body.anchor != ChainLink::default()
+    }
+
     pub(super) fn newest_link(&self) -> (u8, ChainLink) {
         self.same.unwrap_or((0, self.run.body.anchor))
+    }
+}
+
+/// A claim without the oldest of its spans and marks, which a peer can take from the cells that it holds.
+///
+/// Only its signer sends one. A relay might hold other cells than its receiver, and so seem to have forged the signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequel {
+    pub rest: Claim,
+    /// The frames of the whole run, and those at its end that the receiver is not known to hold.
+    pub frames: u8,
+    pub unknown: u8,
+}
+
+impl Sequel {
+    /// For a peer that holds all but the last `unknown` frames of the run, and so up to this `cell`.
+    pub fn new(mut rest: Claim, unknown: u8, cell: &Cell) -> Sequel {
+        fn shorten<T: PartialEq>(spans: &mut Vec<Span<T>>, unknown: u8, known: T) {
+            while let [newer @ .., oldest] = &spans[..]
+                && (frames_in(newer) >= unknown.into() || oldest.value == known)
+            {
+                spans.pop();
+            }
+        }
+        let Run { spans, marks, .. } = &mut rest.run.body;
+        let frames = frames_in(spans) as u8;
+        shorten(spans, unknown, cell.value);
+        shorten(marks, unknown, cell.mark);
+        Sequel { rest, frames, unknown }
+    }
+
+    /// The whole claim, if the cells that it leaves out are `held`.
+    pub fn complete<'a>(
+        mut self,
+        held: impl Fn(Frame) -> Option<&'a Cell>,
+    ) -> Result<Claim, Box<Self>> {
+        let Run { last, spans, marks, .. } = &mut self.rest.run.body;
+        let cell = |back: i32| held(*last - back.max(self.unknown.into()));
+        let left_out = frames_in(spans).min(frames_in(marks))..MAX_RUN.min(self.frames.into());
+        if left_out.clone().any(|back| cell(back).is_none()) {
+            return Err(self.into());
+        }
+        let cells = |first| (first..left_out.end).filter_map(cell);
+        cells(frames_in(spans)).for_each(|cell| append(spans, cell.value));
+        cells(frames_in(marks)).for_each(|cell| append(marks, cell.mark));
+        // It will be kept for many seconds.
+        spans.shrink_to_fit();
+        marks.shrink_to_fit();
+        Ok(self.rest)
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::protocol::FIRST_FRAME;
 use crate::protocol::mark::{Cell, Term};
+use crate::protocol::packet::Part;
 use crate::protocol::run::MIN_RUN;
 use crate::protocol::stream::Stream;
 use crate::{Frame, PerSeat, Seat};
@@ -45,6 +46,15 @@ impl Streams {
 
     pub fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
         self.get(seat, term)?.cell(frame)
+    }
+
+    /// A sequel as its whole claim, if the cells that it leaves out are here. Any other part stays as it is.
+    pub fn in_full(&self, part: Part) -> Part {
+        let Part::Sequel(sequel) = part else { return part };
+        let (seat, term) = (sequel.rest.seat(), sequel.rest.term());
+        sequel
+            .complete(|frame| self.cell(seat, term, frame))
+            .map_or_else(|it| Part::Sequel(*it), Part::Inputs)
     }
 
     /// Asks for `term` of `seat`, which is needed from `frame` on.

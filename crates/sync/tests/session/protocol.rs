@@ -82,9 +82,11 @@ fn a_run_with_a_link_and_a_vote_are_as_documented() {
     let example = Example::new();
     assert!(example.claim(1).verify(&example.context));
     let vote = Message::Vote(example.sign(0, example.void()));
+    let known = example.claim(1).cell(Frame(8)).unwrap();
     assert_documented(&[
         ("claim", hex::encode(encode(&example.claim(1)))),
-        ("part", hex::encode(encode(&Part::Inputs(example.claim(1))))),
+        ("part", hex::encode(Part::Inputs(example.claim(1)).packed())),
+        ("sequel", hex::encode(Part::Sequel(Sequel::new(example.claim(1), 2, &known)).packed())),
         ("vote", hex::encode(encode(&vote))),
         ("vote id", vote.id().to_string()),
     ]);
@@ -115,7 +117,10 @@ fn a_datagram_is_as_documented() {
     let vote = Message::Vote(example.sign(0, example.void()));
     packet.push(&Part::Have(vec![key.receipt(&vote.id())]));
     let header = Header { from: seat(0), life: Bytes([0; _]), stamp: 1000 };
-    assert_documented(&[("datagram", hex::encode(packet.authenticate(&header, &key)))]);
+    let long = hex::encode(packet.authenticate(&header, &key));
+    packet.push(&Part::Extra);
+    let short = packet.authenticate_with(&Header { stamp: 0x7_bcde, ..header }, true, &key);
+    assert_documented(&[("datagram", long), ("short datagram", hex::encode(short))]);
 }
 
 #[test]

@@ -172,8 +172,12 @@ impl PartKind {
     pub(super) fn covers(self, part: &Part, me: Seat) -> bool {
         let kind = match part {
             Part::Report(_) => Kind::Report,
-            Part::Inputs(_) | Part::Same(..) if claims::stream_of(part) == Some(me) => Kind::Inputs,
-            Part::Inputs(_) | Part::Same(..) => Kind::Relayed,
+            Part::Inputs(_) | Part::Sequel(_) | Part::Same(..)
+                if claims::stream_of(part) == Some(me) =>
+            {
+                Kind::Inputs
+            }
+            Part::Inputs(_) | Part::Sequel(_) | Part::Same(..) => Kind::Relayed,
             Part::Digest(..) | Part::Trail(..) | Part::Prints(..) => Kind::Digest,
             Part::Have(_) => Kind::Receipt,
             Part::Ruled(_) => Kind::Ruled,

@@ -42,7 +42,7 @@ fn a_peer_that_only_pretends_to_be_behind_gets_32_kbit_a_second_of_old_inputs() 
     let mut rig = Rig::racing(FINISH - 1);
     let behind = |its: &mut Report| its.held = Held::new(&held_but(0, "", 0));
     let mut bytes =
-        |calls| (0..calls).flat_map(|_| rig.served(behind)).map(|it| encode(&it).len()).sum();
+        |calls| (0..calls).flat_map(|_| rig.served(behind)).map(|it| it.packed().len()).sum();
     // It is served in bursts, so only the whole is exact: thirty seconds' worth, and four on credit.
     let thirty_seconds: usize = bytes(150);
     assert!((120_000..136_200).contains(&thirty_seconds), "{thirty_seconds}");

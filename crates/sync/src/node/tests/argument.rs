@@ -36,15 +36,14 @@ impl Table {
                 self.nodes[to.index()].receive(now, now, &datagram);
             }
             for node in &mut self.nodes {
-                let from = node.seat();
-                node.tick(now, |to, datagram| sent.push((from, to, datagram.to_vec())));
+                node.tick(now, |to, datagram| sent.push((to, datagram.to_vec())));
             }
-            for (from, to, datagram) in sent {
+            for (to, datagram) in sent {
                 if to.index() < self.nodes.len() {
                     self.on_the_way.push((self.now + 200, to, datagram));
                 } else if to == seat(7) {
-                    let parts = Vec::from_iter(self.link_key(from, to).open(&datagram).unwrap().1);
-                    self.overheard.extend(parts.into_iter().filter_map(|part| match part {
+                    let parts = Parts::of(&datagram).unwrap();
+                    self.overheard.extend(parts.filter_map(|part| match part {
                         Part::Gossip(message) => Some(*message),
                         _ => None,
                     }));

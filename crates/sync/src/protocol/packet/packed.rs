@@ -1,102 +1,187 @@
-//! A claim as it travels in a datagram, without what the receiver can work out.
+//! The parts that go in every beat, in bits and without what the receiver can work out.
 //!
-//! Each mark is written as its changes from the one before, since a stall changes one field in
-//! nearly every frame. A link stands in for the anchor that it leads to.
+//! A packed part begins with a one, which no plain part does, and then with two bits that say its kind.
 
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
+use super::bits::{Bits, Coder};
+use super::{Held, Need, Part, Redundancy, Relays, Report};
 use crate::protocol::chain::{CHAIN, ChainLink, walk_back};
-use crate::protocol::mark::{Deadlines, Mark, Stance, Term, Terms};
-use crate::protocol::run::{Claim, Run, Span};
+use crate::protocol::mark::{Deadlines, Mark, Stance, Terms};
+use crate::protocol::run::{Claim, MAX_RUN, MIN_RUN, Run, Sequel, Span};
 use crate::protocol::signing::Signed;
-use crate::{Bytes, Frame, Seats};
+use crate::{Bytes, Frame, Seat, Seats};
 
-#[derive(Serialize, Deserialize)]
-struct Packed {
-    term: Term,
-    last: Frame,
-    spans: Vec<Span>,
-    marks: Vec<Span<Vec<Field>>>,
-    /// With no frames after the run's last, the link is the anchor.
-    same: (u8, ChainLink),
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
-enum Field {
-    Deadlines(Deadlines),
-    Lacked(Seats),
-    Blamed(Seats),
-    Unheard(Seats),
-    Expired(Seats),
-    Ready(Terms),
-    Stance(Stance),
-    State(Bytes<4>),
-    ExtraDelay(u8),
-}
-
-fn fields(mark: Mark) -> [Field; 9] {
-    let Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state, extra_delay } =
-        mark;
-    [
-        Field::Deadlines(deadlines),
-        Field::Lacked(lacked),
-        Field::Blamed(blamed),
-        Field::Unheard(unheard),
-        Field::Expired(expired),
-        Field::Ready(ready),
-        Field::Stance(stance),
-        Field::State(state),
-        Field::ExtraDelay(extra_delay),
-    ]
-}
-
-fn with(mark: Mark, field: Field) -> Mark {
-    match field {
-        Field::Deadlines(deadlines) => Mark { deadlines, ..mark },
-        Field::Lacked(lacked) => Mark { lacked, ..mark },
-        Field::Blamed(blamed) => Mark { blamed, ..mark },
-        Field::Unheard(unheard) => Mark { unheard, ..mark },
-        Field::Expired(expired) => Mark { expired, ..mark },
-        Field::Ready(ready) => Mark { ready, ..mark },
-        Field::Stance(stance) => Mark { stance, ..mark },
-        Field::State(state) => Mark { state, ..mark },
-        Field::ExtraDelay(extra_delay) => Mark { extra_delay, ..mark },
+/// How much of `room` the part takes, if it can be packed there.
+pub fn write(part: &Part, room: &mut [u8]) -> Option<usize> {
+    let mut bits = Bits::from(room);
+    let to = &mut bits;
+    match part {
+        Part::Report(it) => _ = (to.raw(3, 4)?, report(to, *it)?),
+        Part::Same(of, at, link) => _ = (to.raw(3, 5)?, same(to, (*of, *at, *link))?),
+        Part::Inputs(it) => _ = (to.raw(3, 6)?, claim(to, it, 0)?),
+        Part::Sequel(it) => _ = (to.raw(3, 7)?, sequel(to, it)?),
+        _ => return None,
     }
+    bits.finish()
 }
 
-pub fn serialize<S: Serializer>(claim: &Claim, to: S) -> Result<S::Ok, S::Error> {
-    if to.is_human_readable() {
-        return claim.serialize(to);
+/// The packed part that `bytes` begin with, and its length.
+pub fn read(bytes: &[u8]) -> Option<(Part, usize)> {
+    let mut bits = Bits::from(bytes);
+    let (from, seat) = (&mut bits, Seat::new(0)?);
+    let run = Signed { seat, body: Run::default(), signature: Bytes::default() };
+    let blank = Sequel { rest: Claim { run, same: None }, frames: 0, unknown: 0 };
+    let part =
+        match from.raw(3, 0)? {
+            4 => Part::Report(report(from, Report::default())?),
+            5 => same(from, (seat, Frame(0), Bytes::default()))
+                .map(|it| Part::Same(it.0, it.1, it.2))?,
+            6 => Part::Inputs(anchored(claim(from, &blank.rest, 0)?)),
+            7 => sequel(from, &blank)
+                .map(|it| Part::Sequel(Sequel { rest: anchored(it.rest), ..it }))?,
+            _ => return None,
+        };
+    Some((part, bits.used))
+}
+
+fn seat(coder: &mut impl Coder, seat: Seat) -> Option<Seat> {
+    coder.bits(3, u8::from(seat))?.try_into().ok()
+}
+
+fn seats(coder: &mut impl Coder, seats: Seats) -> Option<Seats> {
+    coder.bits(8, seats.0).map(Seats)
+}
+
+/// It counts from just before the countdown.
+fn frame(coder: &mut impl Coder, frame: Frame) -> Option<Frame> {
+    Some(Frame((coder.number(12, frame.0.wrapping_add(128) as u32)? as i32).wrapping_sub(128)))
+}
+
+fn terms(coder: &mut impl Coder, terms: Terms) -> Option<Terms> {
+    let mut coded = Terms::default();
+    for seat in seats(coder, terms.iter().map(|(seat, _)| seat).collect())? {
+        coded.0[seat] = Some(coder.number(1, terms.0[seat].unwrap_or(0))?);
     }
-    let Signed { seat, body: Run { term, last, ref spans, ref marks, .. }, signature } = claim.run;
-    let mut before = Mark::default();
-    let changes = |&Span { value, frames }: &Span<Mark>| {
-        let pairs = fields(value).into_iter().zip(fields(std::mem::replace(&mut before, value)));
-        Span { value: pairs.filter(|(new, old)| new != old).map(|(new, _)| new).collect(), frames }
+    Some(coded)
+}
+
+fn same(
+    coder: &mut impl Coder,
+    (of, at, link): (Seat, Frame, ChainLink),
+) -> Option<(Seat, Frame, ChainLink)> {
+    Some((seat(coder, of)?, frame(coder, at)?, Bytes(coder.bytes(link.0)?)))
+}
+
+fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
+    use Redundancy::*;
+    let mut held = Held(frame(coder, it.held.0)?, it.held.1);
+    for behind in &mut held.1 {
+        *behind = coder.number(2, *behind)?;
+    }
+    let usual = Report {
+        held,
+        transit: coder.bits(16, u16::from_le_bytes(it.transit))?.to_le_bytes(),
+        rise: coder.number(1, it.rise)?,
+        spread: coder.unless(0, it.spread, |coder, spread| coder.bits(8, spread))?,
+        height: coder.number(1, it.height)?,
+        redundancy: coder.one_of(&[Sparse, Light, Plain, Sometimes, Double], it.redundancy)?,
+        heard: Seats::ALL,
+        ..Report::default()
     };
-    let (spans, marks) = (spans.clone(), marks.iter().map(changes).collect());
-    (seat, Packed { term, last, spans, marks, same: claim.newest_link() }, signature).serialize(to)
-}
-
-pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Claim, D::Error> {
-    if from.is_human_readable() {
-        return Claim::deserialize(from);
-    }
-    let (seat, Packed { term, last, spans, marks, same: (frames, link) }, signature) =
-        Deserialize::deserialize(from)?;
-    if frames > CHAIN {
-        return Err(Error::custom("no chain is that long"));
-    }
-    let mut mark = Mark::default();
-    let whole = |Span { value, frames }: Span<Vec<Field>>| {
-        mark = value.into_iter().fold(mark, with);
-        Span { value: mark, frames }
-    };
-    let anchor = walk_back(seat, last + i32::from(frames), link, frames);
-    let body = Run { term, last, spans, marks: marks.into_iter().map(whole).collect(), anchor };
-    Ok(Claim {
-        run: Signed { seat, body, signature },
-        same: (frames > 0).then_some((frames, link)),
+    let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave];
+    coder.unless(usual, it, |coder, it| {
+        Some(Report {
+            need: coder.one_of(&needs, it.need)?,
+            late: coder.unless(Seats::NONE, it.late, seats)?,
+            relays: Relays {
+                needed: coder.unless(Seats::NONE, it.relays.needed, seats)?,
+                standby: coder.unless(Seats::NONE, it.relays.standby, seats)?,
+            },
+            unanchored: coder.unless(Seats::NONE, it.unanchored, seats)?,
+            heard: coder.unless(Seats::ALL, it.heard, seats)?,
+            terms: coder.unless(Terms::default(), it.terms, terms)?,
+            ..usual
+        })
     })
+}
+
+fn sequel(coder: &mut impl Coder, it: &Sequel) -> Option<Sequel> {
+    let frames = coder.unless(MIN_RUN as u8, it.frames, |coder, it| coder.number(5, it))?;
+    let unknown = coder.number(3, it.unknown)?;
+    Some(Sequel { rest: claim(coder, &it.rest, unknown.min(frames))?, frames, unknown })
+}
+
+/// A link stands in for the anchor that it leads to, until the claim is [`anchored`].
+fn claim<C: Coder>(coder: &mut C, it: &Claim, usual_spans: u8) -> Option<Claim> {
+    let (Signed { seat: by, body: run, signature }, (steps, link)) = (&it.run, it.newest_link());
+    let (by, term, last) = (seat(coder, *by)?, coder.number(0, run.term)?, frame(coder, run.last)?);
+    let (steps, link) =
+        coder.unless(Default::default(), (steps, link), |coder, (steps, link)| {
+            Some((coder.number(1, steps).filter(|&it| it <= CHAIN)?, Bytes(coder.bytes(link.0)?)))
+        })?;
+    let width = run.spans.iter().map(|it| u64::BITS - it.value.leading_zeros()).max();
+    let width = coder.number(2, width.unwrap_or(0)).filter(|&it| it <= u64::BITS)?;
+    let inputs = spans(coder, &run.spans, usual_spans, |coder, _, value| coder.raw(width, value))?;
+    let marks = spans(coder, &run.marks, 0, mark)?;
+    let body = Run { term, last, spans: inputs, marks, anchor: link };
+    let run = Signed { seat: by, body, signature: Bytes(coder.bytes(signature.0)?) };
+    Some(Claim { run, same: (steps > 0).then_some((steps, link)) })
+}
+
+fn anchored(mut claim: Claim) -> Claim {
+    let (steps, link) = claim.newest_link();
+    claim.run.body.anchor = walk_back(claim.seat(), claim.last(), link, steps);
+    claim
+}
+
+/// `code` is given each value after the one before it.
+fn spans<C: Coder, T: Copy + Default>(
+    coder: &mut C,
+    spans: &[Span<T>],
+    usual_count: u8,
+    code: impl Fn(&mut C, T, T) -> Option<T>,
+) -> Option<Vec<Span<T>>> {
+    let count =
+        coder.unless(usual_count, spans.len().try_into().ok()?, |to, it| to.number(1, it))?;
+    if count == 0 || i32::from(count) > MAX_RUN {
+        return (count == 0).then(Vec::new);
+    }
+    let longest = spans.iter().map(|it| it.frames.wrapping_sub(1)).max().unwrap_or(0);
+    let width = coder.number(0, u8::BITS - longest.leading_zeros()).filter(|&it| it <= 8)?;
+    let (mut coded, mut value) = (Vec::new(), T::default());
+    for at in 0..usize::from(count) {
+        let span = spans.get(at).copied().unwrap_or(Span { value, frames: 1 });
+        value = code(coder, value, span.value)?;
+        let frames = coder.bits(width, span.frames.wrapping_sub(1))?.wrapping_add(1);
+        C::keep(&mut coded, count.into(), Span { value, frames });
+    }
+    Some(coded)
+}
+
+/// Only its changes, since a stall changes one field in nearly every frame.
+fn mark<C: Coder>(coder: &mut C, before: Mark, it: Mark) -> Option<Mark> {
+    let stances = [Stance::Droppable, Stance::Firm, Stance::Leaving];
+    Some(Mark {
+        deadlines: coder.unless(before.deadlines, it.deadlines, |coder, it| {
+            deadlines(coder, before.deadlines, it)
+        })?,
+        lacked: coder.unless(before.lacked, it.lacked, seats)?,
+        blamed: coder.unless(before.blamed, it.blamed, seats)?,
+        unheard: coder.unless(before.unheard, it.unheard, seats)?,
+        expired: coder.unless(before.expired, it.expired, seats)?,
+        ready: coder.unless(before.ready, it.ready, terms)?,
+        stance: coder.unless(before.stance, it.stance, |coder, it| coder.one_of(&stances, it))?,
+        state: Bytes(coder.unless(before.state.0, it.state.0, C::bytes)?),
+        extra_delay: coder.unless(before.extra_delay, it.extra_delay, |to, it| to.number(2, it))?,
+    })
+}
+
+/// Seats mostly have the same deadline, and it mostly changes for one of them or for all.
+fn deadlines(coder: &mut impl Coder, before: Deadlines, it: Deadlines) -> Option<Deadlines> {
+    let [before, it] = [before, it].map(|it| u32::from_le_bytes(it.0.0));
+    let (mut coded, mut change) = (before, 0);
+    for shift in (0..u32::BITS).step_by(4) {
+        change = coder.unless(change, (before ^ it) >> shift & 15, |to, it| to.bits(4, it))?;
+        coded ^= change << shift;
+    }
+    Some(Deadlines(Bytes(coded.to_le_bytes())))
 }

@@ -24,16 +24,16 @@ fn a_datagram_opens_only_whole_and_only_on_its_own_link() {
     assert_eq!((datagram.len(), claimed_sender(&datagram)), (len, Some(seat(1))));
 
     let [backwards, key] = keys("field", 2, 1);
-    let (opened, parts) = key.open(&datagram).unwrap();
+    let (opened, parts) = key.open(&datagram, None).unwrap();
     assert_eq!((opened, parts.take(3).collect()), (header(), vec![part, Part::Extra]));
     for other in [&backwards, &keys("field", 3, 1)[1], &keys("other", 2, 1)[1]] {
-        assert!(other.open(&datagram).is_none());
+        assert!(other.open(&datagram, None).is_none());
         assert_ne!(other.receipt(&Bytes::default()), key.receipt(&Bytes::default()));
     }
     for at in 0..len {
         let mut altered = datagram.clone();
         altered[at] ^= 1;
-        assert!(key.open(&altered).is_none() && key.open(&datagram[..at]).is_none());
+        assert!(key.open(&altered, None).is_none() && key.open(&datagram[..at], None).is_none());
     }
 }
 
@@ -47,7 +47,7 @@ fn a_packet_fills_to_the_longest_datagram_and_no_further() {
         assert!(!fill(&mut packet));
         let datagram = finished(&mut packet);
         assert_eq!(datagram.len(), MAX_DATAGRAM);
-        assert!(keys("field", 2, 1)[1].open(&datagram).is_some());
+        assert!(keys("field", 2, 1)[1].open(&datagram, None).is_some());
     }
 }
 
@@ -68,8 +68,8 @@ fn parts_are_split_only_where_they_would_make_more_than_a_safe_datagram() {
         pieces.iter().for_each(|&it| assert!(packet.push(&Part::Piece(Frame(0), id, vec![0; it]))));
         Vec::from_iter(packet.split().iter().map(Packet::len))
     };
-    assert_eq!([lengths(&[525]), lengths(&[259, 260])], [[548]; 2]);
-    assert_eq!([lengths(&[526]), lengths(&[260, 260])], [[537, 44], [283, 283]]);
+    assert_eq!([lengths(&[528]), lengths(&[261, 261])], [[548]; 2]);
+    assert_eq!([lengths(&[529]), lengths(&[262, 262])], [[534, 44], [282, 282]]);
 }
 
 #[test]
@@ -89,15 +89,99 @@ fn a_claim_travels_with_only_the_changes_of_its_marks_and_no_anchor_beside_a_lin
     let marks = [full, Mark { lacked: seats("7"), ..full }, Mark::default()];
     claim.run.body.marks = marks.map(|value| Span { value, frames: 3 }).into();
     let length = |claim: &Claim| {
-        let bytes = encode(&Part::Inputs(claim.clone()));
-        (postcard::from_bytes(&bytes) == Ok(Part::Inputs(claim.clone()))).then_some(bytes.len())
+        let bytes = Part::Inputs(claim.clone()).packed();
+        (Part::unpack(&bytes)?.0 == Part::Inputs(claim.clone())).then_some(bytes.len())
     };
     let bare = length(&claim).unwrap();
     assert!(claim.prolong(Frame(12), chain(1, 10).link(Frame(12)).unwrap()));
-    assert_eq!(length(&claim), Some(bare));
+    let linked = length(&claim).unwrap();
     claim.run.body.marks.remove(1);
-    assert_eq!(length(&claim), Some(bare - 4));
+    assert!(linked <= bare + 1 && (2..=3).contains(&(linked - length(&claim).unwrap())));
 
+    // What can't be packed goes plain.
     claim.same = Some((CHAIN + 1, Bytes::default()));
-    assert!(postcard::from_bytes::<Part>(&encode(&Part::Inputs(claim))).is_err());
+    assert_eq!(Part::Inputs(claim.clone()).packed(), encode(&Part::Inputs(claim)));
+}
+
+#[test]
+fn a_short_header_opens_only_near_the_last_stamp_of_its_own_life() {
+    let [key, _] = keys("field", 1, 2);
+    for stamp in [4, (1 << 20) - 1, u32::MAX] {
+        let (header, mut packet) = (Header { stamp, ..header() }, Packet::default());
+        packet.push(&Part::Extra);
+        let datagram = packet.authenticate_with(&header, true, &key);
+        assert_eq!((datagram.len(), claimed_sender(datagram)), (9, Some(seat(1))));
+        let opened = |last| key.open(datagram, last).map(|(header, _)| header);
+        let after =
+            |lead| opened(Some(Header { stamp: stamp.wrapping_add_signed(lead), ..header }));
+        assert_eq!([-1, 1, 1 << 19, 1 - (1 << 19)].map(after), [Some(header); 4]);
+        // A replay comes round to the same low bits, or meets a later life.
+        assert_eq!([1 << 20, (1 << 19) + 1, -(1 << 19)].map(after), [None; 3]);
+        assert_eq!([None, Some(Header { life: Bytes([9; _]), ..header })].map(opened), [None; 2]);
+    }
+}
+
+#[test]
+fn a_report_is_nine_bytes_in_a_calm_race_and_loses_nothing_in_any() {
+    let held = Held::new(&held_but(3000, "13", 2997));
+    let calm = Report { transit: [1, 2], height: 1, heard: Seats::ALL, held, ..Report::default() };
+    let troubled = Report {
+        rise: 255,
+        spread: 9,
+        height: u32::MAX,
+        need: Need::Leave,
+        redundancy: Redundancy::Double,
+        late: seats("1"),
+        relays: Relays { needed: seats("2"), standby: seats("3") },
+        unanchored: seats("4"),
+        heard: seats("5"),
+        held: Held::new(&held_but(i32::MAX, "6", -99)),
+        terms: vec![(seat(0), 255), (seat(7), 1)].into(),
+        ..calm
+    };
+    assert_eq!(Part::Report(calm).packed().len(), 9);
+    for part in [calm, troubled].map(Part::Report) {
+        assert!(part.packed()[0] >= 0x80);
+        assert_eq!(Part::unpack(&part.packed()), Some((part, &[][..])));
+    }
+}
+
+#[test]
+fn a_sequel_is_its_whole_claim_to_a_peer_that_holds_what_it_reported_and_nothing_to_any_other() {
+    let mut whole = Field::after(&[]).claim(1, 20, &[(5, 2), (6, 1), (5, 3), (7, 4)]);
+    let (usual, lacking) = (Mark::default(), Mark { lacked: seats("2"), ..Mark::default() });
+    whole.run.body.marks =
+        [(usual, 3), (lacking, 2), (usual, 5)].map(|(value, frames)| Span { value, frames }).into();
+    let cells = Vec::from_iter(whole.cells());
+    for unknown in 0..10 {
+        let known = &cells[usize::from(unknown)..];
+        let part = Part::Sequel(Sequel::new(whole.clone(), unknown, &known[0].1));
+        assert!(part.packed().len() < Part::Inputs(whole.clone()).packed().len());
+        let Some((Part::Sequel(sequel), [])) = Part::unpack(&part.packed()) else { panic!() };
+        let from = |held: &[(Frame, Cell)]| {
+            sequel.clone().complete(|at| held.iter().find(|it| it.0 == at).map(|it| &it.1)).ok()
+        };
+        assert_eq!([from(known), from(&cells)], [Some(whole.clone()), Some(whole.clone())]);
+        assert_eq!([from(&known[1..]), from(&known[..known.len() - 1])], [None, None]);
+    }
+}
+
+#[test]
+fn nothing_prolongs_a_run_with_no_chain() {
+    let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
+    claim.run.body.anchor = ChainLink::default();
+    let bare = Part::Inputs(claim.clone());
+    assert_eq!(Part::unpack(&bare.packed()), Some((bare, &[][..])));
+    // Zeros would be the same target in every race, for which a link could be sought for years.
+    claim.same = Some((1, Bytes([1; _])));
+    assert!(!claim.is_well_formed());
+}
+
+#[test]
+fn a_link_prolongs_a_claim_that_came_by_another_link_of_the_same_frame() {
+    let mut claim = Field::after(&[]).claim(1, 10, &[(1, 9)]);
+    // It stands for the other half of a collision, which would take 2^48 hashes to find.
+    claim.same = Some((2, Bytes([1; _])));
+    assert!(!claim.prolong(Frame(13), Bytes([2; _])));
+    assert!(claim.prolong(Frame(13), chain(1, 10).link(Frame(13)).unwrap()));
 }

@@ -1,0 +1,111 @@
+"""Reads the packed parts of protocol.md, into the form that their plain encodings have."""
+
+NO_CHAIN = "00" * 12
+STANCES = ["droppable", "firm", "leaving"]
+BLANK_MARK = dict(
+    deadlines="00000000",
+    lacked=0,
+    blamed=0,
+    unheard=0,
+    expired=0,
+    ready=[],
+    stance="droppable",
+    state="00000000",
+    extra_delay=0,
+)
+
+
+class Bits:
+    def __init__(self, data):
+        self.all, self.left, self.size = int.from_bytes(data, "big"), 8 * len(data), len(data)
+
+    def used(self):
+        return self.size - self.left // 8
+
+    def bits(self, width):
+        if width > self.left:
+            raise ValueError("cut short")
+        self.left -= width
+        return self.all >> self.left & (1 << width) - 1
+
+    def raw(self, length):
+        return self.bits(8 * length).to_bytes(length, "big").hex()
+
+    def number(self, width, most=2**32 - 1):
+        least = 0
+        while self.bits(1):
+            least, width = least + (1 << width), width + 1
+        if (number := least + self.bits(width)) > most:
+            raise ValueError("a number is too large")
+        return number
+
+    def unless(self, usual, read, *arguments):
+        return read(*arguments) if self.bits(1) else usual
+
+    def frame(self):
+        return (self.number(12) - 128 + 2**31) % 2**32 - 2**31
+
+    def terms(self):
+        seats = self.bits(8)
+        return [[seat, self.number(1, 255)] for seat in range(8) if seats >> seat & 1]
+
+    def report(self):
+        highest, behind = self.frame(), [self.number(2) for _ in range(8)]
+        transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
+        height, redundancy = self.number(1), self.number(1, 4)
+        need, sets, heard, terms = 0, [0] * 4, 255, []
+        if self.bits(1):
+            need, sets = self.number(1, 3), [self.unless(0, self.bits, 8) for _ in sets]
+            heard, terms = self.unless(heard, self.bits, 8), self.unless(terms, self.terms)
+        timing, flags = transit.to_bytes(2, "little") + bytes([rise, spread]), bytes([need, redundancy, *sets])
+        unread = dict(timing=timing.hex(), flags=flags.hex())
+        return unread | dict(height=height, heard=heard, highest=highest, behind=behind, terms=terms)
+
+    def same(self):
+        return [self.bits(3), self.frame(), self.raw(12)]
+
+    def sequel(self):
+        frames, unknown = self.unless(8, self.number, 5, 255), self.number(3, 255)
+        return {"rest": self.inputs(min(frames, unknown)), "frames": frames, "unknown": unknown}
+
+    def inputs(self, usual_spans=0):
+        """Its link stands where the anchor belongs."""
+        seat, term, last = self.bits(3), self.number(0, 255), self.frame()
+        steps, link = self.unless((0, NO_CHAIN), lambda: (self.number(1, 64), self.raw(12)))
+        width = self.number(2, 64)
+        spans, marks = self.spans(usual_spans, 0, lambda _: self.bits(width)), self.spans(0, BLANK_MARK, self.mark)
+        body = {"term": term, "last": last, "spans": spans, "marks": marks, "anchor": link}
+        run = {"seat": seat, "body": body, "signature": self.raw(64)}
+        return {"run": run, "same": [steps, link] if steps else None}
+
+    def spans(self, usual_count, value, read):
+        count, spans = self.unless(usual_count, self.number, 1, 64), []
+        width = self.number(0, 8) if count else 0
+        for _ in range(count):
+            value = read(value)
+            spans.append({"value": value, "frames": (self.bits(width) + 1) % 256})
+        return spans
+
+    def mark(self, before):
+        readers = {name: (self.bits, 8) for name in before} | {
+            "deadlines": (self.deadlines, before["deadlines"]),
+            "ready": (self.terms,),
+            "stance": (lambda: STANCES[self.number(1, 2)],),
+            "state": (self.raw, 4),
+            "extra_delay": (self.number, 2, 255),
+        }
+        return {name: self.unless(value, *readers[name]) for name, value in before.items()}
+
+    def deadlines(self, before):
+        deadlines, change = int.from_bytes(bytes.fromhex(before), "little"), 0
+        for seat in range(8):
+            change = self.unless(change, self.bits, 4)
+            deadlines ^= change << 4 * seat
+        return deadlines.to_bytes(4, "little").hex()
+
+
+def read(data, at):
+    """The kind and fields of the packed part at that offset, and the offset of the next."""
+    bits = Bits(data[at:])
+    kind = ["report", "same", "inputs", "sequel"][bits.bits(3) - 4]
+    return kind, getattr(bits, kind)(), at + bits.used()
