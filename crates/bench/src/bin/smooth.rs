@@ -66,9 +66,9 @@ const fn troubled(source: Source, stall: [f64; 2], limits: &'static [Limit]) -> 
 
 const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 720.0), (ResultWaitMs, P99, 1000.0)];
 const ROWS: &[Row] = &[
-    steady(File("metro"), [0.0, 0.03], &[(UploadKbit, WORST, 380.0)]),
-    steady(File("jitter"), [0.09, 0.2], &[(UploadKbit, WORST, 650.0)]),
-    steady(File("world"), [0.32, 0.75], &[(UploadKbit, WORST, 565.0)]),
+    steady(File("metro"), [0.0, 0.03], &[(UploadKbit, WORST, 287.0)]),
+    steady(File("jitter"), [0.09, 0.2], &[(UploadKbit, WORST, 510.0)]),
+    steady(File("world"), [0.32, 0.75], &[(UploadKbit, WORST, 440.0)]),
     steady(File("edge"), [0.15, 0.35], &[(UploadKbit, WORST, 545.0)]),
     steady(OneThread("metro"), [0.0, 0.03], &[]),
     steady(OneThread("jitter"), [0.09, 0.26], &[]),

@@ -9,7 +9,7 @@ use super::resend::Resend;
 use crate::base::time::FRAME;
 use crate::protocol::mark::Term;
 use crate::protocol::packet::Part;
-use crate::protocol::run::Claim;
+use crate::protocol::run::{Claim, MIN_RUN};
 use crate::protocol::stream::Stream;
 use crate::{Frame, Time};
 
@@ -50,6 +50,16 @@ impl Cursor {
         (self.next, self.run) = (claim.last() + 1, (Frame(i32::MIN), 0));
     }
 
+    /// Whether a second path should carry `claim` now, if it has so many frames to `spare`.
+    ///
+    /// Each link or run stands for those before it, so one in a few will do. A moving stick's runs are six
+    /// times as long as links, and even a path with nothing to spare then takes one in three.
+    pub fn is_standby_due(&self, claim: &Claim, spare: i32) -> bool {
+        let every = if claim.has_chain() { 1 + spare } else { (5 + spare).max(3) };
+        let is_new_run = claim.has_chain() && self.run.0 != claim.run.body.last;
+        is_new_run || every <= 1 || claim.last() + 1 - self.next >= every.min(MIN_RUN / 2)
+    }
+
     /// The least that takes the far end to the end of the newest `claim`, in a beat's first datagram.
     ///
     /// A run is most of a datagram, and has nearly always arrived long before its acknowledgement. So
@@ -57,8 +67,8 @@ impl Cursor {
     pub fn poll_newest(
         &mut self,
         claim: &Claim,
-        standby: bool,
-        unanchored: bool,
+        (standby, unanchored): (bool, bool),
+        jitter: Duration,
         now: Time,
     ) -> Part {
         let signed = claim.run.body.last;
@@ -67,9 +77,12 @@ impl Cursor {
         if claim.first() <= self.next {
             self.next = claim.last() + 1;
         }
+        // Where datagrams overtake each other, a link is of no use ahead of its run, and reports come in bunches.
+        let (third, patience) = if jitter > FRAME * 3 / 2 { (2, 10) } else { (3, 6) };
         // In an outage none of the three may have come, and asking for another takes a round trip.
-        let is_stuck = now - self.moved >= 6 * FRAME;
-        let repeats = sent.is_multiple_of(12) || !standby && (matches!(sent, 1 | 3) || is_stuck);
+        let is_stuck = now - self.moved >= patience * FRAME;
+        let is_copy = sent == 1 || sent == third || is_stuck;
+        let repeats = sent.is_multiple_of(24) || !standby && is_copy;
         let lacks = self.held.is_none_or(|(_, held)| held < signed);
         Part::of(claim, unanchored || lacks && repeats)
     }

@@ -279,6 +279,9 @@ impl Post {
             self.own || link.report().is_some_and(|its| its.relays.needed.contains(self.seat));
         // All at once, a checkpoint's votes would hold up the next inputs on the line.
         let regular = matches!(self.topic, Topic::Checkpoint { regular: true, .. });
+        // On a jittery link most receipts are later than that, and a checkpoint can wait for them.
+        let slow = if regular { (3 * link.jitter()).min(DELTA / 2) } else { Duration::ZERO };
+        let answer_due = answer_due + slow;
         let stagger = if regular { FRAME } else { Duration::ZERO };
         let turn = (link.seat.index() + MAX_SEATS - self.seat.index() - 1) % MAX_SEATS;
         let wait = match resend.sends {

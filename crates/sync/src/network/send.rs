@@ -6,7 +6,7 @@ use super::Network;
 use super::link::{Link, NEAR};
 use super::routes::Wants;
 use super::scheduler::Class;
-use crate::base::time::Beat;
+use crate::base::time::{Beat, FRAME};
 use crate::protocol::checkpoint::CheckpointCertificate;
 use crate::protocol::log::Log;
 use crate::protocol::mark::Terms;
@@ -16,7 +16,7 @@ use crate::protocol::packet::{
 use crate::protocol::run::{Claim, Sequel};
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
-use crate::tuning::DIGEST_BEATS;
+use crate::tuning::{DIGEST_BEATS, LONGEST_ROUND_TRIP};
 use crate::{Frame, PerSeat, Seat, Seats};
 
 /// What IP and UDP add to each datagram.
@@ -64,6 +64,8 @@ impl Supply<'_> {
 pub struct Situation {
     pub beat: Beat,
     pub need: Need,
+    /// The frames from signing an input until it stalls a screen.
+    pub allowance: i32,
     /// The seats whose inputs count.
     pub racing: Seats,
     /// Nobody will load a snapshot from before this frame.
@@ -177,7 +179,8 @@ impl Network {
         match self.asked_redundancy(to) {
             Redundancy::Double => true,
             Redundancy::Sometimes => {
-                newest.is_none_or(|claim| claim.same.is_none())
+                // A moving stick's next run is on its way in any case.
+                newest.is_none_or(|claim| claim.same.is_none() && claim.has_chain())
                     || self.links.get(to).is_some_and(|link| link.turn().is_multiple_of(2))
             }
             Redundancy::Sparse | Redundancy::Light | Redundancy::Plain => false,
@@ -418,13 +421,14 @@ impl Network {
         }
         let (stream, theirs) = self.lacked_by(supply, seat, to)?;
         let (now, newest) = (self.now.session, stream.newest()?);
+        let spare = self.frames_to_spare(supply, seat, to);
         let (link, scheduler) = (self.links.get_mut(to)?, &mut self.scheduler);
         let mut push = |packet: &mut Packet, part: Part| match class {
             Some(class) => scheduler.push_with(class, packet, |packet| packet.push(&part)),
             None => packet.push(&part),
         };
         let Some(its) = theirs else { return push(packet, Part::of(newest, true)).then_some(()) };
-        let cursor = &mut link.owed.cursors[seat];
+        let (jitter, cursor) = (link.jitter(), &mut link.owed.cursors[seat]);
         // A racing peer can use nothing beyond a gap, so closing it is as pressing as the stream itself.
         let is_waiting = supply.situation.racing.contains(to) && class != Some(Class::Standby);
         if let Some(older) = cursor.older(stream).filter(|_| is_waiting) {
@@ -434,8 +438,19 @@ impl Network {
             }
         }
         let is_standby = seat != self.me && !its.relays.needed.contains(seat);
-        let part = cursor.poll_newest(newest, is_standby, its.unanchored.contains(seat), now);
+        let is_unanchored = its.unanchored.contains(seat);
+        if is_standby && !is_unanchored && !cursor.is_standby_due(newest, spare) {
+            return None;
+        }
+        let part = cursor.poll_newest(newest, (is_standby, is_unanchored), jitter, now);
         push(packet, supply.abridged(part, (self.me, to), theirs)).then_some(())
+    }
+
+    /// How much sooner than it must a cell of `seat` reaches `to` through this peer, after a beat's wait at each.
+    fn frames_to_spare(&self, supply: &Supply, seat: Seat, to: Seat) -> i32 {
+        let trip = |it| self.links.get(it)?.mean_round_trip();
+        let path = trip(seat).zip(trip(to)).map_or(LONGEST_ROUND_TRIP, |(a, b)| (a + b) / 2);
+        supply.situation.allowance - 2 - path.div_duration_f32(FRAME).ceil() as i32
     }
 
     fn write_gossip(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {

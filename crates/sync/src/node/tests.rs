@@ -286,11 +286,16 @@ impl Rig {
     }
 
     /// The datagrams of the next beat, and whom each is for. No time passes.
-    pub fn sends(&mut self) -> Vec<(Seat, Vec<Part>)> {
+    pub fn datagrams(&mut self) -> Vec<(Seat, Vec<u8>)> {
         let mut sent = Vec::new();
         self.node.pacer.skip_beat();
         self.node.transmit(true, &mut |to, datagram: &[u8]| sent.push((to, datagram.to_vec())));
-        sent.into_iter().map(|(to, datagram)| (to, self.open(to, &datagram))).collect()
+        sent
+    }
+
+    /// The same, opened.
+    pub fn sends(&mut self) -> Vec<(Seat, Vec<Part>)> {
+        self.datagrams().into_iter().map(|(to, datagram)| (to, self.open(to, &datagram))).collect()
     }
 
     /// Whether `message` is taken in, when it comes from seat 1.

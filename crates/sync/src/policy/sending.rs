@@ -20,6 +20,7 @@ pub fn situation(facts: &Facts) -> Situation {
         beat: facts.pacer.beat(),
         need,
         racing: facts.racing(),
+        allowance: facts.pacer.allowance(),
         horizon: facts.checkpoints.horizon(),
         has_state: !facts.recovery.has_lost_state(),
         may_vote: super::permits::may_vote(facts),

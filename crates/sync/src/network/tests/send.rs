@@ -1,6 +1,7 @@
 //! What goes out in a beat, and to whom.
 
 use super::*;
+use crate::network::cursor::Cursor;
 
 /// Bytes left on a [line](Rig::line) that this beat will overfill, and on one that is swamped.
 const FULL: i32 = 400;
@@ -72,9 +73,9 @@ fn awaiting_7(direct: bool) -> Rig {
 #[test]
 fn an_unacknowledged_run_goes_three_times_at_first_or_once_over_a_second_path() {
     let whole =
-        |rig: &mut Rig, claim| pattern(13, || claims(&rig.sends_1(ROOMY)[0]).contains(&claim));
+        |rig: &mut Rig, claim| pattern(25, || claims(&rig.sends_1(ROOMY)[0]).contains(&claim));
     let plain = whole(prolonged().asked_for(Redundancy::Plain, 15), (0, 18));
-    assert_eq!(plain, "xx.x........x");
+    assert_eq!(plain, "xx.x....................x");
     assert!(!whole(prolonged().asked_for(Redundancy::Plain, 16), (0, 18)).contains('x'));
     assert_eq!(whole(prolonged().stalled_on_0(-48), (0, 18)), plain, "that is no gap");
     let stuck = whole(prolonged().asked_for(Redundancy::Plain, 15).pass(7 * FRAME), (0, 18));
@@ -89,7 +90,45 @@ fn an_unacknowledged_run_goes_three_times_at_first_or_once_over_a_second_path() 
         its.relays.standby = seats("7");
         holding(15)(its);
     });
-    assert_eq!(whole(&mut relay, (7, 18)), "x...........x");
+    assert_eq!(whole(&mut relay, (7, 18)), "x.......................x");
+}
+
+#[test]
+fn a_second_path_skips_the_frames_that_it_can_spare_but_never_a_new_run() {
+    let sent = |spare, has_chain: bool| {
+        let (field, mut cursor, mut frame) = (Field::after(&[]), Cursor::default(), 15);
+        pattern(9, || {
+            frame += 1;
+            let mut claim =
+                field.claim(7, if has_chain { frame / 7 * 7 } else { frame }, &[(1, 20)]);
+            claim.prolong(Frame(frame), chain(7, frame / 7 * 7).link(Frame(frame)).unwrap());
+            claim.run.body.anchor =
+                if has_chain { claim.run.body.anchor } else { Bytes::default() };
+            let is_due = cursor.is_standby_due(&claim, spare);
+            is_due.then(|| cursor.poll_newest(&claim, (true, false), ms(0), at(0))).is_some()
+        })
+    };
+    assert_eq!(
+        [-1, 0, 1, 9].map(|it| sent(it, true)),
+        ["xxxxxxxxx", "xxxxxxxxx", "x.x.xx.x.", "x...xx..."]
+    );
+    assert_eq!([-9, 0].map(|it| sent(it, false)), ["x..x..x..", "x...x...x"]);
+}
+
+#[test]
+fn a_header_is_short_only_for_a_peer_with_the_same_log_that_hears_this_one_and_has_lately() {
+    let is_short =
+        |rig: &mut Rig| rig.datagrams().iter().find(|it| it.0 == seat(1)).unwrap().1[0] >= 0x80;
+    let mut rig = Rig::racing(10);
+    let hears = |its: &mut Report| its.heard = Seats::ALL;
+    is_short(rig.report("1", hears));
+    assert!(is_short(rig.pass(FRAME).report("1", hears)));
+    assert!(!is_short(rig.pass(FRAME).report("1", |its| its.heard = seats("123"))));
+    assert!(!is_short(
+        rig.pass(FRAME).report("1", |its| (its.heard, its.height) = (Seats::ALL, 2))
+    ));
+    assert!(!is_short(rig.pass(ms(600)).report("1", hears)));
+    assert!(is_short(rig.pass(FRAME).report("1", hears)));
 }
 
 #[test]
