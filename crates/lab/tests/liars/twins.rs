@@ -74,8 +74,10 @@ fn every_breach_is_noticed_but_only_where_its_assumption_holds() {
     let half = format!("{TWINS}, seats = [2, 3], at_s = 1, views = [[0], [1]]");
     let cases = [
         (vec![&half, "kind = 'cut', seats = [0], others = [1], at_s = 1"], {
-            vec![RemovedRival, ForkedLog, TwoResults]
+            vec![ForkedLog, TwoResults]
         }),
+        // After a cut, whether the twins' shared marks remove anyone depends on which of them signs first.
+        (vec![&half, "kind = 'kill', seats = [0], at_s = 1"], vec![RemovedRival]),
         (vec![&half, "kind = 'kill', seats = [0, 1], at_s = 1"], vec![DeniedResult]),
         (vec![&half, "kind = 'lie', lie = 'equivocate', seats = [2]"], vec![FalseVoid]),
     ];
