@@ -68,7 +68,7 @@ impl Cursor {
         &mut self,
         claim: &Claim,
         (standby, unanchored): (bool, bool),
-        jitter: Duration,
+        is_jittery: bool,
         now: Time,
     ) -> Part {
         let signed = claim.run.body.last;
@@ -78,7 +78,7 @@ impl Cursor {
             self.next = claim.last() + 1;
         }
         // Where datagrams overtake each other, a link is of no use ahead of its run, and reports come in bunches.
-        let (third, patience) = if jitter > FRAME * 3 / 2 { (2, 10) } else { (3, 6) };
+        let (third, patience) = if is_jittery { (2, 10) } else { (3, 6) };
         // In an outage none of the three may have come, and asking for another takes a round trip.
         let is_stuck = now - self.moved >= patience * FRAME;
         let is_copy = sent == 1 || sent == third || is_stuck;

@@ -343,6 +343,11 @@ impl Link {
         Duration::from_micros(self.far.as_ref().map_or(0, |far| far.jitter as u64 * STAMP_US))
     }
 
+    /// Whether its datagrams often overtake each other.
+    pub fn is_jittery(&self) -> bool {
+        self.jitter() > FRAME * 3 / 2
+    }
+
     /// How many bytes a second this peer's line takes, as far as this link shows.
     pub fn speed(&self) -> Option<f64> {
         self.spacing.speed(self.report()?.spread)

@@ -13,7 +13,7 @@ use crate::protocol::mark::Terms;
 use crate::protocol::packet::{
     Held, Need, Packet, Part, Redundancy, Relays, Report, SAFE_DATAGRAM,
 };
-use crate::protocol::run::{Claim, Sequel};
+use crate::protocol::run::{Claim, MIN_RUN, Sequel};
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
 use crate::tuning::{DIGEST_BEATS, LONGEST_ROUND_TRIP};
@@ -39,7 +39,14 @@ pub struct Supply<'a> {
 
 impl Supply<'_> {
     /// A claim of this peer's own as a sequel to what `to` reports holding, and any other part as it is.
-    fn abridged(&self, part: Part, (me, to): (Seat, Seat), theirs: Option<Report>) -> Part {
+    /// With a moving stick, a `lean` one counts on the last few datagrams having come.
+    fn abridged(
+        &self,
+        part: Part,
+        (me, to): (Seat, Seat),
+        theirs: Option<Report>,
+        lean: bool,
+    ) -> Part {
         // A seat that has just come back has skipped frames, and one that lacks a cell says so.
         let racing = self.situation.racing;
         let is_level = |its: &Report| {
@@ -47,6 +54,8 @@ impl Supply<'_> {
         };
         let known = |claim: &Claim| {
             let held = theirs.filter(is_level)?.holds(claim.seat(), claim.term())?;
+            let likely = (lean && !claim.has_chain()).then(|| claim.last() - MIN_RUN / 2);
+            let held = likely.map_or(held, |likely| likely.max(held));
             let unknown = u8::try_from(claim.run.body.last - held).ok()?;
             Some((unknown, self.streams.cell(me, claim.term(), held)?))
         };
@@ -165,7 +174,14 @@ impl Network {
                 {
                     packet.push(&Part::Extra);
                     let whole = theirs.is_none_or(|it| it.unanchored.contains(self.me));
-                    packet.push(&supply.abridged(Part::of(claim, whole), (self.me, to), theirs));
+                    // It is the beat's first datagram that closes any gap.
+                    let lean = self.links.get(to).is_some_and(|link| !link.is_jittery());
+                    packet.push(&supply.abridged(
+                        Part::of(claim, whole),
+                        (self.me, to),
+                        theirs,
+                        lean,
+                    ));
                     self.write_standby(supply, to, packet);
                     self.flush(to, packet, false, send);
                 }
@@ -428,7 +444,8 @@ impl Network {
             None => packet.push(&part),
         };
         let Some(its) = theirs else { return push(packet, Part::of(newest, true)).then_some(()) };
-        let (jitter, cursor) = (link.jitter(), &mut link.owed.cursors[seat]);
+        let (is_jittery, is_heard) = (link.is_jittery(), link.silence(now) < 2 * FRAME);
+        let cursor = &mut link.owed.cursors[seat];
         // A racing peer can use nothing beyond a gap, so closing it is as pressing as the stream itself.
         let is_waiting = supply.situation.racing.contains(to) && class != Some(Class::Standby);
         if let Some(older) = cursor.older(stream).filter(|_| is_waiting) {
@@ -442,8 +459,10 @@ impl Network {
         if is_standby && !is_unanchored && !cursor.is_standby_due(newest, spare) {
             return None;
         }
-        let part = cursor.poll_newest(newest, (is_standby, is_unanchored), jitter, now);
-        push(packet, supply.abridged(part, (self.me, to), theirs)).then_some(())
+        let part = cursor.poll_newest(newest, (is_standby, is_unanchored), is_jittery, now);
+        // After an outage that has gone unnoticed, the gap is then closed a beat later at most.
+        let lean = its.redundancy == Redundancy::Light && is_heard && newest.last().0 % 2 == 0;
+        push(packet, supply.abridged(part, (self.me, to), theirs, lean)).then_some(())
     }
 
     /// How much sooner than it must a cell of `seat` reaches `to` through this peer, after a beat's wait at each.

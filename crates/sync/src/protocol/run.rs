@@ -161,7 +161,7 @@ impl Claim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequel {
     pub rest: Claim,
-    /// The frames of the whole run, and those at its end that the receiver is not known to hold.
+    /// The frames of the whole run, and those at its end that the receiver is not taken to hold.
     pub frames: u8,
     pub unknown: u8,
 }

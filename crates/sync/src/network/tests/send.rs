@@ -105,7 +105,7 @@ fn a_second_path_skips_the_frames_that_it_can_spare_but_never_a_new_run() {
             claim.run.body.anchor =
                 if has_chain { claim.run.body.anchor } else { Bytes::default() };
             let is_due = cursor.is_standby_due(&claim, spare);
-            is_due.then(|| cursor.poll_newest(&claim, (true, false), ms(0), at(0))).is_some()
+            is_due.then(|| cursor.poll_newest(&claim, (true, false), false, at(0))).is_some()
         })
     };
     assert_eq!(
@@ -113,6 +113,33 @@ fn a_second_path_skips_the_frames_that_it_can_spare_but_never_a_new_run() {
         ["xxxxxxxxx", "xxxxxxxxx", "x.x.xx.x.", "x...xx..."]
     );
     assert_eq!([-9, 0].map(|it| sent(it, false)), ["x..x..x..", "x...x...x"]);
+}
+
+#[test]
+fn only_every_other_sequel_of_a_moving_stick_counts_on_unacknowledged_cells_and_only_with_time_to_spare()
+ {
+    let unknown = |redundancy, last: i32| {
+        let mut rig = Rig::racing(10);
+        let older = *rig.stream(0).newest_cell().unwrap();
+        let claim = rig.field.reworded(&rig.field.claim(0, last, &[(9, 1)]), |run| {
+            run.spans = vec![
+                Span { value: 9, frames: (last - 16) as u8 },
+                Span { value: older.value, frames: 8 },
+            ];
+            run.marks = vec![Span { value: older.mark, frames: (last - 8) as u8 }];
+            run.anchor = ChainLink::default();
+        });
+        rig.streams().get_mut(seat(0), 0).unwrap().extend(claim);
+        let sent = rig.asked_for(redundancy, 10).datagrams();
+        let parts =
+            sent.iter().filter(|it| it.0 == seat(1)).flat_map(|it| Parts::of(&it.1).unwrap());
+        Vec::from_iter(
+            parts.filter_map(|it| if let Part::Sequel(it) = it { Some(it.unknown) } else { None }),
+        )
+    };
+    assert_eq!([17, 18].map(|last| unknown(Redundancy::Light, last)), [[7], [4]]);
+    assert_eq!(unknown(Redundancy::Plain, 18), [8]);
+    assert_eq!(unknown(Redundancy::Double, 18), [8, 4]);
 }
 
 #[test]
