@@ -23,7 +23,7 @@ the design moves on, so its figures are those of the commits that it names. The 
 | | [button-through-a-stall](button-through-a-stall.md) | Inputs are signed on through a stall. |
 | | [cushion](cushion.md), [display](display.md) | When to show a frame, and how to on a real display. |
 | | [redundancy](redundancy.md), [queues](queues.md), [scheduler](scheduler.md) | Second copies and relays, and what goes when a line is full. |
-| **Cost** | [upload](upload.md), [cpu](cpu.md), [density](density.md) | What a player pays, and what was saved. |
+| **Cost** | [upload](upload.md), [packing](packing.md), [cpu](cpu.md), [density](density.md) | What a player pays, and what was saved. |
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
 | | [nat](nat.md), [ports](ports.md), [disks](disks.md) | Home routers, Windows and ARM, and no disk on a race's threads. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |

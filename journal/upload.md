@@ -1,5 +1,7 @@
 # What a player pays in upload
 
+This is the first attempt. [packing.md](packing.md) has the second, and the figures as they are now.
+
 A one-bit input cost 370 to 710 kbit/s, on lines that a household shares. The aim was about a third less, with no figure of stall or
 freeze getting worse. Only `edge` got there. Every further saving that was tried costs stall, or broke something.
 
