@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { figures } from "./figures.mjs";
 import { Record } from "./record.mjs";
 import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
-import { HERE, PHONE, Tab, chromium, firefox, home, native, network, out, program, sh, skidline, until } from "./world.mjs";
+import { HERE, PHONE, Tab, chromium, firefox, home, machine, native, network, out, program, sh, skidline, until } from "./world.mjs";
 
 const LINK = /http:\S+#race=\S+/;
 const TICKET = /skid1\S+/;
@@ -139,6 +139,40 @@ const tests = {
 
   async watching() {
     await replays(await spectators());
+  },
+
+  /** With the server dead no link can be dialled again, so those that there are must outlast a cut. */
+  async cut_off() {
+    const record = new Record(42, 5);
+    const server = program("serve", [skidline, "serve"]);
+    const page = await server.says(/http:\S+/);
+    const small = { width: 400, height: 300 };
+    const [fox, tab] = await Promise.all([firefox().then((it) => Tab.open("Fox", it, small)), chromium(machine(1)).then((it) => Tab.open("Desk", it, small))]);
+    await fox.enter(`${page}/#seconds=42&players=5&trace&bot`);
+    await fox.reaches("lobby");
+    const link = await fox.page.$eval("#link", (it) => it.value);
+    await tab.enter(`${link}&trace&bot`);
+    const natives = [2, 3, 4].map((number) => native(`Native${number}`, ["join", link], machine(number)));
+    await Promise.all([fox.shows(60), tab.shows(60), ...natives.map((it) => it.says(/4 links by WebRTC/))]);
+    server.child.kill("SIGKILL");
+
+    const seat = Number((await natives[0].says(/You have seat \d/)).at(-1));
+    for (const [victim, port, frame] of [[tab.seat, "pc1", 180], [seat, "pc2", 1200]]) {
+      await fox.shows(frame);
+      await record.fault("cut", victim, frame, async () => {
+        sh(`ip link set ${port} nomaster`);
+        await sleep(7500);
+        sh(`ip link set ${port} master core`);
+      });
+    }
+    for (const it of [fox, tab]) await record.takeTab(it);
+    await until("the native seats have ended", () => record.takeNatives() === 3);
+    record.check();
+    // In frames of the race. SCTP by itself would wait out a timeout of 8 s, and keep a seat out for 880.
+    for (const victim of [tab.seat, seat]) {
+      const [gone, back] = record.trace(fox.seat).filter((it) => it.ev === "ruling" && it.seat === victim);
+      assert(back.frame - gone.frame < 450 + 300, `seat ${victim} was out from ${gone.frame} to ${back.frame}`);
+    }
   },
 
   /** A closed tab's seat is taken up by the next to open the link. A result outlasts a reload, and the host and guest race again. */

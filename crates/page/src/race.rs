@@ -131,7 +131,7 @@ enum Phase {
     /// With the life that this page has announced.
     Lobby {
         life: Life,
-        visit: Option<Visit>,
+        visit: Option<Box<Visit>>,
         notice: Option<Notice>,
     },
     Racing(Box<Player<Watched>>, Live),
@@ -193,7 +193,7 @@ impl Racer {
             own = Some(room.notice(&endpoint.key()));
         }
         let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
-        *notice = visit.as_mut().map_or(Ok(own), Visit::poll)?;
+        *notice = visit.as_deref_mut().map_or(Ok(own), Visit::poll)?;
         match (notice.clone(), *life) {
             (Some(Notice::Refused(refusal)), _) => Err(refusal.into()),
             (Some(Notice::Start(card)), life) => self.race(card, life),
@@ -343,7 +343,12 @@ impl Racer {
                 self.room = Some(Room::new(link.secret, me, *expected, *seconds, None))
             }
             None => {
-                visit = Some(Visit::new(&endpoint, link, me, card.as_ref().map_or(0, |it| it.heat)))
+                visit = Some(Box::new(Visit::new(
+                    &endpoint,
+                    link,
+                    me,
+                    card.as_ref().map_or(0, |it| it.heat),
+                )))
             }
         }
         (self.phase, self.locker.wants_more) = (Phase::Lobby { life, visit, notice: None }, true);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use skidline_sync::Time;
@@ -20,6 +21,8 @@ use crate::switchboard::Connection;
 const MOST_BUFFERED: usize = 8 * 1024;
 /// ICE goes on checking a silent path for this long, which outlasts any cut that a seat can come back from.
 const ICE_CHECKS: (Duration, usize) = (Duration::from_secs(1), 40);
+/// The silences after which SCTP's clock is put forward. It waits at least the first, and ICE gives up on a leap much over the last.
+const OUTAGE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(14);
 
 pub struct Str0m {
     rtc: Rtc,
@@ -29,6 +32,9 @@ pub struct Str0m {
     /// How many of the sockets' candidates it has.
     candidates: usize,
     wake: Instant,
+    heard: Instant,
+    /// How far `rtc`'s clock is ahead of the real one.
+    lead: Duration,
     transmits: Vec<Transmit>,
     messages: VecDeque<(Time, Option<Vec<u8>>)>,
 }
@@ -62,8 +68,18 @@ impl Connection for Str0m {
             }
         };
         let (wake, (transmits, messages)) = (Instant::now(), Default::default());
-        let mut connection =
-            Str0m { rtc, sdp, pending, channel: None, candidates: 0, wake, transmits, messages };
+        let mut connection = Str0m {
+            rtc,
+            sdp,
+            pending,
+            channel: None,
+            candidates: 0,
+            wake,
+            heard: wake,
+            lead: Duration::ZERO,
+            transmits,
+            messages,
+        };
         connection.tick(sockets.candidates());
         Some(connection)
     }
@@ -79,7 +95,7 @@ impl Connection for Str0m {
     fn handle_candidate(&mut self, candidate: &str) {
         if let Ok(candidate) = Candidate::from_sdp_string(candidate) {
             self.rtc.add_remote_candidate(candidate);
-            self.change(|rtc| rtc.handle_input(Input::Timeout(Instant::now())));
+            self.pass_time();
         }
     }
 
@@ -94,9 +110,9 @@ impl Connection for Str0m {
     fn send(&mut self, datagram: Option<&[u8]>) {
         let Some(id) = self.channel else { return };
         let (is_binary, bytes) = (datagram.is_some(), datagram.unwrap_or(b"."));
+        // SCTP times a round trip from the last time that it was given.
+        self.pass_time();
         self.change(|rtc| {
-            // SCTP times a round trip from the last time that it was given.
-            rtc.handle_input(Input::Timeout(Instant::now()))?;
             rtc.channel(id).map_or(Ok(()), |mut it| it.write(is_binary, bytes).map(drop))
         });
     }
@@ -110,10 +126,11 @@ impl Str0m {
     /// Says whether the datagram was for this connection.
     pub fn handle_datagram(&mut self, source: SocketAddr, to: SocketAddr, bytes: &[u8]) -> bool {
         let Ok(received) = Receive::new(Protocol::Udp, source, to, bytes) else { return false };
-        let input = Input::Receive(Instant::now(), received);
+        let input = Input::Receive(Instant::now() + self.lead, received);
         let is_its = self.rtc.accepts(&input);
         if is_its {
             self.change(|rtc| rtc.handle_input(input));
+            self.mind_the_silence();
         }
         is_its
     }
@@ -127,13 +144,28 @@ impl Str0m {
             }
         }
         if known < candidates.len() || self.wake <= Instant::now() {
-            self.change(|rtc| rtc.handle_input(Input::Timeout(Instant::now())));
+            self.pass_time();
         }
         self.wake
     }
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
         std::mem::take(&mut self.transmits)
+    }
+
+    /// In an outage SCTP doubles its timeout again and again, and sends nothing until that is up. It would be
+    /// as long again after the path is back, and there is no setting for it. So that time is made to pass at once.
+    fn mind_the_silence(&mut self) {
+        let silence = std::mem::replace(&mut self.heard, Instant::now()).elapsed();
+        if self.channel.is_some() && silence >= *OUTAGE.start() {
+            self.lead += (silence + *OUTAGE.start()).min(*OUTAGE.end());
+            self.pass_time();
+        }
+    }
+
+    fn pass_time(&mut self) {
+        let now = Instant::now() + self.lead;
+        self.change(|rtc| rtc.handle_input(Input::Timeout(now)));
     }
 
     /// `str0m` must be drained after every change. A change that it refuses, such as a spoofed datagram, ends nothing.
@@ -143,7 +175,7 @@ impl Str0m {
         }
         loop {
             match self.rtc.poll_output() {
-                Ok(Output::Timeout(wake)) => return self.wake = wake,
+                Ok(Output::Timeout(wake)) => return self.wake = wake - self.lead,
                 Ok(Output::Transmit(transmit)) => self.transmits.push(transmit),
                 Ok(Output::Event(Event::ChannelOpen(id, _))) => _ = self.channel.get_or_insert(id),
                 Ok(Output::Event(Event::ChannelClose(_))) => self.channel = None,
