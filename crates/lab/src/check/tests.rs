@@ -805,17 +805,6 @@ fn promise_3_forked_verdicts_explain_only_what_comes_after_the_lie() {
 }
 
 #[test]
-fn promise_3_twins_explain_other_verdicts_only_at_a_seat_that_is_cut_off() {
-    let flagged = |twins: &str, cut: usize| {
-        let faults =
-            format!("{}{twins}\nkind='cut', seats=[{cut}], at_s=9.0", lie("adversary", 5.0));
-        let race = Fixture::new(&faults, &[]).edit(1, settled_input(600, 6, |_| None));
-        race.verdict().to_string().contains("frame 600: counted")
-    };
-    assert!(flagged("", 1) && flagged(", forks=true", 2) && !flagged(", forks=true", 1));
-}
-
-#[test]
 fn promise_4_an_outage_that_runs_on_into_a_fault_counts_toward_the_window() {
     let flagged_after = |faults: &str, frame, ms| {
         let race = Fixture::new(faults, &[(3, 306, None)]).with_outage(3, frame, ms);

@@ -34,6 +34,8 @@ pub struct Ending {
     pub last_frame: Frame,
     /// The state that the result names, if the race was finished.
     pub hash: Option<Hash>,
+    /// In a void race, the first frame on whose inputs a liar may have signed two verdicts.
+    pub forked_verdicts: Frame,
 }
 
 pub struct History<'a> {
@@ -48,12 +50,11 @@ pub struct History<'a> {
 }
 
 impl<'a> History<'a> {
-    /// `misled` gives the seats that a liar may have shown other verdicts on a frame than the rest.
     pub fn new(
         lives: &PerSeat<Vec<Life<'a>>>,
         rulings: &Rulings,
         unsound: Seats,
-        (forkers, misled): (Seats, impl Fn(Frame) -> Seats),
+        forkers: Seats,
         ending: Ending,
     ) -> History<'a> {
         let mut stretches: Vec<_> = lives.0.iter().flatten().flat_map(Stretch::all_of).collect();
@@ -65,15 +66,12 @@ impl<'a> History<'a> {
         }
         lines.sort_by_key(|line| line.frame);
         let mut history = History { lines, unsound, dropped, split: Frame::NEVER };
-        let counted_apart = |lines: &[Settled], but_for: Seats| {
-            let mut counted = lines.iter().filter(|it| !but_for.contains(it.seat));
-            let first = counted.next().map(|line| line.inputs.present());
-            counted.any(|line| Some(line.inputs.present()) != first)
+        let counted_apart = |lines: &[Settled]| {
+            lines.iter().any(|line| line.inputs.present() != lines[0].inputs.present())
         };
         let split = history.frames().find(|lines| {
             !two_faced(lines, forkers).is_empty()
-                || counted_apart(lines, Seats::NONE)
-                    && !counted_apart(lines, misled(lines[0].frame))
+                || lines[0].frame >= ending.forked_verdicts && counted_apart(lines)
         });
         history.split = split.map_or(Frame::NEVER, |lines| lines[0].frame);
         history

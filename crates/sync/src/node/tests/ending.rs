@@ -84,6 +84,7 @@ fn a_peer_that_leaves_says_so_in_its_next_mark_and_stays_while_the_rest_need_it(
     for (in_touch, leavers, stay) in [
         ("123456", "", 2000),
         ("12345", "", 19_000),
+        ("1234", "", 19_000),
         ("123456", "5", 19_000),
         ("", "1234567", 2000),
     ] {
@@ -172,6 +173,7 @@ fn a_peer_goes_with_a_majority_that_has_resigned_even_if_some_were_removed_since
     let mut rig = among_seven();
     assert!(rig.rule(remove(6, 101)).resigned_by("3456").ending_in(0).is_some());
     assert_eq!(Rig::racing(10).rule(void(2)).resigned_by("12345").ending_in(0), None);
+    assert_eq!(Rig::started(REBORN).resigned_by("12345").ending_in(0), None, "it has no seat yet");
 }
 
 #[test]
