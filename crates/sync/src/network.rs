@@ -7,6 +7,7 @@ mod cursor;
 pub mod downlink;
 mod fragments;
 pub mod gossip;
+mod jitter;
 pub mod link;
 pub mod margin;
 pub mod resend;

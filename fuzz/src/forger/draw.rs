@@ -214,6 +214,7 @@ impl Draw<'_, '_> {
                 Redundancy::Double,
                 Redundancy::Sparse,
             ][self.below(4)],
+            decided: self.number(1),
             late: self.seats(),
             relays: Relays { needed: self.seats(), standby: self.seats() },
             unanchored: self.seats(),

@@ -203,7 +203,17 @@ def walk(link, seat, frame, back_to):
 
 
 # A report's fields from `transit` to `spread`, and from `need` to `unanchored`, are not looked into.
-REPORT = struct(timing=raw(4), height=U32, flags=raw(6), heard=U8, highest=FRAME, behind=per_seat(U32), terms=TERMS)
+REPORT = struct(
+    timing=raw(4),
+    height=U32,
+    needs=raw(2),
+    decided=U32,
+    flags=raw(4),
+    heard=U8,
+    highest=FRAME,
+    behind=per_seat(U32),
+    terms=TERMS,
+)
 PART = enum(
     report=REPORT,
     inputs=CLAIM,

@@ -52,13 +52,13 @@ class Bits:
     def report(self):
         highest, behind = self.frame(), [self.number(2) for _ in range(8)]
         transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
-        height, redundancy = self.number(1), self.number(1, 4)
+        height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
         need, sets, heard, terms = 0, [0] * 4, 255, []
         if self.bits(1):
             need, sets = self.number(1, 3), [self.unless(0, self.bits, 8) for _ in sets]
             heard, terms = self.unless(heard, self.bits, 8), self.unless(terms, self.terms)
-        timing, flags = transit.to_bytes(2, "little") + bytes([rise, spread]), bytes([need, redundancy, *sets])
-        unread = dict(timing=timing.hex(), flags=flags.hex())
+        timing, flags = transit.to_bytes(2, "little") + bytes([rise, spread]), bytes(sets)
+        unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=flags.hex())
         return unread | dict(height=height, heard=heard, highest=highest, behind=behind, terms=terms)
 
     def same(self):

@@ -139,7 +139,12 @@ impl Freeze<'_> {
     /// One that waits for word of its own input may have lost a neighbour instead.
     pub fn at_fault(&self, story: &Story) -> Seats {
         let (awaited, own) = (self.awaited(), Seats::from(self.seat));
-        match 2 * awaited.len() > story.seats.len() || !self.drops(story, own).is_empty() {
+        let was_put_out = story.rulings.iter().any(|(at, ruling)| {
+            (ruling.seat, ruling.kind) == (self.seat, Change::Suspend)
+                && (self.from..self.until + NEAR).contains(at)
+        });
+        let was_late = was_put_out && awaited == own || !self.drops(story, own).is_empty();
+        match 2 * awaited.len() > story.seats.len() || was_late {
             true => own,
             false => awaited - own,
         }

@@ -5,6 +5,8 @@
 //! another's delay. A *trip* is the time since the newest input that a juror has acknowledged was
 //! signed. All spans are in frames.
 
+mod reach;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -12,7 +14,10 @@ use crate::base::time::{Beat, FRAME};
 use crate::base::{Few, sorted};
 use crate::protocol::mark::Deadlines;
 use crate::protocol::roll::{BLAME, Roll};
+use crate::tuning::LONGEST_ROUND_TRIP;
 use crate::{Config, FRAMES_PER_SECOND, Frame, PerSeat, Seat, Seats};
+pub use reach::Answers;
+use reach::Reach;
 
 /// The seconds for which a gap in the line is remembered.
 const MEMORY: usize = 20;
@@ -33,12 +38,21 @@ pub struct Echoes {
     pub trips: PerSeat<Option<i32>>,
     /// The mean round trip of each link, as it is now.
     pub round_trips: PerSeat<Option<Duration>>,
+    /// The same at its best.
+    pub distances: PerSeat<Option<Duration>>,
+    /// The jurors that have halted or are a ruling ahead, and those whose word comes only through others.
+    pub stopped: Seats,
+    pub relayed: Seats,
+    /// This peer has just halted with the rest, and no seat that is heard is complained of for a while.
+    pub is_aftermath: bool,
+    /// Votes or a snapshot have just been holding up everyone's inputs.
+    pub is_busy: bool,
     /// How long it is since a datagram came from anyone.
     pub silence: Duration,
     /// The jurors whose newest marks say that they lack this seat's inputs.
     pub lacking: Seats,
-    /// The screen is waiting for nothing but a juror's word on one of those.
-    pub is_stalled: bool,
+    /// For how long the next frame has waited, if that is for nothing but a juror's word on one of those.
+    pub stalled: i32,
     /// The race is on, and this peer has signed about all that was due, so a long trip is not of its own making.
     pub is_signing: bool,
     /// The extra delay at which the others can drop an input of this seat's without a stall.
@@ -56,6 +70,8 @@ pub struct Line {
     gaps: VecDeque<i32>,
     /// For how many beats running all trips have been a spike too long, while datagrams kept coming.
     held_up: i32,
+    /// For how many beats each juror's have been so, while another's were not.
+    late_alone: PerSeat<i32>,
     /// The beats for which trips say nothing, since the inputs on their way were signed late.
     deaf: i32,
     /// Each wait for the jurors that no gap explains adds [`WAIT`], and each other beat takes 1 away.
@@ -63,14 +79,33 @@ pub struct Line {
     /// The extra delay that it keeps until its line is smooth and its debt to the others forgiven.
     amends: i32,
     extra_delay: i32,
-    is_firm: bool,
-    overdue: Seats,
+    reach: Reach,
+    footing: Footing,
     is_doubtful: bool,
-    is_tight: bool,
+}
+
+/// What it goes by to settle its own inputs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Footing {
+    #[default]
+    Unmeasured,
+    /// A juror's word, which comes with time to spare, or only just in time.
+    Near,
+    Tight,
+    /// Trust, until the word of these jurors is overdue too.
+    Firm {
+        overdue: Seats,
+    },
 }
 
 fn whole_frames(span: Duration) -> i32 {
     span.div_duration_f32(FRAME) as i32
+}
+
+/// The one-way time of each link, shortest first.
+fn ways(round_trips: &PerSeat<Option<Duration>>) -> Few<i32> {
+    let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
+    sorted(round_trips.0.into_iter().flatten().map(one_way))
 }
 
 impl Line {
@@ -86,12 +121,21 @@ impl Line {
 
     /// Whether no juror is near enough to wait for.
     pub fn is_firm(&self) -> bool {
-        self.is_firm
+        matches!(self.footing, Footing::Firm { .. })
     }
 
-    /// The jurors whose acknowledgements are later than those of the near ones should be.
+    /// Whether it waits for a juror's word, whatever its older marks say.
+    pub fn waits_for_word(&self) -> bool {
+        matches!(self.footing, Footing::Near | Footing::Tight)
+    }
+
+    /// The jurors whose word it won't go on without: all, unless it is firm and theirs is not yet late.
     pub fn overdue(&self) -> Seats {
-        self.overdue
+        match self.footing {
+            Footing::Firm { overdue } => overdue,
+            Footing::Near | Footing::Tight => Seats::ALL,
+            Footing::Unmeasured => Seats::NONE,
+        }
     }
 
     /// Whether what it has just sent may well not have got out.
@@ -99,9 +143,14 @@ impl Line {
         self.is_doubtful
     }
 
+    /// How the acknowledgements of enough jurors to rule out a strike are coming.
+    pub fn answers(&self) -> Answers {
+        self.reach.answers()
+    }
+
     /// Whether its nearest juror's word comes so near the last moment that it can't wait for a report.
     pub fn is_tight(&self) -> bool {
-        self.is_tight
+        self.footing == Footing::Tight
     }
 
     pub fn handle_beat(&mut self, me: Seat, roll: &Roll, heard: &Echoes) {
@@ -115,28 +164,48 @@ impl Line {
         let jurors = roll.active().without(me);
         // Any nearer ones may all be liars.
         let usual = sorted(jurors.iter().filter_map(|juror| self.usual_trip(juror)));
-        let patience = usual.get(roll.members().len() - roll.quorum()).map(|it| it + TURNAROUND);
-        self.overdue = jurors.filter(|juror| patience.is_some() && heard.trips[juror] > patience);
+        let patience =
+            usual.get(roll.members().len().saturating_sub(1) / 2).map(|it| it + TURNAROUND);
         let trip = jurors.iter().filter_map(|juror| heard.trips[juror]).min();
         self.is_doubtful =
             self.is_rough() || trip.zip(usual.get(1)).is_some_and(|(it, &usual)| it > usual + 1);
-        // Trust is no answer to a poor line: that is just where it would be undone.
-        let is_far = usual.first().is_some_and(|&it| it > self.allowance + self.extra_delay);
-        self.is_firm = is_far || self.keeps_waiting() && !self.is_rough();
-        let is_tight = usual.first().is_some_and(|it| it + 1 >= self.allowance + self.extra_delay);
-        self.is_tight = is_tight && !self.is_firm && jurors.len() >= 2;
+        match roll.term(me) {
+            Some(_) => self.reach.handle_beat(jurors, roll.members().len() - roll.quorum(), heard),
+            None => self.reach = Reach::default(),
+        }
+        // Trust is no answer to a poor line: that is just where it would be undone. So it goes by
+        // each link at its best. A round trip beyond any on earth is a queue that has always been full.
+        let in_time = self.allowance + self.extra_delay;
+        let nearest = jurors.iter().filter_map(|juror| heard.distances[juror]).min();
+        let is_far = nearest.is_some_and(|it| whole_frames(it + FRAME / 5) + TURNAROUND > in_time)
+            && !self.reach.is_within(in_time - 1);
+        // A second of waiting is no outage: its near jurors are failing it.
+        let is_forsaken = self.waits > 4 * WAIT * WAIT && !self.is_rough();
+        let is_tight = usual.first().is_some_and(|it| it + 1 >= in_time) && jurors.len() >= 2;
+        self.footing = match () {
+            () if (is_far || is_forsaken) && nearest <= Some(LONGEST_ROUND_TRIP * 3 / 2) => {
+                let overdue = jurors.filter(|it| patience.is_some() && heard.trips[it] > patience);
+                Footing::Firm { overdue }
+            }
+            () if nearest.is_none() => Footing::Unmeasured,
+            () if is_tight => Footing::Tight,
+            () => Footing::Near,
+        };
         let is_in_debt = roll.owed(me) >= BLAME;
         let amends = match () {
             () if self.common_gap() >= SPIKE => heard.to_drop_freely,
             () if is_in_debt && self.has_spiked() => heard.to_drop_freely,
             () if self.is_rough() && self.keeps_waiting() && !is_far => SPIKE,
             () if self.is_rough() && is_in_debt => heard.to_drop_freely.min(SPIKE),
-            () => self.for_clumps(),
+            () => self.for_clumps(&ways(&self.round_trips)),
         };
         self.amends = if self.is_rough() || is_in_debt { self.amends.max(amends) } else { 0 };
         // It is taken at once, and given back too slowly to feel.
         let kept = self.extra_delay - i32::from(is_new_second);
-        let for_distance = self.for_distance(is_in_debt || roll.term(me).is_none());
+        let ways = ways(&heard.distances);
+        let is_a_burden = is_in_debt || roll.term(me).is_none();
+        // With only one other racer, nobody can tell whose line it is.
+        let for_distance = if jurors.len() < 2 { 0 } else { self.for_distance(&ways, is_a_burden) };
         self.extra_delay = (for_distance + self.for_gaps()).max(kept).min(self.most_extra_delay);
     }
 
@@ -155,8 +224,14 @@ impl Line {
         self.waits = (self.waits - 1).max(0);
         let jurors = roll.active().without(me);
         self.deaf = if heard.is_signing { (self.deaf - 1).max(0) } else { Deadlines::LONGEST };
-        let Some(excess) = self.excess(jurors, heard).filter(|_| is_racing && self.deaf == 0)
-        else {
+        // One that is long late while others are not is so by its own line, and tells nothing of this one.
+        let late = jurors.filter(|juror| self.excess_of(juror, heard) >= SPIKE);
+        for (juror, beats) in Seats::ALL.iter().zip(&mut self.late_alone.0) {
+            *beats = if late.contains(juror) { *beats + i32::from(late != jurors) } else { 0 };
+        }
+        let telling = jurors.filter(|juror| self.late_alone[juror] <= Deadlines::LONGEST);
+        let few = if jurors.len() < 4 { telling } else { jurors };
+        let Some(excess) = self.excess(few, heard).filter(|_| is_racing && self.deaf == 0) else {
             return;
         };
         // Silence tells only of the way in. Trips tell of the way out too, but vary more.
@@ -168,9 +243,14 @@ impl Line {
         self.held_up = if excess >= SPIKE && silence == 0 { self.held_up + 1 } else { 0 };
         // A liar's word is no use if its marks say otherwise.
         let trip = (jurors - heard.lacking).iter().filter_map(|juror| heard.trips[juror]).min();
-        let is_slow = heard.is_stalled || trip > Some(self.allowance + self.extra_delay);
-        if excess <= 0 && is_slow {
-            self.waits = (self.waits + WAIT + 1).min(2 * WAIT * WAIT);
+        let mut in_time = self.allowance + self.extra_delay;
+        // A near juror that answers as it always has is not failing this seat.
+        if !self.is_rough() {
+            let nearest = jurors.iter().filter_map(|juror| self.usual_trip(juror)).min();
+            in_time = in_time.max(nearest.unwrap_or(0) + 1);
+        }
+        if excess <= 0 && trip.unwrap_or(0).max(heard.stalled) > in_time {
+            self.waits = (self.waits + WAIT + 1).min(5 * WAIT * WAIT);
         }
     }
 
@@ -181,9 +261,12 @@ impl Line {
     /// How much longer than usual the trips of all the `jurors` are. Of six or more, one may lie that
     /// it is not so. With only one, nobody can tell whose line it is.
     fn excess(&self, jurors: Seats, heard: &Echoes) -> Option<i32> {
-        let of = |juror| Some(heard.trips[juror]? - self.usual_trip(juror)?);
-        let excesses = sorted(jurors.iter().map(|juror| of(juror).unwrap_or(0)));
+        let excesses = sorted(jurors.iter().map(|juror| self.excess_of(juror, heard)));
         excesses.get(usize::from(jurors.len() >= 6)).copied().filter(|_| jurors.len() >= 2)
+    }
+
+    fn excess_of(&self, juror: Seat, heard: &Echoes) -> i32 {
+        heard.trips[juror].zip(self.usual_trip(juror)).map_or(0, |(trip, usual)| trip - usual)
     }
 
     fn keeps_waiting(&self) -> bool {
@@ -217,21 +300,14 @@ impl Line {
     }
 
     /// Far screens absorb clumps with a longer cushion and charge nothing, so this seat pays for them unasked.
-    fn for_clumps(&self) -> i32 {
-        let (gap, far) = (self.common_gap(), self.ways().into_iter().nth_back(1).unwrap_or(0));
+    fn for_clumps(&self, ways: &[i32]) -> i32 {
+        let (gap, far) = (self.common_gap(), ways.iter().nth_back(1).unwrap_or(&0));
         if gap >= SPIKE / 2 && far + gap > self.allowance { gap } else { 0 }
-    }
-
-    /// The usual one-way time of each link, shortest first.
-    fn ways(&self) -> Few<i32> {
-        let one_way = |round_trip| whole_frames((round_trip + FRAME) / 2);
-        sorted(self.round_trips.0.into_iter().flatten().map(one_way))
     }
 
     /// What brings it within half of the allowance, if it is beyond all of that from everyone. A seat that
     /// `is_a_burden` also goes by the middle one of the others, if that is well beyond.
-    fn for_distance(&self, is_a_burden: bool) -> i32 {
-        let ways = self.ways();
+    fn for_distance(&self, ways: &[i32], is_a_burden: bool) -> i32 {
         let nearest = ways.first().filter(|&&it| it > self.allowance);
         let middle = ways.get(ways.len() / 2).filter(|&&it| is_a_burden && it > self.allowance + 1);
         nearest.max(middle).map_or(0, |way| way - self.allowance / 2)

@@ -333,6 +333,10 @@ impl Witness {
         late.len() >= 2 && 2 * late.len() >= others.len()
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.due <= self.busy_until
+    }
+
     /// The seats whose inputs its last mark lacked.
     pub fn lacked(&self) -> Seats {
         Seats::ALL.filter(|seat| self.watches[seat].lacked)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::cursor::Cursor;
 use super::fragments::Fragments;
+use super::jitter::Jitter;
 use super::margin::Margin;
 use super::resend::Resend;
 use super::shares::Shares;
@@ -92,8 +93,7 @@ struct FarEnd {
     unloaded: Duration,
     /// The last transit that it reported, and how much of that is spent in queues.
     outbound: (u16, Duration),
-    /// How far above the least its datagrams' transit usually is, in stamps.
-    jitter: f32,
+    jitter: Jitter,
 }
 
 /// What the far end is being sent, and how far that has got.
@@ -224,7 +224,7 @@ impl Link {
             round_trip: None,
             unloaded: Duration::MAX,
             outbound: (0, Duration::ZERO),
-            jitter: 0.0,
+            jitter: Jitter::default(),
         };
         if let Some(old) = self.far.replace(fresh) {
             self.past_lives.truncate(LIVES_KEPT - 1);
@@ -295,6 +295,7 @@ impl Link {
             let sample = Duration::from_micros(sum.max(0) as u64 * STAMP_US);
             far.round_trip = Some(far.round_trip.map_or(sample, |old| (old * 3 + sample) / 4));
             far.unloaded = far.unloaded.saturating_add(CREEP).min(far.round_trip.unwrap_or(sample));
+            far.jitter.handle_round_trip(far.unloaded, CREEP);
             far.note_outbound(&report, sample);
         }
         let answer_due = self.answer_due();
@@ -332,6 +333,11 @@ impl Link {
         Some(self.round_trip()? + 2 * self.jitter())
     }
 
+    /// The mean round trip at its best. No spike or queue adds to it, so it says how far away the peer is.
+    pub fn distance(&self) -> Option<Duration> {
+        self.far.as_ref()?.jitter.distance()
+    }
+
     /// How much longer than usual the way there takes, less what jitter alone could explain.
     pub fn excess(&self) -> Option<Duration> {
         let far = self.far.as_ref().filter(|far| far.round_trip.is_some())?;
@@ -340,7 +346,7 @@ impl Link {
 
     /// How much longer than the quickest its datagrams usually take.
     pub fn jitter(&self) -> Duration {
-        Duration::from_micros(self.far.as_ref().map_or(0, |far| far.jitter as u64 * STAMP_US))
+        self.far.as_ref().map_or(Duration::ZERO, |far| far.jitter.get())
     }
 
     /// Whether its datagrams often overtake each other.
@@ -402,7 +408,7 @@ impl FarEnd {
     fn note_transit(&mut self, transit: i64, now: Time) {
         self.transit.sample(now, transit);
         let above = transit - self.transit.get(now).unwrap_or(transit);
-        self.jitter += (above.min(TOO_OLD.into()) as f32 - self.jitter) / 64.0;
+        self.jitter.handle_transit(above.min(TOO_OLD.into()) as f32);
     }
 
     /// One direction's transit also drifts with the clocks, but it never queues longer than both do.

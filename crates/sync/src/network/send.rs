@@ -82,6 +82,8 @@ pub struct Situation {
     /// It is not rejoining, so its certificates are worth passing on.
     pub has_state: bool,
     pub may_vote: bool,
+    /// How far its history has come, unless it has stopped for a strike.
+    pub decided: Option<Frame>,
     /// Its screen has been stalled for a while.
     pub is_frozen: bool,
     pub is_out_of_touch: bool,
@@ -278,6 +280,7 @@ impl Network {
             redundancy: Redundancy::Plain,
             height,
             need: supply.situation.need,
+            decided: held.decided(supply.situation.decided),
             late,
             relays: Relays::default(),
             unanchored: supply.situation.racing.filter(|seat| signed[seat] < held.of(seat)),

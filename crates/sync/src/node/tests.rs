@@ -250,6 +250,7 @@ impl Rig {
             height: self.field.log.height(),
             need: Need::Inputs,
             redundancy: Redundancy::Plain,
+            decided: 1,
             late: Seats::NONE,
             relays: Relays::default(),
             unanchored: Seats::NONE,

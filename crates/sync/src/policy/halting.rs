@@ -42,7 +42,8 @@ pub fn complaints(facts: &Facts) -> Vec<Complaint> {
 
 /// The halt that this peer has yet to sign.
 pub fn halt(facts: &Facts) -> Option<Halt> {
-    let settled = facts.simulation.released().min(facts.history().frame());
+    // Others may have gone by its word that it had decided so far.
+    let settled = facts.history().frame();
     let after = facts.halts().due(facts, settled, facts.checkpoints.backed(), facts.now)?;
     Some(Halt { turn: facts.lineup().turn(), after })
 }
@@ -82,7 +83,10 @@ fn lost_after(facts: &Facts, frame: Frame, streams: &[(Seat, Term)]) -> Option<S
     if !late.is_empty() && facts.pacer.due() - frame >= allowance(facts) + OVERDUE + crossing {
         // Peers that each trust their own input can wait for different seats, and must complain alike.
         let others = followed(facts, facts.racing().without(facts.me));
-        return Some(late | overdue(facts, &others, OVERDUE + crossing));
+        // A clock marks time in a long stall, so the stream of one that has gone may never grow overdue.
+        let gone = facts.racing().without(facts.me) - facts.in_touch();
+        let gone = gone.filter(|_| facts.consensus.standstill().is_hopeless());
+        return Some(late | gone | overdue(facts, &others, OVERDUE + crossing));
     }
     // Verdicts are no hope once two have stopped. A strike takes four crossings, and can't be ruled until they
     // are out of touch. So far peers complain sooner than near ones, who have time to wait out a blip.

@@ -1,6 +1,7 @@
 //! Where this peer stands, and so whether it may sign, vote and simulate.
 
-use super::Facts;
+use super::{Facts, signing};
+use crate::attendance::line::Answers;
 use crate::base::sorted;
 use crate::base::time::FRAME;
 use crate::protocol::checkpoint::Checkpoint;
@@ -68,22 +69,52 @@ pub fn may_simulate(facts: &Facts) -> bool {
     }
 }
 
-/// Whether the game may have a decided frame. On a doubtful line that waits until a juror holds what this
-/// peer signed toward it. If that never got out, the others would strike this seat, and undo the frame.
+/// Whether the game may have a decided frame. It rests on what this peer holds and has signed, and if that
+/// never gets out, the others strike this seat and undo the frame. So when their word is overdue, it stalls.
 pub fn may_release(facts: &Facts, decided: &Roll) -> bool {
+    let line = facts.attendance.line();
+    let is_as_usual = || {
+        decided.is_firm(facts.me) && !line.waits_for_word()
+            || line.answers() < Answers::Overdue && has_got_out(facts, decided)
+    };
+    decided.played().contains(facts.me) && is_as_usual() || stands(facts, decided)
+}
+
+/// Whether so many others have decided the frame that no quorum can strike before it.
+fn stands(facts: &Facts, decided: &Roll) -> bool {
+    let (frame, history, log) = (decided.frame(), facts.history(), facts.log());
+    let heard = facts.lineup().members() & facts.network.reporting(|_, _| true);
+    let has_decided = |_, its: &Report| its.height == log.height() && its.decided() >= Some(frame);
+    let witnesses = (heard & facts.network.reporting(has_decided)).len();
+    let needed = match facts.lineup().members().len() - log.quorum() {
+        // One that only watches must keep up to be let back in, however few its links.
+        spare if !decided.played().contains(facts.me) => spare.min(heard.len().div_ceil(2)),
+        // That one may be the only juror that had this peer's input, and fail before it has signed so.
+        1 if frame > history.confirmed() => 2,
+        spare => spare,
+    };
+    // A racer with few links must make do with those. Stuck peers would not have signed so far.
+    let has_passed = history.frame() - frame > CLOCK_LEAD + facts.pacer.allowance();
+    witnesses >= needed || has_passed && 2 * witnesses > heard.len() || log.outcome().is_some()
+}
+
+/// Whether a juror holds this peer's input for a frame, and as far as can be told its verdict on each that is dropped there.
+fn has_got_out(facts: &Facts, decided: &Roll) -> bool {
     let (me, frame, history) = (facts.me, decided.frame(), facts.history());
-    let is_at_risk = |before: &Roll| before.jurors().contains(me) && !before.is_firm(me);
-    let waits =
-        facts.attendance.line().is_doubtful() && history.at(frame - 1).is_some_and(is_at_risk);
-    let Some(own) = facts.inputs.own().filter(|_| waits) else { return true };
-    let Some(held) = own.acknowledged.0.into_iter().flatten().max() else { return true };
-    // A lenient juror signs that it had an input for which it has only waited in vain.
-    let has_input = held >= frame || decided.dropped().contains(me);
+    let Some(own) = facts.inputs.own() else { return true };
+    let held = |juror| own.acknowledged[juror].max(signing::signed_for(facts, juror));
+    let Some(held) = decided.played().iter().filter_map(held).max() else { return true };
     let mark = facts.streams().cell(me, own.term, held).map(|cell| cell.mark);
     let has_verdict = |seat| mark.is_none_or(|mark| mark.judges(held, seat) >= frame);
-    // Peers that were stuck for want of either would not have signed so far.
-    has_input && decided.dropped().without(me).iter().all(has_verdict)
-        || history.frame() - frame > CLOCK_LEAD + facts.pacer.allowance()
+    let was_juror = history.at(frame - 1).is_some_and(|it| it.jurors().contains(me));
+    let has_verdicts = !was_juror || decided.dropped().without(me).iter().all(has_verdict);
+    let hangs_by_one = frame > history.confirmed() && history.doubts(&facts.evidence()).len() == 1;
+    // The screen guesses so far ahead, and may be a frame ahead of the clock. Until then a wait costs nothing.
+    let can_wait = facts.pacer.frame() + 1 - frame < facts.identity.config().max_rollback.into();
+    (held >= frame || decided.dropped().contains(me))
+        && !hangs_by_one
+        && (has_verdicts || !can_wait && !facts.attendance.line().is_doubtful())
+        && !(can_wait && facts.attendance.line().answers() == Answers::Slow)
 }
 
 /// The term to sign inputs in, if this is a time to sign.

@@ -1,13 +1,14 @@
 //! What this peer tells the others of itself, and which streams it asks them for.
 
 use super::Facts;
+use crate::attendance::line::Answers;
 use crate::inputs::Follow;
 use crate::network::{Demand, Situation};
 use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::Need;
 use crate::protocol::roll::{Roll, SeatState};
 use crate::tuning::STALLED;
-use crate::{Seat, Seats};
+use crate::{Frame, Seat, Seats};
 
 pub fn situation(facts: &Facts) -> Situation {
     let need = match () {
@@ -24,9 +25,17 @@ pub fn situation(facts: &Facts) -> Situation {
         horizon: facts.checkpoints.horizon(),
         has_state: !facts.recovery.has_lost_state(),
         may_vote: super::permits::may_vote(facts),
+        decided: vouched(facts),
         is_frozen: facts.history().frame() + facts.pacer.allowance() + STALLED < facts.pacer.due(),
         is_out_of_touch: !facts.finish.out_of_touch().is_zero(),
     }
+}
+
+/// The frame that others may count on this peer not to halt before. Its own input may be in doubt.
+fn vouched(facts: &Facts) -> Option<Frame> {
+    let is_in_doubt = facts.attendance.line().answers() == Answers::Overdue;
+    let frame = if is_in_doubt { facts.history().confirmed() } else { facts.history().frame() };
+    (!facts.halts().is_stopped() && !facts.recovery.has_lost_state()).then_some(frame)
 }
 
 /// The members with which this peer searches for forks, while it has a history and no proof.

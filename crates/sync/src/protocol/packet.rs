@@ -149,6 +149,8 @@ pub struct Report {
     pub need: Need,
     /// What it asks the receiver to spend on this link.
     pub redundancy: Redundancy,
+    /// One more than the frames by which its history is behind all that it holds, or 0 if it has halted or has no state.
+    pub decided: u32,
     /// The seats whose streams it is stalled for.
     pub late: Seats,
     pub relays: Relays,
@@ -165,6 +167,12 @@ impl Report {
     /// The term of `seat` that the sender follows.
     pub fn term(&self, seat: Seat) -> Term {
         self.terms.0[seat].unwrap_or(0)
+    }
+
+    /// The last frame that the sender has decided, unless it has stopped for a strike.
+    pub fn decided(&self) -> Option<Frame> {
+        let behind = self.decided.checked_sub(1)?;
+        Some(Frame(self.held.0.0.saturating_sub_unsigned(behind)))
     }
 
     /// How much of this stream the sender holds, if it follows it.
@@ -216,6 +224,11 @@ impl Held {
     pub fn new(held: &PerSeat<Frame>) -> Held {
         let highest = held.0.into_iter().max().unwrap_or_default();
         Held(highest, held.0.map(|frame| (highest - frame) as u32))
+    }
+
+    /// What to put in [`Report::decided`].
+    pub fn decided(&self, decided: Option<Frame>) -> u32 {
+        decided.map_or(0, |frame| (self.0 - frame).max(0) as u32 + 1)
     }
 
     pub fn of(&self, seat: Seat) -> Frame {

@@ -108,6 +108,7 @@ fn a_datagram_is_as_documented() {
         redundancy: Redundancy::Plain,
         late: seat(1).into(),
         relays: Relays::default(),
+        decided: 1,
         unanchored: Seats::NONE,
         heard: seat(1).into(),
         held: Held::new(&held),

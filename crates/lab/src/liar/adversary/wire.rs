@@ -103,6 +103,7 @@ const REPORT: &[&str] = &[
     "height",
     "need",
     "redundancy",
+    "decided",
     "late",
     "needed",
     "standby",

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Echoes, Line};
+use super::{Answers, Echoes, Line};
 use crate::Config;
 use crate::base::time::FRAME;
 use crate::fixture::*;
@@ -14,6 +14,7 @@ struct Stand {
     due: Frame,
     /// The round trip to each seat, in frames.
     round_trips: PerSeat<u32>,
+    distances: PerSeat<Option<Duration>>,
     lacking: Seats,
     to_drop_freely: i32,
 }
@@ -26,6 +27,9 @@ impl Stand {
             roll: Roll::new(Seats::ALL, Seats::ALL),
             due: FIRST_FRAME,
             round_trips: PerSeat::from_fn(|it| if it == seat(1) { near } else { far }),
+            distances: PerSeat::from_fn(|it| {
+                (it != seat(0)).then(|| FRAME * if it == seat(1) { near } else { far })
+            }),
             lacking: Seats::NONE,
             to_drop_freely: 1,
         };
@@ -49,7 +53,12 @@ impl Stand {
             }),
             silence: FRAME * silence as u32 + Duration::from_millis(1),
             lacking: self.lacking,
-            is_stalled: false,
+            distances: self.distances,
+            is_aftermath: false,
+            is_busy: false,
+            stopped: Seats::NONE,
+            relayed: Seats::NONE,
+            stalled: 0,
             is_signing: true,
             to_drop_freely: self.to_drop_freely,
         };
@@ -115,6 +124,8 @@ fn five_jurors_can_not_give_it_a_delay_and_one_can_not_deny_it() {
 fn in_a_duel_nobody_can_tell_whose_line_it_is() {
     let mut stand = Stand { roll: Roll::new(seats("01"), seats("01")), ..Stand::usual() };
     assert_eq!([9; 4].map(|frames| stand.spike(frames)), [0; 4]);
+    stand.distances[seat(1)] = Some(FRAME * 30);
+    assert_eq!(stand.pass(60), 0);
 }
 
 #[test]
@@ -139,18 +150,44 @@ fn it_turns_firm_if_its_only_near_juror_stops_answering_or_belies_its_answers() 
     let (mut silent, mut belied) =
         (Stand::usual(), Stand { lacking: seats("1"), ..Stand::usual() });
     (0..60).for_each(|late| silent.beat("1", late, 0));
-    assert_eq!((belied.pass(60), silent.line.extra_delay()), (0, 0));
+    assert!(!silent.line.is_firm(), "that may be an outage");
+    (60..80).for_each(|late| silent.beat("1", late, 0));
+    assert_eq!((belied.pass(80), silent.line.extra_delay()), (0, 0));
     assert!(silent.line.is_firm() && belied.line.is_firm());
 }
 
 #[test]
-fn a_juror_is_overdue_a_little_after_the_fourth_nearest_should_have_answered() {
-    let overdue = |late| {
-        let mut stand = Stand::usual();
+fn a_firm_seat_trusts_until_a_little_after_the_fourth_nearest_should_have_answered() {
+    let overdue = |near, late| {
+        let mut stand = Stand::new(&Config::default(), near, 9);
         stand.beat("1234567", late, 0);
         stand.line.overdue()
     };
-    assert_eq!([3, 4, 11].map(overdue), ["", "234567", "1234567"].map(seats));
+    assert_eq!([3, 4, 6].map(|late| overdue(7, late)), ["", "234567", "1234567"].map(seats));
+    assert_eq!(overdue(2, 0), Seats::ALL, "one with a juror near trusts nobody");
+}
+
+#[test]
+fn answers_are_overdue_once_a_quorum_could_be_without_its_inputs() {
+    let answers = |slow, late| {
+        let mut stand = Stand::usual();
+        stand.beat(slow, late, 0);
+        stand.line.answers()
+    };
+    let by_delay = [1, 2, 3].map(|late| answers("34567", late));
+    assert_eq!(by_delay, [Answers::AsUsual, Answers::Slow, Answers::Overdue]);
+    assert_eq!(["1", "4567", "1234"].map(|slow| answers(slow, 30)), [Answers::AsUsual; 3]);
+}
+
+#[test]
+fn among_three_a_juror_that_has_long_been_late_by_itself_tells_nothing_of_this_line() {
+    let delay = |alone| {
+        let mut stand = Stand { roll: Roll::new(seats("012"), seats("012")), ..Stand::usual() };
+        (0..alone).for_each(|_| stand.beat("1", 9, 0));
+        (0..12).for_each(|_| stand.beat("12", 9, 0));
+        stand.line.extra_delay()
+    };
+    assert_eq!([0, 40].map(delay), [4, 0]);
 }
 
 #[test]

@@ -161,7 +161,7 @@ fn a_seat_that_waits_for_its_jurors_turns_firm_whatever_a_liar_acknowledges() {
     rig.say("0", 106, Mark::default()).say("1234567", 100, Mark::default());
     rig.say("1", 120, Mark { lacked: seats("0"), ..Mark::default() });
     rig.node.inputs.handle_acknowledgement(seat(1), Frame(110));
-    (0..20).for_each(|_| rig.beat_at(102));
+    (0..70).for_each(|_| rig.beat_at(102));
     rig.beat_at(103);
     assert_eq!(rig.own_mark().stance, Stance::Firm);
 }

@@ -84,6 +84,7 @@ fn report<C: Coder>(coder: &mut C, it: Report) -> Option<Report> {
         spread: coder.unless(0, it.spread, |coder, spread| coder.bits(8, spread))?,
         height: coder.number(1, it.height)?,
         redundancy: coder.one_of(&[Sparse, Light, Plain, Sometimes, Double], it.redundancy)?,
+        decided: coder.number(2, it.decided)?,
         heard: Seats::ALL,
         ..Report::default()
     };

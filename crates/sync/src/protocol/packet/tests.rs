@@ -126,6 +126,7 @@ fn a_report_is_nine_bytes_in_a_calm_race_and_loses_nothing_in_any() {
     let held = Held::new(&held_but(3000, "13", 2997));
     let calm = Report { transit: [1, 2], height: 1, heard: Seats::ALL, held, ..Report::default() };
     let troubled = Report {
+        decided: 70_000,
         rise: 255,
         spread: 9,
         height: u32::MAX,

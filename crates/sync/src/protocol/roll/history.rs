@@ -70,7 +70,9 @@ impl History {
     ///
     /// A juror decides a frame before it has signed its verdicts, so this can be a little further back.
     pub fn sure(&self, evidence: &impl Evidence) -> Frame {
-        let first = (self.confirmed() - Deadlines::LONGEST).max(self.rolls[0].frame());
+        // One that has dropped out may never sign its last.
+        let judged = evidence.own().map_or(Frame::NEVER, |(me, _)| self.present.last_counted(me).0);
+        let first = (self.confirmed().min(judged) - Deadlines::LONGEST).max(self.rolls[0].frame());
         let first = self.proven.map_or(first, |proven| proven.max(first));
         let is_last = |&frame: &Frame| {
             let roll = self.before(frame + 1, evidence);
