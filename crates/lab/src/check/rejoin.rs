@@ -48,8 +48,7 @@ fn loads(race: &Evidence, found: &mut Found) {
 /// No seat sits out for longer than its trouble lasts, and the time to rejoin.
 fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
     let time = &race.timeliness;
-    let is_near = time.lines.as_ref().is_some_and(|it| it.near.contains(seat));
-    if !is_near || has_spent_its_budget(race, seat) {
+    if has_spent_its_budget(race, seat) {
         return;
     }
     let usual = RULING + removals::loading_time(scenario);

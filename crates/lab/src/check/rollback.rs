@@ -3,7 +3,8 @@
 use skidline_sync::{Change, Frame, LoadReason, Seat, Seats};
 
 use super::Found;
-use crate::evidence::{Evidence, Life, SECOND, Us};
+use crate::evidence::{Evidence, Life, SECOND, Us, frames};
+use crate::scenario::{Fault, Lie};
 use crate::trace::Entry;
 
 /// A seat this near the finish may have been given frames beyond it, before its game knew where that is.
@@ -23,24 +24,49 @@ fn little_is_undone(race: &Evidence, seat: Seat, found: &mut Found) {
     let allowance = i32::from(race.config.input_delay) + i32::from(race.config.max_rollback);
     let near = NEAR * Us::from(allowance.min(8) - 2) / 6;
     for undone in race.undone(seat).filter(|it| it.shown > most) {
-        let jurors =
-            race.history.state(undone.from - 1).map_or(Seats::NONE, |it| it.inputs.present());
-        // A juror that lies can say that it has an input, and then sign that it lacked it.
-        let may_be_misled = !(jurors & race.liars).is_empty();
-        // If another's line failed in the same frame, they may have heard only each other, or this seat
-        // may have gone by a verdict that nobody else got. No acknowledgement can be overdue that soon.
-        let counted = race.history.state(undone.from).map_or(Seats::NONE, |it| it.inputs.present());
-        let fell_together = !(jurors - counted).without(seat).is_empty();
-        // One that is out already only watches, and may be the last to hear of a strike.
-        if jurors.contains(seat)
-            && !may_be_misled
-            && !fell_together
-            && !(jurors & lines.neighbours(seat, near)).is_empty()
+        let counted = |at| race.history.state(at).map_or(Seats::NONE, |it| it.inputs.present());
+        let (jurors, at) = (counted(undone.from - 1), race.timeliness.shown.time_of(undone.from));
+        let (stayed, faults) = (jurors & counted(undone.from), usual_faults(race, seat, at));
+        let within = |round_trip| stayed & lines.neighbours(seat, round_trip, &faults);
+        // If another's line fails in the same frame, this seat may have heard it when nobody else did.
+        // Only the rest can tell it so, and it may show what that takes.
+        let could_not_know = !(jurors - stayed).without(seat).is_empty()
+            && (undone.shown as i32 <= allowance
+                || within(frames((undone.shown - most) as i32)) != stayed.without(seat));
+        if !within(near).is_empty() && (jurors & misleading(race, at)).is_empty() && !could_not_know
         {
             let what = format_args!("showed {} frames that were then undone", undone.shown);
             found.add(seat, undone.from, what);
         }
     }
+}
+
+/// The faults that a seat's links usually have at that time: those on its own line that its process
+/// has never been without, and others that have been on for a second.
+fn usual_faults<'a>(race: &'a Evidence, seat: Seat, at: Us) -> Vec<&'a Fault> {
+    let births =
+        race.lives[seat].iter().filter_map(|it| Some(race.clocks.at(it, it.lines.first()?.t)));
+    let born = births.filter(|&born| born <= at).max();
+    let usual = race.timeliness.faults.iter().filter(|(on, fault)| {
+        let is_own = fault.seats.contains(seat) && fault.others.is_none();
+        let is_old = fault.at_start || Some(on.start) <= born || !is_own && on.start <= at - SECOND;
+        is_old && on.end >= at - SECOND
+    });
+    usual.map(|&(_, fault)| fault).collect()
+}
+
+/// The liars that may be saying that they have an input or a frame, and then denying it.
+fn misleading(race: &Evidence, at: Us) -> Seats {
+    use Lie::{
+        Abstain, BadHash, BadResult, BadSnapshot, DoubleVote, Flood, NoVotes, StaleSnapshot,
+    };
+    const OTHERS: [Lie; 8] =
+        [BadSnapshot, StaleSnapshot, BadHash, NoVotes, DoubleVote, BadResult, Flood, Abstain];
+    let lies = race.timeliness.faults.iter().filter(|(on, fault)| {
+        fault.lie.is_some_and(|lie| !OTHERS.contains(&lie))
+            && (on.start - SECOND..on.end + SECOND).contains(&at)
+    });
+    lies.flat_map(|(_, fault)| fault.seats).collect()
 }
 
 fn timeline(race: &Evidence, life: &Life, found: &mut Found) {
@@ -113,7 +139,11 @@ fn may_load(
     // may date its return before frames that it had only watched.
     let watching = (raced + 1).clamp(first, settled);
     let out = race.rulings.out_during(seat, if to >= settled { first } else { watching }, last);
-    suspended || unrecorded || out || diverged || straggler || outnumbered
+    // The frames that it gives up so are held to the limit on what is undone.
+    let went_back = race.undone(seat).any(|it| {
+        (first..=settled).contains(&it.from) && !race.rulings.suspended_at(it.from).is_empty()
+    });
+    suspended || went_back || unrecorded || out || diverged || straggler || outnumbered
 }
 
 /// Whether half of the members, and at least two, shared another state than this one's at its latest checkpoint.

@@ -221,6 +221,12 @@ fn promise_2_at_most_two_shown_frames_are_undone_for_a_seat_with_a_juror_near_it
     assert!(flagged(3, "", 47) && !flagged(2, "", 47));
     assert!(!flagged(30, "", 48), "with 3 ms to send, it has nobody near");
     assert!(!flagged(30, &lie("black_hole", 1.0), 47), "a juror lied");
+    assert!(flagged(3, &lie("bad_snapshot", 1.0), 47), "but not of inputs");
+    assert!(flagged(3, &lie("black_hole", 8.0), 47), "or not yet");
+    let delay = |more| format!("kind='delay', seats=[3], ms=50, for_s=9.0, {more}");
+    let links = |at_s| delay(format!("others=[0,1,2,4,5,6,7], at_s={at_s}"));
+    assert!(flagged(3, &delay("at_s=1.0".into()), 47), "its own line's trouble is never usual");
+    assert!(flagged(3, &links(4.5), 47) && !flagged(3, &links(3.5), 47));
 }
 
 #[test]

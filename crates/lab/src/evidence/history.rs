@@ -135,6 +135,7 @@ struct Stretch<'a> {
     back_since: Frame,
     /// The frame from which they don't stand.
     strayed: Frame,
+    ends_in_a_load: bool,
 }
 
 impl<'a> Stretch<'a> {
@@ -144,6 +145,7 @@ impl<'a> Stretch<'a> {
             returns: Vec::new(),
             back_since,
             strayed: Frame::NEVER,
+            ends_in_a_load: false,
         };
         let mut stretches = vec![empty(Frame::START)];
         for (entry, dropped) in life.entries_with_drops() {
@@ -155,6 +157,7 @@ impl<'a> Stretch<'a> {
                 }
                 (Entry::Load { .. }, Some(last)) => {
                     let back_since = last.returns.last().map_or(last.back_since, |it| it.0);
+                    last.ends_in_a_load = true;
                     stretches.push(empty(back_since));
                 }
                 (&Entry::Settle { frame, ref inputs, ref hash }, Some(Stretch { lines, .. })) => {
@@ -192,6 +195,13 @@ impl<'a> Stretch<'a> {
                 && self.lines[..at].last().is_some_and(|it| it.frame >= line.frame)
                 && rulings.about(line.seat).any(|it| it.kind == Change::Suspend && it.frame == back)
         })
+    }
+
+    /// Whether `line` has a seat racing that was struck in that frame, and a load withdrew it. The
+    /// limit on what is undone says whether it may have been shown.
+    fn went_back(&self, line: &Settled, rulings: &Rulings) -> bool {
+        let struck = rulings.suspended_at(line.frame) - rulings.counting(line.frame);
+        self.ends_in_a_load && !(line.racing() & struck).is_empty()
     }
 
     /// The seats whose inputs it left out from `frame` on, until their suspension or its own end.
@@ -249,6 +259,7 @@ fn find_strays(
             dropped_out(line)
                 || stretches[at].was_watching(line, rulings)
                 || stretches[at].was_struck_unawares(line, rulings)
+                || stretches[at].went_back(line, rulings)
         };
         let may_stray = |at: usize, line: &Settled| {
             stretches[at].ends_soon_after(frame) && (was_out(at, line) || too_late(line))

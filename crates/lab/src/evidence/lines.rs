@@ -36,8 +36,6 @@ pub struct Lines<'a> {
     pub audible: Seats,
     /// Their lines and machines also keep up with a race.
     pub workable: Seats,
-    /// Their inputs also come in time for over half of the seats, their own included.
-    pub near: Seats,
     /// Their lines are like those of the public scenarios' wired players, or better.
     pub wired: Seats,
 }
@@ -49,20 +47,13 @@ impl<'a> Lines<'a> {
         let audible =
             all.filter(|it| is_audible(scenario, it) && (recorded || is_seldom_out(scenario, it)));
         let workable = audible.filter(|seat| keeps_up(scenario, seat));
-        let near = workable.filter(|seat| 2 * within_reach(scenario, seat).len() > all.len());
         let wired = all.filter(|seat| is_wired(scenario, seat));
-        Lines { scenario, audible, workable, near, wired }
+        Lines { scenario, audible, workable, wired }
     }
 
     pub fn link(&self, from: Seat, to: Seat, faults: &[&Fault]) -> Link {
         let (scenario, both) = (self.scenario, Seats::from(from).with(to));
-        let delays = faults.iter().filter(|it| it.delays(from, to));
-        let delayed: Us = delays.map(|it| us(it.span())).sum();
-        let queue = |seat, way| {
-            let is_full = faults.iter().any(|it| it.fills(seat, way));
-            if is_full { us(scenario.queue(seat)) } else { 0 }
-        };
-        let queued = queue(from, Direction::Out) + queue(to, Direction::In);
+        let (delayed, queued) = self.hindrance(from, to, faults);
         let takes = usual_delay(scenario, from, to) + delayed;
         if faults.iter().any(|it| it.cuts(from, to)) {
             Link::Cut
@@ -78,18 +69,36 @@ impl<'a> Lines<'a> {
         }
     }
 
-    /// The other seats to which the usual round trip from `seat` is at most `longest`.
-    pub fn neighbours(&self, seat: Seat, longest: Us) -> Seats {
+    /// The other seats to which the usual round trip from `seat` is at most `longest`, with `faults` on.
+    pub fn neighbours(&self, seat: Seat, longest: Us, faults: &[&Fault]) -> Seats {
         let (scenario, network) = (self.scenario, &self.scenario.network);
         let one_way = |from, to| {
             // On average a datagram draws half of the jitter, and waits for half of a beat's datagrams.
             let kbit = scenario.seat(from).uplink_kbit.unwrap_or(network.uplink_kbit);
             let waits =
                 network.jitter_ms / 2.0 + scenario.seat(from).clump_ms + BEAT_BITS / 2.0 / kbit;
-            us(network.delay(from, to) + millis(waits))
+            let (delayed, queued) = self.hindrance(from, to, faults);
+            let takes = us(network.delay(from, to) + millis(waits)) + delayed + queued;
+            (!faults.iter().any(|it| it.cuts(from, to))).then_some(takes)
         };
-        let round_trip = |other| one_way(seat, other) + one_way(other, seat);
-        self.scenario.everyone().without(seat).filter(|other| round_trip(other) <= longest)
+        let round_trip = |other| Some(one_way(seat, other)? + one_way(other, seat)?);
+        scenario
+            .everyone()
+            .without(seat)
+            .filter(|it| round_trip(it).is_some_and(|it| it <= longest))
+    }
+
+    /// What `faults` add to a link by delays, and by full queues.
+    fn hindrance(&self, from: Seat, to: Seat, faults: &[&Fault]) -> (Us, Us) {
+        let delays = faults.iter().filter(|it| it.delays(from, to));
+        let queue = |seat, way| {
+            let is_full = faults.iter().any(|it| it.fills(seat, way));
+            if is_full { us(self.scenario.queue(seat)) } else { 0 }
+        };
+        (
+            delays.map(|it| us(it.span())).sum(),
+            queue(from, Direction::Out) + queue(to, Direction::In),
+        )
     }
 
     /// Whether a flood fills the seat's downlink before the library sees a byte of it.

@@ -74,6 +74,12 @@ impl Rulings {
             || self.about(seat).any(|it| it.kind == Change::Suspend && soon.contains(&it.frame))
     }
 
+    pub fn suspended_at(&self, frame: Frame) -> Seats {
+        let suspensions =
+            self.log.iter().filter(|it| it.kind == Change::Suspend && it.frame == frame);
+        suspensions.map(|it| it.seat).collect()
+    }
+
     pub fn about(&self, seat: Seat) -> impl Iterator<Item = &Ruling> {
         self.log.iter().filter(move |ruling| ruling.seat == seat)
     }
