@@ -69,7 +69,7 @@ verdict, which its own spike had kept from everyone. The rest struck it out befo
 We kept the last. The search then found that a lenient juror signs "had" for an input that it has only waited 30 frames for, which a seat with no way
 out believed. So on such a line its own input needs an acknowledgement too.
 
-No rule closes the rest. A juror that has an input settles it at once, and may be the only one that has. Two seats whose
+[A later rule](undone-frames.md) replaced this one, and the way that a seat turns firm. No rule closes the rest. A juror that has an input settles it at once, and may be the only one that has. Two seats whose
 way out fails together go on acknowledging each other, and across the world they can't know for a round trip. So a seat can still have frames
 undone if another's line fails in the same frame as its own, until it hears that it has been named.
 

@@ -230,6 +230,21 @@ fn promise_2_at_most_two_shown_frames_are_undone_for_a_seat_with_a_juror_near_it
 }
 
 #[test]
+fn promise_2_two_seats_that_fail_in_one_frame_may_show_only_what_they_could_not_know_of() {
+    let flagged = |shown: i32, ms: u32| {
+        let show = |frame| Show { frame: Frame(frame), rollback: 0, work_us: 0 };
+        let ran_on = (306..306 + shown).flat_map(|frame| [settle(frame, &[]), show(frame)]);
+        let outs = [3, 4].map(|seat| (seat, 306, Some(930)));
+        let race = Fixture::new(&BACK_IN_TIME.replace("[3]", "[3, 4]"), &outs).with_keys(&format!(
+            "network = {{ region = [0, 0, 0, 0, 0, 0, 0, 1], delay_ms = [[9, {ms}], [{ms}, 9]] }}"
+        ));
+        race.insert(3, 305, ran_on.collect()).verdict().to_string().contains("were then undone")
+    };
+    assert_eq!([8, 9].map(|shown| flagged(shown, 9)), [false, true]);
+    assert_eq!([14, 15].map(|shown| flagged(shown, 100)), [false, true]);
+}
+
+#[test]
 fn promise_3_a_steady_seat_on_a_good_line_keeps_the_fixed_delay() {
     let flagged = |seat| {
         let race = Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930))]);
@@ -642,7 +657,7 @@ fn promise_4_heavy_physics_and_a_long_queue_may_slow_a_return_but_not_prevent_it
 }
 
 #[test]
-fn promise_4_only_a_seat_beyond_the_reach_of_half_the_others_may_stay_out() {
+fn promise_4_no_seat_may_stay_out_for_being_far_from_the_others() {
     let flagged = |regions: &str, ms: u32| {
         let race = Fixture::new(BACK_IN_TIME, &[(3, 306, None)]).with_keys(&format!(
             "network = {{ region = {regions}, delay_ms = [[0, {ms}], [{ms}, 0]] }}"
@@ -651,8 +666,7 @@ fn promise_4_only_a_seat_beyond_the_reach_of_half_the_others_may_stay_out() {
         race.verdict().to_string().contains("is still out")
     };
     let (four, five) = ("[1, 1, 1, 1, 0, 0, 0, 0]", "[1, 1, 1, 1, 1, 0, 0, 0]");
-    assert!(!flagged(four, 134));
-    assert!(flagged(four, 133) && flagged(five, 134));
+    assert!(flagged(four, 133) && flagged(four, 200) && flagged(five, 134));
 }
 
 #[test]
