@@ -78,7 +78,9 @@ impl Cheat for Pad {
         });
         // Those who think that it has ended don't vouch for a padded term. Too few do to time it out.
         let mut deceived = turn.outsiders().iter().take(turn.forger.log.quorum() - 1);
-        let is_padding = turn.forger.log.lineup().latest(me).is_some_and(|it| it > 0) && !is_back;
+        // That must have reached them before the first padding does.
+        let has_term = turn.forger.log.lineup().latest(me).is_some_and(|it| it > 0);
+        let is_padding = (has_term || turn.forger.is_suspended()) && !is_back;
         let is_deceived = deceived.any(|seat| seat == letter.to);
         for part in letter.parts.iter_mut().filter(|_| is_padding && is_deceived) {
             if let Part::Report(report) = part {
