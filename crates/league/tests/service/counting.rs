@@ -1,0 +1,156 @@
+use skidline_league::trials::Notary;
+use skidline_league_client::{Leaderboard, RaceState};
+use skidline_net::fresh_key;
+use skidline_sync::wire::{Claim, Mark, Proof, Run, Span, Tally};
+use skidline_sync::{Frame, Hash, Outcome, RaceResult, Roster, Standings};
+use tokio::task::JoinSet;
+
+use crate::field::*;
+
+#[tokio::test]
+async fn a_result_counts_once_however_often_and_wherever_it_is_sent() {
+    let field = Field::open("").await;
+    let race = field.race().await;
+    let result = race.start().finish(order("01234567"));
+    // Another seat's file has other signatures on the same statement.
+    let mut others = race.start();
+    others.signers = seats("34567");
+    let files = [result.clone(), others.finish(order("01234567"))];
+    let hand_in = |n: usize| {
+        let (copy, key, id) =
+            (field.copies[n % 2].clone(), race.keys[n % 8].clone(), race.id().to_owned());
+        let file = files[n / 2 % 2].clone();
+        async move { copy.hand_in_result(&key, &id, &file).await.unwrap() }
+    };
+    let mut receipts = JoinSet::from_iter((0..32).map(hand_in)).join_all().await;
+    receipts.push(hand_in(0).await);
+    receipts.dedup();
+    assert_eq!(
+        Vec::from_iter(receipts.iter().map(|it| (it.state, it.result))),
+        [(RaceState::Finished, Some(result.id()))]
+    );
+    assert_eq!(field.moves(&race).await, "++++----");
+    for (rank, it) in (1..).zip(field.standings(&race).await) {
+        assert_eq!((it.rank, it.races, it.wins), (Some(rank), 1, i64::from(rank == 1)));
+    }
+    let served: RaceResult =
+        field.copies[1].get(&format!("/v1/races/{}/result", race.id())).await.unwrap();
+    assert!(served.verify(&field.page(&race).await.roster).is_ok());
+
+    let first: Leaderboard = field.copies[0].get("/v1/leaderboard?limit=5").await.unwrap();
+    let path = format!("/v1/leaderboard?limit=5&after={}", first.next.unwrap());
+    let second: Leaderboard = field.copies[1].get(&path).await.unwrap();
+    let board = first.players.iter().chain(&second.players).map(|it| (it.rank.unwrap(), it.key));
+    assert!(board.eq((1..).zip(race.keys.iter().map(|it| it.public()))) && second.next.is_none());
+}
+
+#[tokio::test]
+async fn races_that_share_their_players_all_count_at_once() {
+    let (field, keys) = (Field::open("").await, keys(8));
+    let mut races = Vec::new();
+    for _ in 0..12 {
+        races.push(field.race_of(&keys).await);
+    }
+    let hand_in = |(n, race): (usize, &Race)| {
+        let (copy, key, id) = (field.copies[n % 2].clone(), keys[0].clone(), race.id().to_owned());
+        let result = race.start().finish(order("01234567"));
+        async move { copy.hand_in_result(&key, &id, &result).await.unwrap() }
+    };
+    JoinSet::from_iter(races.iter().enumerate().map(hand_in)).join_all().await;
+    assert!(field.standings(&races[0]).await.iter().all(|it| it.races == 12));
+}
+
+#[tokio::test]
+async fn only_what_verifies_against_the_leagues_own_roster_counts() {
+    let field = Field::open("").await;
+    let (race, other, copy) = (field.race().await, field.race().await, &field.copies[0]);
+    let (key, good) = (&race.keys[0], race.start().finish(order("01234567")));
+    let mut too_few = race.start();
+    too_few.signers = seats("0123");
+    let mut altered = good.clone();
+    altered.statement = good.statement.replace("[0,1,2,", "[2,1,0,");
+    // One player and seven keys of its own making, under the race's name.
+    let keys = [vec![key.clone()], keys(7)].concat();
+    let roster =
+        Roster::new(race.id(), &Vec::from_iter(keys.iter().map(|it| it.public()))).unwrap();
+    let roster = roster.with_first_lives(&[Default::default(); 8]).unwrap();
+    let invented = Notary::start(&roster, keys, roster.seats());
+    let finish = |notary: Notary| notary.finish(order("01234567"));
+    for bad in [finish(too_few), altered, finish(invented), finish(other.start())] {
+        assert_eq!(
+            refusal(copy.hand_in_result(key, race.id(), &bad).await),
+            (422, "invalid".into())
+        );
+    }
+    assert_eq!(
+        refusal(copy.hand_in_result(&fresh_key(), race.id(), &good).await),
+        (403, "no_seat".into())
+    );
+    assert_eq!(refusal(copy.hand_in_result(key, "abc", &good).await), (404, "unknown".into()));
+    assert_eq!(field.page(&race).await.state, RaceState::Open);
+}
+
+#[tokio::test]
+async fn one_who_never_came_moves_no_rating_and_must_wait_to_queue() {
+    let field = Field::open("").await;
+    let race = field.race().await;
+    let result =
+        Notary::start(&race.roster, race.keys.clone(), seats("0123456")).finish(order("01234567"));
+    field.copies[0].hand_in_result(&race.keys[0], race.id(), &result).await.unwrap();
+    assert_eq!(field.moves(&race).await, "+++=---=");
+    assert_eq!(
+        refusal(field.copies[1].queue(&race.keys[7], &entry("")).await),
+        (403, "barred".into())
+    );
+}
+
+#[tokio::test]
+async fn a_void_penalises_the_cheater_and_erases_nobodys_defeat() {
+    let field = Field::open("").await;
+    let (race, cheater) = (field.race().await, order("7")[0]);
+    let notary = race.start();
+    let claim = |value| {
+        let (spans, marks) =
+            (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
+        let run = Run { term: 0, last: Frame(5), spans, marks, anchor: Default::default() };
+        Claim { run: notary.context.sign(&race.keys[7], cheater, run), same: None }
+    };
+    let proof = Proof::Inputs(claim(1), claim(2));
+    let standings =
+        Some(Standings { frame: Frame(120), hash: Hash::default(), ranking: order("70123456") });
+    let result =
+        notary.end(Outcome::Void { cheater }, Tally { standings, ..Tally::default() }, Some(proof));
+    let receipt = field.copies[0].hand_in_result(&race.keys[0], race.id(), &result).await.unwrap();
+    assert_eq!((receipt.state, &*field.moves(&race).await), (RaceState::Void, "++++----"));
+    let standings = field.standings(&race).await;
+    assert!(25.0 - standings[7].rating > 1.9 * (standings[0].rating - 25.0));
+    assert_eq!(
+        refusal(field.copies[1].queue(&race.keys[7], &entry("")).await),
+        (403, "barred".into())
+    );
+}
+
+#[tokio::test]
+async fn two_results_undo_the_race_and_penalise_those_who_signed_both() {
+    let field = Field::open("").await;
+    let race = field.race().await;
+    let mut other = race.start();
+    other.signers = seats("34567");
+    let results = [race.start().finish(order("01234567")), other.finish(order("76543210"))];
+    let mut states = Vec::new();
+    for n in 0..4 {
+        let receipt =
+            field.copies[n % 2].hand_in_result(&race.keys[n], race.id(), &results[n % 2]).await;
+        states.push(receipt.unwrap().state);
+        if n > 0 {
+            assert_eq!(field.moves(&race).await, "===--===");
+        }
+    }
+    assert_eq!(
+        states,
+        [RaceState::Finished, RaceState::Conflict, RaceState::Conflict, RaceState::Conflict]
+    );
+    for (seat, it) in field.standings(&race).await.iter().enumerate() {
+        assert_eq!((it.races, it.wins, it.barred_until > 0), (0, 0, [3, 4].contains(&seat)));
+    }
+}

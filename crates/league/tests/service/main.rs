@@ -1,0 +1,9 @@
+//! Two copies of the service on real sockets, over one database.
+//!
+//! That is SQLite, unless `SKIDLINE_TEST_POSTGRES` names a server on which each test may make a database, as in `.ci/league`.
+
+mod abandoned;
+mod counting;
+mod field;
+mod queue;
+mod requests;
