@@ -13,10 +13,12 @@ pub struct Standing {
     #[schema(value_type = String)]
     pub key: PublicKey,
     pub name: String,
-    /// What the leaderboard goes by: the rating less three times its uncertainty.
+    /// What the leaderboard goes by: the rating less three times its uncertainty, and less the fine.
     pub score: f64,
     pub rating: f64,
     pub uncertainty: f64,
+    /// For wrecking races. It shrinks with each race that counts.
+    pub fine: f64,
     /// The races that count.
     pub races: i64,
     pub wins: i64,
@@ -45,6 +47,7 @@ pub struct Placing {
     pub note: String,
     /// Of the rating.
     pub change: f64,
+    pub fine: f64,
     /// In milliseconds of Unix time.
     pub at: i64,
 }

@@ -9,7 +9,8 @@ use skidline_sync::PublicKey;
 use crate::database::{Database, list};
 use crate::tables::{self, Paper, Player, Race};
 
-const PLACINGS: &str = "SELECT race, key, place, blame, note, rating AS change, at FROM placings";
+const PLACINGS: &str =
+    "SELECT race, key, place, blame, note, rating AS change, fine, at FROM placings";
 
 /// The last row of a page of the leaderboard. Unlike an offset, it costs the same at any depth.
 pub struct Cursor {
@@ -112,5 +113,16 @@ fn standing(
     Player { key, name, form, score, barred_until, .. }: Player,
 ) -> Standing {
     let (rating, uncertainty, races, wins) = (form.rating, form.uncertainty, form.races, form.wins);
-    Standing { rank, key, name, score, rating, uncertainty, races, wins, barred_until }
+    Standing {
+        rank,
+        key,
+        name,
+        score,
+        rating,
+        uncertainty,
+        fine: form.fine,
+        races,
+        wins,
+        barred_until,
+    }
 }

@@ -10,11 +10,13 @@ pub use blame::blame;
 
 /// A rating never stops moving.
 const LEAST_UNCERTAINTY: f64 = 1.5;
-/// Whoever wrecks a race loses this many times what last place would have cost.
-const PENALTY: f64 = 2.0;
+/// For wrecking a race, times the player's uncertainty. A settled player gains less by coming first instead of last.
+const FINE: f64 = 2.0;
+/// How much an abandoned race adds to the suspicion of one who is not blamed for it, against one who is.
+const BYSTANDING: f64 = 0.25;
 /// A new key is trusted less than a player with a clean record.
 const FIRST_SUSPICION: f64 = 0.1;
-/// About how many races suspicion remembers, so that no long record can be spent on quitting.
+/// About how many races fines and suspicion last. No long clean record can be spent on quitting.
 const MEMORY: f64 = 50.0;
 
 /// What the league thinks of a player.
@@ -22,6 +24,8 @@ const MEMORY: f64 = 50.0;
 pub struct Form {
     pub rating: f64,
     pub uncertainty: f64,
+    /// It is kept out of the rating, or a quitter would be matched with weaker players, who would pay for it.
+    pub fine: f64,
     /// How much of the player's recent racing was abandoned, above all where they were blamed.
     pub suspicion: f64,
     pub races: i64,
@@ -31,23 +35,25 @@ pub struct Form {
 impl Default for Form {
     fn default() -> Form {
         let WengLinRating { rating, uncertainty } = WengLinRating::new();
-        Form { rating, uncertainty, suspicion: FIRST_SUSPICION, races: 0, wins: 0 }
+        Form { rating, uncertainty, fine: 0.0, suspicion: FIRST_SUSPICION, races: 0, wins: 0 }
     }
 }
 
 impl Form {
-    /// What the player is very likely worth at least, so that nobody tops the board by a few lucky races.
+    /// What the player is very likely worth at least, so that nobody tops the board by a few lucky races, less any fine.
     pub fn score(&self) -> f64 {
-        self.rating - 3.0 * self.uncertainty
+        self.rating - 3.0 * self.uncertainty - self.fine
     }
 
     pub fn apply(&mut self, change: &Change) {
         self.add(change, 1);
+        self.fine = self.fine * change.fine_kept() + change.fine;
     }
 
     /// Takes back a change. The races since then stand as they were rated.
     pub fn undo(&mut self, change: &Change) {
         self.add(change, -1);
+        self.fine = (self.fine - change.fine).max(0.0) / change.fine_kept();
     }
 
     fn add(&mut self, change: &Change, times: i64) {
@@ -97,24 +103,31 @@ pub struct Change {
     pub blame: f64,
     pub rating: f64,
     pub uncertainty: f64,
+    pub fine: f64,
     pub suspicion: f64,
+}
+
+impl Change {
+    /// Old fines are raced off.
+    fn fine_kept(&self) -> f64 {
+        if self.place.is_some() { 1.0 - 1.0 / MEMORY } else { 1.0 }
+    }
 }
 
 /// Both in seat order.
 pub fn rate(forms: &[Form], fates: &[Fate]) -> Vec<Change> {
     let change = |(seat, after): (usize, WengLinRating)| {
         let (form, Fate { place, blame, note, .. }) = (&forms[seat], fates[seat]);
-        let earned = after.rating - form.rating;
-        let forfeit = if blame > 0.0 { PENALTY * loss_if_last(forms, seat) } else { 0.0 };
         let trouble = match note {
             Note::None => 0.0,
-            Note::Abandoned | Note::Cheated => (1.0 + blame) / 2.0,
+            Note::Abandoned | Note::Cheated => BYSTANDING + (1.0 - BYSTANDING) * blame,
             Note::NoShow | Note::Undone => form.suspicion,
         };
         Change {
             place,
             blame,
-            rating: (1.0 - blame) * earned - blame * forfeit,
+            rating: after.rating - form.rating,
+            fine: blame * FINE * form.uncertainty,
             uncertainty: after.uncertainty.max(LEAST_UNCERTAINTY) - form.uncertainty,
             suspicion: (trouble - form.suspicion) / MEMORY,
         }
@@ -144,12 +157,6 @@ fn by_places(forms: &[Form], fates: &[Fate]) -> Vec<WengLinRating> {
         after[seat] = skill;
     }
     after
-}
-
-fn loss_if_last(forms: &[Form], seat: usize) -> f64 {
-    let fate = |it| Fate { place: Some(1 + u8::from(it == seat)), ..Fate::default() };
-    let fates = Vec::from_iter((0..forms.len()).map(fate));
-    forms[seat].rating - by_places(forms, &fates)[seat].rating
 }
 
 #[cfg(test)]

@@ -59,7 +59,7 @@ pub struct Player {
     #[serde(with = "nested")]
     pub met: Vec<Face>,
 }
-table!(Player, "players", "key", name rating uncertainty suspicion races wins score barred_until met);
+table!(Player, "players", "key", name rating uncertainty fine suspicion races wins score barred_until met);
 
 impl Player {
     pub fn new(key: PublicKey) -> Player {
@@ -121,7 +121,7 @@ pub struct Placing {
     pub change: Change,
     pub at: i64,
 }
-table!(Placing, "placings", "race, key", note place blame rating uncertainty suspicion at);
+table!(Placing, "placings", "race, key", note place blame rating uncertainty fine suspicion at);
 
 #[derive(Serialize, Deserialize)]
 pub struct Link {

@@ -70,11 +70,11 @@ pub fn of_record(record: &Abandonment, roster: &Roster) -> Result<Paper, Refusal
     let progress =
         (proved.ruled.is_some(), proved.standings.as_ref().map(|it| it.frame), proved.rulings);
     let standings = proved.standings.map(|it| it.ranking).unwrap_or_default();
-    // An end that was ruled has ranked the removed seats itself.
-    let (ranking, cheater) = match proved.ruled {
-        Some(Outcome::Finished { ranking, .. }) => (ranking, proved.cheater),
-        _ => (standings, proved.cheater),
+    let ranking = match proved.ruled {
+        Some(Outcome::Finished { ranking, .. }) => ranking,
+        _ => standings,
     };
+    let cheater = proved.cheater;
     let (seat, in_touch) = (proved.account.seat, proved.account.in_touch);
     let (showed_up, removed) = (proved.starters | proved.certifiers, proved.removed);
     let gist =
@@ -113,6 +113,7 @@ fn abandoned(records: &[&Record], forms: &[Form]) -> Vec<Fate> {
         return vec![Fate { note: Note::Undone, ..Fate::default() }; forms.len()];
     };
     let cheaters = Seats::from_iter(records.iter().filter_map(|it| it.cheater));
+    // An end that was ruled has ranked the removed seats itself.
     let rank_last = if newest.progress.0 { &[][..] } else { &longest.removed };
     let mut fates = as_it_stood(seats, showed_up, &newest.ranking, rank_last, cheaters);
 

@@ -29,7 +29,7 @@ async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
         let Json(Leaderboard { players, next }) = api::leaderboard(league, paging).await?;
         Ok(html! {
             h1 { "Leaderboard" }
-            p.faint { "A score is a rating less three times its uncertainty." }
+            p.faint { "A score is a rating less three times its uncertainty, and less any fine for wrecking races." }
             @if players.is_empty() { p { "No race has been counted yet." } } @else {
                 table {
                     tr { th.number { "#" } th { "Player" } th.number { "Score" } th.number.wide { "Rating" }
@@ -71,6 +71,7 @@ async fn player(league: Shared, key: Path<String>) -> Response {
                 div { b { @if let Some(rank) = it.rank { "#" (rank) } @else { "–" } } "rank" }
                 div { b { (format!("{:.1}", it.score)) } "score" }
                 div { b { (format!("{:.1} ± {:.1}", it.rating, it.uncertainty)) } "rating" }
+            @if it.fine >= 0.05 { div { b.down { (format!("{:.1}", it.fine)) } "fine" } }
                 div { b { (it.races) } "races" }
                 div { b { (it.wins) } "wins" }
             }
@@ -187,7 +188,10 @@ fn effect(placing: &Placing) -> Markup {
         other => other.to_owned(),
     };
     let change = placing.change;
-    html! { td.faint { (note) } td.number.up[change > 0.0].down[change < 0.0] { (format!("{change:+.2}")) } }
+    html! {
+        td.faint { (note) @if placing.fine >= 0.05 { span.down { (format!(", fined {:.1}", placing.fine)) } } }
+        td.number.up[change > 0.0].down[change < 0.0] { (format!("{change:+.2}")) }
+    }
 }
 
 /// Anyone can take any name, so the key's start goes with it.

@@ -18,7 +18,8 @@ pub fn blame(forms: &[Form], heard: &[Option<Vec<bool>>], quorum: usize) -> Vec<
     for set in (0_u32..1 << forms.len()).filter(|set| (set.count_ones() as usize) < quorum) {
         let (stayed, dropped): (Vec<_>, Vec<_>) = seats.clone().partition(|it| set >> it & 1 == 1);
         if stayed.iter().all(|&a| stayed.iter().all(|&b| hears(a, b))) {
-            let chance = |&seat: &usize| forms[seat].suspicion.max(LEAST_SUSPICION);
+            // Squared, or an honest player who meets many quitters shares too much of their blame.
+            let chance = |&seat: &usize| forms[seat].suspicion.max(LEAST_SUSPICION).powi(2);
             let weight: f64 = dropped.iter().map(chance).product();
             dropped.iter().for_each(|&seat| blame[seat] += weight);
             total += weight;

@@ -33,11 +33,15 @@ fn a_seat_with_no_place_moves_nobody() {
 }
 
 #[test]
-fn the_blamed_lose_twice_what_last_place_costs_even_from_the_lead() {
-    let mut fates = placed(&[1, 2, 3]);
-    let last = gains(&fates)[2];
+fn a_fine_is_more_than_the_lead_is_worth_and_is_raced_off() {
+    let mut form = Form { uncertainty: LEAST_UNCERTAINTY, ..Form::default() };
+    let mut fates = placed(&[1, 2, 3, 4, 5, 6, 7, 8]);
     fates[0].blame = 1.0;
-    assert!((gains(&fates)[0] - 2.0 * last).abs() < 1e-9);
+    let changes = rate(&[form; 8], &fates);
+    assert!(changes[0].rating - changes[0].fine < changes[7].rating);
+    form.apply(&changes[0]);
+    (0..200).for_each(|_| form.apply(&changes[1]));
+    assert!(form.fine < changes[0].fine / 50.0);
 }
 
 #[test]
@@ -53,14 +57,14 @@ fn a_change_can_be_undone() {
 
 #[test]
 fn those_who_hand_in_nothing_are_to_blame() {
-    assert_eq!(blamed("aaaa----", [0.01; 8]), [1, 1, 1, 1, 100, 100, 100, 100]);
+    assert_eq!(blamed("aaaa----", [0.01; 8]), [0, 0, 0, 0, 100, 100, 100, 100]);
 }
 
 #[test]
 fn two_sides_share_the_blame_until_one_keeps_turning_up() {
     assert_eq!(blamed("aaaabbbb", [0.01; 8]), [50; 8]);
     let known = [0.01, 0.01, 0.01, 0.01, 0.05, 0.05, 0.05, 0.05];
-    assert_eq!(blamed("aaaabbbb", known), [1, 1, 1, 1, 100, 100, 100, 100]);
+    assert_eq!(blamed("aaaabbbb", known), [0, 0, 0, 0, 100, 100, 100, 100]);
 }
 
 #[test]

@@ -123,7 +123,7 @@ async fn a_void_penalises_the_cheater_and_erases_nobodys_defeat() {
     let receipt = field.copies[0].hand_in_result(&race.keys[0], race.id(), &result).await.unwrap();
     assert_eq!((receipt.state, &*field.moves(&race).await), (RaceState::Void, "++++----"));
     let standings = field.standings(&race).await;
-    assert!(25.0 - standings[7].rating > 1.9 * (standings[0].rating - 25.0));
+    assert!(standings.iter().map(|it| it.fine > 0.0).eq((0..8).map(|seat| seat == 7)));
     assert_eq!(
         refusal(field.copies[1].queue(&race.keys[7], &entry("")).await),
         (403, "barred".into())

@@ -81,9 +81,9 @@ impl Field {
         all
     }
 
-    /// For each seat, whether its rating is above where it began, below, or just there.
+    /// For each seat, whether its rating, less any fine, is above where it began, below, or just there.
     pub async fn moves(&self, race: &Race) -> String {
-        let sign = |it: &Standing| match it.rating - 25.0 {
+        let sign = |it: &Standing| match it.rating - it.fine - 25.0 {
             ..-1e-9 => '-',
             1e-9.. => '+',
             _ => '=',
