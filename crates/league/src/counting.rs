@@ -20,12 +20,15 @@ use crate::tables::{Paper, Race};
 use ledger::Filing;
 pub use verdict::Gist;
 
+/// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
+const TRIES: u32 = 8;
+
 /// One race as this copy last saw it, for as long as requests about it keep coming.
 type Desk = Turns<Option<Race>>;
 
 pub struct Counter {
     lookups: Batcher<String, Option<Race>>,
-    filings: Batcher<Filing, Race>,
+    filings: Batcher<Filing, Option<Race>>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
     metrics: Metrics,
@@ -72,7 +75,7 @@ impl Counter {
             return Ok(receipt(race));
         }
         let paper = self.verify(race, move |roster| verdict::of_result(&result, roster)).await?;
-        Ok(receipt(known.insert(self.filings.ask(Filing::Paper(paper)).await?)))
+        Ok(receipt(known.insert(self.file(id, Some(paper)).await?)))
     }
 
     pub async fn take_record(
@@ -83,7 +86,7 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (race, _) = self.seat_in(id, by).await?;
         let paper = self.verify(&race, move |roster| verdict::of_record(&record, roster)).await?;
-        Ok(receipt(&self.filings.ask(Filing::Paper(paper)).await?))
+        Ok(receipt(&self.file(id, Some(paper)).await?))
     }
 
     /// Rates the abandoned races for which there has been time to hear every side.
@@ -93,11 +96,22 @@ impl Counter {
         let due: Vec<Race> = database.connect().await?.select(sql, [unix_ms().into()]).await?;
         let close = |race: Race| {
             let counter = self.clone();
-            async move { counter.filings.ask(Filing::Due(race.id)).await }
+            async move { counter.file(&race.id, None).await }
         };
         // One that fails is still due the next time.
         tokio::task::JoinSet::from_iter(due.into_iter().map(close)).join_all().await;
         Ok(())
+    }
+
+    async fn file(&self, race: &str, paper: Option<Paper>) -> Result<Race, Refusal> {
+        let paper = paper.map(Arc::new);
+        for tried in 0..=TRIES {
+            let filing = Filing { race: race.into(), paper: paper.clone(), waits: tried == TRIES };
+            if let Some(race) = self.filings.ask(filing).await? {
+                return Ok(race);
+            }
+        }
+        Err(Refusal::Unavailable)
     }
 
     /// Off the threads that serve, and no more at once than there are cores.

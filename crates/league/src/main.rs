@@ -24,13 +24,21 @@ struct Arguments {
     trial: Option<trials::Trial>,
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     skidline_terminal::log_if_asked();
-    skidline_terminal::exit_status(match Arguments::parse() {
-        Arguments { trial: Some(trial), .. } => trial.run().await,
-        Arguments { settings, .. } => serve(settings).await,
-    })
+    skidline_terminal::exit_status(run(Arguments::parse()))
+}
+
+fn run(arguments: Arguments) -> Result<ExitCode> {
+    // New connections wait in the global queue. At the usual interval an overloaded copy left them there for 20 s.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .global_queue_interval(2)
+        .enable_all()
+        .build()?;
+    match arguments {
+        Arguments { trial: Some(trial), .. } => runtime.block_on(trial.run()),
+        Arguments { settings, .. } => runtime.block_on(serve(settings)),
+    }
 }
 
 async fn serve(settings: Settings) -> Result<ExitCode> {

@@ -10,8 +10,9 @@ pub use blame::blame;
 
 /// A rating never stops moving.
 const LEAST_UNCERTAINTY: f64 = 1.5;
-/// For wrecking a race, times the player's uncertainty. A settled player gains less by coming first instead of last.
-const FINE: f64 = 2.0;
+/// For wrecking a race, times the player's uncertainty and the root of the number of rivals.
+/// A settled player gains less by coming first instead of last.
+const FINE: f64 = 0.75;
 /// How much an abandoned race adds to the suspicion of one who is not blamed for it, against one who is.
 const BYSTANDING: f64 = 0.25;
 /// A new key is trusted less than a player with a clean record.
@@ -127,7 +128,7 @@ pub fn rate(forms: &[Form], fates: &[Fate]) -> Vec<Change> {
             place,
             blame,
             rating: after.rating - form.rating,
-            fine: blame * FINE * form.uncertainty,
+            fine: blame * FINE * form.uncertainty * (forms.len() as f64 - 1.0).sqrt(),
             uncertainty: after.uncertainty.max(LEAST_UNCERTAINTY) - form.uncertainty,
             suspicion: (trouble - form.suspicion) / MEMORY,
         }
