@@ -76,7 +76,7 @@ pub fn of_record(record: &Abandonment, roster: &Roster) -> Result<Paper, Refusal
     };
     let cheater = proved.cheater;
     let (seat, in_touch) = (proved.account.seat, proved.account.in_touch);
-    let (showed_up, removed) = (proved.starters | proved.certifiers, proved.removed);
+    let (showed_up, removed) = (proved.admitted, proved.removed);
     let gist =
         Gist::Record(Record { seat, in_touch, showed_up, removed, cheater, ranking, progress });
     Ok(Paper { race: roster.race().into(), slot: seat.to_string(), file: record.to_json(), gist })
