@@ -2,9 +2,11 @@
 //!
 //! So the statements and commits in a second hardly grow with the load. And a client that hangs up cancels nothing half done.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -14,6 +16,17 @@ use crate::refusal::Refusal;
 
 /// More than this waiting, and a request is turned away at once.
 const BACKLOG: usize = 20_000;
+
+/// Batches and chores have threads of their own. Among thousands of requests, each of their round trips would wait its turn.
+pub static BACK_ROOM: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder
+        .worker_threads(3)
+        .thread_name("back-room")
+        .enable_all()
+        .build()
+        .expect("threads can be started")
+});
 
 pub struct Batcher<Q, A>(mpsc::Sender<(Q, oneshot::Sender<A>)>);
 
@@ -35,7 +48,7 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
     ) -> Self {
         let (sender, mut receiver) = mpsc::channel::<(Q, oneshot::Sender<A>)>(BACKLOG);
         let (database, metrics) = (database.clone(), metrics.clone());
-        tokio::spawn(async move {
+        BACK_ROOM.spawn(async move {
             let mut batch = Vec::new();
             while receiver.recv_many(&mut batch, lane.most).await > 0 {
                 let (began, is_full) = (Instant::now(), batch.len() == lane.most);

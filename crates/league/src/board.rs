@@ -36,7 +36,8 @@ pub async fn leaderboard(
         after.unwrap_or(Cursor { rank: 0, score: 1e9, key: PublicKey::default() });
     let sql = "SELECT * FROM players WHERE races > 0 AND (score, key) < ($1, $2) ORDER BY score DESC, key DESC LIMIT $3";
     let parameters = [score.into(), key.to_string().into(), limit.into()];
-    let players: Vec<Player> = database.connect_for_page().await?.select(sql, parameters).await?;
+    let players: Vec<Player> =
+        database.connect_for_request().await?.select(sql, parameters).await?;
     let players = Vec::from_iter(
         (i64::from(rank) + 1..).zip(players).map(|(rank, it)| standing(Some(rank), it)),
     );
@@ -50,7 +51,8 @@ pub async fn player(database: &Database, key: &PublicKey) -> Result<Option<Playe
     struct Count {
         ahead: i64,
     }
-    let (mut connection, key) = (database.connect_for_page().await?, Value::from(key.to_string()));
+    let (mut connection, key) =
+        (database.connect_for_request().await?, Value::from(key.to_string()));
     let sql = "SELECT * FROM players WHERE key = $1";
     let Some(player) = connection.select::<Player>(sql, [key.clone()]).await?.pop() else {
         return Ok(None);
@@ -67,7 +69,7 @@ pub async fn player(database: &Database, key: &PublicKey) -> Result<Option<Playe
 
 /// Those of `ids` that there are, newest first.
 pub async fn races(database: &Database, ids: &[String]) -> Result<Vec<RacePage>> {
-    let mut connection = database.connect_for_page().await?;
+    let mut connection = database.connect_for_request().await?;
     let sql = "SELECT * FROM races WHERE id IN LIST($1) ORDER BY id DESC";
     let races: Vec<Race> = connection.select(sql, [list(ids)]).await?;
     let sql = format!("{PLACINGS} WHERE race IN LIST($1)");
@@ -96,7 +98,7 @@ pub async fn latest(database: &Database) -> Result<Vec<RacePage>> {
     }
     let sql = "SELECT id FROM (SELECT id FROM races ORDER BY id DESC LIMIT 10) AS newest
                UNION SELECT race FROM (SELECT race FROM links ORDER BY race DESC LIMIT 10) AS linked";
-    let ids: Vec<Id> = database.connect_for_page().await?.select(sql, []).await?;
+    let ids: Vec<Id> = database.connect_for_request().await?.select(sql, []).await?;
     races(database, &Vec::from_iter(ids.into_iter().map(|it| it.id))).await
 }
 
@@ -104,7 +106,7 @@ pub async fn latest(database: &Database) -> Result<Vec<RacePage>> {
 pub async fn result(database: &Database, id: &str) -> Result<Option<String>> {
     let sql = "SELECT papers.* FROM races JOIN papers ON race = id AND slot = result WHERE id = $1";
     let mut papers: Vec<Paper> =
-        database.connect_for_page().await?.select(sql, [id.into()]).await?;
+        database.connect_for_request().await?.select(sql, [id.into()]).await?;
     Ok(papers.pop().map(|it| it.file))
 }
 

@@ -37,7 +37,7 @@ pub struct Counter {
 impl Counter {
     pub fn new(settings: &Settings, database: &Database, metrics: &Metrics) -> Counter {
         let lookups = Lane { name: "lookups", pace_ms: 5, most: 1000 };
-        let filings = Lane { name: "filings", pace_ms: 10, most: 200 };
+        let filings = Lane { name: "filings", pace_ms: 10, most: 400 };
         let (hearing_ms, its) = (i64::from(settings.hearing) * 1000, metrics.clone());
         let file =
             move |database, filings| ledger::file(database, filings, hearing_ms, its.clone());

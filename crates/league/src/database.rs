@@ -45,8 +45,8 @@ pub enum Turn {
 #[derive(Clone)]
 pub struct Database {
     work: AnyPool,
-    /// Of their own, so that no crowd of readers keeps a result waiting.
-    pages: AnyPool,
+    /// For what is not batched, so that no crowd of readers keeps a result waiting.
+    requests: AnyPool,
     is_sqlite: bool,
 }
 
@@ -54,10 +54,12 @@ impl Database {
     pub async fn open(url: &str) -> Result<Database> {
         sqlx::any::install_default_drivers();
         let is_sqlite = url.starts_with("sqlite:");
-        let (setup, writers) = if is_sqlite { (SQLITE, 1) } else { (POSTGRES, 10) };
+        let (setup, writers) = if is_sqlite { (SQLITE, 1) } else { (POSTGRES, 12) };
         let pool = |connections| {
             AnyPoolOptions::new()
                 .max_connections(connections)
+                // It would cost a round trip each time, to spare one retry after an outage.
+                .test_before_acquire(false)
                 .acquire_timeout(Duration::from_secs(3))
                 .after_connect(move |connection, _| {
                     Box::pin(
@@ -66,7 +68,7 @@ impl Database {
                 })
                 .connect_lazy(url)
         };
-        let database = Database { work: pool(writers)?, pages: pool(4)?, is_sqlite };
+        let database = Database { work: pool(writers)?, requests: pool(4)?, is_sqlite };
         database.migrate().await.context("can't open the database")?;
         Ok(database)
     }
@@ -82,13 +84,13 @@ impl Database {
         Ok(migrator.run(&mut connection).await?)
     }
 
-    /// A connection on which each statement commits by itself.
+    /// For a batch or a chore. Each statement commits by itself.
     pub async fn connect(&self) -> Result<Connection<PoolConnection<Any>>> {
         Ok(Connection { inner: self.work.acquire().await?, is_sqlite: self.is_sqlite })
     }
 
-    pub async fn connect_for_page(&self) -> Result<Connection<PoolConnection<Any>>> {
-        Ok(Connection { inner: self.pages.acquire().await?, is_sqlite: self.is_sqlite })
+    pub async fn connect_for_request(&self) -> Result<Connection<PoolConnection<Any>>> {
+        Ok(Connection { inner: self.requests.acquire().await?, is_sqlite: self.is_sqlite })
     }
 
     /// SQLite's lock on the whole file stands in for PostgreSQL's on rows.

@@ -26,6 +26,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use skidline_sync::{PublicKey, SecretKey};
 use tokio::net::TcpListener;
+use tokio::task::JoinSet;
 
 use accounts::Accounts;
 use counting::Counter;
@@ -74,9 +75,11 @@ impl League {
     /// Serves until it is dropped. There is no need to shut it down politely.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
         let league = Arc::new(self);
+        let mut chores = JoinSet::new();
+        chores.spawn_on(chores::run(league.clone()), batch::BACK_ROOM.handle());
         tokio::select! {
-            never = http::serve(league.clone(), listener) => never,
-            never = chores::run(league) => never,
+            never = http::serve(league, listener) => never,
+            ended = chores.join_next() => panic!("a copy must not serve without its chores: {ended:?}"),
         }
     }
 }

@@ -81,7 +81,8 @@ impl Queue {
 
 /// Says whether the player is out of the queue, and not already called to a race.
 pub async fn leave(database: &Database, key: &PublicKey) -> Result<bool> {
-    let (mut connection, key) = (database.connect().await?, || [key.to_string().into()]);
+    let (mut connection, key) =
+        (database.connect_for_request().await?, || [key.to_string().into()]);
     connection.run("DELETE FROM tickets WHERE key = $1 AND race IS NULL", key()).await?;
     let sql = "SELECT race FROM tickets WHERE key = $1 AND race IS NOT NULL";
     Ok(connection.select::<Value>(sql, key()).await?.is_empty())

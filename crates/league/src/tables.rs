@@ -174,7 +174,7 @@ pub async fn claim(database: &Database, key: &PublicKey) -> Result<()> {
     }
     let sql =
         "INSERT INTO league VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING key";
-    let mut connection = database.connect().await?;
+    let mut connection = database.connect_for_request().await?;
     for owner in connection.select::<Owner>(sql, [key.to_string().into()]).await? {
         ensure!(owner.key == *key, "the database is of the league {}: give its --key", owner.key);
     }

@@ -143,7 +143,7 @@ async fn offer_link(
         url.ok_or(Refusal::malformed("a link must be https or http, and up to 2,000 bytes"))?;
     let (race, seat) = league.counter.seat_in(&race_id(race)?, &request.key).await?;
     let link = tables::Link { race: race.id, seat, kind, url: url.into() };
-    league.fetch(async { league.database.connect().await?.put(&[link]).await }).await?;
+    league.fetch(async { league.database.connect_for_request().await?.put(&[link]).await }).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -208,7 +208,9 @@ async fn result(State(league): Shared, Path(race): Path<String>) -> Result<Respo
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String), (status = 503, body = Problem)))]
 async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
     league
-        .fetch(async { league.database.connect().await?.run("SELECT id FROM league", []).await })
+        .fetch(async {
+            league.database.connect_for_request().await?.run("SELECT id FROM league", []).await
+        })
         .await?;
     Ok("ok\n")
 }
