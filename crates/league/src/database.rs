@@ -37,6 +37,7 @@ pub trait Table: Serialize {
 
 /// Work that one copy at a time is enough for.
 #[derive(Clone, Copy)]
+#[repr(i64)]
 pub enum Turn {
     Matching = 0x736b_6964_0001,
     Sweeping,

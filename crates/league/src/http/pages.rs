@@ -16,6 +16,9 @@ use super::{Shared, api};
 use crate::refusal::Refusal;
 use crate::{League, board};
 
+/// Nothing is ever handed in for a race that did not start.
+const LONGEST_RACE_MS: i64 = 3_600_000;
+
 pub fn router() -> Router<Arc<League>> {
     Router::new()
         .route("/", get(front))
@@ -53,7 +56,7 @@ async fn front(league: Shared, paging: Query<api::Paging>) -> Response {
                         td { (race_link("", it.roster.race())) " " small.wide { (it.names.len()) " players" } }
                         td { (state(it.state).0) }
                         td.wide { (ago(it.since)) }
-                        td { @for (_, link) in links(it).take(2) { (link) " " } }
+                        td { @for (_, link) in links(it).take(1) { (link) } }
                     } }
                 }
             }
@@ -159,11 +162,12 @@ fn state(state: RaceState) -> (&'static str, &'static str) {
     }
 }
 
-/// Each with who offered it and where it leads, for the league has not looked. A race that is over is not live.
+/// Each with who offered it and where it leads, for the league has not looked. A race is live, and then has replays.
 fn links(race: &RacePage) -> impl Iterator<Item = (String, Markup)> {
-    let is_running = matches!(race.state, RaceState::Open | RaceState::Reported);
+    let is_running = matches!(race.state, RaceState::Open | RaceState::Reported)
+        && unix_ms() - race.since < LONGEST_RACE_MS;
     let offered =
-        race.links.iter().filter(move |(_, it)| is_running || it.kind == LinkKind::Replay);
+        race.links.iter().filter(move |(_, it)| is_running == (it.kind == LinkKind::Live));
     offered.map(|(seat, link)| {
         let host = reqwest::Url::parse(&link.url).ok().and_then(|it| Some(it.host_str()?.to_owned()));
         let by = race.names.get(*seat).map_or("", |it| or_nameless(it));
