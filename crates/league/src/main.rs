@@ -30,7 +30,7 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> Result<ExitCode> {
-    // New connections wait in the global queue. At the usual interval an overloaded copy left them there for 20 s.
+    // Under overload, tasks spill into the global queue, and must not be left there while newer ones run.
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .global_queue_interval(2)
         .enable_all()
