@@ -49,22 +49,28 @@ The price is the spectators'. Those of the thin seat were given no other feed, a
 
 `skidline race scenarios/NAME.toml --seed S --spectators 200`, with the same race beside it and no crowd. The spectators join all through the first half.
 
-| | racers' stall, alone | with 200 | ended with the result | median and worst seconds to the first frame |
+| | racers' stall, alone | with 200 | woken late, alone and with | ended with the result |
 |---|---|---|---|---|
-| `world`, 101 | 0.92% | 0.87% | 200 | 0.2, 2.9 |
-| `metro`, 102 | 3.54% | 1.40% | 200 | 0.2, 2.5 |
-| `dropout`, 103 | 2.80% | 1.84% | 200 | 0.2, 2.9 |
+| `world`, 112 | 0.25% | 0.20% | 1.3, 1.4 ms | 200 |
+| `world`, 114 | 0.53% | 0.39% | 5.5, 5.4 ms | 200 |
+| `world`, 101 | 0.92% | 0.87% | 8.3, 9.3 ms | 200 |
+| `metro`, 111 | 0.33% | 0.25% | 6.6, 6.0 ms | 200 |
+| `metro`, 113 | 0.89% | 0.73% | 10, 8.7 ms | 200 |
+| `metro`, 102 | 3.54% | 1.40% | 19, 14 ms | 200 |
+| `dropout`, 103 | 2.80% | 1.84% | 10, 8.0 ms | 200 |
 
-The machine was busy with other work, and woke peers 8 to 19 ms late, so the stall is mostly its own. The simulator's table is the better measure.
+The machine was busy with other work, so in all rows but the first the stall is mostly its own. A crowd can't lower it, and why every pair leans that way is not known. The simulator's table is
+the better measure. The median spectator saw its first frame after 0.2 s. On `dropout`, where a racer who feeds is killed, the worst stalled for 22% of what it watched.
 
 ## Wrong guesses
 
 - A spectator gave up when no feed answered. In races of the fault search that ended with no result, spectators answered one another for ever. Only the link's own feeds now count, or a new frame.
 - It gave up only once it had shown all that it had, and it didn't begin to show fewer frames than its cushion. The search found that too, and it has a test.
-- Over WebRTC a spectator first set up a link, and then asked for a place. A racer can afford few of those, so forty processes took 18 s to get in below two racers. Asking by letter they take 4 s, and two hundred take 18,
+- Over WebRTC a spectator first set up a link, and then asked for a place. A racer can afford few of those, so forty processes took 18 s to get in below two racers. Asking by letter they take 4 s, and two hundred take 12 to 18,
   most of it waiting for the one racer who answers their link. All two hundred ended with the result, and neither racer stalled.
 - The first try of that took 36 s, because a letter had to fit what one beat could spare. It is now paid from what several have left over.
 - A feed that outlives its race doesn't mind the uplink, so the next race ends it. With bots that came so soon that half of a crowd missed the result. A player now waits up to 2 s between races.
+- A feed stayed for 5 s after the result. On thin lines a node can linger longer than that with nothing to spare, and its feed then went just as it could have sent. The stay now begins when the node is done.
 - A link named the roster's hash, which exists only once the race has begun, when its player has no hand free to share it. So there is a second kind, which names the player.
 
-After those, 170 races of `WATCHED=A..B cargo test -p skidline-watch whatever_befalls`, with four spectators each, had none that lacked the result or accused an honest feed.
+After those, 330 races of `WATCHED=A..B cargo test -p skidline-watch whatever_befalls`, with four spectators each, had none that lacked the result or accused an honest feed.

@@ -76,7 +76,8 @@ impl Genuine {
         let roster = table.roster.clone();
         let mut broadcast = Broadcast::new(&roster, wire.clone(), Duration::ZERO, [0; 32]);
         let mut viewers = [HOSTILE, HONEST].map(|it| (it, first_ask(&roster), Vec::<u8>::new()));
-        while table.sessions[0].ending().is_none() || broadcast.linger(table.now + REFRESH / 2) {
+        let mut is_racing = true;
+        while is_racing || broadcast.linger(table.now + REFRESH / 2) {
             table.step();
             let shown = table.sessions[0].screen().map_or(Frame::START, |(frame, _)| frame);
             if shown > Frame(40) {
@@ -85,7 +86,10 @@ impl Genuine {
             for (from, ask, _) in &viewers[..if shown < Frame(170) { 1 } else { 2 }] {
                 wire.deliver(*from, Datagram::Ask(Visit::default(), ask.clone()).to_bytes());
             }
-            broadcast.tick(table.sessions[0].node(), table.now);
+            if is_racing {
+                broadcast.tick(table.sessions[0].node(), table.now);
+                is_racing = table.sessions[0].ending().is_none();
+            }
             for (to, datagram) in wire.take_sent() {
                 let (_, ask, stream) = &mut viewers[usize::from(to == HONEST)];
                 match datagram {

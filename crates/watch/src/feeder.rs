@@ -59,6 +59,10 @@ impl Feeder {
             && self.ended.is_none_or(|it| now - it < STAY[usize::from(is_busy)])
     }
 
+    pub fn put_off_stay(&mut self, now: Time) {
+        self.ended = self.ended.map(|_| now);
+    }
+
     pub fn handle_ask(&mut self, (from, visit): (Address, Visit), ask: Ask, now: Time) {
         if let Some(viewer) = self.viewers.iter_mut().find(|it| it.is(from, visit)) {
             return viewer.handle_ask(ask, now);

@@ -108,6 +108,16 @@ fn nothing_of_a_held_back_race_can_be_seen_sooner_until_it_has_its_result() {
     }
 }
 
+/// The racers wait 11 s for a seat that has died at the finish, and may have nothing to spare until then.
+#[test]
+fn a_feed_stays_a_while_after_its_node_however_long_that_has_lingered() {
+    let plan = plan(4, 6, "[[fault]]\nat_finish = true\nkind = \"kill\"\nseats = [3]");
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(23.0), [0], &Options::default());
+    let record = stadium.run(|_, _| {});
+    stadium.fans[0].ended_as(&record);
+}
+
 #[test]
 fn a_void_race_ends_void_for_its_spectators() {
     let lie = "[[fault]]\nat_s = 5.0\nkind = \"lie\"\nlie = \"equivocate\"\nseats = [3]";
