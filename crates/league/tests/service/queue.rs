@@ -74,10 +74,8 @@ async fn the_studios_accounts_admit_name_and_ban() {
 
 #[tokio::test]
 async fn a_copy_with_another_key_will_not_serve_the_database() {
-    let mut settings = Field::open("").await.settings.clone();
-    let folder = tempfile::tempdir().unwrap();
-    settings.data = folder.path().into();
-    drop(League::open(settings.clone()).await);
+    let (field, folder) = (Field::open("").await, tempfile::tempdir().unwrap());
+    let mut settings = field.settings.clone();
     settings.key = Some(folder.path().join("other.key"));
     skidline_net::create_key(settings.key.as_ref().unwrap()).unwrap();
     assert!(League::open(settings).await.is_err_and(|error| error.to_string().contains("--key")));
