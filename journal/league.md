@@ -10,7 +10,7 @@ each hands in the result. Any copy may get any of them, and may die at any momen
 - **Everything is in the database**, the queue and the used nonces too. A counter for each key would be cheaper than nonces, but would refuse a player's own requests when they overtake one another.
 - **Everything is batched.** A copy has one batch of each kind at the database while the next gathers, and a batch is one JSON parameter. So the 8,000 requests are a few hundred commits, and
   one text of SQL serves both databases.
-- **A race is a function of its papers.** A new paper undoes what the race did and rates it anew, under the lock of its row. Counting once, a late record, a result that overrides and a conflict are all that one path.
+- **A race is a function of its papers.** A new paper has it rated anew, [by its players as they then were](attacks-on-the-services.md#a-record-that-came-late-was-worth-rating), under the lock of its row. Counting once, a late record, a result that overrides and a conflict are all that one path.
 - **A result is verified once in each copy.** The other seven files have the same identity, and only need the receipt.
 - **One copy at a time matches**, ten times a second, so that the queue is not split. Whichever gets the lock does it.
 

@@ -49,6 +49,7 @@ CREATE TABLE placings (
     place BIGINT,
     blame DOUBLE PRECISION NOT NULL,
     note TEXT NOT NULL,
+    form TEXT NOT NULL,
     rating DOUBLE PRECISION NOT NULL,
     uncertainty DOUBLE PRECISION NOT NULL,
     fine DOUBLE PRECISION NOT NULL,

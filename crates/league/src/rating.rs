@@ -19,6 +19,8 @@ const BYSTANDING: f64 = 0.25;
 const FIRST_SUSPICION: f64 = 0.1;
 /// About how many races fines and suspicion last. No long clean record can be spent on quitting.
 const MEMORY: f64 = 50.0;
+/// What a race of eight leaves of an error in a settled rating. One that is still settling forgets sooner.
+const STILL_FELT: f64 = 0.9;
 
 /// What the league thinks of a player.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,22 +49,32 @@ impl Form {
     }
 
     pub fn apply(&mut self, change: &Change) {
-        self.add(change, 1);
+        self.rating += change.rating;
+        self.uncertainty += change.uncertainty;
+        self.suspicion = (self.suspicion + change.suspicion).clamp(0.0, 1.0);
         self.fine = self.fine * change.fine_kept() + change.fine;
+        self.races += i64::from(change.place.is_some());
+        self.wins += i64::from(change.place == Some(1) && change.blame < 0.5);
     }
 
-    /// Takes back a change. The races since then stand as they were rated.
-    pub fn undo(&mut self, change: &Change) {
-        self.add(change, -1);
-        self.fine = (self.fine - change.fine).max(0.0) / change.fine_kept();
-    }
-
-    fn add(&mut self, change: &Change, times: i64) {
-        self.rating += times as f64 * change.rating;
-        self.uncertainty += times as f64 * change.uncertainty;
-        self.suspicion = (self.suspicion + times as f64 * change.suspicion).clamp(0.0, 1.0);
-        self.races += times * i64::from(change.place.is_some());
-        self.wins += times * i64::from(change.place == Some(1) && change.blame < 0.5);
+    /// A race that the player came to as `before` turns out to have made the change `new`, and not `old`.
+    ///
+    /// Only what would be left of the difference counts. The races since have made up for the rest,
+    /// and whoever held a paper back would be paid twice.
+    pub fn amend(&mut self, before: &Form, old: &Change, new: &Change) {
+        let (mut was, mut is) = (*before, *before);
+        was.apply(old);
+        is.apply(new);
+        let since = (self.races - was.races).max(0) as f64;
+        let remembered = (1.0 - 1.0 / MEMORY).powf(since);
+        let felt = STILL_FELT.powf(since) * (self.uncertainty / was.uncertainty).min(1.0).powi(3);
+        self.rating += felt * (is.rating - was.rating);
+        self.uncertainty += felt * (is.uncertainty - was.uncertainty);
+        self.suspicion += remembered * (is.suspicion - was.suspicion);
+        self.suspicion = self.suspicion.clamp(0.0, 1.0);
+        self.fine = (self.fine + remembered * (is.fine - was.fine)).max(0.0);
+        self.races += is.races - was.races;
+        self.wins += is.wins - was.wins;
     }
 
     fn skill(&self) -> WengLinRating {

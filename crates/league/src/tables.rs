@@ -117,11 +117,14 @@ pub struct Placing {
     pub race: String,
     pub key: PublicKey,
     pub note: Note,
+    /// The player as the race was first rated, so that no paper gains by coming late.
+    #[serde(with = "nested", rename = "form")]
+    pub before: Form,
     #[serde(flatten)]
     pub change: Change,
     pub at: i64,
 }
-table!(Placing, "placings", "race, key", note place blame rating uncertainty fine suspicion at);
+table!(Placing, "placings", "race, key", note form place blame rating uncertainty fine suspicion at);
 
 #[derive(Serialize, Deserialize)]
 pub struct Link {

@@ -1,7 +1,7 @@
 //! The one transaction that changes ratings.
 //!
 //! It locks each race's row before it looks at the race's papers, so a paper counts once whichever copies it is sent to.
-//! A race that gets a new paper is undone and rated anew from all that it has, so nothing depends on their order.
+//! A race that gets a new paper is rated anew from all that it has, and by its players as they then were, so nothing depends on their order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -196,10 +196,9 @@ impl Case {
         now: i64,
     ) -> Result<Vec<Placing>> {
         let keys = &self.keys;
-        for placing in &self.placings {
-            players.get_mut(&placing.key).context("a player has gone")?.form.undo(&placing.change);
-        }
-        let forms: Option<Vec<_>> = keys.iter().map(|key| Some(players.get(key)?.form)).collect();
+        let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
+        let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
+        let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms = forms.context("a player has gone")?;
         let (state, fates) = judge(&self.race, &self.papers, &forms)?;
         (self.race.state, self.race.since) = (state, now);
@@ -208,9 +207,13 @@ impl Case {
         for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
             let (key, note) = (keys[seat], fates[seat].note);
             let player = players.get_mut(&key).context("a player has gone")?;
-            player.form.apply(&change);
+            let before = forms[seat];
+            match earlier(&key) {
+                Some(earlier) => player.form.amend(&before, &earlier.change, &change),
+                None => player.form.apply(&change),
+            }
             player.score = player.form.score();
-            let is_new_note = !self.placings.iter().any(|it| (it.key, it.note) == (key, note));
+            let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
             player.barred_until = player.barred_until.max(match note {
                 Note::NoShow if is_new_note => now + NO_SHOW_BAR_MS,
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
@@ -221,7 +224,14 @@ impl Case {
                 player.met.extend(keys.iter().filter(|&&it| it != key).map(face));
                 player.met.drain(..player.met.len().saturating_sub(RIVALS_KEPT));
             }
-            placings.push(Placing { race: self.race.id.clone(), key, note, change, at: now });
+            placings.push(Placing {
+                race: self.race.id.clone(),
+                key,
+                note,
+                before,
+                change,
+                at: now,
+            });
         }
         Ok(placings)
     }

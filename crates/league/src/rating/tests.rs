@@ -49,10 +49,34 @@ fn a_change_can_be_undone() {
     let (mut form, change) = (Form::default(), rate(&[Form::default(); 2], &placed(&[1, 2]))[0]);
     form.apply(&change);
     assert_eq!((form.races, form.wins), (1, 1));
-    form.undo(&change);
+    form.amend(&Form::default(), &change, &Change::default());
     assert!(
         (form.score() - Form::default().score()).abs() < 1e-9 && (form.races, form.wins) == (0, 0)
     );
+}
+
+/// A new key is rated last, races on among its equals, and only then shows that it had won.
+#[test]
+fn a_paper_that_is_held_back_gains_little_over_one_that_is_not() {
+    let race = |form: &Form, place: u8| {
+        let mut forms = [Form { uncertainty: 2.0, ..Form::default() }; 8];
+        forms[0] = *form;
+        let places = Vec::from_iter([place].into_iter().chain((1..=8).filter(|&it| it != place)));
+        rate(&forms, &placed(&places))[0]
+    };
+    let (new, [last, first]) = (Form::default(), [8, 1].map(|it| race(&Form::default(), it)));
+    let (mut late, mut prompt) = (new, new);
+    late.apply(&last);
+    prompt.apply(&first);
+    let mut gains = Vec::new();
+    for place in [4, 5].into_iter().cycle().take(60) {
+        let mut amended = late;
+        amended.amend(&new, &last, &first);
+        gains.push((amended.score() - prompt.score()) / (first.rating - last.rating));
+        late.apply(&race(&late, place));
+        prompt.apply(&race(&prompt, place));
+    }
+    assert!(gains[0].abs() < 1e-9 && gains.iter().all(|it| it.abs() < 0.1), "{gains:.2?}");
 }
 
 #[test]

@@ -73,3 +73,27 @@ async fn the_silent_are_blamed_the_newest_certificate_stands_and_a_result_overri
         );
     }
 }
+
+/// A loss costs a new key far more than a settled one, and later races win it back. Neither may be cashed in.
+#[tokio::test]
+async fn a_record_that_was_held_back_and_says_nothing_new_moves_no_score() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 4 --patience 0").await;
+    let race = field.race().await;
+    report(&field, &race, "01", 120, "0123").await;
+    report(&field, &race, "23", 120, "0123").await;
+    until_rated(&field, &race).await;
+    for _ in 0..5 {
+        let mut keys = keys(3);
+        keys.push(race.keys[3].clone());
+        let next = field.race_of(&keys).await;
+        let mut ranking = order("0123");
+        ranking.sort_by_key(|&seat| next.roster.key(seat) != Some(race.keys[3].public()));
+        let result = next.start().finish(ranking);
+        field.copies[0].hand_in_result(&next.keys[0], next.id(), &result).await.unwrap();
+    }
+    let before = field.standings(&race).await;
+    report(&field, &race, "23", 240, "0123").await;
+    for (before, after) in before.iter().zip(field.standings(&race).await) {
+        assert!((before.score - after.score).abs() < 1e-9, "{before:?} became {after:?}");
+    }
+}
