@@ -1,5 +1,7 @@
 //! The server that passes letters between the peers of a room, and serves a page.
 
+mod pigeonhole;
+
 use std::collections::HashMap;
 use std::io;
 use std::net::TcpListener;
@@ -17,21 +19,21 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use skidline_sync::PublicKey;
-use tokio::sync::mpsc;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{interval, sleep, sleep_until, timeout};
 use tower_http::services::ServeDir;
 
 use crate::letter::{Down, LONGEST_MESSAGE, Up, encode, hello_bytes, signed};
 use crate::{IceServer, random};
+use pigeonhole::Pigeonhole;
 
 /// How often a peer is pinged, and how long it has to say hello or take a message.
 const PATIENCE: Duration = Duration::from_secs(15);
 const MOST_VISITORS: usize = 10_000;
 const LONGEST_ROOM: usize = 100;
-/// Letters that a peer has yet to take. Any more are lost.
-const BACKLOG: usize = 128;
 /// A peer's letters are read, and those for it sent, at this pace. So no crowd can keep a page busy with them.
 const PACE: Duration = Duration::from_millis(1);
+/// A megabit a second. Anyone may write to a racer, whose line has the race to carry.
+const TIME_PER_BYTE: Duration = Duration::from_micros(8);
 
 /// Introduces peers to one another. It keeps nothing, and holds no key.
 ///
@@ -48,7 +50,7 @@ pub struct Introducer {
 
 struct Hall {
     ice_servers: Vec<IceServer>,
-    rooms: Mutex<HashMap<String, HashMap<PublicKey, mpsc::Sender<Bytes>>>>,
+    rooms: Mutex<HashMap<String, HashMap<PublicKey, Arc<Pigeonhole>>>>,
 }
 
 impl Introducer {
@@ -86,11 +88,12 @@ async fn upgrade(
     let request = request.max_message_size(LONGEST_MESSAGE).max_frame_size(LONGEST_MESSAGE);
     request.read_buffer_size(4096).on_upgrade(async move |mut socket| {
         let Ok(Some(key)) = timeout(PATIENCE, hall.greet(&mut socket, &room)).await else { return };
-        let (pigeonhole, letters) = mpsc::channel(BACKLOG);
-        // The newest socket of a key gets its letters: the player may have reloaded.
-        hall.rooms().entry(room.clone()).or_default().insert(key, pigeonhole);
-        hall.attend(socket, &room, key, letters).await;
-        hall.see_out(&room, key);
+        let pigeonhole = Arc::new(Pigeonhole::default());
+        // The newest socket of a key gets its letters: the player may have reloaded. The one before
+        // is not hung up on, or it would dial again, and take the place back.
+        hall.rooms().entry(room.clone()).or_default().insert(key, pigeonhole.clone());
+        hall.attend(socket, &room, key, &pigeonhole).await;
+        hall.see_out(&room, key, &pigeonhole);
     })
 }
 
@@ -113,20 +116,24 @@ impl Hall {
         mut socket: WebSocket,
         room: &str,
         key: PublicKey,
-        mut letters: mpsc::Receiver<Bytes>,
+        pigeonhole: &Pigeonhole,
     ) -> Option<()> {
-        let (mut pings, mut heard, mut is_newest) = (interval(PATIENCE), Instant::now(), true);
+        let (mut pings, mut heard) = (interval(PATIENCE), Instant::now());
+        let mut line_is_free = Instant::now();
         while heard.elapsed() < 3 * PATIENCE {
+            let next_letter = async move {
+                sleep_until(line_is_free.into()).await;
+                pigeonhole.take().await
+            };
             let message = tokio::select! {
-                letter = letters.recv(), if is_newest => {
-                    // One that was hung up on would dial again, and take the place back.
-                    is_newest = letter.is_some();
-                    letter.map(Message::Binary)
+                letter = next_letter => {
+                    line_is_free = Instant::now() + TIME_PER_BYTE * letter.len() as u32;
+                    Some(Message::Binary(letter))
                 }
                 _ = pings.tick() => Some(Message::Ping(Bytes::new())),
                 message = socket.recv() => {
                     heard = Instant::now();
-                    self.forward(room, key, &message?.ok()?.into_data());
+                    self.forward(room, key, pigeonhole, &message?.ok()?.into_data());
                     None
                 }
             };
@@ -138,22 +145,25 @@ impl Hall {
         None
     }
 
-    fn forward(&self, room: &str, from: PublicKey, message: &[u8]) {
-        if let Ok(Up::Letter(letter)) = postcard::from_bytes(message)
-            && letter.from == from
+    fn forward(&self, room: &str, from: PublicKey, own: &Pigeonhole, message: &[u8]) {
+        let Ok(Up::Letter(letter)) = postcard::from_bytes(message) else { return };
+        if letter.is_for_a_link() {
+            own.expect(letter.to);
+        }
+        if letter.from == from
             && let Some(pigeonhole) = self.rooms().get(room).and_then(|it| it.get(&letter.to))
         {
-            let _lost = pigeonhole.try_send(encode(&Down::Letter(letter)).into());
+            pigeonhole.put(from, encode(&Down::Letter(letter)).into());
         }
     }
 
-    fn see_out(&self, name: &str, key: PublicKey) {
+    fn see_out(&self, name: &str, key: PublicKey, own: &Arc<Pigeonhole>) {
         let mut rooms = self.rooms();
         let Some(room) = rooms.get_mut(name) else { return };
-        if room.get(&key).is_some_and(mpsc::Sender::is_closed) {
+        if room.get(&key).is_some_and(|newest| Arc::ptr_eq(newest, own)) {
             room.remove(&key);
             let gone = Bytes::from(encode(&Down::Gone(key)));
-            room.values().for_each(|pigeonhole| drop(pigeonhole.try_send(gone.clone())));
+            room.values().for_each(|pigeonhole| pigeonhole.put(key, gone.clone()));
         }
         if room.is_empty() {
             rooms.remove(name);
@@ -170,7 +180,10 @@ impl Hall {
         }
     }
 
-    fn rooms(&self) -> MutexGuard<'_, HashMap<String, HashMap<PublicKey, mpsc::Sender<Bytes>>>> {
+    fn rooms(&self) -> MutexGuard<'_, HashMap<String, HashMap<PublicKey, Arc<Pigeonhole>>>> {
         self.rooms.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -63,6 +63,12 @@ impl Letter {
         Letter { from: key.public(), to, body, signature }
     }
 
+    /// Whether its sender says that it wants a link with its reader.
+    #[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
+    pub fn is_for_a_link(&self) -> bool {
+        matches!(self.body, Body::Offer(_) | Body::Answer(_))
+    }
+
     /// What it says, if its sender wrote that to `me` in this room.
     pub fn open(self, room: &str, me: &PublicKey) -> Option<Body> {
         signed(&self.from, &letter_bytes(room, me, &self.body), &self.signature)
