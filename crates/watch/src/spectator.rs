@@ -209,7 +209,7 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
         self.feeder.viewers()
     }
 
-    /// Who is racing, once a feed has supplied the roster of the link's hash.
+    /// Who is racing, once a feed has supplied the roster of the link's hash. It has only what that covers.
     pub fn roster(&self) -> Option<&Roster> {
         self.follower.roster()
     }

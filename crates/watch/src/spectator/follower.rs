@@ -89,6 +89,13 @@ impl Rulings {
     }
 }
 
+/// A roster without its terms of entry. The race's hash does not cover those, so a feed could put anything there.
+fn hashed_part(json: &str) -> Option<Roster> {
+    let mut fields: serde_json::Map<_, _> = serde_json::from_str(json).ok()?;
+    fields.retain(|name, _| ["race", "keys", "first_lives"].contains(&name.as_str()));
+    serde_json::from_value(fields.into()).ok()
+}
+
 impl<G: Game> Follower<G> {
     pub fn new(race: Hash, make_game: MakeGame<G>) -> Self {
         Follower {
@@ -218,7 +225,7 @@ impl<G: Game> Follower<G> {
     }
 
     fn take_roster(&mut self, json: &str) -> Result<(), Lie> {
-        let rulings = serde_json::from_str(json).ok().map(|roster| Rulings::new(&roster));
+        let rulings = hashed_part(json).map(|roster| Rulings::new(&roster));
         let rulings = rulings.filter(|it| it.context.race() == self.race).ok_or(Lie::Roster)?;
         self.rulings.get_or_insert(rulings);
         Ok(())

@@ -325,3 +325,18 @@ fn a_run_of_the_race_that_was_given_up_does_not_keep_a_spectator_from_the_real_o
     assert_eq!(fan.spectator.status(), Status::Over);
     fan.ended_as(&record);
 }
+
+/// The race's hash does not cover them. A megabyte there would go to all whom the spectator feeds, ahead of any frame.
+#[test]
+fn a_rosters_terms_of_entry_are_not_believed() {
+    let edit = |item: Item, known: &Known| match item {
+        Item::Roster(_) => {
+            let padded = known.plan.roster.clone().with_build("x".repeat(9000)).with_start_by(1);
+            Item::Roster(serde_json::to_string(&padded).unwrap()).to_bytes()
+        }
+        _ => Vec::new(),
+    };
+    let (fan, _) = watch_with(&plan(4, 12, ""), 0.0, edit);
+    let roster = fan.spectator.roster().unwrap();
+    assert_eq!((roster.build().map(str::len), roster.start_by()), (None, None));
+}
