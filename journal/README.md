@@ -36,7 +36,7 @@ the design moves on, so its figures are those of the commits that it names. The 
 
 ## Records of what was measured or attacked
 
-[last-searches](last-searches.md) is what the long searches find today. [attacks-on-the-argument](attacks-on-the-argument.md), [audit](audit.md) and [mutants](mutants.md) are the work of
+[last-searches](last-searches.md) is what the long searches find today. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
 people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
 
 ## Decisions that were replaced
