@@ -18,6 +18,7 @@ fn main() -> io::Result<()> {
     // The lab has the guide's game, and a `main` of its own.
     let lab =
         guide.replace("fn main(", "fn race_over_udp(") + &blocks("../../docs/lab.md")?.concat();
+    fs::write(out.join("readme.rs"), blocks("../../README.md")?.concat())?;
     fs::write(out.join("guide.rs"), guide)?;
     fs::write(out.join("lab.rs"), lab)
 }

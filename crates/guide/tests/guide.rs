@@ -2,6 +2,11 @@
 
 use std::process::Command;
 
+#[expect(dead_code, reason = "the front page's example has only to compile")]
+mod readme {
+    include!(concat!(env!("OUT_DIR"), "/readme.rs"));
+}
+
 #[test]
 fn it_is_under_a_hundred_lines() {
     let lines = include_str!(concat!(env!("OUT_DIR"), "/guide.rs")).lines().count();
