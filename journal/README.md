@@ -1,7 +1,7 @@
 # The journal
 
 One page for each decision: the problem, what was tried with its numbers, what was chosen, and the wrong guesses. A page is not rewritten when
-the design moves on, so its figures are those of the commits that it names. The [README](../README.md) has today's.
+the design moves on, so its figures are those of the commits that it names. [docs/figures.md](../docs/figures.md) has today's.
 
 ## Decisions that stand
 
