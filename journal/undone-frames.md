@@ -31,8 +31,8 @@ The field was one byte at first, counted back from the highest frame held. A lia
 ## What is left
 
 **A second failure within a few frames of the first.** A juror drops another's input on its own verdict, or holds a cell that nobody else got, and its own line fails before
-any answer could be overdue. The rest can't decide that frame, and strike before it. Of the 130 races about ten still do that, with 3 to 7 frames undone, and the checker flags them.
-`data/open-races/acknowledged-and-then-struck.toml` is one. The fourth row above would close those with a drop, at several times the bystanders' stall.
+any answer could be overdue. The rest can't decide that frame, and strike before it. Of the 130 races nine still do that, with 3 to 7 frames undone, and the checker flags them.
+`data/open-races/cut-off-just-before-its-verdict.toml` is one. The fourth row above would close those with a drop, at several times the bystanders' stall.
 
 **Two lines that fail in the very same frame** did it in 10 of 2,100 searched races, with 3 to 11 frames. The two hear each other, and only the rest could tell them, a round trip
 later. The checker used to let any number pass there. It now allows the allowance, or 2 and that round trip.
