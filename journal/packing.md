@@ -20,6 +20,11 @@ worst seat's, with its standard error. "Stick" is `--set game.stick_bits=16`.
 
 `world` with a stick hardly fell at first, because it had been up against the scheduler's limit. The room went to second paths that had been starved, and its stall fell from 0.79% to 0.40%.
 
+On fresh seeds the five came to 268, 385, 449, 430 and 636 (`--seed 9500`, 8 to 32 races each). Reports then gained the field `decided`, and with `--seed 9600` they are **269, 388, 448, 431 and 639**, with
+a median stall of 0.39% in the last. So `metro` with a stick misses its target by 1 kbit/s. Three cells in place of four should meet it, but would be paid for in outages, and was not tried.
+
+Before that field, `smooth --races 30 --seed 9300` passed in every row. `home` looked worse there than in the last hundred races, so it was run on both builds: 0.53 ± 0.09% against 0.52 ± 0.09% before.
+
 ## The wire
 
 **Bits, not bytes.** A report was 24 bytes and is 9. One function both writes and reads each part, so the two can't disagree. `bitstream-io` would have done the

@@ -64,12 +64,12 @@ const fn troubled(source: Source, stall: [f64; 2], limits: &'static [Limit]) -> 
     Row { may_suspend: true, ..steady(source, stall, limits) }
 }
 
-const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 720.0), (ResultWaitMs, P99, 1000.0)];
+const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 640.0), (ResultWaitMs, P99, 1000.0)];
 const ROWS: &[Row] = &[
     steady(File("metro"), [0.0, 0.03], &[(UploadKbit, WORST, 287.0)]),
     steady(File("jitter"), [0.09, 0.2], &[(UploadKbit, WORST, 510.0)]),
     steady(File("world"), [0.32, 0.75], &[(UploadKbit, WORST, 440.0)]),
-    steady(File("edge"), [0.15, 0.35], &[(UploadKbit, WORST, 545.0)]),
+    steady(File("edge"), [0.15, 0.35], &[(UploadKbit, WORST, 425.0)]),
     steady(OneThread("metro"), [0.0, 0.03], &[]),
     steady(OneThread("jitter"), [0.09, 0.26], &[]),
     steady(OneThread("world"), [0.29, 0.7], &[]),
@@ -79,7 +79,7 @@ const ROWS: &[Row] = &[
     troubled(
         File("wifi"),
         [0.57, 2.3],
-        &[(BystanderStallPercent, MEDIAN, 0.12), (UploadKbit, WORST, 420.0)],
+        &[(BystanderStallPercent, MEDIAN, 0.12), (UploadKbit, WORST, 315.0)],
     ),
     troubled(
         File("home"),
@@ -95,7 +95,7 @@ const ROWS: &[Row] = &[
     steady(
         File("beyond"),
         [0.7, 2.9],
-        &[(LagMedianFrames, WORST, 9.1), (UploadKbit, WORST, 545.0)],
+        &[(LagMedianFrames, WORST, 9.1), (UploadKbit, WORST, 415.0)],
     ),
     troubled(
         File("findings/poor-wifi"),
