@@ -1,7 +1,7 @@
 # Attacks on the league, the introducer and the feed
 
 Someone who wrote none of them listed what [league.md](../docs/league.md), [browser.md](../docs/browser.md), [webrtc.md](../docs/webrtc.md) and
-[watching.md](../docs/watching.md) promise, and read the code for ways to break each. It was one short round. Four holes were each seen as a failing test
+[watching.md](../docs/watching.md) promise, and read the code for ways to break each. It was one short round. Five holes were each seen as a failing test
 and then mended. All else here comes from reading alone.
 
 ## What broke
@@ -26,6 +26,12 @@ In `a_record_that_was_held_back_and_says_nothing_new_moves_no_score`, five races
 What is left is an estimate: nine tenths for each race since, times the cube of how far the uncertainty has fallen. With no race since it is exact, and a paper
 that changes no fate changes nothing. `a_paper_that_is_held_back_gains_little_over_one_that_is_not` turns a new key's last place into a first, up to 60 races later, and holds
 the error to a tenth of the difference. Smaller races forget more slowly than that, so there a late correction is somewhat too small.
+
+### Tickets that matched nobody stopped all matching
+
+Matching looked at the 10,000 oldest tickets. Those that each name a build of their own are never matched, and so stay the oldest. Keeping that many takes 2,000
+requests a second, or some 35 addresses, and then no race was made at all. Now the 10,000 are drawn by lot, which changes nothing for a shorter queue. The test is
+`old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing`, which writes the tickets straight to the table.
 
 ### A spectator could keep a seat from coming back
 
@@ -66,5 +72,5 @@ not mend that, since a region of one's own does as well, and so does queueing to
 
 ## Not looked at
 
-The parsers of `str0m` and the TURN client, which a hostile offer reaches, and where such an offer's candidates make a peer send. The page's Rust, replay files, and anything in a real browser. PostgreSQL, and
+The parsers of `str0m` and the TURN client, which a hostile offer reaches, and where such an offer's candidates make a peer send. The page's Rust, replay files, and anything in a real browser. PostgreSQL's locks, and
 the league under a real flood. Nothing was fuzzed.

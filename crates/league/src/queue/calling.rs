@@ -27,8 +27,9 @@ struct Held {
 pub async fn make_races(league: &League) -> Result<()> {
     let Some(mut turn) = league.database.take_turn(Turn::Matching).await? else { return Ok(()) };
     let (now, settings) = (unix_ms(), &league.settings);
+    // Of too many it draws lots. The oldest might all be ones that match nobody.
     let sql =
-        "SELECT * FROM tickets WHERE race IS NULL AND expires > $1 ORDER BY since LIMIT 10000";
+        "SELECT * FROM tickets WHERE race IS NULL AND expires > $1 ORDER BY random() LIMIT 10000";
     let waiting: Vec<Ticket> = turn.select(sql, [now.into()]).await?;
     let sizes = Sizes {
         full: settings.seats.into(),

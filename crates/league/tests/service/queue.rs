@@ -80,3 +80,23 @@ async fn a_copy_with_another_key_will_not_serve_the_database() {
     skidline_net::create_key(settings.key.as_ref().unwrap()).unwrap();
     assert!(League::open(settings).await.is_err_and(|error| error.to_string().contains("--key")));
 }
+
+/// Each names a build of its own. They are written straight to the table, where many addresses could keep them.
+#[tokio::test]
+async fn old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing() {
+    let field = Field::open("--seats 2").await;
+    let file = || format!("sqlite://{}", field.settings.data.join("league.sqlite").display());
+    let database = field.settings.database.clone().unwrap_or_else(file);
+    let life = skidline_net::fresh_life();
+    let ticket =
+        |n| format!("('{n:064x}', '{life}', '', '[\"{n}\",3]', '{{}}', '', 25, '[]', 0, 9e15)");
+    let sql = format!(
+        "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires) VALUES {}",
+        Vec::from_iter((0..10_000).map(ticket)).join(",")
+    );
+    let pool = sqlx::AnyPool::connect(&database).await.unwrap();
+    sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(&pool).await.unwrap();
+    // The limit only turns a hang into a failure.
+    let race = tokio::time::timeout(std::time::Duration::from_secs(60), field.race()).await;
+    assert!(race.is_ok(), "no race is made");
+}
