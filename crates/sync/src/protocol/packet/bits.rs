@@ -53,8 +53,7 @@ pub trait Coder: Sized {
 /// Bytes that are being written, or read, and the bits that are on their way in or out of them.
 pub struct Bits<B> {
     bytes: B,
-    /// The bytes that have been begun.
-    pub used: usize,
+    used: usize,
     waiting: u128,
     count: u32,
 }
@@ -68,7 +67,17 @@ impl<B> From<B> for Bits<B> {
 impl Bits<&mut [u8]> {
     /// Fills the last byte with zeros.
     pub fn finish(mut self) -> Option<usize> {
-        self.raw((8 - self.count) % 8, 0).map(|_| self.used)
+        self.raw((64 - self.count) % 8, 0)?;
+        let rest = &self.waiting.to_be_bytes()[16 - self.count as usize / 8..];
+        self.bytes.get_mut(self.used..self.used + rest.len())?.copy_from_slice(rest);
+        Some(self.used + rest.len())
+    }
+}
+
+impl Bits<&[u8]> {
+    /// The bytes that have been begun.
+    pub fn used(&self) -> usize {
+        self.used - self.count as usize / 8
     }
 }
 
@@ -76,10 +85,11 @@ impl Coder for Bits<&mut [u8]> {
     fn raw(&mut self, width: u32, value: u64) -> Option<u64> {
         self.waiting = self.waiting << width | u128::from(value);
         self.count += width;
-        while self.count >= 8 {
-            self.count -= 8;
-            *self.bytes.get_mut(self.used)? = (self.waiting >> self.count) as u8;
-            self.used += 1;
+        if self.count >= 64 {
+            self.count -= 64;
+            let word = (self.waiting >> self.count) as u64;
+            *self.bytes[self.used..].first_chunk_mut()? = word.to_be_bytes();
+            self.used += 8;
         }
         (value.unbounded_shr(width) == 0).then_some(value)
     }
@@ -88,8 +98,12 @@ impl Coder for Bits<&mut [u8]> {
 impl Coder for Bits<&[u8]> {
     fn raw(&mut self, width: u32, _: u64) -> Option<u64> {
         while self.count < width {
-            self.waiting = self.waiting << 8 | u128::from(*self.bytes.get(self.used)?);
-            (self.used, self.count) = (self.used + 1, self.count + 8);
+            let (more, bits) = match self.bytes[self.used..].first_chunk() {
+                Some(&word) => (u64::from_be_bytes(word), 64),
+                None => (u64::from(*self.bytes.get(self.used)?), 8),
+            };
+            self.waiting = self.waiting << bits | u128::from(more);
+            (self.used, self.count) = (self.used + bits as usize / 8, self.count + bits);
         }
         self.count -= width;
         Some((self.waiting >> self.count & ((1 << width) - 1)) as u64)

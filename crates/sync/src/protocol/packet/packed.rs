@@ -40,7 +40,7 @@ pub fn read(bytes: &[u8]) -> Option<(Part, usize)> {
                 .map(|it| Part::Sequel(Sequel { rest: anchored(it.rest), ..it }))?,
             _ => return None,
         };
-    Some((part, bits.used))
+    Some((part, bits.used()))
 }
 
 fn seat(coder: &mut impl Coder, seat: Seat) -> Option<Seat> {
