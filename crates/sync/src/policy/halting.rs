@@ -70,7 +70,7 @@ fn lost(facts: &Facts) -> Seats {
     }
     // Others may be stuck at an input that this peer has taken on trust, and need its complaint.
     let waiting = followed(facts, history.waiting().streams & facts.racing());
-    lost_after(facts, history.confirmed(), &history.doubts(&facts.evidence()))
+    lost_after(facts, history.confirmed(), &Vec::from(history.doubts(&facts.evidence())))
         .or_else(|| lost_after(facts, history.frame(), &waiting))
         .unwrap_or_default()
 }

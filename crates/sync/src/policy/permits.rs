@@ -108,7 +108,8 @@ fn has_got_out(facts: &Facts, decided: &Roll) -> bool {
     let has_verdict = |seat| mark.is_none_or(|mark| mark.judges(held, seat) >= frame);
     let was_juror = history.at(frame - 1).is_some_and(|it| it.jurors().contains(me));
     let has_verdicts = !was_juror || decided.dropped().without(me).iter().all(has_verdict);
-    let hangs_by_one = frame > history.confirmed() && history.doubts(&facts.evidence()).len() == 1;
+    let hangs_by_one =
+        frame > history.confirmed() && history.doubts(&facts.evidence()).iter().count() == 1;
     // The screen guesses so far ahead, and may be a frame ahead of the clock. Until then a wait costs nothing.
     let can_wait = facts.pacer.frame() + 1 - frame < facts.identity.config().max_rollback.into();
     (held >= frame || decided.dropped().contains(me))

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use super::verdict::{Evidence, Fate, Public, Waiting, count, fate, is_undecided};
 use super::{Amendment, MOST_DROPS, Roll, Rules};
 use crate::protocol::FrameInputs;
-use crate::protocol::mark::{Deadlines, Term};
+use crate::protocol::mark::{Deadlines, Terms};
 use crate::protocol::ruling::Decision;
 use crate::protocol::signing::encode;
-use crate::{Frame, PerSeat, Seat, Seats};
+use crate::{Frame, PerSeat, Seats};
 
 /// A decision, and the frame whose step made it.
 pub type Made = (Frame, Decision);
@@ -19,8 +19,10 @@ pub type Made = (Frame, Decision);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct History {
     rules: Rules,
-    /// As each frame left it, newest last. Never empty.
-    rolls: VecDeque<Roll>,
+    /// As each frame left it, newest last. Never empty. Boxed, since spare room would be large.
+    rolls: VecDeque<Box<Roll>>,
+    /// The last two that were forgotten, whose boxes the next will take. Frames are decided unevenly.
+    spare: [Option<Box<Roll>>; 2],
     /// The newest, with so many amendments that the log has made to it since.
     present: Roll,
     amended: usize,
@@ -37,7 +39,8 @@ impl History {
     pub fn new(rules: Rules, roll: Roll) -> History {
         History {
             rules,
-            rolls: [roll.clone()].into(),
+            rolls: [roll.clone().into()].into(),
+            spare: [None, None],
             present: roll,
             amended: 0,
             decisions: Vec::new(),
@@ -96,7 +99,7 @@ impl History {
     }
 
     pub fn at(&self, frame: Frame) -> Option<&Roll> {
-        self.rolls.iter().nth_back(usize::try_from(self.frame() - frame).ok()?)
+        self.rolls.iter().nth_back(usize::try_from(self.frame() - frame).ok()?).map(Box::as_ref)
     }
 
     pub fn decisions(&self) -> &[Made] {
@@ -111,11 +114,13 @@ impl History {
     /// The streams whose verdicts could settle the oldest input that this peer has taken on trust.
     ///
     /// Others may be stuck there for want of them, while in this history their seats are long gone.
-    pub fn doubts(&self, evidence: &impl Evidence) -> Vec<(Seat, Term)> {
+    pub fn doubts(&self, evidence: &impl Evidence) -> Terms {
         let before = self.on_trust.front().and_then(|&frame| self.before(frame, evidence));
-        let Some((roll, (me, _))) = before.zip(evidence.own()) else { return Vec::new() };
-        let Fate::Unconfirmed(_, jurors) = fate(&roll, me, evidence) else { return Vec::new() };
-        jurors.iter().filter_map(|juror| Some((juror, roll.term(juror)?))).collect()
+        let Some((roll, (me, _))) = before.zip(evidence.own()) else { return Terms::default() };
+        let Fate::Unconfirmed(_, jurors) = fate(&roll, me, evidence) else {
+            return Terms::default();
+        };
+        Terms(PerSeat::from_fn(|juror| roll.term(juror).filter(|_| jurors.contains(juror))))
     }
 
     /// The inputs of `frame`. Beyond the decided ones, a missing input is guessed to be as it last was.
@@ -153,7 +158,9 @@ impl History {
                     self.amended = 0;
                     self.note(self.frame(), &mut decisions);
                     self.on_trust.extend(count.on_trust.then_some(self.frame()));
-                    self.rolls.push_back(self.present.clone());
+                    let mut spare = self.spare.iter_mut().find_map(Option::take);
+                    spare.iter_mut().for_each(|spare| Roll::clone_from(spare, &self.present));
+                    self.rolls.push_back(spare.unwrap_or_else(|| self.present.clone().into()));
                 }
                 Err(waiting) => {
                     self.waiting = waiting;
@@ -195,8 +202,9 @@ impl History {
 
     pub fn forget_before(&mut self, frame: Frame) {
         let kept = (self.frame() - frame).max(0) as usize + 1;
-        self.rolls.drain(..self.rolls.len().saturating_sub(kept));
-        self.rolls.shrink_to(2 * kept);
+        let forgotten = self.rolls.drain(..self.rolls.len().saturating_sub(kept));
+        let places = self.spare.iter_mut().filter(|place| place.is_none());
+        places.zip(forgotten).for_each(|(place, roll)| *place = Some(roll));
     }
 
     /// The first frame from `last` on by which each of `seats` has been heard or removed, or has had its time.

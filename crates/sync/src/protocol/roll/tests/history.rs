@@ -254,7 +254,7 @@ fn an_input_that_was_taken_on_trust_stays_in_doubt_when_a_later_frame_is_undone(
     streams.usual.mark.stance = Stance::Firm;
     streams.usual.mark.deadlines.set(seat(7), Deadlines::LONGEST);
     let mut history = streams.history(20);
-    let doubted: Seats = history.doubts(&streams).iter().map(|&(juror, _)| juror).collect();
+    let doubted: Seats = history.doubts(&streams).iter().map(|(juror, _)| juror).collect();
     assert_eq!((history.confirmed(), doubted), (Frame(-10), seats("0123456")));
     assert_eq!(history.handle_strike(Frame(15)), Some(Frame(16)));
     assert_eq!(history.confirmed(), Frame(-10));
