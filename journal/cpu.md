@@ -1,7 +1,61 @@
 # What a peer costs in CPU
 
-The aim: a `metro` peer within 1.8 times the bare UDP peer of `race --floor`, where `503df00` took 2.7. **It is missed, and the
-peer has become dearer: 3.3 times.** That also misses the earlier aims of 3 times and 8 MB.
+The aim: a `metro` peer at 0.75 of what `75363f0` took, with a display and without, and 0.3 s for a race of `skidline search`, which is 0.7 of what it took
+there. **All are missed: 0.96 with no display, 1.01 with one, and 0.88 for the search.** New rules had first taken a peer to 1.2, and a fifth of that is gone again.
+
+Timed alternately on a quiet machine with 32 AMD EPYC cores, in 50 `metro` races of 20 s (`skidline race scenarios/metro.toml --set seconds=20 --races 50 --floor`).
+These are all three runs. The host was busy in the third. "Now" is `f66096c` with the two small savings that followed it, and is from before `0f36b28`.
+
+| | % of a core | times the floor | resident MB | with `--set game.display_hz=60` | seconds for a race of the search |
+|---|---|---|---|---|---|
+| `893797c`, [the baseline](baseline.md) | 3.42, 3.41, 3.94 | | 9.0 | | |
+| `503df00` | 1.36, 1.28, 1.55 | 2.80, 2.78, 2.79 | 7.9 | | |
+| `75363f0` | 1.68, 1.54, 1.87 | 3.34, 3.37, 3.41 | 9.9 | 1.82, 1.71, 2.07 | 0.70, 0.67, 0.74 |
+| `dcb8d2a`, before the savings | 1.98, 1.93, 2.25 | 4.11, 4.10, 4.04 | 9.8 | | 0.76, 0.72, 0.99 |
+| **now** | 1.60, 1.52, 1.79 | 3.34, 3.34, 3.38 | 11.6 | 1.83, 1.75, 2.09 | 0.59, 0.64, 0.61 |
+
+The search is `--races 256` on seeds 10 to 12, with all 32 threads busy, and each version draws its own races. The floor moves with the host. By the ratio to
+it, "now" is 0.99 of `75363f0` with no display, and 0.98 with one. Resident size is nearly all shared code, of a freshly copied program.
+
+## What was saved
+
+None of these changed the digest of 49 seeded races. They were not timed one by one.
+
+| | |
+|---|---|
+| The trace of a peer of `race` | Each frame's lines woke a thread and waited for it, at [about a tenth](disks.md) of a peer. Now they are copied to a mapped file, which outlives a kill, and go to the disk once a second. This is the lab's own cost: a game has no trace, and gains nothing. |
+| Rules that ask their cheap question first | No sort of reports, no search of votes and no choice of relays while nothing is amiss. |
+| Lookups | A roll keeps its three sets of seats, and a stream its last cell and a bitmap of its last changes. |
+| Allocation | Short lists are on the stack, and the lists between the two halves come back emptied. Nine calm beats in ten allocate nothing. |
+| The simulator | It doesn't check a signature that one of its own peers has just made with its seat's key. Every other it does. |
+
+`crates/bench/tests/cost.rs` keeps this from creeping back. It holds three seeded races to their bytes, public-key operations and allocations, in `cargo test`.
+
+## Why the rest is out of reach
+
+From `perf` on the quiet machine: the kernel 35%, Ed25519 17%, the session 26% with its network and packets, the lab and the game 5%, the loop 4%, and 13% for
+hashes, copying and the rest. The first two are half, and are set by how many datagrams and signatures there are.
+
+The wrong guess was that asking every rule in every beat is what costs. All of `policy` is about 2%. A peer sleeps for 16 ms and wakes to cold caches, and its time goes
+on the first read of each thing: a function that only returns a constant took 0.3%. So a cheaper rule gains little, and doing the slow policy in one beat of
+eight was not built. It would change when peers speak, for about 3%.
+
+| tried or weighed | gain | why not |
+|---|---|---|
+| The hot functions side by side, by a linker script | 4, 1 and 1% | A list of 280 names to keep true, and no help to a game. |
+| Whole-program LTO | 2, 2 and 1% | A longer build. |
+| Less inlining and unrolling | 1 to 2% **more** | |
+| A heap on huge pages | none | |
+| Rolls in a ring, not boxed | not seen | Its spare room broke the limit of `fuzz/tests/memory.rs`. The last boxes are used again instead, and rolls share their budgets. |
+| Thirty datagrams a second | perhaps a quarter | [A crash then freezes everyone](upload.md), and stall wins. |
+| Checking a signature with half the doublings, which `curve25519-dalek` 5.1 has the parts for | perhaps 5% | `ed25519-zebra` doesn't yet, and we write no verifier of our own. |
+| Hash chains that carry a button's changes | up to a sixth | Not built. It is the one large saving left, and no help with a stick. |
+
+Packing the wire in bits cost about 3% of a peer, before it was read a word at a time.
+
+## The first attempt
+
+The aim then was 1.8 times the bare UDP peer of `race --floor`, where `503df00` took 2.7. It was missed, at 3.3.
 
 Timed alternately on a quiet machine with 32 Zen 3 cores, with `skidline race scenarios/metro.toml --races 50 --floor`:
 
@@ -13,7 +67,7 @@ Timed alternately on a quiet machine with 32 Zen 3 cores, with `skidline race sc
 
 The floor moves with the host, so go by the ratio. Resident size is nearly all shared code, and reached 9.9 MB for a freshly copied program.
 
-## Where it goes
+### Where it went
 
 From `perf` on real peers at `0d7b2e9`, on a busy machine with Zen 4 cores:
 
@@ -35,7 +89,7 @@ takes much over 2%, and the hottest instructions in them look like first reads a
 At 1.8 times, all that a bare peer doesn't do would have to fit in 0.36% of a core. It takes 1.0%, and the signatures and the trace alone take 0.3%.
 What has grown since `503df00` was not traced commit by commit. Marks, the roll and the measurements of each link are new, and all run in every frame.
 
-## Tried
+### Tried
 
 All but the second row ran side by side with the program that they are compared with.
 

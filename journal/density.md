@@ -118,3 +118,17 @@ promise 2, seat 6, frame 1483: loaded a snapshot while healthy, at frame 1458
 It found nothing else wrong in that run. The traces were not kept. Our guess is that the seat settled its own input on trust, was held by the
 operating system until that was dropped, and had to rejoin. To look for it again:
 `skidline race scenarios/metro.toml --set seconds=25 --races 300 --out DIR`.
+
+## After the savings, at `f66096c`
+
+The aim was 210 races at a p99 stall of at most 0.15%. **It is missed: 150 held in one run of three, and 175 in none.** A peer [costs what it did](cpu.md) at
+`75363f0`, and 210 races ask for 30 cores of the 32. `tools/density.py measure`, on `metro` races of 25 s, on a quiet machine with 32 AMD EPYC cores. Its cores waited for
+their host for 47, 134 and 522 s in all during the three runs, so the last says more of the host than of the program. The p99 stall of each run, in percent:
+
+| races | first | second | third |
+|---|---|---|---|
+| 150 | 0.068 | 0.47 | 41 |
+| 175 | 0.47 | 28 | 51 |
+| 210 | 31 | 33 | 55 |
+
+Every promise held in all nine, with up to 207 suspensions in one.

@@ -40,6 +40,9 @@ In 126 kills on a machine with twice as many busy threads as cores, no trace lac
 wake-ups a frame: a `metro` peer of `race` went from 1.56 to 1.73% of a core, and from 10.7 to 11.5 MB (four races each, side by side, on the dev
 profile). A game's `Player` has no trace, and wakes its replay's thread once in two seconds.
 
+A peer of `race` has since stopped paying that price. It has a launcher to outlive it, so its newest lines wait in a mapped file, and the launcher adds
+them to the trace when the process is gone (`crates/cli/src/tail.rs`). It makes that file as it starts, on its own thread. A `peer` started by hand still waits as above.
+
 ## What it gives up
 
 - The note of the start is no longer sure to be synced before this peer signs a result. A disk that is 3 s late with it is warned of.

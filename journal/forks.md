@@ -45,6 +45,9 @@ The victim's share of a core, as real processes on `metro`, from `cpu_us` in one
 The second row was measured on a far busier machine, which is why its bystander takes more. In the second race of each pair the worst stall was 0.5% and 0.2%. The
 other races of that row ran with eight processes waiting for each core and stalled for a third of the time or more, so they show only the cost.
 
+Measured again at `f66096c` on a quiet machine, in three runs of three races of 10 s: `grind` takes its victim to 4.7, 4.4 and 5.5% of a core, and `flood` to 4.5, 4.6
+and 5.7%. The worst was 5.8%, where the aim is a fifth, and nobody stalled. A bystander takes 3.3 to 4.1% beside `grind`, and 1.8 to 2.3% beside `flood`.
+
 ## The uplink
 
 All gossip had one share, which any liar could use up, and a message that went a third time was paid for by the share for relays. Now each receiver has a share for what can clear a seat,
