@@ -28,6 +28,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | **For a studio** | [api](api.md), [own-game](own-game.md), [engines](engines.md) | The interface, its errors, and Bevy, C and C#. |
 | | [nat](nat.md), [ports](ports.md), [disks](disks.md) | Home routers, Windows and ARM, and no disk on a race's threads. |
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
+| | [webrtc](webrtc.md), [page](page.md) | Data channels with an introducer that can't speak for anyone, and a seat on a page's one thread. |
 | | [watching](watching.md) | Spectators get what the racers signed, in the time for which an uplink is idle. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
 | **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |

@@ -14,6 +14,9 @@ export const PHONE = { width: 390, height: 844, deviceScaleFactor: 2, isMobile: 
 
 export const sh = (script) => execFileSync("bash", ["-euc", script], { encoding: "utf8" }).trim();
 
+/** An IPv6 address comes a second or two after its link, and Chromium then drops whatever it is loading. */
+const NO_IPV6 = "bash -c 'echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6'";
+
 /** Waits for something that must happen. The limit only turns a hang into a failure. */
 export async function until(what, test, seconds = 90) {
   for (const deadline = Date.now() + seconds * 1000; Date.now() < deadline; await sleep(50)) {
@@ -29,7 +32,7 @@ export async function until(what, test, seconds = 90) {
  */
 export function network() {
   assert.equal(process.pid, 1, "run this by .ci/browsers");
-  sh(`mkdir -p /run/netns; mount -t tmpfs none /run/netns; mkdir ${out}/tmp
+  sh(`mkdir -p /run/netns; mount -t tmpfs none /run/netns; mkdir ${out}/tmp; ${NO_IPV6}
       ip link set lo up; ip link add core up address 02:00:00:00:00:01 type bridge; ip link add up0 up master core type veth peer name up1; ip link set up1 up
       ip address add ${HERE}/24 dev core; ip route add default via 198.51.100.254`);
   process.env.TMPDIR = process.env.HOME = fs.mkdtempSync("/run/netns/tmp");
@@ -38,7 +41,7 @@ export function network() {
 /** Another machine on the bridge, or on `bridge`. Gives its name. */
 export function machine(number, bridge = "core") {
   const name = `pc${number}`;
-  sh(`ip netns add ${name}; ip link add ${name} up master ${bridge} type veth peer name eth netns ${name}
+  sh(`ip netns add ${name}; ip netns exec ${name} ${NO_IPV6}; ip link add ${name} up master ${bridge} type veth peer name eth netns ${name}
       ip -n ${name} link set lo up; ip -n ${name} link set eth up
       ip -n ${name} address add 198.51.100.1${number}/24 dev eth; ip -n ${name} route add default via 198.51.100.254`);
   return name;
@@ -59,7 +62,7 @@ export function line(bridge, settings) {
 /** A machine behind a router. A cone keeps a socket's port for all destinations, and a symmetric NAT doesn't. */
 export function home(number, kind) {
   const [router, name] = [machine(number), `home${number}`];
-  sh(`ip netns add ${name}; ip -n ${router} link add lan up type veth peer name eth netns ${name}
+  sh(`ip netns add ${name}; ip netns exec ${name} ${NO_IPV6}; ip -n ${router} link add lan up type veth peer name eth netns ${name}
       ip -n ${router} address add 192.168.${number}.1/24 dev lan
       ip -n ${name} link set lo up; ip -n ${name} link set eth up
       ip -n ${name} address add 192.168.${number}.2/24 dev eth; ip -n ${name} route add default via 192.168.${number}.1

@@ -1,0 +1,40 @@
+# The page
+
+**The problem.** A seat in a browser must be a full seat, on one thread that the browser may slow, stop or end at any time.
+
+## One thread, but not one turn
+
+Peer connections live on the page's thread, so the node does too. It is not run as `Schedule::OneThread`, which talks only at refreshes and costs up to a frame of lag. It also
+runs on its own timer and when a datagram that it wants comes, so to the session it is `TwoThreads`. What it lacks is a thread's protection: a long frame delays its inputs.
+Painting in a worker would mend that. It has not been tried, since with a GPU the pixels are filled elsewhere anyway, and the trace's `show` would no longer be what is on the screen.
+
+A refresh is timed by the display's own clock, which is `document.timeline`. Timed by when the callback came, behind whatever messages were queued, the session took the jitter for
+a shaky display. A Chromium seat that painted nothing then stalled 5.3% where native ones stalled 2.1%, and in two races afterwards 1.3% and 2.7% beside 1.2%.
+
+## Hidden, reloaded, closed
+
+A hidden tab gets no frames and a timer a second, but all its messages. It could have raced on by those, half awake. It does nothing instead, which is a pause, and the
+promises already cover that. The lobby does go on, since a host hides its tab to paste the link.
+
+The key and the card are in the session storage, and the life never is. A page has no `fsync`, so it can't keep the note that a race has begun. `Player::start` therefore refuses a roster without first lives.
+
+## Drawing
+
+The window's painter draws polygons and text on a `Surface`. In wasm that is the browser's 2D canvas, and not `tiny-skia`: no font has to be downloaded, it is sharp on a phone, and a GPU can fill it.
+With no GPU, on a busy machine, a picture of 1024 by 576 took 26 ms of the page's thread. Flat bands for the sky's gradient, and fewer pixels while frames are slow, brought that to 17, and a
+faster build of the painter to about 11. The machine was also less busy each time, so that overstates the gain. What is left is spread over 400 shapes and 70 strings, and no kind of them stands out. The lobby and the result are HTML, which a phone can read.
+
+## Traces
+
+`skidline check` failed on the first mixed race: every seat had settled an input that the killed host "did not sign". The trace was written by the game, which hears what was signed a refresh later.
+The checker lets a killed process lose its last lines, but not if its successor signs the same frame. Now `input` lines are written where the node runs, and a traced native seat holds its datagrams until they are.
+
+A `held` line is written when the game's thread gets no refresh for two frames. In a browser that includes the browser's own rendering, so the checker excuses a page that is slow by its own fault.
+
+## What it costs
+
+[docs/browser.md](../docs/browser.md#what-it-costs) has the table. The wasm is built for size, apart from the painter and the cryptography. Racing alone was 0.46 MB as sent, and watching and replays add the rest.
+
+In two of eight such races the checker found 3 or 4 shown frames undone for a Chromium seat. In the one that was read, the seat was held for 100 ms, settled its late inputs on trust, and lost them. A page
+learns of a datagram only when its thread is free, so a busy one measures its links as longer than they are, and that seat seems to have turned firm. Since a seat goes by each link at its best, which was
+changed for other reasons, four races of four have held. That is too few to call it mended.
