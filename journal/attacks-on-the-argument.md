@@ -73,3 +73,43 @@ These were found by reading, and none has been run. [The threat model](../docs/t
 - Liars can't start a repair at a good peer, at any size, or time it out: a stream that stops is replaced by a presence.
 - The search for forks, with a victim that is stuck, behind, or on trust. Its answers are paid for by each link separately.
 - No assertion was found that a message can reach, and nothing that grows without an honest signature.
+
+## The second round
+
+Another reader, who had written none of it either, took what had changed since: resignations, the roll's `struck`, the packed wire, the `decided` of reports, probation, the details of a result and the
+records of abandonment. No way to two results was found. Five things broke, of which **three are mended and two are open**. Each is shown by a test of one peer or one rule, and none has been run as a whole race.
+
+| | step | keys | what they did | the mend |
+|---|---|---|---|---|
+| 9 | *Nobody gives up alone* | a minority of five or seven | One peer went alone after 35 s, and the rest had not resigned after 100 | The fruitless clock goes by a majority in touch |
+| 10 | *The race ends* | one | Kept the resignations of a lobby that failed, to end the next try at will | None is signed in a lobby that can be tried again |
+| 11 | *Two marks convict* | three | Had a seat removed for two marks that two strikes explain | Such a mark is forgotten when its seat misses a comparison |
+| 12 | *Nobody gives up alone* | as for 9 | Restored the patience of all but one peer | **open** |
+| 13 | "No one link can cause it" | two | Kept a rival's answers overdue for 32% of a minute | **open** |
+
+**9. Liars choose who has a quorum in touch.** The argument said that a liar whom one good peer hears is in touch with all. But a seat is also in touch while its stream grows. A suspended liar can send new cells
+in a life that was never admitted: nobody then reports hearing it, and nobody asks for its stream. It gives the victim a quorum all the time, so that its fruitless clock runs. It gives the others one for a moment in every
+20 s, which sets their other clock back. The first design of [giving up](giving-up.md) had been right, and is back. Leaving streams out of "in touch" would still have left peers that hear one another only through others.
+
+**10. A resignation is bound to the race's name and nothing else.** If the roster names no first lives, players whose lobby has failed simply launch again, and five old resignations end that race whenever a liar likes.
+Binding each to its life would let the liar complete the count at one peer just as it stops counting at the rest. The price of the mend is that such a lobby is given up by each peer alone again.
+
+**11. "Twice running" was not at checkpoints running.** A seat keeps its `differed` while it is out, or while no quorum agrees, and the first strike was by then too old to excuse it. Remembering the checkpoint at which it differed would be
+exact, but changes the snapshot. Now a seat that has really diverged gains a checkpoint, if it also sits through a strike and misses a comparison.
+
+**12. A certificate is not something that all come to hold.** The first round had noted that liars can keep their votes from a peer, and that no ruling needs those. The patience has needed them since. Letting only frames restore it would mend this, and
+end a slow crawl too. But the audit demands 28 s of patience after every certificate, and a peer with no state settles no frames. The other mend is to offer a certificate to any peer that has resigned, and have it heeded.
+
+**13. What is usual goes by the fourth quickest juror, and what is overdue by the third.** Two liars move both. Going by a juror further down would let a seat that is cut off show more frames that are undone, so this is a trade, and it has not been measured.
+
+The figures for forging a link had also left out that a seat has many chains at once, which is worth up to 5 bits. And the advice on records of abandonment let a liar hide removals behind a later certificate. The league did not follow it.
+
+**What held**, all by reading:
+
+- A sequel is completed from cells that only its signer can have given, and the signer's runs have one form. So no third seat can make an honest one fail. Every well-formed claim packs and unpacks to itself, so a relay can't be made to seem a forger.
+- A short header can't be replayed into another life or another turn of the stamps. An anchor of zeros takes no link by any of the three ways in.
+- A false `decided` only lets a seat that is cut off show frames too soon, as a false acknowledgement could. It can't hold one back, since the honest seats are enough. Liars can't give a rival a delay or a probation: each needs every juror, or all but one.
+- A `Resume` pardons liars only while an honest seat is out, or at sizes where they can stop the race anyway.
+- A removed seat or a leaver draws with nobody, a padded payload is refused before it is stored, and no record of abandonment passes for a result.
+
+**Not looked at:** the agreement and the search for forks again, the scheduler's shares with the smaller parts, recovery, replays, and the code of probation beyond one reading. The adversary was not run.

@@ -37,8 +37,8 @@ A certificate still restores all of it, so a race can crawl on at two frames a s
 
 ## Wrong guesses
 
-At first the fruitless clock ran while a *majority* was in touch, and not only a quorum, so that liars could not switch it on and off. That was needless: the honest seats lack one of a quorum at most, and their
-reports tell each other of any liar that one of them hears.
+At first the fruitless clock ran while a *majority* was in touch, and not only a quorum, so that liars could not switch it on and off. We took that for needless, since the honest seats'
+reports tell each other of any liar that one of them hears. [It was not](attacks-on-the-argument.md#the-second-round), and the clock goes by a majority again.
 
 The next search flagged 33 of 12,400 races for giving up too soon, and we blamed that clock. Putting it back changed almost none of them. They were restarted processes that nobody could admit any more, which went with
 the majority a few seconds after they had begun. Such a process now waits out its own 30 s, as it did before.

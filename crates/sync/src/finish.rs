@@ -133,17 +133,16 @@ impl Finish {
         self.out_of_touch
     }
 
-    /// How long it has been in touch with one since something was certified or someone removed, less what
+    /// How long it has been in touch with a majority since something was certified or someone removed, less what
     /// the frames since have earned.
     pub fn fruitless(&self) -> Duration {
         self.fruitless
     }
 
-    /// Liars can draw a ruling out over many rounds, and that time `is_fruitful` all the same.
-    pub fn handle_beat(&mut self, now: Time, has_quorum: bool, is_fruitful: bool) {
+    pub fn handle_beat(&mut self, now: Time, has_quorum: bool, is_in_vain: bool) {
         let elapsed = now - std::mem::replace(&mut self.last_beat, now);
         self.out_of_touch = if has_quorum { Duration::ZERO } else { self.out_of_touch + elapsed };
-        self.fruitless += if has_quorum && !is_fruitful { elapsed } else { Duration::ZERO };
+        self.fruitless += if is_in_vain { elapsed } else { Duration::ZERO };
     }
 
     /// The seats that have ever signed that they would give up.

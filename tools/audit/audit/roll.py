@@ -178,12 +178,17 @@ class Roll:
 
     def compare_states(self, frame):
         judged = {seat: it for seat in sorted(self.active) if (it := self.places[seat]).since <= it.counted}
-        for state, holders in Counter(place.says["state"] for place in judged.values()).most_common(1):
-            for seat, place in judged.items() if holders >= self.quorum else []:
-                before, place.differed = place.differed, place.says["state"] != state
-                checkpoint, (older, newer) = frame + 1 - INTERVAL, place.struck
-                if before and place.differed and (older < checkpoint - 2 * INTERVAL or newer < checkpoint - INTERVAL):
-                    self.remove(seat, frame, "divergent")
+        state, holders = max(Counter(it.says["state"] for it in judged.values()).items(), key=lambda it: it[1], default=(None, 0))
+        quorum = self.quorum
+        for seat in sorted(self.members):
+            place, checkpoint = self.places[seat], frame + 1 - INTERVAL
+            older, newer = place.struck
+            if seat not in judged or holders < quorum:
+                place.differed &= newer < checkpoint - 2 * INTERVAL
+                continue
+            before, place.differed = place.differed, place.says["state"] != state
+            if before and place.differed and (older < checkpoint - 2 * INTERVAL or newer < checkpoint - INTERVAL):
+                self.remove(seat, frame, "divergent")
 
     def readmit_the_ready(self, frame, marks):
         few = (len(self.members) - 1) // 2

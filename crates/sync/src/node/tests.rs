@@ -152,7 +152,8 @@ impl Rig {
     /// Runs the timers of the ending, as a beat does.
     pub fn keep_time(&mut self) {
         let has_quorum = self.node.facts().in_touch().len() >= self.field.log.quorum();
-        self.node.finish.handle_beat(self.now(), has_quorum, false);
+        let is_in_vain = policy::ending::is_waiting_in_vain(&self.node.facts());
+        self.node.finish.handle_beat(self.now(), has_quorum, is_in_vain);
         self.node.notice_obstacle();
     }
 

@@ -34,22 +34,34 @@ pub fn ending(facts: &Facts) -> Option<Ending> {
 
 /// Whether this peer has yet to sign that it has waited for long enough.
 pub fn resigns(facts: &Facts) -> bool {
-    is_weary(facts, Duration::ZERO)
+    is_weary(facts)
         && facts.is_admitted()
+        && !may_be_tried_again(facts)
         && !facts.finish.resigned().contains(facts.me)
 }
 
-/// Whether a ruling is on its way, however slowly. A round that too few take part in never ends.
-pub fn is_fruitful(facts: &Facts) -> bool {
-    facts.agreement().is_promising() && facts.now - facts.agreement().entered() < WINDOW_SLACK
+/// Whether other processes could yet start this race. A liar would keep a resignation, and use it on them.
+fn may_be_tried_again(facts: &Facts) -> bool {
+    !facts.log().started() && facts.identity.roster().first_life(facts.me).is_none()
+}
+
+/// Whether this moment uses up the patience. It goes by a majority, since liars choose who has a quorum in touch.
+///
+/// They can draw a ruling out over many rounds, so those are free. But a round that too few take part in never ends.
+pub fn is_waiting_in_vain(facts: &Facts) -> bool {
+    let agreement = facts.agreement();
+    let is_ruling = agreement.is_promising() && facts.now - agreement.entered() < WINDOW_SLACK;
+    has_majority(facts) && !is_ruling
 }
 
 /// This keeps *nobody gives up alone*. It goes by itself only when it is not among a timely majority, or when
-/// such a one would long have resigned too, or when no seat can be removed any more.
+/// such a one would long have resigned too, or when no seat can be removed any more, or nobody may resign.
 fn gives_up(facts: &Facts) -> bool {
-    let is_safe = 2 * facts.in_touch().len() <= facts.lineup().members().len()
-        || facts.log().outcome().is_some();
-    is_weary(facts, if is_safe { Duration::ZERO } else { WINDOW_SLACK / 2 }) || has_resigned(facts)
+    let goes_alone =
+        !has_majority(facts) || facts.log().outcome().is_some() || may_be_tried_again(facts);
+    is_weary(facts) && goes_alone
+        || facts.finish.fruitless() >= patience(facts) + WINDOW_SLACK / 2
+        || has_resigned(facts)
 }
 
 /// A process that is still asking to be let in has no seat to lose, and waits out its own time.
@@ -59,12 +71,19 @@ fn has_resigned(facts: &Facts) -> bool {
         && facts.log().was_majority(facts.finish.resigned())
 }
 
-/// Whether its patience ran out at least this long ago.
-fn is_weary(facts: &Facts, since: Duration) -> bool {
-    let (finish, config) = (facts.finish, facts.identity.config());
-    // At the finish, nothing is certified or ruled while a window runs.
-    let patience = config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK);
-    finish.out_of_touch() >= config.quorum_wait + since || finish.fruitless() >= patience + since
+fn is_weary(facts: &Facts) -> bool {
+    facts.finish.out_of_touch() >= facts.identity.config().quorum_wait
+        || facts.finish.fruitless() >= patience(facts)
+}
+
+/// At the finish, nothing is certified or ruled while a window runs.
+fn patience(facts: &Facts) -> Duration {
+    let config = facts.identity.config();
+    config.quorum_wait.max(config.rejoin_window + WINDOW_SLACK)
+}
+
+fn has_majority(facts: &Facts) -> bool {
+    2 * facts.in_touch().len() > facts.lineup().members().len()
 }
 
 /// Whether a leaver that the log has not removed may go all the same, and count as a crash.

@@ -55,7 +55,9 @@ pub struct Abandoned {
 }
 
 impl Abandoned {
-    /// How far into the race it reaches. Among the records of one race, go by the greatest.
+    /// How far into the race it reaches. Among the records of one race, take the standings of the greatest.
+    ///
+    /// Its log may be cut short, so take the removals from the one with the most `rulings`.
     pub fn progress(&self) -> impl Ord + Copy + use<> {
         (self.ruled.is_some(), self.standings.as_ref().map(|it| it.frame), self.rulings)
     }

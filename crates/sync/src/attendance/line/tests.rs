@@ -179,6 +179,22 @@ fn answers_are_overdue_once_a_quorum_could_be_without_its_inputs() {
     assert_eq!(["1", "4567", "1234"].map(|slow| answers(slow, 30)), [Answers::AsUsual; 3]);
 }
 
+/// This is a hole, which `docs/threat-model.md` states. Seats 1 and 2 are near, and the liars pass for near until it suits them.
+#[test]
+fn two_liars_can_make_the_answers_overdue_for_a_rival_with_few_near_it_but_one_cannot() {
+    let overdue = |liars: &str| {
+        let mut stand = Stand::usual();
+        (seats("12") | seats(liars)).iter().for_each(|near| stand.round_trips[near] = 2);
+        stand.pass(600);
+        let is_overdue = |beat: &i32| {
+            stand.beat(if beat % 720 < 240 { liars } else { "" }, 7, 0);
+            stand.line.answers() == Answers::Overdue
+        };
+        (0..3600).filter(is_overdue).count() * 100 / 3600
+    };
+    assert_eq!(["7", "67"].map(overdue), [0, 32], "in percent of a minute");
+}
+
 #[test]
 fn among_three_a_juror_that_has_long_been_late_by_itself_tells_nothing_of_this_line() {
     let delay = |alone| {

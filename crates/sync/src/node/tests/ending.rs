@@ -165,6 +165,63 @@ fn a_peer_among_a_majority_goes_alone_only_when_timely_peers_would_long_have_res
     assert!(rig.waits(1, "123").is_some());
 }
 
+/// Seat 6 is suspended, and speaks in a life that was never admitted. So nobody reports hearing it or
+/// asks for its stream, and it is in touch only with the peer to which it shows a new cell.
+#[test]
+fn liars_who_give_only_some_peers_a_quorum_cannot_make_one_go_before_the_rest_have_resigned() {
+    let resigns_and_goes = |every: u64| {
+        let mut rig = Rig::without("6", 100);
+        rig.rule(remove(7, 100)).pass(ms(1000)).keep_time();
+        rig.node.finish.handle_progress();
+        let (mut resigned, mut gone) = (None, None);
+        for second in 1..100 {
+            rig.pass(ms(1000));
+            if second % every == 0 && gone.is_none() {
+                let claim = rig.field.claim(6, rig.held(6) + 1, &[(1, 8)]);
+                let claim = rig.field.reworded(&claim, |run| run.marks[0].value = firm());
+                let (datagram, now) = (rig.datagram(6, REBORN, &[Part::Inputs(claim)]), rig.now);
+                rig.node.receive(now, now, &datagram);
+                assert!(rig.node.facts().in_touch().contains(seat(6)));
+                assert!(!rig.node.facts().heard_of().contains(seat(6)));
+            }
+            gone = gone.or(rig.waits(0, "123").map(|_| second));
+            resigned = resigned.or(rig.node.finish.resigned().contains(seat(0)).then_some(second));
+        }
+        (resigned, gone)
+    };
+    assert_eq!([1, 20, 1000].map(resigns_and_goes), [(Some(30), Some(35)); 3]);
+}
+
+/// With no first lives in the roster, a liar could keep those of a lobby that failed, and end the next try at will.
+#[test]
+fn a_peer_resigns_in_the_lobby_only_if_no_other_process_can_start_in_its_place() {
+    let resigns = |roster| {
+        let mut rig = Rig::of(roster, life(seat(0)));
+        let endings = [30_000, 5_000].map(|wait| rig.waits(wait, "1234").is_some());
+        (rig.node.finish.resigned() == seats("0"), endings)
+    };
+    let named = roster("field").with_first_lives(&PerSeat::from_fn(life).0).unwrap();
+    assert_eq!([named, roster("field")].map(resigns), [(true, [false, true]), (false, [true; 2])]);
+}
+
+/// This is a hole in *nobody gives up alone*, which `docs/threat-model.md` states. It is here to be turned round.
+#[test]
+fn liars_can_still_keep_from_one_peer_the_certificate_that_restores_the_patience_of_the_rest() {
+    let goes = |is_victim: bool| {
+        let mut rig = among_seven();
+        let own = rig.race_to(120).own(120);
+        rig.vouch("0123", own).waits(25_000, "123456");
+        for body in [checkpoint(120, 8), checkpoint(120, 9)].into_iter().filter(|_| is_victim) {
+            assert!(rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(4, body))));
+        }
+        rig.takes(Message::Checkpoint(rig.field.checkpoint_vote(4, own)));
+        rig.waits(2_000, "123456");
+        rig.node.believe_certificates();
+        (rig.waits(8_000, "123456").is_some(), rig.node.finish.resigned() == seats("0"))
+    };
+    assert_eq!([true, false].map(goes), [(true, true), (false, false)]);
+}
+
 #[test]
 fn a_peer_goes_with_a_majority_that_has_resigned_even_if_some_were_removed_since() {
     let mut rig = Rig::racing(100);
@@ -209,7 +266,7 @@ fn a_short_wait_for_a_quorum_still_leaves_time_to_rule_on_a_window() {
         setup.config.quorum_wait = ms(1000);
         let mut rig = Rig::set_up(setup);
         let now = rig.pass(ms(wait)).now();
-        rig.node.finish.handle_beat(now, true, false);
+        rig.node.finish.handle_beat(now, true, true);
         rig.ending_in(0).is_some()
     };
     assert_eq!([19_999, 20_000].map(ends), [false, true]);

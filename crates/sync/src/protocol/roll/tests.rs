@@ -355,6 +355,24 @@ fn a_seat_is_not_removed_for_two_states_that_two_strikes_may_have_undone() {
     assert_eq!(strikes.map(removed_at), [360, 360, 360, 480].map(Some));
 }
 
+/// Liars can see to it that no quorum says one state at the checkpoint between, or that the seat is out then.
+#[test]
+fn nor_is_it_if_it_was_held_to_no_state_between_the_two() {
+    let is_removed = |strikes: [bool; 2]| {
+        let mut race = Race::full();
+        let strike = |race: &mut Race, after, is_struck| {
+            let out = seats("7").filter(|_| is_struck);
+            race.run_to(after).roll.amend(Amendment::Strike(out), &mut Vec::new());
+            race.say("0123", ready(7, 0)).run(1).say("0123", |mark| mark.ready = Terms::default());
+        };
+        strike(race.say("7", state(9)), 100, strikes[0]);
+        strike(race.run_to(240).say("456", state(8)), 340, strikes[1]);
+        race.run_to(360).say("456", state(0)).run_to(480);
+        race.decided().iter().any(|it| it.2 == Why::Divergent)
+    };
+    assert_eq!([[true; 2], [false, true], [false; 2]].map(is_removed), [false, false, true]);
+}
+
 #[test]
 fn a_mark_is_due_to_stand_for_a_state_once_in_each_interval() {
     let due = (100..400).filter(|&frame| RULES.is_state_due(Frame(frame)));
