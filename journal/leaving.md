@@ -79,3 +79,5 @@ A leaver that the log had not removed went after 2 s if the rest were a quorum. 
 We first kept a leaver only while its removal was half a second away, and another timing of the same race got past that. It now goes early only if the rest are a quorum with one to spare. Otherwise it stays for its removal, in the background.
 
 A suspended leaver's window also started afresh when a cut healed, because the first datagrams over a link need not carry the report that says "leaving" (`farewell-only-by-relay`). Such a seat is now heard only by its report.
+
+That in turn kept games that had hung from ever being removed, in 11 of 13,400 races (`hung-games-beside-a-bare-quorum`). A peer that is asking for a snapshot can't report that it is leaving, so it still goes on a bare quorum.

@@ -76,3 +76,8 @@ A restart behind an MTU of 576 was never readmitted. Finding the MTU would take 
 Two seats that had both moved never met. Probing any address that anyone names would let a liar aim traffic at a stranger, so an address is
 tried only on the word of more members than can be liars. Between real processes, two seats moved and one was then cut off from all but the
 other: it raced on, where in the simulator it used to be removed.
+
+## A small snapshot is asked for twice
+
+Fetching the karts' snapshot takes five datagrams, and a lost one costs a timeout of over 200 ms. At 1% loss that is one rejoin in twenty, and so decides the p99. A snapshot of up to four pieces is now asked of two
+peers at once. In 150 short races like `crash` the p99 of a rejoin fell from 935 to 813 ms, and the worst from 1,291 to 855.

@@ -139,9 +139,14 @@ fn may_load(
     // may date its return before frames that it had only watched.
     let watching = (raced + 1).clamp(first, settled);
     let out = race.rulings.out_during(seat, if to >= settled { first } else { watching }, last);
-    // The frames that it gives up so are held to the limit on what is undone.
+    // The frames that it gives up so are held to the limit on what is undone. A calm seat gives up none.
     let went_back = race.undone(seat).any(|it| {
-        (first..=settled).contains(&it.from) && !race.rulings.suspended_at(it.from).is_empty()
+        let (time, at) = (&race.timeliness, race.timeliness.shown.time_of(it.from));
+        let was_calm = time.is_wired(seat)
+            && time.throughout(at - SECOND..at + SECOND, |it| it.calm).contains(seat);
+        (first..=settled).contains(&it.from)
+            && !race.rulings.suspended_at(it.from).is_empty()
+            && !was_calm
     });
     suspended || went_back || unrecorded || out || diverged || straggler || outnumbered
 }

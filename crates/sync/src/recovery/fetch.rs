@@ -94,7 +94,7 @@ impl Fetch {
         order.sort_by_key(|&seat| (self.failures[seat], round_trip(seat)));
         self.unasked.retain(|id| self.missing.contains_key(id));
         let mut asks = Vec::new();
-        for seat in order {
+        for &seat in &order {
             let room = self.windows[seat].min(most).saturating_sub(waiting[seat]);
             let room = room.min(self.unasked.len());
             let pieces: Vec<_> = self.unasked.drain(..room).collect();
@@ -103,6 +103,15 @@ impl Fetch {
             let request = Request { of: seat, at: now, patience };
             self.missing.extend(pieces.iter().map(|&id| (id, Some(request))));
             asks.extend((room > 0).then_some((seat, pieces)));
+        }
+        // For a few pieces, a second copy costs less than the wait for one that is lost.
+        let idle = order.iter().find(|&&seat| {
+            (waiting[seat], self.failures[seat]) == (0, 0) && asks.iter().all(|it| it.0 != seat)
+        });
+        if let Some(&seat) = idle.filter(|_| self.levels[0].len() <= 4 * PIECE && !asks.is_empty())
+        {
+            let pieces = asks.iter().flat_map(|(_, pieces)| pieces).copied().take(most).collect();
+            asks.push((seat, pieces));
         }
         asks
     }
