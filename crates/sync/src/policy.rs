@@ -117,6 +117,18 @@ impl Facts<'_> {
         if rejoining { self.lineup().recorded_active() } else { self.history().roll().active() }
     }
 
+    /// The streams of which some third peer reports holding over this many frames more than this one.
+    pub fn held_elsewhere(&self, frames: i32) -> Seats {
+        let (streams, signed) = (self.streams(), self.streams().signed());
+        Seats::ALL.without(self.me).filter(|seat| {
+            let (term, beyond) = (streams.followed_term(seat), Some(signed[seat] + frames));
+            !self
+                .network
+                .reporting(|by, its| by != seat && its.holds(seat, term) > beyond)
+                .is_empty()
+        })
+    }
+
     /// The racing seats whose next cell was due to be signed at least this many frames ago.
     pub fn older_than(&self, frames: i32) -> Seats {
         let (due, held) = (self.pacer.due(), self.streams().held());

@@ -13,7 +13,7 @@ from .log import QUORUM
 from .signing import digest
 
 FIRST_FRAME, INTERVAL, WINDOW_WITH_TRANSIT = -90, 120, 612
-DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30]
+DEADLINES = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 0, 30]
 BRINK, MADE_UP_BY, LEAVERS_STAY, BETWEEN_RETURNS = 116, 4, 30, 75
 
 

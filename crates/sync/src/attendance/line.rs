@@ -57,6 +57,8 @@ pub struct Echoes {
     pub is_signing: bool,
     /// The extra delay at which the others can drop an input of this seat's without a stall.
     pub to_drop_freely: i32,
+    /// It keeps dropping out, and they will take it back only with that delay.
+    pub is_on_probation: bool,
 }
 
 #[derive(Debug, Default)]
@@ -202,6 +204,7 @@ impl Line {
         self.amends = if self.is_rough() || is_in_debt { self.amends.max(amends) } else { 0 };
         // It is taken at once, and given back too slowly to feel.
         let kept = self.extra_delay - i32::from(is_new_second);
+        let kept = if heard.is_on_probation { kept.max(heard.to_drop_freely) } else { kept };
         let ways = ways(&heard.distances);
         let is_a_burden = is_in_debt || roll.term(me).is_none();
         // With only one other racer, nobody can tell whose line it is.
@@ -309,7 +312,9 @@ impl Line {
     /// `is_a_burden` also goes by the middle one of the others, if that is well beyond.
     fn for_distance(&self, ways: &[i32], is_a_burden: bool) -> i32 {
         let nearest = ways.first().filter(|&&it| it > self.allowance);
-        let middle = ways.get(ways.len() / 2).filter(|&&it| is_a_burden && it > self.allowance + 1);
+        // Half of the others may be liars.
+        let middle = ways.get(ways.len().saturating_sub(1) / 2);
+        let middle = middle.filter(|&&it| is_a_burden && it > self.allowance + 1);
         nearest.max(middle).map_or(0, |way| way - self.allowance / 2)
     }
 }

@@ -48,6 +48,10 @@ pub struct Observation {
     pub extra_delays: PerSeat<i32>,
     /// The terms in which suspended seats may come back.
     pub returning: PerSeat<Option<Term>>,
+    /// The streams of which some third peer reports holding more than this one.
+    pub held_elsewhere: Seats,
+    /// Those that more of the others are lacking than can be liars.
+    pub lacked_elsewhere: Seats,
     pub unheard: Seats,
     /// This peer is in touch with a quorum. Otherwise it may be the one that is away.
     pub has_quorum: bool,
@@ -78,6 +82,18 @@ struct Return {
     frame: Frame,
     /// How many relapses running it will have had, if it is soon put out again.
     relapses_if_short: u32,
+}
+
+/// What the roll has shown of a seat's lapses.
+#[derive(Debug, Default)]
+struct Record {
+    /// The last term that it raced in, and the last of that term's frames that was dropped.
+    term: Term,
+    dropped: Option<Frame>,
+    /// How many gaps it had before that one, each soon after the last.
+    gaps: u32,
+    /// When the probation for its last suspension ends.
+    probation: Option<Frame>,
 }
 
 /// The refreshes that a seat has cost this one.
@@ -112,6 +128,7 @@ struct Watch {
     /// The newest of its frames that has had a verdict, and the newest that was settled as counting.
     judged: Frame,
     counted: Frame,
+    record: Record,
     last_return: Return,
 }
 
@@ -120,6 +137,7 @@ pub struct Witness {
     me: Seat,
     /// The age at which a stream stalls the screen.
     allowance: i32,
+    most_extra_delay: i32,
     rules: Rules,
     watches: PerSeat<Watch>,
     beat: Beat,
@@ -153,11 +171,13 @@ impl Witness {
             restless_until: never,
             judged: never,
             counted: never,
+            record: Record::default(),
             last_return: Return { frame: FIRST_FRAME, relapses_if_short: 0 },
         };
         Witness {
             me,
             allowance,
+            most_extra_delay: config.max_extra_delay.into(),
             rules,
             watches: PerSeat::from_fn(watch),
             beat: Beat::default(),
@@ -182,9 +202,10 @@ impl Witness {
         }
         let tolerance = self.tolerance(roll);
         for seat in roll.members().without(self.me) {
+            let in_time = self.deadline_on_probation(seat, roll).unwrap_or(tolerance);
             let (watch, age) = (&mut self.watches[seat], seen.age(seat));
             let run = watch.beats_in_time;
-            watch.beats_in_time = if age <= tolerance { run.max(0) + 1 } else { run.min(0) - 1 };
+            watch.beats_in_time = if age <= in_time { run.max(0) + 1 } else { run.min(0) - 1 };
             if seen.named.contains(seat) {
                 watch.waits.unblamed += std::mem::take(&mut watch.waits.spared);
             } else if age <= tolerance {
@@ -192,6 +213,11 @@ impl Witness {
             }
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
+            // Once the gap that put it out is over, that says nothing of the link, and must not earn more time.
+            let has_dropped_out = roll.term(seat).is_none() && roll.is_in_arrears(seat);
+            if has_dropped_out && seen.transit(seat) <= watch.usual {
+                watch.transits.retain(|&it| i32::from(it) <= watch.ample);
+            }
             if moved && !seen.queued && seen.transit(seat) <= Deadlines::LONGEST {
                 watch.sample(seen.transit(seat), self.beat.is_every(RESAMPLE_EVERY));
             }
@@ -225,6 +251,19 @@ impl Witness {
                     if watch.beats_in_time > 0 { watch.relapses() + 1 } else { 0 };
                 watch.last_return = Return { frame: since, relapses_if_short };
             }
+            let record = &mut watch.record;
+            match roll.term(seat) {
+                None => record.probation = roll.probation(seat),
+                // A crash is no poor line.
+                Some(term) if term != record.term => {
+                    *record = Record { term, probation: record.probation, ..Record::default() };
+                }
+                // In the countdown clocks are still apart, and a drop costs nothing.
+                Some(_) if roll.drops(seat) > 0 && roll.frame() >= Frame(0) => {
+                    record.handle_gap(roll.frame(), roll.drops(seat))
+                }
+                Some(_) => {}
+            }
             watch.counted = watch.counted.max(roll.last_counted(seat).0);
         }
     }
@@ -257,6 +296,8 @@ impl Witness {
         }
         let (_, lazy) = self.lazy;
         let proof = |seat: Seat| match self.watches[seat].relapses() {
+            // A line that fails every second or so is sound for a few beats at any time.
+            0 if self.watches[seat].record.gaps >= 3 => AFTER_RELAPSE,
             0 => READY,
             relapses => AFTER_RELAPSE << (relapses - 1).min(8),
         };
@@ -285,7 +326,8 @@ impl Witness {
         self.lazy = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
     }
 
-    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. One
+    /// Where a drop is free, it waits for the farthest juror, so a nearer one gains nothing by giving up
+    /// sooner. Elsewhere each link has its own deadline, which [`judge`](Self::judge) may put off. One
     /// poor link gets only the time that it needs, and no seat earns more than is tolerated.
     ///
     /// An extra delay is time that the seat has had already. A suspended one keeps the usual deadline,
@@ -293,6 +335,9 @@ impl Witness {
     fn deadlines(&self, roll: &Roll, seen: &Observation) -> Deadlines {
         let shared = self.second_highest(roll, |watch| watch.ample);
         let (longest, farthest) = (self.tolerance(roll) + 1, self.farthest(roll));
+        let returned = self.watches[self.me].last_return.frame;
+        let is_new =
+            roll.term(self.me).is_none() || returned > FIRST_FRAME.max(self.due - SAMPLES as i32);
         let mut deadlines = Deadlines::default();
         for seat in roll.members().without(self.me) {
             let extra = if roll.term(seat).is_some() { seen.extra_delays[seat] } else { 0 };
@@ -302,9 +347,41 @@ impl Witness {
             if theirs.get(theirs.len() / 2).is_some_and(|&it| it <= SHORTEST + 1) {
                 common = common.min((shared - extra).max(SHORTEST + 1));
             }
-            deadlines.set(seat, common.max((self.watches[seat].ample - extra).min(longest)));
+            let needed = (self.watches[seat].ample - extra).min(longest);
+            let most = match () {
+                () if self.has_just_missed(seat) => needed,
+                () if self.is_far(roll) && !roll.is_firm(seat) => needed + 1,
+                () => common,
+            };
+            let usual = common.min(most.max(SHORTEST)).max(needed).max(1);
+            // While this peer was catching up every stream seemed slow, so for a while it goes by the others.
+            let middle = theirs.get(theirs.len() / 2).filter(|_| is_new);
+            let usual = middle.map_or(usual, |&it| usual.min(it.max(self.allowance + CUSHION)));
+            deadlines.set(seat, self.deadline_on_probation(seat, roll).unwrap_or(usual));
         }
         deadlines
+    }
+
+    /// Whether marks take so long to cross that only a seat with an extra delay can be dropped freely.
+    fn is_far(&self, roll: &Roll) -> bool {
+        self.allowance - self.farthest(roll) < HURRIED
+    }
+
+    /// Whether every juror has lacked an input of the seat's lately. The next gap is then no surprise.
+    fn has_just_missed(&self, seat: Seat) -> bool {
+        self.watches[seat].record.dropped > Some(self.due - RELAPSE)
+    }
+
+    /// On a far network, a seat that keeps dropping out must sign so early that the next drop is free.
+    /// It is asked for no more of an extra delay than this peer would take itself.
+    fn deadline_on_probation(&self, seat: Seat, roll: &Roll) -> Option<i32> {
+        let ample = || self.second_highest(roll, |watch| watch.ample);
+        (self.is_on_probation(seat) && self.is_far(roll))
+            .then(|| HURRIED.max(ample() + 1 - self.most_extra_delay))
+    }
+
+    pub fn is_on_probation(&self, seat: Seat) -> bool {
+        Some(self.due) < self.watches[seat].record.probation
     }
 
     fn deadline(&self, ample: i32, farthest: i32, extra_delay: i32) -> i32 {
@@ -370,34 +447,59 @@ impl Witness {
     ) {
         // Deadlines and ages are numbers of frames, counted back from the one that is due.
         let due = frame - i32::from(mark.extra_delay);
-        let (watch, lenient) = (&mut self.watches[seat], due <= self.lenient_until);
+        let on_probation = self.deadline_on_probation(seat, roll).is_some();
+        let (is_patient, is_far) =
+            (!on_probation && !self.has_just_missed(seat), self.is_far(roll));
+        // If they lack it too, the fault is not on this side, and the drop must not wait until it takes a strike.
+        let lenient = due <= self.lenient_until && !seen.lacked_elsewhere.contains(seat);
+        let watch = &mut self.watches[seat];
         let usual = mark.deadlines.of(seat);
         // Votes and snapshots hold up everyone's inputs at the same moments. An extra delay allows for that.
         let is_busy = due <= self.busy_until && seen.extra_delays[seat] < MORE_TIME;
         // This drop would stall everyone, and suspend the seat too.
         let is_costly = roll.is_firm(seat) && usual > self.allowance;
         // A stream that hovers at its deadline would cost a signature in every frame.
-        let is_restless = watch.restless_until - due > LAZY;
-        let needs_time = (is_busy || is_costly) && !watch.lacked || is_restless;
-        let deadline = Deadlines::round_up(usual + if needs_time { MORE_TIME } else { 0 });
+        let is_restless =
+            watch.restless_until - due > LAZY && !(on_probation && roll.term(seat).is_some());
+        let more_time = match () {
+            () if is_restless => MORE_TIME,
+            () if watch.lacked || on_probation => 0,
+            () if is_costly || is_busy && is_patient => MORE_TIME,
+            // That is enough for a near juror to have it, and adds little to what a drop costs.
+            () if is_busy => (self.allowance - usual).clamp(0, MORE_TIME),
+            () => 0,
+        };
+        // A verdict at the longest deadline comes just as the others complain, and the drop gets in the way of the strike.
+        let deadline = Some(Deadlines::round_up(usual + more_time));
+        let deadline = deadline.filter(|&it| it < Deadlines::LONGEST).unwrap_or(usual);
         let held = match roll.term(seat) {
-            Some(_) => seen.signed[seat].max(watch.counted),
-            // No verdict on a suspended seat counts, so none is worth a new mark.
-            None => frame,
+            // No verdict on a suspended seat counts, so none is worth a new mark. But on probation
+            // they are given before this peer can know whether it is back.
+            None if !on_probation => frame,
+            _ => seen.signed[seat].max(watch.counted),
         };
         let (age, late) = (due - held, due - held > deadline);
         // Going back and forth would cost a signature each time, on lines that may be full.
-        watch.is_reprieved = lenient && (late || watch.is_reprieved);
+        // Behind a long queue there is nothing to wait for, and everyone would wait for this peer.
+        watch.is_reprieved = lenient && !seen.queued && (late || watch.is_reprieved);
         // A drop waits for them in any case, and one that gave up sooner would have to wait for their word.
         let others =
             || deadlines_of_others(self.me, seat, roll).into_iter().nth_back(1).unwrap_or(0);
+        // From afar no later verdict is in time. But a seat that has paid in delay would rather keep its inputs.
+        let is_given_up = is_far && (on_probation || seen.extra_delays[seat] == 0);
         let deadline = match () {
             () if watch.is_reprieved => Deadlines::LONGEST,
+            () if late && watch.lacked && is_given_up => 0,
             () if late && watch.lacked => deadline.min(HURRIED),
             // Those who lacked it wait for the word that it has come.
             () if age <= HURRIED && due <= watch.hurried_until => deadline.min(HURRIED),
+            () if !late || !is_patient || lenient => deadline,
+            // It is going to count, so it is this link that is slow.
+            () if is_far && seen.held_elsewhere.contains(seat) => {
+                deadline.max(self.allowance + 3 * CUSHION)
+            }
             // Where a drop stalls everyone in any case.
-            () if late && others() > self.allowance => {
+            () if is_far || others() > self.allowance => {
                 deadline.max(others().min(self.allowance + 2 * CUSHION))
             }
             () => deadline,
@@ -441,6 +543,14 @@ impl Witness {
 fn deadlines_of_others(me: Seat, seat: Seat, roll: &Roll) -> Few<i32> {
     let jurors = roll.jurors().without(me).without(seat);
     sorted(jurors.iter().map(|by| roll.last_counted(by).1.mark.deadlines.of(seat)))
+}
+
+impl Record {
+    /// Takes a gap of so many `drops`, which lasts up to `frame` at least.
+    fn handle_gap(&mut self, frame: Frame, drops: i32) {
+        let since = self.dropped.replace(frame).map_or(RELAPSE, |last| frame - drops - last);
+        self.gaps = if since < RELAPSE { self.gaps + u32::from(since > 0) } else { 0 };
+    }
 }
 
 impl Watch {

@@ -139,7 +139,7 @@ fn a_deadline_is_the_shortest_that_is_long_enough_and_leaves_the_others_alone() 
         deadlines.set(of, 99);
         deadlines.set(of, frames);
         assert!((frames.min(Deadlines::LONGEST)..=Deadlines::LONGEST).contains(&deadlines.of(of)));
-        assert!(!(2..=12).contains(&frames) || deadlines.of(of) == frames);
+        assert!(!matches!(frames, 0 | 2..=12) || deadlines.of(of) == frames);
         assert!(Seats::ALL.without(of).iter().all(|other| deadlines.of(other) == 2));
     }
 }

@@ -7,6 +7,7 @@ use crate::network::{Demand, Situation};
 use crate::protocol::mark::Deadlines;
 use crate::protocol::packet::Need;
 use crate::protocol::roll::{Roll, SeatState};
+use crate::protocol::run::MIN_RUN;
 use crate::tuning::STALLED;
 use crate::{Frame, Seat, Seats};
 
@@ -48,9 +49,12 @@ pub fn to_compare_with(facts: &Facts) -> Seats {
 pub fn demand(facts: &Facts) -> Demand {
     // If any juror had such an input it counts, and this peer will have to wait for it.
     let lacked = facts.attendance.witness().lacked();
-    // Another peer may propose to resume a seat that shows its inputs to that one alone.
+    // A seat that shows its inputs to some peers alone may be resumed or readmitted on their word.
     let roll = facts.history().roll();
-    let resumable = roll.suspended().without(facts.me).filter(|_| roll.stands_still());
+    let resumable = match roll.suspended().without(facts.me) {
+        suspended if suspended.is_empty() || roll.stands_still() => suspended,
+        suspended => suspended & facts.network.connected() & facts.held_elsewhere(MIN_RUN / 2),
+    };
     Demand {
         awaited: awaited(facts, resumable),
         urgent: overdue(facts, 1) | lacked | resumable,

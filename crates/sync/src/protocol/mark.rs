@@ -68,7 +68,8 @@ impl Mark {
 pub struct Deadlines(pub Bytes<4>);
 
 impl Deadlines {
-    const STEPS: [u8; 16] = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 24, 30];
+    /// A deadline of 0 is only for a stream that has stopped, so it is not that of a blank mark.
+    const STEPS: [u8; 16] = [2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 14, 17, 20, 0, 30];
     /// No verdict sits further from the input that it is about.
     pub const LONGEST: i32 = Self::STEPS[15] as i32;
 
@@ -90,7 +91,8 @@ impl Deadlines {
     }
 
     fn step(frames: i32) -> usize {
-        Self::STEPS.partition_point(|&step| i32::from(step) < frames).min(15)
+        let is_enough = |&step: &u8| frames <= step.into() && (frames > 0 || step == 0);
+        Self::STEPS.iter().position(is_enough).unwrap_or(15)
     }
 
     fn place(seat: Seat) -> (usize, usize) {

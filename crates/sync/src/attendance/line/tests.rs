@@ -17,6 +17,7 @@ struct Stand {
     distances: PerSeat<Option<Duration>>,
     lacking: Seats,
     to_drop_freely: i32,
+    is_on_probation: bool,
 }
 
 impl Stand {
@@ -32,6 +33,7 @@ impl Stand {
             }),
             lacking: Seats::NONE,
             to_drop_freely: 1,
+            is_on_probation: false,
         };
         stand.pass(150);
         stand
@@ -61,6 +63,7 @@ impl Stand {
             stalled: 0,
             is_signing: true,
             to_drop_freely: self.to_drop_freely,
+            is_on_probation: self.is_on_probation,
         };
         self.line.handle_beat(seat(0), &self.roll, &heard);
     }
@@ -213,4 +216,16 @@ fn clumps_bring_a_delay_only_where_they_make_inputs_late_for_far_seats() {
         [2; 3].map(|frames| stand.spike(frames))[2]
     };
     assert_eq!([9, 15].map(delay), [0, 2]);
+}
+
+#[test]
+fn on_probation_it_takes_what_makes_a_drop_free_up_to_its_cap_and_then_gives_it_back() {
+    let delays = |max_extra_delay| {
+        let mut stand = Stand::new(&Config { max_extra_delay, ..Config::default() }, 2, 9);
+        (stand.to_drop_freely, stand.is_on_probation) = (7, true);
+        let taken = [stand.pass(1), stand.pass(600)];
+        stand.is_on_probation = false;
+        (taken, stand.pass(7 * 60))
+    };
+    assert_eq!([10, 3].map(delays), [([7, 7], 0), ([3, 3], 0)]);
 }

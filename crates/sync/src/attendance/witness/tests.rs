@@ -1,5 +1,6 @@
 //! What seat 0 of eight says of the others, and above all what it never says.
 
+mod far;
 mod thresholds;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,10 @@ struct Stand {
     /// How far ahead of the frame that is due this peer signs.
     own_extra_delay: i32,
     returning: PerSeat<Option<Term>>,
+    held_elsewhere: Seats,
+    lacked_elsewhere: Seats,
+    /// How old a stream is while it flows.
+    ages: PerSeat<i32>,
     unheard: Seats,
     has_quorum: bool,
     named: Seats,
@@ -44,6 +49,9 @@ impl Stand {
             extra_delays: PerSeat::default(),
             own_extra_delay: 0,
             returning: PerSeat::default(),
+            held_elsewhere: Seats::NONE,
+            lacked_elsewhere: Seats::NONE,
+            ages: PerSeat([USUAL; _]),
             unheard: Seats::NONE,
             has_quorum: true,
             named: Seats::NONE,
@@ -73,6 +81,8 @@ impl Stand {
                 returning,
                 unheard,
                 has_quorum,
+                held_elsewhere: self.held_elsewhere,
+                lacked_elsewhere: self.lacked_elsewhere,
                 held_up: false,
                 named: self.named,
                 busy: self.busy,
@@ -114,9 +124,9 @@ impl Stand {
     /// The marks of some beats in which nothing comes from `silent`.
     fn pass(&mut self, beats: i32, silent: &str) -> Vec<Mark> {
         let beat = |_| {
-            (Seats::ALL - seats(silent))
-                .iter()
-                .for_each(|it| self.signed[it] = self.due + 1 - USUAL + self.extra_delays[it]);
+            (Seats::ALL - seats(silent)).iter().for_each(|it| {
+                self.signed[it] = self.due + 1 - self.ages[it] + self.extra_delays[it]
+            });
             self.signed[seat(0)] = self.marked;
             self.beat(true);
             self.sign()

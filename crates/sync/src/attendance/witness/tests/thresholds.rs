@@ -152,6 +152,35 @@ fn a_seat_that_is_late_in_a_lenient_spell_has_the_longest_deadline_until_that_en
 }
 
 #[test]
+fn a_lenient_juror_behind_a_full_downlink_keeps_nobody_waiting_for_its_word() {
+    let mut stand = Stand { queued: true, ..Stand::usual() };
+    stand.witness.lenient_until = stand.due + 9;
+    assert_eq!(stand.verdict(20), (6, false));
+}
+
+#[test]
+fn a_lenient_juror_lacks_an_input_that_many_others_lack() {
+    let verdict = |lacked_elsewhere| {
+        let mut stand = Stand { lacked_elsewhere: seats(lacked_elsewhere), ..Stand::usual() };
+        stand.witness.lenient_until = stand.due + 9;
+        stand.verdict(7)
+    };
+    assert_eq!(["6", "7"].map(verdict), [(30, false), (6, true)]);
+}
+
+#[test]
+fn for_four_seconds_a_juror_that_has_come_back_is_no_more_patient_than_most() {
+    let deadline = |(since, theirs)| {
+        let mut stand = Stand::usual();
+        stand.witness.watches.0.iter_mut().for_each(|watch| (watch.usual, watch.ample) = (18, 19));
+        stand.witness.watches[seat(0)].last_return.frame = stand.due - since;
+        stand.hear(|mark| mark.deadlines.set(seat(7), theirs));
+        stand.show(|witness, roll, view| witness.deadlines(roll, view)).of(seat(7))
+    };
+    assert_eq!([(239, 7), (239, 14), (240, 14)].map(deadline), [10, 14, 20]);
+}
+
+#[test]
 fn a_busy_line_puts_off_the_deadline_of_a_stream_that_is_not_late_yet_for_half_a_second() {
     let mut stand = Stand { busy: true, ..Stand::usual() };
     stand.beat(true);
