@@ -15,6 +15,7 @@ use skidline_sync::wire::{
     Ballot, Checkpoint, Claim, Header, Insight, JoinRequest, LinkKey, MIN_RUN, Mark, Message, Part,
     Report, Ruling, Signed, Vote, claimed_sender, encode,
 };
+use skidline_sync::wire::{MOST_DROPS, SeatState};
 use skidline_sync::{Bytes, Change, Frame, Node, Outcome, PerSeat, Seat, Seats, Status};
 
 use crate::race::{KILL, lie, link_keys, plan};
@@ -343,7 +344,14 @@ fn is_proof(at: &Moment, part: &Part) -> bool {
 
 fn is_lacked(at: &Moment) -> bool {
     let own = at.mark(at.me(), at.held(at.me())).filter(|_| at.is_racing());
-    own.is_some_and(|mark| at.liars().any(|liar| mark.lacked.contains(liar)))
+    // One that is out before the race is well under way is lacked no more, but every juror lacked it 30 times running.
+    let roll = at.insight.history.roll();
+    let has_dropped_out = |liar| {
+        let is_full = |since| since - roll.last_counted(liar).0 > MOST_DROPS;
+        matches!(roll.state(liar), SeatState::Suspended { since } if is_full(since))
+            && roll.is_in_arrears(liar)
+    };
+    own.is_some_and(|mark| at.liars().any(|it| mark.lacked.contains(it) || has_dropped_out(it)))
 }
 
 fn is_suspect(at: &Moment) -> bool {
