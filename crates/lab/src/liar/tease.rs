@@ -9,21 +9,23 @@ use super::accuse::Accuse;
 use super::position::{LONGEST_TRIP, claim_round_trip};
 use super::{Cheat, Letter, Turn, Versions, claims, show};
 
-pub(super) struct Tease(Accuse);
+/// It accuses everyone, and keeps an extra delay of so many frames, as one must to come back on probation.
+pub(super) struct Tease(Accuse, u8);
 
-impl Default for Tease {
-    fn default() -> Tease {
-        Tease(Accuse::everyone())
+impl Tease {
+    pub fn new(extra_delay: i32) -> Tease {
+        Tease(Accuse::everyone(), extra_delay.clamp(0, 10) as u8)
     }
 }
 
 impl Cheat for Tease {
-    fn lead(&self, turn: &Turn) -> Option<i32> {
-        self.0.lead(turn)
+    fn lead(&self, _: &Turn) -> Option<i32> {
+        Some(self.1.into())
     }
 
     fn write(&mut self, turn: &mut Turn, frame: Frame, cell: &mut Cell) {
         self.0.write(turn, frame, cell);
+        cell.mark.extra_delay = self.1;
     }
 
     fn forge(&mut self, turn: &mut Turn, genuine: &Message, versions: &mut Versions) {
