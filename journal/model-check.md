@@ -26,11 +26,17 @@ Liars see everything and deliver at once. They choose whom each seat hears, apar
   and take it back, sign any halt to anyone, and can have any honest seat complain of any other. Half of the runs use the real agreement.
   In the rest a ruling is made the moment that enough honest seats would accept it, and the liars choose which.
 
+Two run the library's `Line` and `Witness` a frame at a time, for the extra delay. The walk and `race` can also give honest seats one, and deadlines of 0.
+
+- **`impose`** puts every honest seat on a good line. Liars choose their streams, acknowledgements, round trips and marks, and can have anyone blamed or struck.
+  No honest seat may take a delay, be put on probation or lose an input.
+- **`declare`** shows a juror one cheater's stream with and without the delays that it declares. They may buy it no later deadline than lateness would.
+
 `claims.rs` has the claims. Each test also names what must come about in some run, such as a certificate that a strike voids.
 
 ## Holes found
 
-Each failed as a test first, and is mended.
+Each is mended, and has a test that fails without that.
 
 1. **A halt that was of no use was dropped for good.** The liar tells A "halt 7" and B "halt 3". A has halted at 7 itself, so it drops
    the 3 that B passes on. Then A gives up frame 7, which it had on trust, and now needs the 3. B has no complaint, so the race stands.
@@ -39,6 +45,8 @@ Each failed as a test first, and is mended.
    which that seat had on trust. No strike may come before a ruling, so none was possible again. It now waits as a `Record` does.
 3. **A string of polkas kept the first from being passed on.** Each replaced the last and began the wait of Δ/3 afresh, so liars could make a
    seat on good lines untimely. This was found by reading, while copying the hold into the model. Its test is in `network/gossip/tests.rs`.
+4. **Among three, five or seven, liars could give a rival an extra delay.** A seat that was in debt or suspended went by the middle one of its links, and there half
+   of the others can be liars who claim to be far. It goes by the nearer of the two middle ones now. This was found while writing `impose`, and the old rule is a mutant.
 
 The models of seals and cuts had found two, and their cures still stand (`seals.md`). A peer that goes on trust must complain of the juror that the
 others are stuck on, and a new life must catch up before it votes.
@@ -111,6 +119,14 @@ A star marks a rule of the node's, which the model copies, so the mutant shows t
 | `NamingEnds`, `NoDeadlock` | trust is never given up (4); all that is decided is sure (4); a seat's first halt (31) or naming (668) counts; hole 1 (6,984); hole 2\* (1,094 from a chosen seed, and none in 60,000 others); a halt is awaited for ever (38); the latest halt of all is chosen (939); the floor is not proposed (194); a strike at an unsure frame (304); a void certificate is kept (6,014); only the awaited are accused\*; nobody is resumed |
 | `HadCounts`, `OneRoll` | one "lacked" is enough; a juror settles what it said it lacked; a strike undoes nothing; trust is never checked |
 
+Nine more are for the extra delay, and each is caught within a dozen runs.
+
+| claim broken | damage |
+|---|---|
+| `NoDelayImposed` | one late juror makes a gap; one is left out even among few; a debt counts as a gap; one far seat makes a distance, or half of them; probation follows any two suspensions |
+| `DelayGainsNothing` | a declared delay is not taken off the deadline; a link is given whatever it seems to need |
+| `HadCounts` | a verdict is read without its signer's extra delay |
+
 Most of those on halts and certificates are caught among three seats, where one honest vote carries a ruling. Belief at once, and a halt before a certificate, were
 not caught among eight in 2,000 runs, so the sample is thin there.
 
@@ -126,7 +142,7 @@ Seven mutants survive, and a test says so.
 
 ## Not covered
 
-- The node and the witness. `peer.rs`, `voter.rs` and `racer.rs` copy how they sign, complain, take in, pass on and resume, and must be kept in step
+- The node, and the witness in any model but those two. Nor is it checked that a poor line gets the delay that it needs. `peer.rs`, `voter.rs` and `racer.rs` copy how they sign, complain, take in, pass on and resume, and must be kept in step
   with them. The timers of complaints are not run at all. The simulator's search for faults has to check the originals.
 - Forked inputs, signatures, bandwidth and loss. A message that comes too early is as good as sent again at once.
 - Snapshots. A peer that goes back signs on, where a node falls silent and loads one. Restarts are only in the models without clocks.

@@ -16,6 +16,16 @@ const MUTANTS: &[[&str; 4]] = &[
     ["strike_unnoticed", "self.at(after).and($)?", "self.at(after + 1)", "None"],
     ["no_resumption", "Resume(terms) if $ =>", "self.stands_still()", "false"],
     ["sure_of_all", "roll.is_none_or(|roll| $)", "is_undecided(&roll, &Public(evidence))", "false"],
+    ["reach_without_delay", "if $ >= frame {", "mark.judges(at, seat)", "at - mark.deadlines.of(seat)"],
+    // The extra delay.
+    ["one_juror_makes_a_gap", "excesses.get($)", "usize::from(jurors.len() >= 6)", "jurors.len().saturating_sub(1)"],
+    ["few_jurors_are_many", "usize::from($)", "jurors.len() >= 6", "true"],
+    ["debt_is_a_gap", "is_in_debt && $ =>", "self.has_spiked()", "true"],
+    ["one_far_seat", "let nearest = $.filter", "ways.first()", "ways.last()"],
+    ["half_are_far", "let middle = ways.get($)", "ways.len().saturating_sub(1) / 2", "ways.len() / 2"],
+    ["probation_for_any", "($ && returned > FIRST_FRAME", "arrears > 0", "true"],
+    ["delay_not_taken_off", "let needed = ($).min", "self.watches[seat].ample - extra", "self.watches[seat].ample"],
+    ["any_link_is_believed", "let (longest, farthest) = ($,", "self.tolerance(roll) + 1", "Deadlines::LONGEST"],
     // Precommitting.
     ["no_wait", "now - polka.seen > $;", "2 * GRACE", "Duration::ZERO"],
     ["half_the_wait", "$ || !self.is_doubted(", "has_waited", "now - polka.seen > GRACE"],
@@ -93,10 +103,15 @@ fn module(file: &str, children: &[&str]) -> io::Result<String> {
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed={SOURCE}/protocol");
     println!("cargo::rerun-if-changed={SOURCE}/checkpoints.rs");
+    println!("cargo::rerun-if-changed={SOURCE}/attendance");
     let mut source = module("protocol/roll", &["budget", "history", "verdict"])?;
     source += &module("protocol/agreement", &[])?;
     source += &module("protocol/halts", &[])?;
     source += &module("checkpoints", &["snapshots"])?;
+    source += &module("attendance/line", &["reach"])?;
+    source += &module("attendance/witness", &[])?;
+    let allowance = "i32::from(config.input_delay + config.max_rollback)";
+    source = source.replace("config.allowance()", allowance);
     // The log hands the roll the library's own.
     source = source.replace("pub enum Amendment {", "enum Replaced {");
     source = source.replace("mod budget {", "use skidline_sync::wire::Amendment;\nmod budget {");
@@ -106,7 +121,9 @@ fn main() -> io::Result<()> {
     for path in ["checkpoint", "lineup", "log", "mark", "ruling", "signing", "snapshot"] {
         source = source.replace(&format!("crate::protocol::{path}::"), "crate::protocol::");
     }
-    source = source.replace("crate::protocol::", "crate::wire::");
+    for path in ["protocol", "base::time", "base", "tuning"] {
+        source = source.replace(&format!("crate::{path}::"), "crate::wire::");
+    }
     source = source.replace("crate::", "skidline_sync::").replace("$COPY", "crate::code::");
     // One expression may lie within another, so all are found before any is changed.
     let mut edits = Vec::new();

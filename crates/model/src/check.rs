@@ -21,7 +21,7 @@ use crate::code;
 pub use case::Case;
 pub use claims::{Claim, Sight};
 pub use search::search;
-pub use timed::{Field, agree, decide, race};
+pub use timed::{Field, agree, decide, declare, impose, race};
 pub use vote::Vote;
 pub use walk::walk;
 

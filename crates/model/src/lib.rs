@@ -6,14 +6,15 @@
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.
+//! [`check::impose`] and [`check::declare`] sample what liars can do with the extra delay.
 
 pub mod check;
 
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Agreement, Ballot, Checkpoints, Complaint, Evidence, Halt, Halts, History, Opinion,
-        Progress, Roll, Rules,
+        Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History, Line,
+        Observation, Opinion, Progress, Roll, Rules, Witness,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

@@ -1,7 +1,9 @@
 //! The larger cases: `cargo test -p skidline-model --test long -- --ignored --show-output`.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Case, Field, Vote, agree, decide, race, search, walk};
+use skidline_model::check::{
+    Case, Field, Vote, agree, decide, declare, impose, race, search, walk,
+};
 use skidline_sync::wire::minority;
 
 macro_rules! sound {
@@ -91,3 +93,12 @@ sizes! { and_goes_on_with_a_bare_quorum: race, Field::bare_quorum => [Strike, Re
 sizes! { and_after_an_outage: race, |it| lone_liar(it).after_an_outage() => [Resumption];
     three: 3 x 10_000, four: 4 x 5_000, five: 5 x 2_000, eight: 8 x 1_000
 }
+sizes! { and_with_extra_delays: race, |it| most_liars(it).with_extra_delays() => [Undone, Belief];
+    three: 3 x 10_000, four: 4 x 4_000, five: 5 x 2_000, eight: 8 x 1_000
+}
+
+sizes! { no_delay_is_imposed: impose, most_liars => [Drop, Debt, Strike];
+    three: 3 x 2_000, four: 4 x 2_000, five: 5 x 2_000, six: 6 x 2_000, seven: 7 x 2_000,
+    eight: 8 x 2_000
+}
+sizes! { nor_does_one_buy_time: declare, |it| it => [ShorterDeadline]; eight: 8 x 20_000 }

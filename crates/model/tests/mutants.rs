@@ -16,14 +16,16 @@ use model::check;
 mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::roll::{Roll, Rules, history::History, verdict::*};
-    pub use self::{agreement::*, checkpoints::*, halts::*};
+    pub use self::{agreement::*, checkpoints::*, halts::*, line::*, witness::*};
 
     pub fn keeps(mutant: &str) -> bool {
         !crate::is(mutant)
     }
 }
 
-use check::{Case, Claim, Field, Findings, Vote, agree, decide, race, search, walk};
+use check::{
+    Case, Claim, Field, Findings, Vote, agree, decide, declare, impose, race, search, walk,
+};
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
 static TURN: Mutex<()> = Mutex::new(());
@@ -80,6 +82,14 @@ fn an_outage(claim: Claim) -> Findings {
     race(Field::of(3).after_an_outage().only(claim), 0..30_000)
 }
 
+fn a_good_line(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
+    move |claim| impose(Field::of(seats).liars(liars).only(claim), 0..2000)
+}
+
+fn a_false_delay(claim: Claim) -> Findings {
+    declare(Field::of(8).only(claim), 0..2000)
+}
+
 mutants! {
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
@@ -87,6 +97,16 @@ mutants! {
     blind_trust breaks OneRoll in |claim| search(Case::of(3).late(&[0]).firm(&[0]).only(claim));
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
     sure_of_all breaks NoDeadlock in race_of(3, 1);
+
+    reach_without_delay breaks HadCounts in |claim| walk(Case::wild(3).with_extra_delays().only(claim), 0..3000);
+    one_juror_makes_a_gap breaks NoDelayImposed in a_good_line(8, 1);
+    few_jurors_are_many breaks NoDelayImposed in a_good_line(3, 1);
+    debt_is_a_gap breaks NoDelayImposed in a_good_line(8, 3);
+    one_far_seat breaks NoDelayImposed in a_good_line(8, 1);
+    half_are_far breaks NoDelayImposed in a_good_line(5, 2);
+    probation_for_any breaks NoDelayImposed in a_good_line(8, 3);
+    delay_not_taken_off breaks DelayGainsNothing in a_false_delay;
+    any_link_is_believed breaks DelayGainsNothing in a_false_delay;
 
     no_wait breaks OneRuling in a_fork;
     half_the_wait breaks OneRuling in a_fork;
@@ -154,6 +174,8 @@ fn the_copy_is_sound_without_them() {
     damaged("nothing", || agree(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || decide(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || race(Field::of(3).liars(1), 0..500)).assert_sound(&[]);
+    damaged("nothing", || impose(Field::of(5).liars(2), 0..20)).assert_sound(&[]);
+    damaged("nothing", || declare(Field::of(8), 0..100)).assert_sound(&[]);
 }
 
 /// No claim rests on these rules. `journal/model-check.md` says what each is for.

@@ -49,3 +49,9 @@ fn five_seats_meet_everything() {
 fn eight_seats_meet_everything() {
     walk(Case::wild(8).liar(7), 0..40).assert_sound(&[Drop, Strike]);
 }
+
+#[test]
+fn extra_delays_that_come_and_go_change_no_answer() {
+    walk(Case::wild(3).with_extra_delays(), 0..200).assert_sound(&[Drop, Undone]);
+    walk(Case::wild(4).liar(3).with_extra_delays(), 0..100).assert_sound(&[Drop, Undone]);
+}

@@ -1,7 +1,8 @@
 //! A few runs with clocks, at every size. `long.rs` has many more.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Claim, Field, agree, decide, race};
+use skidline_model::check::{Claim, Field, agree, decide, declare, impose, race};
+use skidline_sync::wire::minority;
 
 #[test]
 fn three_liars_of_eight_get_no_two_entries() {
@@ -62,4 +63,24 @@ fn a_race_of_any_size_withstands_a_faulty_minority() {
 #[test]
 fn a_race_goes_on_after_an_outage() {
     race(Field::of(4).liars(1).after_an_outage(), 0..100).assert_sound(&[Strike, Resumption]);
+}
+
+#[test]
+fn no_minority_gives_a_good_line_an_extra_delay_or_drops_its_inputs() {
+    for n in 3..=8 {
+        impose(Field::of(n).liars(minority(n)), 0..60).assert_sound(&[Drop, Debt, Strike]);
+    }
+}
+
+#[test]
+fn a_declared_delay_buys_no_time() {
+    declare(Field::of(8), 0..500).assert_sound(&[ShorterDeadline]);
+}
+
+#[test]
+fn seats_that_sign_early_change_no_answer() {
+    for n in [3, 5, 8] {
+        let field = Field::of(n).liars(minority(n)).with_extra_delays();
+        race(field, 0..3000 / n.pow(2) as u64).assert_sound(&[Strike, Belief]);
+    }
 }

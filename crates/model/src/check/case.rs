@@ -26,6 +26,8 @@ pub struct Case {
     pub(super) reborn: Seats,
     /// Whether jurors give their unsigned word.
     pub(super) acknowledges: bool,
+    /// Whether honest seats in a walk have extra delays, which come and go, and deadlines of 0.
+    pub(super) has_delays: bool,
     /// The last frame that is decided before the calm.
     pub(super) last: Frame,
     /// The one claim to check, if not all.
@@ -48,6 +50,7 @@ impl Case {
             mortal: Seats::NONE,
             reborn: Seats::NONE,
             acknowledges: false,
+            has_delays: false,
             last: OPENING,
             only: None,
         }
@@ -85,6 +88,10 @@ impl Case {
 
     pub fn acknowledged(self) -> Case {
         Case { acknowledges: true, ..self }
+    }
+
+    pub fn with_extra_delays(self) -> Case {
+        Case { has_delays: true, ..self }
     }
 
     pub fn frames(self, frames: i32) -> Case {

@@ -34,6 +34,12 @@ pub enum Claim {
     CertificatesStand,
     /// Once the liar is silent and all else is delivered, the race goes on for everyone.
     NoDeadlock,
+    /// No minority can make a seat on a good line take an extra delay, or put it on probation.
+    NoDelayImposed,
+    /// Nor can it make the honest jurors' deadlines so short that an input of that seat's is dropped.
+    TimelyInputsCount,
+    /// A seat that declares an extra delay is waited for no longer than it could be without.
+    DelayGainsNothing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,6 +63,10 @@ pub enum Sight {
     Belief,
     /// A strike undoes what a quorum had voted for.
     VoidCertificate,
+    /// A quorum has blamed an honest seat.
+    Debt,
+    /// A declared delay brings a deadline forward.
+    ShorterDeadline,
 }
 
 impl World {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skidline_sync::wire::{Amendment, Cell, Deadlines, Lineup, Mark, Ruling, Stance, Term, Terms};
+use skidline_sync::wire::{Amendment, Cell, Lineup, Mark, Ruling, Term, Terms};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::Sight;
@@ -154,9 +154,10 @@ impl Peer {
         self.held.insert(id, self.held(id).max(frame));
     }
 
-    pub fn sign(&mut self, own: &mut Stream, deadlines: Deadlines, stance: Stance) {
+    /// Signs `mark` for its next frame, with its verdicts and whom it vouches for.
+    pub fn sign(&mut self, own: &mut Stream, mark: Mark) {
         let ready = self.returning(self.history.frame());
-        let mut mark = Mark { deadlines, stance, ready, ..Mark::default() };
+        let mut mark = Mark { ready, ..mark };
         for seat in self.lineup.members().without(self.me) {
             own.judge(&mut mark, seat, self.held(self.followed(seat)).max(self.counted[seat]));
         }

@@ -1,6 +1,7 @@
 //! The models with clocks. Each run is drawn from a seed: who is faulty, how slow each line is, and
 //! what the liars try. Liars see everything at once, sign anything with their keys, and deliver at once.
 
+mod delay;
 mod height;
 mod lines;
 mod race;
@@ -16,6 +17,7 @@ use skidline_sync::wire::{DELTA, Round, minority, quorum};
 use skidline_sync::{Seat, Seats, Time};
 
 use super::{Claim, Findings, Sight, THREADS, code, peer, stream};
+pub use delay::{declare, impose};
 pub use height::{agree, decide};
 pub use race::race;
 
@@ -38,13 +40,23 @@ pub struct Field {
     faulty: usize,
     /// Whether the untimely lines come right in the end.
     heals: bool,
+    /// Whether some seats of a race sign early.
+    has_delays: bool,
     /// The one claim to check, if not all.
     only: Option<Claim>,
 }
 
 impl Field {
     pub fn of(seats: usize) -> Field {
-        Field { seats, liars: 0, untimely: 0, faulty: 0, heals: false, only: None }
+        Field {
+            seats,
+            liars: 0,
+            untimely: 0,
+            faulty: 0,
+            heals: false,
+            has_delays: false,
+            only: None,
+        }
     }
 
     pub fn liars(self, liars: usize) -> Field {
@@ -69,6 +81,10 @@ impl Field {
     /// No seat is timely at first, and all the honest ones are later.
     pub fn after_an_outage(self) -> Field {
         Field { heals: true, ..self.on_any_network() }
+    }
+
+    pub fn with_extra_delays(self) -> Field {
+        Field { has_delays: true, ..self }
     }
 
     pub fn only(self, claim: Claim) -> Field {

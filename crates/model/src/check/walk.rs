@@ -84,7 +84,10 @@ impl Dice {
         let rare = self.rng.u32(..self.rarity) == 0;
         let halted_at = peer.history.frame();
         match self.rng.u32(..16 + 4 * case.seats.len() as u32) {
-            0..=2 => Action::Sign(me, self.deadlines(SOON + 1), self.stance(me)),
+            0..=2 if case.has_delays => {
+                Action::Sign(me, self.deadlines(0), self.stance(me), self.rng.u8(..3))
+            }
+            0..=2 => Action::Sign(me, self.deadlines(SOON + 1), self.stance(me), 0),
             3 => Action::Lie(self.lie(case, world)),
             4 => Action::Acknowledge(me, seat),
             5..=7 if world.named.contains(seat) || rare && self.suspects.contains(seat) => {
@@ -113,9 +116,9 @@ impl Dice {
         if firm { Stance::Firm } else { Stance::Droppable }
     }
 
-    fn deadlines(&mut self, long: i32) -> Deadlines {
+    fn deadlines(&mut self, some: i32) -> Deadlines {
         let mut deadlines = Deadlines::default();
-        Seats::ALL.filter(|_| self.rng.u32(..4) == 0).iter().for_each(|it| deadlines.set(it, long));
+        Seats::ALL.filter(|_| self.rng.u32(..4) == 0).iter().for_each(|it| deadlines.set(it, some));
         deadlines
     }
 

@@ -17,7 +17,8 @@ use super::{Case, Claim};
 pub enum Action {
     /// Gets a stream up to a frame.
     Hear(Seat, StreamId, Frame),
-    Sign(Seat, Deadlines, Stance),
+    /// Signs its next frame, with these deadlines, this stance and this extra delay.
+    Sign(Seat, Deadlines, Stance, u8),
     /// Gets a juror's unsigned word on how far it holds the peer's stream.
     Acknowledge(Seat, Seat),
     /// Learns that a seat is named, and halts.
@@ -137,10 +138,11 @@ impl World {
                 self.peer_mut(me).hear(id, frame);
                 self.attend(case, me);
             }
-            Action::Sign(me, deadlines, stance) => {
+            Action::Sign(me, deadlines, stance, extra_delay) => {
                 let id = self.peers[&me].own();
                 let mut own = self.streams.remove(&id).expect("each term has a stream");
-                self.peer_mut(me).sign(Arc::make_mut(&mut own), deadlines, stance);
+                let mark = Mark { deadlines, stance, extra_delay, ..Mark::default() };
+                self.peer_mut(me).sign(Arc::make_mut(&mut own), mark);
                 self.streams.insert(id, own);
                 self.attend(case, me);
             }
@@ -195,6 +197,6 @@ pub fn plain_mark(case: &Case, seat: Seat) -> Action {
     let stance = if case.firm.contains(seat) { Stance::Firm } else { Stance::Droppable };
     match case.liars.contains(seat) {
         true => Action::Lie(Mark { stance, ..Mark::default() }),
-        false => Action::Sign(seat, Deadlines::default(), stance),
+        false => Action::Sign(seat, Deadlines::default(), stance, 0),
     }
 }

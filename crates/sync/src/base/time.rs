@@ -146,6 +146,7 @@ pub struct Now {
 pub struct Beat(u32);
 
 impl Beat {
+    /// The beat after this one.
     pub fn next(self) -> Beat {
         Beat(self.0.wrapping_add(1))
     }

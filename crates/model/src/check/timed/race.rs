@@ -71,7 +71,7 @@ struct Race {
 impl Race {
     fn new(field: Field, grid: &Grid, mut rng: Rng, mut run: Run) -> Race {
         let cast = field.draw(&mut rng);
-        let plan = Plan::draw(cast, &mut rng);
+        let plan = Plan::draw(cast, field.has_delays, &mut rng);
         run.tell(|| format!("{cast:?}, {plan:?}"));
         let racer = |me| cast.honest().contains(me).then(|| grid.racer(me, cast));
         Race {
@@ -169,8 +169,7 @@ impl Race {
             self.deliberate(me);
         }
         let racer = self.racers[me].as_mut().expect("the seat is honest");
-        let (deadlines, stance) = self.plan.marks[me];
-        racer.sign(Race::stream_mut(&mut self.streams, me), deadlines, stance);
+        racer.sign(Race::stream_mut(&mut self.streams, me), self.plan.marks[me]);
         self.attend(me);
         let racer = self.racer_mut(me);
         racer.release();

@@ -13,8 +13,8 @@ pub struct Plan {
     pub persists: bool,
     /// How many frames an honest seat waits for an input before it complains.
     pub long_suffering: i32,
-    /// The deadlines and the stance of each seat.
-    pub marks: PerSeat<(Deadlines, Stance)>,
+    /// The deadlines, the stance and the extra delay of each seat.
+    pub marks: PerSeat<Mark>,
     /// Those whom honest seats complain of for nothing.
     scapegoats: Seats,
     /// Those whom the liars never help to name.
@@ -46,13 +46,19 @@ enum Cells {
 }
 
 impl Plan {
-    pub fn draw(cast: Cast, rng: &mut Rng) -> Plan {
+    pub fn draw(cast: Cast, has_delays: bool, rng: &mut Rng) -> Plan {
         let firm = pick(rng, &[0, 30, 100]);
         let marks = PerSeat::from_fn(|_| {
             let mut deadlines = Deadlines::default();
             // The longest that a mark can give is half a second.
             cast.seats.iter().for_each(|seat| deadlines.set(seat, pick(rng, &[2, 3, 4, 4])));
-            (deadlines, if chance(rng, firm) { Stance::Firm } else { Stance::Droppable })
+            let stance = if chance(rng, firm) { Stance::Firm } else { Stance::Droppable };
+            if has_delays && rng.bool() {
+                // A frame here is most of the longest extra delay, and that is part of the half second.
+                cast.seats.iter().for_each(|seat| deadlines.set(seat, pick(rng, &[0, 2, 3])));
+                return Mark { deadlines, stance, extra_delay: 1, ..Mark::default() };
+            }
+            Mark { deadlines, stance, ..Mark::default() }
         });
         let favourites = some(rng, cast.honest(), 40);
         let any = some(rng, cast.seats, 30);
@@ -192,9 +198,8 @@ impl Race {
         for liar in self.cast.liars {
             let stream = Race::stream_mut(&mut self.streams, liar);
             while stream.signed() <= front + 2 {
-                let (deadlines, stance) = self.plan.marks[liar];
                 let lacked = some(&mut self.rng, self.cast.seats, self.plan.lacked);
-                stream.sign(Mark { deadlines, stance, lacked, ..Mark::default() });
+                stream.sign(Mark { lacked, ..self.plan.marks[liar] });
             }
         }
     }
@@ -292,8 +297,13 @@ impl Race {
     /// Dice that fall the same way all through a turn.
     fn habit(&self, me: Seat, liar: Seat, turn: Turn) -> Rng {
         let whom = if self.plan.epoch > 8 { me.index() } else { 0 };
-        let run =
-            self.plan.marks[liar].0.0.0.map(u64::from).iter().fold(0, |sum, it| sum << 8 | it);
+        let run = self.plan.marks[liar]
+            .deadlines
+            .0
+            .0
+            .map(u64::from)
+            .iter()
+            .fold(0, |sum, it| sum << 8 | it);
         Rng::with_seed(run << 24 | u64::from(turn) << 8 | (8 * whom + liar.index()) as u64).fork()
     }
 }

@@ -95,11 +95,7 @@ impl Grid {
         for frame in (FIRST_FRAME.0..=2).map(Frame) {
             for peer in &mut peers {
                 seats.iter().for_each(|seat| peer.hear((seat, 0), frame));
-                peer.sign(
-                    Race::stream_mut(&mut streams, peer.me),
-                    Deadlines::default(),
-                    Stance::Droppable,
-                );
+                peer.sign(Race::stream_mut(&mut streams, peer.me), Mark::default());
             }
         }
         for peer in &mut peers {
@@ -270,11 +266,14 @@ impl Racer {
     }
 
     /// Moves its clock on, which waits for the history and keeps up with it, and signs what is due.
-    pub fn sign(&mut self, own: &mut Stream, deadlines: Deadlines, stance: Stance) {
+    /// An extra delay reaches no further into a stall than the clock.
+    pub fn sign(&mut self, own: &mut Stream, mark: Mark) {
         let decided = self.peer.history.frame();
         self.clock = (self.clock + 1).min(decided + LEAD).max(decided).max(self.clock);
-        while own.signed() < self.clock {
-            self.peer.sign(own, deadlines, stance);
+        let due = (self.clock + i32::from(mark.extra_delay)).min(decided + LEAD).max(self.clock);
+        while own.signed() < due {
+            let extra_delay = (own.signed() + 1 - self.clock).max(0) as u8;
+            self.peer.sign(own, Mark { extra_delay, ..mark });
         }
     }
 
