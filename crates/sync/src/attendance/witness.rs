@@ -214,7 +214,8 @@ impl Witness {
             let missed = watch.beats_unheard.saturating_add(seen.has_quorum.into());
             watch.beats_unheard = if seen.unheard.contains(seat) { missed } else { 0 };
             // Once the gap that put it out is over, that says nothing of the link, and must not earn more time.
-            let has_dropped_out = roll.term(seat).is_none() && roll.is_in_arrears(seat);
+            let has_dropped_out =
+                seen.returning[seat] == Some(watch.record.term) && roll.is_in_arrears(seat);
             if has_dropped_out && seen.transit(seat) <= watch.usual {
                 watch.transits.retain(|&it| i32::from(it) <= watch.ample);
             }
@@ -251,20 +252,20 @@ impl Witness {
                     if watch.beats_in_time > 0 { watch.relapses() + 1 } else { 0 };
                 watch.last_return = Return { frame: since, relapses_if_short };
             }
-            let record = &mut watch.record;
+            watch.counted = watch.counted.max(roll.last_counted(seat).0);
+            let (record, first) = (&mut watch.record, watch.last_return.frame.max(Frame(0)));
             match roll.term(seat) {
                 None => record.probation = roll.probation(seat),
                 // A crash is no poor line.
                 Some(term) if term != record.term => {
                     *record = Record { term, probation: record.probation, ..Record::default() };
                 }
-                // In the countdown clocks are still apart, and a drop costs nothing.
-                Some(_) if roll.drops(seat) > 0 && roll.frame() >= Frame(0) => {
+                // In the countdown clocks are still apart, and a seat may be readmitted before it knows.
+                Some(_) if roll.drops(seat) > 0 && watch.counted >= first => {
                     record.handle_gap(roll.frame(), roll.drops(seat))
                 }
                 Some(_) => {}
             }
-            watch.counted = watch.counted.max(roll.last_counted(seat).0);
         }
     }
 

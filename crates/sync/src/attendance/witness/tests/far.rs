@@ -102,6 +102,7 @@ fn but_it_gets_the_allowance_while_lines_are_busy_and_a_new_process_gets_all_its
 fn the_gap_that_put_a_seat_out_earns_it_no_longer_deadline() {
     let mut stand = Stand::far(&Config::default());
     stand.drop_out();
+    stand.returning[seat(7)] = Some(0);
     stand.pass(1, "");
     assert!(stand.witness.watches[seat(7)].transits.iter().all(|&it| it <= 5));
 }
