@@ -84,12 +84,12 @@ const ROWS: &[Row] = &[
     troubled(
         File("home"),
         [0.57, 2.1],
-        &[(BystanderStallPercent, MEDIAN, 0.23), (BystanderFreezeMs, MEDIAN, 101.0)],
+        &[(BystanderStallPercent, MEDIAN, 0.2), (BystanderFreezeMs, MEDIAN, 101.0)],
     ),
     troubled(File("crash"), [0.03, 0.12], &[(FreezeMs, P99, 67.0), (RejoinMs, P99, 800.0)]),
     troubled(
         File("dropout"),
-        [1.25, 2.1],
+        [1.15, 2.1],
         &[(FreezeMs, MEDIAN, 235.0), (FreezeMs, P99, 450.0), (RejoinMs, P99, 1650.0)],
     ),
     steady(
@@ -123,7 +123,7 @@ const ROWS: &[Row] = &[
         &[(OutPercent, P99, 2.0), (PoorLineLagFrames, WORST, 15.1)],
     ),
     troubled(File("more/hitch"), [0.05, 0.17], &[(FreezeMs, P99, 67.0)]),
-    troubled(File("more/lag-switch"), [1.2, 1.5], &[]),
+    troubled(File("more/lag-switch"), [1.1, 1.45], &[]),
     steady(File("more/thin-uplink"), [0.52, 1.3], &[]),
 ];
 
