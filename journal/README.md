@@ -13,7 +13,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [budgets](budgets.md) | A seat is charged what a quorum has each waited for it. |
 | | [poor-lines](poor-lines.md) | A poor line pays in lag of its own. |
 | | [undone-frames](undone-frames.md) | When the jurors' answers are overdue, a screen shows only what enough others have decided. |
-| | [probation](probation.md) | Across the world each link has its own deadline, and a seat that keeps dropping out must sign early. |
+| | [probation](probation.md) | Across the world a seat that keeps dropping out must sign early. |
 | | [forks](forks.md) | Two histories are searched for the first frame that differs. Work and uplink are bounded for each seat. |
 | **The log** | [agreement](agreement.md) | Our own Tendermint, and not a library's. |
 | | [waiting-for-dissent](waiting-for-dissent.md) | Five of eight, made safe against three liars by time. |

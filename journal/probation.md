@@ -21,7 +21,7 @@ Median / worst of 18 to 36 races on 60 Hz displays, on seed 8800. Each row inclu
 | no time added on busy lines, on a far network | 7.2 / 8.5% | |
 | probation from the first dropout: not kept | 2.0 / 3.9% | |
 | probation from the second | 3.7 / 5.9% | 5.2 / 6.9% |
-| a deadline for each link, put off for a missing input to that of the far jurors | 3.3 / 4.7% | |
+| a deadline for each link, put off for a missing input to that of the far jurors: taken out again at the end | 3.3 / 4.7% | |
 | the rest of a gap is lacked at 2 frames, not 3 | 3.2 / 4.3% | |
 | none of it is put off for 3 s after a drop, and only then is no time added on busy lines | 2.9 / 3.8% | 4.9 / 5.9% |
 | no time added for hovering on probation, and a deadline of 0 for the rest of a gap | 2.5 / 3.3% | 2.6 / 4.2% |
@@ -34,7 +34,9 @@ such a seat only while it meets the short deadline, so there is no moment at whi
 whose cap is 0 among others whose cap is 10, after a single outage. And a laptop that crashed once would race for 16 s at a lag of 15. What is left of that price is in the threat model.
 
 **A deadline for each link** cost `world` a little, 0.30% against 0.28% in 36 races, and so did 10 frames for all. A juror that gives up on a slow link must wait for another's word.
-So it now waits longer when a report shows that someone has the input, and the figure is 0.25%.
+Waiting longer when a report shows that someone has the input made that 0.25%, and is kept. With all rows of the table `ambush-world` stalled 2.48 / 3.6% in 300 races on a fresh seed.
+But a seat with nobody near was then put out again soon after 19 returns of 60, against 4 before and 2 with 12 frames for every link. Neither the long deadline for that seat, nor from it, mended that.
+We did not find the cause, and took the deadlines for each link out. They are in the commit that added this page.
 
 **The deadline of 0** took the place of 24 in the mark. For a seat with an extra delay it lost 3 more inputs in each gap (`blips-world` was out for 3.3%) and saved no stall, so such a seat keeps 3.
 
@@ -62,3 +64,21 @@ overdue was tried only together with the failed mend above, and was taken out wi
 
 Nearly all of its stall is its own spikes, in which nothing arrives. A screen that has 4 to 5 frames in hand, and loses nothing else, stalls 0.57 to 0.50% at the median and 1.7% at the p99, by a
 simulation of the spikes alone. So the aim of 0.55% is about that floor. An extra delay helps the others and not its owner. We changed nothing for it.
+
+## Where it stands
+
+Median / p99 on a fresh seed (`skidline sim FILE --races N --seed 5150 --set game.display_hz=60`). **These are from before the deadlines for each link were taken out**, which
+makes a first drop across the world up to 3 refreshes dearer. It changes nothing on one continent.
+
+| | races | worst stall | bystanders' stall |
+|---|--:|---|---|
+| `ambush-world` | 300 | 2.48 / 3.64% | |
+| the same with `--set 'fault[0].frames=6'`, a liar that signs early | 60 | 3.1 / 5.5% | |
+| `poor-wifi-world` | 300 | 3.48 / 7.1% | 0.86 / 1.48% |
+| `home` | 300 | 0.36 / 1.97% | 0.11 / 1.09% |
+| `dropout` | 150 | 0.77 / 1.26% | |
+| `lag-switch` | 150 | 0.93 / 1.20% | |
+| `blips-world`, which is out for 2.9 / 3.1% | 60 | 1.18 / 2.2% | |
+
+With the same code, in 2 races of 8 s each, a cheater that signed 4 frames late kept all its inputs on `metro` and on `world`. At 6 frames it kept 100 and 47%, and at 8 frames
+22 and 2%. With `false_delay` besides, those were 100 and 44%, and 21 and 3%.

@@ -327,8 +327,7 @@ impl Witness {
         self.lazy = (frame, Mark { deadlines, blamed, state, ..Mark::default() });
     }
 
-    /// Where a drop is free, it waits for the farthest juror, so a nearer one gains nothing by giving up
-    /// sooner. Elsewhere each link has its own deadline, which [`judge`](Self::judge) may put off. One
+    /// A drop waits for the farthest juror, so a nearer one gains nothing by giving up sooner. One
     /// poor link gets only the time that it needs, and no seat earns more than is tolerated.
     ///
     /// An extra delay is time that the seat has had already. A suspended one keeps the usual deadline,
@@ -349,11 +348,7 @@ impl Witness {
                 common = common.min((shared - extra).max(SHORTEST + 1));
             }
             let needed = (self.watches[seat].ample - extra).min(longest);
-            let most = match () {
-                () if self.has_just_missed(seat) => needed,
-                () if self.is_far(roll) && !roll.is_firm(seat) => needed + 1,
-                () => common,
-            };
+            let most = if self.has_just_missed(seat) { needed } else { common };
             let usual = common.min(most.max(SHORTEST)).max(needed).max(1);
             // While this peer was catching up every stream seemed slow, so for a while it goes by the others.
             let middle = theirs.get(theirs.len() / 2).filter(|_| is_new);
@@ -500,7 +495,7 @@ impl Witness {
                 deadline.max(self.allowance + 3 * CUSHION)
             }
             // Where a drop stalls everyone in any case.
-            () if is_far || others() > self.allowance => {
+            () if others() > self.allowance => {
                 deadline.max(others().min(self.allowance + 2 * CUSHION))
             }
             () => deadline,

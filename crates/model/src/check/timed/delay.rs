@@ -166,7 +166,9 @@ impl Race {
                 stream.sign(mark);
             }
             while self.run.broken.is_none() && self.decide() {}
-            if self.run.broken.is_some() {
+            // Nothing is claimed for a seat that has been left with no honest juror.
+            let is_alone = (self.history.roll().active() & self.cast.honest()).len() < 2;
+            if self.run.broken.is_some() || is_alone {
                 break;
             }
         }

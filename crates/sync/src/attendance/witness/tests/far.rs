@@ -51,12 +51,6 @@ impl Stand {
 }
 
 #[test]
-fn a_near_juror_says_soon_that_it_had_an_input_and_waits_for_a_missing_one_as_long_as_the_far() {
-    let mut stand = Stand::far(&Config::default());
-    assert_eq!((stand.deadline(), stand.patience() + 4), (6, 9));
-}
-
-#[test]
 fn it_waits_longer_for_an_input_that_another_peer_holds() {
     let mut stand = Stand { held_elsewhere: seats("7"), ..Stand::far(&Config::default()) };
     assert_eq!(stand.patience() + 4, 14);
@@ -81,7 +75,7 @@ fn for_three_seconds_after_a_drop_a_seat_gets_only_the_time_that_its_link_needs(
         stand.race(beats);
         stand.patience() + 4
     };
-    assert_eq!([90, 240].map(patience), [5, 9]);
+    assert_eq!([90, 240].map(patience), [5, 12]);
 }
 
 #[test]
@@ -95,7 +89,7 @@ fn but_it_gets_the_allowance_while_lines_are_busy_and_a_new_process_gets_all_its
         stand.race(30);
         stand.patience() + 4
     };
-    assert_eq!([(true, 0), (true, 1), (false, 1)].map(patience), [8, 10, 9]);
+    assert_eq!([(true, 0), (true, 1), (false, 1)].map(patience), [8, 17, 12]);
 }
 
 #[test]
@@ -140,7 +134,7 @@ fn a_seat_that_drops_out_twice_must_sign_early_to_come_back_and_for_sixteen_seco
     stand.race(880);
     assert_eq!(stand.deadline(), 3, "whether or not it declares a delay");
     stand.race(90);
-    assert_eq!(stand.deadline(), 6);
+    assert_eq!(stand.deadline(), 12);
 }
 
 #[test]
