@@ -54,9 +54,10 @@ We did not find the cause, and took the deadlines for each link out. They are in
 ## Two poor lines at once
 
 The worst races of `home` are those in which the Wi-Fi seat has a spike during the download. The seat behind the full queue is a juror, is lenient, and held back its word for 30 frames, though the input
-reached everyone else after 5. It now says "had" at once. In 60 races of that part of `home` with a spike every 4 s, the worst bystanders' stalls added up to 401 refreshes, and had been 683.
+reached everyone else after 5. We had it say "had" at once. In 60 races of that part of `home` with a spike every 4 s, the worst bystanders' stalls added up to 401 refreshes, and had been 683.
+But a seat with no way out believed that word, and in `stuck-peers-sign-on-among-three` showed 30 frames that were then undone. So it is not kept.
 
-Two kinds are left. The queue takes up to half a second to be noticed. And a spike of 20 frames has its seat named, after which the strike waits a second for the halt of the seat behind the queue.
+Two other kinds were left even then. The queue takes up to half a second to be noticed. And a spike of 20 frames has its seat named, after which the strike waits a second for the halt of the seat behind the queue.
 Letting that seat lack everything would mend both, but a load that fills every queue at once would then drop steady seats. Saying "had" whenever half of the streams were
 overdue was tried only together with the failed mend above, and was taken out with it.
 
@@ -68,7 +69,8 @@ simulation of the spikes alone. So the aim of 0.55% is about that floor. An extr
 ## Where it stands
 
 Median / p99 on a fresh seed (`skidline sim FILE --races N --seed 5150 --set game.display_hz=60`). **These are from before the deadlines for each link were taken out**, which
-makes a first drop across the world up to 3 refreshes dearer. It changes nothing on one continent.
+makes a first drop across the world up to 3 refreshes dearer. The row of `home` also has the quick "had" that was not kept.
+Without the deadlines for each link, `ambush-world` stalls **2.9 / 4.4%** (100 races on seed 6161).
 
 | | races | worst stall | bystanders' stall |
 |---|--:|---|---|

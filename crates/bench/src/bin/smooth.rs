@@ -84,7 +84,7 @@ const ROWS: &[Row] = &[
     troubled(
         File("home"),
         [0.57, 2.1],
-        &[(BystanderStallPercent, MEDIAN, 0.2), (BystanderFreezeMs, MEDIAN, 101.0)],
+        &[(BystanderStallPercent, MEDIAN, 0.23), (BystanderFreezeMs, MEDIAN, 101.0)],
     ),
     troubled(File("crash"), [0.03, 0.12], &[(FreezeMs, P99, 67.0), (RejoinMs, P99, 800.0)]),
     troubled(

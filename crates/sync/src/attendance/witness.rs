@@ -476,8 +476,7 @@ impl Witness {
         };
         let (age, late) = (due - held, due - held > deadline);
         // Going back and forth would cost a signature each time, on lines that may be full.
-        // Behind a long queue there is nothing to wait for, and everyone would wait for this peer.
-        watch.is_reprieved = lenient && !seen.queued && (late || watch.is_reprieved);
+        watch.is_reprieved = lenient && (late || watch.is_reprieved);
         // A drop waits for them in any case, and one that gave up sooner would have to wait for their word.
         let others =
             || deadlines_of_others(self.me, seat, roll).into_iter().nth_back(1).unwrap_or(0);
@@ -489,7 +488,7 @@ impl Witness {
             () if late && watch.lacked => deadline.min(HURRIED),
             // Those who lacked it wait for the word that it has come.
             () if age <= HURRIED && due <= watch.hurried_until => deadline.min(HURRIED),
-            () if !late || !is_patient || lenient => deadline,
+            () if !late || !is_patient => deadline,
             // It is going to count, so it is this link that is slow.
             () if is_far && seen.held_elsewhere.contains(seat) => {
                 deadline.max(self.allowance + 3 * CUSHION)

@@ -152,13 +152,6 @@ fn a_seat_that_is_late_in_a_lenient_spell_has_the_longest_deadline_until_that_en
 }
 
 #[test]
-fn a_lenient_juror_behind_a_full_downlink_keeps_nobody_waiting_for_its_word() {
-    let mut stand = Stand { queued: true, ..Stand::usual() };
-    stand.witness.lenient_until = stand.due + 9;
-    assert_eq!(stand.verdict(20), (6, false));
-}
-
-#[test]
 fn a_lenient_juror_lacks_an_input_that_many_others_lack() {
     let verdict = |lacked_elsewhere| {
         let mut stand = Stand { lacked_elsewhere: seats(lacked_elsewhere), ..Stand::usual() };
