@@ -98,7 +98,8 @@ Binding each to its life would let the liar complete the count at one peer just 
 exact, but changes the snapshot. Now a seat that has really diverged gains a checkpoint, if it also sits through a strike and misses a comparison.
 
 **12. A certificate is not something that all come to hold.** The first round had noted that liars can keep their votes from a peer, and that no ruling needs those. The patience has needed them since. Letting only frames restore it would mend this, and
-end a slow crawl too. But the audit demands 28 s of patience after every certificate, and a peer with no state settles no frames. The other mend is to offer a certificate to any peer that has resigned, and have it heeded.
+end a slow crawl too. But the audit demands 28 s of patience after every certificate, and a peer with no state settles no frames. Offering the certificate to a peer that has resigned
+would not be enough. During a halt it is believed only where few doubt it, and liars can tell each peer whether they have a vote.
 
 **13. What is usual goes by the fourth quickest juror, and what is overdue by the third.** Two liars move both. Going by a juror further down would let a seat that is cut off show more frames that are undone, so this is a trade, and it has not been measured.
 
