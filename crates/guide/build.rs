@@ -14,10 +14,12 @@ fn main() -> io::Result<()> {
     };
     fs::write(out.join("webrtc.rs"), borrowed(3) + &webrtc[0])?;
     fs::write(out.join("page.rs"), borrowed(2) + &webrtc[1])?;
-    let guide = guide.concat();
-    // The lab has the guide's game, and a `main` of its own.
-    let lab =
-        guide.replace("fn main(", "fn race_over_udp(") + &blocks("../../docs/lab.md")?.concat();
+    let (unranked, ranked) = guide.split_at(4);
+    let guide = unranked.concat();
+    // The league and the lab have the guide's game, and each a `main` of its own.
+    let renamed = guide.replace("fn main(", "fn race_over_udp(");
+    let lab = renamed.clone() + &blocks("../../docs/lab.md")?.concat();
+    fs::write(out.join("ranked.rs"), renamed + &ranked.concat())?;
     fs::write(out.join("readme.rs"), blocks("../../README.md")?.concat())?;
     fs::write(out.join("guide.rs"), guide)?;
     fs::write(out.join("lab.rs"), lab)

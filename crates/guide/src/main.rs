@@ -1,3 +1,3 @@
-//! The program in `docs/guide.md`. Edit it there.
+//! The program in `docs/guide.md`, as far as its first race. Edit it there.
 
 include!(concat!(env!("OUT_DIR"), "/guide.rs"));

@@ -2,18 +2,21 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE};
 use reqwest::{Certificate, Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use skidline_sync::{Abandonment, PublicKey, RaceResult, SecretKey};
+use skidline_net::DataFolder;
+use skidline_sync::{Abandonment, PublicKey, RaceResult, Roster, SecretKey};
 
 use crate::{About, Call, Credentials, Entry, Link, Problem, Receipt, Signed, unix_ms};
 
 /// Longer than the league holds a request for a race.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// After `start_by`, for a start that was being voted on just then.
+const LAST_VOTES_MS: i64 = 2000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -23,6 +26,8 @@ pub enum Error {
     Refused(StatusCode, Problem),
     #[error("the answer is not from the league whose key is pinned")]
     NotTheLeague,
+    #[error("the client's thread can't be started: {0}")]
+    NoThread(#[from] std::io::Error),
 }
 
 impl Error {
@@ -41,7 +46,7 @@ impl Error {
                     // A proxy may have sent it twice, or it was held up on the way.
                     || self.is("replayed") || self.is("stale")
             }
-            Error::NotTheLeague => false,
+            Error::NotTheLeague | Error::NoThread(_) => false,
         }
     }
 }
@@ -112,9 +117,33 @@ impl Client {
         signed.open(&self.league).filter(seats).ok_or(Error::NotTheLeague)
     }
 
+    /// The call's roster with its `start_by` by this machine's clock, which may be wrong, and when
+    /// to stop waiting for the race to start.
+    pub fn by_own_clock(&self, call: &Call) -> Result<(Roster, Instant), Error> {
+        let start_by = call.roster.start_by().ok_or(Error::NotTheLeague)?;
+        let left_ms = start_by as i64 * 1000 - self.now_ms();
+        let own = ((unix_ms() + left_ms) / 1000).max(0) as u64;
+        let wait = Duration::from_millis((left_ms.max(0) + LAST_VOTES_MS) as u64);
+        Ok((call.roster.clone().with_start_by(own), Instant::now() + wait))
+    }
+
     /// Leaves the queue. It is refused as `called` if a race has been made meanwhile.
     pub async fn leave(&self, key: &SecretKey) -> Result<(), Error> {
         self.signed(key, Method::DELETE, "/v1/queue", Vec::new()).await.map(drop)
+    }
+
+    /// Hands in the result that is in `data`, or else the record of abandonment. `None` if it has neither.
+    pub async fn hand_in_saved(
+        &self,
+        key: &SecretKey,
+        race: &str,
+        data: &DataFolder,
+    ) -> Result<Option<Receipt>, Error> {
+        match (data.read_result(), data.read_abandonment()) {
+            (Some(result), _) => self.hand_in_result(key, race, &result).await.map(Some),
+            (None, Some(record)) => self.hand_in_abandonment(key, race, &record).await.map(Some),
+            (None, None) => Ok(None),
+        }
     }
 
     pub async fn hand_in_result(

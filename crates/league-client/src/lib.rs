@@ -2,15 +2,21 @@
 //!
 //! A player is a key, and signs every request. The league signs every roster and receipt, and the
 //! [`Client`] believes only the key that it has pinned. `docs/league.md` has the whole exchange.
+//!
+//! A game with no async runtime needs only the [`BlockingClient`], as in `docs/guide.md`.
 
+mod blocking;
 mod client;
 mod messages;
+mod pause;
 mod public;
 mod signing;
 
+pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, http_client};
 pub use messages::{
     About, Call, Entrant, Entry, Link, LinkKind, Problem, RaceState, Receipt, Wait,
 };
+pub use pause::Pause;
 pub use public::{Leaderboard, Placing, PlayerPage, RacePage, Standing};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

@@ -4,12 +4,12 @@ mod folder;
 mod outbox;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use skidline_iroh::iroh::{EndpointAddr, PublicKey as EndpointId};
 use skidline_league_client::{
-    Call, Client, Entry, Error, Link, LinkKind, Signed, http_client, unix_ms,
+    Call, Client, Entry, Error, Link, LinkKind, Pause, Signed, http_client,
 };
 use skidline_lobby::{Card, Player};
 use skidline_net::fresh_life;
@@ -28,8 +28,6 @@ use outbox::Outbox;
 
 /// What a player who never comes costs the rest.
 const LOBBY_WAIT: Duration = Duration::from_secs(4);
-/// After `start_by`, for a start that was being voted on just then.
-const LAST_VOTES_MS: i64 = 2000;
 const LEAVING: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -230,14 +228,8 @@ impl Member {
             introducer: None,
             players,
         };
-        // It is by the league's clock, and this machine's may be wrong.
-        let left_ms = call.roster.start_by().context("the league's roster has no start_by")? as i64
-            * 1000
-            - self.client.now_ms();
-        let roster =
-            call.roster.clone().with_start_by(((unix_ms() + left_ms) / 1000).max(0) as u64);
-        let wait = Duration::from_millis((left_ms.max(0) + LAST_VOTES_MS) as u64);
-        let called_off_at = is_first_life.then(|| Instant::now() + wait);
+        let (roster, called_off_at) = self.client.by_own_clock(call)?;
+        let called_off_at = is_first_life.then_some(called_off_at);
         let race = Race {
             card: &card,
             roster,
@@ -247,17 +239,5 @@ impl Member {
             is_traced,
         };
         race::run(ways, race, self.key.clone(), life, screen)
-    }
-}
-
-/// Ever longer and partly random, so that a league that comes back is not met by everyone at once.
-#[derive(Default)]
-struct Pause(u32);
-
-impl Pause {
-    async fn take(&mut self) {
-        let longest_ms = 250 << self.0;
-        self.0 = (self.0 + 1).min(5);
-        tokio::time::sleep(Duration::from_millis(fastrand::u64(longest_ms / 2..longest_ms))).await;
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use skidline_league_client::{Client, RaceState};
+use skidline_league_client::{Client, Pause, RaceState};
 use skidline_net::DataFolder;
 use skidline_sync::SecretKey;
 use skidline_terminal::{say, warn};
@@ -15,8 +15,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
+use super::Member;
 use super::folder::{Folder, save};
-use super::{Member, Pause};
 use crate::locker::OVER;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -121,11 +121,7 @@ async fn hand_in(
     if !paper.exists() || age(&kept) >= age(&paper) {
         return Ok(());
     }
-    let receipt = match (data.read_result(), data.read_abandonment()) {
-        (Some(result), _) => client.hand_in_result(key, &race, &result).await?,
-        (None, Some(record)) => client.hand_in_abandonment(key, &race, &record).await?,
-        (None, None) => return Ok(()),
-    };
+    let Some(receipt) = client.hand_in_saved(key, &race, &data).await? else { return Ok(()) };
     say!(
         "{}",
         match receipt.state {

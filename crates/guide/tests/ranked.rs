@@ -1,0 +1,75 @@
+//! The guide's last steps: a league with the page's settings, and its players as processes.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use clap::Parser;
+use skidline_league::{League, Settings};
+use skidline_league_client::{BlockingClient, Entry, Error};
+use skidline_net::fresh_key;
+use skidline_sync::PublicKey;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+/// It serves until the runtime is dropped.
+fn league(folder: &Path) -> (Runtime, String, PublicKey) {
+    let page = include_str!("../../../docs/guide.md");
+    let flags = page.lines().find_map(|line| line.split_once("-p skidline-league -- ")).unwrap().1;
+    let mut settings = Settings::parse_from(["league"].into_iter().chain(flags.split(' ')));
+    (settings.data, settings.database) = (folder.join("league"), None);
+    let runtime = Runtime::new().unwrap();
+    let league = runtime.block_on(League::open(settings)).unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (url, key) = (format!("http://{}", listener.local_addr().unwrap()), league.public_key());
+    runtime.spawn(league.serve(listener));
+    (runtime, url, key)
+}
+
+fn player(folder: &Path, name: &str, url: &str, key: PublicKey) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_coins-ranked"));
+    command.args([name, url, &key.to_string()]).current_dir(folder);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+#[test]
+fn three_players_race_twice_and_see_the_leaderboard() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_serving, url, key) = league(folder.path());
+    for races in 1..=2 {
+        for child in ["Ann", "Bob", "Cy"].map(|name| player(folder.path(), name, &url, key)) {
+            let output = child.wait_with_output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            let said = String::from_utf8(output.stdout).unwrap();
+            assert!(
+                said.contains("verified Finished")
+                    && said.contains("the league has it as Finished")
+            );
+            assert_eq!(said.matches(&format!("races {races}")).count(), 3, "{said}");
+        }
+    }
+}
+
+#[test]
+fn a_race_that_too_few_come_to_is_called_off() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_serving, url, key) = league(folder.path());
+    let ann = player(folder.path(), "Ann", &url, key);
+    std::thread::scope(|scope| {
+        for _no_show in 0..2 {
+            let league = BlockingClient::connect(&url, key, fresh_key()).unwrap();
+            scope.spawn(move || league.queue(Entry::default(), || false).unwrap().unwrap().seconds);
+        }
+    });
+    let said = String::from_utf8(ann.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("too few"), "{said}");
+}
+
+#[test]
+fn a_player_may_leave_the_queue_and_believes_only_the_pinned_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_serving, url, key) = league(folder.path());
+    let misled = BlockingClient::connect(&url, fresh_key().public(), fresh_key());
+    assert!(matches!(misled, Err(Error::NotTheLeague)));
+    let league = BlockingClient::connect(&url, key, fresh_key()).unwrap();
+    assert!(league.queue(Entry::default(), || true).unwrap().is_none());
+}

@@ -1,0 +1,117 @@
+//! The short way through a league, for a game with no async runtime. `docs/guide.md` walks it.
+
+use std::collections::BTreeMap;
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life};
+use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, http_client};
+
+/// How long handing in goes on trying a league that is down.
+const HANDING_IN: Duration = Duration::from_secs(60);
+
+/// One player's [`Client`]. Its calls block, so make them off the thread that draws.
+pub struct BlockingClient {
+    runtime: Runtime,
+    client: Client,
+    key: SecretKey,
+}
+
+/// A race that the league has called this player to. Start it at once.
+pub struct Called {
+    /// With each address that is an `IP:PORT`. Save it, and [`Player::join`] can rejoin after a crash.
+    pub roster: RosterFile,
+    /// About how long the race is to last.
+    pub seconds: u32,
+    /// In seat order.
+    pub entrants: Vec<Entrant>,
+    /// A race that is still in its lobby by then will never start.
+    pub called_off_at: Instant,
+    setup: Setup,
+}
+
+impl BlockingClient {
+    /// Fails unless the league at `url` answers, and has the key `league`. `key` is the player's.
+    pub fn connect(url: &str, league: PublicKey, key: SecretKey) -> Result<Self, Error> {
+        // Idle connections must be looked after between calls too.
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let client = Client::new(http_client(None)?, url, league);
+        runtime.block_on(client.greet())?;
+        Ok(BlockingClient { runtime, client, key })
+    }
+
+    /// Waits for a race, through any outage of the league. It fills in the entry's life and protocol.
+    ///
+    /// `gives_up` is asked every few seconds. Then this leaves the queue and gives `None`, unless a race
+    /// has been made meanwhile.
+    pub fn queue(
+        &self,
+        entry: Entry,
+        mut gives_up: impl FnMut() -> bool,
+    ) -> Result<Option<Called>, Error> {
+        let BlockingClient { runtime, client, key } = self;
+        let entry = Entry { life: fresh_life(), protocol: PROTOCOL_VERSION, ..entry };
+        let mut pause = Pause::default();
+        let call = loop {
+            match runtime.block_on(client.queue(key, &entry)) {
+                Ok(Some(signed)) => break client.open_call(&signed, &key.public())?,
+                Ok(None) => pause = Pause::default(),
+                Err(error) if error.is_passing() => runtime.block_on(pause.take()),
+                Err(error) => return Err(error),
+            }
+            // An entry that can't be withdrawn soon lapses.
+            if gives_up() && !runtime.block_on(client.leave(key)).is_err_and(|it| it.is("called")) {
+                return Ok(None);
+            }
+        };
+        let (roster, called_off_at) = client.by_own_clock(&call)?;
+        let addresses = call.entrants.iter().map(|it| it.address.parse().ok()).collect();
+        Ok(Some(Called {
+            setup: Setup::new(roster.clone(), key.clone(), entry.life),
+            roster: RosterFile { roster, addresses },
+            seconds: call.seconds,
+            entrants: call.entrants,
+            called_off_at,
+        }))
+    }
+
+    /// As [`Client::hand_in_saved`], but it tries for a minute. After an error, call it again later.
+    pub fn hand_in(&self, race: &str, data: &DataFolder) -> Result<Option<Receipt>, Error> {
+        let (began, mut pause) = (Instant::now(), Pause::default());
+        loop {
+            match self.runtime.block_on(self.client.hand_in_saved(&self.key, race, data)) {
+                Err(error) if error.is_passing() && began.elapsed() < HANDING_IN => {
+                    self.runtime.block_on(pause.take());
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Its first page.
+    pub fn leaderboard(&self) -> Result<Leaderboard, Error> {
+        self.runtime.block_on(self.client.get("/v1/leaderboard"))
+    }
+}
+
+impl Called {
+    /// Joins the race over plain UDP. `socket` is the one whose address was in the entry.
+    pub fn start<G: Game>(
+        self,
+        game: G,
+        config: Config,
+        socket: UdpSocket,
+        data: DataFolder,
+    ) -> Result<Player<G>, JoinError> {
+        let udp = Udp::new(socket, self.roster.routes(&BTreeMap::new()))?;
+        Player::start(game, self.into_setup(config), udp, data, Threads::Two)
+    }
+
+    /// For [`Player::start`] over any other transport. It has the life that the roster names, which is good once.
+    pub fn into_setup(self, config: Config) -> Setup {
+        Setup { config, ..self.setup }
+    }
+}
