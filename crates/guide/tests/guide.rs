@@ -1,5 +1,6 @@
 //! The guide does what it says.
 
+use std::path::Path;
 use std::process::Command;
 
 #[expect(dead_code, reason = "the front page's example has only to compile")]
@@ -15,23 +16,25 @@ fn it_is_under_a_hundred_lines() {
 
 #[test]
 fn three_players_verify_the_same_result() {
-    race(env!("CARGO_BIN_EXE_skidline-guide"));
+    let folder = tempfile::tempdir().unwrap();
+    race(env!("CARGO_BIN_EXE_skidline-guide"), folder.path());
+    // What the first race leaves on the disk must not keep a second from starting.
+    race(env!("CARGO_BIN_EXE_skidline-guide"), folder.path());
 }
 
 #[test]
 fn so_they_do_over_webrtc() {
-    race(env!("CARGO_BIN_EXE_coins-webrtc"));
+    race(env!("CARGO_BIN_EXE_coins-webrtc"), tempfile::tempdir().unwrap().path());
 }
 
-fn race(program: &str) {
-    let folder = tempfile::tempdir().unwrap();
+fn race(program: &str, folder: &Path) {
     let mut guide = Command::new(program);
-    let output = guide.current_dir(&folder).output().unwrap();
+    let output = guide.current_dir(folder).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let said = String::from_utf8(output.stdout).unwrap();
     let outcomes: Vec<_> =
         said.lines().filter_map(|line| Some(line.split_once(" verified ")?.1)).collect();
     assert_eq!(outcomes, [outcomes[0]; 3]);
     assert!(outcomes[0].starts_with("Finished") && said.contains("ding!"), "{said}");
-    assert!(folder.path().join("coins/seat-2/result.json").exists());
+    assert!(folder.join("coins/seat-2/result.json").exists());
 }

@@ -381,6 +381,7 @@ impl Packet {
     }
 
     /// The finished datagram. The packet is empty again afterwards.
+    #[cfg(feature = "internals")]
     pub fn authenticate(&mut self, header: &Header, key: &LinkKey) -> &[u8] {
         self.authenticate_with(header, false, key)
     }
