@@ -31,6 +31,9 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [replays](replays.md), [window](window.md) | Replays, the report and the game's window. |
 | | [webrtc](webrtc.md), [page](page.md) | Data channels with an introducer that can't speak for anyone, and a seat on a page's one thread. |
 | | [watching](watching.md) | Spectators get what the racers signed, in the time for which an uplink is idle. |
+| **Ranked play** | [ranked](ranked.md) | Draws, teams, one identity for a result, a record of a race that broke off, and hiding an address. |
+| | [league](league.md) | The league keeps everything in one database, so any copy may die. |
+| | [abandoned-races](abandoned-races.md) | An abandoned race is rated as it last stood, and whoever likely quit is fined. |
 | **The code** | [structure](structure.md) | One owner for each piece of state. |
 | **Checking** | [simulator](simulator.md), [processes](processes.md) | One network model, for a virtual clock and for real processes. |
 | | [checker](checker.md) | The checker asks what each seat was owed. |

@@ -42,16 +42,16 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | While a quorum is steady, no checkpoint goes uncertified | checking | P `no_checkpoint_is_missing` | |
 | A seat that stays divergent is out by the third checkpoint | promise 1 | P `divergent_seats_go`, `divergent_marks_remove` | **2**, 6, 12 |
 | No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `records_follow_from_the_marks` | **1** |
-| A seat that is heard is never removed for being slow | issue 11 | P `the_heard_are_kept` | |
+| A seat that is heard is never removed for being slow | the design | P `the_heard_are_kept` | |
 | No rollback or guess is deeper than 2 frames, but for the README's two exceptions | promise 2 | P `rollbacks_are_shallow` | |
-| Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | issue 12 | P `loads_hide_no_rollback` | |
+| Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | the design | P `loads_hide_no_rollback` | |
 | Settled inputs are the ones that one process pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | 11 |
 | Equivocation voids the race with proof, and nobody is framed | promise 3 | P `equivocation_fails_closed` | 13 |
-| A void result has the last certified standings | issue 11 | P `standings_are_certified` | |
-| Every screen drops the same inputs, and reports each before it settles the frame | promise 3, issue 12 | P `all_count_the_same_inputs`, `drops_are_reported` | |
+| A void result has the last certified standings | the design | P `standings_are_certified` | |
+| Every screen drops the same inputs, and reports each before it settles the frame | promise 3 | P `all_count_the_same_inputs`, `drops_are_reported` | |
 | An input is dropped just when every juror signed that it lacked it, and the log records just what the roll decides | protocol | P `replays_prove_the_inputs`, `records_follow_from_the_marks`, by `roll.py` | |
-| No steady seat on a good line is suspended or loses an input, even among liars | issues 11, 12, threat model | P `bystanders_lose_no_input` | **8** |
-| A seat races again within 2 s of its queue draining | issue 11 | P `a_drained_queue_is_soon_forgotten` | **9** |
+| No steady seat on a good line is suspended or loses an input, even among liars | threat model | P `bystanders_lose_no_input` | **8** |
+| A seat races again within 2 s of its queue draining | the design | P `a_drained_queue_is_soon_forgotten` | **9** |
 | All have the same rulings, and none names a frame far ahead | promise 3, formats | P `rulings_agree`, `rulings_name_near_frames`, W `one_ruling_is_decided` | |
 | Every precommit has a polka | protocol | W `precommits_follow_polkas` | |
 | Nobody precommits, or believes a certificate, while two doubt it, unless 2D have passed | protocol | W `nobody_precommits_over_a_doubt`, `nobody_believes_over_a_doubt` | |
@@ -68,8 +68,8 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | A restarted process signs nothing before its admission, and loads a snapshot before it races or votes | protocol | W `only_admitted_lives_sign`, `restarted_voters_catch_up_first`, P `the_race_is_run_once` | |
 | No honest process signs two votes or checkpoints for one place, unless that frame was undone | protocol | W `nobody_signs_twice` | |
 | A result, its log and its proof verify from the roster; `verify` refuses spoiled ones | promise 5 | P `results_verify`, `spoil.RESULTS` | |
-| There is one start and one result, whatever disks are lost, and each signer had that state | promise 5, issue 11 | P `the_race_is_run_once`, `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
-| Restarting all eight in turn ends with a result, and removes nobody | issue 11 | P `restarts_in_turn_cost_nobody_the_race` | |
+| There is one start and one result, whatever disks are lost, and each signer had that state | promise 5 | P `the_race_is_run_once`, `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
+| Restarting all eight in turn ends with a result, and removes nobody | the design | P `restarts_in_turn_cost_nobody_the_race` | |
 | The replay, the result and its folder are synced before `end` | formats | W `results_are_saved_before_the_end` | |
 | `replay` confirms the result | formats | P `own_tools_accept` | 6 |
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |

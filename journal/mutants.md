@@ -11,7 +11,7 @@ check is ever needed to hold them. `cargo mutants` (27.1.0) damages one expressi
     .ci/mutants model -j6     # what is left in the rulings, against the model check
 
 With over 3,000 mutants, racing each would take tens of core-hours, and a failed race doesn't say which rule broke. So
-unit tests came first: `crates/sync/src/tests/` takes each rule to its boundaries, and `src/session/tests/` puts one
+unit tests came first: each module's `tests.rs` takes its rules to their boundaries, and `crates/sync/src/node/tests/` puts one
 session into each situation by hand. There are 294, and they run in about a second. The runs were sharded over eight to ten
 machines (`--shard`, with `-- -- -Zunstable-options --fail-fast`). One of the unit stage takes about 4 core-hours.
 

@@ -45,7 +45,7 @@ Lines of `crates/sync/src` without tests, and its named constants:
 | the aim | 9,400 | 120 |
 
 We expected the components to add a few hundred lines, and they added 1,300. Nearly all of that is boundaries: a method with a
-comment where there was a field access, and the imports of more files. `duplicates` finds one pair of six lines, so there is no
+comment where there was a field access, and the imports of more files. A search for repeated code finds one pair of six lines, so there is no
 copying to take out. Getting to either aim means taking out behaviour, and measuring what that costs.
 
 We could have got to 120 by writing numbers inline, or by packing them into structs. That hides them, so we did neither.
