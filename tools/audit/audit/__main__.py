@@ -17,7 +17,7 @@ from itertools import islice
 from math import ceil
 from pathlib import Path
 
-from . import attacks, draw, figures, promises, spoil, voting, wire
+from . import attacks, draw, figures, players, promises, spoil, voting, wire
 from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
 
@@ -29,6 +29,7 @@ DECKS = {
     "lines": attacks.line,
     "homes": attacks.home,
     "failures": attacks.failure,
+    "players": players.deed,
 }
 
 
@@ -55,6 +56,8 @@ def tally(race):
     seen["checked decisions"] = sum(map(len, race.log.records.values())) if race.log else 0
     seen["checked drops"] = sum(map(len, race.drops.values()))
     seen["checked claims"], seen["checked results"] = len(race.claims), len(race.results)
+    seen["scenario " + race.scenario["name"]] = 1
+    seen["checked longer delays"] = len({seat for seat, line in race.honest_events("delay") if line["frames"] > 6})
     seen["checked abandonments"] = len(race.abandonments)
     return seen
 
@@ -85,7 +88,8 @@ def own_tools_accept(binary, race):
             yield from command(binary, "verify", result, race.folder / f"seat-{other}.result.json", "--roster", roster)
         files = [race.folder / f"seat-{holder}.replay" for holder in race.honest if race.replays[holder]]
         honest_only = [*files, "--roster", roster, "--result", result]
-        yield from command(binary, "replay", *(honest_only if race.named(*GHOSTWRITERS) else [race.folder]))
+        if not race.no_disk_is_good:
+            yield from command(binary, "replay", *(honest_only if race.named(*GHOSTWRITERS) else [race.folder]))
 
 
 def launched(binary, deck, seed, index, count, folder):
@@ -118,6 +122,7 @@ def proxied(binary, deck, seed, index, _, folder):
     counts["checked strikes"] = len(seen.decisions[0].strikes)
     counts["checked namings"] = len(list(voting.namings(seen)))
     counts["checked waits"] = len(list(voting.doubted_precommits(seen))) + len(list(voting.doubted_certificates(seen)))
+    counts["checked resignations"] = len(seen.signed("resignation"))
     counts["checked halts"] = len(seen.signed("halt"))
     counts["checked later rounds"] = sum(vote.body["round"] > 0 for vote in seen.signed("vote"))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
@@ -145,7 +150,8 @@ def work(job):
 
 def jobs(options, out):
     # Only `skidline race` can make a peer tell the attacks' lies.
-    behind_proxy = {"attacks": 0, "homes": options.races, "failures": (options.races + 1) // 2}.get(
+    half = (options.races + 1) // 2
+    behind_proxy = {"attacks": 0, "homes": options.races, "failures": half, "players": half}.get(
         options.deck, max(1, options.races // 8)
     )
     todo = [(proxied, index, 1) for index in range(behind_proxy)]

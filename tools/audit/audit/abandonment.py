@@ -30,6 +30,7 @@ def verify(record, roster):
     """What the record says, or Invalid."""
     text, log = record["abandonment"], Log(roster)
     account = json.loads(text)["account"]
+    need(list(account) == ["race", "seat", "left", "frame", "in_touch", "silent_ms"], "its account has other keys")
     need(account["race"] == roster["race"] and len(account["silent_ms"]) == len(log.seats), "it is of another race")
     need(ed25519(roster["keys"][account["seat"]], text.encode(), record["signature"]), "its seat did not sign it")
     for entry in record["log"]:

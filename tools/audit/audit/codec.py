@@ -1,7 +1,6 @@
 """The encoding of protocol.md. Values have the JSON form that they have in results and replays."""
 
 from contextlib import suppress
-from itertools import groupby
 from typing import Callable, NamedTuple
 
 from blake3 import blake3
@@ -308,10 +307,13 @@ class Streams:
     def complete(self, rest, frames, unknown):
         seat, run = rest["run"]["seat"], dict(rest["run"]["body"])
         for index, name in enumerate(("spans", "marks")):
-            values = unrolled(run[name])
-            older = (run["last"] - max(back, unknown) for back in range(len(values), frames))
-            values += [self.cell(seat, run["term"], frame)[index] for frame in older]
-            run[name] = [{"value": value, "frames": len(list(same))} for value, same in groupby(values)]
+            run[name] = spans = [dict(span) for span in run[name]]
+            for back in range(len(unrolled(spans)), min(frames, 64)):
+                value = self.cell(seat, run["term"], run["last"] - max(back, unknown))[index]
+                if spans and spans[-1]["value"] == value:
+                    spans[-1]["frames"] += 1
+                else:
+                    spans.append({"value": value, "frames": 1})
         return rest | {"run": rest["run"] | {"body": run}}
 
 

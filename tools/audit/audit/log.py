@@ -133,10 +133,13 @@ def verify(result, roster):
         log.append(entry)
     need(log.outcome, "the log has no end")
     need(result["statement"] == log.statement(), "the statement does not follow from the log")
-    outcome, fields = codec.variant(log.outcome)
+    (outcome, fields), details = codec.variant(log.outcome), log.tally["details"]
     if outcome == "finished":
         need(sorted(fields["ranking"]) == list(log.seats), "the ranking is not of all seats")
+        need(codec.seats(details["tied"]) <= set(fields["ranking"][1:]), "a seat has drawn with nobody")
+        need(len(details["teams"]) in (0, len(log.seats)) and len(details["payload"]) <= 256, "the details don't fit")
     else:
+        need(not any(details.values()), "a void has details")
         need(result.get("proof") and log.binding.convicts(result["proof"], fields["cheater"]), "no proof of cheating")
     log.need_quorum([int(seat) for seat in result["signatures"]])
     for seat, signature in result["signatures"].items():

@@ -108,4 +108,7 @@ def read(data, at):
     """The kind and fields of the packed part at that offset, and the offset of the next."""
     bits = Bits(data[at:])
     kind = ["report", "same", "inputs", "sequel"][bits.bits(3) - 4]
-    return kind, getattr(bits, kind)(), at + bits.used()
+    fields = getattr(bits, kind)()
+    if bits.bits(bits.left % 8):
+        raise ValueError("a part is not filled with zeros")
+    return kind, fields, at + bits.used()

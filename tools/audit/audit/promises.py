@@ -130,8 +130,10 @@ def removals_have_grounds(race):
     for seat in race.honest:
         for ruling in race.rulings_on(seat, "remove"):
             kinds = [fault["kind"] for fault, _, _ in race.spells(seat)]
-            # A process that wakes up may still sign frames that were dropped before its suspension.
-            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < race.first_told(ruling)]
+            # A process that wakes up may still sign frames from before its suspension. Those are no sign of life
+            # once they are over 60 frames old.
+            stale = race.first_settled.get(ruling["frame"] + 60, inf)
+            inputs = [e for e in only(race.traces[seat], "input") if e["t"] < min(stale, race.first_told(ruling))]
             signed = [e["t"] for e in inputs if e["frame"] < ruling["frame"]]
             since = max(signed, default=min(events[0]["t"] for _, events in race.lives))
             grounds = {
@@ -163,9 +165,12 @@ def the_heard_are_kept(race):
 def records_follow_from_the_marks(race):
     """The log's decisions are the roll's, in its order, and a finish waits for all up to its last frame."""
     before, last = -inf, race.statement.get("frame", inf)
-    for frame, recorded in race.log.records.items() if race.log else []:
-        # The replays may end before the last windows close, or where inputs fork.
-        if frame not in race.roll.frames or frame >= race.forked_at:
+    for frame, recorded in race.longest_log.records.items() if race.longest_log else []:
+        # The roll has no meaning beyond a frame for which a seat signed two cells, and with no disk there is no replay.
+        if frame >= race.forked_at or frame not in race.roll.frames and (race.roll.is_forked or race.no_disk_is_good):
+            return
+        if frame not in race.roll.frames:
+            yield f"the record of frame {frame} has {recorded}, and the replays prove nothing from {race.roll.stopped}"
             return
         steps = [(step, decision) for step, decision in race.roll.decisions if before < step <= frame]
         due = [it for step, it in steps if step <= last or it["change"] == "remove" and it in recorded]
@@ -201,6 +206,54 @@ def loads_hide_no_rollback(race):
         diverged |= stretch.seat in race.named("glitch")
         if not (diverged if load["why"] == "repair" else race.rulings_on(stretch.seat, "suspend")):
             yield f"seat {stretch.seat} was neither suspended nor divergent: {load}"
+
+
+def has_a_near_peer(race, seat, frame):
+    """Whether a seat that races on is within 100 ms of round trip, with the worst of the jitter and no slow line."""
+    network, slowed = race.scenario["network"], race.named("delay", "transfer")
+    slowed |= {table["seat"] for table in race.scenario.get("seat", []) if table.keys() - {"seat", "clock_ppm"}}
+    regions, delays = network["region"], network["delay_ms"]
+    near = [
+        other
+        for other in counted(race.history[frame]) - slowed - {seat}
+        if delays[regions[seat]][regions[other]] + delays[regions[other]][regions[seat]] + 2 * network["jitter_ms"]
+        <= 100
+    ]
+    return near and seat not in race.named("delay")
+
+
+@check
+def shown_frames_stay(race):
+    """A load undoes at most 2 shown frames, but for the exceptions in the README's limits."""
+    for stretch, settles in race.standing if not race.named("lie", "diverge", "glitch") else []:
+        if (
+            len(settles) == len(stretch.settles)
+            or (undone := stretch.settles[len(settles)])["frame"] not in race.history
+        ):
+            continue
+        frame, until = undone["frame"], (stretch.ended or {"t": inf})["t"]
+        shows = only(race.traces[stretch.seat], "show")
+        until = min([until, *(e["t"] for e in only(race.traces[stretch.seat], "start") if e["t"] > undone["t"])])
+        depth = max((e["frame"] + 1 - frame for e in shows if stretch.began["t"] < e["t"] < until), default=0)
+        # Another's line failed within a tenth of a second, if its inputs stop counting within 6 frames.
+        around = [counted(race.history[at]) for at in range(frame - 7, frame + 7) if at in race.history]
+        together = any(a - b - {stretch.seat} for a, b in pairwise(around))
+        if depth > (16 if together else DEPTH) and has_a_near_peer(race, stretch.seat, frame):
+            yield f"seat {stretch.seat} had shown {depth} frames from {frame} on, which were undone"
+
+
+@check
+def good_lines_keep_the_fixed_delay(race):
+    """Whatever anyone else does. A line is not good within 20 s of a hold of its own process, or of the proxy."""
+    for seat, line in race.honest_events("delay"):
+        holds = [held["t"] - held["us"] for held in only(race.traces[seat], "held")] + [t for t, _ in race.proxy_holds]
+        held = any(line["t"] - 21 * SECOND < t <= line["t"] for t in holds)
+        good = seat in race.steady and is_on_a_good_line(race, seat) and not race.scenario["network"].get("outage_ms")
+        # If all the others are in trouble, nobody can tell whose line it is.
+        good &= any(other != seat and is_on_a_good_line(race, other) for other in race.steady)
+        first = next(e for e in only(race.traces[seat], "delay") if e["frames"] != 6 or e is line) is line
+        if not 6 <= line["frames"] <= 16 or line["frames"] > 6 and first and good and not held:
+            yield f"seat {seat} took a delay of {line['frames']} frames"
 
 
 # Promise 3.
@@ -350,7 +403,8 @@ def replays_prove_the_inputs(race):
         if (header["start"], setup.hex()) != (race.log.binding.start.hex(), race.log.rulings[0]["start"]["setup"]):
             yield "a replay is of another start"
     if race.finished and race.statement["frame"] not in race.roll.frames:
-        yield f"the replays prove nothing from {race.roll.stopped}"
+        if not (race.no_disk_is_good and all("replay is not saved" in race.output(seat) for seat in race.seats)):
+            yield f"the replays prove nothing from {race.roll.stopped}"
     for frame in range(race.statement["frame"] + 1) if race.finished else []:
         if frame in race.history and frame in race.roll.frames:
             proved = [v and race.traced(seat, v) for seat, v in enumerate(race.roll.frames[frame].inputs)]
@@ -539,6 +593,8 @@ def ends_are_true(race):
             "left": seat in race.named("quit"),
             "no_quorum": True,
         }
+        if race.only_printed:
+            true["finished"] = "the result is not saved" in race.output(seat)
         lost_disk = any(
             fault.get("disk", "keep") != "keep" and began > end["t"] for fault, began, _ in race.spells(seat)
         )
@@ -575,7 +631,7 @@ def races_end(race):
         outcomes = [end["outcome"] for end in only(race.traces[seat], "end")]
         if not outcomes or (quorum_stays(race) and outcomes not in (["finished"], ["void"])):
             yield f"steady seat {seat} ended {outcomes}"
-    if quorum_stays(race) and not race.log:
+    if quorum_stays(race) and not race.log and not race.only_printed:
         yield "a quorum stayed in touch, but there is no result"
 
 
@@ -651,12 +707,42 @@ def nobody_gives_up_early(race):
 @check
 def those_who_give_up_were_told(race):
     for seat, events in race.lives:
-        if any(end["outcome"] == "no_quorum" for end in only(events, "end")) and seat not in race.named("pause", "hitch"):
+        if any(end["outcome"] == "no_quorum" for end in only(events, "end")) and seat not in race.named(
+            "pause", "hitch"
+        ):
             since = max(event["t"] for event in events if event["ev"] in ("start", "checkpoint", "load"))
             news = [event for event in events if event["ev"] in ("blocked", "unblocked")]
             in_time = [event for event in news if event["t"] <= since + 15 * SECOND]
             if not any(event["ev"] == "blocked" for event in in_time[-1:] + [e for e in in_time if e["t"] > since]):
                 yield f"seat {seat} was not told within 15 s"
+
+
+def quorum_lost_at(race):
+    """When so many had been killed for good that the rest were no quorum, in a race that removed nobody."""
+    kills = {s: began for s in race.seats for f, began, end in race.spells(s) if f["kind"] == "kill" and end == inf}
+    removes = any(ruling["kind"] == "remove" for ruling in race.rulings)
+    return inf if removes or race.log else [*sorted(kills.values()), *[inf] * 8][len(race.seats) - race.quorum]
+
+
+@check
+def a_lost_quorum_is_told_and_recorded(race):
+    """The warning comes after 1 s out of touch, and stands. Whoever leaves after it has a record."""
+    lost = quorum_lost_at(race)
+    for seat in set(race.honest) - race.named("kill", "pause", "hitch", "absent") if lost < inf else []:
+        events = race.traces[seat]
+        # Δ to be out of touch directly and Δ more through another, the second itself, and as long for a slow line.
+        due = lost + 2 * DELTA + 2 * SECOND
+        due += sum(held["us"] for held in only(events, "held") if lost < held["t"] < due + SECOND)
+        # A proxy that is kept waiting goes on delivering the dead seats' datagrams.
+        due += sum(off - on for on, off in race.proxy_holds if lost - SECOND < off and on < due)
+        quits = [began for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"]
+        until = min([*quits, *(end["t"] - SECOND for end in only(events, "end"))], default=inf)
+        news = [event for event in events if event["ev"] in ("blocked", "unblocked") and event["t"] < until]
+        standing = [event for event in news if event["t"] <= due][-1:] or [{"ev": "unblocked"}]
+        if due < until and only(standing + [event for event in news if event["t"] > due], "unblocked"):
+            yield f"seat {seat} had no standing warning from {(due - lost) / SECOND:.1f} s after the quorum was lost"
+        if due < until and seat not in race.abandonments.keys() | race.bad_disks:
+            yield f"seat {seat} saw the quorum lost, and has no record"
 
 
 @check
@@ -673,6 +759,11 @@ def abandoned_races_leave_true_records(race):
             continue
         stood = [(said["standings"]["frame"], said["standings"]["hash"])] if said["standings"] else []
         newest = [(event["frame"], event["hash"]) for event in only(events, "checkpoint")][-1:]
+        rulings = [entry["body"]["ballot"]["precommit"] for entry in race.abandonments[seat]["log"]]
+        if rulings and rulings != race.longest_log.rulings[: len(rulings)]:
+            yield f"seat {seat}'s record has another log than the race"
+        if said["standings"] and race.wrong(said["standings"]):
+            yield f"seat {seat}'s record has another state than the race"
         if said["account"]["seat"] != seat or gave_up and stood < newest:
             yield f"seat {seat}'s record is another's, or has {stood} and not {newest}"
 

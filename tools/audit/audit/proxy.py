@@ -38,10 +38,17 @@ class Proxy:
         usual = {"uplink_kbit": self.network.get("uplink_kbit", 1000)}
         own = {table["seat"]: usual | table for table in scenario.get("seat", [])}
         self.lines = [{"queue_ms": 50} | self.network | own.get(seat, {}) for seat in self.seats]
+        for seat, line in enumerate(self.lines):
+            line["own_loss"] = own.get(seat, {}).get("loss", 0)
         self.outages = [(0, 0) for _ in self.seats]  # when each seat's next or present one begins and ends
+        self.spikes = list(self.outages)
+        # Those who share a router share the first one's queues, outages and spikes.
+        home = scenario.get("rig", {}).get("router", [])
+        self.routers = [home[0] if seat in home else seat for seat in self.seats]
         self.clumps = [0 for _ in self.seats]  # when each seat's next one leaves
         self.faults = {}  # those that are on
         self.turned, self.longest_turn = None, 0  # a proxy that is kept waiting delays every link
+        self.holds = []  # when each wait of over a frame began and ended
         self.addresses = {}  # of the peers, as learned from their datagrams
         self.last = {}  # the last datagram on each link from each address, which a short header follows
         self.liars = {seat for fault in scenario.get("fault", []) if fault["kind"] == "lie" for seat in fault["seats"]}
@@ -66,6 +73,8 @@ class Proxy:
 
     def turn(self):
         """Takes in what has come, sends what is due, and sleeps a little."""
+        if self.turned and now() - self.turned > SECOND / 60:
+            self.holds.append((self.turned, now()))
         self.longest_turn, self.turned = max(self.longest_turn, now() - (self.turned or now())), now()
         # One datagram a turn would let a proxy that is kept waiting fall behind by seconds.
         for _ in range(16):
@@ -102,15 +111,22 @@ class Proxy:
     def tagged(self, body, sender, receiver):
         return body + tag(self.binding.link_key(self.seeds[sender], sender, receiver), body)
 
+    def is_in(self, spells, kind, seat, t):
+        """Whether the seat's line has an outage, or a spike, at that time. Draws the next when one is over."""
+        line = self.lines[seat]
+        if line.get(f"{kind}_every_s") and t > spells[seat][1]:
+            begins = t + self.rng.expovariate(1) * line[f"{kind}_every_s"] * SECOND
+            spells[seat] = begins, begins + self.rng.expovariate(1) * line[f"{kind}_ms"] * 1000
+        return spells[seat][0] <= t <= spells[seat][1]
+
     def pass_line(self, t, seat, direction, data):
-        """When a datagram is through the seat's outages, clumps and queue, or None if it is lost there."""
+        """When a datagram is through the seat's outages, spikes, clumps and queue, or None if it is lost there."""
+        seat = self.routers[seat]
         line, rng = self.lines[seat], self.rng
-        if line.get("outage_every_s"):
-            if t > self.outages[seat][1]:
-                begins = t + rng.expovariate(1) * line["outage_every_s"] * SECOND
-                self.outages[seat] = begins, begins + rng.expovariate(1) * line["outage_ms"] * 1000
-            if t >= self.outages[seat][0]:
-                return None
+        if self.is_in(self.outages, "outage", seat, t) or line["own_loss"] and rng.random() < line["own_loss"]:
+            return None
+        if self.is_in(self.spikes, "spike", seat, t):
+            t = self.spikes[seat][1]
         if line.get("clump_ms"):
             if t > self.clumps[seat]:
                 self.clumps[seat] = t + rng.uniform(0.5, 1.5) * line["clump_ms"] * 1000

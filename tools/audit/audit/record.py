@@ -1,6 +1,7 @@
 """A race's folder as read from disk, and the facts that several checks need."""
 
 import json
+import re
 import tomllib
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from functools import cached_property, partial
 from itertools import takewhile
 from math import inf
 
-from .log import QUORUM, Invalid, verify
+from .log import QUORUM, Invalid, Log, verify
 from .roll import Roll
 from .signing import Binding, streams
 
@@ -71,6 +72,8 @@ class Record:
         self.fault_times, _ = json_lines(folder / "faults.jsonl", bool)
         self.traces, self.replays, self.results, self.torn = [], [], {}, []
         self.abandonments = {}
+        path = folder / "proxy-held.json"
+        self.proxy_holds = json.loads(path.read_text()) if path.exists() else []
         for seat in self.seats:
             trace, torn = json_lines(folder / f"seat-{seat}.jsonl", lambda line: line["ev"] == "start")
             replay, more = json_lines(folder / f"seat-{seat}.replay", lambda line: "race" in line)
@@ -86,6 +89,17 @@ class Record:
         """What it printed, in a proxied race."""
         path = self.folder / f"output-{seat}"
         return path.read_text(errors="replace") if path.exists() else ""
+
+    @property
+    def no_disk_is_good(self):
+        """Then no replay need be whole."""
+        return self.bad_disks >= set(self.seats)
+
+    @property
+    def only_printed(self):
+        """Whether no disk took the result, and every seat printed the same finish."""
+        lines = {tuple(re.findall("^finished at .*", self.output(seat), re.MULTILINE)) for seat in self.seats}
+        return self.no_disk_is_good and not self.results and len(lines) == 1 and all(lines)
 
     def named(self, *kinds):
         """The seats of faults or lies of these kinds."""
@@ -165,6 +179,16 @@ class Record:
         return next((log for log in self.verdicts.values() if not isinstance(log, Invalid)), None)
 
     @cached_property
+    def longest_log(self):
+        """The result's log, or else the longest in an honest seat's record of abandonment."""
+        if self.log:
+            return self.log
+        log, records = Log(self.roster), [it for seat, it in self.abandonments.items() if seat in self.honest]
+        for entry in max((record["log"] for record in records), key=len, default=[]):
+            log.append(entry)
+        return log if log.rulings else None
+
+    @cached_property
     def statement(self):
         return json.loads(self.log.statement()) if self.log else {"outcome": "no_quorum", "removed": []}
 
@@ -222,7 +246,7 @@ class Record:
 
     @cached_property
     def roll(self):
-        return Roll(self.log, self.signed)
+        return Roll(self.longest_log, self.signed)
 
     def traced(self, seat, value):
         """The button is the lowest bit. Above it an honest seat signs its stick and no more, and a liar anything."""

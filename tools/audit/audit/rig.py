@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import resource
 import shutil
 import signal
 import subprocess
@@ -64,10 +65,15 @@ class Rig:
             # A roster that is made before its processes has only this against a second start.
             roster["start_by"] = int(time.time()) + 6
         (folder / "roster.json").write_text(json.dumps(roster))
-        (folder / "scenario.toml").write_text(draw.toml(scenario))
+        self.own = scenario.get("rig", {})  # what no scenario can say
+        (folder / "scenario.toml").write_text(draw.toml({key: it for key, it in scenario.items() if key != "rig"}))
+        (folder / "rig.json").write_text(json.dumps(self.own))
         self.proxy = Proxy(scenario, self.rng, Binding(roster), self.seeds)
         steady = [seat for seat in self.seats if not any(seat in fault["seats"] for fault in self.faults)]
-        self.straced = steady[:1] if can_strace() else []
+        self.filling, self.copiers, self.tempers = self.own.get("filling", []), [], set()
+        self.straced = [seat for seat in steady if seat not in self.filling][:1] if can_strace() else []
+        for seat in self.filling:
+            (folder / f"bad-disk.{seat}").touch()
         for seat, spoil in zip(steady[1:], self.rng.sample(BAD_DISKS, 3) if scenario["name"] == "disks" else []):
             (folder / f"bad-disk.{seat}").touch()
             spoil(self.data(seat))
@@ -92,6 +98,9 @@ class Rig:
             for peer in self.peers.values():
                 end_group(peer)
             self.proxy.close()
+            for copier in self.copiers:
+                copier.communicate()
+        (self.folder / "proxy-held.json").write_text(json.dumps(self.proxy.holds))
         for seat in self.seats:
             self.keep_replay(seat)
             for name in ("result.json", "abandonment.json"):
@@ -128,9 +137,8 @@ class Rig:
             entry[1](*entry[2])
         for seat, peer in list(self.peers.items()):
             if peer.poll() is not None:
-                self.mishaps += (
-                    [f"seat {seat} exited with {peer.returncode}"] if peer.returncode not in (0, -signal.SIGINT) else []
-                )
+                if peer.returncode not in (0, -signal.SIGINT, *[130] * (peer in self.tempers)):
+                    self.mishaps.append(f"seat {seat} exited with {peer.returncode}")
                 del self.peers[seat]
             if now() - self.disks[seat][-1][0] > SECOND:
                 self.disks[seat].append((now(), self.read_disk(seat)))
@@ -161,19 +169,41 @@ class Rig:
         for index, fault in enumerate(self.faults):
             if key in fault and fault["kind"] != "absent" and key not in self.cued:
                 self.at(now() + fault.get("at_s", 0) * SECOND, self.begin_fault, index)
+        if key == "at_s" and key not in self.cued and self.filling:
+            full = now() + self.own["full_at_s"] * SECOND
+            self.at(full, self.limit_files, 100)
+            self.at(full + self.own.get("full_for_s", 1000) * SECOND, self.limit_files, resource.RLIM_INFINITY)
         self.cued.add(key)
 
+    def limit_files(self, size):
+        """As on a disk that has filled up, the replay takes no more, and a new file is cut short."""
+        for peer in (self.peers[seat] for seat in self.filling if seat in self.peers):
+            with suppress(ProcessLookupError):
+                resource.prlimit(peer.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def piped_to(self, path):
+        """No such limit holds for a pipe."""
+        with open(path, "ab") as file:
+            self.copiers.append(subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file))
+        return self.copiers[-1].stdin.fileno()
+
     def start(self, seat):
-        game = self.scenario["game"]
+        game, trace = self.scenario["game"], self.folder / f"seat-{seat}.jsonl"
+        pipes = [self.piped_to(trace), self.piped_to(self.folder / f"output-{seat}")] if seat in self.filling else []
         command = [self.binary, "peer", "--key", self.key(seat), "--roster", self.folder / "roster.json"]
-        command += ["--data", self.data(seat), "--trace", self.folder / f"seat-{seat}.jsonl", "--listen", "127.0.0.1:0"]
+        command += ["--data", self.data(seat), "--listen", "127.0.0.1:0"]
+        command += ["--trace", f"/dev/fd/{pipes[0]}" if pipes else trace]
         command += [f"--seconds={self.scenario['seconds']}", f"--state-bytes={game['state_bytes']}"]
         command += [f"--presses-per-s={game['presses_per_s']}", f"--stick-bits={game.get('stick_bits', 0)}"]
         command += [f"--peer={other}={self.proxy.address(seat, other)}" for other in self.seats if other != seat]
         if seat in self.straced:
             command = [*STRACE, self.folder / f"syncs-{seat}", *command]
         with open(self.folder / f"output-{seat}", "ab") as output:
-            self.peers[seat] = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+            output = pipes[1] if pipes else output
+            # Python ignores SIGXFSZ, and a peer that inherits that gets an error for a write beyond the limit.
+            self.peers[seat] = subprocess.Popen(
+                command, stdout=output, stderr=output, start_new_session=True, pass_fds=pipes, restore_signals=not pipes
+            )
 
     def signal(self, seat, number):
         if seat in self.peers:
@@ -187,13 +217,20 @@ class Rig:
         fault = self.proxy.faults[index] = self.faults[index]
         self.note(index, True)
         for seat in fault["seats"]:
-            if fault["kind"] == "kill" and seat in self.peers:
+            if fault["kind"] == "kill" and seat in self.peers and self.scenario["name"] == "temper":
+                self.tempers.add(self.peers[seat])
+                self.signal(seat, signal.SIGINT)
+                self.at(now() + SECOND, self.must_be_gone, seat, self.peers[seat])
+            elif fault["kind"] == "kill" and seat in self.peers:
                 end_group(self.peers.pop(seat))
                 self.swap_disk(seat, fault["disk"])
             elif fault["kind"] in ("pause", "quit"):
                 self.signal(seat, signal.SIGSTOP if fault["kind"] == "pause" else signal.SIGINT)
         if "for_s" in fault:
             self.at(now() + fault["for_s"] * SECOND, self.end_fault, index)
+
+    def must_be_gone(self, seat, peer):
+        self.mishaps += [f"seat {seat} outlived a second SIGINT"] if peer.poll() is None else []
 
     def end_fault(self, index):
         fault = self.proxy.faults.pop(index)
@@ -202,8 +239,9 @@ class Rig:
             still = {f["kind"] for f in self.proxy.faults.values() if seat in f["seats"]}
             if fault["kind"] == "pause" and "pause" not in still:
                 self.signal(seat, signal.SIGCONT)
-            elif fault["kind"] == "kill" and seat not in self.peers and not still & {"kill", "quit", "absent"}:
-                self.start(seat)
+            elif fault["kind"] == "kill" and seat not in self.peers and not still & {"kill", "absent"}:
+                if "quit" not in still or self.scenario["name"] == "temper":
+                    self.start(seat)
 
     def swap_disk(self, seat, disk):
         if disk == "keep":

@@ -82,6 +82,11 @@ class Roll:
             self.stopped = f"frame {self.frame}: {why}"
 
     @property
+    def is_forked(self):
+        """Whether it stopped at, or within a deadline of, two cells for one frame."""
+        return any(len(cells) > 1 and at <= self.frame + DEADLINES[-1] for (_, _, at), cells in self.signed.items())
+
+    @property
     def quorum(self):
         return QUORUM[max(1, len(self.members))]
 
@@ -178,7 +183,9 @@ class Roll:
 
     def compare_states(self, frame):
         judged = {seat: it for seat in sorted(self.active) if (it := self.places[seat]).since <= it.counted}
-        state, holders = max(Counter(it.says["state"] for it in judged.values()).items(), key=lambda it: it[1], default=(None, 0))
+        state, holders = max(
+            Counter(it.says["state"] for it in judged.values()).items(), key=lambda it: it[1], default=(None, 0)
+        )
         quorum = self.quorum
         for seat in sorted(self.members):
             place, checkpoint = self.places[seat], frame + 1 - INTERVAL

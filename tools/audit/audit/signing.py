@@ -52,7 +52,13 @@ class Binding:
 
     def signed_bytes(self, kind, seat, body):
         number, body_type = KINDS[kind]
-        bound = self.logs[body["height"]] if kind == "vote" else bytes(32) if kind in ("join_request", "resignation") else self.start
+        bound = (
+            self.logs[body["height"]]
+            if kind == "vote"
+            else bytes(32)
+            if kind in ("join_request", "resignation")
+            else self.start
+        )
         return b"skidline/2" + self.race + bound + bytes([number, seat]) + body_type.write(body)
 
     def good(self, kind, seat, body, signature):
@@ -70,6 +76,8 @@ class Binding:
         seat, run = claim["run"]["seat"], claim["run"]["body"]
         spans, marks = ([span["frames"] for span in run[name]] for name in ("spans", "marks"))
         if 11 * len(spans) + 32 * len(marks) > 472 or 0 in spans + marks or not 1 <= sum(spans) == sum(marks) <= 64:
+            return False
+        if abs(run["last"]) >= 2**30:
             return False
         if claim["same"]:
             steps, link = claim["same"]

@@ -147,6 +147,22 @@ def drop_past_the_strike(race):
     race.traces[0].insert(race.traces[0].index(settle), settle | {"ev": "drop", "seat": 5, "frames": 1})
 
 
+def take_the_warning_down(race):
+    race.traces[0].append({"ev": "unblocked", "t": line(race, 0, "blocked")["t"] + 5 * SECOND})
+
+
+def take_a_delay(race):
+    race.traces[0].append({"ev": "delay", "t": line(race, 0, "settle", 30)["t"], "frames": 7})
+
+
+def cut_the_replays_short(race):
+    race.signed = {key: cells for key, cells in race.signed.items() if key[2] < max(race.log.records) - 10}
+
+
+def record_a_removal(race):
+    race.longest_log.records[100] = [{"seat": 0, "change": "remove", "frame": 101, "why": "timed_out"}]
+
+
 def rank_first(seat):
     return lambda race: (
         race.statement["ranking"].sort(key=lambda other: other != seat) or race.statement.update(removed=[])
@@ -220,6 +236,13 @@ FOLDERS = [
     (promises.abandoned_races_leave_true_records, ABANDONED, lambda race: race.abandonments.pop(0)),
     (promises.abandoned_races_leave_true_records, ABANDONED, lambda race: race.abandonments[0]["log"].pop()),
     (promises.abandoned_races_leave_true_records, ABANDONED, change(0, "checkpoint", -1, frame=360)),
+    (promises.abandoned_races_leave_true_records, ABANDONED, everywhere("settle", {"frame": 240}, hash=NONSENSE)),
+    (promises.a_lost_quorum_is_told_and_recorded, ABANDONED, change(0, "blocked", t=20 * SECOND)),
+    (promises.a_lost_quorum_is_told_and_recorded, ABANDONED, take_the_warning_down),
+    (promises.records_follow_from_the_marks, EVENTFUL, cut_the_replays_short),
+    (promises.records_follow_from_the_marks, ABANDONED, record_a_removal),
+    (promises.shown_frames_stay, STRUCK, change(0, "settle", 30, inputs=[None] * 8)),
+    (promises.good_lines_keep_the_fixed_delay, EVENTFUL, take_a_delay),
     (promises.clocks_are_not_dragged_on, EVENTFUL, change(0, "input", -1, t=20 * SECOND)),
     (promises.races_last_their_time, EVENTFUL, lambda race: race.scenario.update(seconds=30)),
 ]
@@ -374,6 +397,29 @@ def other_digest(seen):
     seen.sightings.append(vote._replace(body=vote.body | {"checkpoint": checkpoint}))
 
 
+def resign(seats, t):
+    def spoil(seen):
+        for seat in seats:
+            seen.sightings.append(wire.Sighting(t(seen), seat, "", "resignation", seat, {}, str(seat)))
+            seen.learned[0, str(seat)] = t(seen)
+
+    return spoil
+
+
+def without_an_end(spoil):
+    def spoil_more(seen):
+        seen.decisions[0].outcome = None
+        spoil(seen)
+
+    return spoil_more
+
+
+def give_up_alone(seen):
+    seen.race = copy.copy(seen.race)
+    seen.race.lives = [(0, [{"ev": "end", "outcome": "no_quorum", "t": line(seen.race, 0, "settle", 600)["t"]}])]
+    seen.race.traces = [only(trace, "start") for trace in seen.race.traces]
+
+
 def send(data):
     return lambda seen: seen.datagrams.append(seen.datagrams[-1]._replace(data=data(seen)))
 
@@ -382,6 +428,10 @@ WIRE = [
     (wire.datagrams_are_well_formed, send(lambda seen: seen.datagrams[-1].data + bytes(1200))),
     (wire.datagrams_are_well_formed, send(lambda seen: seen.datagrams[-1].data)),
     (wire.only_good_signatures_are_sent, resight("checkpoint", body={"height": 9})),
+    (wire.short_headers_follow_a_long_one, lambda seen: setattr(seen, "delivered", seen.delivered[5000:])),
+    (voting.nobody_resigns_early, resign([0], lambda seen: line(seen.race, 0, "end")["t"])),
+    (voting.a_majority_gives_up_together, without_an_end(resign(range(1, 6), lambda _: 1))),
+    (voting.a_majority_gives_up_together, without_an_end(give_up_alone)),
     (wire.one_ruling_is_decided, rival_start),
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),

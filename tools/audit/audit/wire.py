@@ -2,6 +2,7 @@
 
 import re
 from collections import defaultdict
+from contextlib import suppress
 from functools import cached_property
 from itertools import permutations
 from math import inf
@@ -90,10 +91,22 @@ class Wire:
 
     def read(self):
         known, fragments, carried, in_pieces = set(), defaultdict(dict), defaultdict(list), []
+        # A sequel may rest on a frame that is sent only later, when its receiver has said that it lacks it.
         sent = codec.Streams()
+        for claim, holds in self.race.claims:
+            if holds:
+                sent.in_full({"inputs": claim})
+        for datagram in self.datagrams:
+            with suppress(ValueError, IndexError):
+                for part in codec.parts(datagram.data):
+                    if "inputs" in part:
+                        sent.in_full(part)
         for t, sender, _, data in self.datagrams:
             try:
-                parts = [sent.in_full(part) for part in codec.parts(data)]
+                parts = codec.parts(data)
+                if any("sequel" in part and part["sequel"]["rest"]["run"]["seat"] != sender for part in parts):
+                    raise ValueError("a sequel of another seat's")
+                parts = [sent.in_full(part) for part in parts]
             except (ValueError, IndexError):
                 parts = None
             if parts is None or len(parts) > 24 or any("sequel" in part for part in parts):
@@ -181,6 +194,15 @@ def datagrams_are_well_formed(wire):
 
 
 @check
+def short_headers_follow_a_long_one(wire):
+    """Until a datagram of that life has reached the receiver, it can't be known to hear it."""
+    reached = {(sender, receiver, data[1:5]): t for t, sender, receiver, data in reversed(wire.delivered)}
+    for t, sender, receiver, data in wire.datagrams:
+        if codec.as_sent(data)[0] >= 128 and t < reached.get((sender, receiver, data[1:5]), inf):
+            yield f"seat {sender} sent a short header to seat {receiver}, which had never heard that life"
+
+
+@check
 def only_good_signatures_are_sent(wire):
     log = wire.decisions[0]
     for _, sender, _, kind, seat, body, signature in wire.sightings:
@@ -206,11 +228,13 @@ def one_ruling_is_decided(wire):
 @check
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
-    kinds = ("run", "vote", "complaint", "halt", "checkpoint", "endorsement", "presence")
+    kinds = ("run", "vote", "complaint", "halt", "checkpoint", "endorsement", "presence", "resignation")
     for t, _, life, kind, seat, body, _ in (sighting for of in kinds for sighting in wire.signed(of)):
         if kind in ("run", "presence"):
             terms = log.terms[seat][body["term"] :][:1]
-        elif kind in ("complaint", "halt"):
+        elif kind == "resignation" and not log.rulings:
+            continue
+        elif kind in ("complaint", "halt", "resignation"):
             terms = log.terms[seat]
         else:
             height = body["height"] if body else len(log.rulings)
@@ -324,7 +348,9 @@ def uploads_are_not_understated(wire):
         for end in only(events, "end"):
             # An earlier life's last datagrams may be taken in late, so count one life: the last seen.
             sent = [d.data for d in wire.datagrams if d.sender == seat and events[0]["t"] < d.t < end["t"]]
-            if (seen := sum(len(codec.as_sent(it)) + 28 for it in sent if it[1:5] == sent[-1][1:5])) > end["sent_bytes"]:
+            if (seen := sum(len(codec.as_sent(it)) + 28 for it in sent if it[1:5] == sent[-1][1:5])) > end[
+                "sent_bytes"
+            ]:
                 yield f"seat {seat} sent {seen} bytes, and owned to {end['sent_bytes']}"
 
 
