@@ -77,14 +77,14 @@ These were found by reading, and none has been run. [The threat model](../docs/t
 ## The second round
 
 Another reader, who had written none of it either, took what had changed since: resignations, the roll's `struck`, the packed wire, the `decided` of reports, probation, the details of a result and the
-records of abandonment. No way to two results was found. Five things broke, of which **three are mended and two are open**. Each is shown by a test of one peer or one rule, and none has been run as a whole race.
+records of abandonment. No way to two results was found. Five things broke, of which **four are mended and one is open**. Each is shown by a test of one peer or one rule, and none has been run as a whole race.
 
 | | step | keys | what they did | the mend |
 |---|---|---|---|---|
 | 9 | *Nobody gives up alone* | a minority of five or seven | One peer went alone after 35 s, and the rest had not resigned after 100 | The fruitless clock goes by a majority in touch |
 | 10 | *The race ends* | one | Kept the resignations of a lobby that failed, to end the next try at will | None is signed in a lobby that can be tried again |
 | 11 | *Two marks convict* | three | Had a seat removed for two marks that two strikes explain | Such a mark is forgotten when its seat misses a comparison |
-| 12 | *Nobody gives up alone* | as for 9 | Restored the patience of all but one peer | **open** |
+| 12 | *Nobody gives up alone* | as for 9 | Restored the patience of all but one peer | Settling a checkpoint's frame restores it, and not its certificate |
 | 13 | "No one link can cause it" | two | Kept a rival's answers overdue for 32% of a minute | **open** |
 
 **9. Liars choose who has a quorum in touch.** The argument said that a liar whom one good peer hears is in touch with all. But a seat is also in touch while its stream grows. A suspended liar can send new cells
@@ -99,7 +99,8 @@ exact, but changes the snapshot. Now a seat that has really diverged gains a che
 
 **12. A certificate is not something that all come to hold.** The first round had noted that liars can keep their votes from a peer, and that no ruling needs those. The patience has needed them since. Letting only frames restore it would mend this, and
 end a slow crawl too. But the audit demands 28 s of patience after every certificate, and a peer with no state settles no frames. Offering the certificate to a peer that has resigned
-would not be enough. During a halt it is believed only where few doubt it, and liars can tell each peer whether they have a vote.
+would not be enough. During a halt it is believed only where few doubt it, and liars can tell each peer whether they have a vote. We had built that before we saw so.
+What restores all patience is now the checkpoint's *frame*, which all good peers settle together, a moment before its certificate would come. No reader has attacked that mend.
 
 **13. What is usual goes by the fourth quickest juror, and what is overdue by the third.** Two liars move both. Going by a juror further down would let a seat that is cut off show more frames that are undone, so this is a trade, and it has not been measured.
 

@@ -33,7 +33,7 @@ A peer must still end when too few honest seats are left to make a majority. It 
 a timely honest majority, that would have resigned by then.
 
 With that, giving up on a crawl is safe. A frame now earns back 250 ms of patience instead of all of it. `flood-crawl-three` ends, and both mends are back in.
-A certificate still restores all of it, so a race can crawl on at two frames a second. It then finishes, but later than the simulator waits, and the search calls that a hang.
+Each checkpoint's frame still restores all of it, so a race can crawl on at two frames a second. It then finishes, but later than the simulator waits, and the search calls that a hang.
 
 ## Wrong guesses
 

@@ -133,8 +133,8 @@ impl Finish {
         self.out_of_touch
     }
 
-    /// How long it has been in touch with a majority since something was certified or someone removed, less what
-    /// the frames since have earned.
+    /// How long it has been in touch with a majority since it came to a checkpoint or someone was removed, less
+    /// what the frames since have earned.
     pub fn fruitless(&self) -> Duration {
         self.fruitless
     }
@@ -159,9 +159,12 @@ impl Finish {
         self.advanced_at
     }
 
-    pub fn handle_certificate(&mut self, now: Time) {
-        self.advanced_at = now;
-        self.handle_progress();
+    /// Liars choose when each peer gets a certificate, so it restores patience only to one that has no state to settle frames with.
+    pub fn handle_certificate(&mut self, now: Time, has_state: bool) {
+        (self.advanced_at, self.out_of_touch) = (now, Duration::ZERO);
+        if !has_state {
+            self.handle_progress();
+        }
     }
 
     /// What the game was last told is holding up the race.

@@ -204,9 +204,8 @@ fn a_peer_resigns_in_the_lobby_only_if_no_other_process_can_start_in_its_place()
     assert_eq!([named, roster("field")].map(resigns), [(true, [false, true]), (false, [true; 2])]);
 }
 
-/// This is a hole in *nobody gives up alone*, which `docs/threat-model.md` states. It is here to be turned round.
 #[test]
-fn liars_can_still_keep_from_one_peer_the_certificate_that_restores_the_patience_of_the_rest() {
+fn a_certificate_that_liars_keep_from_one_peer_gives_the_rest_no_more_patience_than_it_has() {
     let goes = |is_victim: bool| {
         let mut rig = among_seven();
         let own = rig.race_to(120).own(120);
@@ -219,7 +218,7 @@ fn liars_can_still_keep_from_one_peer_the_certificate_that_restores_the_patience
         rig.node.believe_certificates();
         (rig.waits(8_000, "123456").is_some(), rig.node.finish.resigned() == seats("0"))
     };
-    assert_eq!([true, false].map(goes), [(true, true), (false, false)]);
+    assert_eq!([true, false].map(goes), [(true, true); 2]);
 }
 
 #[test]
