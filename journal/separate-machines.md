@@ -1,5 +1,14 @@
 # On eight separate machines
 
+## With strikes, extra delays and the packed wire
+
+At `88af558` we ran ten races of 100 s at once on eight separate machines of two cores, on 60 Hz displays, with an MTU of 1,500, the delays of `world` and 1% loss. One machine's line lost 5% more, and had 40 ms of jitter. One region
+was cut off for 7 s, one machine was paused for 7 s, and one lost power for 4 s. All ten finished with one result, and all 40 absences ended in a return. The worst steady seat stalled 1.14% in the median race and 1.18% in the worst, with a
+freeze of 583 and 600 ms, when the two were cut off together. Nothing shown was undone. Upload was 342 kbit/s, and the result took 382 ms.
+
+`fleet gather` at first said that all ten broke promises 3 and 4. Since the checker was rewritten it has gone by `faults.jsonl`, which `gather` didn't write, so it took the described faults never to have happened. We first blamed our estimate of when the power went, and
+moved it from 60.5 s to the 60.1 s that the traces show, which changed nothing. `gather` now writes that file, and with it the same traces hold every promise.
+
 ## With the roll, on displays
 
 At `f11fef1` we ran ten races at once on eight separate machines of two cores, with `fleet plan --display-hz 60` and an MTU of 1,500.

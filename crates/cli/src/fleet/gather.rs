@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use skidline_lab::record::{
-    ROSTER_FILE, SCENARIO_FILE, abandonment_file, race_folders, replay_file, result_file,
-    trace_file,
+    FAULTS_FILE, FaultLine, ROSTER_FILE, SCENARIO_FILE, abandonment_file, race_folders,
+    replay_file, result_file, trace_file,
 };
 use skidline_lab::scenario::Scenario;
 use skidline_workbench::findings::Findings;
@@ -28,7 +28,7 @@ pub struct GatherArgs {
 }
 
 pub fn gather(args: GatherArgs) -> Result<ExitCode> {
-    args.scenario.as_deref().map(Scenario::load).transpose()?;
+    let faults = args.scenario.as_deref().map(Scenario::load).transpose()?.map(as_described);
     for host in &args.hosts {
         for from in race_folders(host)? {
             let to = args.out.join(from.file_name().unwrap_or_default());
@@ -42,8 +42,24 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
         }
     }
     let races = race_folders(&args.out)?;
-    if let Some(scenario) = &args.scenario {
-        races.iter().try_for_each(|race| copy(scenario, &race.join(SCENARIO_FILE)))?;
+    if let Some((scenario, faults)) = args.scenario.as_ref().zip(faults.transpose()?) {
+        for race in &races {
+            copy(scenario, &race.join(SCENARIO_FILE))?;
+            std::fs::write(race.join(FAULTS_FILE), &faults)?;
+        }
     }
     Findings::read(&races)?.announce(Some(&args.out))
+}
+
+/// Lines that say that every fault happened. They are on a clock that no host has, so `check` goes by the scenario's times.
+fn as_described(scenario: Scenario) -> Result<String> {
+    let mut text = String::new();
+    for (fault, it) in scenario.faults.iter().enumerate() {
+        let ended = it.lasts().map(|lasts| (lasts.as_micros() as u64, false));
+        for (t, on) in [(0, true)].into_iter().chain(ended) {
+            let line = FaultLine { t, fault, on, clock: Some("described".into()) };
+            text += &(serde_json::to_string(&line)? + "\n");
+        }
+    }
+    Ok(text)
 }
