@@ -40,6 +40,15 @@ fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
     bench.ok("verify run/race-0001/seat-3.result.json --roster plan/seat-0/race-0001/roster.json");
     assert!(bench.path("run/race-0001/seat-3.replay").exists());
 
+    bench.write(
+        "crash.toml",
+        "seconds = 10\n[[fault]]\nat_s = 0\nkind = 'kill'\nseats = [3]\nfor_s = 2",
+    );
+    bench
+        .start("fleet gather host-0 host-1 host-2 host-3 --scenario crash.toml --out told")
+        .finish();
+    assert_eq!(bench.read("told/race-0001/faults.jsonl").lines().count(), 2, "it began and ended");
+
     // A host whose record is missing can't pass for steady.
     bench.write("calm.toml", "seconds = 10");
     let gather = bench.start("fleet gather host-0 host-1 host-2 --scenario calm.toml --out part");

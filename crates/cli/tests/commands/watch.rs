@@ -17,7 +17,7 @@ fn feeding(bench: &Bench, name: &str, arguments: &str) -> (Running, String) {
 
 #[test]
 fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_result() {
-    let (bench, host) = (enrol(&[7101, 7102, 7103]), host());
+    let (bench, host) = (enrol(&[7601, 7602, 7603]), host());
     let peer =
         |seat| format!("peer --roster roster.json --key {seat}.key --data data-{seat} --seconds 9");
     let others = [1, 2].map(|seat| bench.start(&peer(seat)));
@@ -37,7 +37,7 @@ fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_resul
         assert_eq!(bench.read(file), bench.read("data-0/result.json"));
     }
 
-    let other = enrol(&[7104, 7105]);
+    let other = enrol(&[7604, 7605]);
     other.fails(&format!("{watch} {link}"), 2, "not to the race of roster.json");
 }
 
