@@ -81,7 +81,10 @@ impl History {
             let roll = self.before(frame + 1, evidence);
             roll.is_none_or(|roll| is_undecided(&roll, &Public(evidence)))
         };
-        (first.0..self.frame().0).map(Frame).find(is_last).unwrap_or(self.frame())
+        // It was no juror of the frames between, and may have forgotten their cells.
+        let is_open =
+            |&frame: &Frame| frame <= judged || self.confirmed() - frame <= Deadlines::LONGEST;
+        (first.0..self.frame().0).map(Frame).filter(is_open).find(is_last).unwrap_or(self.frame())
     }
 
     /// Remembers what it is sure of. A stall asks that for each datagram, and it takes thirty counts.
