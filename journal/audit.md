@@ -7,7 +7,7 @@ the protocol's description when halts and strikes came, and `budgets.py` follows
 not that the rules are right. What is demanded of a race still comes from the promises.
 
 ```sh
-tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes|failures] target/release/skidline
+tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes|failures|players] target/release/skidline
 ```
 
 32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races.
@@ -28,7 +28,9 @@ tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|h
   or both, a seat that loses in bursts, and one whose datagrams clump.
 - **`--deck failures`** has races of two, three, five and eight, half of them proxied: crashes together or one after another, with old and
   empty disks, pauses, one-way cuts, leavers, voters whose votes come late, and disks that are stuck, full or no folder at all.
-- **Every run spoils good records** in 96 ways, at least one for each check, and fails if one goes unnoticed. That
+- **`--deck players`** has what players do, in the same four sizes and half behind the proxy: they quit in a temper, close the lid, share a
+  router, have a disk fill up in mid-race, walk out together, leave a race that is held up, and race on poor lines.
+- **Every run spoils good records** in 113 ways, at least one for each check, and fails if one goes unnoticed. That
   caught a check of ours that passed when a vote was missing altogether.
 
 ## Promises and evidence
@@ -44,13 +46,15 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `records_follow_from_the_marks` | **1** |
 | A seat that is heard is never removed for being slow | the design | P `the_heard_are_kept` | |
 | No rollback or guess is deeper than 2 frames, but for the README's two exceptions | promise 2 | P `rollbacks_are_shallow` | |
+| No more than 2 shown frames are undone for a seat with a near peer (16 if two lines fail together) | README | P `shown_frames_stay` | |
+| The delay is 6 frames on a good line, and never over 16 | README | P `good_lines_keep_the_fixed_delay` | **35** |
 | Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | the design | P `loads_hide_no_rollback` | |
 | Settled inputs are the ones that one process pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | 11 |
 | Equivocation voids the race with proof, and nobody is framed | promise 3 | P `equivocation_fails_closed` | 13 |
 | A void result has the last certified standings | the design | P `standings_are_certified` | |
 | Every screen drops the same inputs, and reports each before it settles the frame | promise 3 | P `all_count_the_same_inputs`, `drops_are_reported` | |
 | An input is dropped just when every juror signed that it lacked it, and the log records just what the roll decides | protocol | P `replays_prove_the_inputs`, `records_follow_from_the_marks`, by `roll.py` | |
-| No steady seat on a good line is suspended or loses an input, even among liars | threat model | P `bystanders_lose_no_input` | **8** |
+| No steady seat on a good line is suspended or loses an input, even among liars | threat model | P `bystanders_lose_no_input` | **8**, **34** |
 | A seat races again within 2 s of its queue draining | the design | P `a_drained_queue_is_soon_forgotten` | **9** |
 | All have the same rulings, and none names a frame far ahead | promise 3, formats | P `rulings_agree`, `rulings_name_near_frames`, W `one_ruling_is_decided` | |
 | Every precommit has a polka | protocol | W `precommits_follow_polkas` | |
@@ -73,14 +77,18 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | The replay, the result and its folder are synced before `end` | formats | W `results_are_saved_before_the_end` | |
 | `replay` confirms the result | formats | P `own_tools_accept` | 6 |
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
+| A player is told when the quorum is lost, the warning stands, and there is a true record of abandonment | protocol | P `those_who_give_up_were_told`, `a_lost_quorum_is_told_and_recorded`, `abandoned_races_leave_true_records` | **36** |
+| Nobody resigns early, or gives up alone among a majority, and a majority's resignations end the race | protocol | W `nobody_resigns_early`, `a_majority_gives_up_together` | |
 | Up to three liars forge no snapshot or result, and no number of them signs in an honest seat's name | threat model | P `loads_are_certified`, `there_is_one_result`, `settled_inputs_are_the_pressed_ones`, on `attacks` | |
 | One liar puts the result off by about a window at most (15 s is allowed) | protocol | P `one_liar_delays_a_result_by_one_window` | |
 | Liars can't hurry the clock | protocol | P `clocks_are_not_dragged_on` | **29** |
 | Honest datagrams have at most 548 bytes, parse, and have good tags and rising stamps | protocol | W `datagrams_are_well_formed` | |
+| A short header goes only to a peer that has heard that life, and a sequel is its sender's own | protocol | W `short_headers_follow_a_long_one`, `datagrams_are_well_formed` | |
 | No bad signature is passed on | protocol | W `only_good_signatures_are_sent` | |
 | No seed or link key is in any output; key files are private | formats | W `secrets_stay_secret` | |
 | Traces are in order, and a race lasts its `seconds` | formats | P `traces_are_in_order`, `races_last_their_time` | |
 | The summary's figures follow from the traces, and uploads aren't understated | formats | F `summary_is_true`, W `uploads_are_not_understated` | |
+| A league loses no roster or result that it confirmed, and counts none twice | league | `tools/audit/league.py` | |
 
 A bystander's lost input is excused only if its process was woken over a frame late, and signed that input late too.
 
@@ -91,7 +99,7 @@ freeze and lag, with a liar or without, since a busy machine moves those too; th
 precommit, the search for forks and the shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
 `rejoin_ms` in races with several faults; races with another `[config]`; displays, hitches and hung games;
 floods on a limited downlink; new addresses behind the proxy; a power loss (only the order of the syncs); a second start when
-clocks are set back; that frames are undone only in the cases that the README lists; the NAT transport and the C
+clocks are set back; how many frames are undone in a race with a liar or a glitch; the NAT transport and the C
 interface; that a void names its cheater when a forked verdict leaves seats stuck (only unit tests try that); how far a cheater sees
 ahead; and what a datagram without its tag costs. The proxy tells one lie. The others are the project's own liars.
 
@@ -472,3 +480,71 @@ against the others. It did so in one held race of a run that is not in the table
 | `removals_follow_from_the_marks` | `records_follow_from_the_marks` demands every decision exactly, and not only grounds for a removal |
 | `only_condemned_streams_are_sealed_or_cut`, `no_voter_cuts_below_its_seal`, and one seal for a stream | Seals and cuts are gone. The three checks of halts stand in their place |
 | `one_ruling_is_decided` | The result's log may go beyond the wire's only once one member is left, which has nobody to send its votes to |
+
+## A seventh audit, of what players do (5 January 2027)
+
+By someone who wrote none of the library, and changed none of it. All races ran as processes, at a load of 20 to 190 on 32 cores. They ran on five
+builds, and the first two runs had the audit before its new checks. In the "held" run all peers shared one core. In the others no steady peer was held for 100 ms.
+
+| seed, deck | races (proxied) | code | flagged |
+|---|---|---|---|
+| 7101, standard | 40 (5) | a build from just before `bb7f2f9` | 1, wrongly: finding 38 |
+| 7102, players | 64 (32) | the same | 3: findings 34, 37 and 38 |
+| 7103, failures | 52 (26) | the same | 1: finding 35 |
+| 7104, players | 104 (52) | `bb7f2f9` | 11: one for finding 34, six for 37, and four wrongly, for 38 |
+| 7105, attacks, and 1, standard | 56 (4) | `bb7f2f9` | 1: finding 37 |
+| 7106, players, held | 28 (14) | `bb7f2f9` | 4: one for finding 34, two for 37, and one wrongly, for 38 |
+| 7107, players, 7108, homes, 7109, lines, and 1, standard | 148 (59) | `1543b10` | 1: finding 35 |
+| 7110, failures, and 1, standard | 71 (24) | `2be62b0` | 1: finding 35 |
+| 7111, players, 7112, standard, 7113, failures, and 7114, attacks | 162 (54) | `bb89af8` | 1: finding 36 |
+
+No race of the 725 had two results or two standing states, loaded an uncertified snapshot, removed a seat without grounds, or recorded a
+decision that the marks don't give. Of the 340 from `players`, about a quarter each were among two, three, five and eight.
+
+34. **Among three, one poor line can cost a seat on a good line an input, and this is open.** A juror in a spike says that it lacked the input, so one
+    ordinary loss on the other link drops it. With 5% loss, 30 ms of jitter, and one seat that has `spike_every_s = 1`, `spike_ms = 90` and `clump_ms = 25`, `skidline check` fails
+    14 of 100 simulated races of 24 s at `bb7f2f9`. With two such seats and no jitter it fails 10 of 60. It fails none of 60 among four or five. It costs an input, and no right answer.
+35. **A seat on a good line takes the longer delay when nearly all the others fail at once.** After its two rivals were cut off for 2.3 s, it raced to the end
+    with 14 frames in 60 of 60 simulated races. Among eight it happens when six fail. The protocol's rule says so, but the README said "whatever anyone else does", and now doesn't.
+    The check excuses only a seat with no other good line beside it, so it still flags the case of eight.
+36. **One of two who quits in a temper can leave the other racing alone, for no result.** The leaver was killed after the roll had removed it, and before it had voted
+    on that. The other settled 700 more frames, just as the marks say, and both left true records. `all_count_the_same_inputs` allows an unrecorded decision only 120 frames, which is stricter than `check`,
+    and is unchanged. **At `bb89af8` the warning then goes off at each checkpoint, for a second**, in 20 of 20 simulated races, and in none before: settling that frame also resets the time out of touch.
+    To see it, have seat 0 of two `quit` at 4.12 s and `kill` it at 4.65 s, on links of about 20 ms. `check` doesn't notice.
+37. **The proxy was starved in ten races**, at a load of about 110, for up to 1.9 s at a time. Nine lost a steady seat's inputs, and in one the dead seats were heard for 2 s more, so
+    the warning came late. The proxy now writes down its holds. Each loss that we looked up coincides with one of 50 ms or more, so that is the likely cause. `bystanders_lose_no_input` is unchanged, and has no excuse for that.
+38. **The audit was wrong in four ways**, which the table below has.
+
+| changed check | why |
+|---|---|
+| `records_follow_from_the_marks` | Stricter. It stopped in silence at the first record that the replays didn't reach, and passed over races with no result. Now such a record fails, unless inputs forked or every disk was bad. An abandoned race is held to the longest log in its records |
+| `removals_have_grounds` | A process that woke after 9 s signed frames from before its suspension, and the check began its window there. Cells over 60 frames old are no sign of life (section 6), so it leaves those out |
+| Sequels on the wire | One may rest on a frame that has not been sent yet. The audit guessed that cell, and then blamed the signature. It now takes cells from the whole race |
+| `replays_prove_the_inputs`, `ends_are_true`, `races_end`, `own_tools_accept` | When every disk fills there is no whole replay, and may be no result file. Each seat must then say so, and all must print one finish. Races with a good disk are held as before |
+| `a_majority_gives_up_together`, `a_lost_quorum_is_told_and_recorded`, which are new | The first binds only an admitted process, as section 11 says. The second adds the proxy's holds to its limit |
+
+### The authors' patches, against the documents
+
+The audit's reader passes the test vectors of section 13. Its roll, with `struck`, agreed with every record that it could reach. Where a patch and the text differed:
+
+| part | difference | now |
+|---|---|---|
+| Resignations | They were parsed and their signatures checked, and no rule about them was | Two new checks, and only an admitted life may sign one |
+| Sequels | The patch merged all equal spans and had no limit of 64 frames. It didn't ask whose sequel it was | As in section 4 |
+| Packed parts, claims, short headers | It ignored the zeros that fill a part, the bound on `last`, and when a short header may be sent | Checked |
+| Results | Step 3 of verifying, on ties, teams and the payload, was left out | Checked |
+| Records of abandonment | Any `account` passed, and no record was compared with the race's log or state. A warning that was taken down passed | Checked. A warning must stand only where the quorum was killed for good, so finding 36 was seen by reading |
+| Certificates | "At most that of one's own log" reads as a condition on the height. The patch and the library both lower a greater height to that | The text should say so |
+| Readmission | "All but a minority of the members" reads as counting members. Both count `played`, less that many | The text should say so |
+| Giving up | Since `bb89af8` patience runs from settling a checkpoint's frame. The audit demands 28 s from its certificate, which is stricter if that comes over 2 s later | Unchanged, and no race was flagged |
+
+### The league
+
+`tools/audit/league.py SKIDLINE` puts a proxy of its own between `league load` and a league on SQLite. It keeps every request and answer, loses one answer in twenty, and kills the
+service every 1 to 4 s, and once more at the end. In one run of 60 s at 30 races a second there were 23 kills and 46,893 requests, of which 14,928 were cut off. All 1,832 rosters and all 1,750 confirmed results were in
+the database, each race had one signed receipt, and each of 1,210 players had just the races and wins that follow. The script notices a row that is changed by hand.
+It doesn't check ratings, abandoned races, PostgreSQL or a power loss. `league bots` passed once with `--trouble outage` and once with `plug`, by its own verdict.
+
+**The retry after the power loss** ([the league's journal](league.md#faults)) is as strict, by its author's account. The first run gave no verdict, since the harness left the database down. A lock file that names a process
+which is still listed comes from simulating a power loss without a reboot. Trying again is what a supervisor does. It changes no limit, timing, workload or seed, and the wait counts in the 9 s that are reported. But the
+script is not in the repository, so we couldn't see that it only retries. And the first run's database was never started and checked, so that is one power loss survived, and not two.
