@@ -1,7 +1,39 @@
-# What the long searches still find, with strikes and extra delays
+# What the long searches still find
 
-The aim was nothing in 60,000 searched races, and nothing in 20,000 for each number of the adversary's keys. **That is missed.** These ran on sixteen separate machines, in
-batches on fresh seeds (`skidline search --races N --seed S`, with `--adversary --liars K` for the adversary).
+The aim is nothing in 200,000 searched races, and nothing in 20,000 for each number of the adversary's keys. **That is missed.** These ran on separate machines, in batches on fresh seeds
+(`skidline search --races N --seed S`, with `--adversary --liars K` for the adversary). Every run is here, the latest first.
+
+## With resignations, the packed wire and stalls for overdue answers
+
+| flagged, of races | just after `671e195` | `02b4584` | `bb89af8` |
+|---|--:|--:|--:|
+| the search | 67 of 12,400 | 28 of 13,400 | **108 of 61,600** |
+| one key | 12 of 8,400 | 4 of 4,200 | **28 of 20,400** |
+| two keys | 3 of 8,400 | 3 of 3,000 | **7 of 20,400** |
+| three keys | 2 of 5,100 | 1 of 2,400 | **5 of 20,100** |
+
+Four, three and four batches of the search ran out of time, probably in flooded races that crawl, and are not counted. None of the adversary's races had two results, denied a result, named an honest key or removed a timely seat.
+The first two runs each found bugs of our own making that day, which are mended ([giving-up](giving-up.md), [leaving](leaving.md)). So did the third: a seat that had long been out was sure of no recent frame, so a bare quorum
+that needed it could not strike (`long-suspended-and-needed-to-strike`). That mend, which is the last change to the library, has had no long search.
+
+In the same run, 25,000 races of the public mix on 60 Hz displays kept every promise (`skidline sim scenarios/*.toml --races 5000 --seed S --set game.display_hz=60`, S from 2100027 to 2100031). A sixth batch was stopped before it was done.
+
+These are the 108, by the checker's first complaint. We looked at about a dozen.
+
+| | what the checker says | what we saw |
+|--:|---|---|
+| 41 | more than 2 frames undone | Not traced. Those of the run before were a second failure just after a first ([undone-frames](undone-frames.md)). |
+| 19 | a steady seat lost an input, or was put out | Not traced. Among three, one spiking juror and one lost datagram are enough ([audit](audit.md)). |
+| 18 | away for long, yet not removed | **Eleven of these had no result:** three that pass since the mend above, and eight with a window of 18 s or more, which a leaver can't outlast. Of the rest, those that we read went near the finish. |
+| 10 | out for too long | Not traced. |
+| 7 | gave up too soon, or beside a result | Three are duels, of which the one that we read had a player leave the lobby. In one, three glitches split six members evenly. |
+| 5 | removed too soon | Three are within a tenth of a second of the window. One could be heard only through a seat that had just restarted. |
+| 8 | others | Four raced through three checkpoints while divergent. Not traced. |
+
+Of the adversary's 40, twelve are seats that settled different states. Those that we read in the first run were cut off, and shown other verdicts by a twin ([checker](checker.md)). One such seat was removed as divergent.
+`data/open-races` has an example of several kinds, and not every race.
+
+## With strikes and extra delays
 
 | | races at `c91fdf5` | flagged | races at `b545b08` | flagged | two results, a denied result or an honest key named | a timely seat removed |
 |---|--:|--:|--:|--:|--:|--:|
@@ -24,9 +56,7 @@ The old checker flagged one race in 20,000. Most of the rise is from two new dem
 | 4 | no result, or no end | Two are mended, below. In the other two, glitches or liars on top of crashes seem to leave no sound quorum. |
 | 7 | others | A steady seat lost an input or was put out. One removal was a false alarm. |
 
-One race of each kind that we traced is in `data/open-races`, with its seed on the first line.
-
-## What they taught
+### What they taught
 
 Each of these was a wrong assumption, and each has a race in `crates/lab/tests/faults/found`.
 
@@ -38,7 +68,3 @@ Each of these was a wrong assumption, and each has a race in `crates/lab/tests/f
 - **"A certificate's rival has as many honest signers as a quorum has now."** A liar among three forked and left. Among the two who remained, one doubter was too few, since a quorum of two
   has two honest seats. But each certificate had been signed with the liar, at the height before (`two-certificates-among-three`).
 - **"Frames after the last are no progress."** A window of 19 s at the finish, after a long cut, outlasted the peers' patience with no liar at all.
-
-## What is still wrong
-
-- **A firm seat races on trust for up to half a second.** Waiting instead for any juror that answers as usual changed almost none of the finds, and we took it out again: those seats were firm for their distance.
