@@ -483,7 +483,7 @@ against the others. It did so in one held race of a run that is not in the table
 
 ## A seventh audit, of what players do (5 January 2027)
 
-By someone who wrote none of the library, and changed none of it. All races ran as processes, at a load of 20 to 190 on 32 cores. They ran on five
+By someone who wrote none of the library, and changed none of it. All races ran as processes, at a load of 20 to 190 on 32 cores. They ran on six
 builds, and the first two runs had the audit before its new checks. In the "held" run all peers shared one core. In the others no steady peer was held for 100 ms.
 
 | seed, deck | races (proxied) | code | flagged |
@@ -497,9 +497,10 @@ builds, and the first two runs had the audit before its new checks. In the "held
 | 7107, players, 7108, homes, 7109, lines, and 1, standard | 148 (59) | `1543b10` | 1: finding 35 |
 | 7110, failures, and 1, standard | 71 (24) | `2be62b0` | 1: finding 35 |
 | 7111, players, 7112, standard, 7113, failures, and 7114, attacks | 162 (54) | `bb89af8` | 1: finding 36 |
+| 7115, players, and 7116, failures | 87 (44) | `091827d` | 4: findings 34, 35 and 39 |
 
-No race of the 725 had two results or two standing states, loaded an uncertified snapshot, removed a seat without grounds, or recorded a
-decision that the marks don't give. Of the 340 from `players`, about a quarter each were among two, three, five and eight.
+No race of the 812 had two results or two standing states, loaded an uncertified snapshot, removed a seat without grounds, or recorded a
+decision that the marks don't give. Of the 388 from `players`, about a quarter each were among two, three, five and eight.
 
 34. **Among three, one poor line can cost a seat on a good line an input, and this is open.** A juror in a spike says that it lacked the input, so one
     ordinary loss on the other link drops it. With 5% loss, 30 ms of jitter, and one seat that has `spike_every_s = 1`, `spike_ms = 90` and `clump_ms = 25`, `skidline check` fails
@@ -514,6 +515,8 @@ decision that the marks don't give. Of the 340 from `players`, about a quarter e
 37. **The proxy was starved in ten races**, at a load of about 110, for up to 1.9 s at a time. Nine lost a steady seat's inputs, and in one the dead seats were heard for 2 s more, so
     the warning came late. The proxy now writes down its holds. Each loss that we looked up coincides with one of 50 ms or more, so that is the likely cause. `bystanders_lose_no_input` is unchanged, and has no excuse for that.
 38. **The audit was wrong in four ways**, which the table below has.
+39. **Two steady seats lost one input each beside short holds of the proxy, and this is not settled.** One was among eight, while the proxy was held for about 30 ms again and again. The
+    other was the farthest of five, just after a crash, with holds of only 25 and 18 ms. That scenario passes 100 simulated races.
 
 | changed check | why |
 |---|---|
