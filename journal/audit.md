@@ -510,7 +510,7 @@ decision that the marks don't give. Of the 388 from `players`, about a quarter e
     The check excuses only a seat with no other good line beside it, so it still flags the case of eight.
 36. **One of two who quits in a temper can leave the other racing alone, for no result.** The leaver was killed after the roll had removed it, and before it had voted
     on that. The other settled 700 more frames, just as the marks say, and both left true records. `all_count_the_same_inputs` allows an unrecorded decision only 120 frames, which is stricter than `check`,
-    and is unchanged. **At `bb89af8` the warning then goes off at each checkpoint, for a second**, in 20 of 20 simulated races, and in none before: settling that frame also resets the time out of touch.
+    and is unchanged. **At `bb89af8` the warning then goes off at each checkpoint, for a second**, in 20 of 20 simulated races, and in none before: settling that frame also resets the time out of touch. That is mended since.
     To see it, have seat 0 of two `quit` at 4.12 s and `kill` it at 4.65 s, on links of about 20 ms. `check` doesn't notice.
 37. **The proxy was starved in ten races**, at a load of about 110, for up to 1.9 s at a time. Nine lost a steady seat's inputs, and in one the dead seats were heard for 2 s more, so
     the warning came late. The proxy now writes down its holds. Each loss that we looked up coincides with one of 50 ms or more, so that is the likely cause. `bystanders_lose_no_input` is unchanged, and has no excuse for that.

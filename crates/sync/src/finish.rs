@@ -185,6 +185,11 @@ impl Finish {
             self.fruitless.saturating_sub(Duration::from_secs(frames.max(0) as u64) / 4);
     }
 
+    /// This peer has settled a checkpoint's frame. It can do that with no quorum in touch, as the last of two.
+    pub fn handle_checkpoint(&mut self) {
+        self.fruitless = Duration::ZERO;
+    }
+
     /// The race has come a step nearer to its end.
     pub fn handle_progress(&mut self) {
         (self.out_of_touch, self.fruitless) = (Duration::ZERO, Duration::ZERO);

@@ -65,7 +65,7 @@ impl Node {
         let roll = history.at(frame).filter(|_| !self.recovery.has_lost_state());
         let Some((roll, saved)) = roll.zip(history.save(frame)) else { return };
         self.checkpoints.handle_snapshot(Snapshot::new(roll, standings, state, &saved));
-        self.finish.handle_progress();
+        self.finish.handle_checkpoint();
         self.vote_on_checkpoints();
         self.inputs.handle_checkpoint(frame, self.checkpoints.horizon());
     }

@@ -233,6 +233,14 @@ fn a_peer_goes_with_a_majority_that_has_resigned_even_if_some_were_removed_since
 }
 
 #[test]
+fn a_checkpoint_that_is_settled_restores_patience_but_is_no_sign_of_a_quorum() {
+    let mut rig = among_seven();
+    rig.waits(9_000, "123");
+    let finish = &rig.race_to(120).node.finish;
+    assert_eq!((finish.fruitless(), finish.out_of_touch()), (ms(0), ms(9_000)));
+}
+
+#[test]
 fn a_race_that_crawls_is_given_up() {
     let gives_up = |frames_a_second| {
         let mut rig = among_seven();
