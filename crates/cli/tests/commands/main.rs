@@ -15,6 +15,7 @@ mod race;
 mod records;
 mod replay;
 mod stick;
+mod upgrade;
 mod verify;
 mod watch;
 

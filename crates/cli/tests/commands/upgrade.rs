@@ -1,0 +1,63 @@
+//! What earlier versions saved, in `fixtures`, is still read, verified and replayed.
+
+use std::fs;
+
+use crate::Bench;
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
+
+/// A bench with a copy of the fixtures of one version.
+fn saved_by(version: &str) -> Bench {
+    let bench = Bench::new();
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-r")
+            .arg(format!("{FIXTURES}/{version}/."))
+            .arg(bench.path(""))
+            .status()
+            .unwrap()
+            .success()
+    );
+    bench
+}
+
+/// Each heading of `expected.txt` is a race and a command. All that it printed then, it must print now.
+fn assert_prints_what_it_did(version: &str) {
+    let (bench, mut said) = (saved_by(version), String::new());
+    let expected = bench.read("expected.txt");
+    assert!(expected.lines().count() > 20);
+    for line in expected.lines() {
+        let heading = line.split_once(": ").filter(|(race, _)| bench.path(race).is_dir());
+        let command = heading.and_then(|(race, rest)| Some((race, rest.split_once(' ')?)));
+        match command.filter(|(_, (command, _))| ["verify", "replay"].contains(command)) {
+            Some((race, (command, file))) => {
+                let flag = if file.contains("abandonment") { "--abandonment" } else { "" };
+                said = bench
+                    .ok(&format!("{command} {race}/{file} --roster {race}/roster.json {flag}"));
+            }
+            None => assert!(said.contains(line), "it no longer says `{line}`, but:\n{said}"),
+        }
+    }
+}
+
+#[test]
+fn all_that_version_3_saved_is_verified_and_replayed_as_it_was() {
+    assert_prints_what_it_did("protocol-3");
+}
+
+#[test]
+fn two_results_of_version_3_are_compared() {
+    let (bench, result) = (saved_by("protocol-3"), "removed/data/result.json");
+    let said = bench.ok(&format!("verify {result} {result} --roster removed/roster.json"));
+    assert!(said.contains("valid: the two agree"), "{said}");
+}
+
+#[test]
+fn a_changed_input_in_a_replay_of_version_3_is_found() {
+    let (bench, file) = (saved_by("protocol-3"), "restart/data/inputs.replay");
+    fs::write(bench.path(file), bench.read(file).replacen(r#""value":1"#, r#""value":0"#, 1))
+        .unwrap();
+    let output = bench.start("replay restart/data --roster restart/roster.json").finish();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("the seat did not sign these inputs"));
+}
