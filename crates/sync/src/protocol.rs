@@ -6,6 +6,7 @@ pub mod abandonment;
 pub mod agreement;
 pub mod chain;
 pub mod checkpoint;
+pub mod greeting;
 pub mod halts;
 pub mod join_request;
 pub mod lineup;
@@ -24,6 +25,8 @@ pub mod signing;
 pub mod snapshot;
 pub mod stream;
 pub mod streams;
+pub mod v3;
+pub mod version;
 
 use std::time::Duration;
 

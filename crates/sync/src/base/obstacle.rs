@@ -45,6 +45,8 @@ pub enum Setting {
     Rules,
     /// What [`Game::start`](crate::Game::start) gives.
     StartingState,
+    /// The [version of the protocol](crate::PROTOCOL_VERSION): one of the two has to upgrade.
+    Protocol,
 }
 
 impl fmt::Display for Obstacle {
@@ -74,6 +76,7 @@ impl fmt::Display for Setting {
             Setting::RejoinWindow => "the rejoin window",
             Setting::Rules => "the text of the game's rules",
             Setting::StartingState => "the starting state",
+            Setting::Protocol => "the version of the protocol",
         })
     }
 }

@@ -94,6 +94,10 @@ pub fn join_request(facts: &Facts, seat: Seat, request: &JoinRequest) {
     }
 }
 
+pub fn other_protocol(facts: &Facts, seat: Seat) {
+    log!(DEBUG, facts, "seat {seat} refused: {} differs", crate::Setting::Protocol);
+}
+
 /// A datagram that was not opened. On a link that has worked, it is only damaged or repeated.
 pub fn unopened(facts: &Facts, datagram: &[u8]) {
     let link = claimed_sender(datagram).and_then(|seat| facts.network.links().get(seat));

@@ -44,7 +44,7 @@ impl<'a> MergedCells<'a> {
         let mut merged = MergedCells { lineup, cells: BTreeMap::new() };
         let (mut seen, mut forged) = (HashSet::new(), None);
         for (file, replay) in files.iter().enumerate() {
-            for claim in replay.claims.iter().filter(|claim| seen.insert(encode(claim))) {
+            for claim in replay.live.claims.iter().filter(|claim| seen.insert(encode(claim))) {
                 if claim.verify(context) {
                     merged.add(claim);
                 } else {

@@ -4,6 +4,7 @@
 //! sides. Only two signatures by one life prove a lie.
 
 use super::{InvalidResult, RaceResult};
+use crate::protocol::v3;
 use crate::{Roster, Seat, Seats};
 
 /// Who lied, when two valid results differ. It may be nobody that can be proved to have.
@@ -28,14 +29,20 @@ impl RaceResult {
         let endorsed_twice = (self.signers() & other.signers()).filter(is_one_life);
 
         // The rulings before a vote admit one life for each seat, and before the start only the roster can.
-        let mut entries = self.log.iter().zip(&other.log);
-        let fork = entries.find(|(a, b)| a.body.ballot != b.body.ballot);
-        let fork = fork.filter(|(a, b)| a.body.round == b.body.round);
-        let voted_twice = fork.map_or(Seats::NONE, |(a, b)| {
-            let is_one_life = |seat| a.body.height > 0 || roster.first_life(seat).is_some();
-            (a.signers() & b.signers()).filter(is_one_life)
+        let voted_twice = self.fork(other).map_or(Seats::NONE, |(height, signers)| {
+            signers.filter(|seat| height > 0 || roster.first_life(seat).is_some())
         });
-        Ok((ours != theirs).then_some(Conflict { voted_twice, endorsed_twice }))
+        Ok((self.statement != other.statement).then_some(Conflict { voted_twice, endorsed_twice }))
+    }
+
+    /// Where the two logs part, if that is within one round: the height, and who signed on both sides.
+    fn fork(&self, other: &Self) -> Option<(u32, Seats)> {
+        if let (Some(ours), Some(theirs)) = (&self.v3, &other.v3) {
+            return v3::log::fork(&ours.log, &theirs.log);
+        }
+        let (a, b) =
+            self.log.iter().zip(&other.log).find(|(a, b)| a.body.ballot != b.body.ballot)?;
+        (a.body.round == b.body.round).then(|| (a.body.height, a.signers() & b.signers()))
     }
 }
 

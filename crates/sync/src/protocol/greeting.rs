@@ -1,0 +1,56 @@
+//! The greeting: the one datagram that peers of any two versions share, so that each can tell its player why they can't race.
+//!
+//! **Never change it.** It is a datagram of version 3, whose link keys no later version uses for anything else. To
+//! a peer of version 3 it is a request to join with other rules, which that believes on the link's word alone. So
+//! it has no signature, and where that would be it names its sender's version.
+
+use super::v3::{encode, race};
+use crate::{Bytes, Hash, Life, Roster, Seat};
+
+/// The keys of version 3 for one link.
+pub struct GreetingKeys {
+    me: Seat,
+    outgoing: [u8; 32],
+    incoming: [u8; 32],
+}
+
+impl GreetingKeys {
+    /// `shared` is the secret of the two seats.
+    pub fn new(roster: &Roster, shared: [u8; 32], me: Seat, peer: Seat) -> GreetingKeys {
+        let race = race(roster);
+        let derive = |from: Seat, to: Seat| {
+            blake3::derive_key("skidline/1 link", &encode(&(shared, race, from, to)))
+        };
+        GreetingKeys { me, outgoing: derive(me, peer), incoming: derive(peer, me) }
+    }
+
+    /// The greeting of a peer of `version`, whose own setup this is.
+    pub fn greeting(&self, version: u32, life: Life, mut setup: Hash, stamp: u32) -> Vec<u8> {
+        // Version 3 names the first thing that differs, and these bytes are the game's rules.
+        setup.0[6..10].iter_mut().for_each(|byte| *byte = !*byte);
+        let header = (self.me, life.prefix::<4>(), stamp.to_le_bytes());
+        let (gossip, join_request, term) = (4u8, 0u8, 0u8);
+        let request = (self.me, life, term, setup, name(version));
+        let mut datagram = encode(&(header, gossip, join_request, request));
+        datagram.extend(tag(&self.outgoing, &datagram));
+        datagram
+    }
+
+    /// Whether `datagram` is from a process of the peer that speaks another version than this one.
+    pub fn is_of_another_version(&self, version: u32, datagram: &[u8]) -> bool {
+        let Some((body, theirs)) = datagram.split_last_chunk::<5>() else { return false };
+        // It takes as long whichever byte is wrong.
+        let pairs = tag(&self.incoming, body).into_iter().zip(theirs);
+        pairs.fold(0, |wrong, (ours, theirs)| wrong | ours ^ theirs) == 0
+            && !body.ends_with(&name(version).0)
+    }
+}
+
+fn name(version: u32) -> Bytes<64> {
+    let text = format!("skidline protocol {version}");
+    Bytes(std::array::from_fn(|at| text.as_bytes().get(at).copied().unwrap_or(0)))
+}
+
+fn tag(key: &[u8; 32], bytes: &[u8]) -> [u8; 5] {
+    Bytes::from(blake3::keyed_hash(key, bytes)).0
+}
