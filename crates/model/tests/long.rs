@@ -20,9 +20,8 @@ sound! {
     four_seats_agree_in_three_rounds: Vote::of(4, 3).search() => [ChangedLock];
     five_seats_agree: Vote::of(5, 2).search() => [ChangedLock];
 
-    two_inputs_are_late: search(Case::of(3).late(&[0, 1]).firm(&[1]).acknowledged()) => [Betrayal];
+    two_inputs_are_late: search(Case::of(3).late(&[0, 1])) => [Drop];
     a_late_seat_and_its_juror_are_struck: search(Case::of(3).late(&[0]).suspects(&[0, 2])) => [Undone];
-    a_liar_gives_its_word: search(Case::of(4).liar(3).late(&[0]).acknowledged()) => [Drop, Betrayal];
     a_liar_is_late_and_struck: search(Case::of(4).liar(3).late(&[3]).suspects(&[3])) => [Undone];
     a_lying_juror_is_struck: search(Case::of(4).liar(3).late(&[0]).suspects(&[3])) => [Undone];
 
@@ -79,7 +78,7 @@ sizes! { all_decide_after_an_outage: decide, |it| lone_liar(it).after_an_outage(
     seven: 7 x 30_000, eight: 8 x 30_000
 }
 
-sizes! { a_race_withstands_liars: race, most_liars => [Undone, MissingHalt, Betrayal];
+sizes! { a_race_withstands_liars: race, most_liars => [Undone, MissingHalt];
     three: 3 x 60_000, four: 4 x 20_000, five: 5 x 8_000, six: 6 x 5_000, seven: 7 x 4_000,
     eight: 8 x 10_000
 }

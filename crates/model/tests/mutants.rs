@@ -94,7 +94,6 @@ mutants! {
     one_lacked breaks HadCounts in struck_juror;
     own_word breaks OneRoll in struck_juror;
     strike_unnoticed breaks OneRoll in struck_juror;
-    blind_trust breaks OneRoll in |claim| search(Case::of(3).late(&[0]).firm(&[0]).only(claim));
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
     sure_of_all breaks NoDeadlock in race_of(3, 1);
 
@@ -142,7 +141,6 @@ mutants! {
 
     races_on breaks OnlyTheStruckGoBack in race_of(8, 3);
     halts_too_early breaks OnlyTheStruckGoBack in race_of(8, 3);
-    never_yields breaks NoDeadlock in race_of(3, 1);
     first_halt_counts breaks NoDeadlock in race_of(3, 1);
     #[ignore] needless_halts_dropped breaks NamingEnds in race_of(3, 1);
     halt_not_awaited breaks TimeToHalt in race_of(8, 3);
@@ -153,7 +151,6 @@ mutants! {
     latest_of_all breaks NamingEnds in race_of(3, 1);
     unsure_strike breaks NoDeadlock in race_of(3, 1);
     below_the_floor breaks RulingsStand in race_of(3, 1);
-    #[ignore] resumes_on_trust breaks NamingEnds in |claim| race(Field::of(3).liars(1).only(claim), 1_000_000..1_500_000);
     floor_not_proposed breaks NamingEnds in an_outage;
 
     voter_need_not_halt breaks CertificatesStand in race_of(8, 3);

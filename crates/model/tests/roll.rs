@@ -21,8 +21,8 @@ fn a_juror_is_struck() {
 }
 
 #[test]
-fn a_juror_dies_while_a_firm_seat_goes_on_trust() {
-    search(Case::of(3).late(&[0]).firm(&[0, 2]).mortal(&[2])).assert_sound(&[Betrayal]);
+fn a_juror_dies_while_an_input_is_late() {
+    search(Case::of(3).late(&[0]).mortal(&[2])).assert_sound(&[Drop]);
 }
 
 #[test]
@@ -32,12 +32,12 @@ fn a_juror_restarts() {
 
 #[test]
 fn three_seats_meet_everything() {
-    walk(Case::wild(3), 0..300).assert_sound(&[Drop, Undone, Betrayal, Readmission, Resumption]);
+    walk(Case::wild(3), 0..300).assert_sound(&[Drop, Undone, Readmission, Resumption]);
 }
 
 #[test]
 fn four_seats_meet_everything() {
-    walk(Case::wild(4).liar(3), 0..200).assert_sound(&[Drop, Undone, Betrayal, Readmission]);
+    walk(Case::wild(4).liar(3), 0..200).assert_sound(&[Drop, Undone, Readmission]);
 }
 
 #[test]

@@ -16,7 +16,6 @@ pub mod message;
 pub mod packet;
 pub mod presence;
 pub mod proof;
-pub mod resignation;
 pub mod result;
 pub mod roll;
 pub mod ruling;

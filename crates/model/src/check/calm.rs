@@ -32,7 +32,7 @@ impl Calm {
         world.limit = Frame::NEVER;
         for due in (1..MOST_BEATS).map(|beat| start + beat) {
             world.deliver(case);
-            let through = |me| world.peers[&me].history.confirmed() >= goal;
+            let through = |me| world.peers[&me].history.frame() >= goal;
             if world.broken.is_some() || world.alive().iter().all(through) {
                 return;
             }
@@ -106,13 +106,12 @@ impl World {
         let (before, alive) = ((self.named, self.halts), self.alive());
         let first = alive.iter().next().expect("a quorum is alive");
         let mut tally = Halts::new(first, INTERVAL.into());
-        alive.iter().for_each(|me| self.yield_unsure(me));
         let mut named = Seats::NONE;
         for peer in self.peers.values().filter(|peer| peer.alive) {
             let at_hand = AtHand(peer, &self.streams);
             let accused = match peer.halts.is_stopped() {
                 true => self.halts_at(peer, Seats::NONE).missing(&at_hand, alive, OVERDUE),
-                false => peer.lost(&self.streams),
+                false => peer.lost(),
             };
             for seat in accused {
                 let complaint = (peer.me, peer.complaint(seat, at_hand.sure()), ());

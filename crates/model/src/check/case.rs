@@ -5,7 +5,7 @@ use skidline_sync::{Frame, Seat, Seats};
 
 use super::Claim;
 
-/// The first frame in which anything goes wrong. The one before it declares each seat's stance.
+/// The first frame in which anything goes wrong.
 pub const OPENING: Frame = Frame(FIRST_FRAME.0 + 1);
 /// The shortest deadline that a mark can give.
 pub const SOON: i32 = 2;
@@ -17,15 +17,12 @@ pub struct Case {
     pub(super) liars: Seats,
     /// Their first inputs reach nobody until a run delivers them.
     pub(super) late: Seats,
-    pub(super) firm: Seats,
     /// May be named at any time, whether or not anyone is stuck.
     pub(super) suspects: Seats,
     /// May crash, while a quorum of honest seats is left.
     pub(super) mortal: Seats,
     /// One of them may lose everything and be admitted as a new life.
     pub(super) reborn: Seats,
-    /// Whether jurors give their unsigned word.
-    pub(super) acknowledges: bool,
     /// Whether honest seats in a walk have extra delays, which come and go, and deadlines of 0.
     pub(super) has_delays: bool,
     /// The last frame that is decided before the calm.
@@ -45,11 +42,9 @@ impl Case {
             seats: Seats::first(seats),
             liars: Seats::NONE,
             late: Seats::NONE,
-            firm: Seats::NONE,
             suspects: Seats::NONE,
             mortal: Seats::NONE,
             reborn: Seats::NONE,
-            acknowledges: false,
             has_delays: false,
             last: OPENING,
             only: None,
@@ -58,7 +53,7 @@ impl Case {
 
     /// Ten frames, in which anything may happen to anyone.
     pub fn wild(seats: usize) -> Case {
-        let (case, all) = (Case::of(seats).acknowledged().frames(10), Seats::first(seats));
+        let (case, all) = (Case::of(seats).frames(10), Seats::first(seats));
         Case { late: all, suspects: all, mortal: all, reborn: all, ..case }
     }
 
@@ -68,10 +63,6 @@ impl Case {
 
     pub fn late(self, seats: &[usize]) -> Case {
         Case { late: set(seats), ..self }
-    }
-
-    pub fn firm(self, seats: &[usize]) -> Case {
-        Case { firm: set(seats), ..self }
     }
 
     pub fn suspects(self, seats: &[usize]) -> Case {
@@ -84,10 +75,6 @@ impl Case {
 
     pub fn reborn(self, seats: &[usize]) -> Case {
         Case { reborn: set(seats), ..self }
-    }
-
-    pub fn acknowledged(self) -> Case {
-        Case { acknowledges: true, ..self }
     }
 
     pub fn with_extra_delays(self) -> Case {

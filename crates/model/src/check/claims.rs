@@ -11,10 +11,9 @@ use super::world::World;
 pub enum Claim {
     /// No two peers can decide different rulings.
     OneRuling,
-    /// Peers that know the same rulings have the same rolls, as far as neither goes on trust. So a
-    /// peer that a strike undoes notices, and so does one whose trust was misplaced.
+    /// Peers that know the same rulings have the same rolls. So a peer that a strike undoes notices.
     OneRoll,
-    /// A racing peer goes back only on frames that it took on trust, or for a strike of its own seat.
+    /// A racing peer goes back only for a strike of its own seat.
     OnlyTheStruckGoBack,
     /// An input is dropped only if every honest juror lacked it.
     HadCounts,
@@ -48,8 +47,6 @@ pub enum Sight {
     Strike,
     /// A strike makes a peer go back.
     Undone,
-    /// A peer's own input is dropped after it has counted it on trust.
-    Betrayal,
     Readmission,
     Resumption,
     Decision,

@@ -20,8 +20,6 @@ pub const OVERDUE: Time = Time(100_000_000);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub ruling: Ruling,
-    /// The frames that it must not undo at the seats which race on.
-    kept: PerSeat<Option<Frame>>,
 }
 
 /// The ruling that starts a race with everyone in it.
@@ -39,15 +37,7 @@ impl World {
         if !self.peers[&me].halts.is_stopped() {
             let naming = self.peers[&me].complaint(named, NOTHING);
             self.peer_mut(me).halts.handle_naming(&naming, NAMED);
-            self.kept[me] = Some(self.peers[&me].released);
-            self.sign_halt(me, NAMED);
-        }
-    }
-
-    /// Only a seat that is not timely, or was on trust, has anything to give up.
-    pub fn yield_unsure(&mut self, me: Seat) {
-        if let Some(after) = self.sign_halt(me, OVERDUE) {
-            self.kept[me] = self.kept[me].min(Some(after));
+            self.sign_halt(me);
         }
     }
 
@@ -89,7 +79,7 @@ impl World {
         let body = JoinRequest { life: Life::default(), term, setup: Hash::default() };
         self.streams.insert((seat, term), Arc::default());
         self.rule(Ruling::Admit(Signed { seat, body, signature: Bytes([0; 64]) }));
-        (self.restarted, self.kept[seat]) = (true, None);
+        self.restarted = true;
         let mut peer = Peer::new(seat, &self.lineup, self.log.len(), INTERVAL);
         for voter in self.alive().without(seat).iter().take(case.quorum() - case.liars.len()) {
             self.streams.keys().for_each(|&id| peer.hear(id, self.peers[&voter].held(id)));
@@ -100,34 +90,31 @@ impl World {
 
     pub fn rule(&mut self, ruling: Ruling) {
         self.lineup.apply(&ruling);
-        let mut kept = PerSeat::default();
         if ruling.ends_turn() {
             (self.named, self.halts) = Default::default();
-            kept = std::mem::take(&mut self.kept);
         }
-        self.log.push(Entry { ruling, kept });
+        self.log.push(Entry { ruling });
     }
 
     pub fn enact(&mut self, case: &Case, me: Seat) {
         let peer = Arc::make_mut(self.peers.get_mut(&me).expect("the seat is honest"));
-        let Entry { ruling, kept } = &self.log[peer.height];
-        let (released, has_halted) = (peer.released, peer.halts.is_stopped());
+        let Entry { ruling } = &self.log[peer.height];
+        let released = peer.released;
         let undone = peer.enact(ruling).filter(|&frame| frame <= released);
         if let Some(frame) = undone {
             let races_on = peer.races_in(frame, &self.streams);
-            let has_yielded = has_halted && kept[me] < Some(frame);
-            self.require(case, Claim::OnlyTheStruckGoBack, !races_on || has_yielded);
+            self.require(case, Claim::OnlyTheStruckGoBack, !races_on);
         }
         self.attend(case, me);
         self.check(case, me);
     }
 
-    fn sign_halt(&mut self, me: Seat, now: Time) -> Option<Frame> {
+    fn sign_halt(&mut self, me: Seat) {
         let peer = &self.peers[&me];
-        let after = peer.halts.due(&AtHand(peer, &self.streams), peer.released, None, now)?;
-        self.peer_mut(me).halts.handle_halt(me, after);
-        self.halts[me] = Some(self.halts[me].map_or(after, |earlier| earlier.min(after)));
-        Some(after)
+        if let Some(after) = peer.halts.due(peer.history.frame(), None) {
+            self.peer_mut(me).halts.handle_halt(me, after);
+            self.halts[me] = Some(self.halts[me].map_or(after, |earlier| earlier.min(after)));
+        }
     }
 
     fn voters(&self, accepts: impl Fn(&Peer) -> bool) -> Seats {

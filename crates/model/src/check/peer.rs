@@ -24,8 +24,6 @@ pub struct Peer {
     pub halts: Halts<()>,
     /// The last frame that its game has been given.
     pub released: Frame,
-    /// How far each juror has given its unsigned word.
-    pub acknowledged: PerSeat<Option<Frame>>,
     pub went_back: Option<Sight>,
     held: BTreeMap<StreamId, Frame>,
     /// The newest input of each seat that it has ever decided to count.
@@ -62,10 +60,6 @@ impl Evidence for AtHand<'_> {
     fn own(&self) -> Option<StreamId> {
         Some(self.0.own())
     }
-
-    fn is_acknowledged(&self, jurors: Seats, frame: Frame) -> bool {
-        jurors.iter().any(|juror| self.0.acknowledged[juror] >= Some(frame))
-    }
 }
 
 impl Peer {
@@ -81,7 +75,6 @@ impl Peer {
             lineup: lineup.clone(),
             halts: Halts::new(me, interval.into()),
             released: NOTHING,
-            acknowledged: PerSeat::default(),
             went_back: None,
             held: BTreeMap::new(),
             counted: PerSeat::from_fn(|_| NOTHING),
@@ -98,15 +91,14 @@ impl Peer {
 
     /// A digest covers all frames before its own, so one comparison is enough.
     pub fn agrees_with(&self, other: &Peer) -> bool {
-        let frame = self.history.confirmed().min(other.history.confirmed());
+        let frame = self.history.frame().min(other.history.frame());
         self.height != other.height || self.history.at(frame) == other.history.at(frame)
     }
 
-    /// Whether this life's input is wanted for `frame`, by a roll that it has not merely taken on trust.
+    /// Whether this life's input is wanted for `frame`.
     pub fn races_in(&self, frame: Frame, streams: &Streams) -> bool {
         let before = self.history.before(frame, &AtHand(self, streams));
-        frame - 1 <= self.history.confirmed()
-            && before.is_some_and(|roll| roll.term(self.me) == Some(self.term))
+        before.is_some_and(|roll| roll.term(self.me) == Some(self.term))
     }
 
     /// The stream of `seat` that counts, or else the one that may come to.
@@ -123,23 +115,17 @@ impl Peer {
         }))
     }
 
-    pub fn may_sign_for(&self, frame: Frame) -> bool {
-        frame <= self.history.confirmed() || self.lineup.honest_in_quorum() >= 2
-    }
-
     /// Whether it would let `terms` go on after `frame`.
     pub fn accepts_resumption(&self, frame: Frame, terms: &Terms) -> bool {
         let (roll, ready) = (self.history.roll(), self.returning(frame + 1));
         (roll.stands_still() && roll.frame() == frame)
-            && (self.may_sign_for(frame) || !keeps("resumes_on_trust"))
             && (roll.active() | terms.0.present()).len() >= roll.quorum()
             && terms.iter().all(|(seat, term)| ready.0[seat] == Some(term))
     }
 
     /// The seats that it is stuck for want of, and then all others that have fallen silent.
-    pub fn lost(&self, streams: &Streams) -> Seats {
-        let doubts = self.history.doubts(&AtHand(self, streams));
-        let wanted = self.history.waiting().streams | doubts.iter().map(|it| it.0).collect();
+    pub fn lost(&self) -> Seats {
+        let wanted = self.history.waiting().streams;
         let is_silent = |seat| self.held(self.followed(seat)) + SILENT <= self.held(self.own());
         let is_stuck = !wanted.is_empty() && keeps("silent_not_accused");
         wanted | self.history.roll().active().filter(|seat| is_stuck && is_silent(seat))
@@ -172,14 +158,12 @@ impl Peer {
         }
     }
 
-    /// Decides what it can, up to `limit`. Gives any frame that it went back to.
-    pub fn attend(&mut self, streams: &Streams, limit: Frame) -> Option<Frame> {
-        let undone = self.consult(streams, |history, at_hand| history.advance(at_hand, limit));
-        self.went_back = undone.map(|_| Sight::Betrayal).or(self.went_back);
+    /// Decides what it can, up to `limit`.
+    pub fn attend(&mut self, streams: &Streams, limit: Frame) {
+        self.consult(streams, |history, at_hand| history.advance(at_hand, limit));
         for seat in Seats::ALL {
             self.counted[seat] = self.counted[seat].max(self.history.roll().last_counted(seat).0);
         }
-        self.go_back(undone)
     }
 
     /// Takes the next ruling. Gives any frame that it went back to.

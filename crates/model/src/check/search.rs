@@ -60,13 +60,10 @@ impl Model for Search {
         let frames = |first: Frame, id| (first.0..=world.signed(id).0).map(Frame);
         for peer in world.peers.values() {
             let (me, history) = (peer.me, &peer.history);
-            let trusting = history.confirmed() < history.frame() || peer.halts.is_stopped();
-            for seat in if trusting { case.seats } else { history.waiting().streams } {
+            for seat in if peer.halts.is_stopped() { case.seats } else { history.waiting().streams }
+            {
                 let id = peer.followed(seat);
                 actions.extend(frames(OPENING + (SOON - 1), id).map(|to| Action::Hear(me, id, to)));
-                if history.waiting().inputs.contains(me) && case.late.contains(me) {
-                    actions.push(Action::Acknowledge(me, seat));
-                }
             }
             if world.lineup.turn() == 0 {
                 actions.extend(case.suspects.iter().map(|seat| Action::Halt(me, seat)));

@@ -63,7 +63,6 @@ struct Dice {
     /// Seldom heard, and now and then named.
     slow: Seats,
     suspects: Seats,
-    firm: Seats,
     /// One in this many tries at a crash, a restart or a naming is made.
     rarity: u32,
 }
@@ -72,8 +71,8 @@ impl Dice {
     fn new(case: &Case, seed: u64) -> Dice {
         let mut rng = Rng::with_seed(seed);
         let mut some = |one_in| case.seats.filter(|_| rng.u32(..one_in) == 0);
-        let (slow, suspects, firm) = (some(3), some(3), some(2));
-        Dice { slow, suspects, firm, rarity: 1 << rng.u32(..7), rng }
+        let (slow, suspects) = (some(3), some(3));
+        Dice { slow, suspects, rarity: 1 << rng.u32(..7), rng }
     }
 
     /// Something that may or may not be allowed.
@@ -84,16 +83,12 @@ impl Dice {
         let rare = self.rng.u32(..self.rarity) == 0;
         let halted_at = peer.history.frame();
         match self.rng.u32(..16 + 4 * case.seats.len() as u32) {
-            0..=2 if case.has_delays => {
-                Action::Sign(me, self.deadlines(0), self.stance(me), self.rng.u8(..3))
-            }
-            0..=2 => Action::Sign(me, self.deadlines(SOON + 1), self.stance(me), 0),
+            0..=2 if case.has_delays => Action::Sign(me, self.deadlines(0), self.rng.u8(..3)),
+            0..=2 => Action::Sign(me, self.deadlines(SOON + 1), 0),
             3 => Action::Lie(self.lie(case, world)),
-            4 => Action::Acknowledge(me, seat),
             5..=7 if world.named.contains(seat) || rare && self.suspects.contains(seat) => {
                 Action::Halt(me, seat)
             }
-            8 if rare => Action::Yield(me),
             9..=11 if !world.named.is_empty() => {
                 let after = world.halts[seat].unwrap_or(NOTHING) + self.rng.i32(-1..=1);
                 Action::Strike(after, world.named.filter(|_| self.rng.u32(..4) > 0))
@@ -111,11 +106,6 @@ impl Dice {
         seats.iter().nth(self.rng.usize(..seats.len())).expect("there are seats")
     }
 
-    fn stance(&mut self, seat: Seat) -> Stance {
-        let firm = self.firm.contains(seat) != (self.rng.u32(..8) == 0);
-        if firm { Stance::Firm } else { Stance::Droppable }
-    }
-
     fn deadlines(&mut self, some: i32) -> Deadlines {
         let mut deadlines = Deadlines::default();
         Seats::ALL.filter(|_| self.rng.u32(..4) == 0).iter().for_each(|it| deadlines.set(it, some));
@@ -131,7 +121,7 @@ impl Dice {
         let terms = PerSeat::from_fn(term);
         let ready = Terms(PerSeat::from_fn(|seat| vouched.contains(seat).then_some(terms[seat])));
         let seat = self.seat(case.seats);
-        let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { self.stance(seat) };
+        let stance = if self.rng.u32(..40) == 0 { Stance::Leaving } else { Stance::Racing };
         let (deadlines, state) = (self.deadlines(long), Bytes([self.rng.u8(..); 4]));
         let extra_delay = self.rng.u8(..8).saturating_sub(5);
         Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state, extra_delay }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skidline_sync::wire::{Deadlines, FIRST_FRAME, Lineup, Mark, Ruling, Stance, Terms};
+use skidline_sync::wire::{Deadlines, FIRST_FRAME, Lineup, Mark, Ruling, Terms};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
 use super::case::{OPENING, SOON};
@@ -17,14 +17,10 @@ use super::{Case, Claim};
 pub enum Action {
     /// Gets a stream up to a frame.
     Hear(Seat, StreamId, Frame),
-    /// Signs its next frame, with these deadlines, this stance and this extra delay.
-    Sign(Seat, Deadlines, Stance, u8),
-    /// Gets a juror's unsigned word on how far it holds the peer's stream.
-    Acknowledge(Seat, Seat),
+    /// Signs its next frame, with these deadlines and this extra delay.
+    Sign(Seat, Deadlines, u8),
     /// Learns that a seat is named, and halts.
     Halt(Seat, Seat),
-    /// Has waited so long for a strike that it gives up the frames which it is not sure of.
-    Yield(Seat),
     /// Learns the next ruling.
     Enact(Seat),
     Crash(Seat),
@@ -48,8 +44,6 @@ pub struct World {
     /// In the present turn: who is named, and the earliest halt of each honest seat.
     pub named: Seats,
     pub halts: PerSeat<Option<Frame>>,
-    /// The last frame that each honest seat has released in this turn, and has not given up.
-    pub kept: PerSeat<Option<Frame>>,
     /// What the voters of the strikes so far held.
     pub passed_on: BTreeMap<StreamId, Frame>,
     pub broken: Option<Claim>,
@@ -70,7 +64,6 @@ impl World {
             restarted: false,
             named: Seats::NONE,
             halts: PerSeat::default(),
-            kept: PerSeat::default(),
             passed_on: BTreeMap::new(),
             broken: None,
         };
@@ -108,14 +101,8 @@ impl World {
                     && (peer.held(id) + 1..=self.signed(id)).contains(&frame)
             }),
             Action::Sign(me, ..) => peer(me).is_some_and(|it| has_more(it.own())),
-            Action::Acknowledge(me, juror) => peer(me).is_some_and(|peer| {
-                case.acknowledges && self.word(peer, juror) > peer.acknowledged[juror]
-            }),
             Action::Halt(me, seat) => {
                 case.suspects.contains(seat) && peer(me).is_some_and(|it| self.is_in_turn(it))
-            }
-            Action::Yield(me) => {
-                peer(me).is_some_and(|peer| self.is_in_turn(peer) && peer.halts.is_stopped())
             }
             Action::Enact(me) => peer(me).is_some_and(|peer| peer.height < self.log.len()),
             Action::Crash(me) => {
@@ -138,23 +125,15 @@ impl World {
                 self.peer_mut(me).hear(id, frame);
                 self.attend(case, me);
             }
-            Action::Sign(me, deadlines, stance, extra_delay) => {
+            Action::Sign(me, deadlines, extra_delay) => {
                 let id = self.peers[&me].own();
                 let mut own = self.streams.remove(&id).expect("each term has a stream");
-                let mark = Mark { deadlines, stance, extra_delay, ..Mark::default() };
+                let mark = Mark { deadlines, extra_delay, ..Mark::default() };
                 self.peer_mut(me).sign(Arc::make_mut(&mut own), mark);
                 self.streams.insert(id, own);
                 self.attend(case, me);
             }
-            Action::Acknowledge(me, juror) => {
-                // A session takes the word only with every mark that was signed before it.
-                let (word, id) =
-                    (self.word(&self.peers[&me], juror), self.peers[&me].followed(juror));
-                self.peer_mut(me).acknowledged[juror] = word;
-                self.apply(case, Action::Hear(me, id, self.signed(id)));
-            }
             Action::Halt(me, seat) => self.halt(me, seat),
-            Action::Yield(me) => self.yield_unsure(me),
             Action::Enact(me) => self.enact(case, me),
             Action::Crash(me) => self.peer_mut(me).alive = false,
             Action::Restart(me) => self.restart(case, me),
@@ -170,33 +149,19 @@ impl World {
 
     pub fn attend(&mut self, case: &Case, me: Seat) {
         let peer = Arc::make_mut(self.peers.get_mut(&me).expect("the seat is honest"));
-        let before = (peer.history.frame(), peer.history.confirmed());
-        let undone = peer.attend(&self.streams, self.limit);
+        let before = peer.history.frame();
+        peer.attend(&self.streams, self.limit);
         peer.release(Frame::NEVER);
-        if undone.is_some() || before != (peer.history.frame(), peer.history.confirmed()) {
-            self.require(
-                case,
-                Claim::OnlyTheStruckGoBack,
-                undone.is_none_or(|frame| frame > before.1),
-            );
+        if before != peer.history.frame() {
             self.check(case, me);
         }
     }
-
-    /// How far `juror` would say that it holds the stream of `peer`. The liar says all of it.
-    fn word(&self, peer: &Peer, juror: Seat) -> Option<Frame> {
-        let term = peer.history.roll().term(juror).filter(|_| juror != peer.me)?;
-        let Some(juror) = self.peers.get(&juror) else { return Some(self.signed(peer.own())) };
-        let follows = juror.alive && juror.term == term && juror.followed(peer.me) == peer.own();
-        follows.then(|| juror.held(peer.own()))
-    }
 }
 
-/// The next mark of `seat`, with the shortest deadlines and the stance that the case gives it.
+/// The next mark of `seat`, with the shortest deadlines.
 pub fn plain_mark(case: &Case, seat: Seat) -> Action {
-    let stance = if case.firm.contains(seat) { Stance::Firm } else { Stance::Droppable };
     match case.liars.contains(seat) {
-        true => Action::Lie(Mark { stance, ..Mark::default() }),
-        false => Action::Sign(seat, Deadlines::default(), stance, 0),
+        true => Action::Lie(Mark::default()),
+        false => Action::Sign(seat, Deadlines::default(), 0),
     }
 }

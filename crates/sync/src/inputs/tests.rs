@@ -109,7 +109,7 @@ fn a_contradiction_is_traced_to_the_claim_that_said_otherwise() {
 fn a_run_has_one_mark_for_each_of_its_frames() {
     let field = Field::after(&[]);
     let holds = |lengths: &[u8]| {
-        let marks = lengths.iter().map(|&frames| Span { value: firm(), frames }).collect();
+        let marks = lengths.iter().map(|&frames| Span { value: prompt(), frames }).collect();
         field
             .reworded(&field.claim(1, 10, &[(1, 16)]), |run| run.marks = marks)
             .verify(&field.context)
@@ -121,7 +121,7 @@ fn a_run_has_one_mark_for_each_of_its_frames() {
 #[test]
 fn a_proof_of_the_two_bulkiest_claims_fits_a_datagram() {
     let field = Field::after(&[]);
-    let mark = Mark { ready: Terms(PerSeat([Some(Term::MAX); _])), ..firm() };
+    let mark = Mark { ready: Terms(PerSeat([Some(Term::MAX); _])), ..prompt() };
     let sizes = (1..=64).flat_map(|spans| (1..=64).map(move |marks| (spans, marks)));
     for (spans, marks) in sizes.filter(|&(spans, marks)| Run::has_room_for(spans, marks)) {
         let mut claim = field.claim(1, 1 << 29, &vec![(u64::MAX, 1); spans]);
@@ -242,7 +242,7 @@ impl Own {
     fn new(life: Life) -> Own {
         let field = Field::after(&[]);
         let signer = Signer::new(seat(1), &key(seat(1)), life, &field.context);
-        Own { field, signer, stream: stream(&[]), unacknowledged: Frame::NEVER, mark: firm() }
+        Own { field, signer, stream: stream(&[]), unacknowledged: Frame::NEVER, mark: prompt() }
     }
 
     fn add(&mut self, values: impl IntoIterator<Item = u64>) -> Claim {

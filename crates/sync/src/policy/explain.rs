@@ -58,10 +58,9 @@ fn frame(facts: &Facts, frame: Frame) {
         log!(INFO, facts, ?jurors, silence, round_trip, "seat {seat} dropped at {frame}: {why}");
     }
     for seat in roll.played() & roll.suspended() {
-        let why = match (roll.dropped().contains(seat), before.is_firm(seat)) {
-            (false, _) => "it has made a quorum of the others wait for more than its budget",
-            (true, true) => "an input was dropped that it had settled without waiting for word",
-            (true, false) => "too many of its inputs were dropped",
+        let why = match roll.dropped().contains(seat) {
+            false => "it has made a quorum of the others wait for more than its budget",
+            true => "too many of its inputs were dropped",
         };
         log!(INFO, facts, "seat {seat} suspended after {frame}: {why}");
     }

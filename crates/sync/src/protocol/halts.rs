@@ -162,17 +162,10 @@ impl<S: Clone> Halts<S> {
         Seats::ALL.filter(|seat| self.named[seat].is_some_and(|at| frame - at < 2 * self.interval))
     }
 
-    /// Where this peer has yet to halt, if its game has `settled` so far and a quorum has `backed` a checkpoint.
-    pub fn due(
-        &self,
-        progress: &impl Progress,
-        settled: Frame,
-        backed: Option<Frame>,
-        now: Time,
-    ) -> Option<Frame> {
-        let sure = self.is_stopped().then(|| progress.sure())?;
-        // A frame that it took on trust may have to go, if no timely juror has signed for it by now.
-        let after = if self.are_overdue(now) { sure } else { sure.max(settled) };
+    /// Where this peer has yet to halt, if it has `decided` so far and a quorum has `backed` a checkpoint.
+    pub fn due(&self, decided: Frame, backed: Option<Frame>) -> Option<Frame> {
+        // Others have gone by its word that it had decided so far. This keeps *a settled frame is final*.
+        let after = self.is_stopped().then_some(decided)?;
         // This keeps *a certificate stands*.
         Some(after).max(backed).filter(|&after| self.is_new_halt(self.me, after))
     }

@@ -27,7 +27,8 @@ pub struct Mark {
     pub blamed: Seats,
     /// The seats that it has not heard lately.
     pub unheard: Seats,
-    /// Those of them that it has missed for a whole window, by its own clock.
+    /// The suspended seats that it would remove. One that is `unheard` it has missed for a whole window, by its
+    /// own clock. Any other has voted for a wrong state at two checkpoints running.
     pub expired: Seats,
     /// The streams of suspended seats that are reaching it in time.
     pub ready: Terms,
@@ -42,12 +43,9 @@ pub struct Mark {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stance {
-    /// It settles its own input only once a juror has had it, so a drop undoes nothing.
     #[default]
-    Droppable,
-    /// No juror is near enough for that. It is waited for longer, and a drop suspends it.
-    Firm,
-    /// Its player has left. It is droppable, and races on with idle inputs until it can be spared.
+    Racing,
+    /// Its player has left. It races on with idle inputs until it can be spared.
     Leaving,
 }
 

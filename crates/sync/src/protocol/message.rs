@@ -8,7 +8,6 @@ use super::join_request::JoinRequest;
 use super::log::Vote;
 use super::presence::Presence;
 use super::proof::Proof;
-use super::resignation::Resignation;
 use super::signing::{Certificate, Signed, encode};
 use crate::{Bytes, Seat, Signature};
 
@@ -26,7 +25,6 @@ pub enum Message {
     /// A signature on the result's statement.
     Endorsement(Seat, Signature),
     Presence(Signed<Presence>),
-    Resignation(Signed<Resignation>),
 }
 
 pub type MessageId = Bytes<16>;

@@ -73,7 +73,7 @@ impl Camera {
                 }
             }
         }
-        let from = from.max(history.confirmed() - Deadlines::LONGEST);
+        let from = from.max(history.frame() - Deadlines::LONGEST);
         self.taped.retain(|&(frame, ..)| frame >= from);
         self.from = Some(from);
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use skidline_sync::wire::{Checkpoint, CheckpointVote, Deadlines, Lineup, Ruling, Stance};
+use skidline_sync::wire::{Checkpoint, CheckpointVote, Deadlines, Lineup, Ruling};
 use skidline_sync::wire::{FIRST_FRAME, Height, Mark, Round, Turn};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
@@ -218,8 +218,7 @@ impl Race {
 
     fn attend(&mut self, me: Seat) {
         let racer = self.racers[me].as_mut().expect("the seat is honest");
-        let undone = racer.attend(&self.streams);
-        self.run.note(Sight::Betrayal, undone.is_some());
+        racer.attend(&self.streams);
         let peer = &self.racer(me).peer;
         let agrees = self.alive.iter().all(|other| peer.agrees_with(&self.racer(other).peer));
         self.run.require(Claim::OneRoll, agrees);
@@ -257,9 +256,8 @@ impl Race {
         }
         self.complain(me, accused);
         let racer = self.racers[me].as_mut().expect("the seat is honest");
-        if let Some(halt) = racer.poll_halt(&self.streams, now) {
+        if let Some(halt) = racer.poll_halt() {
             self.tell(me, || format!("halts after {}", halt.after));
-            self.check_yield(me, halt.after);
             self.accept(me, Word::Halt(me, halt));
         }
     }
@@ -329,8 +327,7 @@ impl Race {
     fn enact(&mut self, me: Seat) {
         let racer = self.racers[me].as_mut().expect("the seat is honest");
         let (ruling, turn) = (&self.log[racer.peer.height], racer.peer.lineup.turn());
-        let yielded = racer.yielded.take_if(|_| ruling.ends_turn());
-        let kept = yielded.unwrap_or(racer.peer.released).min(racer.peer.history.confirmed());
+        let kept = racer.peer.released;
         let (backed, undone) = (racer.checkpoints.backed(), racer.enact(ruling, self.cast));
         self.run.note(Sight::VoidCertificate, racer.checkpoints.backed() < backed);
         let undone = undone.filter(|&frame| frame <= kept);
@@ -343,24 +340,6 @@ impl Race {
         }
         let height = racer.peer.height;
         self.tell(me, || format!("enacts ruling {height}"));
-    }
-
-    /// A timely seat may halt short of what it has released only if that is a history of its own alone.
-    fn check_yield(&mut self, me: Seat, after: Frame) {
-        let peer = &self.racer(me).peer;
-        if after < peer.released {
-            let next = peer.history.at(after + 1);
-            let shares = |it: &&Racer| {
-                it.peer.lineup.turn() == peer.lineup.turn()
-                    && it.peer.released > after
-                    && it.peer.history.at(after + 1) == next
-            };
-            let is_own =
-                peer.history.confirmed() <= after && self.lasting().filter(shares).count() == 1;
-            self.run
-                .require(Claim::OnlyTheStruckGoBack, is_own || !self.cast.timely().contains(me));
-            self.racer_mut(me).yielded = Some(after);
-        }
     }
 
     fn check_beliefs(&mut self) {

@@ -50,7 +50,7 @@ fn a_stall_for_a_verdict_is_blamed_on_the_late_seat_and_never_on_a_juror() {
         let mut rig = Rig::of(Roster::new("field", &keys.0[..members]).unwrap(), life(seat(0)));
         rig.rule(start(&"01234567"[..members], rig.node.identity.setup()));
         let lacked = seat(members - 1).into();
-        rig.hold("01234567", 100).hold(lacking, 102).say(lacking, 103, Mark { lacked, ..firm() });
+        rig.hold("01234567", 100).hold(lacking, 102).say(lacking, 103, Mark { lacked, ..prompt() });
         rig.hold("1234567", 102);
         let (settled, shown) = (Frame(100), Frame(102));
         for clock in 103..140 {

@@ -13,7 +13,7 @@ pub struct Plan {
     pub persists: bool,
     /// How many frames an honest seat waits for an input before it complains.
     pub long_suffering: i32,
-    /// The deadlines, the stance and the extra delay of each seat.
+    /// The deadlines and the extra delay of each seat.
     pub marks: PerSeat<Mark>,
     /// Those whom honest seats complain of for nothing.
     scapegoats: Seats,
@@ -47,18 +47,16 @@ enum Cells {
 
 impl Plan {
     pub fn draw(cast: Cast, has_delays: bool, rng: &mut Rng) -> Plan {
-        let firm = pick(rng, &[0, 30, 100]);
         let marks = PerSeat::from_fn(|_| {
             let mut deadlines = Deadlines::default();
             // The longest that a mark can give is half a second.
             cast.seats.iter().for_each(|seat| deadlines.set(seat, pick(rng, &[2, 3, 4, 4])));
-            let stance = if chance(rng, firm) { Stance::Firm } else { Stance::Droppable };
             if has_delays && rng.bool() {
                 // A frame here is most of the longest extra delay, and that is part of the half second.
                 cast.seats.iter().for_each(|seat| deadlines.set(seat, pick(rng, &[0, 2, 3])));
-                return Mark { deadlines, stance, extra_delay: 1, ..Mark::default() };
+                return Mark { deadlines, extra_delay: 1, ..Mark::default() };
             }
-            Mark { deadlines, stance, ..Mark::default() }
+            Mark { deadlines, ..Mark::default() }
         });
         let favourites = some(rng, cast.honest(), 40);
         let any = some(rng, cast.seats, 30);
@@ -217,12 +215,6 @@ impl Race {
             };
         }
         lies.push(Word::Cells(frames));
-        if self.plan.favourites.contains(me) {
-            self.cast
-                .liars
-                .iter()
-                .for_each(|by| self.racer_mut(me).peer.acknowledged[by] = Some(Frame::NEVER));
-        }
     }
 
     fn sign_halts(&mut self, me: Seat, lies: &mut Vec<Word>) {

@@ -16,7 +16,6 @@ struct Streams {
     usual: Cell,
     amendments: Vec<(Frame, Amendment)>,
     me: Option<Seat>,
-    acknowledged: i32,
 }
 
 impl Evidence for Streams {
@@ -30,22 +29,12 @@ impl Evidence for Streams {
     fn own(&self) -> Option<(Seat, Term)> {
         self.me.map(|me| (me, 0))
     }
-    fn is_acknowledged(&self, _: Seats, frame: Frame) -> bool {
-        frame.0 <= self.acknowledged
-    }
 }
 
 impl Streams {
     fn up_to(frame: i32) -> Streams {
         let (changed, usual, amendments, me) = Default::default();
-        Streams {
-            held: PerSeat([frame; _]),
-            changed,
-            usual,
-            amendments,
-            me,
-            acknowledged: i32::MIN,
-        }
+        Streams { held: PerSeat([frame; _]), changed, usual, amendments, me }
     }
 
     fn hold(mut self, of: &str, frame: i32) -> Streams {
@@ -79,7 +68,7 @@ impl Streams {
 
     fn history(&self, limit: i32) -> History {
         let mut history = History::new(RULES, Roll::new(Seats::ALL, Seats::ALL));
-        assert_eq!(history.advance(self, Frame(limit)), None);
+        history.advance(self, Frame(limit));
         history
     }
 
@@ -137,21 +126,12 @@ fn a_seat_whose_last_input_was_dropped_is_no_juror() {
 }
 
 #[test]
-fn an_owner_waits_for_a_juror_unless_it_is_firm_or_acknowledged_and_then_may_be_undone() {
+fn an_owner_waits_for_a_juror_to_sign_that_it_had_its_input() {
     let streams = Streams::up_to(11).seen_by(7);
     assert_eq!(streams.dropped(), None);
-    for trusting in [
-        Streams { acknowledged: 10, ..streams.clone() },
-        streams.mark("7", 9, stance(Stance::Firm)),
-    ] {
-        let mut history = trusting.history(10);
-        assert_eq!((history.frame(), history.confirmed()), (Frame(10), Frame(9)));
-        let (had, mut confirmed) = (trusting.hold("0123456", 12), history.clone());
-        assert_eq!((confirmed.advance(&had, Frame(10)), confirmed.confirmed()), (None, Frame(10)));
-        let lacked = had.lacked_by("0123456");
-        assert_eq!(history.advance(&lacked, Frame(10)), Some(Frame(10)));
-        assert_eq!(history, lacked.history(10));
-    }
+    let had = streams.hold("0123456", 12);
+    assert_eq!(had.dropped(), Some(Seats::NONE));
+    assert_eq!(had.lacked_by("0123456").dropped(), Some(seats("7")));
 }
 
 #[test]
@@ -249,18 +229,6 @@ fn a_snapshot_has_the_decisions_up_to_its_frame_and_no_later_one() {
 }
 
 #[test]
-fn an_input_that_was_taken_on_trust_stays_in_doubt_when_a_later_frame_is_undone() {
-    let mut streams = Streams::up_to(20).seen_by(7);
-    streams.usual.mark.stance = Stance::Firm;
-    streams.usual.mark.deadlines.set(seat(7), Deadlines::LONGEST);
-    let mut history = streams.history(20);
-    let doubted: Seats = history.doubts(&streams).iter().map(|(juror, _)| juror).collect();
-    assert_eq!((history.confirmed(), doubted), (Frame(-10), seats("0123456")));
-    assert_eq!(history.handle_strike(Frame(15)), Some(Frame(16)));
-    assert_eq!(history.confirmed(), Frame(-10));
-}
-
-#[test]
 fn a_strike_undoes_all_that_was_decided_after_its_frame() {
     let undone = |after| {
         let streams = Streams::up_to(99).mark("7", 20, stance(Stance::Leaving));
@@ -280,7 +248,7 @@ fn each_ruling_on_one_frame_is_applied_once_and_in_order_whenever_it_comes() {
         [|it| it.strike("4567", 10), |it| it.resume(7, 10), |it| it.strike("7", 10)];
     for ruling in rulings {
         streams = ruling(streams);
-        (0..2).for_each(|_| _ = history.advance(&streams, Frame(99)));
+        (0..2).for_each(|_| history.advance(&streams, Frame(99)));
     }
     assert_eq!((history.roll().active(), history.decisions().len()), (seats("0123"), 6));
 }
