@@ -80,7 +80,8 @@ pub unsafe extern "C" fn skidline_verify_abandonment(
             unsafe { (path(record_path, "record_path")?, read_roster(roster_path)?) };
         let json = std::fs::read_to_string(file)
             .map_err(|error| Code::Io.of(format_args!("record {}: {error}", file.display())))?;
-        let record = Abandonment::from_json(&json).map_err(|it| Code::Invalid.of(it))?;
+        let record =
+            Abandonment::from_json(&json).map_err(|it| Code::unread(it.unreadable()).of(it))?;
         Ok(record.verify(&roster.roster).map_err(|it| Code::Invalid.of(it))?.into())
     };
     unsafe { fill(out, verify) }

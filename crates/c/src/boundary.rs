@@ -32,6 +32,11 @@ pub enum Code {
 pub struct Failure(pub Code, pub String);
 
 impl Code {
+    /// For a file that was not read. One of another version may well be sound.
+    pub fn unread(version: Option<skidline_sync::UnreadableVersion>) -> Code {
+        if version.is_some() { Code::OtherBuild } else { Code::Invalid }
+    }
+
     /// A failure of this kind.
     pub fn of(self, problem: impl Display) -> Failure {
         Failure(self, problem.to_string())

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use skidline_sync::{PerSeat, Roster, Seat};
+use skidline_sync::{Abandonment, PerSeat, RaceResult, Roster, Seat, UnreadableVersion};
 
 use crate::trace::{self, Line};
 
@@ -122,13 +122,16 @@ impl Record {
         record.played = folder.join(PLAYED_FILE).exists();
         record.faults = read_file(&folder.join(FAULTS_FILE), parse_lines)?.unwrap_or_default();
         record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
+        let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
+        let unread_record = |text: &str| Abandonment::from_json(text).err()?.unreadable();
         let mut abandonments = PerSeat::default();
         for seat in record.roster.seats() {
             abandonments[seat] =
-                read_file(&folder.join(abandonment_file(seat)), String::from_utf8)?;
+                read_file(&folder.join(abandonment_file(seat)), |it| readable(it, unread_record))?;
             let trace = read_file(&folder.join(trace_file(seat)), |bytes| trace::parse(&bytes))?;
             record.traces[seat] = trace.unwrap_or_default();
-            record.results[seat] = read_file(&folder.join(result_file(seat)), String::from_utf8)?;
+            record.results[seat] =
+                read_file(&folder.join(result_file(seat)), |it| readable(it, unread_result))?;
         }
         // Only this program's own launchers name both. An outside one need not know of these files.
         let is_launched = record.roster.protocol().is_some()
@@ -218,6 +221,15 @@ fn read_file<T, E: Display>(
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(BadFile::new(path, error)),
     }
+}
+
+/// A file of a version that can't be read is a bad file, and no broken promise.
+fn readable(
+    bytes: Vec<u8>,
+    unread: fn(&str) -> Option<UnreadableVersion>,
+) -> Result<String, String> {
+    let text = String::from_utf8(bytes).map_err(|error| error.to_string())?;
+    unread(&text).map_or(Ok(text), |version| Err(version.to_string()))
 }
 
 /// With no `bytes`, makes sure that there is no such file.

@@ -11,7 +11,7 @@ use skidline_sync::{Frame, InvalidReplay, Outcome, RaceResult, Replay, Replayed,
 use skidline_terminal::{say, warn};
 
 use crate::Playable;
-use crate::verify::{describe, read_result};
+use crate::verify::{describe, note_version, read_result};
 
 #[derive(clap::Args)]
 pub struct ReplayArgs {
@@ -53,6 +53,7 @@ pub fn replay<G: Playable>(
         }
     };
     let (said, frames) = (describe(&race.statement), race.last - Frame::START);
+    note_version(result.protocol());
     say!("confirmed: {said}");
     match race.statement.outcome {
         Outcome::Finished { .. } => {

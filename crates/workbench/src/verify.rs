@@ -29,11 +29,6 @@ pub struct VerifyArgs {
 
 pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     let roster = RosterFile::read(&args.roster)?.roster;
-    if let Some(version) = roster.protocol().filter(|&it| it != PROTOCOL_VERSION) {
-        warn!(
-            "warning: the race was of protocol {version}, and this program has {PROTOCOL_VERSION}"
-        );
-    }
     if args.abandonment {
         return verify_abandonment(&read_abandonment(&args.result)?, &roster);
     }
@@ -51,6 +46,7 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     }
     match result.verify(&roster) {
         Ok(statement) => {
+            note_version(result.protocol());
             say!("valid: {}; signed by {}", describe(&statement), list(result.signers()));
             say!("charged: {}", charges(&statement));
             if let Outcome::Void { .. } = statement.outcome {
@@ -75,6 +71,15 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
     }
 }
 
+/// An earlier version's rules were weaker, so whoever relies on the file should know.
+pub fn note_version(protocol: u32) {
+    if protocol != PROTOCOL_VERSION {
+        warn!(
+            "note: the race was of version {protocol} of the protocol, and is checked by its rules"
+        );
+    }
+}
+
 fn verify_abandonment(record: &Abandonment, roster: &Roster) -> Result<ExitCode> {
     let proved = match record.verify(roster) {
         Ok(proved) => proved,
@@ -83,6 +88,7 @@ fn verify_abandonment(record: &Abandonment, roster: &Roster) -> Result<ExitCode>
             return Ok(ExitCode::FAILURE);
         }
     };
+    note_version(record.protocol());
     let Abandoned { starters, removed, ruled, cheater, account, .. } = &proved;
     say!(
         "abandoned: seat {} signed this. It is no result, and any result overrides it",

@@ -61,3 +61,14 @@ fn a_changed_input_in_a_replay_of_version_3_is_found() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stderr).contains("the seat did not sign these inputs"));
 }
+
+#[test]
+fn a_file_of_a_version_that_cannot_be_read_is_a_bad_file_and_not_an_invalid_one() {
+    let bench = saved_by("before-protocol-3");
+    for command in
+        ["verify seat-0.result.json --roster roster.json", "replay .", "check .", "report ."]
+    {
+        let said = bench.fails(command, 2, "it is of a version of the protocol before 3");
+        assert!(!said.contains("not a"), "{said}");
+    }
+}
