@@ -59,7 +59,7 @@ pub fn race(args: RaceArgs) -> Result<ExitCode> {
     troubles.extend(turnout.iter().flat_map(|turnout| turnout.troubles.clone()));
 
     let folders: Vec<_> = (0..run.races).map(|race| folder.join(race_name(race))).collect();
-    let findings = Findings::read(&folders);
+    let findings = Findings::read::<skidline_kart::Skidline>(&folders);
     let mut failed = BTreeSet::from_iter(troubles.iter().map(|&(race, _)| race));
     // A record that can't be read is a failure too, and its error names the file.
     failed.extend(findings.as_ref().map_or((0..run.races).collect(), |it| it.broken.clone()));

@@ -6,6 +6,7 @@ mod ending;
 mod inputs;
 mod rejoin;
 mod removals;
+mod replay;
 mod result;
 mod rollback;
 mod state;
@@ -18,6 +19,8 @@ use serde::Serialize;
 use skidline_sync::{Frame, Seat};
 
 use crate::evidence::Evidence;
+use crate::game::Maker;
+use crate::record::Record;
 
 /// The five promises, and the rule for how a race ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -107,6 +110,14 @@ impl Verdict {
             }
         }
         Verdict { violations }
+    }
+
+    /// Adds what the replays of `record` have against its result.
+    pub(crate) fn with_replays(mut self, race: &Evidence, record: &Record, game: Maker) -> Verdict {
+        let found = &mut Found { promise: Promise::Result, violations: &mut self.violations };
+        replay::check(race, record, game, found);
+        self.violations.sort_by_key(|violation| violation.promise);
+        self
     }
 
     pub fn all_held(&self) -> bool {

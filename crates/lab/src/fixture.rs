@@ -72,7 +72,7 @@ impl Fixture {
         let (race, (places, teams, payload)) = ("race".into(), Default::default());
         let statement =
             Statement { race, removed, outcome, charged, lives, standings, places, teams, payload };
-        let result = Verified { text: "agreed".into(), statement, signers };
+        let result = Verified { text: "agreed".into(), statement, signers, finishers: Seats::NONE };
         let results = PerSeat::from_fn(|seat| signers.contains(seat).then(|| Ok(result.clone())));
         Fixture { record, results }
     }

@@ -1,5 +1,6 @@
 //! All that one race leaves behind: in memory, and as the files of `DIR/race-0000/`.
 
+use std::convert::Infallible;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -63,7 +64,7 @@ pub struct Record {
     pub results: PerSeat<Option<String>>,
     /// The text of each record of abandonment. `None` if whoever made the folder may not have collected them.
     pub abandonments: Option<PerSeat<Option<String>>>,
-    /// Each seat's replay file, if the simulator was asked to keep them. The checks don't read them.
+    /// Each seat's replay file, if they were kept. It is empty for a seat that left none.
     pub replays: Option<PerSeat<Vec<u8>>>,
 }
 
@@ -124,7 +125,7 @@ impl Record {
         record.outages = read_file(&folder.join(OUTAGES_FILE), parse_lines)?.unwrap_or_default();
         let unread_result = |text: &str| RaceResult::from_json(text).err()?.unreadable();
         let unread_record = |text: &str| Abandonment::from_json(text).err()?.unreadable();
-        let mut abandonments = PerSeat::default();
+        let (mut abandonments, mut replays) = (PerSeat::default(), PerSeat::default());
         for seat in record.roster.seats() {
             abandonments[seat] =
                 read_file(&folder.join(abandonment_file(seat)), |it| readable(it, unread_record))?;
@@ -132,7 +133,10 @@ impl Record {
             record.traces[seat] = trace.unwrap_or_default();
             record.results[seat] =
                 read_file(&folder.join(result_file(seat)), |it| readable(it, unread_result))?;
+            let replay = read_file(&folder.join(replay_file(seat)), Ok::<_, Infallible>)?;
+            replays[seat] = replay.unwrap_or_default();
         }
+        record.replays = Some(replays);
         // Only this program's own launchers name both. An outside one need not know of these files.
         let is_launched = record.roster.protocol().is_some()
             && record.roster.seats().iter().all(|seat| record.roster.first_life(seat).is_some());

@@ -5,11 +5,13 @@ mod summary;
 
 use std::path::Path;
 
+use skidline_kart::Skidline;
 use skidline_sync::Statement;
 
 use crate::check::Verdict;
 use crate::evidence::Evidence;
 use crate::figures::Figures;
+use crate::game::Maker;
 use crate::record::{BadFile, Record, SCENARIO_FILE};
 use crate::scenario::{Scenario, ScenarioError};
 use crate::trace::Outcome;
@@ -30,8 +32,13 @@ pub struct Report {
 }
 
 impl Report {
-    /// Checks and measures a race. Fails only if its scenario does not parse.
+    /// Checks and measures a race of the karts. Fails only if its scenario does not parse.
     pub fn of(record: &Record) -> Result<Report, ScenarioError> {
+        Report::of_game(record, Maker::of::<Skidline>())
+    }
+
+    /// The same for any game. Only the replays need it.
+    pub fn of_game(record: &Record, game: Maker) -> Result<Report, ScenarioError> {
         let scenario = record.scenario.as_deref().map(Scenario::parse).transpose()?;
         let mut race = Evidence::new(record, scenario.as_ref());
         let figures = Figures::of(&race);
@@ -42,14 +49,14 @@ impl Report {
         Ok(Report {
             scenario: format!("{}{note}", name.unwrap_or("unnamed")),
             statement: race.statement().cloned(),
-            verdict: Verdict::of(&race),
+            verdict: Verdict::of(&race).with_replays(&race, record, game),
             figures,
         })
     }
 
     /// Checks and measures the race in one folder. With no traces nothing can be said to have held,
     /// unless the scenario has every seat stay away.
-    pub fn read(folder: &Path) -> Result<Report, BadFile> {
+    pub fn read(folder: &Path, game: Maker) -> Result<Report, BadFile> {
         let record = Record::read(folder)?;
         let is_deserted = |text| Scenario::parse(text).is_ok_and(|it| it.absent() == it.everyone());
         if record.traces.0.iter().all(Vec::is_empty)
@@ -57,7 +64,7 @@ impl Report {
         {
             return Err(BadFile::new(folder, "no seat left a trace, so there is nothing to check"));
         }
-        Report::of(&record).map_err(|e| BadFile::new(&folder.join(SCENARIO_FILE), e))
+        Report::of_game(&record, game).map_err(|e| BadFile::new(&folder.join(SCENARIO_FILE), e))
     }
 
     /// `finished`, `void`, or `no_quorum` for a race with no result.

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use skidline_lab::record::race_folders;
 
+use crate::Playable;
 use crate::findings::Findings;
 
 #[derive(clap::Args)]
@@ -14,6 +15,6 @@ pub struct CheckArgs {
     dir: PathBuf,
 }
 
-pub fn check(args: CheckArgs) -> Result<ExitCode> {
-    Findings::read(&race_folders(&args.dir)?)?.announce(None)
+pub fn check<G: Playable>(args: CheckArgs) -> Result<ExitCode> {
+    Findings::read::<G>(&race_folders(&args.dir)?)?.announce(None)
 }

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use skidline_lab::game::{Maker, Playable};
 use skidline_lab::record::{race_index, race_name};
 use skidline_lab::report::{Report, Summary};
 use skidline_terminal::say;
@@ -23,8 +24,8 @@ pub struct Findings {
 
 impl Findings {
     /// Checks recorded races, on all cores.
-    pub fn read(folders: &[PathBuf]) -> Result<Findings> {
-        let reports = folders.par_iter().map(|folder| Report::read(folder));
+    pub fn read<G: Playable>(folders: &[PathBuf]) -> Result<Findings> {
+        let reports = folders.par_iter().map(|folder| Report::read(folder, Maker::of::<G>()));
         let mut reports = reports.collect::<Result<Vec<_>, _>>()?;
         let (mut summary, mut broken) = (Summary::default(), BTreeSet::new());
         for (folder, report) in folders.iter().zip(&reports) {

@@ -44,8 +44,8 @@ pub fn main<G: Playable>() -> ExitCode {
     skidline_terminal::exit_status(match Command::parse() {
         Command::Sim(args) => sim::sim::<G>(args),
         Command::Search(args) => search::search::<G>(args),
-        Command::Check(args) => check::check(args),
-        Command::Report(args) => report::report(args),
+        Command::Check(args) => check::check::<G>(args),
+        Command::Report(args) => report::report::<G>(args),
         Command::Verify(args) => verify::verify(args),
         Command::Replay(args) => replay::replay::<G>(args, |_| Ok(())),
     })

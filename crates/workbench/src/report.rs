@@ -8,6 +8,7 @@ use skidline_lab::page;
 use skidline_lab::record::{BadFile, race_folders};
 use skidline_terminal::say;
 
+use crate::Playable;
 use crate::findings::Findings;
 
 #[derive(clap::Args)]
@@ -19,9 +20,9 @@ pub struct ReportArgs {
     out: Option<PathBuf>,
 }
 
-pub fn report(ReportArgs { dir, out }: ReportArgs) -> Result<ExitCode> {
+pub fn report<G: Playable>(ReportArgs { dir, out }: ReportArgs) -> Result<ExitCode> {
     let folders = race_folders(&dir)?;
-    let findings = Findings::read(&folders)?;
+    let findings = Findings::read::<G>(&folders)?;
     // The page may be passed around, so it has only the folder's own name.
     let whole = dir.canonicalize()?;
     let title = whole.file_name().unwrap_or_default().to_string_lossy();

@@ -48,7 +48,7 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
             std::fs::write(race.join(FAULTS_FILE), &faults)?;
         }
     }
-    Findings::read(&races)?.announce(Some(&args.out))
+    Findings::read::<skidline_kart::Skidline>(&races)?.announce(Some(&args.out))
 }
 
 /// Lines that say that every fault happened. They are on a clock that no host has, so `check` goes by the scenario's times.

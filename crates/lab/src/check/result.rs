@@ -23,13 +23,17 @@ pub fn check(race: &Evidence, found: &mut Found) {
         }
         signers = signers | result.signers;
     }
-    if let Outcome::Finished { frame, hash, .. } = first.statement.outcome
-        // An equivocator's victims at the finish sign the agreed outcome, so that there is one.
-        && frame < race.history.split
-    {
-        for signer in signers.filter(|seat| last_word(race, seat, frame).is_some_and(|h| h != hash))
-        {
-            found.add(signer, frame, "signed the result while holding another state");
+    let Outcome::Finished { frame, hash, .. } = first.statement.outcome else { return };
+    for signer in signers {
+        let lives = &race.lives[signer];
+        // A killed process takes its last lines with it.
+        let is_whole = !lives.is_empty() && lives.iter().all(|life| life.end.is_some());
+        match last_word(race, signer, frame) {
+            Some(own) if own != hash => {
+                found.add(signer, frame, "signed the result while holding another state");
+            }
+            None if is_whole => found.add(signer, frame, "signed a state that it never had"),
+            _ => {}
         }
     }
 }

@@ -27,6 +27,12 @@ fn breaks(race: Fixture, expected: &str) {
     assert!(verdict.contains(expected), "no {expected:?} in:\n{verdict}");
 }
 
+#[track_caller]
+fn breaks_only(race: Fixture, promise: Promise) {
+    let verdict = race.verdict();
+    assert!(Promise::ALL.iter().all(|&it| verdict.held(it) == (it != promise)), "{verdict}");
+}
+
 fn rejoined() -> Fixture {
     Fixture::new(BACK_IN_TIME, &[(3, 306, Some(930))])
 }
@@ -91,7 +97,10 @@ fn voided(race: Fixture, cheater: usize) -> Fixture {
     race.edit_all(ends(Void)).edit_results(|result| result.statement.outcome = void.clone())
 }
 
-fn no_result(race: Fixture) -> Fixture {
+/// Those who would have finished give up instead, half a minute after that.
+fn no_result(mut race: Fixture) -> Fixture {
+    let lines = race.record.traces.0.iter_mut().flatten();
+    lines.filter(|line| matches!(line.entry, End(_))).for_each(|line| line.t += 30_000_000);
     Fixture { results: Default::default(), ..race.edit_all(ends(NoQuorum)) }
 }
 
@@ -209,39 +218,36 @@ fn promise_2_rollback_and_guessing_are_bounded() {
     breaks(guesses(3), "frame 3: shown with only frame 0 settled");
 }
 
-#[test]
-fn promise_2_at_most_two_shown_frames_are_undone_for_a_seat_with_a_juror_near_it() {
-    let flagged = |shown: i32, liar: &str, ms: u32| {
-        let show = |frame| Show { frame: Frame(frame), rollback: 0, work_us: 0 };
-        let ran_on = (306..306 + shown).flat_map(|frame| [settle(frame, &[]), show(frame)]);
-        let race = Fixture::new(&format!("{BACK_IN_TIME}\n{liar}"), &[(3, 306, Some(930))]);
-        let race = race.with_keys(&format!("network.delay_ms = [[{ms}]]"));
-        race.insert(3, 305, ran_on.collect()).verdict().to_string().contains("were then undone")
-    };
-    assert!(flagged(3, "", 47) && !flagged(2, "", 47));
-    assert!(!flagged(30, "", 48), "with 3 ms to send, it has nobody near");
-    assert!(!flagged(30, &lie("black_hole", 1.0), 47), "a juror lied");
-    assert!(flagged(3, &lie("bad_snapshot", 1.0), 47), "but not of inputs");
-    assert!(flagged(3, &lie("black_hole", 8.0), 47), "or not yet");
-    let delay = |more| format!("kind='delay', seats=[3], ms=50, for_s=9.0, {more}");
-    let links = |at_s| delay(format!("others=[0,1,2,4,5,6,7], at_s={at_s}"));
-    assert!(flagged(3, &delay("at_s=1.0".into()), 47), "its own line's trouble is never usual");
-    assert!(flagged(3, &links(4.5), 47) && !flagged(3, &links(3.5), 47));
+/// Whether it is flagged that seat 3 settles a frame from which it and the others `out` are then struck.
+fn undoing_is_flagged(out: &[usize], liars: &str, keys: &str) -> bool {
+    let outs = Vec::from_iter(out.iter().map(|&seat| (seat, 306, Some(930))));
+    let kill = BACK_IN_TIME.replace("[3]", &format!("{out:?}"));
+    let lies =
+        if liars.is_empty() { "".into() } else { lie("black_hole", 1.0).replace("[7]", liars) };
+    let race = Fixture::new(&format!("{kill}\n{lies}"), &outs).with_keys(keys);
+    race.insert(3, 305, vec![settle(306, &[])]).verdict().to_string().contains("were then undone")
 }
 
 #[test]
-fn promise_2_two_seats_that_fail_in_one_frame_may_show_only_what_they_could_not_know_of() {
-    let flagged = |shown: i32, ms: u32| {
-        let show = |frame| Show { frame: Frame(frame), rollback: 0, work_us: 0 };
-        let ran_on = (306..306 + shown).flat_map(|frame| [settle(frame, &[]), show(frame)]);
-        let outs = [3, 4].map(|seat| (seat, 306, Some(930)));
-        let race = Fixture::new(&BACK_IN_TIME.replace("[3]", "[3, 4]"), &outs).with_keys(&format!(
-            "network = {{ region = [0, 0, 0, 0, 0, 0, 0, 1], delay_ms = [[9, {ms}], [{ms}, 9]] }}"
-        ));
-        race.insert(3, 305, ran_on.collect()).verdict().to_string().contains("were then undone")
-    };
-    assert_eq!([8, 9].map(|shown| flagged(shown, 9)), [false, true]);
-    assert_eq!([14, 15].map(|shown| flagged(shown, 100)), [false, true]);
+fn promise_2_without_a_liar_no_settled_frame_is_undone_however_far_or_many_the_seats() {
+    assert!(undoing_is_flagged(&[3], "", ""));
+    assert!(undoing_is_flagged(&[3], "", "network.delay_ms = [[300]]"));
+    assert!(undoing_is_flagged(&[0, 1, 2, 3], "", ""));
+}
+
+#[test]
+fn promise_2_only_several_liars_who_with_the_struck_are_half_of_the_members_may_undo_one() {
+    assert!(undoing_is_flagged(&[1, 2, 3], "[7]", ""), "one liar is withstood on any network");
+    assert!(undoing_is_flagged(&[3], "[6, 7]", ""), "three are a minority");
+    assert!(!undoing_is_flagged(&[2, 3], "[6, 7]", ""));
+    assert!(!undoing_is_flagged(&[1, 2, 3], "[7]", "config.strict = false"));
+    assert!(undoing_is_flagged(&[2, 3], "[7]", "config.strict = false"));
+}
+
+#[test]
+fn promise_2_a_spoiled_game_is_no_excuse_for_undoing_inputs() {
+    let race = Fixture::new(&format!("{BACK_IN_TIME}\n{GLITCH}"), &[(3, 306, Some(930))]);
+    breaks(race.insert(3, 305, vec![settle(306, &[])]), "were then undone");
 }
 
 #[test]
@@ -321,7 +327,7 @@ fn promise_3_inputs_are_dropped_exactly_as_ruled() {
 #[test]
 fn promise_3_only_a_seat_that_dropped_out_may_leave_lines_that_do_not_stand() {
     let ran_on = || rejoined().insert(3, 305, vec![settle(306, &[])]);
-    holds(ran_on().edit(3, wrong_state(306..=306)));
+    breaks_only(ran_on().edit(3, wrong_state(306..=306)), Promise::Rollback);
     breaks(ran_on().edit(3, wrong_state(305..=306)), "seat 3, frame 305: settled state");
     breaks(rejoined().edit(3, wrong_state(900..=900)), "seat 3, frame 900: settled state");
 }
@@ -533,7 +539,7 @@ fn promise_3_equivocation_voids_the_race() {
     breaks(equivocated(LAST - 5), "steady seats settled different inputs");
     let cut_off = format!("{}\nkind='cut', seats=[0], at_s=40.1", lie("equivocate", 40.0));
     let unheard = Fixture::new(&cut_off, &[]).edit(0, settled_input(LAST - 5, 7, flip));
-    holds(unheard.edit(0, wrong_state(LAST - 5..=LAST)));
+    breaks(unheard.edit(0, wrong_state(LAST - 5..=LAST)), "two histories, and it is not void");
     breaks(voided(equivocated(600), 7).edit(1, wrong_state(599..=599)), "frame 599: settled state");
 }
 
@@ -992,10 +998,10 @@ fn nobody_gives_up_soon_after_a_quorum_was_there_or_while_others_hand_out_the_re
         race.insert(2, frame, vec![fixture::end(NoQuorum)]).verdict().to_string()
     };
     let cut = |for_s: f64| format!("kind='cut', seats=[2], at_s=39.0, for_s={for_s:.1}");
-    assert!(gave_up(&cut(60.0), 60 * 63).contains("without a timely quorum for only 24.0 s"));
-    assert!(!gave_up(&cut(60.0), 60 * 65).contains("ended no_quorum"));
-    assert!(gave_up(&cut(5.0), 60 * 70).contains("in touch with those who had the result"));
-    assert!(!gave_up(&cut(12.0), 60 * 70).contains("ended no_quorum"), "they had all gone");
+    assert!(gave_up(&cut(60.0), 60 * 93).contains("without a timely quorum for only 54.0 s"));
+    assert!(!gave_up(&cut(60.0), 60 * 95).contains("ended no_quorum"));
+    assert!(gave_up(&cut(5.0), 60 * 100).contains("in touch with those who had the result"));
+    assert!(!gave_up(&cut(12.0), 60 * 100).contains("ended no_quorum"), "they had all gone");
 }
 
 #[test]
@@ -1106,7 +1112,7 @@ fn only_the_others_can_say_that_a_seat_dropped_out_in_the_last_frame() {
         let spiky = Fixture::calm().with_keys(SPIKY);
         witnesses.iter().fold(spiky, |race, &it| race.with_drop(it, 3, LAST - 9, 10))
     };
-    holds(dropped_by(&[0, 1, 2, 4, 5, 6, 7]));
+    breaks_only(dropped_by(&[0, 1, 2, 4, 5, 6, 7]), Promise::Rollback);
     breaks(dropped_by(&[3]), "dropped the inputs of");
 }
 
@@ -1126,4 +1132,53 @@ fn the_limits_follow_the_config() {
     let removed =
         || Fixture::new("kind='kill', seats=[3], at_s=5.0, for_s=15.0", &[(3, 306, None)]);
     breaks(removed().with_keys("config.rejoin_window_s = 20"), "was removed, though away for only");
+}
+
+/// The seat gives up at `frame`, and writes no more.
+fn giving_up(mut race: Fixture, index: usize, frame: i32) -> Fixture {
+    race.record.traces[seat(index)].retain(|line| line.t <= time(frame));
+    race.results[seat(index)] = None;
+    race.insert(index, frame, vec![fixture::end(NoQuorum)])
+}
+
+#[test]
+fn promise_1_giving_up_is_no_ground_for_a_removal() {
+    let removed = |faults| giving_up(Fixture::new(faults, &[(3, 306, None)]), 3, 306);
+    breaks(removed(""), "seat 3, frame 306: gave up on a race that stood still, and was removed");
+    let cut_off = removed("kind='cut', seats=[3], at_s=5.0").verdict();
+    assert!(cut_off.held(Promise::State), "{cut_off}");
+}
+
+#[test]
+fn nobody_gives_up_within_a_minute() {
+    let too_soon = |seconds: i32| {
+        let race = Fixture::new("kind='cut', seats=[3], at_s=5.0", &[(3, 306, None)]);
+        giving_up(race, 3, 300 + 60 * seconds).verdict().to_string().contains("without a timely")
+    };
+    assert!(too_soon(54) && !too_soon(56));
+}
+
+#[test]
+fn promise_5_nobody_signs_a_state_that_it_never_had() {
+    let last = |entry: &Entry| matches!(entry, Settle { frame: Frame(LAST), .. });
+    breaks(Fixture::calm().without(2, last), "seat 2, frame 2410: signed a state that it never");
+    breaks(equivocated(LAST - 5), "seat 0, frame 2410: signed the result while holding another");
+}
+
+#[test]
+fn promise_4_a_removed_seat_keeps_a_place_only_by_a_finish_that_the_log_records() {
+    let flagged = |finishers| {
+        let race = Fixture::new("kind='kill', seats=[3], at_s=38.0", &[(3, 2286, None)]);
+        let race = race.edit_results(ranking(|it| it.rotate_right(1)));
+        let verdict = race.edit_results(|it| it.finishers = finishers).verdict();
+        verdict.to_string().contains("was removed, yet ranks above")
+    };
+    assert!(flagged(Seats::NONE) && !flagged(seat(3).into()));
+}
+
+#[test]
+fn promise_1_a_divergent_seat_is_removed_though_it_only_watches() {
+    let mut race = Fixture::new("kind='diverge', seats=[3], at_s=5.0", &[(3, 306, Some(2400))]);
+    race.record.traces[seat(3)] = race.record.traces[seat(2)].clone();
+    breaks(race.edit(3, wrong_state(300..=LAST)), "seat 3, frame 360: is never removed");
 }

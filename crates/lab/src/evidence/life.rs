@@ -2,7 +2,7 @@
 
 use skidline_sync::{Frame, Seat, Seats};
 
-use crate::trace::{End, Entry, Line, Ruling};
+use crate::trace::{End, Entry, Line, Outcome, Ruling};
 
 pub struct Life<'a> {
     pub seat: Seat,
@@ -36,6 +36,11 @@ impl<'a> Life<'a> {
     pub fn before_first_input(&self) -> Life<'a> {
         let signs = self.entries().position(|entry| matches!(entry, Entry::Input { .. }));
         Life { lines: &self.lines[..signs.unwrap_or(self.lines.len())], end: None, ..*self }
+    }
+
+    /// When it ended for want of a quorum, if it did.
+    pub fn gave_up(&self) -> Option<u64> {
+        self.end.filter(|(_, end)| end.outcome == Outcome::NoQuorum).map(|(t, _)| t)
     }
 
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &'a Entry> + use<'a> {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use skidline_sync::{Frame, PerSeat, Roster, Seat, Seats};
 
-use super::facts::{Fact, LEAVER_STAYS, Sources};
+use super::facts::{Fact, Sources, leaver_stays};
 use super::lines::{DELTA, Lines, Link, WORKABLE_WAKE_MS};
 use super::{FOREVER, Front, SECOND, Spans, Us, quorum, us};
 use crate::scenario::{Fault, FaultKind, Lie, Scenario};
@@ -184,6 +184,7 @@ struct Field<'a> {
 struct State<'a> {
     faults: Vec<&'a Fault>,
     running: Seats,
+    gave_up: Seats,
     admitted: Seats,
     staying: Seats,
     left: Seats,
@@ -203,6 +204,7 @@ impl<'a> State<'a> {
                 Fact::Fault(fault) => state.faults.push(fault),
                 Fact::Held(seat) => state.held.insert(seat),
                 Fact::Runs(seat) => state.running.insert(seat),
+                Fact::GaveUp(seat) => state.gave_up.insert(seat),
                 Fact::Admitted(seat) => state.admitted.insert(seat),
                 Fact::Upset(seat) => state.upset.insert(seat),
                 Fact::Left(seat) => state.left.insert(seat),
@@ -274,8 +276,11 @@ impl Field<'_> {
                 };
                 let counts = is_silent && next - quorum_until < DELTA;
                 silent_since[seat] = if counts { silent_since[seat].min(now) } else { FOREVER };
-                let longest =
-                    if state.staying.contains(seat) { LEAVER_STAYS - SECOND } else { FOREVER };
+                let longest = if state.staying.contains(seat) {
+                    leaver_stays(self.scenario) - SECOND
+                } else {
+                    FOREVER
+                };
                 if next - silent_since[seat].max(began) >= longest.min(window + RULING) {
                     overdue.insert(seat);
                 }
@@ -340,6 +345,8 @@ impl Field<'_> {
         let heard = in_touch(Link::Heard);
         let reachable = near | (beside_a_quorum(&heard) - named);
         let erratic = (self.seats - lines.audible) | state.named_by(|it, _| it.kind == Delay);
+        // Giving up never makes a seat removable, so one that has is taken to be waiting still.
+        let there = awake | ((self.honest & state.gave_up) - away);
         let missed = self.seats.filter(|seat| {
             // That others' lines are bad is no ground for missing a seat whose own is not.
             let to_blame = (erratic - flooded).filter(|other| {
@@ -349,12 +356,13 @@ impl Field<'_> {
                     && !state.dark[other].contains(seat)
             });
             let may_miss = members - ((heard[seat] | to_blame) & self.honest);
-            !awake.contains(seat) || state.left.contains(seat) || may_miss.len() >= quorum(members)
+            !there.contains(seat) || state.left.contains(seat) || may_miss.len() >= quorum(members)
         });
 
         // A liar's trace is not read, so only a fault says that it has no process.
-        let talking = (state.running | (self.seats - scenario.honest())) - stopped;
-        let has_process = state.running - stopped - state.left;
+        let waiting = state.running | state.gave_up;
+        let talking = (waiting | (self.seats - scenario.honest())) - stopped;
+        let has_process = waiting - stopped - state.left;
         let audience = PerSeat::from_fn(|seat| {
             let mut reached = Seats::from(seat);
             for _ in self.seats.filter(|_| talking.contains(seat)) {

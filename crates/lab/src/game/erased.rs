@@ -3,6 +3,7 @@
 use std::any::Any;
 
 use skidline_sync::{Details, Frame, Game, Input, MAX_SEATS, Seat, Time};
+use skidline_sync::{InvalidReplay, RaceResult, Replay, Replayed, Roster};
 
 use super::{Playable, Spoilage};
 use crate::plan::Plan;
@@ -12,6 +13,8 @@ const TAINTED: &[u8] = b"spoiled by the lab";
 
 pub(crate) type AnyBot = Box<dyn FnMut(Time, &AnyState) -> u64 + Send>;
 
+pub(crate) type Replayer = fn(&Roster, &RaceResult, &[Replay]) -> Result<(), InvalidReplay>;
+
 /// Makes the game and the bots of a plan.
 #[derive(Clone, Copy, Debug)]
 pub struct Maker {
@@ -19,10 +22,13 @@ pub struct Maker {
     pub(crate) bot: fn(&Plan, Seat) -> AnyBot,
     /// As [`Playable::traced`], of the input that the game takes these bits for.
     pub(crate) traced: fn(u64) -> bool,
+    /// As [`Replayed::check`].
+    pub(crate) replay: Replayer,
 }
 
 impl Maker {
-    pub(crate) fn of<G: Playable>() -> Maker {
+    /// That of the game `G`.
+    pub fn of<G: Playable>() -> Maker {
         Maker {
             game: |plan| Box::new(Erased(G::for_plan(plan))),
             bot: |plan, seat| {
@@ -30,6 +36,9 @@ impl Maker {
                 Box::new(move |now, state| bot(now, state.of::<G>()).to_bits())
             },
             traced: |bits| G::traced(G::Input::from_bits(bits)),
+            replay: |roster, result, files| {
+                Replayed::check(roster, result, files, G::from_rules).map(drop)
+            },
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::{panic, thread};
 
-use super::{Breach, Ledger, Sim};
+use super::{Breach, Finished, Ledger, Sim};
 use crate::check::{Promise, Violation};
 use crate::plan::Plan;
 use crate::record::{BadFile, race_name};
@@ -74,10 +74,7 @@ pub(crate) fn run_judged(
     plan: &Plan,
     out: Option<&Path>,
 ) -> Result<(Report, Option<Breach>, Ledger), RunError> {
-    let run = || match out {
-        Some(_) => Sim::new(plan).with_replays().finish(),
-        None => super::run(plan),
-    };
+    let run = || Sim::new(plan).with_replays().finish();
     let finished = panic::catch_unwind(run).map_err(|_| RunError::Panic {
         race,
         scenario: plan.scenario.name.clone(),
@@ -90,13 +87,21 @@ pub(crate) fn run_judged(
             record.write(&folder.join(format!("twin-{number}")))?;
         }
     }
-    let mut report = Report::of(&finished.record)?;
-    report.verdict.violations.extend((finished.hung & plan.scenario.honest()).iter().map(|seat| {
-        let what = "its process was still running at the simulator's time limit".into();
-        Violation { promise: Promise::Ending, seat: Some(seat), frame: None, what }
-    }));
-    let (breaches, violations): (Vec<_>, Vec<_>) = finished.breaches(plan).into_iter().unzip();
-    report.verdict.violations.splice(..0, violations);
-    report.verdict.violations.sort_by_key(|violation| violation.promise);
-    Ok((report, breaches.into_iter().max(), finished.ledger))
+    let worst = finished.breaches(plan).into_iter().map(|(breach, _)| breach).max();
+    Ok((finished.report(plan)?, worst, finished.ledger))
+}
+
+impl Finished {
+    /// The checker's report, with what only the simulator can see.
+    pub fn report(&self, plan: &Plan) -> Result<Report, ScenarioError> {
+        let mut report = Report::of_game(&self.record, plan.game)?;
+        let violations = &mut report.verdict.violations;
+        violations.extend((self.hung & plan.scenario.honest()).iter().map(|seat| {
+            let what = "its process was still running at the simulator's time limit".into();
+            Violation { promise: Promise::Ending, seat: Some(seat), frame: None, what }
+        }));
+        violations.splice(..0, self.breaches(plan).into_iter().map(|(_, violation)| violation));
+        violations.sort_by_key(|violation| violation.promise);
+        Ok(report)
+    }
 }

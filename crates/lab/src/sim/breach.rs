@@ -34,6 +34,8 @@ pub struct Ledger {
     rulings: Vec<(Seat, Ruling)>,
     /// The first seat that enacted another, with the height and that ruling.
     fork: Option<(Seat, usize, Ruling)>,
+    /// The members before each of those rulings, and after the last.
+    members: Vec<Seats>,
     /// The seats that some log has removed.
     removed: Seats,
     /// The highest round that a ruling took.
@@ -46,7 +48,11 @@ impl Ledger {
         for (height, entry) in log.entries().iter().enumerate().skip(from) {
             let Some(ruling) = entry.body.ballot.value() else { continue };
             match self.rulings.get(height) {
-                None => self.rulings.push((seat, ruling.clone())),
+                None => {
+                    self.rulings.push((seat, ruling.clone()));
+                    self.members.truncate(height);
+                    self.members.extend([height, height + 1].map(|it| log.members_at(it as _)));
+                }
                 Some((_, first)) if first == ruling => {}
                 Some(_) => _ = self.fork.get_or_insert((seat, height, ruling.clone())),
             }
@@ -75,7 +81,14 @@ impl Finished {
         let results = self.statements(plan);
         let said = results.values().flat_map(|(_, it)| it.removed.iter().copied());
         let removed = self.ledger.removed | said.collect();
-        let faults_are_few = 2 * timely.len() > all.len();
+        // The faulty count among the members of the moment. One that has been removed is neither.
+        let are_few = |members: Seats| 2 * (timely & members).len() > members.len();
+        let forked_at = self.ledger.fork.as_ref().map_or(usize::MAX, |(_, height, _)| height + 1);
+        let shared = self.ledger.members.iter().copied().take(forked_at);
+        // Liars that are ever a quorum by themselves can go on from there, unseen by any honest log.
+        let shared = shared.take_while(|&it| (it - honest).len() < quorum(it));
+        let memberships = Vec::from_iter(std::iter::once(all).chain(shared));
+        let faults_are_few = memberships.iter().copied().any(are_few);
         let one_lies = (all - honest).len() <= 1 && (all - removed).len() >= 4;
 
         if faults_are_few || one_lies {
@@ -97,11 +110,12 @@ impl Finished {
                 add(Breach::FalseVoid, Promise::Ending, cheater, what);
             }
         }
-        for seat in (removed & timely).iter().filter(|_| faults_are_few) {
+        let is_safe = |&seat: &Seat| memberships.iter().any(|&it| it.contains(seat) && are_few(it));
+        for seat in (removed & timely).iter().filter(is_safe) {
             let what = "is honest and timely, and was removed".into();
             add(Breach::RemovedRival, Promise::State, seat, what);
         }
-        let is_owed = timely.len() >= quorum(all);
+        let is_owed = memberships.iter().any(|&it| (timely & it).len() >= quorum(it));
         let denied = (timely - removed).iter().find(|&seat| self.record.results[seat].is_none());
         if let Some(seat) = denied.filter(|_| is_owed) {
             let what = format!("has no result, though {timely:?} are honest and timely");

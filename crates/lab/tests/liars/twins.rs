@@ -90,6 +90,17 @@ fn every_breach_is_noticed_but_only_where_its_assumption_holds() {
     }
 }
 
+/// Two liars of five are a minority, though with the seat that has left they are half of six.
+#[test]
+fn the_faulty_are_counted_among_the_members_of_the_moment() {
+    let gang = format!("{TWINS}, seats = [3, 4]");
+    let faults = [&gang, "kind = 'quit', seats = [5], at_s = 0.5"];
+    let real = plan(6, &[faults[0], faults[1], "kind = 'kill', seats = [0], at_s = 2"]);
+    let finished = sim::run(&real);
+    assert_eq!(breaches(&finished, &real), BTreeSet::new());
+    assert!(breaches(&finished, &plan(6, &faults)).contains(&Breach::RemovedRival));
+}
+
 #[test]
 fn delays_that_add_up_to_too_much_leave_their_seats_untimely() {
     let delay = |times| format!("kind = 'delay', seats = [0], others = [1], ms = 200, {times}");
