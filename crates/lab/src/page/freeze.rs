@@ -96,6 +96,9 @@ impl Freeze<'_> {
         let faults = self.faults(story, awaited);
         let mut sentences = vec![match (down, awaited.is_empty()) {
             (true, _) => "its own process was not running".into(),
+            (false, true) if !self.drops(story, self.seat.into()).is_empty() => {
+                self.awaiting_own(story)
+            }
             (false, true) => self.without_anyone_late(),
             (false, false) if awaited == self.seat.into() => self.awaiting_own(story),
             (false, false) => {
@@ -166,7 +169,7 @@ impl Freeze<'_> {
             Some((_, Entry::End(_))) => "it had stopped racing",
             _ if !self.aftermath().is_empty() => "it had lost step with the rest",
             _ if !self.waits().is_empty() => {
-                "it lacked no input, so it was catching up or held for a ruling"
+                "it lacked no input, so it was waiting for the others' word, catching up or held for a ruling"
             }
             _ => "its trace names no missing input, so its process was probably woken late",
         }

@@ -47,8 +47,11 @@ fn a_kill_is_told_from_both_sides() {
 }
 
 #[test]
-fn a_seat_that_is_cut_off_waits_for_everyone() {
-    let own = ["input of seats 0, 1, 2, 3, 4, 6 and 7.", "Seat 5 was cut off from the rest"];
+fn a_seat_that_is_cut_off_waits_to_hear_of_its_own_input() {
+    let own = [
+        "its own input had arrived, which points to its own connection.",
+        "Seat 5 was cut off from the rest",
+    ];
     let cases: [(_, &[_]); 2] = [(5, &own), (1, &["input of seat 5.", own[1]])];
     let fault = "fault = [{ at_s = 3, kind = 'cut', seats = [5], for_s = 2 }]";
     answers(&(far_from_all(5) + fault), &cases);
