@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::path::Path;
 use std::time::Duration;
 
+use skidline_lab::figures::Figure;
 use skidline_lab::plan::Plan;
 use skidline_lab::record::Record;
 use skidline_lab::scenario::Scenario;
@@ -170,12 +171,11 @@ fn a_race_of_any_size_keeps_the_promises_of_its_own_config() {
         let plan = Plan::new(Scenario::parse(&text).unwrap(), Seed(1));
         let report = sim::run_one(0, &plan, None).unwrap();
         assert_eq!(plan.roster.seats().len(), players);
-        assert_eq!(
-            (report.outcome(), report.stall_caveat()),
-            (Outcome::Finished, None),
-            "{}",
-            report.verdict
-        );
+        assert!(report.verdict.all_held(), "{}", report.verdict);
+        assert_eq!(report.outcome(), Outcome::Finished);
+        // A frame stands only after three trips of 60 ms, less the rollback.
+        let figures = [Figure::LagMedianFrames, Figure::SkipPercent].map(|it| report.figures[it]);
+        assert!(figures[0] <= 8.5 && figures[1] <= 0.1, "{players}: {figures:?}");
     }
 }
 
@@ -185,7 +185,7 @@ fn all_senders_share_one_downlink() {
         let text = format!("seconds = 5\nseat = [{{ seat = 0, downlink_kbit = {kbit} }}]");
         let report = sim::run_one(0, &Plan::new(Scenario::parse(&text).unwrap(), Seed(1)), None);
         let figures = report.unwrap().figures;
-        figures[skidline_lab::figures::Figure::StallPercent] + figures.dropped_percent
+        figures[Figure::StallPercent] + figures.dropped_percent
     };
     // The narrow one has room for any one sender's datagrams.
     assert!(stall(5000) < 1.0 && stall(80) > 1.0);

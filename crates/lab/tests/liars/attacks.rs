@@ -83,7 +83,8 @@ fn asking_for_everything_overfills_no_uplink() {
     let keys = format!("{FAR}\ngame = {{ state_bytes = 65536 }}");
     let race = survived(&keys, 14, &[&lie("beg", THREE, "at_s = 1")]);
     race.assert_pace_kept();
-    assert!(race.report.figures[Figure::StallPercent] < 2.0);
+    let stall = race.report.figures[Figure::StallPercent];
+    assert!(stall < 2.0, "{stall}");
     assert!(race.report.figures[Figure::WorkMs] < 8.0);
 }
 

@@ -15,12 +15,14 @@ fn costs_little(name: &str) {
 }
 
 fn costs_at_most(name: &str, stall_percent: f64) {
+    // A frame waits for the word of half of the members, which across the world is 4 frames with no liar.
+    let lag = if name.ends_with("world") { 13.0 } else { 8.0 };
     for race in races(name) {
         race.assert_bystanders_unharmed();
         let bounds = [
             (Figure::StallPercent, stall_percent),
             (Figure::FreezeMs, 700.0),
-            (Figure::LagMedianFrames, 8.0),
+            (Figure::LagMedianFrames, lag),
         ];
         for (figure, most) in bounds {
             let value = race.report.figures[figure];

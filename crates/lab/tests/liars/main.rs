@@ -216,9 +216,17 @@ fn a_lag_switch_is_soon_out_for_as_long_as_it_goes_on() {
 
 #[test]
 fn a_seat_that_puts_its_lag_switch_away_comes_back() {
-    let race = Race::run(NEAR, 45, 1, &[&lie("lag_switch", ALONE, "at_s = 1, for_s = 20")]);
-    let [outs, backs] = [Change::Suspend, Change::Readmit].map(|kind| race.rulings(kind).len());
-    assert!(outs > 0 && backs == outs, "out {outs} times, and back {backs}");
+    let switched = |ms| {
+        let keys = format!("at_s = 1, for_s = 20, ms = {ms}");
+        let race = Race::run(NEAR, 45, 1, &[&lie("lag_switch", ALONE, &keys)]);
+        let [outs, backs] = [Change::Suspend, Change::Readmit].map(|kind| race.rulings(kind).len());
+        assert_eq!(backs, outs);
+        (outs, race.report.figures[Figure::StallPercent])
+    };
+    // The usual one need not be benched, for as long as it stalls nobody.
+    let (outs, stall) = switched(200);
+    assert!(outs > 0 || stall < 1.0, "{stall}");
+    assert!(switched(600).0 > 0);
 }
 
 #[test]

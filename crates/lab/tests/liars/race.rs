@@ -296,9 +296,21 @@ impl Race {
         assert!(out < back && back < Some((seat, Frame(frame))), "out {out:?}, back {back:?}");
     }
 
-    /// A stall costs no pace unless it is long, so this is tighter than a stall figure needs.
+    /// No steady seat's clock is dragged. A stall costs no pace unless it is long, so this is tighter
+    /// than a stall figure needs. A screen also falls behind its clock once, while its cushion grows.
     pub fn assert_pace_kept(&self) {
+        for seat in self.plan.scenario.steady() {
+            let lines = self.record.traces[seat].iter();
+            let racing = lines.skip_while(|line| !matches!(line.entry, Entry::Show { .. }));
+            let mut signed = racing.filter_map(|line| match line.entry {
+                Entry::Input { frame, .. } => Some((line.t, frame)),
+                _ => None,
+            });
+            let (first, last) = (signed.next().unwrap(), signed.last().unwrap());
+            let pace = f64::from(last.1 - first.1) * 1e6 / (last.0 - first.0) as f64;
+            assert!((59.7..=60.3).contains(&pace), "seat {seat} signs at a pace of {pace}");
+        }
         let (slowest, fastest) = (self.report.figures[Figure::Pace], self.report.figures.top_pace);
-        assert!(slowest >= 59.7 && fastest <= 60.3, "pace from {slowest} to {fastest}");
+        assert!(slowest >= 59.4 && fastest <= 60.3, "pace from {slowest} to {fastest}");
     }
 }
