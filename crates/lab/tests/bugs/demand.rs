@@ -1,0 +1,173 @@
+//! What a row can demand of a race. Each reads the traces and results for itself, so that no excuse
+//! of the checker's can hide the bug.
+
+use std::collections::HashMap;
+
+use skidline_lab::figures::Figure;
+use skidline_lab::trace::{self, Entry};
+use skidline_sync::{Frame, Outcome, Seat, Seats, Why};
+
+use crate::race::Race;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Demand {
+    /// All valid results say the same.
+    OneResult,
+    /// No result removes an honest seat.
+    NobodyRemoved,
+    /// No result removes these.
+    Keeps(&'static [usize]),
+    /// There is a result, and it removes this seat.
+    Removes(usize),
+    /// A divergent seat is removed from this frame on.
+    DivergentOutAt(i32),
+    /// No result names an honest seat as the cheater.
+    NobodyFramed,
+    /// Each of these ends with a result.
+    ResultFor(&'static [usize]),
+    /// There is a result, and it is void.
+    Void,
+    /// No honest seat takes back a settled frame, or settles it otherwise than another.
+    SettledIsFinal,
+    /// The same, or else the race is void.
+    FinalOrVoid,
+    /// Every honest signer of a finish has had its state.
+    SignersAgree,
+    /// No honest seat holds a certificate for a state that it never settled.
+    OneCertificate,
+    /// This seat loads no snapshot.
+    NeverLoads(usize),
+    /// This seat's input counts in at least so many per cent of the frames.
+    Races(usize, usize),
+    /// The worst honest seat's figure is no more than this.
+    AtMost(Figure, f64),
+    /// Every honest process that is not killed has ended, so many seconds after the launch.
+    OverWithin(u64),
+    /// The checker finds nothing.
+    Checked,
+}
+
+impl Demand {
+    /// How `race` falls short, if it does.
+    pub fn flaw(self, race: &Race) -> Option<String> {
+        let (honest, results) = (race.honest(), race.results());
+        let mut statements = results.iter().map(|(statement, _)| statement);
+        let removed: Seats = statements.clone().flat_map(|it| it.removed.clone()).collect();
+        let is_void = statements.clone().any(|it| matches!(it.outcome, Outcome::Void { .. }));
+        let wrongly_removed = |kept: Seats| {
+            let seat = (removed & kept).iter().next()?;
+            Some(format!("a result removes seat {seat}, which {}", race.end_of(seat)))
+        };
+        match self {
+            Demand::OneResult => {
+                let first = statements.next()?;
+                let other = statements.find(|&it| it != first)?;
+                Some(format!("both are valid: {:?} and {:?}", first.outcome, other.outcome))
+            }
+            Demand::NobodyRemoved => wrongly_removed(honest),
+            Demand::Keeps(kept) => wrongly_removed(seats(kept)),
+            Demand::Removes(it) => (!removed.contains(seat(it))).then(|| "not removed".into()),
+            Demand::DivergentOutAt(frame) => {
+                let mut entries = honest.iter().flat_map(|seat| race.entries(seat));
+                let out = entries.find_map(|entry| match entry {
+                    Entry::Ruling(it) if it.why == Some(Why::Divergent) => Some(it.frame),
+                    _ => None,
+                });
+                (out != Some(Frame(frame))).then(|| format!("removed at {out:?}"))
+            }
+            Demand::NobodyFramed => statements.find_map(|it| match it.outcome {
+                Outcome::Void { cheater } if honest.contains(cheater) => {
+                    Some(format!("a valid result names seat {cheater}"))
+                }
+                _ => None,
+            }),
+            Demand::ResultFor(owed) => {
+                let seat = seats(owed).iter().find(|&seat| !ends_with_a_result(race, seat))?;
+                Some(format!("seat {seat} {}", race.end_of(seat)))
+            }
+            Demand::Void => (!is_void).then(|| "not void".into()),
+            Demand::SettledIsFinal => settled_otherwise(race),
+            Demand::FinalOrVoid => settled_otherwise(race).filter(|_| !is_void),
+            Demand::SignersAgree => results.iter().find_map(|(statement, signers)| {
+                let Outcome::Finished { frame, hash, .. } = statement.outcome else { return None };
+                let has_had = |entry: &Entry| match entry {
+                    Entry::Settle { frame: at, hash: its, .. } => (*at, *its) == (frame, hash),
+                    Entry::Load { snapshot, .. } => {
+                        (snapshot.frame, snapshot.hash) == (frame, hash)
+                    }
+                    _ => false,
+                };
+                let seat = (*signers & honest).iter().find(|&it| !race.entries(it).any(has_had))?;
+                Some(format!("seat {seat} signed a state that it never had"))
+            }),
+            Demand::OneCertificate => honest.iter().find_map(|seat| {
+                let settled = HashMap::<_, _>::from_iter(settled(race, seat));
+                race.entries(seat).find_map(|entry| match entry {
+                    Entry::Checkpoint(it) if settled.get(&it.frame) != Some(&it.hash) => {
+                        Some(format!("seat {seat} believes another's state at {}", it.frame))
+                    }
+                    _ => None,
+                })
+            }),
+            Demand::NeverLoads(it) => {
+                let load = race.entries(seat(it)).find(|it| matches!(it, Entry::Load { .. }));
+                load.map(|load| format!("{load:?}"))
+            }
+            Demand::Races(it, percent) => {
+                let witness =
+                    honest.without(seat(it)).iter().max_by_key(|&it| race.trace(it).len());
+                let counted = Vec::from_iter(race.entries(witness?).filter_map(|entry| {
+                    let Entry::Settle { inputs, .. } = entry else { return None };
+                    Some(inputs[seat(it)].is_some())
+                }));
+                let (raced, all) = (counted.iter().filter(|&&it| it).count(), counted.len());
+                (100 * raced < percent * all.max(1)).then(|| format!("{raced} of {all} counted"))
+            }
+            Demand::AtMost(figure, most) => {
+                let value = race.report.figures[figure];
+                (value > most).then(|| format!("it is {value:.1}"))
+            }
+            Demand::OverWithin(seconds) => {
+                let is_late = |&seat: &Seat| {
+                    race.finished.hung.contains(seat)
+                        || race.trace(seat).last().is_some_and(|it| it.t > seconds * 1_000_000)
+                };
+                honest.iter().find(is_late).map(|seat| format!("seat {seat} {}", race.end_of(seat)))
+            }
+            Demand::Checked => race.report.verdict.violations.first().map(|it| it.to_string()),
+        }
+        .map(|how| format!("seed {}: {self:?}: {how}", race.plan.seed.0))
+    }
+}
+
+fn seat(index: usize) -> Seat {
+    Seat::new(index).unwrap()
+}
+
+fn seats(indices: &[usize]) -> Seats {
+    indices.iter().copied().map(seat).collect()
+}
+
+fn ends_with_a_result(race: &Race, seat: Seat) -> bool {
+    let outcome = race.entries(seat).rev().find_map(|entry| match entry {
+        Entry::End(end) => Some(end.outcome),
+        _ => None,
+    });
+    matches!(outcome, Some(trace::Outcome::Finished | trace::Outcome::Void))
+}
+
+fn settled(race: &Race, seat: Seat) -> impl Iterator<Item = (Frame, skidline_sync::Hash)> {
+    race.entries(seat).filter_map(|entry| match *entry {
+        Entry::Settle { frame, hash, .. } => Some((frame, hash)),
+        _ => None,
+    })
+}
+
+fn settled_otherwise(race: &Race) -> Option<String> {
+    let mut hashes = HashMap::new();
+    race.honest().iter().find_map(|seat| {
+        let (frame, _) =
+            settled(race, seat).find(|&(at, hash)| *hashes.entry(at).or_insert(hash) != hash)?;
+        Some(format!("frame {frame} was settled in two ways, one of them by seat {seat}"))
+    })
+}

@@ -1,0 +1,63 @@
+//! The README's known issues. Each test demands what a player would want, and is expected to fail.
+//! Once it passes, move its races to the table and take the issue out of the README.
+
+use skidline_lab::figures::Figure::LagMedianFrames;
+
+use crate::demand::Demand::{self, *};
+use crate::race::Reproducer;
+
+/// How each of the races falls short on the first seed on which it does, unless one of them never does.
+fn flaws(races: &[(&str, Demand)]) -> Option<Vec<String>> {
+    let flaw = |&(name, demand): &(&str, Demand)| {
+        let reproducer = Reproducer::load(name);
+        let flaw = (0..reproducer.seeds).find_map(|index| demand.flaw(&reproducer.run(index)));
+        println!("{name}: {}", flaw.as_deref().unwrap_or("holds on every seed"));
+        flaw
+    };
+    races.iter().map(flaw).collect()
+}
+
+macro_rules! known {
+    ($($(#[$more:meta])* $name:ident, $issue:literal: $($race:literal => $demand:expr),+;)*) => {$(
+        #[test]
+        #[should_panic(expected = $issue)]
+        $(#[$more])*
+        fn $name() {
+            let flaws = flaws(&[$(($race, $demand)),+]);
+            assert!(flaws.is_none(), "{}: {flaws:?}", $issue);
+        }
+    )*};
+}
+
+known! {
+    liars_and_a_cut_give_no_second_result, "known issue X1":
+        "two-liars-and-a-cut" => OneResult,
+        "one-liar-of-three-and-a-cut" => OneResult,
+        "two-results-among-three" => OneResult;
+    a_bare_majority_of_five_or_seven_gets_a_result, "known issue X2":
+        "two-of-five-crash" => ResultFor(&[0]),
+        "two-of-five-abstain" => ResultFor(&[0]),
+        "three-of-seven-crash" => ResultFor(&[0]),
+        "four-of-seven" => ResultFor(&[6]);
+    half_of_the_seats_may_restart_at_once, "known issue X3":
+        "duellist-restarts" => ResultFor(&[0]),
+        "two-of-four-restart" => ResultFor(&[0]),
+        "four-restart-at-once" => ResultFor(&[1]);
+    a_far_network_has_no_more_lag_than_a_near_one, "known issue X4":
+        "three-far-one-restarts" => AtMost(LagMedianFrames, 6.5);
+    liars_and_slow_links_undo_no_settled_frame, "known issue X5":
+        "twin-among-three" => SettledIsFinal,
+        "two-twins-and-a-delay" => SettledIsFinal;
+    a_fork_that_comes_to_light_after_the_finish_voids_the_race, "known issue X6":
+        "fork-at-the-finish-and-a-long-cut" => Void;
+    a_death_in_a_long_standstill_costs_no_result, "known issue X7":
+        "crash-in-a-longer-standstill" => ResultFor(&[0]);
+    a_window_runs_while_the_race_stands_still, "known issue X8":
+        "window-stops-in-a-standstill" => Removes(7);
+    a_flood_silences_no_line, "known issue X9":
+        "flood-fills-a-downlink" => Races(0, 75);
+    a_duellist_who_leaves_outwaits_a_paused_rival, "known issue R3":
+        "duel-pause-quit" => ResultFor(&[1]);
+    a_glitch_in_a_duel_is_repaired, "known issue X10":
+        "glitch-in-a-duel" => ResultFor(&[0]);
+}

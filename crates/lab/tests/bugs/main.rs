@@ -1,0 +1,70 @@
+//! The races that once showed a bug of `journal/bugs/`, each held to what a player was promised.
+//!
+//! `ONLY=W2` or `ONLY=hostage` picks rows by bug or by name, and `SEEDS=N` runs each on N seeds.
+
+mod demand;
+mod known_issues;
+mod race;
+mod table;
+
+use std::sync::Mutex;
+use std::{env, thread};
+
+use race::Reproducer;
+use table::{ROWS, Row};
+
+#[test]
+fn every_fixed_bug_stays_fixed_on_its_first_seed() {
+    hold(|row, _| usize::from(!row.is_slow));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn every_fixed_bug_stays_fixed_on_twenty_seeds() {
+    hold(|_, reproducer| reproducer.seeds);
+}
+
+/// Runs each row on so many seeds, on all cores, and prints how many of them fail.
+fn hold(seeds: fn(&Row, &Reproducer) -> usize) {
+    let only = env::var("ONLY").unwrap_or_default();
+    let asked = env::var("SEEDS").ok().map(|it| it.parse().unwrap());
+    let picks = |row: &Row, it: &str| row.bug == it || row.race.contains(it);
+    let rows = ROWS.iter().filter(|row| only.split(',').any(|it| picks(row, it)));
+    let rows = Vec::from_iter(rows.map(|row| {
+        let reproducer = Reproducer::load(row.race);
+        (row, asked.unwrap_or_else(|| seeds(row, &reproducer)), reproducer, Mutex::new(Vec::new()))
+    }));
+    let races = Mutex::new(rows.iter().flat_map(|it| (0..it.1).map(move |index| (it, index))));
+    let next = || races.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(((row, seeds, reproducer, flaws), index)) = next() {
+                    let flaw = row.flaws(&reproducer.run(index));
+                    let mut flaws = flaws.lock().unwrap();
+                    flaws.push(flaw);
+                    if flaws.len() == *seeds {
+                        println!("{}", summary(row, &flaws));
+                    }
+                }
+            });
+        }
+    });
+    let failed =
+        rows.iter().filter(|it| it.3.lock().unwrap().iter().flatten().any(Option::is_some));
+    let failed = Vec::from_iter(failed.map(|it| it.0.race));
+    assert!(failed.is_empty(), "{failed:?}");
+}
+
+fn summary(row: &Row, flaws: &[[Option<String>; 2]]) -> String {
+    let failed = flaws.iter().filter(|it| it.iter().any(Option::is_some)).count();
+    let [own, flagged] = [0, 1].map(|at| Vec::from_iter(flaws.iter().flat_map(|it| &it[at])));
+    let examples = [own.first(), flagged.first()].into_iter().flatten();
+    let (bug, race, seeds) = (row.bug, row.race, flaws.len());
+    format!(
+        "{bug} {race}: {failed} of {seeds} fail, {} by the row and {} by the checker{}",
+        own.len(),
+        flagged.len(),
+        String::from_iter(examples.map(|it| format!("\n    {it}")))
+    )
+}

@@ -1,0 +1,164 @@
+//! Each fixed bug, the races that showed it, and what must hold in them.
+
+use skidline_lab::figures::Figure::{OutPercent, SkipPercent, StallPercent};
+
+use crate::demand::Demand::{self, *};
+use crate::race::Race;
+
+pub struct Row {
+    /// Its number in `journal/bugs/`.
+    pub bug: &'static str,
+    /// The name of a file in `scenarios/holes/`, or in another of the folders of `race.rs`.
+    pub race: &'static str,
+    demands: &'static [Demand],
+    is_checked: bool,
+    /// A race takes many seconds, so only the long test has it.
+    pub is_slow: bool,
+}
+
+/// The checker must pass the race too.
+const fn row(bug: &'static str, race: &'static str, demands: &'static [Demand]) -> Row {
+    Row { bug, race, demands, is_checked: true, is_slow: false }
+}
+
+impl Row {
+    /// The race also shows a known issue, which the checker rightly flags.
+    const fn unchecked(self) -> Row {
+        Row { is_checked: false, ..self }
+    }
+
+    const fn slow(self) -> Row {
+        Row { is_slow: true, ..self }
+    }
+
+    /// What the row's own demands find, and what the checker does.
+    pub fn flaws(&self, race: &Race) -> [Option<String>; 2] {
+        let own = self.demands.iter().find_map(|it| it.flaw(race));
+        [own, Checked.flaw(race).filter(|_| self.is_checked)]
+    }
+}
+
+const ALL: &[usize] = &[0, 1, 2, 3, 4, 5, 6, 7];
+
+pub const ROWS: &[Row] = &[
+    // A seat that gives up is never ranked last for it.
+    row("W2", "paused-quorum-removes-the-awake", &[NobodyRemoved, ResultFor(ALL)]),
+    row("W2", "quorum-paused-for-over-a-minute", &[NobodyRemoved]),
+    row("W2", "paused-and-then-cut", &[NobodyRemoved]),
+    row("W2", "paused-and-then-cut-for-a-minute", &[NobodyRemoved]),
+    row("W2", "cut-and-then-a-long-pause", &[NobodyRemoved]),
+    row("W2", "two-pauses-and-a-short-cut", &[NobodyRemoved]),
+    row("W2", "restart-in-a-long-pause", &[NobodyRemoved, ResultFor(ALL)]),
+    row("W2", "restart-while-another-is-paused", &[NobodyRemoved, ResultFor(&[0, 1, 2, 3])]),
+    row("W2", "restart-while-all-are-paused", &[NobodyRemoved]),
+    row("W2", "halt-one-before-a-checkpoint", &[NobodyRemoved]),
+    row("W2", "halt-one-of-eight", &[Keeps(&[0, 1, 2, 3])]),
+    row("W2", "halt-one-after-the-free-rounds", &[NobodyRemoved]),
+    row("W2", "outwait-five", &[NobodyRemoved]),
+    row("W2", "outwait-seven", &[NobodyRemoved]),
+    row("W2", "split-shown-to-one", &[NobodyRemoved]),
+    // And keeping that promise loses no result that it need not.
+    row("W2", "crash-in-a-long-standstill", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
+    row("W2", "clock-jump-then-a-leaver", &[]),
+    row("W2", "a-death-and-three-clocks-that-jump", &[]),
+    row("W2", "slow-lobby", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7])]),
+    // An equivocation fails closed, and its victim stays.
+    row("W3", "fork-to-a-seat-that-is-cut-off", &[NobodyRemoved, Void]),
+    row("W3", "fork-and-back-at-the-finish", &[NobodyRemoved, Void]),
+    row("W3", "misled-and-removed", &[NobodyRemoved]),
+    row("W3", "misled-for-six-seconds", &[NobodyRemoved]),
+    row("W3", "misled-and-readmitted", &[NobodyRemoved]),
+    row("W3", "cut-off-misled-and-removed", &[]),
+    row("W3", "cut-off-and-shown-other-verdicts", &[]),
+    row("W3", "false-marks-silence-a-rival", &[AtMost(OutPercent, 0.0)]),
+    row("W3", "divergent-with-no-certificate", &[DivergentOutAt(480)]),
+    row("W3", "crash-at-the-line", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7])]),
+    // A settled frame is final.
+    row("W4", "far-seat-cut", &[SettledIsFinal]),
+    row("W4", "far-undone", &[SettledIsFinal]),
+    row("W4", "far-seat-undoes-frames", &[SettledIsFinal]),
+    row("W4", "far-seat-133-undoes-frames", &[SettledIsFinal]),
+    row("W4", "two-neighbours-cut", &[SettledIsFinal]),
+    row("W4", "two-lines-undone", &[SettledIsFinal]),
+    row("W4", "two-lines-in-one-house", &[SettledIsFinal]),
+    row("W4", "two-lines-undo-fifteen-frames", &[SettledIsFinal]),
+    row("W4", "acknowledged-by-one", &[SettledIsFinal]),
+    row("W4", "acknowledged-and-then-struck", &[SettledIsFinal]),
+    row("W4", "undone-while-racing-on", &[SettledIsFinal]),
+    row("W4", "cut-off-just-before-its-verdict", &[SettledIsFinal]),
+    row("W4", "the-only-relay-is-delayed", &[SettledIsFinal]),
+    row("W4", "false-acknowledgement", &[SettledIsFinal, NeverLoads(0)]),
+    row("W4", "twin-shows-other-verdicts", &[FinalOrVoid]),
+    row("W4", "liar-and-cut-among-four", &[FinalOrVoid]),
+    row("W4", "one-liar-undoes-thirty-frames", &[FinalOrVoid]),
+    row("W4", "unlinked-leavers", &[ResultFor(&[2, 3, 4])]),
+    row("W4", "wifi-seat-far-from-the-rest", &[AtMost(StallPercent, 5.0)]),
+    // No smaller quorum writes the ending. `tests/holes.rs` tries to forge one.
+    row("W5", "winner-leaves", &[]),
+    row("W5", "quorum-leaves-at-the-line", &[ResultFor(&[2])]),
+    row("W5", "leave-just-before-the-line", &[ResultFor(&[2])]),
+    row("W6", "other-setup-five", &[NobodyRemoved]),
+    row("W6", "other-setup-seven", &[NobodyRemoved]),
+    row("W6", "other-setup-two-results", &[OneResult, NobodyRemoved]),
+    row("W7", "fork-at-the-finish", &[SignersAgree, Void]),
+    row("W7", "fork-at-the-finish-and-a-long-cut", &[SignersAgree]),
+    // Three keys and a partition fork the log.
+    row("W8", "honest-key-framed", &[NobodyFramed]).unchecked(),
+    row("W9", "late-clock-three", &[Races(0, 75)]),
+    row("W9", "late-clock-seven", &[Races(0, 75)]),
+    row("W9", "late-clock-eight", &[Races(0, 75)]),
+    row("W9", "late-clock-within-the-cap", &[Races(0, 75)]),
+    row("W9", "removed-liar-runs-the-clock", &[AtMost(SkipPercent, 3.0)]),
+    row("W10", "heard-through-one-seat", &[Keeps(&[6])]),
+    row("W10", "back-in-a-stall", &[Keeps(&[3])]),
+    row("W10", "restarted-behind-a-restarted-relay", &[]),
+    row("W12", "divergent-while-suspended", &[Removes(3)]),
+    row("W12", "glitch-while-cut-off", &[NobodyRemoved]),
+    row("W13", "quitter-keeps-its-place", &[]),
+    row("W13", "cut-off-tells-unrecorded-rulings", &[]),
+    row("W13", "other-side-certificate-among-three", &[OneCertificate]),
+    row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
+    row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(),
+    row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
+    row("R2", "hitch-then-two-go", &[ResultFor(&[0, 2, 3, 4])]),
+    row("R3", "leave-at-the-finish-then-crash", &[ResultFor(&[1, 3, 5])]),
+    row("R3", "long-window-leaver", &[ResultFor(&[4, 5, 6, 7])]),
+    row("R3", "leaver-cannot-outlast-a-long-window", &[]),
+    row("R3", "two-hung-games-and-two-leavers", &[]),
+    row("R4", "straggler", &[ResultFor(&[2])]),
+    row("R4", "no-quorum-beside-the-result", &[ResultFor(&[6])]),
+    row("R6", "three-far-one-restarts", &[]),
+    row("R6", "crash-loop", &[]).slow(),
+    row("R6", "restart-behind-a-full-downlink", &[]),
+    row("R6", "neighbours-have-gone", &[]),
+    row("R6", "far-seat-is-skipped", &[]),
+    row("R6", "quick-restart-far-away", &[]),
+    row("R6", "clock-jump-stops-steering", &[]),
+    row("R6", "nothing-decided", &[Races(0, 75)]),
+    row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
+    row("R6", "long-backlog-on-a-narrow-line", &[]),
+    row("R7", "honest-seat-benched", &[Races(7, 75)]),
+    row("R7", "steady-seat-out-for-the-rest", &[Races(2, 75)]),
+    row("R7", "bad-snapshots-fill-a-narrow-line", &[]),
+    row("R8", "returned-seat-cannot-be-read", &[]),
+    row("R8", "three-one-poor-line", &[]),
+    row("R8", "late-complaint-strikes-three", &[]),
+    row("R8", "crash-among-three-on-a-lossy-line", &[]),
+    row("R8", "blip-and-crash-among-four", &[]),
+    row("R8", "firm-among-three-loads-twice", &[]),
+    row("R8", "put-out-among-three", &[]),
+    row("R8", "watcher-returns-behind", &[]),
+    row("R8", "accusers-and-a-lag-switch", &[]),
+    row("R8", "thin-far-uplinks", &[]),
+    row("D9", "hostage-five", &[OverWithin(120)]),
+    row("D9", "hostage-duel", &[OverWithin(120)]),
+    row("D9", "duel-diverges", &[OverWithin(90)]),
+    // False alarms of the checker.
+    row("C", "divergent-for-three-checkpoints", &[]),
+    row("C", "three-glitches-split-six", &[]),
+    row("C", "leaver-in-a-cut-lobby", &[]),
+    row("C", "deaf-quorum-of-three", &[]),
+    row("C", "back-behind-a-full-uplink", &[]),
+    row("C", "twin-among-three", &[]),
+    row("C", "two-twins-and-a-delay", &[]),
+];
