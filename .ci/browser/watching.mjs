@@ -140,7 +140,7 @@ export async function leagueLinks() {
 
 async function bridge(page) {
   const keys = [0, 1].map((seat) => `${sh(`${skidline} keygen ${out}/${seat}.key`)}@${HERE}:700${seat}`);
-  sh(`${skidline} roster ${keys.join(" ")} --out ${out}/roster.json`);
+  sh(`${skidline} roster --can-run-twice ${keys.join(" ")} --out ${out}/roster.json`);
   const browser = await chromium();
   const flags = (seat) => [`--key=${out}/${seat}.key`, `--roster=${out}/roster.json`, `--data=${out}/${seat}`, `--feed=${HERE}:0`, "--seconds=30"];
   const [peer] = [0, 1].map((seat) => program(`peer${seat}`, [skidline, "peer", ...flags(seat)]));

@@ -95,7 +95,8 @@ fn watch(
 
 fn duel(folder: &TempDir) -> [App; 2] {
     let keys = [fresh_key(), fresh_key()];
-    let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let roster =
+        Roster::that_can_run_twice("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
     let roster = roster.with_build("sparks 1");
     let queues = [Queue::default(), Queue::default()];
     [0, 1].map(|seat| {
@@ -196,7 +197,8 @@ fn an_app_whose_rival_is_gone_is_told_and_leaves_with_a_record() {
 #[should_panic = "seat 1 is missing from the game's ranking"]
 fn a_scoreboard_that_leaves_out_a_seat_fails_the_plugins_system() {
     let (folder, keys) = (tempfile::tempdir().unwrap(), [fresh_key(), fresh_key()]);
-    let roster = Roster::new("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let roster =
+        Roster::that_can_run_twice("sparks", &keys.each_ref().map(SecretKey::public)).unwrap();
     let queues = [Queue::default(), Queue::default()];
     let end = |players: Res<Players>, mut board: ResMut<Scoreboard>| {
         (board.standings, board.over) = (players.0.iter().take(1).collect(), true);

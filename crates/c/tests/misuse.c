@@ -69,10 +69,13 @@ static void write_roster(const char *address) {
     EXPECT(OK, skidline_create_key("0.key", &keys[0]));
     EXPECT(IO, skidline_create_key("0.key", &keys[1]));
     EXPECT(OK, skidline_create_key("1.key", &keys[1]));
-    FILE *file = fopen("roster.json", "w");
-    fprintf(file, "{\"race\": \"misuse\", \"keys\": [\"%s\", \"%s\"], \"addresses\": [\"%s\"]}", keys[0].hex,
-            keys[1].hex, address);
-    fclose(file);
+    const char *names[] = {"roster.json", "unasked.json"}, *asks[] = {", \"can_run_twice\": true", ""};
+    for (int at = 0; at < 2; at++) {
+        FILE *file = fopen(names[at], "w");
+        fprintf(file, "{\"race\": \"misuse\", \"keys\": [\"%s\", \"%s\"], \"addresses\": [\"%s\"]%s}", keys[0].hex,
+                keys[1].hex, address, asks[at]);
+        fclose(file);
+    }
 }
 
 #define REFUSED(code, change)                                     \
@@ -92,6 +95,7 @@ static void bad_joins(void) {
     EXPECT(BAD_ARGUMENT, skidline_peer_join(NULL, &OPTIONS, &peer));
     EXPECT(BAD_ARGUMENT, skidline_peer_join(&GAME, NULL, &peer));
     EXPECT(BAD_ARGUMENT, skidline_peer_join(&GAME, &OPTIONS, NULL));
+    REFUSED(BAD_ARGUMENT, options.roster_path = "unasked.json");
     REFUSED(BAD_ARGUMENT, game.step = NULL);
     REFUSED(BAD_ARGUMENT, game.state_size = 0);
     REFUSED(BAD_ARGUMENT, game.state_size = SIZE_MAX);

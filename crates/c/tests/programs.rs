@@ -161,8 +161,8 @@ fn regatta(
     let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
     let (mut doomed, steady) = (row(2), row(3));
     let lives = [fresh_life(), fresh_life(), doomed.life, steady.life];
-    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
-    let roster = roster.with_first_lives(&lives).unwrap().with_build("rowing 1");
+    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public), &lives);
+    let roster = roster.unwrap().with_build("rowing 1");
     let roster = &RosterFile { roster, addresses: addresses.map(Some).into() };
     roster.write(&folder.join("draft")).unwrap();
     std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
@@ -243,8 +243,8 @@ fn row_without_a_disk(
         let files = [format!("{seat}.key"), "roster.json".into(), data];
         Rower::start(program(seat, files).current_dir(folder))
     });
-    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
-    let roster = roster.with_first_lives(&rowers.each_ref().map(|it| it.life)).unwrap();
+    let lives = rowers.each_ref().map(|it| it.life);
+    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public), &lives).unwrap();
     let roster = RosterFile { roster, addresses: addresses.map(Some).into() };
     roster.write(&folder.join("draft")).unwrap();
     std::fs::rename(folder.join("draft"), folder.join("roster.json")).unwrap();
@@ -290,7 +290,8 @@ fn desert(
     let keys = [0, 1, 2, 3].map(|seat| create_key(&folder.join(format!("{seat}.key"))).unwrap());
     let files =
         |seat: usize, roster: &str| [format!("{seat}.key"), roster.into(), seat.to_string()];
-    let roster = Roster::new("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
+    let roster =
+        Roster::that_can_run_twice("regatta", &keys.each_ref().map(SecretKey::public)).unwrap();
     let mut file =
         RosterFile { roster: roster.with_build("rowing 2"), addresses: addresses.map(Some).into() };
     file.write(&folder.join("newer.json")).unwrap();

@@ -1,14 +1,15 @@
 //! `skidline keygen` and `skidline roster`: what a race by hand needs first.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use skidline_net::{RosterFile, create_key, fresh_life};
-use skidline_sync::{PublicKey, Roster};
+use skidline_sync::Roster;
 use skidline_terminal::say;
+
+use crate::entry::Entry;
 
 #[derive(clap::Args)]
 pub struct KeygenArgs {
@@ -18,9 +19,13 @@ pub struct KeygenArgs {
 
 #[derive(clap::Args)]
 pub struct RosterArgs {
-    /// The players in seat order: each a public key, or KEY@IP:PORT.
-    #[arg(required = true, value_name = "KEY[@ADDRESS]")]
+    /// The players in seat order: each the line that its `peer --announce` has printed.
+    #[arg(required = true, value_name = "KEY+LIFE[@ADDRESS]")]
     players: Vec<String>,
+    /// Take keys with no lives, before the peers run. If enough of them lose their disks, they race
+    /// again, and two results verify.
+    #[arg(long)]
+    can_run_twice: bool,
     /// The name of the race, never to be used twice with the same keys [default: random]
     #[arg(long)]
     race: Option<String>,
@@ -45,11 +50,11 @@ pub fn keygen(args: KeygenArgs) -> Result<ExitCode> {
 
 pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     let players = args.players.iter().enumerate();
-    let players = players.map(|(seat, text)| player(text).with_context(|| format!("seat {seat}")));
-    let (keys, addresses): (Vec<_>, _) = players.collect::<Result<_>>()?;
-    let race = args.race.unwrap_or_else(|| format!("race-{}", fresh_life()));
+    let entries = players.map(|(seat, text)| text.parse().with_context(|| format!("seat {seat}")));
+    let entries: Vec<Entry> = entries.collect::<Result<_>>()?;
+    let RosterFile { roster, addresses } = roster_of(args.race, &entries, args.can_run_twice)?;
     let now = UNIX_EPOCH.elapsed()?.as_secs();
-    let mut roster = Roster::new(race, &keys)?.with_build(args.build);
+    let mut roster = roster.with_build(args.build);
     if let Some(deadline) = args.start_by.or(args.start_within.map(|it| now + u64::from(it))) {
         roster = roster.with_start_by(deadline);
     }
@@ -57,8 +62,21 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn player(text: &str) -> Result<(PublicKey, Option<SocketAddr>)> {
-    let (key, address) = text.split_once('@').map_or((text, None), |(key, at)| (key, Some(at)));
-    let key = key.parse().map_err(anyhow::Error::msg).context("public key")?;
-    Ok((key, address.map(str::parse).transpose()?))
+/// The roster of a race with this name, or else a random one.
+pub fn roster_of(
+    race: Option<String>,
+    entries: &[Entry],
+    can_run_twice: bool,
+) -> Result<RosterFile> {
+    let race = race.unwrap_or_else(|| format!("race-{}", fresh_life()));
+    let keys = Vec::from_iter(entries.iter().map(|it| it.key));
+    let lives = Vec::from_iter(entries.iter().filter_map(|it| it.life));
+    let roster = Roster::that_can_run_twice(race, &keys)?;
+    ensure!(
+        can_run_twice || !lives.is_empty(),
+        "with keys alone the race could be run twice, and have two results. Start each `peer` first, \
+         with --announce, and give the lines that they print. Or accept the risk with --can-run-twice"
+    );
+    let roster = if lives.is_empty() { roster } else { roster.with_first_lives(&lives)? };
+    Ok(RosterFile { roster, addresses: entries.iter().map(|it| it.address).collect() })
 }

@@ -15,6 +15,7 @@ mod replay;
 mod watch;
 
 // What they share.
+mod entry;
 mod impaired;
 mod launcher;
 mod orders;
@@ -67,7 +68,7 @@ enum Command {
     Replay(replay::ReplayArgs),
     /// Makes a player's key.
     Keygen(keys::KeygenArgs),
-    /// Makes the roster of a race from its players' public keys.
+    /// Makes the roster of a race from the entries that its peers have announced.
     Roster(keys::RosterArgs),
     /// One peer as `race` starts it.
     #[command(hide = true)]

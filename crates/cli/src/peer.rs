@@ -19,7 +19,7 @@ use skidline_sync::{Ending, Tick};
 use skidline_terminal::{Flag, Warnings};
 
 use crate::system::{sit_out_pause, thread_cpu_time, watch_pauses};
-pub use by_hand::{PeerArgs, by_hand};
+pub use by_hand::{LOOK_FOR_ROSTER, PeerArgs, by_hand};
 use holds::Holds;
 pub use launched::launched;
 use machine::{Lateness, RealMachine};

@@ -48,11 +48,13 @@ impl Plan {
         let keys = PerSeat::from_fn(|seat| SecretKey::from_seed(seed.bytes("key", seat.index())));
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
         let lives = Vec::from_iter(scenario.everyone().iter().map(|seat| life(seed, seat, 0)));
-        let roster =
-            Roster::new(name, &keys.0.each_ref().map(SecretKey::public)[..scenario.players])
-                .and_then(|roster| roster.with_first_lives(&lives))
-                .expect("keys made from different seeds are good and distinct")
-                .with_build(skidline_kart::BUILD);
+        let roster = Roster::new(
+            name,
+            &keys.0.each_ref().map(SecretKey::public)[..scenario.players],
+            &lives,
+        )
+        .expect("keys made from different seeds are good and distinct")
+        .with_build(skidline_kart::BUILD);
         let config = scenario.config.to_config();
         Plan {
             scenario: scenario.seated(),

@@ -48,9 +48,7 @@ impl Card {
     pub fn roster(&self) -> Result<Roster, RosterError> {
         let keys = self.players.iter().map(|player| player.key);
         let lives: Vec<_> = self.players.iter().map(|player| player.life).collect();
-        Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>())?
-            .with_first_lives(&lives)?
-            .with_build(&self.build))
+        Ok(Roster::new(&self.race, &keys.collect::<Vec<_>>(), &lives)?.with_build(&self.build))
     }
 
     /// The seats that `seat` reaches by WebRTC, because it or they came by a link.

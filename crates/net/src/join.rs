@@ -6,7 +6,7 @@ use std::net::UdpSocket;
 
 use skidline_sync::{Config, Game, Roster, SecretKey, Setup, SetupError, Statement};
 
-use crate::{DataFolder, Player, RosterFile, Threads, Udp, fresh_life};
+use crate::{DataFolder, Player, RosterFile, Threads, Udp, with_own_life};
 
 /// Why [`Player::join`] gave no player.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +15,12 @@ pub enum JoinError {
     /// The data folder has this race's verified result, saved by an earlier process.
     #[error("the race is over, and its result is in the data folder")]
     AlreadyOver(Box<Statement>),
+    /// The roster's file has no first lives, and does not ask for [the risk](Roster::that_can_run_twice) either.
+    #[error(
+        "the roster has no \"first_lives\", so its race could be run twice and have two results: \
+         name them, or accept that with \"can_run_twice\": true"
+    )]
+    NoFirstLives,
     /// The key or the settings are wrong, or the race is for another build.
     #[error(transparent)]
     Setup(#[from] SetupError),
@@ -25,7 +31,11 @@ pub enum JoinError {
 
 impl JoinError {
     pub(crate) fn unless_open(data: &DataFolder, roster: &Roster) -> Result<(), JoinError> {
-        data.saved_result(roster).map_or(Ok(()), |it| Err(JoinError::AlreadyOver(Box::new(it))))
+        match data.saved_result(roster) {
+            Some(statement) => Err(JoinError::AlreadyOver(Box::new(statement))),
+            None if roster.is_unsafe_unasked() => Err(JoinError::NoFirstLives),
+            None => Ok(()),
+        }
     }
 }
 
@@ -35,10 +45,8 @@ impl<G: Game> Player<G> {
     /// `socket` should be bound to this seat's address in `roster`. The wait for the other players
     /// begins now, so load the game first and [`refresh`](Player::refresh) straight away.
     ///
-    /// If the roster names first lives, this only rejoins. To begin that race, [`start`](Player::start)
-    /// with the life that this process announced. Draw it with [`fresh_life`], keep it only in memory,
-    /// and use it once. Never take it from the roster or a disk: a restart would then pass for the
-    /// process that it replaces.
+    /// It helps to start the race only if the roster names a life that this process has
+    /// [drawn](crate::draw_first_life), and only the first time. So no restart can run the race again.
     pub fn join(
         game: G,
         config: Config,
@@ -48,7 +56,9 @@ impl<G: Game> Player<G> {
         data: DataFolder,
     ) -> Result<Self, JoinError> {
         let udp = Udp::new(socket, roster.routes(&BTreeMap::new()))?;
-        let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, fresh_life()) };
-        Player::start(game, setup, udp, data, Threads::Two)
+        with_own_life(&roster.roster, &key.public(), |life| {
+            let setup = Setup { config, ..Setup::new(roster.roster.clone(), key, life) };
+            Player::start(game, setup, udp, data, Threads::Two)
+        })
     }
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{PerSeat, Roster, Seat};
 
-use crate::{FileError, Route};
+use crate::{FileError, Route, write_durably};
 
 /// A roster, and where its seats can be reached at first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,10 +28,10 @@ impl RosterFile {
         serde_json::from_slice(&bytes).map_err(FileError::about("roster", path))
     }
 
-    /// Writes it as JSON.
+    /// Writes it as JSON, all at once: a peer may be waiting for the file.
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         let json = serde_json::to_string_pretty(self).map_err(FileError::about("roster", path))?;
-        fs::write(path, json + "\n").map_err(FileError::about("roster", path))
+        write_durably(path, (json + "\n").as_bytes()).map_err(FileError::about("roster", path))
     }
 
     /// The address of `seat`, if the file has one.

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use skidline_net::{
-    DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_key, fresh_life,
+    DataFolder, JoinError, Player, RosterFile, Threads, Udp, draw_first_life, fresh_key, fresh_life,
 };
 use skidline_sync::{Config, Frame, Game, Roster, Seat, Seats, SecretKey, Setup, SetupError};
 
@@ -49,8 +49,9 @@ fn race(mut player: Player<Blink>) {
 fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
     let folder = tempfile::tempdir().unwrap();
     let (keys, sockets) = ([fresh_key(), fresh_key()], [socket(), socket()]);
+    let lives = [draw_first_life(), draw_first_life()];
     let roster = RosterFile {
-        roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public)).unwrap(),
+        roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public), &lives).unwrap(),
         addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
     };
     let join = |key: &SecretKey, socket| -> Result<Player<Blink>, JoinError> {
@@ -74,9 +75,9 @@ fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
 fn players_race_with_the_lives_that_they_announced_on_one_thread_or_two() {
     let folder = tempfile::tempdir().unwrap();
     let players = [(); 2].map(|()| (fresh_key(), fresh_life(), socket()));
-    let roster = Roster::new("blink", &players.each_ref().map(|it| it.0.public())).unwrap();
+    let keys = players.each_ref().map(|it| it.0.public());
     let roster = RosterFile {
-        roster: roster.with_first_lives(&players.each_ref().map(|it| it.1)).unwrap(),
+        roster: Roster::new("blink", &keys, &players.each_ref().map(|it| it.1)).unwrap(),
         addresses: players.iter().map(|it| it.2.local_addr().ok()).collect(),
     };
     std::thread::scope(|scope| {
@@ -89,4 +90,45 @@ fn players_race_with_the_lives_that_they_announced_on_one_thread_or_two() {
             scope.spawn(|| race(player));
         }
     });
+}
+
+#[test]
+fn players_that_have_lost_their_disks_do_not_start_the_race_again() {
+    let (keys, lives) = ([fresh_key(), fresh_key()], [draw_first_life(), draw_first_life()]);
+    let roster = Roster::new("blink", &keys.each_ref().map(SecretKey::public), &lives).unwrap();
+    let run_on_new_disks = |patience| {
+        let (folder, sockets) = (tempfile::tempdir().unwrap(), [socket(), socket()]);
+        let addresses = sockets.iter().map(|socket| socket.local_addr().ok()).collect();
+        let roster = RosterFile { roster: roster.clone(), addresses };
+        let mut players = Vec::from_iter(keys.iter().zip(sockets).map(|(key, socket)| {
+            let data = DataFolder::new(folder.path().join(key.public().to_string()));
+            Player::join(Blink, Config::default(), key.clone(), &roster, socket, data).unwrap()
+        }));
+        let began = Instant::now();
+        while !players.iter().all(Player::is_done) && began.elapsed() < patience {
+            for player in &mut players {
+                player.refresh(false).unwrap();
+            }
+            std::thread::sleep(Duration::from_millis(8));
+        }
+        let started = players.iter().filter(|it| it.view().frame > Frame::START).count();
+        players.into_iter().for_each(Player::abandon);
+        started
+    };
+    assert_eq!(run_on_new_disks(Duration::MAX), 2);
+    assert_eq!(run_on_new_disks(Duration::from_secs(6)), 0);
+}
+
+#[test]
+fn a_roster_file_with_no_first_lives_is_refused_unless_it_asks_for_the_risk() {
+    let (folder, key) = (tempfile::tempdir().unwrap(), fresh_key());
+    let mut json =
+        serde_json::json!({"race": "blink", "keys": [key.public(), fresh_key().public()]});
+    let join = |json: &serde_json::Value| {
+        let (roster, data) = (serde_json::from_value(json.clone()), DataFolder::new(folder.path()));
+        Player::join(Blink, Config::default(), key.clone(), &roster.unwrap(), socket(), data)
+    };
+    assert!(matches!(join(&json), Err(JoinError::NoFirstLives)));
+    json["can_run_twice"] = true.into();
+    join(&json).unwrap().abandon();
 }

@@ -44,7 +44,8 @@ impl Game for Stroll {
 fn players<const N: usize>(folder: &TempDir, threads: Threads) -> [Player<Stroll>; N] {
     let seats = [(); N].map(|()| (fresh_key(), UdpSocket::bind("127.0.0.1:0").unwrap()));
     let roster = RosterFile {
-        roster: Roster::new("stroll", &seats.each_ref().map(|it| it.0.public())).unwrap(),
+        roster: Roster::that_can_run_twice("stroll", &seats.each_ref().map(|it| it.0.public()))
+            .unwrap(),
         addresses: seats.iter().map(|it| it.1.local_addr().ok()).collect(),
     };
     seats.map(|(key, socket)| {

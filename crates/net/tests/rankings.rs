@@ -52,7 +52,8 @@ fn duel(ranking: &'static [usize], standings: &'static [usize], frame: i32, mist
     let keys = [fresh_key(), fresh_key()];
     let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let roster = RosterFile {
-        roster: Roster::new("careless", &keys.each_ref().map(SecretKey::public)).unwrap(),
+        roster: Roster::that_can_run_twice("careless", &keys.each_ref().map(SecretKey::public))
+            .unwrap(),
         addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
     };
     std::thread::scope(|scope| {

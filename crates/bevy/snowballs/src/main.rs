@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use bevy::prelude::*;
 use skidline_bevy::{RollbackGame, Session, SessionEvent};
-use skidline_net::{DataFolder, Player, RosterFile, fresh_key, read_key};
+use skidline_net::{DataFolder, Player, RosterFile, draw_first_life, fresh_key, read_key};
 use skidline_sync::{Config, Event, Roster, SecretKey};
 
 #[cfg(not(feature = "window"))]
@@ -25,7 +25,13 @@ fn main() -> Result {
     match &Vec::from_iter(std::env::args_os().skip(1).map(PathBuf::from))[..] {
         [] => against_bots(),
         [key, roster, data] => {
-            let (key, roster) = (read_key(key)?, RosterFile::read(roster)?);
+            let key = read_key(key)?;
+            // A matchmaker would collect the lives, and hand out the roster. After a crash it is there already.
+            println!("life {}", draw_first_life());
+            while !roster.exists() {
+                std::thread::sleep(std::time::Duration::from_millis(20));
+            }
+            let roster = RosterFile::read(roster)?;
             let address = roster.roster.seat_of(&key.public()).and_then(|it| roster.address(it));
             let socket = UdpSocket::bind(address.ok_or("the roster has no address for this key")?)?;
             race((player, commentary), key, &roster, socket, data)
@@ -39,8 +45,9 @@ fn against_bots() -> Result {
     let keys = [(); 4].map(|()| fresh_key());
     let sockets = keys.iter().map(|_| UdpSocket::bind("127.0.0.1:0"));
     let sockets = sockets.collect::<Result<Vec<_>, _>>()?;
+    let lives = [(); 4].map(|()| draw_first_life());
     let roster = RosterFile {
-        roster: Roster::new("snowballs", &keys.each_ref().map(SecretKey::public))?,
+        roster: Roster::new("snowballs", &keys.each_ref().map(SecretKey::public), &lives)?,
         addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
     };
     let mut seats = keys.into_iter().zip(sockets);

@@ -34,12 +34,16 @@ fn a_player_who_is_killed_rejoins_and_all_verify_one_result() {
     // At an address of this test's own, nobody can take the port of a process that is down.
     let [_, a, b, c] = std::process::id().to_be_bytes();
     let addresses = (7000..7004).map(|port| Some(SocketAddr::from(([127, a + 1, b, c], port))));
-    let roster = Roster::new("snowballs", &keys).unwrap();
+    let mut players = [0, 1, 2, 3].map(|it| play(folder, it, &it.to_string()));
+    let lives = players.each_mut().map(|player| {
+        let line = BufReader::new(player.stdout.as_mut().unwrap()).lines().next();
+        line.unwrap().unwrap().strip_prefix("life ").unwrap().parse().unwrap()
+    });
+    let roster = Roster::new("snowballs", &keys, &lives).unwrap();
     let roster = RosterFile { roster, addresses: addresses.collect() };
     roster.write(&folder.join("roster.json")).unwrap();
 
-    let [first, second, third, mut doomed] =
-        [0, 1, 2, 3].map(|it| play(folder, it, &it.to_string()));
+    let [first, second, third, mut doomed] = players;
     let mut lines = BufReader::new(doomed.stdout.as_mut().unwrap()).lines();
     let certified = |line: String| line.strip_prefix("certified: frame ")?.parse().ok();
     assert!(lines.any(|line| certified(line.unwrap()) >= Some(240)));

@@ -2,21 +2,46 @@
 
 use std::fs;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use skidline_lab::record::{ROSTER_FILE, race_name};
-use skidline_net::{FileError, RosterFile, create_key, fresh_life};
-use skidline_sync::{Roster, Seats};
+use skidline_net::{FileError, RosterFile, create_key, write_durably};
+use skidline_sync::{PublicKey, Seats};
 
+use crate::entry::Entry;
+use crate::keys::roster_of;
 use crate::peer::Settings;
 
 /// In a host's folder: its secret key, the same for all the races.
 pub const KEY_FILE: &str = "key";
 /// In a host's folder: the [`Settings`] of all the races.
 pub const SETTINGS_FILE: &str = "settings.json";
+/// In a host's folder: the [`Hosts`].
+pub const HOSTS_FILE: &str = "hosts.json";
+
+/// All that the rosters need but the first lives.
+#[derive(Serialize, Deserialize)]
+pub struct Hosts {
+    pub races: u16,
+    /// In seat order: each one's key, and its address in the first race.
+    pub hosts: Vec<(PublicKey, SocketAddr)>,
+}
+
+impl Hosts {
+    /// Each seat's entry in a race, with no life.
+    pub fn entries(&self, race: u16) -> Vec<Entry> {
+        let entry = |&(key, first): &(_, SocketAddr)| {
+            let address = first.port().checked_add(race).map(|port| (first.ip(), port).into());
+            Entry { key, life: None, address }
+        };
+        self.hosts.iter().map(entry).collect()
+    }
+}
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
@@ -29,8 +54,12 @@ pub struct PlanArgs {
     /// The folder to make. It gets seat-0/ for the first host, and so on.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// No host helps to start a race later than this from now, by its own clock.
-    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    /// Make the rosters now, with no `fleet roster`. If enough hosts lose their disks before the
+    /// deadline, they race again, and two results verify.
+    #[arg(long)]
+    can_run_twice: bool,
+    /// That deadline: no host helps to start a race later than this from now, by its own clock.
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600, requires = "can_run_twice")]
     start_within: u32,
     #[command(flatten)]
     settings: Settings,
@@ -41,27 +70,57 @@ pub fn plan(args: PlanArgs) -> Result<ExitCode> {
         args.hosts.iter().map(|host| resolve(host, args.races).with_context(|| host.clone()));
     let hosts = hosts.collect::<Result<Vec<_>>>()?;
     args.settings.scenario()?;
-    let folders: Vec<_> =
-        (0..hosts.len()).map(|seat| args.out.join(format!("seat-{seat}"))).collect();
+    let folders = Vec::from_iter((0..hosts.len()).map(|seat| host_folder(&args.out, seat)));
     let mut keys = Vec::new();
     for folder in &folders {
         fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
         keys.push(create_key(&folder.join(KEY_FILE))?.public());
-        fs::write(folder.join(SETTINGS_FILE), serde_json::to_string(&args.settings)? + "\n")?;
     }
-    let start_by = UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.start_within);
-    for race in 0..args.races {
-        let address = |host: &SocketAddr| Some(SocketAddr::new(host.ip(), host.port() + race));
-        let roster = Roster::new(format!("race-{}", fresh_life()), &keys)?
-            .with_start_by(start_by)
-            .with_build(skidline_kart::BUILD);
-        let file = RosterFile { roster, addresses: hosts.iter().map(address).collect() };
-        for folder in folders.iter().map(|folder| folder.join(race_name(race.into()))) {
-            fs::create_dir_all(&folder)?;
-            file.write(&folder.join(ROSTER_FILE))?;
+    let hosts = Hosts { races: args.races, hosts: keys.into_iter().zip(hosts).collect() };
+    for folder in &folders {
+        write_json(&folder.join(SETTINGS_FILE), &args.settings)?;
+        write_json(&folder.join(HOSTS_FILE), &hosts)?;
+    }
+    if args.can_run_twice {
+        let start_by = UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.start_within);
+        for race in 0..args.races {
+            let mut file = roster_of(None, &hosts.entries(race), true)?;
+            file.roster = file.roster.with_start_by(start_by);
+            hand_out(&args.out, race, file)?;
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The folder of one host in a whole plan.
+pub fn host_folder(plan: &Path, seat: usize) -> PathBuf {
+    plan.join(format!("seat-{seat}"))
+}
+
+/// Where a host's folder has the roster of a race, or will have.
+pub fn roster_path(host_folder: &Path, race: u16) -> PathBuf {
+    host_folder.join(race_name(race.into())).join(ROSTER_FILE)
+}
+
+/// Puts the roster of a race in every host's folder.
+pub fn hand_out(plan: &Path, race: u16, mut file: RosterFile) -> Result<()> {
+    file.roster = file.roster.with_build(skidline_kart::BUILD);
+    for seat in file.roster.seats() {
+        let path = roster_path(&host_folder(plan, seat.index()), race);
+        path.parent().map(fs::create_dir_all).transpose()?;
+        file.write(&path)?;
+    }
+    Ok(())
+}
+
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let json = fs::read(path).map_err(FileError::about("file", path))?;
+    Ok(serde_json::from_slice(&json).map_err(FileError::about("file", path))?)
+}
+
+fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    let json = serde_json::to_string(value)? + "\n";
+    Ok(write_durably(path, json.as_bytes()).map_err(FileError::about("file", path))?)
 }
 
 /// The host's address in the first race.

@@ -1,11 +1,16 @@
 //! A race's folder in a record, which `run` fills for one seat and `gather` for all.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use skidline_lab::record::ROSTER_FILE;
-use skidline_net::{FileError, RosterFile};
+use skidline_lab::record::{ROSTER_FILE, race_name};
+use skidline_net::{FileError, RosterFile, write_durably};
+
+/// Where a host's record has the entry that its peer in `race` announced.
+pub fn entry_path(record: &Path, race: u16) -> PathBuf {
+    record.join(race_name(race.into())).join("entry.txt")
+}
 
 /// Makes `folder` a record of the race with this roster, unless it is one of another race.
 pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
@@ -21,5 +26,5 @@ pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
 pub fn copy(from: &Path, to: &Path) -> Result<()> {
     // Reading it whole first is safe even if the two are one file.
     let bytes = fs::read(from).map_err(FileError::about("file", from))?;
-    Ok(fs::write(to, bytes).map_err(FileError::about("file", to))?)
+    Ok(write_durably(to, &bytes).map_err(FileError::about("file", to))?)
 }

@@ -3,22 +3,23 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{self, Child, Command, ExitCode, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use skidline_lab::record::{
-    ROSTER_FILE, abandonment_file, race_folders, replay_file, result_file, trace_file,
+    ROSTER_FILE, abandonment_file, race_name, replay_file, result_file, trace_file,
 };
-use skidline_net::{DataFolder, FileError, RosterFile, read_key};
-use skidline_sync::{PublicKey, Seat};
+use skidline_net::{DataFolder, FileError, RosterFile, read_key, write_durably};
+use skidline_sync::Seat;
 use skidline_terminal::{say, warn};
 
-use super::plan::{KEY_FILE, SETTINGS_FILE};
-use super::record::{copy, enter};
-use crate::peer::Settings;
+use super::plan::{HOSTS_FILE, Hosts, KEY_FILE, SETTINGS_FILE, read_json, roster_path};
+use super::record::{copy, enter, entry_path};
+use crate::entry::Entry;
+use crate::peer::{LOOK_FOR_ROSTER, Settings};
 use crate::system::{explain, raise_limits};
 
 /// Between two launches: not a whole part of a frame, so that the races don't all beat at once.
@@ -31,7 +32,7 @@ pub struct RunArgs {
     /// The folder that the peers save their results in.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// The folder for the traces and copies of the results and replays, to take to `fleet gather`.
+    /// The folder for the traces and copies of the results and replays, to take to `fleet roster` and `fleet gather`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// The interface to listen on [default: that of this host's address in the plan]
@@ -42,13 +43,15 @@ pub struct RunArgs {
 /// However this process ends, its peers die with it.
 pub fn run(args: RunArgs) -> Result<ExitCode> {
     let key = read_key(&args.plan.join(KEY_FILE))?.public();
-    let path = args.plan.join(SETTINGS_FILE);
-    let json = fs::read(&path).map_err(FileError::about("settings", &path))?;
-    let settings = serde_json::from_slice(&json).map_err(FileError::about("settings", &path))?;
+    let settings = read_json(&args.plan.join(SETTINGS_FILE))?;
+    let hosts: Hosts = read_json(&args.plan.join(HOSTS_FILE))?;
+    let seat = hosts.hosts.iter().position(|it| it.0 == key).and_then(Seat::new);
+    let seat = seat.context("this host's key is not in the plan")?;
     raise_limits();
     let mut watchers = Vec::new();
-    for race in race_folders(&args.plan)? {
-        let entrant = Entrant::launch(&args, &race, &key, &settings)?;
+    for race in 0..hosts.races {
+        let address = hosts.entries(race)[seat.index()].address.context("too few ports")?;
+        let entrant = Entrant::launch(&args, race, (seat, address), &settings)?;
         watchers.push(thread::Builder::new().spawn(|| entrant.watch()).map_err(explain)?);
         thread::sleep(LAUNCH_GAP);
     }
@@ -62,49 +65,88 @@ struct Entrant {
     race: String,
     process: Child,
     data: DataFolder,
+    /// Its roster in the plan, which may be yet to come.
+    roster: PathBuf,
     /// Its folder in the record.
     out: PathBuf,
+    /// Its entry in the record.
+    entry: PathBuf,
     seat: Seat,
 }
 
 impl Entrant {
     /// Call it from the main thread: a process dies with the thread that started it.
-    fn launch(args: &RunArgs, plan: &Path, key: &PublicKey, settings: &Settings) -> Result<Self> {
-        let race = plan.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let (roster, data, out) =
-            (plan.join(ROSTER_FILE), args.data.join(&race), args.out.join(&race));
-        let file = RosterFile::read(&roster)?;
-        let seat = file.roster.seat_of(key).context("this host's key is not in the roster")?;
-        let address = file.address(seat).context("the roster has no address for this host")?;
+    fn launch(
+        args: &RunArgs,
+        index: u16,
+        (seat, address): (Seat, SocketAddr),
+        settings: &Settings,
+    ) -> Result<Self> {
+        let (race, roster) = (race_name(index.into()), roster_path(&args.plan, index));
+        let (data, out) = (args.data.join(&race), args.out.join(&race));
         let listen = SocketAddr::new(args.listen.unwrap_or(address.ip()), address.port());
-        enter(&roster, &out)?;
+        if roster.exists() {
+            enter(&roster, &out)?;
+        } else {
+            let is_used = out.join(ROSTER_FILE).exists();
+            ensure!(!is_used, "{} holds a race of another plan", out.display());
+            fs::create_dir_all(&out).map_err(FileError::about("folder", &out))?;
+        }
 
         let mut command = Command::new(std::env::current_exe()?);
-        command.arg("peer").args(settings.flags());
-        command.arg("--key").arg(args.plan.join(KEY_FILE)).arg("--roster").arg(roster);
+        command.args(["peer", "--announce"]).args(settings.flags());
+        command.arg("--key").arg(args.plan.join(KEY_FILE)).arg("--roster").arg(&roster);
         command.arg("--data").arg(&data).arg("--trace").arg(out.join(trace_file(seat)));
         command.args([format!("--listen={listen}"), format!("--launcher={}", process::id())]);
-        let data = DataFolder::open(&data)?;
+        let (data, entry) = (DataFolder::open(&data)?, entry_path(&args.out, index));
         let process = command.stdout(Stdio::piped()).spawn().map_err(explain)?;
-        Ok(Entrant { race, process, data, out, seat })
+        Ok(Entrant { race, process, data, roster, out, entry, seat })
     }
 
     /// Passes on how the race ended, which the peer says once any result is on disk, or has been warned of.
     fn watch(mut self) -> Result<()> {
+        // A record that can't be written is reported at the end. It must not hide a result.
+        let mut recorded = Ok(());
         for line in BufReader::new(self.process.stdout.take().expect("it was piped")).lines() {
-            self.keep(self.data.result_path(), result_file(self.seat))?;
-            say!("{}: {}", self.race, line?);
+            let line = line?;
+            if line.parse::<Entry>().is_ok() {
+                recorded = self.announce(&line);
+            } else {
+                let _tried_again_below = self.keep_files();
+                say!("{}: {line}", self.race);
+            }
         }
         let status = self.process.wait()?;
-        self.keep(self.data.result_path(), result_file(self.seat))?;
-        self.keep(self.data.abandonment_path(), abandonment_file(self.seat))?;
-        self.keep(self.data.replay_path(), replay_file(self.seat))?;
+        let recorded = recorded.and(self.keep_files());
         ensure!(status.success(), "{}: the peer ended with {status}", self.race);
-        Ok(())
+        recorded
     }
 
-    /// Copies a file of the peer's into the record, if there is one.
-    fn keep(&self, file: PathBuf, name: String) -> Result<()> {
-        if file.exists() { copy(&file, &self.out.join(name)) } else { Ok(()) }
+    /// Leaves the peer's entry for `fleet roster`, and puts the roster in the record once it has come.
+    fn announce(&mut self, entry: &str) -> Result<()> {
+        let written = write_durably(&self.entry, format!("{entry}\n").as_bytes());
+        if let Err(error) = written {
+            // No roster could name it, so it would wait for ever.
+            self.process.kill()?;
+            warn!("skidline: {}", FileError::about("entry", &self.entry)(error));
+            return Ok(());
+        }
+        say!("{}: waiting for `fleet roster`", self.race);
+        while RosterFile::read(&self.roster).is_err() && self.process.try_wait()?.is_none() {
+            thread::sleep(LOOK_FOR_ROSTER);
+        }
+        enter(&self.roster, &self.out).map(drop)
+    }
+
+    /// Copies the peer's files into the record.
+    fn keep_files(&self) -> Result<()> {
+        let (data, seat) = (&self.data, self.seat);
+        let files = [
+            (data.result_path(), result_file(seat)),
+            (data.abandonment_path(), abandonment_file(seat)),
+            (data.replay_path(), replay_file(seat)),
+        ];
+        let mut found = files.into_iter().filter(|(file, _)| file.exists());
+        found.try_for_each(|(file, name)| copy(&file, &self.out.join(name)))
     }
 }

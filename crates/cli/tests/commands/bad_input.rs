@@ -28,7 +28,7 @@ fn bad_keys_rosters_and_ports() {
     bench.fails(&format!("roster {a} {a}"), 2, "seat 1");
     bench.fails(&format!("roster {a} beef"), 2, "seat 1");
     bench.fails(&format!("roster {a} {}@nowhere", b.trim()), 2, "address");
-    bench.ok(&format!("roster {a} {b}"));
+    bench.ok(&format!("roster --can-run-twice {a} {b}"));
 
     let peer = |key: &str, roster: &str, listen: &str| {
         format!("peer --key {key} --roster {roster} --data data --listen {listen}")

@@ -12,7 +12,7 @@ pub fn host() -> Ipv4Addr {
     Ipv4Addr::from(127 << 24 | 1 << 23 | std::process::id())
 }
 
-/// Keys and a roster for seats that listen on `ports`.
+/// Keys and a roster for seats that listen on `ports`. It is made before its peers, as an outside program's is.
 pub fn enrol(ports: &[u16]) -> Bench {
     enrol_with(ports, "")
 }
@@ -23,7 +23,7 @@ pub fn enrol_with(ports: &[u16], flags: &str) -> Bench {
         format!("{}@{}:{port} ", bench.ok(&format!("keygen {seat}.key")).trim(), host())
     };
     bench.ok(&format!(
-        "roster {flags} {}",
+        "roster --can-run-twice {flags} {}",
         ports.iter().enumerate().map(player).collect::<String>()
     ));
     bench

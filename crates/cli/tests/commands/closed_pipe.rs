@@ -57,7 +57,7 @@ fn a_race_outlives_the_reader_of_its_progress() {
 fn peers_keep_their_results() {
     let bench = Bench::new();
     let settings = "--seconds 3 --lobby-seconds 25";
-    plan(&bench, 7300, 2, &format!("{settings} --out plan"));
+    plan(&bench, 7300, 2, &format!("{settings} --can-run-twice --out plan"));
     let roster = "--roster plan/seat-1/race-0000/roster.json";
     let commands = [
         "fleet run plan/seat-0 --data data-0 --out host-0",

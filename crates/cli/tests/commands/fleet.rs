@@ -11,8 +11,17 @@ pub fn plan(bench: &Bench, first_port: u16, hosts: u16, more: &str) {
     bench.ok(&format!("fleet plan {} {more}", (0..hosts).map(address).collect::<String>()));
 }
 
-fn run(bench: &Bench, seat: usize) -> Running {
+pub fn run(bench: &Bench, seat: usize) -> Running {
     bench.start(&format!("fleet run plan/seat-{seat} --data data-{seat} --out host-{seat}"))
+}
+
+/// Runs `fleet roster`, once every peer is waiting for it.
+pub fn make_rosters(bench: &Bench, hosts: usize, races: usize) {
+    let has_entry =
+        |host, race| bench.path(&format!("host-{host}/race-000{race}/entry.txt")).exists();
+    wait_until("all wait", || (0..hosts).all(|host| (0..races).all(|race| has_entry(host, race))));
+    let folders = String::from_iter((0..hosts).rev().map(|host| format!(" host-{host}")));
+    bench.ok(&format!("fleet roster plan{folders}"));
 }
 
 #[test]
@@ -20,6 +29,7 @@ fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
     let bench = Bench::new();
     plan(&bench, 7100, 4, "--races 2 --seconds 10 --lobby-seconds 25 --out plan");
     let mut hosts: Vec<_> = (0..4).map(|seat| run(&bench, seat)).collect();
+    make_rosters(&bench, 4, 2);
     let traces = [0, 1].map(|race| format!("host-3/race-000{race}/seat-3.jsonl"));
     wait_until("seat 3 races", || traces.iter().all(|it| !bench.events(it, "show").is_empty()));
 
@@ -58,8 +68,8 @@ fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
 #[test]
 fn plans_are_not_mixed_up() {
     let bench = Bench::new();
-    plan(&bench, 7200, 2, "--out plan");
-    plan(&bench, 7200, 2, "--out other");
+    plan(&bench, 7200, 2, "--can-run-twice --out plan");
+    plan(&bench, 7200, 2, "--can-run-twice --out other");
     bench.fails("fleet gather plan/seat-0 other/seat-1 --out run", 2, "another plan");
     bench.fails("fleet run plan/seat-0 --data data --out other/seat-0", 2, "another plan");
     bench.fails("fleet plan 127.0.0.1:1 127.0.0.1:2 --out plan", 2, "key file");
@@ -67,12 +77,12 @@ fn plans_are_not_mixed_up() {
 }
 
 #[test]
-fn a_plan_must_be_started_within_an_hour_unless_told_otherwise() {
+fn a_plan_that_can_run_twice_must_be_started_within_an_hour_unless_told_otherwise() {
     let bench = Bench::new();
     let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     for (flag, seconds) in [("", 3600), ("--start-within 90", 90)] {
         let before = now();
-        plan(&bench, 7200, 2, &format!("{flag} --out {seconds}"));
+        plan(&bench, 7200, 2, &format!("--can-run-twice {flag} --out {seconds}"));
         let path = bench.path(&format!("{seconds}/seat-1/race-0000/roster.json"));
         let start_by = skidline_net::RosterFile::read(&path).unwrap().roster.start_by().unwrap();
         assert!((before..=now()).contains(&(start_by - seconds)));

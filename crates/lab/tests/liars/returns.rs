@@ -133,8 +133,8 @@ fn rerun(it: Setting, rename: fn(&str) -> String) -> (Plan, Finished, Script) {
     let mut plan = plan(it.network, 10, it.seed, &[KILL]);
     let keys = plan.keys.0.each_ref().map(SecretKey::public);
     // Only a roster that names no first lives can race twice.
-    plan.roster = Roster::new(plan.roster.race(), &keys).unwrap();
-    let roster = Roster::new(rename(plan.roster.race()), &keys).unwrap();
+    plan.roster = Roster::that_can_run_twice(plan.roster.race(), &keys).unwrap();
+    let roster = Roster::that_can_run_twice(rename(plan.roster.race()), &keys).unwrap();
     let (earlier, script) = overhear(&Plan { lives: Seed(0), roster, ..plan.clone() }, seat(6));
     (plan, earlier, script)
 }

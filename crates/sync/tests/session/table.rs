@@ -45,8 +45,11 @@ impl Table {
     pub fn of(seats: usize, player: impl Fn(usize) -> (Config, Tally)) -> Table {
         let keys: Vec<_> =
             (0..seats).map(|index| SecretKey::from_seed([index as u8; 32])).collect();
-        let roster =
-            Roster::new("table", &Vec::from_iter(keys.iter().map(SecretKey::public))).unwrap();
+        let roster = Roster::that_can_run_twice(
+            "table",
+            &Vec::from_iter(keys.iter().map(SecretKey::public)),
+        )
+        .unwrap();
         let peer = |(index, key)| {
             let (roster, life) = (roster.clone(), Bytes([index as u8; _]));
             let (config, game) = player(index);

@@ -122,9 +122,10 @@ fn another_roster_is_caught() {
     is_caught(Lie::Roster, |item, known| {
         if let Item::Roster(json) = item {
             let keys = known.plan.keys.0.each_ref().map(|key| key.public());
-            *json =
-                serde_json::to_string(&Roster::new(known.plan.roster.race(), &keys[1..6]).unwrap())
-                    .unwrap();
+            *json = serde_json::to_string(
+                &Roster::that_can_run_twice(known.plan.roster.race(), &keys[1..6]).unwrap(),
+            )
+            .unwrap();
         }
     });
 }
@@ -295,7 +296,8 @@ fn a_racer_who_signs_another_race_for_a_spectator_is_found_out_at_the_next_certi
 fn a_run_of_the_race_that_was_given_up_does_not_keep_a_spectator_from_the_real_one() {
     let mut plan = plan(4, 16, "");
     plan.roster =
-        Roster::new("twice", &plan.keys.0.each_ref().map(|key| key.public())[..4]).unwrap();
+        Roster::that_can_run_twice("twice", &plan.keys.0.each_ref().map(|key| key.public())[..4])
+            .unwrap();
     let context = SigningContext::new(plan.roster.clone());
     let mut stadium = Stadium::new(&plan);
     stadium.admit(at(0.0), [HONEST, LIAR], &Options::default());

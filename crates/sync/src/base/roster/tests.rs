@@ -2,7 +2,11 @@ use super::*;
 use crate::protocol::signing::SigningContext;
 
 fn plain() -> Roster {
-    Roster::new("race", &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public())).unwrap()
+    Roster::that_can_run_twice(
+        "race",
+        &[1, 2].map(|seed| SecretKey::from_seed([seed; 32]).public()),
+    )
+    .unwrap()
 }
 
 fn with_lives(second: u8) -> Roster {
@@ -43,4 +47,14 @@ fn the_build_and_the_protocol_come_back_from_json_and_are_not_part_of_the_race()
     assert_eq!((full.protocol(), full.build()), (Some(PROTOCOL_VERSION), Some("1.2")));
     assert_eq!((bare.protocol(), bare.build(), bare.check_build("any")), (None, None, Ok(())));
     assert_eq!(SigningContext::new(full).race(), SigningContext::new(bare).race());
+}
+
+#[test]
+fn a_file_says_whether_its_first_lives_were_left_out_on_purpose() {
+    let read = |json: &str| serde_json::from_str::<Roster>(json).unwrap();
+    let [asked, safe] = [plain(), with_lives(2)].map(|it| serde_json::to_string(&it).unwrap());
+    let unasked = asked.replace(r#","can_run_twice":true"#, "");
+    let kinds = [safe, asked, unasked].map(|it| read(&it));
+    assert_eq!(kinds.each_ref().map(Roster::starts_once), [true, false, false]);
+    assert_eq!(kinds.each_ref().map(Roster::is_unsafe_unasked), [false, false, true]);
 }

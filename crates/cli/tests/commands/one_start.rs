@@ -1,0 +1,118 @@
+//! A race whose roster is made the default way starts once, whatever happens to disks.
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use crate::by_hand::{host, peer};
+use crate::{Bench, Running, fleet, wait_until};
+
+/// Leaves each machine only a copy of its key.
+pub fn lose_disks(bench: &Bench, seats: usize) {
+    for seat in 0..seats {
+        fs::rename(bench.path(&format!("data-{seat}")), bench.path(&format!("lost-{seat}")))
+            .unwrap();
+        let _there_may_be_none = fs::remove_dir_all(bench.path(&format!("{seat}.key.begun")));
+    }
+}
+
+/// The processes that write `traces` are launched a second time. If they could, they would start at once.
+fn assert_no_start<const N: usize>(
+    bench: &Bench,
+    traces: [&str; N],
+    launch: impl Fn(usize) -> Running,
+) {
+    traces.iter().for_each(|trace| bench.write(trace, ""));
+    let again: [_; N] = std::array::from_fn(launch);
+    wait_until("all run", || traces.iter().all(|it| !bench.events(it, "start").is_empty()));
+    std::thread::sleep(Duration::from_secs(6));
+    assert!(traces.iter().all(|it| bench.lines(it).iter().all(|line| line["ev"] == "start")));
+    drop(again);
+}
+
+#[test]
+fn peers_that_come_back_with_only_their_keys_and_the_roster_do_not_race_again() {
+    let bench = Bench::new();
+    let flags = |seat| format!("--announce --seconds 3 --listen {}:{}", host(), 7700 + seat);
+    let first = [0, 1, 2].map(|seat| {
+        bench.ok(&format!("keygen {seat}.key"));
+        let files = format!("--roster roster.json --key {seat}.key --data data-{seat}");
+        let mut peer = bench.command(&format!("peer {files} {}", flags(seat)));
+        Running::spawn(peer.stdout(File::create(bench.path(&format!("{seat}.said"))).unwrap()))
+    });
+    let said = || [0, 1, 2].map(|seat| bench.read(&format!("{seat}.said")));
+    wait_until("all have announced", || said().iter().all(|it| it.ends_with('\n')));
+    bench.ok(&format!("roster {}", said().concat()));
+    first.into_iter().for_each(|peer| drop(peer.ok()));
+    assert!(said().iter().all(|it| it.contains("\nfinished")), "{:?}", said());
+    bench.ok("verify data-0/result.json data-2/result.json --roster roster.json");
+
+    lose_disks(&bench, 3);
+    let traces = ["seat-0.jsonl", "seat-1.jsonl", "seat-2.jsonl"];
+    assert_no_start(&bench, traces, |seat| peer(&bench, seat, &flags(seat)));
+}
+
+#[test]
+fn nor_do_the_hosts_of_a_fleet() {
+    let bench = Bench::new();
+    fleet::plan(&bench, 7720, 2, "--seconds 3 --out plan");
+    let first = [0, 1].map(|seat| fleet::run(&bench, seat));
+    fleet::make_rosters(&bench, 2, 1);
+    assert!(first.map(Running::ok).iter().all(|it| it.contains("race-0000: finished")));
+    bench.fails("fleet roster plan host-0 host-1", 2, "has its rosters already");
+
+    lose_disks(&bench, 2);
+    for seat in 0..2 {
+        let _there_may_be_none =
+            fs::remove_dir_all(bench.path(&format!("plan/seat-{seat}/key.begun")));
+    }
+    let traces = ["host-0/race-0000/seat-0.jsonl", "host-1/race-0000/seat-1.jsonl"];
+    assert_no_start(&bench, traces, |seat| fleet::run(&bench, seat));
+}
+
+#[test]
+fn a_roster_that_can_run_twice_must_be_asked_for_by_name() {
+    let bench = Bench::new();
+    let [a, b] = ["a", "b"].map(|name| bench.ok(&format!("keygen {name}.key")).trim().to_owned());
+    bench.fails(&format!("roster {a} {b}"), 2, "--can-run-twice");
+    bench.fails(&format!("roster --can-run-twice {a}+0011223344556677 {b}"), 2, "one first life");
+    assert!(!bench.path("roster.json").exists());
+    bench.ok(&format!("roster --can-run-twice {a} {b}"));
+    assert!(bench.read("roster.json").contains(r#""can_run_twice": true"#));
+}
+
+#[test]
+fn a_peer_that_waits_for_its_roster_can_be_interrupted() {
+    let bench = Bench::new();
+    bench.ok("keygen a.key");
+    let mut peer = bench.command("peer --announce --key a.key --roster roster.json --data data");
+    let peer = Running::spawn(peer.stdout(File::create(bench.path("said")).unwrap()));
+    wait_until("it has announced", || bench.read("said").contains('+'));
+    peer.signal(Signal::SIGINT);
+    peer.ok();
+}
+
+/// Keys, and a roster with nothing else, as an outside program may write it. Gives each seat's flags.
+pub fn enrol_by_hand(bench: &Bench, port: usize) -> [String; 2] {
+    let keys = [0, 1].map(|seat| bench.ok(&format!("keygen {seat}.key")).trim().to_owned());
+    bench.write("roster.json", &serde_json::json!({"race": "by hand", "keys": keys}).to_string());
+    let at = |seat| format!("{}:{}", host(), port + seat);
+    [0, 1].map(|seat| {
+        format!("--seconds 3 --listen {} --peer {}={}", at(seat), 1 - seat, at(1 - seat))
+    })
+}
+
+#[test]
+fn a_hand_written_roster_works_with_a_warning_and_outlasts_the_loss_of_every_data_folder() {
+    let bench = Bench::new();
+    let flags = enrol_by_hand(&bench, 7740);
+    for output in [0, 1].map(|seat| peer(&bench, seat, &flags[seat])).map(Running::finish) {
+        assert!(output.stdout.starts_with(b"finished"));
+        assert!(String::from_utf8(output.stderr).unwrap().contains("can be run twice"));
+    }
+    (0..2).for_each(|seat| fs::remove_dir_all(bench.path(&format!("data-{seat}"))).unwrap());
+    assert_no_start(&bench, ["seat-0.jsonl", "seat-1.jsonl"], |seat| {
+        peer(&bench, seat, &flags[seat])
+    });
+}
