@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use skidline_net::{RosterFile, fresh_key, now};
+use skidline_net::{RosterFile, fresh_key, now, save_result};
 use skidline_sync::{FRAMES_PER_SECOND, Frame, Time};
 use skidline_terminal::{Flag, SIGINT, SIGTERM, say, warn};
 use skidline_watch::{Address, Carrier, LONGEST_HOLD, Link, News, Options, Status, Udp};
@@ -199,8 +199,7 @@ impl Commentary {
                 report.statement = spectator.result().map(|result| result.statement.clone());
                 report.confirmed = spectator.has_confirmed();
                 if let Some((path, result)) = args.result.as_ref().zip(spectator.result()) {
-                    fs::write(path, result.to_json())
-                        .with_context(|| path.display().to_string())?;
+                    save_result(path, result).with_context(|| path.display().to_string())?;
                 }
                 say!("{}", verdict.to_text(&scene.names));
             }

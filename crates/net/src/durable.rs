@@ -4,18 +4,40 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use skidline_sync::RaceResult;
+
 /// Stores `bytes` at `path`, whose folder must exist. A kill, a power cut or a full disk leaves the old
 /// file or the new one, and once this returns it is the new one. Several processes may do it at once.
 ///
 /// It waits for the disk, so keep it off the threads of a race: see [`unless_stuck`](crate::unless_stuck).
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    // A link is followed, and `/dev/stdout` is written to, not replaced.
-    let path = path.canonicalize().unwrap_or_else(|_| path.into());
+    // A pipe or a device is written to, and a link is followed.
     if path.metadata().is_ok_and(|it| !it.is_file()) {
         return fs::write(path, bytes);
     }
+    let path = path.canonicalize().unwrap_or_else(|_| path.into());
     let partial = own_partial(&path);
-    write_by_way_of(&partial, &path, bytes).inspect_err(|_| drop(fs::remove_file(partial)))
+    let written = write_synced(&partial, bytes).and_then(|()| fs::rename(&partial, &path));
+    written.inspect_err(|_| drop(fs::remove_file(&partial)))?;
+    sync_name(&path)
+}
+
+/// Stores a result in a file of the user's choosing, as [`write_durably`] does. If that has another result,
+/// or anything else, that is kept beside it as `NAME.earlier-N`.
+pub fn save_result(path: &Path, result: &RaceResult) -> io::Result<()> {
+    if path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+        let found = fs::read(path)?;
+        let parsed = RaceResult::from_json(&String::from_utf8_lossy(&found));
+        if !parsed.is_ok_and(|it| it.statement == result.statement) {
+            let mut places =
+                (1..).map(|it: u64| path.with_added_extension(format!("earlier-{it}")));
+            write_durably(
+                &places.find(|it| !it.exists()).expect("the numbers have no end"),
+                &found,
+            )?;
+        }
+    }
+    write_durably(path, result.to_json().as_bytes())
 }
 
 /// A name beside `path` that no other writer has.
@@ -23,14 +45,10 @@ pub(crate) fn own_partial(path: &Path) -> PathBuf {
     path.with_added_extension(format!("{}.partial", crate::fresh_life()))
 }
 
-/// As [`write_durably`], with a `partial` file that nobody else is writing.
-pub(crate) fn write_by_way_of(partial: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(partial)?;
+pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path)?;
     file.write_all(bytes)?;
-    file.sync_all()?;
-    drop(file);
-    fs::rename(partial, path)?;
-    sync_name(path)
+    file.sync_all()
 }
 
 /// Makes the name of the file at `path` outlast a power cut.

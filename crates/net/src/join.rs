@@ -6,7 +6,7 @@ use std::net::UdpSocket;
 
 use skidline_sync::{Config, Game, Roster, SecretKey, Setup, SetupError, Statement};
 
-use crate::{DataFolder, Player, RosterFile, Threads, Udp, with_own_life};
+use crate::{DataFolder, FileError, Player, RosterFile, Threads, Udp, with_own_life};
 
 /// Why [`Player::join`] gave no player.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +15,9 @@ pub enum JoinError {
     /// The data folder has this race's verified result, saved by an earlier process.
     #[error("the race is over, and its result is in the data folder")]
     AlreadyOver(Box<Statement>),
+    /// The data folder has a result that may be this race's, of a version that this program can't read.
+    #[error(transparent)]
+    UnreadableResult(#[from] FileError),
     /// The roster's file has no first lives, and does not ask for [the risk](Roster::that_can_run_twice) either.
     #[error(
         "the roster has no \"first_lives\", so its race could be run twice and have two results: \
@@ -31,8 +34,8 @@ pub enum JoinError {
 
 impl JoinError {
     pub(crate) fn unless_open(data: &DataFolder, roster: &Roster) -> Result<(), JoinError> {
-        match data.saved_result(roster) {
-            Some(statement) => Err(JoinError::AlreadyOver(Box::new(statement))),
+        match data.saved(roster)? {
+            Some(saved) => Err(JoinError::AlreadyOver(Box::new(saved.statement))),
             None if roster.is_unsafe_unasked() => Err(JoinError::NoFirstLives),
             None => Ok(()),
         }

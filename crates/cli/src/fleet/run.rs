@@ -140,7 +140,9 @@ impl Entrant {
 
     /// Copies the peer's files into the record.
     fn keep_files(&self) -> Result<()> {
-        let (data, seat) = (&self.data, self.seat);
+        // The folder may still have the files of another plan's race.
+        let (file, seat) = (RosterFile::read(&self.roster)?, self.seat);
+        let Some(data) = self.data.of_race(file.roster.race()) else { return Ok(()) };
         let files = [
             (data.result_path(), result_file(seat)),
             (data.abandonment_path(), abandonment_file(seat)),

@@ -1,0 +1,115 @@
+use std::io::Write;
+
+use super::*;
+use crate::fresh_key;
+
+fn roster(name: &str) -> Roster {
+    Roster::that_can_run_twice(name, &[fresh_key().public(), fresh_key().public()]).unwrap()
+}
+
+/// A new process, which has taken the folder.
+fn process(folder: &Path, roster: &Roster) -> Tenancy {
+    let tenancy = Tenancy::new(DataFolder::new(folder), roster);
+    tenancy.home().unwrap();
+    tenancy
+}
+
+fn header(race: char) -> String {
+    let hash = race.to_string().repeat(64);
+    let conditions = serde_json::json!({ "input_delay": 6, "max_rollback": 2, "rules": "",
+        "checkpoint_interval": 120, "rejoin_window_ms": 1, "state": hash });
+    format!("\n{}\n", serde_json::json!({ "race": { "start": hash, "conditions": conditions } }))
+}
+
+fn begin_replay(tenancy: &Tenancy, lines: &str) -> File {
+    let mut file = tenancy.open_replay(lines.as_bytes()).unwrap();
+    file.write_all(lines.as_bytes()).unwrap();
+    file
+}
+
+fn store(tenancy: &Tenancy, text: &str) {
+    tenancy.store(DataFolder::result_path, text.as_bytes(), |_| Found::MoveAside).unwrap();
+}
+
+fn read(folder: &Path, name: &str) -> String {
+    fs::read_to_string(folder.join(name)).unwrap()
+}
+
+#[test]
+fn a_restart_appends_to_the_replay_and_another_start_moves_it_aside() {
+    let (folder, roster) = (tempfile::tempdir().unwrap(), roster("race"));
+    let (folder, torn) = (folder.path(), header('a') + "{\"claim\":{\"ru");
+    begin_replay(&process(folder, &roster), &torn);
+    begin_replay(&process(folder, &roster), &header('a'));
+    begin_replay(&process(folder, &roster), &header('b'));
+    assert_eq!(read(folder, "inputs.replay"), header('b'));
+    assert_eq!(read(folder, "earlier-1/inputs.replay"), torn + &header('a'));
+}
+
+#[test]
+fn a_process_that_wakes_writes_over_nothing_of_its_replacement() {
+    let (folder, roster) = (tempfile::tempdir().unwrap(), roster("race"));
+    let mut paused = begin_replay(&process(folder.path(), &roster), &header('a'));
+    begin_replay(&process(folder.path(), &roster), &header('a'));
+    paused.write_all(b"more").unwrap();
+    assert_eq!(read(folder.path(), "inputs.replay"), header('a').repeat(2) + "more");
+}
+
+#[test]
+fn a_race_that_has_lost_the_folder_goes_on_in_the_earlier_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let paused = process(folder, &roster("one"));
+    let mut replay = begin_replay(&paused, &header('a'));
+    let next = process(folder, &roster("two"));
+    begin_replay(&next, &header('b'));
+    store(&next, "two");
+
+    replay.write_all(b"more").unwrap();
+    store(&paused, "one");
+    assert_eq!(
+        [read(folder, "result.json"), read(folder, "inputs.replay")],
+        ["two".into(), header('b')]
+    );
+    let earlier = DataFolder::new(folder).of_race("one").unwrap();
+    assert_eq!(read(earlier.path(), "result.json"), "one");
+    assert_eq!(read(earlier.path(), "inputs.replay"), header('a') + "more");
+}
+
+#[test]
+fn so_it_does_if_it_was_stopped_in_the_middle_of_a_write() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, once) = (folder.path(), std::sync::Once::new());
+    let paused = process(folder, &roster("one"));
+    store(&paused, "a first copy");
+    let meanwhile = |_: &str| {
+        once.call_once(|| store(&process(folder, &roster("two")), "two"));
+        Found::Replace
+    };
+    paused.store(DataFolder::result_path, b"one", meanwhile).unwrap();
+    assert_eq!(
+        [read(folder, "result.json"), read(folder, "earlier-1/result.json")],
+        ["two", "one"]
+    );
+}
+
+#[test]
+fn races_that_use_one_folder_all_at_once_lose_no_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, names) = (folder.path(), ["a", "b", "c"]);
+    for round in 0..5 {
+        std::thread::scope(|scope| {
+            for name in names.map(|it| format!("{it}{round}")) {
+                scope.spawn(move || store(&process(folder, &roster(&name)), &name));
+            }
+        });
+    }
+    let data = DataFolder::new(folder);
+    let files = data.with_earlier().flat_map(|it| fs::read_dir(it.path()).unwrap());
+    let files =
+        files.map(|it| it.unwrap().path()).filter(|it| !it.to_string_lossy().ends_with("partial"));
+    let texts = Vec::from_iter(files.filter_map(|it| fs::read_to_string(it).ok()));
+    for name in (0..5).flat_map(|round| names.map(|it| format!("{it}{round}"))) {
+        assert!(texts.contains(&name), "{name}");
+    }
+}
