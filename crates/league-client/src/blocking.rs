@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::net::UdpSocket;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, fresh_life};
 use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, http_client};
+use crate::{
+    Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, Signed, http_client, save_call,
+};
 
 /// How long handing in goes on trying a league that is down.
 const HANDING_IN: Duration = Duration::from_secs(60);
@@ -18,6 +21,8 @@ pub struct BlockingClient {
     runtime: Runtime,
     client: Client,
     key: SecretKey,
+    /// By race, until it is known where that race's folder is.
+    calls: Mutex<BTreeMap<String, Signed>>,
 }
 
 /// A race that the league has called this player to. Start it at once.
@@ -28,7 +33,8 @@ pub struct Called {
     pub seconds: u32,
     /// In seat order.
     pub entrants: Vec<Entrant>,
-    /// A race that is still in its lobby by then will never start.
+    /// A race that is still in its lobby by then will never start, or has removed this seat. If your rejoin window is
+    /// longer than the default, wait that much longer.
     pub called_off_at: Instant,
     setup: Setup,
 }
@@ -40,7 +46,7 @@ impl BlockingClient {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let client = Client::new(http_client(None)?, url, league);
         runtime.block_on(client.greet())?;
-        Ok(BlockingClient { runtime, client, key })
+        Ok(BlockingClient { runtime, client, key, calls: Mutex::default() })
     }
 
     /// Waits for a race, through any outage of the league. It fills in the entry's life and protocol.
@@ -52,13 +58,14 @@ impl BlockingClient {
         entry: Entry,
         mut gives_up: impl FnMut() -> bool,
     ) -> Result<Option<Called>, Error> {
-        let BlockingClient { runtime, client, key } = self;
-        let entry = Entry { life: fresh_life(), protocol: PROTOCOL_VERSION, ..entry };
+        let BlockingClient { runtime, client, key, .. } = self;
+        let mut entry = Entry { life: fresh_life(), protocol: PROTOCOL_VERSION, ..entry };
         let mut pause = Pause::default();
-        let call = loop {
+        let signed = loop {
             match runtime.block_on(client.queue(key, &entry)) {
-                Ok(Some(signed)) => break client.open_call(&signed, &key.public())?,
+                Ok(Some(signed)) => break signed,
                 Ok(None) => pause = Pause::default(),
+                Err(error) if error.is("missed") => entry.life = fresh_life(),
                 Err(error) if error.is_passing() => runtime.block_on(pause.take()),
                 Err(error) => return Err(error),
             }
@@ -67,6 +74,8 @@ impl BlockingClient {
                 return Ok(None);
             }
         };
+        let call = client.open_call(&signed, &key.public())?;
+        self.calls().insert(call.roster.race().into(), signed);
         let (roster, called_off_at) = client.by_own_clock(&call)?;
         let addresses = call.entrants.iter().map(|it| it.address.parse().ok()).collect();
         Ok(Some(Called {
@@ -79,7 +88,14 @@ impl BlockingClient {
     }
 
     /// As [`Client::hand_in_saved`], but it tries for a minute. After an error, call it again later.
+    ///
+    /// It may be called for a race of any age. That gives a league that was restored from a backup what it has lost.
     pub fn hand_in(&self, race: &str, data: &DataFolder) -> Result<Option<Receipt>, Error> {
+        let call = self.calls().get(race).cloned();
+        // A full disk must not keep a saved paper from the league.
+        if call.is_some_and(|it| save_call(data, &it).is_ok()) {
+            self.calls().remove(race);
+        }
         let (began, mut pause) = (Instant::now(), Pause::default());
         loop {
             match self.runtime.block_on(self.client.hand_in_saved(&self.key, race, data)) {
@@ -94,6 +110,10 @@ impl BlockingClient {
     /// Its first page.
     pub fn leaderboard(&self) -> Result<Leaderboard, Error> {
         self.runtime.block_on(self.client.get("/v1/leaderboard"))
+    }
+
+    fn calls(&self) -> MutexGuard<'_, BTreeMap<String, Signed>> {
+        self.calls.lock().expect("nothing panics while it is held")
     }
 }
 

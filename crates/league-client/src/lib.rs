@@ -10,13 +10,16 @@ mod client;
 mod messages;
 mod pause;
 mod public;
+mod saved;
 mod signing;
 
 pub use blocking::{BlockingClient, Called};
 pub use client::{Client, Error, http_client};
 pub use messages::{
-    About, Call, Entrant, Entry, Link, LinkKind, Problem, RaceState, Receipt, Wait,
+    About, Call, Entrant, Entry, Link, LinkKind, Lost, MOST_RECEIPTS, Problem, RaceState, Receipt,
+    Wait, paper_id,
 };
 pub use pause::Pause;
 pub use public::{Leaderboard, Placing, PlayerPage, RacePage, Standing};
+pub use saved::{Paper, save_call};
 pub use signing::{Credentials, Sealed, Signed, unix_ms};

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use skidline_sync::{Bytes, Life, PublicKey, Roster};
 use utoipa::ToSchema;
 
@@ -16,6 +17,9 @@ pub struct About {
     pub key: PublicKey,
     /// Its clock, in milliseconds of Unix time.
     pub time: i64,
+    /// The version of the protocol that it calls races for. A league that does not say can verify only version 3.
+    #[serde(default)]
+    pub protocol: Option<u32>,
 }
 
 /// A request for a race.
@@ -26,8 +30,9 @@ pub struct Entry {
     /// The life of the process that will race. Asking again with the same one is the same entry.
     #[schema(value_type = String)]
     pub life: Life,
-    /// The game's build. Only players with the same build and protocol meet.
+    /// The game's build. Only players with the same one meet.
     pub build: String,
+    /// It must be the league's.
     pub protocol: u32,
     /// Where the player is, for one who has measured nothing.
     #[serde(default)]
@@ -86,10 +91,15 @@ pub enum RaceState {
     Conflict,
 }
 
-/// The league's word that it has saved what was handed in, which the player may now forget.
+/// The league's word that it has saved what was handed in, which the player keeps beside it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     pub race: String,
+    /// What it is for: the SHA-256 hash of a result's `statement`, or of a record's `abandonment`.
+    #[schema(value_type = String)]
+    pub paper: Bytes<32>,
+    /// That paper is a record of abandonment.
+    pub is_for_a_record: bool,
     pub state: RaceState,
     /// The identity of the result that was counted, if one was.
     #[schema(value_type = Option<String>)]
@@ -100,6 +110,25 @@ pub struct Receipt {
 
 impl Sealed for Receipt {
     const KIND: &str = "skidline league receipt";
+}
+
+/// The identity by which a [`Receipt`] names this file. It takes no knowledge of the file's version.
+pub fn paper_id(file: &[u8]) -> Option<Bytes<32>> {
+    #[derive(Deserialize)]
+    struct File {
+        #[serde(alias = "abandonment")]
+        statement: String,
+    }
+    Some(Bytes(Sha256::digest(serde_json::from_slice::<File>(file).ok()?.statement).into()))
+}
+
+/// The most receipts that one request may ask about.
+pub const MOST_RECEIPTS: usize = 64;
+
+/// The races of which the league has lost a paper that it gave a receipt for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Lost {
+    pub races: Vec<String>,
 }
 
 /// Where a race can be watched. The league shows it, and never follows it.

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
 use skidline_league_client::{RaceState, Receipt, unix_ms};
-use skidline_sync::{Abandonment, PublicKey, RaceResult, Roster};
+use skidline_sync::{Abandonment, Bytes, PublicKey, RaceResult, Roster};
 use tokio::sync::{Mutex as Turns, Semaphore};
 
 use crate::Settings;
@@ -17,18 +17,18 @@ use crate::database::{Database, list};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
-use ledger::Filing;
+use ledger::{Filed, Filing};
 pub use verdict::Gist;
 
 /// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
 const TRIES: u32 = 8;
 
-/// One race as this copy last saw it, for as long as requests about it keep coming.
+/// One race as this copy last filed it, for as long as requests about it keep coming.
 type Desk = Turns<Option<Race>>;
 
 pub struct Counter {
     lookups: Batcher<String, Option<Race>>,
-    filings: Batcher<Filing, Option<Race>>,
+    filings: Batcher<Filing, Filed>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
     metrics: Metrics,
@@ -65,17 +65,18 @@ impl Counter {
         by: &PublicKey,
         result: RaceResult,
     ) -> Result<Receipt, Refusal> {
-        let desk = self.desk(id);
-        let mut known = desk.lock().await;
-        let race = match &*known {
-            Some(race) => seat_of(race, by).map(|_| race)?,
-            None => known.insert(self.seat_in(id, by).await?.0),
-        };
-        if race.result == Some(result.id()) {
-            return Ok(receipt(race));
+        let (desk, identity) = (self.desk(id), result.id());
+        let (race, _) = self.seat_in(id, by).await?;
+        if race.result == Some(identity) {
+            return Ok(receipt(&race, identity));
         }
-        let paper = self.verify(race, move |roster| verdict::of_result(&result, roster)).await?;
-        Ok(receipt(known.insert(self.file(id, Some(paper)).await?)))
+        // What is on the desk now was filed since that look, so it is no older than this request.
+        let mut filed = desk.lock().await;
+        if let Some(race) = filed.as_ref().filter(|it| it.result == Some(identity)) {
+            return Ok(receipt(race, identity));
+        }
+        let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
+        Ok(receipt(filed.insert(self.file(id, Some(paper)).await?), identity))
     }
 
     pub async fn take_record(
@@ -86,7 +87,9 @@ impl Counter {
     ) -> Result<Receipt, Refusal> {
         let (race, _) = self.seat_in(id, by).await?;
         let paper = self.verify(&race, move |roster| verdict::of_record(&record, roster)).await?;
-        Ok(receipt(&self.file(id, Some(paper)).await?))
+        let identity = paper.gist.record().and_then(|it| it.id).ok_or(Refusal::Unavailable)?;
+        let race = self.file(id, Some(paper)).await?;
+        Ok(Receipt { is_for_a_record: true, ..receipt(&race, identity) })
     }
 
     /// Rates the abandoned races for which there has been time to hear every side.
@@ -98,7 +101,7 @@ impl Counter {
             let counter = self.clone();
             async move { counter.file(&race.id, None).await }
         };
-        // One that fails is still due the next time.
+        // One that fails is due again later.
         tokio::task::JoinSet::from_iter(due.into_iter().map(close)).join_all().await;
         Ok(())
     }
@@ -107,8 +110,10 @@ impl Counter {
         let paper = paper.map(Arc::new);
         for tried in 0..=TRIES {
             let filing = Filing { race: race.into(), paper: paper.clone(), waits: tried == TRIES };
-            if let Some(race) = self.filings.ask(filing).await? {
-                return Ok(race);
+            match self.filings.ask(filing).await? {
+                Filed::Done(race) => return Ok(race),
+                Filed::Refused(refusal) => return Err(refusal),
+                Filed::Busy => {}
             }
         }
         Err(Refusal::Unavailable)
@@ -149,9 +154,10 @@ fn seat_of(race: &Race, key: &PublicKey) -> Result<usize, Refusal> {
     keys.iter().position(|it| it == key).ok_or(Refusal::NoSeat)
 }
 
-fn receipt(race: &Race) -> Receipt {
+fn receipt(race: &Race, paper: Bytes<32>) -> Receipt {
     debug_assert!(race.state != RaceState::Open, "nothing is confirmed before it is filed");
-    Receipt { race: race.id.clone(), state: race.state, result: race.result, since: race.since }
+    let Race { state, result, since, .. } = *race;
+    Receipt { race: race.id.clone(), paper, is_for_a_record: false, state, result, since }
 }
 
 async fn look_up(database: Database, ids: Vec<String>) -> Result<Vec<Option<Race>>> {

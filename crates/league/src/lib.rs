@@ -12,6 +12,7 @@ mod chores;
 mod counting;
 mod database;
 mod http;
+mod losses;
 mod metrics;
 mod queue;
 mod rating;
@@ -20,7 +21,6 @@ mod settings;
 mod tables;
 pub mod trials;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -49,11 +49,24 @@ pub struct League {
 }
 
 impl League {
-    /// Opens the database, and brings its tables up to date.
+    /// Opens the database, and brings its tables up to date. It refuses an empty one, unless it makes the key too.
     pub async fn open(settings: Settings) -> Result<League> {
+        League::begin(settings, false).await
+    }
+
+    /// The same, for a new league whose key has been made already.
+    pub async fn init(settings: Settings) -> Result<League> {
+        League::begin(settings, true).await
+    }
+
+    async fn begin(settings: Settings, is_new: bool) -> Result<League> {
         ensure!(settings.fewest() <= settings.seats, "--fewest is more than --seats");
-        let (key, database) = (settings.key()?, Database::open(&settings.database()?).await?);
-        tables::claim(&database, &key.public()).await?;
+        let (key, is_new_key) = settings.key()?;
+        let is_new = is_new || is_new_key;
+        let database = Database::open(&settings.database(is_new)?, key.public(), is_new).await?;
+        if is_new_key {
+            settings.keep_key()?;
+        }
         let metrics = Metrics::new();
         Ok(League {
             gate: Gate::new(&settings, key.public(), &database, &metrics),
@@ -73,13 +86,24 @@ impl League {
     }
 
     /// Serves until it is dropped. There is no need to shut it down politely.
-    pub async fn serve(self, listener: TcpListener) -> Infallible {
+    pub async fn serve(self, listener: TcpListener) -> Result<()> {
+        self.serve_until(listener, std::future::pending()).await
+    }
+
+    /// Serves until `stop`, and then leaves all of a SQLite database in its one main file.
+    pub async fn serve_until(
+        self,
+        listener: TcpListener,
+        stop: impl Future<Output = ()>,
+    ) -> Result<()> {
         let league = Arc::new(self);
         let mut chores = JoinSet::new();
         chores.spawn_on(chores::run(league.clone()), batch::BACK_ROOM.handle());
         tokio::select! {
-            never = http::serve(league, listener) => never,
+            never = http::serve(league.clone(), listener) => match never {},
             ended = chores.join_next() => panic!("a copy must not serve without its chores: {ended:?}"),
+            () = stop => chores.shutdown().await,
         }
+        league.database.settle().await
     }
 }

@@ -21,7 +21,15 @@ struct Arguments {
     #[command(flatten)]
     settings: Settings,
     #[command(subcommand)]
-    trial: Option<trials::Trial>,
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Gives an empty database to a new league whose --key you have made. Run it once, before the first copy.
+    Init(Settings),
+    #[command(flatten)]
+    Trial(trials::Trial),
 }
 
 fn main() -> ExitCode {
@@ -35,10 +43,16 @@ fn run(arguments: Arguments) -> Result<ExitCode> {
         .global_queue_interval(2)
         .enable_all()
         .build()?;
-    match arguments {
-        Arguments { trial: Some(trial), .. } => runtime.block_on(trial.run()),
-        Arguments { settings, .. } => runtime.block_on(serve(settings)),
+    match arguments.command {
+        Some(Command::Init(settings)) => runtime.block_on(init(settings)),
+        Some(Command::Trial(trial)) => runtime.block_on(trial.run()),
+        None => runtime.block_on(serve(arguments.settings)),
     }
+}
+
+async fn init(settings: Settings) -> Result<ExitCode> {
+    say!("The database is that of the league {}", League::init(settings).await?.public_key());
+    Ok(ExitCode::SUCCESS)
 }
 
 async fn serve(settings: Settings) -> Result<ExitCode> {
@@ -47,8 +61,26 @@ async fn serve(settings: Settings) -> Result<ExitCode> {
         listen(settings.listen).with_context(|| format!("can't listen on {}", settings.listen))?;
     let league = League::open(settings).await?;
     let (address, key) = (listener.local_addr()?, league.public_key());
+    let stop = stop_signal()?;
     say!("Players join with:\n\n    skidline join --league http://{address} --league-key {key}\n");
-    match league.serve(listener).await {}
+    league.serve_until(listener, stop).await?;
+    Ok(ExitCode::SUCCESS)
+}
+
+#[cfg(unix)]
+fn stop_signal() -> Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    })
+}
+
+#[cfg(not(unix))]
+fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut interrupt = tokio::signal::windows::ctrl_c()?;
+    Ok(async move { _ = interrupt.recv().await })
 }
 
 /// With room for the crowd that comes over when another copy dies.

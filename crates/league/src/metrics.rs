@@ -1,5 +1,6 @@
 //! What one copy tells Prometheus.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,7 @@ pub struct Metrics {
     pub rated: Labelled<Counter, 1>,
     pub rosters: Counter,
     pub verified: Counter,
+    pub lost: Counter,
     pub waiting: Gauge,
 }
 
@@ -35,7 +37,8 @@ impl Metrics {
         let seconds = || -> Labelled<Histogram, 1> {
             Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 14)))
         };
-        let (requests, database_failures, rated, rosters, verified, waiting) = Default::default();
+        let (requests, database_failures, rated, rosters, verified, lost, waiting) =
+            Default::default();
         let it = Metrics {
             registry: Arc::default(),
             request_seconds: seconds(),
@@ -45,6 +48,7 @@ impl Metrics {
             rated,
             rosters,
             verified,
+            lost,
             waiting,
         };
         let mut all = Registry::with_prefix("league");
@@ -55,6 +59,7 @@ impl Metrics {
         all.register("rated", "Races rated, by their new state", it.rated.clone());
         all.register("rosters", "Rosters signed", it.rosters.clone());
         all.register("verified", "Results and records checked", it.verified.clone());
+        all.register("lost", "Signed rosters and papers found missing", it.lost.clone());
         all.register("waiting", "Players left in the queue by the last match", it.waiting.clone());
         Metrics { registry: Arc::new(all), ..it }
     }
@@ -70,14 +75,16 @@ impl Metrics {
         let (began, labels) = (Instant::now(), [("work", name.into())]);
         let done = tokio::time::timeout(DATABASE_PATIENCE, work).await;
         self.database_seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
-        let report = |error: &anyhow::Error| {
-            let failures = self.database_failures.get_or_create(&labels).inc() + 1;
-            // An outage must not fill the log.
-            if failures.is_power_of_two() || failures.is_multiple_of(1000) {
-                warn!("warning: {name} failed, {failures} times so far: {error:#}");
-            }
-        };
+        let report = |error: &anyhow::Error| self.failed(name, format_args!("{error:#}"));
         done.unwrap_or_else(|late| Err(late.into())).inspect_err(report).ok()
+    }
+
+    pub fn failed(&self, name: &str, why: impl Display) {
+        let failures = self.database_failures.get_or_create(&[("work", name.into())]).inc() + 1;
+        // An outage must not fill the log.
+        if failures.is_power_of_two() || failures.is_multiple_of(1000) {
+            warn!("warning: {name} failed, {failures} times so far: {why}");
+        }
     }
 
     pub fn text(&self) -> String {

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use skidline_league_client::Problem;
+use skidline_sync::PROTOCOL_VERSION;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
@@ -21,12 +22,21 @@ pub enum Refusal {
     NotAdmitted(String),
     #[error("you may not queue for another {0} s, after missing a race or cheating in one")]
     Barred(i64),
+    #[error(
+        "this league races by version {PROTOCOL_VERSION} of the protocol, and your game by version {0}: {what}",
+        what = if *.0 < PROTOCOL_VERSION { "upgrade your game" } else { "the league has yet to be upgraded" }
+    )]
+    OtherVersion(u32),
     #[error("that key has no seat in this race")]
     NoSeat,
     #[error("there is no such {0}")]
     Unknown(&'static str),
     #[error("it is too late to leave the queue: you have been called to a race")]
     Called,
+    #[error("this life was called to a race, and it is too late for that: queue with a new one")]
+    Missed,
+    #[error("it has as many different {0} as it keeps, and has not saved this one")]
+    Enough(&'static str),
     #[error("the body did not arrive in time")]
     Slow,
     #[error("the body is longer than {0} bytes")]
@@ -49,9 +59,12 @@ impl Refusal {
             Refusal::Replayed => (StatusCode::CONFLICT, "replayed"),
             Refusal::NotAdmitted(_) => (StatusCode::FORBIDDEN, "not_admitted"),
             Refusal::Barred(_) => (StatusCode::FORBIDDEN, "barred"),
+            Refusal::OtherVersion(_) => (StatusCode::FORBIDDEN, "other_version"),
             Refusal::NoSeat => (StatusCode::FORBIDDEN, "no_seat"),
             Refusal::Unknown(_) => (StatusCode::NOT_FOUND, "unknown"),
             Refusal::Called => (StatusCode::CONFLICT, "called"),
+            Refusal::Missed => (StatusCode::CONFLICT, "missed"),
+            Refusal::Enough(_) => (StatusCode::CONFLICT, "enough"),
             Refusal::Slow => (StatusCode::REQUEST_TIMEOUT, "slow"),
             Refusal::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Refusal::Invalid(_) => (StatusCode::UNPROCESSABLE_ENTITY, "invalid"),

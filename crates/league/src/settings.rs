@@ -10,6 +10,12 @@ use clap::value_parser;
 use skidline_net::{create_key, read_key};
 use skidline_sync::SecretKey;
 
+use crate::database::EMPTY;
+
+const KEY: &str = "league.key";
+const NEW_KEY: &str = "league.key.new";
+const SQLITE: &str = "league.sqlite";
+
 #[derive(Clone, clap::Parser)]
 pub struct Settings {
     /// Where to serve plain HTTP. Put TLS in front of it.
@@ -55,25 +61,43 @@ impl Settings {
         self.fewest.unwrap_or(self.seats.min(4))
     }
 
-    pub(crate) fn key(&self) -> Result<SecretKey> {
-        let path = self.key.clone().unwrap_or_else(|| self.data.join("league.key"));
+    /// The league's key, and whether it has yet to be given a database.
+    ///
+    /// A key that is made here waits under another name until [`keep_key`](Settings::keep_key). So a first start that is
+    /// killed can be repeated, and no later one is taken for a first.
+    pub(crate) fn key(&self) -> Result<(SecretKey, bool)> {
+        let path = self.key.clone().unwrap_or_else(|| self.data.join(KEY));
         if self.key.is_some() || path.exists() {
-            return Ok(read_key(&path)?);
+            return Ok((read_key(&path)?, false));
         }
+        let new = self.folder()?.join(NEW_KEY);
+        Ok((if new.exists() { read_key(&new) } else { create_key(&new) }?, true))
+    }
+
+    pub(crate) fn keep_key(&self) -> Result<()> {
         let folder = self.folder()?;
-        let key = create_key(&path)?;
+        fs::rename(folder.join(NEW_KEY), folder.join(KEY))?;
         // A database that outlived its key would be of no use.
         if cfg!(unix) {
             folder.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())?;
         }
-        Ok(key)
+        Ok(())
     }
 
-    pub(crate) fn database(&self) -> Result<String> {
+    /// Its URL. SQLite's file is made only for a league that `is_new`.
+    pub(crate) fn database(&self, is_new: bool) -> Result<String> {
         let Some(url) = &self.database else {
-            let path = self.folder()?.join("league.sqlite");
+            if !self.data.join(SQLITE).exists() {
+                ensure!(is_new, "there is no {}: {EMPTY}", self.data.join(SQLITE).display());
+                let mut options = File::options();
+                // It has players' addresses.
+                #[cfg(unix)]
+                std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+                options.create(true).append(true).open(self.folder()?.join(SQLITE))?;
+            }
+            let path = self.folder()?.join(SQLITE);
             let url = reqwest::Url::from_file_path(path).ok().context("--data is no folder")?;
-            return Ok(format!("sqlite://{}?mode=rwc", url.path()));
+            return Ok(format!("sqlite://{}?mode=rw", url.path()));
         };
         ensure!(url.starts_with("postgres"), "--database must be a postgres:// URL");
         Ok(url.clone())

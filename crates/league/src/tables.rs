@@ -4,13 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use skidline_league_client::{LinkKind, RaceState};
+use skidline_league_client::{Call, LinkKind, RaceState};
 use skidline_sync::{Bytes, Life, PublicKey};
 
 use crate::counting::Gist;
-use crate::database::{Database, Table};
+use crate::database::{Table, json};
 use crate::rating::{Change, Form, Note};
 
 macro_rules! table {
@@ -29,7 +29,7 @@ mod nested {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_str(&crate::database::json(value))
+        out.serialize_str(&super::json(value))
     }
 
     pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(
@@ -59,7 +59,7 @@ pub struct Player {
     #[serde(with = "nested")]
     pub met: Vec<Face>,
 }
-table!(Player, "players", "key", name rating uncertainty fine suspicion races wins score barred_until met);
+table!(Player, "players", "key", name rating uncertainty fine suspicion races wins undone score barred_until met);
 
 impl Player {
     pub fn new(key: PublicKey) -> Player {
@@ -86,6 +86,18 @@ pub struct Race {
 table!(Race, "races", "id", roster names state result since due);
 
 impl Race {
+    pub fn called(call: &Call, now: i64) -> Race {
+        Race {
+            id: call.roster.race().into(),
+            roster: json(&call.roster),
+            names: call.entrants.iter().map(|it| it.name.clone()).collect(),
+            state: RaceState::Open,
+            result: None,
+            since: now,
+            due: now + i64::from(call.seconds) * 1200,
+        }
+    }
+
     /// How the names of races made at `time` begin. They sort by age, and so go to the end of each index.
     pub fn id_at(time: i64) -> String {
         format!("{time:011x}")
@@ -104,7 +116,7 @@ impl Race {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Paper {
     pub race: String,
-    /// A result's identity, or the seat that signed a record.
+    /// A result's identity, or the seat that signed a record: `3` for its first, and then `3.1`.
     pub slot: String,
     pub file: String,
     #[serde(with = "nested")]
@@ -152,8 +164,10 @@ pub struct Ticket {
     pub since: i64,
     pub expires: i64,
     pub race: Option<String>,
+    /// Once it is called, no new life of its key takes its place before this, unless the race has a result.
+    pub held_until: i64,
 }
-table!(Ticket, "tickets", "key", life name build delays address rating met since expires race);
+table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until);
 
 #[derive(Serialize, Deserialize)]
 pub struct SignedCall {
@@ -168,18 +182,3 @@ pub struct Nonce {
     pub id: Bytes<16>,
 }
 table!(Nonce, "nonces", "time, id",);
-
-/// Marks the database as that of the league with this key, or finds that it is another's.
-pub async fn claim(database: &Database, key: &PublicKey) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Owner {
-        key: PublicKey,
-    }
-    let sql =
-        "INSERT INTO league VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET id = 1 RETURNING key";
-    let mut connection = database.connect_for_request().await?;
-    for owner in connection.select::<Owner>(sql, [key.to_string().into()]).await? {
-        ensure!(owner.key == *key, "the database is of the league {}: give its --key", owner.key);
-    }
-    Ok(())
-}

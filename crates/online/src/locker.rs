@@ -164,7 +164,9 @@ fn last_heat(locker: &Path) -> Option<PathBuf> {
 
 pub fn lock(folder: &Path) -> io::Result<Option<File>> {
     fs::create_dir_all(folder)?;
-    let file = File::create(folder.join("lock"))?;
+    // On a read-only disk, one that is there can still be locked.
+    let path = folder.join("lock");
+    let file = File::create(&path).or_else(|error| File::open(&path).or(Err(error)))?;
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),

@@ -2,12 +2,14 @@
 //!
 //! It locks each race's row before it looks at the race's papers, so a paper counts once whichever copies it is sent to.
 //! A race that gets a new paper is rated anew from all that it has, and by its players as they then were, so nothing depends on their order.
+//! A race that can't be rated fails alone: the rest of its batch goes on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use skidline_league_client::{RaceState, unix_ms};
 use skidline_sync::PublicKey;
@@ -15,11 +17,16 @@ use skidline_sync::PublicKey;
 use super::verdict::{Gist, judge};
 use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
-use crate::rating::{Note, rate};
+use crate::rating::{Form, Note, rate};
+use crate::refusal::Refusal;
 use crate::tables::{Paper, Placing, Player, Race, face};
 
 /// Liars who hold a quorum could sign any number.
 const MOST_RESULTS: usize = 3;
+/// Of one seat, which can sign any number. An honest one writes another only if the race went further.
+const MOST_RECORDS: usize = 4;
+/// How long the hearing of a race that can't be rated is put off, so that it is not first in line for ever.
+const PUT_OFF_MS: i64 = 60_000;
 /// The rivals of about eight races.
 const RIVALS_KEPT: usize = 56;
 const NO_SHOW_BAR_MS: i64 = 60_000;
@@ -33,6 +40,14 @@ pub struct Filing {
     pub waits: bool,
 }
 
+pub enum Filed {
+    /// The race as it then is.
+    Done(Race),
+    /// Another copy held the race, or one of its players.
+    Busy,
+    Refused(Refusal),
+}
+
 /// A locked race, and what is to be done with it.
 struct Case {
     race: Race,
@@ -44,30 +59,33 @@ struct Case {
     /// What it has done to its players so far.
     placings: Vec<Placing>,
     is_to_rate: bool,
+    /// Why nothing can be done with it.
+    fault: Option<anyhow::Error>,
 }
 
-/// Gives each filing's race as it then is, or None if another copy held the race or one of its players.
-///
-/// It waits for such rows only if a filing says so. Or else a few busy players, who are in every batch, would have
-/// all copies count one after another.
+/// It waits for rows that another copy holds only if a filing says so. Or else a few busy players, who are in every batch,
+/// would have all copies count one after another.
 pub async fn file(
     database: Database,
     filings: Vec<Filing>,
     hearing_ms: i64,
     metrics: Metrics,
-) -> Result<Vec<Option<Race>>> {
+) -> Result<Vec<Filed>> {
     let lock =
         if filings.iter().any(|it| it.waits) { "FOR UPDATE" } else { "FOR UPDATE SKIP LOCKED" };
     let mut transaction = database.begin().await?;
     let (mut cases, now) = (open(&mut transaction, &filings, lock).await?, unix_ms());
+    let mut refusals = Vec::new();
     for filing in &filings {
-        match (cases.get_mut(&filing.race), &filing.paper) {
-            (Some(case), Some(paper)) if case.is_news(paper) => case.add(paper, now, hearing_ms),
+        let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
+        refusals.push(match (case, &filing.paper) {
+            (Some(case), Some(paper)) => case.take(paper, now, hearing_ms).err(),
             (Some(Case { race, is_to_rate, .. }), None) => {
                 *is_to_rate |= race.state == RaceState::Reported && race.due <= now;
+                None
             }
-            _ => {}
-        }
+            (None, _) => None,
+        });
     }
     let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
     let mut players = lock_players(&mut transaction, keys, lock).await?;
@@ -76,7 +94,13 @@ pub async fn file(
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
     for case in cases.values_mut().filter(|it| it.is_to_rate || !it.new_slots.is_empty()) {
         if case.is_to_rate {
-            placings.extend(case.rate(&mut players, now)?);
+            match case.rate(&mut players, now) {
+                Ok(rated) => placings.extend(rated),
+                Err(fault) => {
+                    case.fault = Some(fault);
+                    continue;
+                }
+            }
         }
         papers.extend(case.papers.drain(..).filter(|it| case.new_slots.contains(&it.slot)));
         races.push(case.race.clone());
@@ -86,13 +110,29 @@ pub async fn file(
     transaction.put(&papers).await?;
     transaction.put(&placings).await?;
     transaction.put(&races).await?;
+    let failed = Vec::from_iter(cases.iter().filter(|it| it.1.fault.is_some()).map(|it| it.0));
+    if !failed.is_empty() {
+        let sql =
+            "UPDATE races SET due = $2 WHERE id IN LIST($1) AND state = 'reported' AND due <= $3";
+        transaction.run(sql, [list(failed), (now + PUT_OFF_MS).into(), now.into()]).await?;
+    }
     transaction.commit().await?;
 
-    for case in cases.values().filter(|case| case.is_to_rate) {
-        let state = json(&case.race.state).trim_matches('"').into();
-        metrics.rated.get_or_create(&[("state", state)]).inc();
+    for Case { race, is_to_rate, fault, .. } in cases.values() {
+        if let Some(fault) = fault {
+            metrics.failed("rating", format_args!("race {}: {fault:#}", race.id));
+        } else if *is_to_rate {
+            let state = json(&race.state).trim_matches('"').into();
+            metrics.rated.get_or_create(&[("state", state)]).inc();
+        }
     }
-    Ok(filings.iter().map(|it| Some(cases.get(&it.race)?.race.clone())).collect())
+    let answer = |(filing, refusal): (&Filing, _)| match (cases.get(&filing.race), refusal) {
+        (None, _) => Filed::Busy,
+        (Some(Case { fault: Some(_), .. }), _) => Filed::Refused(Refusal::Unavailable),
+        (Some(_), Some(refusal)) => Filed::Refused(refusal),
+        (Some(case), None) => Filed::Done(case.race.clone()),
+    };
+    Ok(filings.iter().zip(refusals).map(answer).collect())
 }
 
 async fn open(
@@ -103,8 +143,9 @@ async fn open(
     let sql = format!("SELECT * FROM races WHERE id IN LIST($1) ORDER BY id {lock}");
     let mut cases = BTreeMap::new();
     for race in transaction.select::<Race>(&sql, [list(filings.iter().map(|it| &it.race))]).await? {
-        let (keys, (papers, new_slots, placings, is_to_rate)) = (race.keys()?, Default::default());
-        cases.insert(race.id.clone(), Case { race, keys, papers, new_slots, placings, is_to_rate });
+        let (keys, fault) = race.keys().map_or_else(|it| (Vec::new(), Some(it)), |it| (it, None));
+        let (id, (papers, new_slots, placings, is_to_rate)) = (race.id.clone(), Default::default());
+        cases.insert(id, Case { race, keys, papers, new_slots, placings, is_to_rate, fault });
     }
     // Nearly every race is either new, or has just this result already.
     let needs_its_past = |filing: &&Filing| {
@@ -116,15 +157,28 @@ async fn open(
     let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
     if !known.is_empty() {
         let sql = "SELECT * FROM papers WHERE race IN LIST($1)";
-        for paper in transaction.select::<Paper>(sql, [list(&known)]).await? {
-            cases.get_mut(&paper.race).context("a stray paper")?.papers.push(paper);
-        }
+        share_out(transaction.select(sql, [list(&known)]).await?, &mut cases, |it| &mut it.papers)?;
         let sql = "SELECT * FROM placings WHERE race IN LIST($1)";
-        for placing in transaction.select::<Placing>(sql, [list(&known)]).await? {
-            cases.get_mut(&placing.race).context("a stray placing")?.placings.push(placing);
-        }
+        let placings = transaction.select(sql, [list(&known)]).await?;
+        share_out(placings, &mut cases, |it| &mut it.placings)?;
     }
     Ok(cases)
+}
+
+/// Gives each row to its race. One that can't be read is the fault of that race alone.
+fn share_out<T: DeserializeOwned>(
+    rows: Vec<Value>,
+    cases: &mut BTreeMap<String, Case>,
+    list: impl Fn(&mut Case) -> &mut Vec<T>,
+) -> Result<()> {
+    for row in rows {
+        let case = row["race"].as_str().and_then(|it| cases.get_mut(it)).context("a stray row")?;
+        match serde_json::from_value(row) {
+            Ok(row) => list(case).push(row),
+            Err(fault) => case.fault = Some(fault.into()),
+        }
+    }
+    Ok(())
 }
 
 /// Only a row can be locked, so new players get theirs first.
@@ -157,21 +211,35 @@ impl Case {
         self.race.result.is_some_and(|id| id.to_string() == paper.slot)
     }
 
-    fn is_news(&self, paper: &Paper) -> bool {
-        let earlier = self.papers.iter().find(|it| it.slot == paper.slot).map(|it| &it.gist);
-        let results = self.papers.iter().filter(|it| matches!(it.gist, Gist::Result(..))).count();
-        match (&paper.gist, earlier) {
-            (Gist::Result(..), earlier) => {
-                !self.is_counted(paper) && earlier.is_none() && results < MOST_RESULTS
+    /// Every paper that gets a receipt is kept, but for a record of a race that has a result.
+    fn take(&mut self, paper: &Paper, now: i64, hearing_ms: i64) -> Result<(), Refusal> {
+        let mut paper = paper.clone();
+        match &paper.gist {
+            Gist::Result(..) => {
+                let results = self.papers.iter().filter(|it| matches!(it.gist, Gist::Result(..)));
+                if self.is_counted(&paper) || results.clone().any(|it| it.slot == paper.slot) {
+                    return Ok(());
+                } else if results.count() >= MOST_RESULTS {
+                    return Err(Refusal::Enough("results of this race"));
+                }
             }
-            (Gist::Record(new), Some(Gist::Record(old))) => {
-                results == 0 && new.progress > old.progress
+            Gist::Record(new) => {
+                let records = self.papers.iter().filter_map(|it| it.gist.record());
+                let earlier = Vec::from_iter(records.filter(|it| it.seat == new.seat));
+                if self.race.result.is_some() || earlier.iter().any(|it| it.id == new.id) {
+                    return Ok(());
+                } else if earlier.len() >= MOST_RECORDS {
+                    return Err(Refusal::Enough("records of this seat"));
+                } else if !earlier.is_empty() {
+                    paper.slot = format!("{}.{}", new.seat, earlier.len());
+                }
             }
-            (Gist::Record(_), _) => results == 0,
         }
+        self.add(paper, now, hearing_ms);
+        Ok(())
     }
 
-    fn add(&mut self, paper: &Paper, now: i64, hearing_ms: i64) {
+    fn add(&mut self, paper: Paper, now: i64, hearing_ms: i64) {
         let race = &mut self.race;
         match (&paper.gist, race.state) {
             (Gist::Result(..), _) => {
@@ -185,11 +253,11 @@ impl Case {
             }
             (Gist::Record(_), state) => self.is_to_rate |= state == RaceState::Abandoned,
         }
-        self.papers.retain(|it| it.slot != paper.slot);
-        self.papers.push(paper.clone());
         self.new_slots.insert(paper.slot.clone());
+        self.papers.push(paper);
     }
 
+    /// If it fails, it has changed none of `players`.
     fn rate(
         &mut self,
         players: &mut BTreeMap<PublicKey, Player>,
@@ -199,15 +267,18 @@ impl Case {
         let earlier = |key: &PublicKey| self.placings.iter().find(|it| it.key == *key);
         let form = |key| earlier(key).map(|it| it.before).or(players.get(key).map(|it| it.form));
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
-        let forms = forms.context("a player has gone")?;
+        let forms =
+            Vec::from_iter(forms.context("a player has gone")?.into_iter().map(Form::bounded));
         let (state, fates) = judge(&self.race, &self.papers, &forms)?;
-        (self.race.state, self.race.since) = (state, now);
+        ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
-        let mut placings = Vec::new();
+        let (mut placings, mut rated) = (Vec::new(), Vec::new());
         for (seat, change) in rate(&forms, &fates).into_iter().enumerate() {
+            ensure!(change.is_finite(), "it would change seat {seat} by {change:?}");
             let (key, note) = (keys[seat], fates[seat].note);
-            let player = players.get_mut(&key).context("a player has gone")?;
+            let mut player = players.get(&key).context("a player has gone")?.clone();
             let before = forms[seat];
+            player.form = player.form.bounded();
             match earlier(&key) {
                 Some(earlier) => player.form.amend(&before, &earlier.change, &change),
                 None => player.form.apply(&change),
@@ -215,7 +286,8 @@ impl Case {
             player.score = player.form.score();
             let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
             player.barred_until = player.barred_until.max(match note {
-                Note::NoShow if is_new_note => now + NO_SHOW_BAR_MS,
+                // Only a result proves that a seat never came: a record may leave out that it was let in.
+                Note::NoShow if state != RaceState::Abandoned => now + NO_SHOW_BAR_MS,
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });
@@ -232,7 +304,10 @@ impl Case {
                 change,
                 at: now,
             });
+            rated.push((key, player));
         }
+        players.extend(rated);
+        (self.race.state, self.race.since) = (state, now);
         Ok(placings)
     }
 }

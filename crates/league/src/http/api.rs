@@ -8,20 +8,21 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
-    About, Call, Entry, Leaderboard, Link, PlayerPage, Problem, RacePage, Receipt, Signed, Wait,
-    unix_ms,
+    About, Call, Entry, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem, RacePage,
+    Receipt, Signed, Wait, unix_ms,
 };
+use skidline_sync::PROTOCOL_VERSION;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::gate::{ByPlayer, LONGEST_PAPER};
+use super::gate::{ByPlayer, LONG};
 use super::{Shared, race_id};
 use crate::board::{self, Cursor};
 use crate::queue::{self, Answer};
 use crate::refusal::Refusal;
-use crate::{League, tables};
+use crate::{League, losses, tables};
 
 const JSON: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 const SIGNING: &str = "`Skidline KEY.TIME.NONCE.SIGNATURE`: the player's key, the league's time in milliseconds, 8 random bytes, \
@@ -44,6 +45,8 @@ pub fn router() -> Router<Arc<League>> {
         .routes(routes!(enter, leave))
         .routes(routes!(hand_in_result, result))
         .routes(routes!(hand_in_abandonment))
+        .routes(routes!(check_receipts))
+        .routes(routes!(recall))
         .routes(routes!(offer_link))
         .routes(routes!(leaderboard))
         .routes(routes!(player))
@@ -60,10 +63,10 @@ pub fn router() -> Router<Arc<League>> {
     router.route("/openapi.json", routing::get(async move || (JSON, description)))
 }
 
-/// The league's key and clock.
+/// The league's key, clock and protocol.
 #[utoipa::path(get, path = "/v1/league", responses((status = 200, body = About)))]
 async fn about(State(league): Shared) -> Json<About> {
-    Json(About { key: league.public_key(), time: unix_ms() })
+    Json(About { key: league.public_key(), time: unix_ms(), protocol: Some(PROTOCOL_VERSION) })
 }
 
 /// Joins the queue or stays in it, and waits up to 3 s for a race.
@@ -103,7 +106,7 @@ async fn leave(State(league): Shared, request: ByPlayer) -> Result<StatusCode, R
 async fn hand_in_result(
     State(league): Shared,
     Path(race): Path<String>,
-    request: ByPlayer<LONGEST_PAPER>,
+    request: ByPlayer<LONG>,
 ) -> Result<Json<Signed>, Refusal> {
     let receipt =
         league.counter.take_result(&race_id(race)?, &request.key, request.read()?).await?;
@@ -119,11 +122,41 @@ async fn hand_in_result(
 async fn hand_in_abandonment(
     State(league): Shared,
     Path(race): Path<String>,
-    request: ByPlayer<LONGEST_PAPER>,
+    request: ByPlayer<LONG>,
 ) -> Result<Json<Signed>, Refusal> {
     let receipt =
         league.counter.take_record(&race_id(race)?, &request.key, request.read()?).await?;
     Ok(Json(Signed::seal(&league.key, &receipt)))
+}
+
+/// Says which of up to 64 receipts are for a paper that the league has lost, as after a restore. Hand those in again.
+#[utoipa::path(post, path = "/v1/receipts", security(("player" = [])), request_body = Vec<Signed>,
+    responses((status = 200, body = Lost), (status = "4XX", body = Problem)))]
+async fn check_receipts(
+    State(league): Shared,
+    request: ByPlayer<LONG>,
+) -> Result<Json<Lost>, Refusal> {
+    let signed: Vec<Signed> = request.read()?;
+    if signed.len() > MOST_RECEIPTS {
+        return Err(Refusal::malformed(format!("over {MOST_RECEIPTS} receipts")));
+    }
+    let read = |signed: Signed| {
+        let receipt: Receipt = serde_json::from_str(&signed.text).map_err(Refusal::malformed)?;
+        race_id(receipt.race.clone()).map(|_| (receipt, signed))
+    };
+    let receipts = signed.into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+    Ok(Json(Lost { races: league.fetch(losses::find(&league, &receipts)).await? }))
+}
+
+/// Shows the league its own call to a race that it does not know, as after a restore. It then takes that race's papers.
+#[utoipa::path(post, path = "/v1/races", security(("player" = [])), request_body = Signed,
+    responses((status = 204, description = "It has the race"), (status = "4XX", body = Problem)))]
+async fn recall(State(league): Shared, request: ByPlayer<LONG>) -> Result<StatusCode, Refusal> {
+    let call = request.read::<Signed>()?.open::<Call>(&league.public_key());
+    let call = call.ok_or(Refusal::malformed("it is no call of this league"))?;
+    call.roster.seat_of(&request.key).ok_or(Refusal::NoSeat)?;
+    league.fetch(losses::recall(&league, &call)).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Says where the race can be watched, live or again. Each seat has one link of each kind.
@@ -204,14 +237,13 @@ async fn result(State(league): Shared, Path(race): Path<String>) -> Result<Respo
     Ok((JSON, file.ok_or(Refusal::Unknown("result"))?).into_response())
 }
 
-/// Whether this copy can reach the database.
+/// Whether this copy can read the league's database, and write to it.
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String), (status = 503, body = Problem)))]
 async fn health(State(league): Shared) -> Result<&'static str, Refusal> {
-    league
-        .fetch(async {
-            league.database.connect_for_request().await?.run("SELECT id FROM league", []).await
-        })
-        .await?;
+    let read = league.fetch(async {
+        league.database.connect_for_request().await?.run("SELECT id FROM league", []).await
+    });
+    tokio::try_join!(read, league.gate.try_a_write())?;
     Ok("ok\n")
 }
 

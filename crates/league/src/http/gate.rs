@@ -26,9 +26,13 @@ use crate::{League, Settings};
 const FRESH_MS: u64 = 30_000;
 /// Longer, for the copies' clocks may differ.
 pub const NONCES_KEPT_MS: i64 = 2 * FRESH_MS as i64;
-/// An ordinary result is 3 kB, and each dropout adds as much.
-pub const LONGEST_PAPER: usize = 512 << 10;
-pub const LONGEST_MESSAGE: usize = 8 << 10;
+/// An ordinary result is 3 kB. But three liars can have 256 lives each admitted, at up to 1.5 kB for each of those rulings.
+const LONGEST_PAPER: usize = 2 << 20;
+/// And they can drop out and come back for as long as the race lasts.
+const PAPER_PER_SECOND: usize = 2 << 10;
+const LONGEST_MESSAGE: usize = 8 << 10;
+/// Of a request that may be as long as a paper.
+pub const LONG: bool = true;
 /// Each so much of a body counts as a request, for it takes about as long to verify.
 const BYTES_PER_REQUEST: u64 = 8 << 10;
 /// A page can cost the database far more than a write in a batch.
@@ -41,6 +45,7 @@ pub struct Gate {
     league: PublicKey,
     is_behind_proxy: bool,
     burst: u64,
+    longest_paper: usize,
     addresses: DefaultKeyedRateLimiter<IpAddr>,
     keys: DefaultKeyedRateLimiter<PublicKey>,
     /// Answers whether each is new. They are in the database, or a replay could go to another copy.
@@ -62,6 +67,7 @@ impl Gate {
             league,
             is_behind_proxy: settings.behind_proxy,
             burst: settings.rate.saturating_mul(BURST).get().into(),
+            longest_paper: LONGEST_PAPER + PAPER_PER_SECOND * settings.seconds as usize,
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
             nonces: Batcher::new(lane, database, metrics, spend),
@@ -75,7 +81,7 @@ impl Gate {
             hops.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
         };
         let from = self.is_behind_proxy.then(forwarded).flatten().map_or(peer, client);
-        let longest = LONGEST_PAPER as u64;
+        let longest = self.longest_paper as u64;
         let cost = match *request.method() {
             Method::GET | Method::HEAD => REQUESTS_PER_READ,
             _ => {
@@ -87,6 +93,12 @@ impl Gate {
         matches!(self.addresses.check_key_n(&from, cost), Ok(Ok(())))
             .then_some(())
             .ok_or(Refusal::TooMany)
+    }
+
+    /// Spends a nonce, as every signed request must.
+    pub async fn try_a_write(&self) -> Result<(), Refusal> {
+        let id = skidline_sync::Bytes::of(&skidline_net::fresh_life().0);
+        self.nonces.ask(Nonce { time: unix_ms(), id }).await.map(drop)
     }
 
     pub fn forget_the_idle(&self) {
@@ -144,22 +156,23 @@ async fn spend(database: Database, nonces: Vec<Nonce>) -> Result<Vec<bool>> {
 }
 
 /// A request that `key` has signed, and that has never been made before.
-pub struct ByPlayer<const LONGEST: usize = LONGEST_MESSAGE> {
+pub struct ByPlayer<const IS_LONG: bool = false> {
     pub key: PublicKey,
     body: Bytes,
 }
 
-impl<const LONGEST: usize> ByPlayer<LONGEST> {
+impl<const IS_LONG: bool> ByPlayer<IS_LONG> {
     pub fn read<T: DeserializeOwned>(&self) -> Result<T, Refusal> {
         serde_json::from_slice(&self.body).map_err(Refusal::malformed)
     }
 }
 
-impl<const LONGEST: usize> FromRequest<Arc<League>> for ByPlayer<LONGEST> {
+impl<const IS_LONG: bool> FromRequest<Arc<League>> for ByPlayer<IS_LONG> {
     type Rejection = Refusal;
 
     async fn from_request(request: Request, league: &Arc<League>) -> Result<Self, Refusal> {
-        let (key, body) = league.gate.authenticate(request, LONGEST).await?;
+        let longest = if IS_LONG { league.gate.longest_paper } else { LONGEST_MESSAGE };
+        let (key, body) = league.gate.authenticate(request, longest).await?;
         Ok(ByPlayer { key, body })
     }
 }

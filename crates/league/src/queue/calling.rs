@@ -5,11 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use skidline_league_client::{Call, Entrant, RaceState, Signed, unix_ms};
+use skidline_league_client::{Call, Entrant, Signed, unix_ms};
 use skidline_net::fresh_life;
-use skidline_sync::{Life, PublicKey};
+use skidline_sync::{Life, PROTOCOL_VERSION, PublicKey};
 
-use super::CALL_KEPT_MS;
 use super::matching::{Sizes, group};
 use crate::League;
 use crate::database::{Turn, json, list, overwrite};
@@ -17,6 +16,8 @@ use crate::tables::{Race, SignedCall, Ticket};
 
 /// From a call to its `start_by`.
 const START_WITHIN_MS: i64 = 9000;
+/// How long the league remembers that a life has had its race, for a player who was cut off and asks again.
+const CALLED_KEPT_MS: i64 = 3_600_000;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 struct Held {
@@ -30,7 +31,9 @@ pub async fn make_races(league: &League) -> Result<()> {
     // Of too many it draws lots. The oldest might all be ones that match nobody.
     let sql =
         "SELECT * FROM tickets WHERE race IS NULL AND expires > $1 ORDER BY random() LIMIT 10000";
-    let waiting: Vec<Ticket> = turn.select(sql, [now.into()]).await?;
+    let mut waiting: Vec<Ticket> = turn.select(sql, [now.into()]).await?;
+    // In an upgrade, a copy of another version may have taken a ticket.
+    waiting.retain(|it| it.build.1 == PROTOCOL_VERSION);
     let sizes = Sizes {
         full: settings.seats.into(),
         fewest: settings.fewest().into(),
@@ -50,16 +53,22 @@ pub async fn make_races(league: &League) -> Result<()> {
         // Nobody can choose a seat by when they queue.
         fastrand::shuffle(&mut group);
         let (race, call) = call(league, &group, now)?;
-        let (id, expires) = (Some(race.id.clone()), now + CALL_KEPT_MS);
-        let mark =
-            |it: &&Ticket| Ticket { key: it.key, race: id.clone(), expires, ..Ticket::default() };
+        // After `start_by` the race may have been called off, and nobody can prove that it was not.
+        let (expires, held_until) = (now + CALLED_KEPT_MS, race.due.min(now + START_WITHIN_MS));
+        let mark = |it: &&Ticket| Ticket {
+            key: it.key,
+            race: Some(race.id.clone()),
+            expires,
+            held_until,
+            ..Ticket::default()
+        };
         called.extend(group.iter().map(mark));
         races.push(race);
         calls.push(call);
     }
     turn.put(&races).await?;
     turn.put(&calls).await?;
-    let marks = overwrite(["race", "expires", "address", "met"].into_iter());
+    let marks = overwrite(["race", "expires", "held_until", "address", "met"].into_iter());
     turn.insert::<_, Value>(&called, &marks).await?;
     turn.commit().await?;
     league.metrics.rosters.inc_by(races.len() as u64);
@@ -70,7 +79,6 @@ pub async fn make_races(league: &League) -> Result<()> {
 fn call(league: &League, group: &[&Ticket], now: i64) -> Result<(Race, SignedCall)> {
     let (id, seconds) = (format!("{}{}", Race::id_at(now), fresh_life()), league.settings.seconds);
     let (build, protocol) = &group[0].build;
-    // Not by `Roster::new`, which names this program's protocol. The players may have another.
     let roster = json!({
         "race": id,
         "keys": Vec::from_iter(group.iter().map(|it| it.key)),
@@ -82,14 +90,6 @@ fn call(league: &League, group: &[&Ticket], now: i64) -> Result<(Race, SignedCal
     let entrant = |it: &&Ticket| Entrant { name: it.name.clone(), address: it.address.clone() };
     let entrants = group.iter().map(entrant).collect();
     let call = Call { roster: serde_json::from_value(roster)?, seconds, entrants };
-    let race = Race {
-        id: id.clone(),
-        roster: json(&call.roster),
-        names: group.iter().map(|it| it.name.clone()).collect(),
-        state: RaceState::Open,
-        result: None,
-        since: now,
-        due: now + i64::from(seconds) * 1200,
-    };
+    let race = Race::called(&call, now);
     Ok((race, SignedCall { race: id, signed: json(&Signed::seal(&league.key, &call)) }))
 }

@@ -96,3 +96,38 @@ fn quitters_gain_nothing_by_disowning_one_another_or_staying_in_touch() {
     assert!(blamed("aaaabcde", [0.01; 8])[4..].iter().all(|&it| it == 100));
     assert!(blamed("aaaaaaaa", [0.01; 8]).iter().all(|&it| it >= 50));
 }
+
+/// Races that count and change nothing make a late result seem old. Second results then undo those, and it.
+#[test]
+fn a_race_is_never_taken_back_for_more_than_it_gave() {
+    let (mut form, nothing) = (Form::default(), Change::default());
+    let (idle, loss) =
+        (Change { place: Some(1), ..nothing }, rate(&[form; 2], &placed(&[2, 1]))[0]);
+    let before = form;
+    let idlers = [(); 20].map(|()| {
+        let before = form;
+        form.apply(&idle);
+        before
+    });
+    form.amend(&before, &nothing, &loss);
+    idlers.iter().for_each(|before| form.amend(before, &idle, &nothing));
+    form.amend(&before, &loss, &nothing);
+    assert!(form.races == 0 && form.rating <= before.rating, "{form:?}");
+}
+
+#[test]
+fn every_form_within_bounds_can_be_rated_alone_or_in_any_team() {
+    let extremes = [(1e9, 0.0), (-1e9, 0.0), (1e9, 1e9), (-1e9, 1e9)]
+        .map(|(rating, uncertainty)| Form { rating, uncertainty, ..Form::default() }.bounded());
+    for (ours, theirs) in extremes.iter().flat_map(|a| extremes.iter().map(move |b| (*a, *b))) {
+        for team in 1..8 {
+            let forms = Vec::from_iter((0..8).map(|seat| if seat < team { ours } else { theirs }));
+            let fate = |seat| Fate {
+                place: Some(seat + 1),
+                team: Some(u8::from(seat < team)),
+                ..Fate::default()
+            };
+            assert!(rate(&forms, &Vec::from_iter((0..8).map(fate))).iter().all(Change::is_finite));
+        }
+    }
+}

@@ -44,7 +44,7 @@ pub struct Arguments {
     /// How long to go on once results have begun to come.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-    /// Players who queue four times a second, and so are in many races at once.
+    /// Players who queue again as soon as they are called, and so race as often as the league lets them.
     #[arg(long, value_name = "N", default_value_t = 16)]
     busy: usize,
 }
@@ -164,7 +164,7 @@ impl Load {
     }
 
     async fn queue(self: &Arc<Self>, key: &SecretKey, due: Instant) {
-        let entry = Entry {
+        let mut entry = Entry {
             name: format!("{:?}", key.public()),
             life: fresh_life(),
             build: self.build.clone(),
@@ -178,6 +178,7 @@ impl Load {
             match self.insist(&self.queueing, |copy| copy.queue(key, &entry)).await {
                 Ok(Some(call)) => break (&self.copies[0], call),
                 Ok(None) => {}
+                Err(error) if error.is("missed") => entry.life = fresh_life(),
                 Err(error) => return self.books().faults.push(format!("queueing: {error}")),
             }
         };

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use skidline_sync::wire::{
-    Ballot, Certificate, Checkpoint, CheckpointVote, Log, Proof, Ruling, SigningContext, Tally,
-    Vote, statement_text,
+    Ballot, Certificate, Checkpoint, CheckpointCertificate, CheckpointVote, Claim, JoinRequest,
+    Log, Mark, Proof, Ruling, Run, SigningContext, Span, Tally, Vote, statement_text,
 };
 use skidline_sync::{
-    Abandonment, Account, Frame, Hash, Outcome, PerSeat, RaceResult, Roster, Seat, Seats, SecretKey,
+    Abandonment, Account, Frame, Hash, Life, Outcome, PerSeat, RaceResult, Roster, Seat, Seats,
+    SecretKey,
 };
 
 pub struct Notary {
@@ -17,6 +18,8 @@ pub struct Notary {
     /// Who signs from now on. At first it is just a quorum.
     pub signers: Seats,
     pub context: SigningContext,
+    /// What its records say of how long each seat has been silent.
+    pub silent_ms: Vec<Option<u64>>,
     log: Log,
 }
 
@@ -25,8 +28,9 @@ impl Notary {
     pub fn start(roster: &Roster, keys: Vec<SecretKey>, present: Seats) -> Notary {
         let log = Log::new(roster);
         let signers = present.iter().take(log.quorum()).collect();
+        let silent_ms = vec![Some(0); keys.len()];
         let mut notary =
-            Notary { keys, signers, context: SigningContext::new(roster.clone()), log };
+            Notary { keys, signers, silent_ms, context: SigningContext::new(roster.clone()), log };
         let lives =
             PerSeat::from_fn(|seat| roster.first_life(seat).filter(|_| present.contains(seat)));
         notary.rule(Ruling::Start { lives, setup: Hash::default() });
@@ -40,6 +44,24 @@ impl Notary {
         };
         let signatures = self.signers.iter().map(sign).collect();
         self.log.push(Certificate { body, signatures }, &mut self.context);
+    }
+
+    /// Lets a new life of `seat` in.
+    pub fn admit(&mut self, seat: Seat, life: Life) {
+        let term = self.log.lineup().next_term(seat).expect("it has terms left");
+        let request = JoinRequest { life, term, setup: Hash::default() };
+        self.rule(Ruling::Admit(self.context.sign(&self.keys[seat.index()], seat, request)));
+    }
+
+    /// Has `cheater` sign two inputs for one frame.
+    pub fn fork(&self, cheater: Seat) -> Proof {
+        let claim = |value| {
+            let (spans, marks) =
+                (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
+            let run = Run { term: 0, last: Frame(5), spans, marks, anchor: Default::default() };
+            Claim { run: self.context.sign(&self.keys[cheater.index()], cheater, run), same: None }
+        };
+        Proof::Inputs(claim(1), claim(2))
     }
 
     pub fn finish(self, ranking: Vec<Seat>) -> RaceResult {
@@ -66,6 +88,10 @@ impl Notary {
         frame: Frame,
         ranking: &[Seat],
     ) -> Abandonment {
+        self.record(seat, in_touch, Some(self.certify(frame, ranking)), None)
+    }
+
+    pub fn certify(&self, frame: Frame, ranking: &[Seat]) -> CheckpointCertificate {
         let (state, inputs, outline, charged) = Default::default();
         let standings = std::array::from_fn(|place| ranking.get(place).copied());
         let body = Checkpoint { frame, state, inputs, outline, standings, charged };
@@ -73,10 +99,19 @@ impl Notary {
         let sign = |by: Seat| {
             (by, (vote.height, self.context.sign(&self.keys[by.index()], by, vote).signature))
         };
-        let certificate = Certificate { body, signatures: self.signers.iter().map(sign).collect() };
-        let (race, silent_ms) =
-            (self.context.roster().race().into(), vec![Some(0); self.keys.len()]);
+        Certificate { body, signatures: self.signers.iter().map(sign).collect() }
+    }
+
+    pub fn record(
+        &self,
+        seat: Seat,
+        in_touch: Seats,
+        certificate: Option<CheckpointCertificate>,
+        proof: Option<Proof>,
+    ) -> Abandonment {
+        let frame = certificate.as_ref().map_or(Frame(0), |it| it.body.frame);
+        let (race, silent_ms) = (self.context.roster().race().into(), self.silent_ms.clone());
         let account = Account { race, seat, left: true, frame, in_touch, silent_ms };
-        Abandonment::sign(account, &self.keys[seat.index()], &self.log, Some(certificate), None)
+        Abandonment::sign(account, &self.keys[seat.index()], &self.log, certificate, proof)
     }
 }

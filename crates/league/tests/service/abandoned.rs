@@ -1,7 +1,10 @@
 use std::time::Duration;
 
+use skidline_league::trials::Notary;
 use skidline_league_client::RaceState;
-use skidline_sync::Frame;
+use skidline_net::fresh_life;
+use skidline_sync::wire::{Ruling, Tally};
+use skidline_sync::{Frame, Hash, Outcome, Seats, Standings};
 
 use crate::field::*;
 
@@ -14,16 +17,6 @@ async fn report(field: &Field, race: &Race, side: &str, frame: i32, ranking: &st
         state = copy.hand_in_abandonment(key, race.id(), &record).await.unwrap().state;
     }
     state
-}
-
-async fn until_rated(field: &Field, race: &Race) {
-    for _ in 0..1200 {
-        if field.page(race).await.state == RaceState::Abandoned {
-            return;
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-    panic!("it is never rated");
 }
 
 async fn places_and_blame(field: &Field, race: &Race) -> Vec<(i64, i64)> {
@@ -50,7 +43,7 @@ async fn the_silent_are_blamed_the_newest_certificate_stands_and_a_result_overri
     let field = Field::open("--hearing 0 --seconds 1").await;
     let race = field.race().await;
     report(&field, &race, "0123", 240, "01452367").await;
-    until_rated(&field, &race).await;
+    field.until_rated(&race).await;
     let silent = [(1, 0), (2, 0), (5, 0), (6, 0), (3, 1), (4, 1), (7, 1), (8, 1)];
     assert_eq!(places_and_blame(&field, &race).await, silent);
     assert_eq!(field.moves(&race).await, "++------");
@@ -81,7 +74,7 @@ async fn a_record_that_was_held_back_and_says_nothing_new_moves_no_score() {
     let race = field.race().await;
     report(&field, &race, "01", 120, "0123").await;
     report(&field, &race, "23", 120, "0123").await;
-    until_rated(&field, &race).await;
+    field.until_rated(&race).await;
     for _ in 0..5 {
         let mut keys = keys(3);
         keys.push(race.keys[3].clone());
@@ -96,4 +89,123 @@ async fn a_record_that_was_held_back_and_says_nothing_new_moves_no_score() {
     for (before, after) in before.iter().zip(field.standings(&race).await) {
         assert!((before.score - after.score).abs() < 1e-9, "{before:?} became {after:?}");
     }
+}
+
+/// Three are late. The liar keeps its vote for the start to itself, so the other four call the race off and write nothing.
+#[tokio::test]
+async fn a_start_that_one_seat_kept_to_itself_is_held_against_nobody() {
+    for (flags, came, liar) in [("", "01234", 4), ("--seats 2", "01", 1)] {
+        let field = Field::open(&format!("--hearing 0 --seconds 1 {flags}")).await;
+        let race = field.race().await;
+        let notary = Notary::start(&race.roster, race.keys.clone(), seats(came));
+        field.record(&race, &notary.record(seat(liar), Seats::NONE, None, None)).await.unwrap();
+        field.until_rated(&race).await;
+        for it in field.standings(&race).await {
+            assert_eq!((it.fine, it.barred_until, it.races), (0.0, 0, 0));
+        }
+    }
+}
+
+#[tokio::test]
+async fn quitters_who_keep_a_void_to_themselves_do_not_choose_the_standings() {
+    let field = Field::open("--hearing 0 --seconds 1").await;
+    for shows_an_old_certificate in [true, false] {
+        let race = field.race().await;
+        let mut notary = race.start();
+        notary.signers = seats("04567");
+        let (old, proof) = (notary.certify(Frame(120), &order("76543210")), notary.fork(seat(4)));
+        let new = notary.certify(Frame(3480), &order("01234567"));
+        let honest = notary.record(seat(0), seats("123"), Some(new), Some(proof));
+        notary.rule(Ruling::End(Outcome::Void { cheater: seat(4) }, Tally::default()));
+        let theirs =
+            notary.record(seat(5), seats("467"), shows_an_old_certificate.then_some(old), None);
+        let progress =
+            |it: &skidline_sync::Abandonment| it.verify(&race.roster).unwrap().progress();
+        assert!(progress(&honest) > progress(&theirs));
+        for record in [honest, theirs] {
+            field.record(&race, &record).await.unwrap();
+        }
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, "12348567");
+    }
+}
+
+#[tokio::test]
+async fn each_record_with_a_receipt_counts_in_whichever_order_they_come() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 4").await;
+    for (frame, proof_comes_first) in [(240, true), (240, false), (120, true), (120, false)] {
+        let race = field.race().await;
+        let notary = race.start();
+        let record = |frame, proof| {
+            notary.record(
+                seat(0),
+                seats("1"),
+                Some(notary.certify(Frame(frame), &order("3012"))),
+                proof,
+            )
+        };
+        let mut records = [record(240, None), record(frame, Some(notary.fork(seat(3))))];
+        records.rotate_left(proof_comes_first.into());
+        for record in &records {
+            field.record(&race, record).await.unwrap();
+        }
+        field.until_rated(&race).await;
+        assert_eq!(field.placings(&race).await[3].note, "cheated");
+    }
+}
+
+#[tokio::test]
+async fn a_record_that_leaves_out_a_latecomer_bars_nobody() {
+    let field = Field::open("--hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = Notary::start(&race.roster, race.keys.clone(), seats("0123456"));
+    let short = notary.abandon(seat(0), Seats::NONE, Frame(120), &order("01234567"));
+    field.record(&race, &short).await.unwrap();
+    field.until_rated(&race).await;
+    notary.admit(seat(7), fresh_life());
+    field.result(&race, &notary.finish(order("76543210"))).await.unwrap();
+    let latecomer = &field.standings(&race).await[7];
+    assert_eq!((latecomer.wins, latecomer.barred_until), (1, 0));
+}
+
+/// Seat 2 wins and leaves. Seat 0 leaves before the line. The newest certificate is from before seat 2 took the lead.
+#[tokio::test]
+async fn a_winner_that_left_after_the_line_keeps_its_place_in_a_void_or_abandoned_race() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 6").await;
+    for is_void in [false, true] {
+        let race = field.race().await;
+        let (mut notary, ranking) = (race.start(), order("012345"));
+        notary.signers = seats("1345");
+        notary.rule(removal(seat(2), Some(seats("2"))));
+        notary.rule(removal(seat(0), None));
+        if is_void {
+            let standings = Some(Standings { frame: Frame(3480), hash: Hash::default(), ranking });
+            let (proof, tally) = (notary.fork(seat(5)), Tally { standings, ..Tally::default() });
+            let void = notary.end(Outcome::Void { cheater: seat(5) }, tally, Some(proof));
+            field.result(&race, &void).await.unwrap();
+        } else {
+            let record = notary.abandon(seat(1), Seats::NONE, Frame(3480), &ranking);
+            field.record(&race, &record).await.unwrap();
+            field.until_rated(&race).await;
+        }
+        assert_eq!(field.places(&race).await, if is_void { "521346" } else { "621345" });
+    }
+}
+
+/// Seats 2 and 3 pull the plug. Seat 0 leaves 10 s later, so seat 1 hears nobody by the time that it gives up.
+#[tokio::test]
+async fn those_who_stay_are_not_blamed_for_signing_at_different_times() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 4").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    for (by, in_touch, silences) in
+        [(0, "1", [0, 20, 10_000, 10_017]), (1, "", [50_000, 0, 60_064, 60_081])]
+    {
+        notary.silent_ms = silences.map(Some).into();
+        let record = notary.abandon(seat(by), seats(in_touch), Frame(240), &order("0123"));
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    let blames = Vec::from_iter(field.placings(&race).await.iter().map(|it| it.blame));
+    assert!(blames[0] < 0.05 && blames[1] < 0.05 && blames[2] == 1.0, "{blames:?}");
 }

@@ -1,8 +1,8 @@
 use skidline_league::trials::Notary;
 use skidline_league_client::{Leaderboard, RaceState};
-use skidline_net::fresh_key;
-use skidline_sync::wire::{Claim, Mark, Proof, Run, Span, Tally};
-use skidline_sync::{Frame, Hash, Outcome, RaceResult, Roster, Standings};
+use skidline_net::{fresh_key, fresh_life};
+use skidline_sync::wire::Tally;
+use skidline_sync::{Frame, Hash, Outcome, RaceResult, Roster, Seats, Standings};
 use tokio::task::JoinSet;
 
 use crate::field::*;
@@ -50,6 +50,8 @@ async fn races_that_share_their_players_all_count_at_once() {
     let mut races = Vec::new();
     for _ in 0..12 {
         races.push(field.race_of(&keys).await);
+        // Or they would have to wait for each start to pass.
+        field.sql("DELETE FROM tickets").await;
     }
     let hand_in = |(n, race): (usize, &Race)| {
         let (copy, key, id) = (field.copies[n % 2].clone(), keys[0].clone(), race.id().to_owned());
@@ -110,13 +112,7 @@ async fn a_void_penalises_the_cheater_and_erases_nobodys_defeat() {
     let field = Field::open("").await;
     let (race, cheater) = (field.race().await, order("7")[0]);
     let notary = race.start();
-    let claim = |value| {
-        let (spans, marks) =
-            (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
-        let run = Run { term: 0, last: Frame(5), spans, marks, anchor: Default::default() };
-        Claim { run: notary.context.sign(&race.keys[7], cheater, run), same: None }
-    };
-    let proof = Proof::Inputs(claim(1), claim(2));
+    let proof = notary.fork(cheater);
     let standings =
         Some(Standings { frame: Frame(120), hash: Hash::default(), ranking: order("70123456") });
     let result =
@@ -153,5 +149,92 @@ async fn two_results_undo_the_race_and_penalise_those_who_signed_both() {
     );
     for (seat, it) in field.standings(&race).await.iter().enumerate() {
         assert_eq!((it.races, it.wins, it.barred_until > 0), (0, 0, [3, 4].contains(&seat)));
+    }
+}
+
+#[tokio::test]
+async fn a_loser_cannot_sign_away_the_place_of_a_winner_that_has_left() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    let alone = |ranking| {
+        let mut notary = race.start();
+        notary.rule(removal(seat(1), Some(seats("1"))));
+        notary.signers = seats("0");
+        notary.finish(order(ranking))
+    };
+    assert_eq!(refusal(field.result(&race, &alone("01")).await), (422, "invalid".into()));
+    field.result(&race, &alone("10")).await.unwrap();
+    assert_eq!(field.places(&race).await, "21");
+}
+
+#[tokio::test]
+async fn a_result_counts_though_three_liars_have_had_all_their_lives() {
+    let field = Field::open("").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.signers = race.roster.seats();
+    (0..3 * 255).for_each(|n| notary.admit(seat(5 + n % 3), fresh_life()));
+    let result = notary.finish(order("01234567"));
+    assert!(result.to_json().len() > 1 << 20);
+    assert_eq!(field.result(&race, &result).await.unwrap().state, RaceState::Finished);
+}
+
+#[tokio::test]
+async fn a_paper_that_is_not_kept_gets_no_receipt() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let record = |n| race.start().abandon(seat(0), Seats::NONE, Frame(120 * n), &order("0123"));
+    for n in 1..=4 {
+        field.record(&race, &record(n)).await.unwrap();
+    }
+    assert_eq!(refusal(field.record(&race, &record(5)).await), (409, "enough".into()));
+    for ranking in ["0123", "1230", "2301"] {
+        field.result(&race, &race.start().finish(order(ranking))).await.unwrap();
+    }
+    let fourth = race.start().finish(order("3012"));
+    assert_eq!(refusal(field.result(&race, &fourth).await), (409, "enough".into()));
+}
+
+/// A database from before ratings had bounds may hold this one.
+#[tokio::test]
+async fn a_race_counts_though_one_of_its_players_has_an_absurd_rating() {
+    let (field, keys) = (Field::open("--seats 2").await, keys(2));
+    let (first, finish) = (field.race_of(&keys).await, |it: &Race| it.start().finish(order("01")));
+    field.result(&first, &finish(&first)).await.unwrap();
+    let second = field.race_of(&keys).await;
+    let key = keys[0].public();
+    field
+        .sql(&format!("UPDATE players SET rating = 12731, uncertainty = 1.5 WHERE key = '{key}'"))
+        .await;
+    field.result(&second, &finish(&second)).await.unwrap();
+    assert!(field.standings(&second).await.iter().all(|it| it.races == 2 && it.rating <= 400.0));
+}
+
+/// More of them are due than one round of hearings takes, and each was due before the sound race.
+#[tokio::test]
+async fn races_that_cannot_be_rated_hold_up_no_other() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    let (bad, abandoned) = (field.race().await, field.race().await);
+    let record = |race: &Race| race.start().abandon(seat(0), Seats::NONE, Frame(120), &order("01"));
+    field.record(&bad, &record(&bad)).await.unwrap();
+    let id = bad.id();
+    let mut sql = format!("UPDATE papers SET gist = 'torn' WHERE race = '{id}';");
+    for n in 0..501 {
+        sql += &format!(
+            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0 FROM races WHERE id = '{id}';
+             INSERT INTO papers VALUES ('{n}', '0', '', 'torn');"
+        );
+    }
+    field.sql(&format!("BEGIN; {sql} COMMIT")).await;
+    field.record(&abandoned, &record(&abandoned)).await.unwrap();
+    field.until_rated(&abandoned).await;
+
+    // Nor do those that come in one batch with it.
+    let finish = |race: &Race| race.start().finish(order("01"));
+    for _ in 0..5 {
+        let sound = field.race().await;
+        let (its, ours) = (finish(&bad), finish(&sound));
+        let (its, ours) = tokio::join!(field.result(&bad, &its), field.result(&sound, &ours));
+        assert_eq!((refusal(its).0, ours.unwrap().state), (503, RaceState::Finished));
     }
 }

@@ -1,11 +1,20 @@
 //! A league, its players, and their races.
 
+use std::path::Path;
+use std::time::Duration;
+
 use clap::Parser;
 use skidline_league::trials::Notary;
 use skidline_league::{League, Settings};
-use skidline_league_client::{Client, Entry, Error, PlayerPage, RacePage, Standing, http_client};
+use skidline_league_client::{
+    Client, Entry, Error, Placing, PlayerPage, RacePage, RaceState, Receipt, Signed, Standing,
+    http_client,
+};
 use skidline_net::{fresh_key, fresh_life};
-use skidline_sync::{PROTOCOL_VERSION, Roster, Seat, Seats, SecretKey};
+use skidline_sync::wire::{Decision, Ruling};
+use skidline_sync::{
+    Abandonment, Change, Frame, PROTOCOL_VERSION, RaceResult, Roster, Seat, Seats, SecretKey, Why,
+};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -19,25 +28,34 @@ pub struct Field {
 
 pub struct Race {
     pub roster: Roster,
+    pub call: Signed,
     /// In seat order.
     pub keys: Vec<SecretKey>,
 }
 
 impl Field {
     pub async fn open(flags: &str) -> Field {
-        let folder = tempfile::tempdir().unwrap();
+        Field::open_in(tempfile::tempdir().unwrap(), fresh_database().await, flags).await
+    }
+
+    /// Over what is in `folder`, or in `database` if there is one.
+    pub async fn open_in(folder: TempDir, database: Option<String>, flags: &str) -> Field {
         let words = format!("league --patience 3600 --rate 100000 {flags}");
         let command = <Settings as clap::CommandFactory>::command().args_override_self(true);
         let mut settings = Settings::parse_from(["league"]);
         let matches = command.get_matches_from(words.split_whitespace());
         clap::FromArgMatches::update_from_arg_matches(&mut settings, &matches).unwrap();
-        (settings.data, settings.database) = (folder.path().into(), fresh_database().await);
+        (settings.data, settings.database) = (folder.path().into(), database);
         let [(a, one), (b, other)] = [serve(&settings).await, serve(&settings).await];
         Field { copies: [one, other], urls: [a, b], settings, _folder: folder }
     }
 
     /// Queues each of `keys`, at one copy or the other, until it is called.
     pub async fn call(&self, keys: &[SecretKey]) -> Vec<Roster> {
+        self.signed_calls(keys).await.into_iter().map(|it| it.0).collect()
+    }
+
+    async fn signed_calls(&self, keys: &[SecretKey]) -> Vec<(Roster, Signed)> {
         let queue = |(at, key): (usize, &SecretKey)| {
             let (copy, key, entry) = (self.copies[at % 2].clone(), key.clone(), entry("<b>Ann"));
             async move {
@@ -48,7 +66,7 @@ impl Field {
                             roster.first_life(roster.seat_of(&key.public()).unwrap()),
                             Some(entry.life)
                         );
-                        return roster;
+                        return (roster, call);
                     }
                 }
             }
@@ -57,10 +75,10 @@ impl Field {
     }
 
     pub async fn race_of(&self, keys: &[SecretKey]) -> Race {
-        let roster = self.call(keys).await.remove(0);
+        let (roster, call) = self.signed_calls(keys).await.remove(0);
         let mut keys = keys.to_vec();
         keys.sort_by_key(|key| roster.seat_of(&key.public()).unwrap());
-        Race { roster, keys }
+        Race { roster, call, keys }
     }
 
     pub async fn race(&self) -> Race {
@@ -69,6 +87,54 @@ impl Field {
 
     pub async fn page(&self, race: &Race) -> RacePage {
         self.copies[0].get(&format!("/v1/races/{}", race.id())).await.unwrap()
+    }
+
+    /// The limit only turns a hang into a failure.
+    pub async fn until_rated(&self, race: &Race) {
+        for _ in 0..1200 {
+            if self.page(race).await.state == RaceState::Abandoned {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("it is never rated");
+    }
+
+    pub async fn result(&self, race: &Race, result: &RaceResult) -> Result<Receipt, Error> {
+        self.copies[0].hand_in_result(&race.keys[0], race.id(), result).await
+    }
+
+    pub async fn record(&self, race: &Race, record: &Abandonment) -> Result<Receipt, Error> {
+        self.copies[1].hand_in_abandonment(&race.keys[0], race.id(), record).await
+    }
+
+    /// In seat order.
+    pub async fn placings(&self, race: &Race) -> Vec<Placing> {
+        let mut placings = self.page(race).await.placings;
+        placings.sort_by_key(|it| race.roster.seat_of(&it.key));
+        placings
+    }
+
+    /// A digit for each seat, or `-` if it has no place.
+    pub async fn places(&self, race: &Race) -> String {
+        let digit = |it: &Placing| it.place.map_or("-".into(), |it| it.to_string());
+        self.placings(race).await.iter().map(digit).collect()
+    }
+
+    /// A client of this league, with someone on its path who gives this answer to all that it asks.
+    pub async fn answered_with(&self, answer: impl serde::Serialize) -> Client {
+        let answer = serde_json::to_string(&answer).unwrap();
+        let url = pose(axum::Router::new().fallback(async move || answer)).await;
+        Client::new(http_client(None).unwrap(), &url, self.copies[0].league())
+    }
+
+    /// Goes behind the league's back.
+    pub async fn sql(&self, sql: &str) {
+        let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
+        let database = self.settings.database.clone().unwrap_or_else(file);
+        let pool = sqlx::AnyPool::connect(&database).await.unwrap();
+        sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(&pool).await.unwrap();
+        pool.close().await;
     }
 
     /// In seat order.
@@ -113,7 +179,7 @@ async fn serve(settings: &Settings) -> (String, Client) {
     (url, client)
 }
 
-async fn fresh_database() -> Option<String> {
+pub async fn fresh_database() -> Option<String> {
     let (server, name) =
         (std::env::var("SKIDLINE_TEST_POSTGRES").ok()?, format!("test_{}", fresh_life()));
     let pool = sqlx::PgPool::connect(&format!("{server}/postgres")).await.unwrap();
@@ -153,4 +219,37 @@ pub fn refusal<T: std::fmt::Debug>(answer: Result<T, Error>) -> (u16, String) {
         Err(Error::Refused(status, problem)) => (status.as_u16(), problem.error),
         other => panic!("not refused: {other:?}"),
     }
+}
+
+pub fn seat(number: usize) -> Seat {
+    Seat::new(number).unwrap()
+}
+
+/// Removes `leaver`, which had crossed the line with `no_later` if there are any.
+pub fn removal(leaver: Seat, no_later: Option<Seats>) -> Ruling {
+    let frame = Frame(3630);
+    let decisions = vec![Decision { seat: leaver, change: Change::Remove, frame, why: Why::Left }];
+    Ruling::Record { frame, decisions, finishers: Vec::from_iter(no_later.map(|it| (leaver, it))) }
+}
+
+pub fn copy_folder(from: &Path, to: &Path) {
+    std::fs::create_dir_all(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        match entry.path().is_dir() {
+            true => copy_folder(&entry.path(), &to.join(entry.file_name())),
+            // Not `fs::copy`, which would keep it read-only.
+            false => {
+                std::fs::write(to.join(entry.file_name()), std::fs::read(entry.path()).unwrap())
+                    .unwrap()
+            }
+        }
+    }
+}
+
+/// Serves `router`, and gives its URL.
+pub async fn pose(router: axum::Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
 }

@@ -5,5 +5,8 @@
 mod abandoned;
 mod counting;
 mod field;
+mod keeping;
+mod known_issues;
 mod queue;
 mod requests;
+mod upgrade;

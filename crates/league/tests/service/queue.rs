@@ -1,11 +1,14 @@
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
+use axum::response::Redirect;
 use axum::{Json, Router, routing};
 use serde_json::{Value, json};
 use skidline_league::League;
 use skidline_league_client::{Client, Entry, Error, http_client};
 use skidline_net::fresh_key;
+use skidline_sync::{Config, PROTOCOL_VERSION};
 
 use crate::field::*;
 
@@ -52,12 +55,8 @@ async fn the_studios_accounts_admit_name_and_ban() {
         Some("down") => (StatusCode::BAD_GATEWAY, Json(json!({}))),
         _ => (StatusCode::FORBIDDEN, Json(json!({ "reason": "banned for ramming" }))),
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let flags = format!("--seats 2 --accounts http://{}/", listener.local_addr().unwrap());
-    tokio::spawn(
-        axum::serve(listener, Router::new().route("/", routing::post(accounts))).into_future(),
-    );
-    let field = Field::open(&flags).await;
+    let url = pose(Router::new().route("/", routing::post(accounts))).await;
+    let field = Field::open(&format!("--seats 2 --accounts {url}")).await;
     let (copy, [ann, bob]) = (&field.copies[0], [(); 2].map(|()| fresh_key()));
     let with = |token: &str| Entry { token: Some(token.into()), ..entry("Impostor") };
     let banned = copy.queue(&ann, &with("bad")).await.unwrap_err();
@@ -78,25 +77,100 @@ async fn a_copy_with_another_key_will_not_serve_the_database() {
     let mut settings = field.settings.clone();
     settings.key = Some(folder.path().join("other.key"));
     skidline_net::create_key(settings.key.as_ref().unwrap()).unwrap();
-    assert!(League::open(settings).await.is_err_and(|error| error.to_string().contains("--key")));
+    assert!(
+        League::open(settings).await.is_err_and(|error| format!("{error:#}").contains("--key"))
+    );
 }
 
 /// Each names a build of its own. They are written straight to the table, where many addresses could keep them.
 #[tokio::test]
 async fn old_tickets_that_match_nobody_do_not_keep_the_rest_from_racing() {
     let field = Field::open("--seats 2").await;
-    let file = || format!("sqlite://{}", field.settings.data.join("league.sqlite").display());
-    let database = field.settings.database.clone().unwrap_or_else(file);
     let life = skidline_net::fresh_life();
-    let ticket =
-        |n| format!("('{n:064x}', '{life}', '', '[\"{n}\",3]', '{{}}', '', 25, '[]', 0, 9e15)");
+    let ticket = |n| {
+        format!(
+            "('{n:064x}', '{life}', '', '[\"{n}\",{PROTOCOL_VERSION}]', '{{}}', '', 25, '[]', 0, 9e15)"
+        )
+    };
     let sql = format!(
         "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires) VALUES {}",
         Vec::from_iter((0..10_000).map(ticket)).join(",")
     );
-    let pool = sqlx::AnyPool::connect(&database).await.unwrap();
-    sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(&pool).await.unwrap();
+    field.sql(&sql).await;
     // The limit only turns a hang into a failure.
-    let race = tokio::time::timeout(std::time::Duration::from_secs(60), field.race()).await;
+    let race = tokio::time::timeout(Duration::from_secs(60), field.race()).await;
     assert!(race.is_ok(), "no race is made");
+}
+
+/// Many gateways answer a bad token so.
+#[tokio::test]
+async fn a_redirect_from_the_accounts_admits_nobody() {
+    for redirect in [Redirect::to, Redirect::temporary, Redirect::permanent] {
+        let accounts = Router::new()
+            .route("/", routing::post(async move || redirect("/login")))
+            .route("/login", routing::any(async || "<h1>Please sign in</h1>"));
+        let field = Field::open(&format!("--accounts {}", pose(accounts).await)).await;
+        let answer = field.copies[0].queue(&fresh_key(), &entry("Admin")).await;
+        assert_eq!(refusal(answer), (503, "unavailable".into()));
+    }
+}
+
+#[tokio::test]
+async fn an_old_call_does_not_pass_for_a_new_one() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    let on_the_path = field.answered_with(race.call.clone()).await;
+    let answer = on_the_path.queue(&race.keys[0], &entry("Ann")).await;
+    assert!(matches!(answer, Err(Error::NotTheLeague)), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_key_is_not_called_again_while_its_race_is_starting() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    // However slow this machine is.
+    field.sql("UPDATE tickets SET held_until = 2 * held_until WHERE held_until > 0").await;
+    let (spoiler, rival, its) = (&race.keys[0], fresh_key(), entry(""));
+    let (one, other) = (&field.copies[0], &field.copies[1]);
+    let answers = tokio::join!(one.queue(spoiler, &its), other.queue(&rival, &its));
+    assert!(matches!(answers, (Ok(None), Ok(None))), "{answers:?}");
+
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    field.race_of(&[spoiler.clone(), rival]).await;
+}
+
+/// The league is down from the call until it is too late to start.
+#[tokio::test]
+async fn one_life_is_never_in_two_rosters() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    let life = race.roster.first_life(seat(0)).unwrap();
+    field.sql("UPDATE tickets SET race = '0', held_until = 0, expires = expires - 60000").await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let again = field.copies[0].queue(&race.keys[0], &Entry { life, ..entry("") }).await;
+    assert_eq!(refusal(again), (409, "missed".into()));
+    field.race_of(&race.keys).await;
+}
+
+/// A start can be ruled until `start_by`, and a seat that is cut off just then has its whole window.
+#[tokio::test]
+async fn a_race_is_not_called_off_while_a_seat_could_still_come_back_to_it() {
+    let field = Field::open("--seats 2").await;
+    let (race, copy) = (field.race().await, &field.copies[0]);
+    let call = copy.open_call(&race.call, &race.keys[0].public()).unwrap();
+    let (began, began_ms) = (Instant::now(), copy.now_ms());
+    let waits = copy.by_own_clock(&call).unwrap().1 - began;
+    let after_the_start_ms =
+        began_ms + waits.as_millis() as i64 - race.roster.start_by().unwrap() as i64 * 1000;
+    assert!(after_the_start_ms > Config::default().rejoin_window.as_millis() as i64);
+}
+
+/// The call may be made at once, and its `start_by` is 9 s later.
+#[tokio::test]
+async fn a_copy_that_hangs_is_given_up_in_time_to_ask_another() {
+    let hung = pose(Router::new().fallback(std::future::pending::<()>)).await;
+    let client = Client::new(http_client(None).unwrap(), &hung, fresh_key().public());
+    let (key, entry) = (fresh_key(), entry(""));
+    // If the machine is so slow that both times are up, the request's own is seen first.
+    assert!(tokio::time::timeout(Duration::from_secs(8), client.queue(&key, &entry)).await.is_ok());
 }

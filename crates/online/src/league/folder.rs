@@ -5,9 +5,9 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use skidline_league_client::Signed;
-use skidline_net::{RosterFile, create_key, read_key};
+use anyhow::{Context, Result, bail, ensure};
+use skidline_league_client::{Signed, save_call};
+use skidline_net::{DataFolder, RosterFile, create_key, read_key};
 use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 
@@ -40,14 +40,21 @@ impl Folder {
         let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
         let pin =
             data.join(format!("pin-{}", Bytes::<8>::of(url.trim_end_matches('/').as_bytes())));
-        let pinned =
-            fs::read_to_string(&pin).ok().map(|it| it.trim().parse().map_err(anyhow::Error::msg));
-        let league = match given.map(Ok).or(pinned) {
-            Some(league) => league.with_context(|| pin.display().to_string())?,
-            None => ask()
+        let pinned = fs::read_to_string(&pin).ok().map(|it| it.trim().parse::<PublicKey>());
+        let is_pinned = |league| matches!(pinned, Some(Ok(it)) if it == league);
+        let league = match (given, &pinned) {
+            (Some(league), _) | (None, &Some(Ok(league))) => league,
+            (None, Some(Err(why))) => bail!("{}: {why}", pin.display()),
+            (None, None) => ask()
                 .inspect(|league| say!("From now on this league must have the key {league}"))?,
         };
-        save(&pin, &format!("{league}\n"))?;
+        // A full disk must keep nobody from rejoining, or from handing in what is saved.
+        if !is_pinned(league)
+            && let Err(error) =
+                on_disk(move || write_durably(&pin, format!("{league}\n").as_bytes()))
+        {
+            warn!("warning: the league's key is not saved: {error}");
+        }
         Ok(Folder { path: data.join(format!("league-{league:?}")), key, league, _lock: lock })
     }
 
@@ -85,12 +92,12 @@ impl Folder {
 
     /// A disk that fails costs only a warning: the others are waiting.
     pub fn keep(&self, call: &Signed, roster: &Roster) -> Result<()> {
-        let (folder, call) = (self.of(roster.race())?, serde_json::to_string(call)?);
+        let (folder, call) = (self.of(roster.race())?, call.clone());
         let roster = RosterFile { roster: roster.clone(), addresses: Vec::new() };
         let write = move || {
             fs::create_dir_all(&folder)?;
             roster.write(&folder.join("roster.json"))?;
-            save(&folder.join(CALL), &call)
+            Ok(save_call(&DataFolder::new(folder), &call)?)
         };
         if let Err(error) = on_disk(write) {
             warn!("warning: the roster is not saved, so you can't rejoin after a crash: {error}");
@@ -108,18 +115,15 @@ impl Folder {
 }
 
 /// Whole or not at all.
-pub fn save(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let folder = path.parent().context("it is in no folder")?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        // Windows can't sync a folder.
-        if cfg!(unix) {
-            File::open(folder)?.sync_all()?;
-        }
-        anyhow::Ok(())
-    };
-    write().with_context(|| path.display().to_string())
+fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
+    let folder = path.parent().context("it is in no folder")?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    // Windows can't sync a folder.
+    if cfg!(unix) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(())
 }

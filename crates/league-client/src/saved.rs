@@ -1,0 +1,102 @@
+//! What a player keeps in a race's folder for the league: its call, and beside each paper its receipt.
+//!
+//! A paper is handed in as the bytes that are on the disk, so it makes no difference which version wrote it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use skidline_net::{DataFolder, unless_stuck};
+use skidline_sync::{Bytes, PublicKey};
+
+use crate::{Error, Receipt, Signed, paper_id};
+
+const DISK_PATIENCE: Duration = Duration::from_secs(4);
+
+/// A result or a record of abandonment that is on the disk.
+pub struct Paper {
+    data: DataFolder,
+    path: PathBuf,
+    pub(crate) id: Bytes<32>,
+    pub(crate) file: Vec<u8>,
+}
+
+impl Paper {
+    /// Where the paper to hand in is, or would be: the result, or else the record of abandonment.
+    pub fn path_in(data: &DataFolder) -> PathBuf {
+        let is_absent = matches!(data.result_path().try_exists(), Ok(false));
+        if is_absent { data.abandonment_path() } else { data.result_path() }
+    }
+
+    /// `None` only if there is no such file. One that can't be read is an error.
+    pub fn read(data: &DataFolder) -> Result<Option<Paper>, Error> {
+        let path = Paper::path_in(data);
+        let file = match read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file.map_err(|error| Error::Unreadable(path.clone(), error))?,
+        };
+        let damaged = || Error::Unreadable(path.clone(), io::Error::other("it is damaged"));
+        Ok(Some(Paper { id: paper_id(&file).ok_or_else(damaged)?, data: data.clone(), path, file }))
+    }
+
+    /// The receipt that lies beside it, if `league` signed that for just this paper.
+    pub fn receipt(&self, league: &PublicKey) -> Option<Signed> {
+        let is_its = |it: &Signed| it.open(league).is_some_and(|it: Receipt| it.paper == self.id);
+        read_signed(&self.receipt_path()).filter(is_its)
+    }
+
+    pub(crate) fn is_a_result(&self) -> bool {
+        self.path == self.data.result_path()
+    }
+
+    pub(crate) fn call(&self) -> Option<Signed> {
+        read_signed(&call_path(&self.data))
+    }
+
+    pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
+        write_signed(self.receipt_path(), receipt)
+    }
+
+    fn receipt_path(&self) -> PathBuf {
+        self.path.with_extension("receipt.json")
+    }
+}
+
+/// Keeps the league's call to a race in that race's folder. With it, a league that has lost the race takes it back.
+pub fn save_call(data: &DataFolder, call: &Signed) -> Result<(), Error> {
+    write_signed(call_path(data), call)
+}
+
+fn call_path(data: &DataFolder) -> PathBuf {
+    data.result_path().with_file_name("call.json")
+}
+
+fn read(path: &Path) -> io::Result<Vec<u8>> {
+    let path = path.to_owned();
+    // A device or a pipe in a file's place may have no end.
+    unless_stuck(DISK_PATIENCE, move || match path.metadata()?.is_file() {
+        true => fs::read(path),
+        false => Err(io::Error::other("it is no plain file")),
+    })
+}
+
+fn read_signed(path: &Path) -> Option<Signed> {
+    serde_json::from_slice(&read(path).ok()?).ok()
+}
+
+fn write_signed(path: PathBuf, signed: &Signed) -> Result<(), Error> {
+    let (its, text) = (path.clone(), serde_json::to_vec(signed).expect("texts always encode"));
+    unless_stuck(DISK_PATIENCE, move || write_durably(&its, &text))
+        .map_err(|error| Error::Unsaved(path, error))
+}
+
+/// Whole or not at all.
+fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().unwrap_or(Path::new("."));
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    io::Write::write_all(&mut file, bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    // Windows can't sync a folder.
+    if cfg!(unix) { fs::File::open(folder)?.sync_all() } else { Ok(()) }
+}

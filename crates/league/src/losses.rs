@@ -1,0 +1,69 @@
+//! Getting back what an old database lacks.
+//!
+//! After a restore, or with an old disk, nothing in the database says that it is old. But its players hold the league's own
+//! signature on each roster and for each paper. So they ask whether it still has those, and hand in what it has not.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::Value;
+use skidline_league_client::{Call, Receipt, Signed, unix_ms};
+use skidline_terminal::warn;
+
+use crate::League;
+use crate::database::list;
+use crate::tables::Race;
+
+/// The races for which the league has signed one of `receipts`, and lacks its paper.
+pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec<String>> {
+    let races = list(receipts.iter().map(|(it, _)| &it.race));
+    let sql = "SELECT race, slot, gist FROM papers WHERE race IN LIST($1)";
+    let kept: Vec<Kept> = league.database.connect_for_request().await?.select(sql, [races]).await?;
+    let is_kept = |receipt: &Receipt| {
+        // A record that came after a result was of no use, and that result stands for it.
+        let ids = [Some(receipt.paper), receipt.result.filter(|_| receipt.is_for_a_record)];
+        let ids = Vec::from_iter(ids.into_iter().flatten().map(|it| it.to_string()));
+        kept.iter().any(|it| it.race == receipt.race && ids.contains(&it.id()))
+    };
+    let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
+    let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
+    let lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
+    lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
+    Ok(Vec::from_iter(lost))
+}
+
+/// Takes back the race of a call that the league has signed, if it lacks it.
+pub async fn recall(league: &League, call: &Call) -> Result<()> {
+    let mut connection = league.database.connect().await?;
+    let race = [Race::called(call, unix_ms())];
+    if !connection.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
+        tell(league, "the roster", call.roster.race());
+    }
+    Ok(())
+}
+
+#[derive(Deserialize)]
+struct Kept {
+    race: String,
+    slot: String,
+    gist: String,
+}
+
+impl Kept {
+    /// The gist is only searched, so that one which can't be read fails no other race's check.
+    fn id(&self) -> String {
+        let gist: Value = serde_json::from_str(&self.gist).unwrap_or_default();
+        gist["record"]["id"].as_str().unwrap_or(&self.slot).into()
+    }
+}
+
+fn tell(league: &League, what: &str, race: &str) {
+    let losses = league.metrics.lost.inc() + 1;
+    // A restore must not fill the log.
+    if losses.is_power_of_two() || losses.is_multiple_of(1000) {
+        warn!(
+            "warning: the database is older than what the league has signed, {losses} times so far: it lacked {what} of race {race}"
+        );
+    }
+}

@@ -1,0 +1,176 @@
+//! What the league has confirmed is kept, or is got back.
+
+use std::fs;
+
+use skidline_league::{League, Settings};
+use skidline_league_client::{Error, Paper, RaceState, Signed, save_call};
+use skidline_net::DataFolder;
+use skidline_sync::{Frame, Seats};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::field::*;
+
+/// One seat's folder for one race.
+struct Kept {
+    race: Race,
+    data: DataFolder,
+    _folder: TempDir,
+}
+
+impl Kept {
+    fn new(race: Race, name: &str, paper: String) -> Kept {
+        let folder = tempfile::tempdir().unwrap();
+        let data = DataFolder::new(folder.path());
+        save_call(&data, &race.call).unwrap();
+        fs::write(folder.path().join(name), paper).unwrap();
+        Kept { race, data, _folder: folder }
+    }
+
+    fn finished(race: Race) -> Kept {
+        let result = race.start().finish(order("01")).to_json();
+        Kept::new(race, "result.json", result)
+    }
+
+    fn abandoned(race: Race, by: usize) -> Kept {
+        let record = race.start().abandon(seat(by), Seats::NONE, Frame(120), &order("01"));
+        Kept::new(race, "abandonment.json", record.to_json())
+    }
+
+    async fn hand_in(&self, field: &Field) -> RaceState {
+        let answer = field.copies[0].hand_in_saved(&self.race.keys[0], self.race.id(), &self.data);
+        answer.await.unwrap().unwrap().state
+    }
+
+    fn receipt(&self, field: &Field) -> Signed {
+        let paper = Paper::read(&self.data).unwrap().unwrap();
+        paper.receipt(&field.copies[0].league()).expect("a signed receipt lies beside it")
+    }
+
+    async fn is_lost(&self, field: &Field) -> bool {
+        let receipts = [self.receipt(field)];
+        field.copies[1].lost(&self.race.keys[0], &receipts).await.unwrap() == [self.race.id()]
+    }
+}
+
+async fn why_not(settings: &Settings) -> String {
+    format!("{:#}", League::open(settings.clone()).await.err().expect("it must not open"))
+}
+
+#[tokio::test]
+async fn a_copy_with_the_leagues_key_and_an_empty_database_will_not_serve() {
+    let (field, elsewhere) = (Field::open("").await, tempfile::tempdir().unwrap());
+    let key = field.settings.data.join("league.key");
+    // One of several copies is not told of the database that they share.
+    let (data, database) = (elsewhere.path().to_owned(), None);
+    let stray = Settings { key: Some(key.clone()), data, database, ..field.settings.clone() };
+    assert!(why_not(&stray).await.contains("is empty"));
+
+    // The key is kept, and the database is lost or emptied.
+    fs::copy(key, elsewhere.path().join("league.key")).unwrap();
+    fs::write(elsewhere.path().join("league.sqlite"), "").unwrap();
+    let emptied = Settings { key: None, database: fresh_database().await, ..stray };
+    for _ in 0..2 {
+        assert!(why_not(&emptied).await.contains("is empty"));
+    }
+    League::init(emptied.clone()).await.unwrap();
+    assert_eq!(League::open(emptied).await.unwrap().public_key(), field.copies[0].league());
+}
+
+#[tokio::test]
+async fn a_first_start_that_fails_can_be_repeated() {
+    let (field, folder) = (Field::open("").await, tempfile::tempdir().unwrap());
+    let database = Some("postgres://127.0.0.1:1/down".into());
+    let first = Settings { data: folder.path().into(), database, ..field.settings.clone() };
+    why_not(&first).await;
+    let second = Settings { database: fresh_database().await, ..first };
+    let key = League::open(second.clone()).await.unwrap().public_key();
+    assert_eq!(League::open(second).await.unwrap().public_key(), key);
+}
+
+#[tokio::test]
+async fn the_two_files_of_a_league_that_was_stopped_have_all_that_it_confirmed() {
+    let field = Field::open_in(tempfile::tempdir().unwrap(), None, "--seats 2").await;
+    let kept = Kept::finished(field.race().await);
+    kept.hand_in(&field).await;
+    let league = League::open(field.settings.clone()).await.unwrap();
+    league.serve_until(TcpListener::bind("127.0.0.1:0").await.unwrap(), async {}).await.unwrap();
+    let backup = tempfile::tempdir().unwrap();
+    for name in ["league.key", "league.sqlite"] {
+        // To open the file in this process would let go of SQLite's locks on it, which only the field would mind.
+        fs::copy(field.settings.data.join(name), backup.path().join(name)).unwrap();
+    }
+    assert!(!kept.is_lost(&Field::open_in(backup, None, "").await).await);
+}
+
+#[tokio::test]
+async fn players_give_an_old_database_what_it_lacks_and_a_second_result_is_found_out() {
+    let field = Field::open("--seats 2").await;
+    let (before, open) = (Kept::finished(field.race().await), Kept::finished(field.race().await));
+    before.hand_in(&field).await;
+    let tables = ["races", "papers", "placings", "players"];
+    field
+        .sql(&tables.map(|it| format!("CREATE TABLE old_{it} AS SELECT * FROM {it};")).concat())
+        .await;
+    let (after, broken) =
+        (Kept::finished(field.race().await), Kept::abandoned(field.race().await, 0));
+    for kept in [&open, &after, &broken] {
+        kept.hand_in(&field).await;
+        assert!(!kept.is_lost(&field).await);
+    }
+
+    let restore = |it| format!("DELETE FROM {it}; INSERT INTO {it} SELECT * FROM old_{it};");
+    field.sql(&tables.map(restore).concat()).await;
+    assert!(!before.is_lost(&field).await);
+    let second = open.race.start().finish(order("10"));
+    field.result(&open.race, &second).await.unwrap();
+    let due = [RaceState::Conflict, RaceState::Finished, RaceState::Reported];
+    for (kept, due) in [&open, &after, &broken].into_iter().zip(due) {
+        assert!(kept.is_lost(&field).await);
+        assert_eq!((kept.hand_in(&field).await, kept.is_lost(&field).await), (due, false));
+    }
+    let metrics = skidline_league_client::http_client(None)
+        .unwrap()
+        .get(format!("{}/metrics", field.urls[1]));
+    assert!(metrics.send().await.unwrap().text().await.unwrap().contains("league_lost_total 3"));
+}
+
+#[tokio::test]
+async fn only_its_own_call_gives_the_league_a_race() {
+    let (field, other) = (Field::open("--seats 2").await, Field::open("--seats 2").await);
+    let Kept { race, data, _folder } = Kept::finished(other.race().await);
+    let answer = field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await;
+    assert_eq!(refusal(answer), (400, "malformed".into()));
+}
+
+#[tokio::test]
+async fn a_rivals_receipt_passes_neither_on_the_path_nor_on_the_disk() {
+    let field = Field::open("--seats 2").await;
+    let theirs = Kept::abandoned(field.race().await, 1);
+    theirs.hand_in(&field).await;
+    let (receipt, race) = (theirs.receipt(&field), &theirs.race);
+    let ours = race.start().abandon(seat(0), Seats::NONE, Frame(3000), &order("01"));
+    let on_the_path = field.answered_with(receipt).await;
+    let answer = on_the_path.hand_in_abandonment(&race.keys[0], race.id(), &ours).await;
+    assert!(matches!(answer, Err(Error::NotTheLeague)), "{answer:?}");
+
+    fs::write(theirs.data.abandonment_path(), ours.to_json()).unwrap();
+    let paper = Paper::read(&theirs.data).unwrap().unwrap();
+    assert!(paper.receipt(&field.copies[0].league()).is_none());
+}
+
+#[tokio::test]
+async fn a_paper_that_cannot_be_read_is_not_taken_for_none() {
+    let field = Field::open("--seats 2").await;
+    let Kept { race, data, _folder } =
+        Kept::new(field.race().await, "result.json", "{\"stat".into());
+    let answer = field.copies[0].hand_in_saved(&race.keys[0], race.id(), &data).await;
+    assert!(matches!(answer, Err(Error::Unreadable(..))), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_copy_that_cannot_write_is_not_healthy() {
+    let field = Field::open("").await;
+    field.sql("ALTER TABLE nonces RENAME TO gone").await;
+    assert_eq!(refusal(field.copies[0].get::<()>("/health").await).0, 503);
+}

@@ -1,0 +1,101 @@
+//! Players, papers and databases of another version.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+use skidline_league_client::{Entry, Error, RacePage, RaceState};
+use skidline_net::{DataFolder, fresh_key, read_key};
+use skidline_sync::{Abandonment, PROTOCOL_VERSION, RaceResult};
+
+use crate::field::*;
+
+fn fixture(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures/protocol-3").join(path)
+}
+
+fn text(path: &str) -> String {
+    fs::read_to_string(fixture(path)).unwrap()
+}
+
+#[tokio::test]
+async fn a_player_of_another_version_is_told_so_and_is_not_matched() {
+    let field = Field::open("--seats 2").await;
+    for (protocol, words) in
+        [(PROTOCOL_VERSION - 1, "upgrade your game"), (PROTOCOL_VERSION + 1, "yet to be upgraded")]
+    {
+        let why = field.copies[0]
+            .queue(&fresh_key(), &Entry { protocol, ..entry("") })
+            .await
+            .unwrap_err();
+        assert!(
+            why.is("other_version") && !why.is_passing() && why.to_string().contains(words),
+            "{why}"
+        );
+    }
+}
+
+/// It would match the player, refuse the result, and fine those who finished.
+#[tokio::test]
+async fn a_player_will_not_queue_in_a_league_of_protocol_3() {
+    let field = Field::open("").await;
+    let old = field.answered_with(json!({ "key": field.copies[0].league(), "time": 0 })).await;
+    assert!(matches!(old.greet().await, Err(Error::OldLeague)));
+}
+
+/// The last race of that database is still open. Three players finished it, and the line of the fourth failed.
+#[tokio::test]
+async fn a_database_of_protocol_3_goes_on_and_nobody_is_fined_for_a_version() {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixture("league"), folder.path());
+    let field = Field::open_in(folder, None, "--seats 2").await;
+    let (copy, data) = (&field.copies[0], &field.settings.data);
+    let board: Value = copy.get("/v1/leaderboard").await.unwrap();
+    assert_eq!(board, serde_json::from_str::<Value>(&text("league/leaderboard.json")).unwrap());
+
+    let races = fs::read_dir(data.join(format!("player/league-{:?}", copy.league()))).unwrap();
+    let mut races = Vec::from_iter(races.map(|it| it.unwrap().path()));
+    races.sort();
+    let name = |race: &Path| race.file_name().unwrap().to_str().unwrap().to_owned();
+    let record = Abandonment::from_json(&text("league/dropouts-record.json")).unwrap();
+    let [dropout, key] =
+        ["dropout.key", "player/player.key"].map(|it| read_key(&data.join(it)).unwrap());
+    copy.hand_in_abandonment(&dropout, &name(&races[3]), &record).await.unwrap();
+    let mut states = Vec::new();
+    for race in &races {
+        let receipt = copy.hand_in_saved(&key, &name(race), &DataFolder::new(race)).await;
+        states.push(receipt.unwrap().unwrap().state);
+    }
+    use RaceState::{Abandoned, Finished};
+    assert_eq!(states, [Finished, Finished, Abandoned, Finished]);
+    let page: RacePage = copy.get(&format!("/v1/races/{}", name(&races[3]))).await.unwrap();
+    assert!(page.placings.len() == 4 && page.placings.iter().all(|it| it.fine == 0.0));
+
+    let race = field.race_of(&[key, dropout]).await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
+    let key = read_key(&fixture("two-results/seat-0.key")).unwrap();
+    let [first, second] = ["first", "second"]
+        .map(|it| RaceResult::from_json(&text(&format!("two-results/{it}.json"))).unwrap());
+    for protocol in [3, PROTOCOL_VERSION] {
+        let field = Field::open("").await;
+        let mut roster: Value = serde_json::from_str(&text("two-results/roster.json")).unwrap();
+        roster["protocol"] = protocol.into();
+        let (id, names) = (roster["race"].as_str().unwrap(), json!(["A", "B", "C", "D"]));
+        field
+            .sql(&format!(
+                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0)"
+            ))
+            .await;
+        for (result, due) in [(&first, RaceState::Finished), (&second, RaceState::Conflict)] {
+            let answer = field.copies[0].hand_in_result(&key, id, result).await;
+            match protocol {
+                3 => assert_eq!(answer.unwrap().state, due),
+                _ => assert_eq!(refusal(answer), (422, "invalid".into())),
+            }
+        }
+    }
+}
