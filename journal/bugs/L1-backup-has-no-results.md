@@ -1,0 +1,29 @@
+# L1. The league's backup had none of its results, and an empty or old database answered as the league
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+- A league was stopped with SIGTERM, and the two files that the documents named were copied. The copy had 0 of 20 confirmed results, and started without a word.
+- A copy with the league's key and no database made an empty one, was healthy, and signed receipts. So did one of several that was started without `SKIDLINE_DATABASE`.
+- With an old database a confirmed race was open again, and a second result was confirmed. Players who held a receipt never sent again.
+
+## Cause
+SQLite's newest commits are in a third file, its log. Any empty database was taken for a new league. And a receipt was taken for the end of the matter, as if a database could never go back.
+
+## Fix
+- `docs/league.md` gives commands to back up and restore both databases. On SIGINT or SIGTERM a league also moves its log into the main file, so the old advice now works for a league that was stopped.
+- An empty database is taken only by the start that makes the key, or by `skidline league init`. Each new connection checks whose database it has reached.
+- No database can know that it is old, so the players are asked. `join` shows the league its receipts, and hands in again what is missing, with the signed call if the race itself is (`losses.rs`).
+  That needs no word from whoever restored it, so it covers an old disk too. The league warns and counts each loss. A second result that came first is undone as a conflict.
+
+Until one player of a lost race is back, the league knows nothing of it, and takes a second result as it would a first. No fix can change that: its database is the same as if the first had never been sent.
+
+## Tests
+- `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `stopped_league` and `swapped_database`.
+- `crates/league/tests/service/keeping.rs`, and in `upgrade.rs` a database that `a830270` made.
+- `tools/league/torture.py` now runs in CI, on both databases.
+
+## Cost
+A league whose key comes from `keygen` needs `init` once. Each player makes one more request every 30 s, and one for each 64 saved races as it starts.
+There are two new routes. After a restore, races count in the order of their return, so ratings are near what they were and not the same.
+A game with its own client has to ask for itself.
