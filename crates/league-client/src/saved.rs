@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use skidline_net::{DataFolder, unless_stuck};
+use skidline_net::{DataFolder, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey};
 
 use crate::{Error, Receipt, Signed, paper_id};
@@ -88,15 +88,4 @@ fn write_signed(path: PathBuf, signed: &Signed) -> Result<(), Error> {
     let (its, text) = (path.clone(), serde_json::to_vec(signed).expect("texts always encode"));
     unless_stuck(DISK_PATIENCE, move || write_durably(&its, &text))
         .map_err(|error| Error::Unsaved(path, error))
-}
-
-/// Whole or not at all.
-fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().unwrap_or(Path::new("."));
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    io::Write::write_all(&mut file, bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    // Windows can't sync a folder.
-    if cfg!(unix) { fs::File::open(folder)?.sync_all() } else { Ok(()) }
 }

@@ -1,13 +1,12 @@
 //! What a player keeps of a league: one key for good, the league's pinned key, and a folder for each race.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use skidline_league_client::{Signed, save_call};
-use skidline_net::{DataFolder, RosterFile, create_key, read_key};
+use skidline_net::{DataFolder, RosterFile, create_key, read_key, write_durably};
 use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 
@@ -51,7 +50,7 @@ impl Folder {
         // A full disk must keep nobody from rejoining, or from handing in what is saved.
         if !is_pinned(league)
             && let Err(error) =
-                on_disk(move || write_durably(&pin, format!("{league}\n").as_bytes()))
+                on_disk(move || Ok(write_durably(&pin, format!("{league}\n").as_bytes())?))
         {
             warn!("warning: the league's key is not saved: {error}");
         }
@@ -112,18 +111,4 @@ impl Folder {
             warn!("warning: the note that this race is over is not saved: {error}");
         }
     }
-}
-
-/// Whole or not at all.
-fn write_durably(path: &Path, bytes: &[u8]) -> Result<()> {
-    let folder = path.parent().context("it is in no folder")?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    // Windows can't sync a folder.
-    if cfg!(unix) {
-        File::open(folder)?.sync_all()?;
-    }
-    Ok(())
 }
