@@ -56,6 +56,8 @@ known! {
         "window-stops-in-a-standstill" => Removes(7);
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
+    a_fork_that_only_a_leaver_sees_voids_the_race, "known issue W14":
+        "fork-to-a-leaver" => Void;
     a_duellist_who_leaves_outwaits_a_paused_rival, "known issue R3":
         "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":

@@ -57,6 +57,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "outwait-five", &[NobodyRemoved]),
     row("W2", "outwait-seven", &[NobodyRemoved]),
     row("W2", "split-shown-to-one", &[NobodyRemoved]),
+    row("W2", "restarts-after-a-long-pause", &[NobodyRemoved]),
     // And keeping that promise loses no result that it need not.
     row("W2", "crash-in-a-long-standstill", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
     row("W2", "clock-jump-then-a-leaver", &[]),
@@ -97,6 +98,7 @@ pub const ROWS: &[Row] = &[
     row("W5", "winner-leaves", &[]),
     row("W5", "quorum-leaves-at-the-line", &[ResultFor(&[2])]),
     row("W5", "leave-just-before-the-line", &[ResultFor(&[2])]),
+    row("W5", "quorum-hangs-before-the-line", &[]),
     row("W6", "other-setup-five", &[NobodyRemoved]),
     row("W6", "other-setup-seven", &[NobodyRemoved]),
     row("W6", "other-setup-two-results", &[OneResult, NobodyRemoved]),
@@ -114,6 +116,8 @@ pub const ROWS: &[Row] = &[
     row("W10", "restarted-behind-a-restarted-relay", &[]),
     row("W12", "divergent-while-suspended", &[Removes(3)]),
     row("W12", "glitch-while-cut-off", &[NobodyRemoved]),
+    row("W12", "glitch-and-a-cut-to-a-checkpoint", &[NobodyRemoved]),
+    row("W12", "repaired-and-then-suspended", &[NobodyRemoved]),
     row("W13", "quitter-keeps-its-place", &[]),
     row("W13", "cut-off-tells-unrecorded-rulings", &[]),
     row("W13", "other-side-certificate-among-three", &[OneCertificate]),
@@ -152,6 +156,7 @@ pub const ROWS: &[Row] = &[
     row("R8", "thin-far-uplinks", &[]),
     row("D9", "hostage-five", &[OverWithin(120)]),
     row("D9", "hostage-duel", &[OverWithin(120)]),
+    row("D9", "made-to-load-for-ever", &[OverWithin(120)]),
     row("D9", "duel-diverges", &[OverWithin(90)]),
     // False alarms of the checker.
     row("C", "divergent-for-three-checkpoints", &[]),
