@@ -1,4 +1,4 @@
-//! A limit on how often someone may cause work.
+//! A limit on how much work someone may cause.
 
 use std::time::Duration;
 
@@ -18,7 +18,12 @@ impl Allowance {
     }
 
     pub fn take(&mut self, now: Time) -> bool {
-        let paid_at = self.paid_at.max(now) + self.period;
+        self.take_many(1, now)
+    }
+
+    /// All of them or none.
+    pub fn take_many(&mut self, count: u32, now: Time) -> bool {
+        let paid_at = self.paid_at.max(now) + self.period * count;
         let is_allowed = paid_at - now <= self.period * self.burst;
         if is_allowed {
             self.paid_at = paid_at;

@@ -1,10 +1,12 @@
 //! An endpoint outside a browser: `str0m`, on a thread that reads the sockets and talks to the introducer.
 
 mod connection;
+mod guard;
 mod mesh;
 mod sockets;
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -113,9 +115,12 @@ async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()
         let mut is_for_the_race = false;
         shared.act(|board| {
             let (sockets, mut connections) = board.connections();
-            sockets.unwrap(source, local, &buffer[..length], |source, destination, bytes| {
-                connections.any(|it| it.handle_datagram(source, destination, bytes));
-            });
+            // Anyone can send one, and this task reads for all links. So a parser's panic costs one datagram.
+            let _ = catch_unwind(AssertUnwindSafe(|| {
+                sockets.unwrap(source, local, &buffer[..length], |source, destination, bytes| {
+                    connections.any(|it| it.handle_datagram(source, destination, bytes));
+                })
+            }));
             drop(connections);
             board.tick(now());
             is_for_the_race = board.has_datagram(true);
@@ -133,7 +138,8 @@ async fn keep_time(shared: Arc<Shared>) {
         shared.act(|board| {
             let (sockets, connections) = board.connections();
             sockets.tick();
-            wake = connections.map(|it| it.tick(sockets.candidates())).fold(wake, Instant::min);
+            wake =
+                connections.filter_map(|it| it.tick(sockets.candidates())).fold(wake, Instant::min);
             board.tick(now());
         });
         tokio::time::sleep_until(wake.into()).await;

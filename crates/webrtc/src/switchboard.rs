@@ -3,6 +3,8 @@
 //! Either end may dial. If both do at once, the lower key's offer wins. A new connection replaces a
 //! peer's link only once it is open, so no letter, old or new, can cut a link that works.
 
+mod sdp;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -27,8 +29,9 @@ const MOST_WAITING: usize = 256;
 const MOST_CANDIDATES: usize = 32;
 /// Each letter that is read costs a signature check. Every peer has this for itself, and all other keys share one.
 const LETTERS: Allowance = Allowance::new(100, Duration::from_millis(20));
-/// A connection is dear, and a page may have only a few hundred before they are collected.
-const ANSWERS: Allowance = Allowance::new(4, Duration::from_secs(2));
+/// A connection is dear, and a page may have only a few hundred before they are collected. A peer can ask for
+/// one by an offer, or by breaking the last. It has this for each way.
+const CONNECTIONS: Allowance = Allowance::new(4, Duration::from_secs(2));
 
 /// A datagram as it came in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,6 +106,7 @@ struct Peer<C> {
     sent: Time,
     letters: Allowance,
     answers: Allowance,
+    offers: Allowance,
 }
 
 struct Attempt<C> {
@@ -205,7 +209,11 @@ impl<C: Connection> Switchboard<C> {
         for (&key, peer) in &mut self.peers {
             peer.tick(now);
             let Some(servers) = &self.servers else { continue };
-            if peer.role > Role::Stranger && peer.attempt.is_none() && !peer.is_linked(now) {
+            if peer.role > Role::Stranger
+                && peer.attempt.is_none()
+                && !peer.is_linked(now)
+                && peer.offers.take(now)
+            {
                 let connection = C::new(&self.context, servers, None);
                 peer.attempt = connection.map(|it| Attempt::new(random(), it, None));
             }
@@ -258,6 +266,7 @@ impl<C: Connection> Switchboard<C> {
     }
 
     fn handle_offer(&mut self, now: Time, from: PublicKey, offer: Description) {
+        let Some(plain) = sdp::without_candidates(&offer.sdp) else { return };
         let strangers = self.peers.values().filter(|peer| peer.role == Role::Stranger);
         if strangers.count() < self.most_strangers {
             self.connect(now, from, Role::Stranger);
@@ -273,24 +282,25 @@ impl<C: Connection> Switchboard<C> {
             Some(own) if own.agreed.is_none() && is_lower => return own.told = None,
             _ if !peer.answers.take(now) => return,
             other => {
-                let connection =
-                    C::new(&self.context, servers, Some(&without_candidates(&offer.sdp)));
+                let connection = C::new(&self.context, servers, Some(&plain));
                 *other = connection.map(|it| Attempt::new(offer.attempt, it, Some(now)));
             }
         }
-        peer.attempt.iter_mut().for_each(|attempt| attempt.take_candidates(&offer.sdp));
+        peer.attempt.iter_mut().for_each(|attempt| attempt.take_candidates(&offer.sdp, peer.role));
     }
 
     fn handle_answer(&mut self, now: Time, from: PublicKey, answer: Description) {
-        let attempt = self.peers.get_mut(&from).and_then(|peer| peer.attempt.as_mut());
-        let Some(attempt) = attempt.filter(|it| it.is_offer && it.id == answer.attempt) else {
+        let Some(plain) = sdp::without_candidates(&answer.sdp) else { return };
+        let Some(Peer { attempt, role, .. }) = self.peers.get_mut(&from) else { return };
+        let Some(attempt) = attempt.as_mut().filter(|it| it.is_offer && it.id == answer.attempt)
+        else {
             return;
         };
         if attempt.agreed.is_none() {
             attempt.agreed = Some(now);
-            attempt.connection.handle_answer(&without_candidates(&answer.sdp));
+            attempt.connection.handle_answer(&plain);
         }
-        attempt.take_candidates(&answer.sdp);
+        attempt.take_candidates(&answer.sdp, *role);
     }
 }
 
@@ -304,7 +314,8 @@ impl<C: Connection> Peer<C> {
             heard: now,
             sent: now,
             letters: LETTERS,
-            answers: ANSWERS,
+            answers: CONNECTIONS,
+            offers: CONNECTIONS,
         }
     }
 
@@ -348,10 +359,15 @@ impl<C: Connection> Attempt<C> {
         Attempt { id, connection, is_offer, agreed, candidates, told: None }
     }
 
-    fn take_candidates(&mut self, sdp: &str) {
-        for line in sdp.lines().filter(|line| is_candidate(line)) {
-            if self.candidates.len() < MOST_CANDIDATES && self.candidates.insert(line.into()) {
-                self.connection.handle_candidate(&line["a=".len()..]);
+    fn take_candidates(&mut self, its: &str, role: Role) {
+        let own = self.connection.sdp().unwrap_or_default();
+        for candidate in sdp::candidates(its) {
+            let taken = self.candidates.iter().map(String::as_str);
+            if self.candidates.len() < MOST_CANDIDATES
+                && (role == Role::Seat || sdp::may_try(candidate, taken, &own))
+                && self.candidates.insert(candidate.into())
+            {
+                self.connection.handle_candidate(candidate);
             }
         }
     }
@@ -365,16 +381,6 @@ impl<C: Connection> Attempt<C> {
         let description = Description { attempt: self.id, sdp };
         Some(if self.is_offer { Body::Offer(description) } else { Body::Answer(description) })
     }
-}
-
-fn is_candidate(line: &str) -> bool {
-    line.starts_with("a=candidate:")
-}
-
-/// Candidates are handed over one by one, so that one which can't be used spoils no other.
-fn without_candidates(sdp: &str) -> String {
-    let kept = sdp.lines().filter(|line| !is_candidate(line) && *line != "a=end-of-candidates");
-    kept.flat_map(|line| [line, "\r\n"]).collect()
 }
 
 #[cfg(test)]

@@ -12,6 +12,9 @@ type Wires = Rc<RefCell<Vec<End>>>;
 struct End {
     far: Option<usize>,
     is_closed: bool,
+    is_broken: bool,
+    /// The other end's.
+    candidates: Vec<String>,
     messages: VecDeque<Option<Vec<u8>>>,
 }
 
@@ -33,7 +36,9 @@ impl Connection for Fake {
         self.0.borrow_mut()[self.1].far = number(sdp);
     }
 
-    fn handle_candidate(&mut self, _: &str) {}
+    fn handle_candidate(&mut self, candidate: &str) {
+        self.0.borrow_mut()[self.1].candidates.push(candidate.into());
+    }
 
     fn sdp(&self) -> Option<String> {
         Some(self.1.to_string())
@@ -42,7 +47,8 @@ impl Connection for Fake {
     /// Like a real one, it doesn't notice that the far end has died.
     fn is_open(&self) -> bool {
         let wires = self.0.borrow();
-        wires[self.1].far.is_some_and(|far| wires[far].far == Some(self.1))
+        let own = &wires[self.1];
+        !own.is_broken && own.far.is_some_and(|far| wires[far].far == Some(self.1))
     }
 
     fn send(&mut self, datagram: Option<&[u8]>) {
@@ -250,4 +256,61 @@ fn a_flood_of_letters_from_outsiders_goes_unread_and_keeps_no_peer_from_coming_b
     world.want(1, 0);
     world.run(50);
     assert!(world.carries(1, 0));
+}
+
+#[test]
+fn a_rival_who_keeps_breaking_its_link_gets_few_connections_made() {
+    let mut world = World::pair();
+    for _ in 0..1_000 {
+        let link = &mut world.boards[0].peers.values_mut().next().unwrap().link;
+        link.iter().for_each(|(_, Fake(wires, own, _))| wires.borrow_mut()[*own].is_broken = true);
+        // It answers any number of offers.
+        world.boards[1].peers.values_mut().for_each(|peer| peer.answers = CONNECTIONS);
+        world.run(60);
+    }
+    assert!(world.connections().0 < 150, "{:?}", world.connections());
+}
+
+/// The candidates that a stranger's offer gets tried, if it gets a connection.
+fn tried(sdp: String) -> Option<Vec<String>> {
+    let mut world = World::of(1);
+    world.boards[0].admit_strangers(1);
+    let offer = Body::Offer(Description { attempt: random(), sdp });
+    world.deliver(Letter::sign(&key(1), "room", key(0).public(), offer));
+    world.context.0.borrow().first().map(|end| end.candidates.clone())
+}
+
+fn candidates_at(ip: &str) -> String {
+    let line = |port| format!("a=candidate:1 1 udp 1 {ip} {port} typ host\r\n");
+    (1..=32).map(line).collect()
+}
+
+#[test]
+fn an_offer_that_no_honest_peer_makes_gets_no_connection() {
+    assert!(tried("m=application\r\na=ice-ufrag:abcd\r\n".into()).is_some());
+    let long_ufrag = format!("a=ice-ufrag:{}", "x".repeat(200));
+    for sdp in
+        [&long_ufrag, "m=application\r\nm=video", "a=mid:0\ra=candidate:1", &"a=x\n".repeat(999)]
+    {
+        assert_eq!(tried(sdp.into()), None, "{sdp}");
+    }
+}
+
+#[test]
+fn a_key_with_no_seat_aims_checks_at_few_addresses_and_none_on_this_machine() {
+    assert_eq!(tried(candidates_at("192.0.2.9")).unwrap().len(), 4);
+    for here in ["127.0.0.9", "::1", "::ffff:127.0.0.1", "0.0.0.0"] {
+        assert_eq!(tried(candidates_at(here)), Some(Vec::new()), "{here}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// ICE has to send to an address before it can know who is there.
+    #[test]
+    #[should_panic(expected = "known issue D8")]
+    fn nobody_can_have_checks_sent_to_a_third_party() {
+        assert!(tried(candidates_at("192.0.2.9")).unwrap().is_empty(), "known issue D8");
+    }
 }

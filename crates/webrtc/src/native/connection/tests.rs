@@ -1,0 +1,98 @@
+//! One honest connection, and a hostile one whose datagrams are handed over with no socket.
+
+use super::*;
+
+struct Pair {
+    honest: Str0m,
+    /// Bare, so that nothing stops it.
+    hostile: Rtc,
+}
+
+impl Pair {
+    /// `edit` changes the hostile end's offer. It is not connected yet.
+    fn new(edit: impl FnOnce(String) -> String) -> Pair {
+        let sockets = Sockets::bind(Some([127, 0, 0, 1].into())).unwrap();
+        let mut hostile = Rtc::builder().clear_codecs().build(Instant::now());
+        let candidate = Candidate::host(([127, 0, 0, 1], 9).into(), "udp").unwrap();
+        hostile.add_local_candidate(candidate);
+        let mut change = hostile.sdp_api();
+        change.add_channel_with_config(channel(Some(0)));
+        let (offer, pending) = change.apply().unwrap();
+        let honest = Str0m::new(&sockets, &[], Some(&edit(offer.to_sdp_string()))).unwrap();
+        let answer = SdpAnswer::from_sdp_string(&honest.sdp).unwrap();
+        hostile.sdp_api().accept_answer(pending, answer).unwrap();
+        Pair { honest, hostile }
+    }
+
+    fn linked() -> Pair {
+        let mut pair = Pair::new(|offer| offer);
+        pair.until(|pair| pair.honest.is_open());
+        pair
+    }
+
+    /// Passes datagrams both ways until it is so. The limit only turns a hang into a failure.
+    fn until(&mut self, mut is_so: impl FnMut(&mut Pair) -> bool) {
+        let began = Instant::now();
+        while !is_so(self) {
+            assert!(began.elapsed() < Duration::from_secs(60), "it never came about");
+            self.hostile.handle_input(Input::Timeout(Instant::now())).unwrap();
+            self.drain();
+            self.honest.pass_time();
+            for it in self.honest.poll_transmits() {
+                let received = Receive::new(Protocol::Udp, it.source, it.destination, &it.contents);
+                let _ =
+                    self.hostile.handle_input(Input::Receive(Instant::now(), received.unwrap()));
+                self.drain();
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn drain(&mut self) {
+        loop {
+            match self.hostile.poll_output().unwrap() {
+                Output::Timeout(_) => return,
+                Output::Transmit(it) => {
+                    self.honest.handle_datagram(it.source, it.destination, &it.contents);
+                }
+                Output::Event(_) => {}
+            }
+        }
+    }
+}
+
+fn channel(negotiated: Option<u16>) -> ChannelConfig {
+    ChannelConfig { negotiated, ordered: false, ..ChannelConfig::default() }
+}
+
+/// The switchboard would refuse this offer. It stands for the panics that nobody has found yet.
+#[test]
+fn a_panic_in_str0m_breaks_its_connection_and_goes_no_further() {
+    let long = format!("a=ice-ufrag:{}", "x".repeat(200));
+    let mut pair = Pair::new(|offer| offer.replace("a=ice-ufrag:", &long));
+    pair.honest.handle_candidate("candidate:1 1 udp 1 127.0.0.1 7 typ host");
+    pair.until(|pair| !pair.honest.rtc.is_alive());
+}
+
+#[test]
+fn a_second_channel_breaks_the_connection() {
+    let mut pair = Pair::linked();
+    pair.hostile.direct_api().create_data_channel(channel(None));
+    pair.until(|pair| !pair.honest.is_open());
+}
+
+/// No event tells of a stream that is written to and never opened. A slow machine can only break it sooner.
+#[test]
+fn streams_that_make_every_poll_dear_break_the_connection() {
+    let (mut pair, mut streams, mut unwritten) = (Pair::linked(), 1..20_000, Vec::new());
+    pair.until(|Pair { honest, hostile }| {
+        unwritten.retain(|&id| {
+            !hostile.channel(id).is_some_and(|mut it| it.write(true, b".").unwrap_or(false))
+        });
+        for stream in streams.by_ref().take(50 - unwritten.len()) {
+            unwritten.push(hostile.direct_api().create_data_channel(channel(Some(stream))));
+        }
+        honest.send(None);
+        !honest.is_open()
+    });
+}
