@@ -1,10 +1,11 @@
 //! The server that passes letters between the peers of a room, and serves a page.
 
+mod door;
 mod pigeonhole;
 
 use std::collections::HashMap;
 use std::io;
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -12,32 +13,30 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{Path, State};
+use axum::extract::{ConnectInfo, Path, State};
 use axum::http::header::{CACHE_CONTROL, HeaderValue};
 use axum::middleware::map_response;
 use axum::response::Response;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use skidline_sync::PublicKey;
-use tokio::time::{interval, sleep, sleep_until, timeout};
+use tokio::time::{interval, sleep, timeout};
 use tower_http::services::ServeDir;
 
 use crate::letter::{Down, LONGEST_MESSAGE, Up, encode, hello_bytes, signed};
 use crate::{IceServer, random};
+use door::{Caller, Door};
 use pigeonhole::Pigeonhole;
 
 /// How often a peer is pinged, and how long it has to say hello or take a message.
 const PATIENCE: Duration = Duration::from_secs(15);
-const MOST_VISITORS: usize = 10_000;
 const LONGEST_ROOM: usize = 100;
 /// A peer's letters are read, and those for it sent, at this pace. So no crowd can keep a page busy with them.
 const PACE: Duration = Duration::from_millis(1);
-/// A megabit a second. Anyone may write to a racer, whose line has the race to carry.
-const TIME_PER_BYTE: Duration = Duration::from_micros(8);
 
 /// Introduces peers to one another. It keeps nothing, and holds no key.
 ///
 /// It speaks plain HTTP. To serve the internet, put it behind a proxy that adds TLS and passes WebSockets.
+/// It takes 256 connections from one address, but any number from its own machine: a proxy there must have the limit.
 #[derive(Clone, Debug, Default)]
 pub struct Introducer {
     /// A folder to serve, such as a game's page. A file with a `.gz` beside it is sent compressed.
@@ -50,8 +49,10 @@ pub struct Introducer {
 
 struct Hall {
     ice_servers: Vec<IceServer>,
-    rooms: Mutex<HashMap<String, HashMap<PublicKey, Arc<Pigeonhole>>>>,
+    rooms: Mutex<HashMap<String, Room>>,
 }
+
+type Room = HashMap<PublicKey, (IpAddr, Arc<Pigeonhole>)>;
 
 impl Introducer {
     /// Serves on this thread, for ever or [until it is idle](Introducer::until_idle).
@@ -64,10 +65,10 @@ impl Introducer {
         }
         listener.set_nonblocking(true)?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let listener = tokio::net::TcpListener::from_std(listener)?;
-            let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+            let door = Door::new(tokio::net::TcpListener::from_std(listener)?);
+            let routes = routes.into_make_service_with_connect_info::<Caller>();
             tokio::select! {
-                served = axum::serve(listener, routes).into_future() => served,
+                served = axum::serve(door, routes).into_future() => served,
                 () = hall.idle(self.until_idle.unwrap_or(Duration::MAX)) => Ok(()),
             }
         })
@@ -83,15 +84,20 @@ async fn revalidate(mut response: Response) -> Response {
 async fn upgrade(
     State(hall): State<Arc<Hall>>,
     Path(room): Path<String>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
     request: WebSocketUpgrade,
 ) -> Response {
     let request = request.max_message_size(LONGEST_MESSAGE).max_frame_size(LONGEST_MESSAGE);
     request.read_buffer_size(4096).on_upgrade(async move |mut socket| {
         let Ok(Some(key)) = timeout(PATIENCE, hall.greet(&mut socket, &room)).await else { return };
-        let pigeonhole = Arc::new(Pigeonhole::default());
+        caller.enter_room();
+        let pigeonhole = Arc::new(Pigeonhole::new());
         // The newest socket of a key gets its letters: the player may have reloaded. The one before
         // is not hung up on, or it would dial again, and take the place back.
-        hall.rooms().entry(room.clone()).or_default().insert(key, pigeonhole.clone());
+        hall.rooms()
+            .entry(room.clone())
+            .or_default()
+            .insert(key, (caller.address, pigeonhole.clone()));
         hall.attend(socket, &room, key, &pigeonhole).await;
         hall.see_out(&room, key, &pigeonhole);
     })
@@ -99,8 +105,7 @@ async fn upgrade(
 
 impl Hall {
     async fn greet(&self, socket: &mut WebSocket, room: &str) -> Option<PublicKey> {
-        let visitors: usize = self.rooms().values().map(HashMap::len).sum();
-        if visitors >= MOST_VISITORS || room.len() > LONGEST_ROOM {
+        if room.len() > LONGEST_ROOM {
             return None;
         }
         let nonce = random();
@@ -119,17 +124,9 @@ impl Hall {
         pigeonhole: &Pigeonhole,
     ) -> Option<()> {
         let (mut pings, mut heard) = (interval(PATIENCE), Instant::now());
-        let mut line_is_free = Instant::now();
         while heard.elapsed() < 3 * PATIENCE {
-            let next_letter = async move {
-                sleep_until(line_is_free.into()).await;
-                pigeonhole.take().await
-            };
             let message = tokio::select! {
-                letter = next_letter => {
-                    line_is_free = Instant::now() + TIME_PER_BYTE * letter.len() as u32;
-                    Some(Message::Binary(letter))
-                }
+                letter = pigeonhole.take() => Some(Message::Binary(letter)),
                 _ = pings.tick() => Some(Message::Ping(Bytes::new())),
                 message = socket.recv() => {
                     heard = Instant::now();
@@ -151,19 +148,21 @@ impl Hall {
             own.expect(letter.to);
         }
         if letter.from == from
-            && let Some(pigeonhole) = self.rooms().get(room).and_then(|it| it.get(&letter.to))
+            && let Some(room) = self.rooms().get(room)
+            && let Some(((address, _), (_, pigeonhole))) = room.get(&from).zip(room.get(&letter.to))
         {
-            pigeonhole.put(from, encode(&Down::Letter(letter)).into());
+            let crowd = room.values().filter(|(its, _)| its == address).count();
+            pigeonhole.put(from, crowd, encode(&Down::Letter(letter)).into());
         }
     }
 
     fn see_out(&self, name: &str, key: PublicKey, own: &Arc<Pigeonhole>) {
         let mut rooms = self.rooms();
         let Some(room) = rooms.get_mut(name) else { return };
-        if room.get(&key).is_some_and(|newest| Arc::ptr_eq(newest, own)) {
+        if room.get(&key).is_some_and(|(_, newest)| Arc::ptr_eq(newest, own)) {
             room.remove(&key);
             let gone = Bytes::from(encode(&Down::Gone(key)));
-            room.values().for_each(|pigeonhole| pigeonhole.put(key, gone.clone()));
+            room.values().for_each(|(_, pigeonhole)| pigeonhole.put(key, 1, gone.clone()));
         }
         if room.is_empty() {
             rooms.remove(name);
@@ -180,7 +179,7 @@ impl Hall {
         }
     }
 
-    fn rooms(&self) -> MutexGuard<'_, HashMap<String, HashMap<PublicKey, Arc<Pigeonhole>>>> {
+    fn rooms(&self) -> MutexGuard<'_, HashMap<String, Room>> {
         self.rooms.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,54 +1,79 @@
 //! The letters that wait for one peer.
 //!
-//! Keys are free, so a share for each writer would be no defence. Each key that the peer itself is
-//! linking with has a queue, all others share one, and the queues take turns.
+//! Those of the keys that the peer itself is linking with are in one tray, and all others in another. Each tray has a
+//! rate, since the peer's line has a race to carry, and shares it evenly among those who write.
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use axum::body::Bytes;
-use skidline_sync::PublicKey;
+use skidline_sync::{PublicKey, Time};
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
-/// The letters that wait from one key that is expected, and from all others. Any more are lost.
-const OWN_BACKLOG: usize = 16;
-const SHARED_BACKLOG: usize = 128;
+use crate::allowance::Allowance;
+use crate::letter::LONGEST_MESSAGE;
+use crate::now;
+
 /// An offer is repeated each second, so the keys that matter stay among the latest.
 const MOST_EXPECTED: usize = 16;
+/// The bytes that a tray holds, and may send at once: the longest letter, and some usual ones.
+const TRAY_BYTES: usize = LONGEST_MESSAGE + 8 * 1024;
+/// How often a letter that waits for its tray's allowance is tried.
+const RETRY: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
 pub struct Pigeonhole {
-    queues: Mutex<Queues>,
+    trays: Mutex<Trays>,
     arrival: Notify,
 }
 
-#[derive(Default)]
-struct Queues {
+struct Trays {
     /// The latest last.
     expected: VecDeque<PublicKey>,
-    /// In the order of their turns, and never empty. `None` is the shared one.
-    waiting: VecDeque<(Option<PublicKey>, VecDeque<Bytes>)>,
+    linking: Tray,
+    strangers: Tray,
+}
+
+/// A fair queue: a letter's turn comes after its writer's last, by as much as it costs.
+struct Tray {
+    /// In the order of their turns.
+    letters: Vec<Waiting>,
+    most: usize,
+    /// The turn of the letter that went last.
+    turn: u64,
+    /// In bytes.
+    allowance: Allowance,
+}
+
+struct Waiting {
+    writer: PublicKey,
+    turn: u64,
+    bytes: Bytes,
 }
 
 impl Pigeonhole {
-    pub fn expect(&self, writer: PublicKey) {
-        let Queues { expected, waiting } = &mut *self.queues();
-        expected.retain(|it| *it != writer);
-        expected.push_back(writer);
-        if expected.len() > MOST_EXPECTED {
-            let oldest = expected.pop_front();
-            waiting.retain(|(owner, _)| *owner != oldest);
-        }
+    pub fn new() -> Pigeonhole {
+        // Seven offers, each repeated every second, are about 100 kbit/s. A stranger's letter that
+        // waited behind over sixteen would come when its writer had given up.
+        let (linking, strangers) = (Tray::new(64, 160), Tray::new(16, 40));
+        let trays = Mutex::new(Trays { expected: VecDeque::new(), linking, strangers });
+        Pigeonhole { trays, arrival: Notify::new() }
     }
 
-    pub fn put(&self, writer: PublicKey, letter: Bytes) {
-        let Queues { expected, waiting } = &mut *self.queues();
-        let owner = expected.contains(&writer).then_some(writer);
-        let most = if owner.is_some() { OWN_BACKLOG } else { SHARED_BACKLOG };
-        match waiting.iter_mut().find(|(its, _)| *its == owner) {
-            Some((_, letters)) if letters.len() < most => letters.push_back(letter),
-            Some(_) => {}
-            None => waiting.push_back((owner, [letter].into())),
+    pub fn expect(&self, writer: PublicKey) {
+        let expected = &mut self.trays().expected;
+        expected.retain(|it| *it != writer);
+        expected.push_back(writer);
+        expected.drain(..expected.len().saturating_sub(MOST_EXPECTED));
+    }
+
+    /// Keys are free, so the `crowd` of strangers at the writer's address have one share between them.
+    pub fn put(&self, writer: PublicKey, crowd: usize, letter: Bytes) {
+        let Trays { expected, linking, strangers } = &mut *self.trays();
+        match expected.contains(&writer) {
+            true => linking.put(writer, 1, letter),
+            false => strangers.put(writer, crowd, letter),
         }
         self.arrival.notify_one();
     }
@@ -56,22 +81,58 @@ impl Pigeonhole {
     /// Nothing is lost if the wait is cancelled.
     pub async fn take(&self) -> Bytes {
         loop {
-            if let Some(letter) = self.poll() {
+            if let Some(letter) = self.poll(now()) {
                 return letter;
+            } else if self.bytes() == 0 {
+                self.arrival.notified().await;
+            } else {
+                let _ = timeout(RETRY, self.arrival.notified()).await;
             }
-            self.arrival.notified().await;
         }
     }
 
-    fn poll(&self) -> Option<Bytes> {
-        let waiting = &mut self.queues().waiting;
-        let (owner, mut letters) = waiting.pop_front()?;
-        let letter = letters.pop_front();
-        waiting.extend((!letters.is_empty()).then_some((owner, letters)));
-        letter
+    pub fn poll(&self, now: Time) -> Option<Bytes> {
+        let Trays { linking, strangers, .. } = &mut *self.trays();
+        linking.poll(now).or_else(|| strangers.poll(now))
     }
 
-    fn queues(&self) -> MutexGuard<'_, Queues> {
-        self.queues.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn bytes(&self) -> usize {
+        let trays = self.trays();
+        trays.linking.bytes() + trays.strangers.bytes()
+    }
+
+    fn trays(&self) -> MutexGuard<'_, Trays> {
+        self.trays.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Tray {
+    fn new(most: usize, kbit_per_s: u32) -> Tray {
+        let allowance = Allowance::new(TRAY_BYTES as u32, Duration::from_millis(8) / kbit_per_s);
+        Tray { letters: Vec::new(), most, turn: 0, allowance }
+    }
+
+    fn put(&mut self, writer: PublicKey, crowd: usize, bytes: Bytes) {
+        let last = self.letters.iter().rfind(|it| it.writer == writer);
+        let turn = last.map_or(self.turn, |it| it.turn) + (bytes.len() * crowd) as u64;
+        let at = self.letters.partition_point(|it| it.turn <= turn);
+        self.letters.insert(at, Waiting { writer, turn, bytes });
+        // Whoever is furthest ahead loses its oldest. Its newest may say that it has gone.
+        while self.letters.len() > self.most || self.bytes() > TRAY_BYTES {
+            let greediest = self.letters.last().map(|it| it.writer);
+            let oldest = self.letters.iter().position(|it| Some(it.writer) == greediest);
+            self.letters.remove(oldest.unwrap_or(0));
+        }
+    }
+
+    fn poll(&mut self, now: Time) -> Option<Bytes> {
+        let length = self.letters.first()?.bytes.len() as u32;
+        let letter = self.allowance.take_many(length, now).then(|| self.letters.remove(0))?;
+        self.turn = letter.turn;
+        Some(letter.bytes)
+    }
+
+    fn bytes(&self) -> usize {
+        self.letters.iter().map(|it| it.bytes.len()).sum()
     }
 }

@@ -81,10 +81,55 @@ fn no_flood_keeps_a_peer_from_the_answer_of_one_that_it_dials() {
 
 /// A slow machine can only make it take longer.
 #[test]
-fn letters_take_at_most_a_megabit_of_their_readers_line() {
+fn letters_are_paced_on_their_readers_line() {
     let [mut seat, mut stranger] = room_of();
     let began = Instant::now();
-    stranger.write(&seat, Body::Mail(vec![0; 25_000]), 11);
-    (0..11).for_each(|_| _ = seat.next_writer());
-    assert!(began.elapsed() >= Duration::from_secs(2), "it took {:?}", began.elapsed());
+    for _ in 0..2 {
+        stranger.write(&seat, Body::Mail(vec![0; 25_000]), 1);
+        seat.next_writer();
+    }
+    assert!(began.elapsed() >= Duration::from_millis(1800), "it took {:?}", began.elapsed());
+}
+
+fn key(number: u8) -> PublicKey {
+    skidline_sync::Bytes([number; 32])
+}
+
+/// The letters that come in a minute, if `write` is called in each millisecond.
+fn minute_of(pigeonhole: &Pigeonhole, mut write: impl FnMut(u64)) -> Vec<Bytes> {
+    let turn = |ms| {
+        write(ms);
+        assert!(pigeonhole.bytes() < 100_000);
+        pigeonhole.poll(skidline_sync::Time(ms * 1000))
+    };
+    (0..60_000).filter_map(turn).collect()
+}
+
+#[test]
+fn no_flood_takes_much_of_a_readers_line_or_of_the_servers_memory() {
+    for (expected, most_kbit) in [(0, 50), (16, 220)] {
+        let (pigeonhole, letter) = (Pigeonhole::new(), Bytes::from(vec![0; 32_000]));
+        (0..expected).for_each(|number| pigeonhole.expect(key(number)));
+        let read =
+            minute_of(&pigeonhole, |ms| pigeonhole.put(key(ms as u8 % 32), 1, letter.clone()));
+        assert!(read.concat().len() * 8 / 60_000 <= most_kbit);
+    }
+}
+
+#[test]
+fn no_stranger_drowns_a_guests_hello() {
+    // One key at the guest's own address, as behind a proxy, or many at another.
+    for (keys, guests_crowd) in [(1, 2), (200, 1)] {
+        for size in [140, 1_000, 32_000] {
+            let (pigeonhole, junk) = (Pigeonhole::new(), Bytes::from(vec![0; size]));
+            let read = minute_of(&pigeonhole, |ms| {
+                pigeonhole.put(key((ms % keys) as u8), keys.max(2) as usize, junk.clone());
+                if ms % 1000 == 0 {
+                    pigeonhole.put(key(255), guests_crowd, vec![1; 250].into());
+                }
+            });
+            let hellos = read.iter().filter(|letter| letter[0] == 1).count();
+            assert!(hellos >= 55, "{hellos} among letters of {size} bytes from {keys} keys");
+        }
+    }
 }
