@@ -1,10 +1,11 @@
 //! One player's iroh endpoint, and the thread that runs it.
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use iroh::endpoint::{Connection, presets};
+use iroh::endpoint::{BindOpts, Connection, presets};
 use iroh::tls::CaTlsConfig;
 use iroh::{Endpoint, EndpointAddr, RelayMap, RelayMode, RelayUrl, TransportAddr};
 use skidline_sync::SecretKey;
@@ -101,6 +102,12 @@ impl Node {
         }
         if confidants.is_some() {
             builder = builder.clear_ip_transports();
+        } else {
+            for address in usual_addresses(key) {
+                let options = BindOpts::default().set_is_required(address.is_ipv4());
+                builder =
+                    builder.bind_addr_with_opts(address, options).map_err(io::Error::other)?;
+            }
         }
         let endpoint = runtime.block_on(builder.bind()).map_err(io::Error::other)?;
         let [(to_race, racers), (to_lobby, guests)] = [(); 2].map(|()| mpsc::channel(BACKLOG));
@@ -171,6 +178,18 @@ impl Drop for Node {
     fn drop(&mut self) {
         let _ = self.runtime.block_on(async { timeout(GOODBYE, self.endpoint.close()).await });
     }
+}
+
+/// A key has the same port in each process, if that is free. With no relay, two players who have
+/// each restarted know only where the other's first process was.
+fn usual_addresses(key: &SecretKey) -> Vec<SocketAddr> {
+    let [high, low, ..] = key.public().0;
+    let port = 0xc000 | u16::from_be_bytes([high, low]);
+    let any = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()];
+    any.map(|ip| SocketAddr::new(ip, port))
+        .into_iter()
+        .filter(|it| UdpSocket::bind(it).is_ok())
+        .collect()
 }
 
 async fn accept(
