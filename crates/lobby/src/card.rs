@@ -1,13 +1,19 @@
 //! The race card: all that the lobby settles, and all that a peer needs to race or to rejoin.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Rules, Skidline};
-use skidline_sync::{Hash, Life, PerSeat, PublicKey, Roster, RosterError, Seat, Seats};
-use skidline_window::BOT_NAMES;
+use skidline_sync::{
+    Hash, Life, PROTOCOL_VERSION, PerSeat, PublicKey, Roster, RosterError, Seat, Seats,
+};
+use skidline_window::{BOT_NAMES, seal_of};
 
 const LONGEST_NAME: usize = 10;
+const SECONDS: RangeInclusive<u32> = 1..=3600;
+/// The last version of the protocol whose races' names did not say so.
+const LAST_UNNAMED_PROTOCOL: u32 = 3;
 /// Longer than usual, because connections are still being made.
 pub const LOBBY_WAIT: Duration = Duration::from_secs(8);
 
@@ -27,12 +33,13 @@ impl Player {
     pub fn label(&self) -> String {
         let fit = |letter: &char| letter.is_alphanumeric() || " -_.".contains(*letter);
         let name: String = self.name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
-        if name.is_empty() { "Player".into() } else { name }
+        if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Card {
+    /// `ROOM-HEAT.PROTOCOL.SEAL`. Racers sign it, so a result vouches for the names that the seal is made from.
     pub race: String,
     /// Which race of the ticket it is, from 1.
     pub heat: u32,
@@ -45,6 +52,31 @@ pub struct Card {
 }
 
 impl Card {
+    /// Names the race after its room, its heat and its players.
+    pub fn sealed(self, room: &str) -> Card {
+        Card { race: self.name_in(room), ..self }
+    }
+
+    /// Whether `me` may race on a card that a host has sent. Guests who were shown other names are then in another race.
+    pub fn is_true_to(&self, me: &Player) -> bool {
+        let is_me = |it: &Player| it.key == me.key && it.bot == me.bot && it.label() == me.label();
+        self.roster().is_ok()
+            && self.race == self.name_in(self.room())
+            && self.players.iter().any(is_me)
+            && SECONDS.contains(&self.seconds)
+    }
+
+    /// The version of the protocol that it was made for. A card may have been stored before an upgrade.
+    pub fn protocol(&self) -> u32 {
+        let named = self.race.rsplit('.').nth(1).and_then(|it| it.parse().ok());
+        named.unwrap_or(LAST_UNNAMED_PROTOCOL)
+    }
+
+    fn name_in(&self, room: &str) -> String {
+        let seal = seal_of(self.players.iter().map(|it| it.key), &self.names());
+        format!("{room}-{}.{PROTOCOL_VERSION}.{seal}", self.heat)
+    }
+
     pub fn roster(&self) -> Result<Roster, RosterError> {
         let keys = self.players.iter().map(|player| player.key);
         let lives: Vec<_> = self.players.iter().map(|player| player.life).collect();
@@ -63,8 +95,17 @@ impl Card {
         self.race.rsplit_once('-').map_or(&self.race, |(room, _heat)| room)
     }
 
+    /// People whose names are alike are told apart by their seats.
     pub fn names(&self) -> PerSeat<String> {
+        let letters =
+            |it: &Player| it.label().to_lowercase().replace(|it: char| !it.is_alphanumeric(), "");
+        let is_taken = |player: &Player| {
+            self.players.iter().filter(|it| !it.bot && letters(it) == letters(player)).count() > 1
+        };
         PerSeat::from_fn(|seat| match self.players.get(seat.index()) {
+            Some(player) if !player.bot && is_taken(player) => {
+                format!("{} ({seat})", player.label())
+            }
             Some(player) if !player.bot => player.label(),
             _ => format!("{} (bot)", BOT_NAMES[seat.index()]),
         })

@@ -45,7 +45,7 @@ impl Visit {
                 // The introducer may repeat an old card, and no race is run twice.
                 && !matches!(&notice, Notice::Start(card) if card.heat <= self.hello.after)
             {
-                (self.newest, self.unanswered) = (Some(notice), 0);
+                (self.newest, self.unanswered) = (Some(self.hello.vet(notice)), 0);
             }
         }
         let is_introduced = self.endpoint.is_introduced();

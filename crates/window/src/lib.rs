@@ -9,6 +9,7 @@
 #[cfg(not(target_arch = "wasm32"))]
 mod drive;
 mod live;
+mod names;
 mod paint;
 mod scene;
 mod spectate;
@@ -20,6 +21,7 @@ mod window;
 #[cfg(not(target_arch = "wasm32"))]
 pub use drive::{Driver, drive};
 pub use live::Live;
+pub use names::seal_of;
 #[cfg(target_arch = "wasm32")]
 pub use paint::Painter;
 pub use scene::{BOT_NAMES, Presence, Readout, Scene, Stage, Verdict};

@@ -4,7 +4,7 @@ use skidline_kart::{Rules, Skidline};
 use skidline_sync::{Event, Game, MAX_SEATS, Seat, Seats, Time};
 use skidline_watch::{Carrier, Link, Options, Spectator, Status};
 
-use crate::{Scene, Stage, Verdict, Watched};
+use crate::{Scene, Stage, Verdict, Watched, names};
 
 /// A spectator of the karts, and the scene that it keeps up to date.
 pub struct Stand<C> {
@@ -64,6 +64,7 @@ impl<C: Carrier> Stand<C> {
         scene.stage = match (spectator.status(), spectator.result().zip(spectator.roster())) {
             _ if matches!(scene.stage, Stage::Over(_)) => return,
             (_, Some((result, roster))) => {
+                scene.names = names::beside_result(&scene.names, roster);
                 Stage::Over(Verdict::of_result(result, roster, &scene.names))
             }
             (Status::Searching, _) => Stage::Waiting("Looking for a feed".into()),

@@ -15,7 +15,8 @@ fn started(people: &[bool]) -> Room {
     let mut room = Room::new(secret, player(0, people[0]), MAX_SEATS, 60, None);
     for (number, &has_ticket) in people.iter().enumerate().skip(1) {
         let hello = Hello::new(&secret, player(number as u8, has_ticket), 0);
-        room.admit(hello, Door::Ticket(number)).unwrap();
+        let door = if has_ticket { Door::Ticket(number) } else { Door::Link(hello.player.key) };
+        room.admit(hello, door).unwrap();
     }
     room.advance(Time(0), true);
     room
@@ -54,8 +55,11 @@ fn a_hello_that_the_introducer_has_read_gets_no_other_key_in() {
 fn another_version_is_told_both() {
     let secret = Secret::draw();
     let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
-    let hello = Hello { version: "karts 0".into(), ..Hello::new(&secret, player(1, true), 0) };
-    assert_eq!(room.admit(hello, Door::Ticket(1)), Err(Refusal::OtherVersion(version())));
+    for version in ["karts 0", "karts 0.1.0 with protocol 3"].map(String::from) {
+        let hello = Hello { version, ..Hello::new(&secret, player(1, true), 0) };
+        let refusal = Refusal::OtherVersion(super::version());
+        assert_eq!(room.admit(hello, Door::Ticket(1)), Err(refusal));
+    }
 }
 
 #[test]
@@ -66,4 +70,51 @@ fn a_link_is_read_back_whole_or_not_at_all() {
         assert_eq!(format!("{link}&trace").parse::<Link>().unwrap(), link);
         assert!(link.to_string()[..100].parse::<Link>().is_err());
     }
+}
+
+#[test]
+fn a_guest_who_would_end_the_race_for_all_is_refused() {
+    let secret = Secret::draw();
+    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    let small_order = Bytes(std::array::from_fn(|at| u8::from(at == 0)));
+    for guest in [Player { key: small_order, ..player(1, true) }, player(0, true), player(1, false)]
+    {
+        let hello = Hello::new(&secret, guest, 0);
+        assert_eq!(room.admit(hello, Door::Ticket(1)), Err(Refusal::Unusable));
+    }
+    assert_eq!(room.players(), [player(0, true)]);
+}
+
+fn card_of(names: [&str; 3]) -> Card {
+    let named = |(name, number): (&str, u8)| Player { name: name.into(), ..player(number, false) };
+    let players = names.into_iter().zip(0..).map(named).collect();
+    Card { players, ..started(&[false]).card }.sealed("race-0")
+}
+
+#[test]
+fn a_host_can_show_no_guest_other_names_for_the_same_race() {
+    let (card, swapped) = (card_of(["Ann", "Bob", "Cat"]), card_of(["Ann", "Cat", "Bob"]));
+    assert_ne!(card.race, swapped.race);
+    let takes = |seat: usize, its: Card| {
+        let hello = Hello::new(&Secret::draw(), card.players[seat].clone(), 0);
+        matches!(hello.vet(Notice::Start(its)), Notice::Start(_))
+    };
+    assert!((0..3).all(|seat| takes(seat, card.clone())));
+    assert!(!takes(0, Card { race: card.race.clone(), ..swapped.clone() }));
+    assert!(!takes(1, swapped), "it has another's name");
+    assert!(!takes(0, Card { seconds: u32::MAX, ..card.clone() }));
+    assert!(!takes(0, Card { players: vec![card.players[0].clone(); 9], ..card.clone() }));
+}
+
+#[test]
+fn nobody_passes_for_another_by_taking_its_name() {
+    assert_eq!(card_of(["Ann", "a.nn !", "Bob"]).names().0[..3], ["Ann (0)", "a.nn (1)", "Bob"]);
+}
+
+#[test]
+fn a_card_says_its_room_and_its_protocol_as_does_one_from_before_an_upgrade() {
+    let card = card_of(["Ann", "Bob", "Cat"]);
+    let old = Card { race: "race-0-1".into(), ..card.clone() };
+    assert_eq!((card.room(), card.protocol()), ("race-0", PROTOCOL_VERSION));
+    assert_eq!((old.room(), old.protocol()), ("race-0", 3));
 }
