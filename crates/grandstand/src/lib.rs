@@ -165,8 +165,7 @@ pub fn watch(args: &WatchArgs, link: &Link, carrier: impl Carrier) -> Result<Exi
     if let Some(path) = &args.report {
         fs::write(path, serde_json::to_string(&commentary.report)?)?;
     }
-    let has_failed = matches!(stand.spectator.status(), Status::Lost | Status::OtherGame);
-    Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(if stand.spectator.result().is_some() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// Tells the terminal what happens, and keeps count.
@@ -198,10 +197,10 @@ impl Commentary {
                 self.is_over = true;
                 report.statement = spectator.result().map(|result| result.statement.clone());
                 report.confirmed = spectator.has_confirmed();
+                say!("{}", verdict.to_text(&scene.names));
                 if let Some((path, result)) = args.result.as_ref().zip(spectator.result()) {
                     save_result(path, result).with_context(|| path.display().to_string())?;
                 }
-                say!("{}", verdict.to_text(&scene.names));
             }
             _ if report.first.is_some() => {
                 report.refreshes += 1;

@@ -11,6 +11,7 @@ use skidline_lobby::Card;
 use skidline_net::{Player, now};
 use skidline_sync::{PublicKey, SecretKey};
 use skidline_terminal::{say, warn};
+use skidline_watch::BadLink;
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
 use skidline_window::Watched;
 
@@ -120,13 +121,14 @@ pub fn watch(args: WatchArgs) -> Result<ExitCode> {
             let endpoint = follow.venue.enter()?;
             let mut usher = Usher::new(endpoint.clone(), &follow);
             loop {
-                match usher.poll(now()) {
+                match usher.poll(now())? {
                     Some(link) => break (args.checked(link)?, Some(endpoint)),
                     None => sleep(REFRESH),
                 }
             }
         }
-        Err(_) => (args.link()?, None),
+        Err(BadLink::Malformed) => (args.link()?, None),
+        Err(other) => return Err(other.into()),
     };
     let room = &link.race.to_string()[..24];
     let own = args.server.as_ref().map(|page| Venue::beside(page, page, room));

@@ -43,7 +43,8 @@ impl Viewer {
         let painter =
             Painter::on(canvas).ok_or_else(|| JsError::new("the canvas can't be drawn on"))?;
         let options = Options { places, ..Options::default() };
-        if let Ok(follow) = link.parse::<Follow>() {
+        if link.contains("#follow=") {
+            let follow: Follow = link.parse()?;
             let endpoint = follow.venue.enter()?;
             let usher = Some(Usher::new(endpoint.clone(), &follow));
             return Ok(Viewer { endpoint, options, usher, stand: None, painter });
@@ -58,8 +59,8 @@ impl Viewer {
     }
 
     /// Call it at each animation frame, and from a timer, which goes on in a hidden tab.
-    pub fn tick(&mut self) {
-        if let Some(link) = self.usher.as_mut().and_then(|usher| usher.poll(now())) {
+    pub fn tick(&mut self) -> Result<(), JsError> {
+        if let Some(link) = self.usher.as_mut().map_or(Ok(None), |usher| usher.poll(now()))? {
             self.sit_down(link);
         }
         if let Some((_, stand)) = &mut self.stand {
@@ -68,6 +69,7 @@ impl Viewer {
                 web_sys::console::info_1(&news.to_string().into());
             }
         }
+        Ok(())
     }
 
     pub fn paint(&mut self) {

@@ -4,11 +4,11 @@ use std::fmt;
 use std::str::FromStr;
 
 use skidline_sync::wire::SigningContext;
-use skidline_sync::{Hash, Roster};
+use skidline_sync::{Hash, PROTOCOL_VERSION, Roster};
 
 use crate::Address;
 
-/// Which race to watch, and whom to ask first: `PAGE#watch=RACE,FEED,FEED,KEY=VALUE`.
+/// Which race to watch, and whom to ask first: `PAGE#watch=RACE,protocol4,FEED,FEED,KEY=VALUE`.
 ///
 /// Of all this a spectator trusts only the hash. No part of it needs quoting in a shell.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,10 +23,22 @@ pub struct Link {
     pub notes: Vec<(String, String)>,
 }
 
-/// Some text that is no [`Link`].
+/// Why some text is no [`Link`] that can be followed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("that is not a whole link to watch a race")]
-pub struct BadLink;
+pub enum BadLink {
+    /// It is cut short, or is something else.
+    #[error("that is not a whole link to watch a race")]
+    Malformed,
+    /// It is to a race of this version of the protocol, whose honest feeds would look like liars.
+    #[error(
+        "that race is of version {0} of the protocol, and this program watches {PROTOCOL_VERSION}"
+    )]
+    OtherProtocol(u32),
+}
+
+/// The second field of a link is this and the version. It is no note, so that a program from before there was one refuses the link.
+const PROTOCOL: &str = "protocol";
+const LAST_WITH_NO_FIELD: u32 = 3;
 
 impl Link {
     /// A link to the race of `roster`, with no page and no notes.
@@ -44,11 +56,20 @@ impl Link {
 impl fmt::Display for Link {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.page {
-            Some(page) => write!(f, "{page}#watch={}", self.race)?,
-            None => write!(f, "skidline:watch={}", self.race)?,
+            Some(page) => write!(f, "{page}#watch={}", Subject(&self.race))?,
+            None => write!(f, "skidline:watch={}", Subject(&self.race))?,
         }
         self.feeds.iter().try_for_each(|feed| write!(f, ",{feed}"))?;
         Notes(&self.notes).fmt(f)
+    }
+}
+
+/// A link's first field, and the version.
+pub struct Subject<'a, T>(pub &'a T);
+
+impl<T: fmt::Display> fmt::Display for Subject<'_, T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{},{PROTOCOL}{PROTOCOL_VERSION}", self.0)
     }
 }
 
@@ -64,12 +85,28 @@ impl fmt::Display for Notes<'_> {
     }
 }
 
-/// The plain fields of a link, and its notes. What follows an `&` is for the page.
-pub fn split(text: &str) -> (Vec<&str>, Vec<(String, String)>) {
-    let parts = text.split('&').next().unwrap_or_default().split(',');
+/// What follows a link's `watch=` or `follow=`.
+pub struct Parts<'a, T> {
+    pub subject: T,
+    /// Its other plain fields.
+    pub fields: Vec<&'a str>,
+    pub notes: Vec<(String, String)>,
+}
+
+/// What follows an `&` is for the page.
+pub fn split<T: FromStr>(text: &str) -> Result<Parts<'_, T>, BadLink> {
+    let mut parts = text.split('&').next().unwrap_or_default().split(',');
+    let subject = parts.next().and_then(|it| it.parse().ok()).ok_or(BadLink::Malformed)?;
+    let version = match parts.next().ok_or(BadLink::Malformed)?.strip_prefix(PROTOCOL) {
+        Some(number) => number.parse().or(Err(BadLink::Malformed))?,
+        None => return Err(BadLink::OtherProtocol(LAST_WITH_NO_FIELD)),
+    };
+    if version != PROTOCOL_VERSION {
+        return Err(BadLink::OtherProtocol(version));
+    }
     let (notes, fields): (Vec<_>, _) = parts.partition(|part| part.contains('='));
     let notes = notes.iter().flat_map(|note| form_urlencoded::parse(note.as_bytes()).into_owned());
-    (fields, notes.collect())
+    Ok(Parts { subject, fields, notes: notes.collect() })
 }
 
 impl FromStr for Link {
@@ -77,13 +114,15 @@ impl FromStr for Link {
 
     fn from_str(text: &str) -> Result<Link, BadLink> {
         let (page, rest) = match text.trim().split_once("#watch=") {
-            Some((page, rest)) => (Some(page.into()), rest),
-            None => (None, text.trim().strip_prefix("skidline:watch=").ok_or(BadLink)?),
+            Some((page, rest)) => (Some(page.into()), Some(rest)),
+            None => (None, text.trim().strip_prefix("skidline:watch=")),
         };
-        let (fields, notes) = split(rest);
-        let (race, feeds) = fields.split_first().filter(|it| !it.1.is_empty()).ok_or(BadLink)?;
-        let feeds =
-            feeds.iter().map(|feed| feed.parse()).collect::<Result<_, _>>().or(Err(BadLink))?;
-        Ok(Link { page, race: race.parse().or(Err(BadLink))?, feeds, notes })
+        let Parts { subject: race, fields, notes } = split(rest.ok_or(BadLink::Malformed)?)?;
+        let feeds: Option<Vec<_>> = fields.iter().map(|feed| feed.parse().ok()).collect();
+        let feeds = feeds.filter(|it| !it.is_empty()).ok_or(BadLink::Malformed)?;
+        Ok(Link { page, race, feeds, notes })
     }
 }
+
+#[cfg(test)]
+mod tests;

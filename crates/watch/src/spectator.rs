@@ -13,7 +13,7 @@ use skidline_sync::{Frame, Game, RaceResult, Roster, Time};
 
 use crate::feeder::Feeder;
 use crate::wire::{Answer, Datagram, Item};
-use crate::{Address, Carrier, Link};
+use crate::{Address, Carrier, LONGEST_HOLD, Link};
 use finder::Finder;
 use follower::{Fault, Follower};
 pub use follower::{Lie, MakeGame};
@@ -22,6 +22,8 @@ use pace::Pace;
 
 /// It gives up after this long with no new frame, and no answer from a feed of its link.
 const GIVE_UP: Duration = Duration::from_secs(30);
+/// And after this long with no new frame, whatever is answered. That outlasts the longest hold, and a race's lobby or standstill.
+const LONGEST_WAIT: Duration = Duration::from_secs(LONGEST_HOLD.as_secs() + 70);
 /// The most datagrams that are read in one tick, and news that is kept.
 const MOST_READ: usize = 256;
 const MOST_NEWS: usize = 64;
@@ -56,7 +58,7 @@ pub enum Status {
     Watching,
     /// It has the [`result`](Spectator::result).
     Over,
-    /// It has given up: no feed answers any longer, or all that do have lied.
+    /// It has given up: no feed answers any longer, or all that do have lied or bring nothing.
     Lost,
     /// The race is of another game, or another version of it.
     OtherGame,
@@ -118,6 +120,8 @@ pub struct Spectator<G: Game, C> {
     uplink: (f64, Time),
     /// When a feed last did it any good.
     hopeful: Time,
+    /// The furthest frame that it has shown, and since when.
+    furthest: (Option<Frame>, Time),
     ending: Option<Status>,
     news: VecDeque<News>,
 }
@@ -142,6 +146,7 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
             feeder: Feeder::new(link.race, options.places, options.hold_back, secret),
             uplink: (f64::from(options.uplink_kbit.max(1)) * 125.0, now),
             hopeful: now,
+            furthest: (None, now),
             ending: None,
             news: VecDeque::new(),
         }
@@ -155,7 +160,13 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
         }
         if self.ending.is_none() {
             self.play(now);
+        }
+        if self.ending.is_none() {
             self.seek(now);
+        }
+        // Its answers would keep up the hopes of those whose link names it.
+        if matches!(self.ending, Some(Status::Lost | Status::OtherGame)) {
+            return;
         }
         let (rate, spent) = (self.uplink.0, self.uplink.1.max(now - BURST));
         let allowance = ((now - spent).as_secs_f64() * rate) as usize;
@@ -282,7 +293,11 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
     }
 
     fn play(&mut self, now: Time) {
-        let expects_more = self.follower.is_live() && now - self.hopeful <= GIVE_UP;
+        let shown = self.follower.shown().map(|(frame, _)| frame);
+        if shown > self.furthest.0 {
+            self.furthest = (shown, now);
+        }
+        let expects_more = self.follower.is_live() && self.has_hope(now);
         let due = self.pace.poll_due(self.follower.ahead(), expects_more, now);
         match self.follower.play(due, &mut self.feeder.tape, now) {
             Ok(false) => {}
@@ -295,7 +310,7 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
     fn seek(&mut self, now: Time) {
         if self.follower.has_all() {
             return self.hang_up();
-        } else if now - self.hopeful > GIVE_UP && self.follower.ahead() == 0 {
+        } else if !self.has_hope(now) && self.follower.ahead() == 0 {
             return self.end(self.follower.result().map_or(Status::Lost, |_| Status::Over));
         }
         if self.inbox.as_ref().is_some_and(|inbox| inbox.has_failed(now)) {
@@ -315,6 +330,10 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
         {
             self.carrier.send(inbox.feed, &ask.to_bytes());
         }
+    }
+
+    fn has_hope(&self, now: Time) -> bool {
+        now - self.hopeful <= GIVE_UP && now - self.furthest.1 <= LONGEST_WAIT
     }
 
     fn end(&mut self, status: Status) {

@@ -2,6 +2,8 @@
 //!
 //! Spectators meet in a room apart from the race's, so a racer's links to them share nothing with those to the other seats.
 
+mod hatch;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::str::FromStr;
 use std::time::Duration;
@@ -10,9 +12,10 @@ use std::{fmt, io};
 use skidline_sync::{Node, PublicKey, Roster, SecretKey, Time};
 use skidline_webrtc::{Endpoint, Mail, Meeting, now, random};
 
-use crate::link::{Notes, split};
+use crate::link::{Notes, Parts, Subject, split};
 use crate::wire::{Answer, Datagram, SILENCE};
 use crate::{Address, BadLink, Broadcast, Carrier, Link};
+use hatch::Hatch;
 
 /// The least time between setting up two links to spectators. Each costs some kilobytes that no allowance covers.
 const DIAL_GAP: Duration = Duration::from_millis(500);
@@ -25,6 +28,9 @@ const ANSWER_GAP: Duration = Duration::from_millis(50);
 /// About what a letter's keys, signature and headers take.
 const ENVELOPE: usize = 220;
 const MOST_WAITING: usize = 256;
+/// How long a follower waits for the introducer, and for a race. A player who has gone is as silent as one in its lobby.
+const WAIT_FOR_INTRODUCER: Duration = Duration::from_secs(30);
+const WAIT_FOR_RACE: Duration = Duration::from_secs(30 * 60);
 
 /// Where a race's spectators meet, and the page that shows it to them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +43,7 @@ pub struct Venue {
     pub room: String,
 }
 
-/// A link to whatever race a player is in: `PAGE#follow=KEY,room=ROOM`. It can be shared before there is a roster.
+/// A link to whatever race a player is in: `PAGE#follow=KEY,protocol4,room=ROOM`. It can be shared before there is a roster.
 ///
 /// Whoever follows it trusts that player to name the roster, and for nothing else.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,8 +69,8 @@ pub struct Channels {
 
 /// A racer's [`Broadcast`] over WebRTC. It also tells those who [`Follow`] that racer which race this is, and who feeds it.
 pub struct Booth {
-    broadcast: Broadcast<Channels>,
-    endpoint: Endpoint,
+    broadcast: Broadcast<Hatch>,
+    key: PublicKey,
     link: Link,
     was_introduced: bool,
     /// Who is waiting for a letter.
@@ -77,6 +83,19 @@ pub struct Usher {
     endpoint: Endpoint,
     player: PublicKey,
     next_ask: Time,
+    /// When it began, and when it last had the introducer.
+    since: Option<[Time; 2]>,
+}
+
+/// Why an [`Usher`] has given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoRace {
+    /// For 30 s.
+    #[error("the server that introduces spectators can't be reached")]
+    Introducer,
+    /// For half an hour.
+    #[error("no race of that player's has begun in half an hour")]
+    NotBegun,
 }
 
 impl Venue {
@@ -124,7 +143,13 @@ impl Venue {
 
 impl fmt::Display for Follow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/#follow={}{}", self.venue.page, self.player, Notes(&self.venue.notes()))
+        write!(
+            f,
+            "{}/#follow={}{}",
+            self.venue.page,
+            Subject(&self.player),
+            Notes(&self.venue.notes())
+        )
     }
 }
 
@@ -132,11 +157,10 @@ impl FromStr for Follow {
     type Err = BadLink;
 
     fn from_str(text: &str) -> Result<Follow, BadLink> {
-        let (page, rest) = text.trim().split_once("#follow=").ok_or(BadLink)?;
-        let (fields, notes) = split(rest);
-        let [player] = fields[..] else { return Err(BadLink) };
-        let venue = Venue::noted(page, &notes).ok_or(BadLink)?;
-        Ok(Follow { player: player.parse().or(Err(BadLink))?, venue })
+        let (page, rest) = text.trim().split_once("#follow=").ok_or(BadLink::Malformed)?;
+        let Parts { subject: player, fields, notes } = split(rest)?;
+        let venue = Venue::noted(page, &notes).filter(|_| fields.is_empty());
+        Ok(Follow { player, venue: venue.ok_or(BadLink::Malformed)? })
     }
 }
 
@@ -225,10 +249,10 @@ impl Booth {
         let names = roster.seats().iter().zip(names);
         link.notes.extend(names.map(|(_, name)| ("name".into(), name)));
         let endpoint = Endpoint::open(key, &Meeting::new(&venue.introducer, &venue.room))?;
-        let channels = Channels::new(endpoint.clone());
-        let broadcast = Broadcast::new(roster, channels, hold_back, random().0);
+        let (key, hatch) = (endpoint.key(), Hatch::to(Channels::new(endpoint))?);
+        let broadcast = Broadcast::new(roster, hatch, hold_back, random().0);
         let (was_introduced, askers, next_answer) = Default::default();
-        Ok(Booth { broadcast, endpoint, link, was_introduced, askers, next_answer })
+        Ok(Booth { broadcast, key, link, was_introduced, askers, next_answer })
     }
 
     /// The link to this race, with every racer who is known to feed it.
@@ -236,7 +260,7 @@ impl Booth {
         &self.link
     }
 
-    /// As [`Broadcast::tick`].
+    /// As [`Broadcast::tick`]. It never waits for the endpoint, whatever spectators do to that.
     pub fn tick(&mut self, node: &Node, now: Time) {
         self.broadcast.tick(node, now);
         if now < self.next_answer {
@@ -255,7 +279,7 @@ impl Booth {
         if let Some(left) = self.broadcast.unspent.checked_sub(cost) {
             self.broadcast.unspent = left;
             self.askers.pop_front();
-            letter.into_iter().for_each(|letter| self.endpoint.post(asker, letter));
+            letter.into_iter().for_each(|letter| self.broadcast.carrier.post(asker, letter));
         }
     }
 
@@ -265,13 +289,14 @@ impl Booth {
     }
 
     fn read_mail(&mut self, roster: &Roster) {
-        let (me, is_introduced) = (self.endpoint.key(), self.endpoint.is_introduced());
+        let hatch = &mut self.broadcast.carrier;
+        let is_introduced = hatch.is_introduced();
         // Of any two racers, the one who comes later is heard.
         if !std::mem::replace(&mut self.was_introduced, is_introduced) && is_introduced {
             let others = roster.seats().iter().filter_map(|seat| roster.key(seat));
-            others.filter(|&key| key != me).for_each(|key| self.endpoint.post(key, FEEDING.into()));
+            others.filter(|&key| key != self.key).for_each(|key| hatch.post(key, FEEDING.into()));
         }
-        for (from, letter) in self.broadcast.carrier.notes.drain(..) {
+        for (from, letter) in std::iter::from_fn(|| hatch.note()).take(MOST_WAITING) {
             if roster.seat_of(&from).is_some() && !self.link.feeds.contains(&Address::Key(from)) {
                 self.link.feeds.push(Address::Key(from));
             }
@@ -288,20 +313,32 @@ impl Booth {
 impl Usher {
     /// `endpoint` is one that has [entered](Venue::enter) the link's venue.
     pub fn new(endpoint: Endpoint, follow: &Follow) -> Usher {
-        Usher { endpoint, player: follow.player, next_ask: Time(0) }
+        Usher { endpoint, player: follow.player, next_ask: Time(0), since: None }
     }
 
     /// The link to the player's race, once there is one.
-    pub fn poll(&mut self, now: Time) -> Option<Link> {
-        if now >= self.next_ask && self.endpoint.is_introduced() {
-            self.next_ask = now + ASK_AGAIN;
-            self.endpoint.post(self.player, Vec::new());
+    pub fn poll(&mut self, now: Time) -> Result<Option<Link>, NoRace> {
+        let [began, introduced] = self.since.get_or_insert([now; 2]);
+        if self.endpoint.is_introduced() {
+            *introduced = now;
+            if now >= self.next_ask {
+                self.next_ask = now + ASK_AGAIN;
+                self.endpoint.post(self.player, Vec::new());
+            }
         }
-        std::iter::from_fn(|| self.endpoint.mail()).find_map(|mail| match mail {
+        let answer = std::iter::from_fn(|| self.endpoint.mail()).find_map(|mail| match mail {
             Mail::Letter(from, text) if from == self.player => {
                 str::from_utf8(&text).ok()?.parse().ok()
             }
             _ => None,
-        })
+        });
+        match answer {
+            None if now - *introduced > WAIT_FOR_INTRODUCER => Err(NoRace::Introducer),
+            None if now - *began > WAIT_FOR_RACE => Err(NoRace::NotBegun),
+            link => Ok(link),
+        }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,6 +6,7 @@ mod races;
 mod reruns;
 mod stadium;
 mod uplink;
+mod waits;
 
 use skidline_watch::{Address, BadLink, Link};
 
@@ -20,6 +21,6 @@ fn a_link_reads_back_and_needs_no_quoting() {
         let text = link.to_string();
         assert!(!text.contains([' ', '&', ';', '?', '\'']), "{text}");
         assert_eq!(text.parse(), Ok(link.clone()));
-        assert_eq!(text[..text.len() / 3].parse::<Link>(), Err(BadLink));
+        assert_eq!(text[..text.len() / 3].parse::<Link>(), Err(BadLink::Malformed));
     }
 }
