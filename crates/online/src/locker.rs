@@ -4,10 +4,11 @@
 //! the seat that was lost, while two players on one machine never share a key.
 //! A disk that is stuck, full or read-only costs only that: the player is warned, and races.
 
+use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
@@ -68,7 +69,9 @@ impl Locker {
             Role::Bot => Box::new(numbered("bot").filter(|folder| last_heat(folder).is_none())),
             Role::Guest => {
                 let earlier = numbered("guest").take_while(|folder| folder.exists());
-                let earlier: Vec<_> = earlier.chain(host).collect();
+                let mut earlier: Vec<_> = earlier.chain(host).collect();
+                // A crash leaves no note, so a seat that died long ago looks as if it were racing too.
+                earlier.sort_by_cached_key(|folder| Reverse(last_written(folder)));
                 let racing = |folder: &PathBuf| {
                     last_heat(folder).is_some_and(|heat| !heat.join(OVER).exists())
                 };
@@ -160,6 +163,12 @@ fn last_heat(locker: &Path) -> Option<PathBuf> {
         |folder: &PathBuf| folder.file_name()?.to_str()?.strip_prefix(HEAT)?.parse::<u32>().ok();
     let folders = fs::read_dir(locker).ok()?.flatten().map(|entry| entry.path());
     folders.filter(|folder| folder.join(CARD).exists()).max_by_key(number)
+}
+
+/// When the latest race in `locker` last wrote a file, as it does to its replay for as long as it runs.
+fn last_written(locker: &Path) -> Option<SystemTime> {
+    let files = fs::read_dir(last_heat(locker)?).ok()?.flatten();
+    files.filter_map(|file| file.metadata().ok()?.modified().ok()).max()
 }
 
 pub fn lock(folder: &Path) -> io::Result<Option<File>> {

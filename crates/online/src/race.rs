@@ -5,16 +5,16 @@ use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
 use skidline_lobby::{Card, LOBBY_WAIT};
 use skidline_net::{DataFolder, Player, Spool, Threads, now};
-use skidline_sync::{Config, Life, Roster, SecretKey, Setup};
+use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
 
 use crate::feed::Feed;
-use crate::locker::{Heat, Locker};
+use crate::locker::{Heat, Locker, on_disk};
 use crate::screen::Screen;
 use crate::ways::{Survey, Ways};
 
@@ -43,6 +43,12 @@ pub fn run_heat(
     is_traced: bool,
 ) -> Result<bool> {
     let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
+    ensure!(
+        card.protocol() == PROTOCOL_VERSION,
+        "that race is of version {} of the protocol, and this program races {PROTOCOL_VERSION}. Its files are in {}",
+        card.protocol(),
+        folder.display()
+    );
     let race =
         Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
     let is_still_there = run(ways, race, locker.key.clone(), life, screen)?;
@@ -64,8 +70,9 @@ pub fn run(
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
-    if let Some(verdict) = saved_verdict(&data, &roster, &scene) {
-        say!("{}", verdict.to_text(&scene.names));
+    if let Some(saved) = data.saved(&roster)? {
+        say!("{}", Verdict::of_result(&saved.result, &roster, &scene.names).to_text(&scene.names));
+        saved.unsaved.inspect(|unsaved| warn!("warning: {unsaved}"));
         return Ok(true);
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
@@ -117,13 +124,15 @@ pub fn run(
     if let Some(Err(error)) = trace.map(|trace| trace.drain(LAST_LINES)) {
         warn!("warning: the trace is not saved: {error}");
     }
+    // `skidline check` looks for it beside the trace, under this name.
+    if let Some(result) = data.read_result().filter(|_| is_traced) {
+        let path = folder.join(format!("seat-{seat}.result.json"));
+        if let Err(error) = on_disk(move || Ok(std::fs::write(path, result.to_json())?)) {
+            warn!("warning: the trace's copy of the result is not saved: {error}");
+        }
+    }
     ways.feed.iter().for_each(Feed::see_off);
     Ok(!screen.quit.load(Ordering::Relaxed))
-}
-
-fn saved_verdict(data: &DataFolder, roster: &Roster, scene: &Scene) -> Option<Verdict> {
-    let result = data.read_result()?;
-    Some(Verdict::of_result(&result, roster, &scene.names)).filter(|verdict| verdict.verified)
 }
 
 /// A bot at the button, and a commentary in the terminal.

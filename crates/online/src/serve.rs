@@ -3,21 +3,24 @@
 use std::io::{BufRead, BufReader, Read};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Child, Stdio};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use skidline_terminal::say;
-use skidline_webrtc::{IceServer, Introducer};
+use skidline_webrtc::{Endpoint, IceServer, Introducer};
 
 use crate::detached;
 
 /// How long a host's own server outlasts its last visitor.
 const IDLE: Duration = Duration::from_secs(15);
+/// How often a host looks whether it is still there.
+const LOOK: Duration = Duration::from_secs(1);
 const ANNOUNCEMENT: &str = "The page is at ";
 const NOT_BUILT: &str = "the page for browsers is not built: `cargo page` builds it";
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct ServerArgs {
     /// Where to serve the page and introduce browsers. Port 0 is any that is free.
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:0")]
@@ -78,6 +81,13 @@ impl ServerArgs {
             .find(has_page)
             .context(NOT_BUILT)
     }
+
+    fn spawn(&self) -> Result<Child> {
+        let mut command = detached()?;
+        command.args(["serve", "--until-idle", "--listen", &self.listen.to_string(), "--page"]);
+        command.arg(self.page()?).args(self.ice.iter().map(|server| format!("--ice={server}")));
+        Ok(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?)
+    }
 }
 
 pub fn serve(ServeArgs { server, until_idle }: ServeArgs) -> Result<()> {
@@ -101,19 +111,11 @@ impl LinkArgs {
         let LinkArgs { server: None, no_link: false, own } = self else {
             return Ok(self.server.clone());
         };
-        let page = match own.page() {
-            Err(problem) if own.page.is_none() => {
-                say!("There is no link, because {problem}.");
-                return Ok(None);
-            }
-            page => page?,
-        };
-        let mut command = detached()?;
-        command
-            .args(["serve", "--until-idle", "--listen", &own.listen.to_string(), "--page"])
-            .arg(page);
-        command.args(own.ice.iter().map(|server| format!("--ice={server}")));
-        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        if let (Err(problem), None) = (own.page(), &own.page) {
+            say!("There is no link, because {problem}.");
+            return Ok(None);
+        }
+        let mut child = own.spawn()?;
         let mut said = String::new();
         child.stdout.take().map(|it| BufReader::new(it).read_line(&mut said)).transpose()?;
         if let Some(address) = said.trim().strip_prefix(ANNOUNCEMENT) {
@@ -121,6 +123,22 @@ impl LinkArgs {
         }
         child.stderr.take().map(|mut it| it.read_to_string(&mut said)).transpose()?;
         bail!("the link's server did not start: {}", said.trim())
+    }
+
+    /// Starts the host's own server again at `address`, whenever `endpoint` has lost it. It may have been killed, or
+    /// have ended for want of visitors while the host was paused. If it is still there, the new one finds its port taken.
+    pub fn keep_server_up(&self, address: &str, endpoint: Endpoint) {
+        let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        let (None, Some(port)) = (&self.server, port) else { return };
+        let own = ServerArgs { listen: (self.own.listen.ip(), port).into(), ..self.own.clone() };
+        thread::spawn(move || {
+            loop {
+                thread::sleep(LOOK);
+                if !endpoint.is_introduced() {
+                    let _ = own.spawn().and_then(|server| Ok(server.wait_with_output()?));
+                }
+            }
+        });
     }
 }
 

@@ -1,0 +1,24 @@
+# D7. A player who hid its address reveals it by the documented rejoin
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+
+A host with `--relay-only` crashed, and came back with `skidline join TICKET`, as the documents say. It then had two UDP sockets and five direct links.
+
+## Cause
+
+Hiding was taken for a choice of one process. It is one of the machine, toward those who have the ticket.
+
+## Fix
+
+`online/src/hiding.rs` leaves a synced note in the ticket's folder, with the relay that was trusted, before any other player is contacted. With that note `join` hides, and refuses a link or a feed.
+If it can't be saved, the player is told to give the flag again.
+
+## Tests
+
+`a_player_who_hid_is_still_hidden_when_it_rejoins` in `.ci/strangers`, for a host and a guest, fails on the last release.
+
+## Cost
+
+Everyone who uses that ticket with that data folder hides from then on. A note that the disk does not give within 4 s is taken for none.
