@@ -204,7 +204,7 @@ const tests = {
         statements.push(JSON.parse(await tab.save("result")).statement);
       }
       const { race, removed } = JSON.parse(statements[0]);
-      assert.deepEqual([statements[1], race.slice(-2), removed], [statements[0], `-${heat}`, []]);
+      assert.deepEqual([statements[1], race.split(".")[0].slice(-2), removed], [statements[0], `-${heat}`, []]);
       if (heat === 2) break;
       for (const tab of [guest, hosting]) await tab.page.click("#again");
       await Promise.all([guest.shows(1), hosting.shows(1)]);
@@ -212,6 +212,41 @@ const tests = {
     assert.deepEqual(await Promise.all(natives.map((it) => it.exited)), [0, 0]);
   },
   league_links: leagueLinks,
+
+  /** A second tab takes no seat that is in use, but does take that of a tab that has crashed. With no next race, the result is still there. */
+  async crashed_tab() {
+    const [hosting, browser, small] = [host(2, 25), await chromium(), { width: 400, height: 300 }];
+    const link = `${await hosting.says(LINK)}&name=Tab&bot`;
+    const open = async (name) => {
+      const tab = await Tab.open(name, browser, small);
+      await tab.page.goto(link);
+      return tab;
+    };
+    const first = await open("First");
+    await first.shows(60);
+    const second = await open("Second");
+    await second.reaches("problem");
+    assert.match((await second.state()).problem, /started without you/);
+    await second.page.close();
+    await first.page.bringToFront();
+    await first.shows(600);
+
+    const crashed = new Promise((resolve) => first.page.once("error", resolve));
+    sh("kill -KILL $(pgrep -f -- '--type=[r]enderer')");
+    await crashed;
+    const tab = await open("Third");
+    await tab.reaches("over");
+    const result = await tab.save("result");
+    assert.deepEqual(JSON.parse(JSON.parse(result).statement).removed, []);
+
+    await hosting.exited;
+    await tab.page.waitForSelector("#again:enabled", { timeout: 60_000 });
+    await tab.page.click("#again");
+    await until("it is told", () => tab.page.$eval("#text", (it) => /Result verified.*no next race/.test(it.textContent)));
+    await tab.page.reload();
+    await tab.reaches("over");
+    assert.equal(await tab.save("result"), result);
+  },
 
   /** One of two crashes for good. The other is told why it waits, and on leaving has the signed record of it. */
   async abandoned() {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Bot, Rules, Skidline};
 use skidline_lobby::{Card, LOBBY_WAIT, Link, Notice, Room, Secret, Visit};
-use skidline_sync::{Bytes, Config, Life, MAX_SEATS, RaceResult, Seat, SecretKey, Setup};
+use skidline_sync::{
+    Bytes, Config, Life, MAX_SEATS, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
+};
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
 use skidline_window::{Live, Painter, Scene, Stage, Verdict, Watched};
@@ -170,6 +172,15 @@ impl Racer {
             racer.gather()?;
             return Ok(racer);
         };
+        if card.protocol() != PROTOCOL_VERSION {
+            let summary = format!(
+                "That race is of version {} of the protocol, and this page is newer",
+                card.protocol()
+            );
+            racer.scene.stage =
+                Stage::Over(Verdict { ranking: Vec::new(), summary, verified: false });
+            return Ok(racer);
+        }
         if racer.is_host() {
             racer.endpoint()?;
             racer.room = Some(Room::resume(racer.locker.link.secret, &card));
@@ -193,9 +204,12 @@ impl Racer {
             own = Some(room.notice(&endpoint.key()));
         }
         let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
-        *notice = visit.as_deref_mut().map_or(Ok(own), Visit::poll)?;
+        *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
+            Ok(notice) => notice,
+            Err(gone) => return self.turn_back(gone),
+        };
         match (notice.clone(), *life) {
-            (Some(Notice::Refused(refusal)), _) => Err(refusal.into()),
+            (Some(Notice::Refused(refusal)), _) => self.turn_back(refusal),
             (Some(Notice::Start(card)), life) => self.race(card, life),
             _ => Ok(()),
         }
@@ -260,7 +274,10 @@ impl Racer {
 
     /// The last race's `roster.json`.
     pub fn roster(&self) -> Option<String> {
-        serde_json::to_string(&self.locker.card.as_ref()?.roster().ok()?).ok()
+        let card = self.locker.card.as_ref()?;
+        let mut roster = serde_json::to_value(card.roster().ok()?).ok()?;
+        roster["protocol"] = card.protocol().into();
+        Some(roster.to_string())
     }
 
     /// The last race as one file for `#replay`, if this page has its result and any of its inputs.
@@ -377,6 +394,17 @@ impl Racer {
         locker.abandonment = None;
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
+        Ok(())
+    }
+
+    /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
+    fn turn_back(&mut self, why: impl std::error::Error) -> Result<(), JsError> {
+        let Some(card) = self.locker.card.clone() else { return Err(why.into()) };
+        (self.phase, self.endpoint, self.locker.wants_more) = (Phase::Over, None, false);
+        self.recall(&card)?;
+        if let Stage::Over(verdict) = &mut self.scene.stage {
+            verdict.summary += &format!(". There is no next race, since {why}");
+        }
         Ok(())
     }
 

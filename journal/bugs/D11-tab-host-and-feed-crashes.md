@@ -1,0 +1,36 @@
+# D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result
+
+**State:** fixed in part. **Found by:** a tester.
+
+## How it showed
+
+- A tab or a browser that was killed, and given the link again in 2 s, was told that the race had started without it.
+- A host that was killed just after it had stored the card, and was back in 1 s, never sent it to those who came by the link.
+- A feed that restarted at the finish had the result, and its spectators ended with none.
+- A page with an older wire was admitted, and ranked last. That is [D13](D13-older-spectators-and-guests.md).
+
+## Cause
+
+The page left its key for the next tab only at `pagehide`, which no crash sends. A native host that rejoined opened no lobby. A tape with no snapshot sent nothing at all.
+
+## Fix
+
+A racing tab keeps its locker in the local storage, and a new tab takes it unless the first answers within 500 ms. A host that rejoins opens its lobby again, with the card.
+A tape that has the result sends the log and that.
+
+## What is open
+
+A browser writes its local storage to disk some seconds late, and a page can't make it sync. By reading, one that is killed as a whole in those first seconds still loses its seat. No test shows that.
+
+## Tests
+
+`crashed_tab` in `.ci/browsers`, `a_host_that_crashed_at_the_start_still_gives_out_the_card` in `.ci/strangers`, and
+`a_feed_that_restarts_at_the_finish_passes_on_the_result_that_it_has` in `watch/tests/watch/races.rs`.
+
+## Cost
+
+Half a second more to take up a closed tab's seat. The key is on disk while the race runs.
+
+## What failed
+
+The first fix let a second tab with the same link take over a seat that was racing, which ends a race of two.
