@@ -1,0 +1,236 @@
+"""tests.py TEST runs one, by .ci/strangers. With none it lists them. journal/bugs has what each once showed."""
+
+import asyncio
+import json
+import os
+import re
+import resource
+import signal
+import socket
+import subprocess
+import sys
+
+from visitor import ANSWER, FILLING, GATHERING, OFFER, START, Guest, Host, Spectator, Visitor, offer, sized, stun_check
+from world import FOLLOW, LINK, OUT, SKIDLINE, TICKET, Program, host, network, player, processes, serve, until
+
+LONG_UFRAG = "x" * 200
+TESTS = {}
+
+
+def test(function):
+    TESTS[function.__name__] = function
+
+
+@test
+async def a_rivals_offer_costs_no_seat():
+    hosting = host("--players=3", "--seconds=25")
+    link = await hosting.says(LINK)
+    victim = player("victim", "join", link)
+    await victim.says("In the lobby")
+    rival = await Guest(link).enter()
+    await rival.is_told(START)
+    await victim.says("Racing")
+    key = bytes.fromhex(json.loads(next(OUT.glob("victim/*/*/*/roster.json")).read_text())["keys"][1])
+    await rival.describe(key, OFFER, os.urandom(8), offer(LONG_UFRAG))
+    try:
+        _, (_, answer) = await rival.read(ANSWER, seconds=3)
+    except TimeoutError:
+        answer = ""
+    for ip, port in re.findall(r"a=candidate:\S+ 1 udp \d+ ([\d.]+) (\d+)", answer):
+        ufrag, password = (re.search(rf"a=ice-{it}:(\S+)", answer).group(1) for it in ("ufrag", "pwd"))
+        for _ in range(60):
+            socket.socket(type=socket.SOCK_DGRAM).sendto(stun_check(f"{ufrag}:{LONG_UFRAG}", password), (ip, int(port)))
+            await asyncio.sleep(0.05)
+    await hosting.says("Result verified")
+    assert "panicked" not in victim.text()
+    await victim.says("Result verified")
+
+
+@test
+async def a_spectators_answer_costs_no_feed():
+    hosting = host("--feed", "--players=1", "--seconds=25")
+    follow = await hosting.says(FOLLOW)
+    stranger = await Spectator(follow).enter()
+    attempt, its = await stranger.take_a_place()
+    answer = re.sub(r"a=ice-ufrag:\S+", f"a=ice-ufrag:{LONG_UFRAG}", its).replace("actpass", "passive")
+    await stranger.describe(stranger.racer, ANSWER, attempt, answer + "a=candidate:9 1 udp 9 127.0.0.1 9 typ host\r\n")
+    await asyncio.sleep(2)
+    await stranger.socket.close()
+    assert "panicked" not in hosting.text()
+    await Program("fan", SKIDLINE, "watch", follow, "--headless").says("Result verified")
+
+
+@test
+async def a_player_who_hid_is_still_hidden_when_it_rejoins():
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--relay-only", "--players=2")
+    ticket = await hosting.says(TICKET)
+    guest = player("guest", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
+    for first in (hosting, guest):
+        await first.says("You have seat")
+    for first in (hosting, guest):
+        first.crash()
+        await player(f"{first.name}-again", "join", ticket, data=first.name).says("You have seat")
+    assert subprocess.check_output(["ss", "-Huan"]) == b"", "someone has a UDP socket"
+
+
+@test
+async def a_host_starts_no_processes_on_a_guests_machine_by_a_link():
+    hosting = await Host(await serve()).enter()
+    guest = player("guest", "join", hosting.link)
+    await hosting.post((await hosting.next_hello())[0], bytes([FILLING, 7]))
+    await guest.says("Bots are taking")
+    assert processes("--bot") == []
+
+
+@test
+async def a_bot_starts_no_bots_and_does_not_wait_for_ever():
+    hosting = await Host(await serve()).enter()
+    bot = player("bot", "join", hosting.link, "--bot")
+
+    async def fill():
+        while True:
+            await hosting.post((await hosting.next_hello())[0], bytes([FILLING, 7]))
+
+    filling = asyncio.create_task(fill())
+    await bot.says("Bots are taking")
+    assert processes("--bot") == [bot.pid]
+    await bot.says("the race has not started")
+    filling.cancel()
+
+
+@test
+async def a_host_shows_no_guest_other_names():
+    hosting = await Host(await serve()).enter()
+    guests, players = [player(name, "join", hosting.link) for name in ("Ann", "Bob", "Cat")], {}
+    while len(players) < 3:
+        key, version, name, rest = await hosting.next_hello()
+        players[key] = (name, rest)
+    build = version.split(" with ")[0]
+    for own, key in enumerate(players):
+        names, (a, b) = [name for name, _ in players.values()], [it for it in range(3) if it != own]
+        names[a], names[b] = names[b], names[a]
+        seats = b"".join(sized(name) + rest for name, (_, rest) in zip(names, players.values()))
+        await hosting.post(key, bytes([START]) + sized(f"{hosting.room}-1") + b"\1\5" + sized(build) + b"\0\3" + seats)
+    for guest in guests:
+        await guest.says("the host's card is not true")
+
+
+@test
+async def a_guest_that_is_paused_in_a_busy_lobby_gets_its_seat():
+    hosting = host()
+    guest = player("guest", "join", await hosting.says(TICKET))
+    await guest.says("In the lobby")
+    other = await Guest(await hosting.says(LINK)).enter()
+    guest.send_signal(signal.SIGSTOP)
+    for count in range(150):
+        await other.post(other.host, other.hello(f"n{count}"))
+        await asyncio.sleep(0.03)
+    guest.send_signal(signal.SIGCONT)
+    await other.ask(other.host, other.hello("last"), lambda it: b"last" in it and b"guest" in it)
+    await guest.says("In the lobby: .*last")
+    hosting.press_enter()
+    await guest.says("You have seat")
+
+
+@test
+async def a_guest_that_is_paused_until_its_connection_is_lost_knocks_again():
+    hosting = host()
+    guest = player("guest", "join", await hosting.says(TICKET))
+    await guest.says("In the lobby")
+    await hosting.says("host, guest\n")
+    guest.send_signal(signal.SIGSTOP)
+    await hosting.says("host, guest\nIn the lobby: host\n")
+    guest.send_signal(signal.SIGCONT)
+    await guest.says("In the lobby.*\n(.*\n)*In the lobby")
+
+
+@test
+async def a_host_that_crashed_at_the_start_still_gives_out_the_card():
+    hosting = host("--players=2")
+    guest = await Guest(await hosting.says(LINK)).enter()
+    card = await guest.is_told(START)
+    await hosting.says("You have seat")
+    hosting.crash()
+    # Whatever the first process sent it is lost.
+    await guest.socket.close()
+    await player("again", "join", await hosting.says(TICKET), data="host").says("You have seat 0")
+    await Visitor.enter(guest)
+    assert await guest.is_told(START) == card
+
+
+@test
+async def two_who_have_each_restarted_find_each_other_with_no_relay():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2")
+    ticket = await hosting.says(TICKET)
+    guest = player("guest", "join", ticket)
+    for first in (hosting, guest):
+        await first.says("7 links direct")
+        first.crash()
+        await player(f"{first.name}-again", "join", ticket, data=first.name).says("7 links direct")
+
+
+@test
+async def a_guest_rejoins_its_own_seat_and_not_one_that_died_earlier_on_its_machine():
+    ticket = await player("host", "host", "--no-relay", "--no-link", "--players=3").says(TICKET)
+    ann = player("ann", "join", ticket, data="pc")
+    await ann.says("In the lobby")
+    bob = player("bob", "join", ticket, data="pc")
+    await ann.says("Racing")
+    ann.crash()
+    await bob.says("ann stayed away too long")
+    bob.crash()
+    assert await player("again", "join", ticket, data="pc").says(r"You have seat \d") == "You have seat 2"
+
+
+@test
+async def a_hosts_link_outlasts_its_server():
+    hosting = host()
+    link = await hosting.says(LINK)
+    await (await Guest(link).enter()).is_told(GATHERING)
+    [server] = processes("serve")
+    os.kill(server, signal.SIGKILL)
+    await until("another server is there", lambda: set(processes("serve")) - {server}, seconds=30)
+    await player("guest", "join", link).says("In the lobby")
+
+
+@test
+async def silent_connections_keep_nobody_from_the_introducer():
+    server = await serve(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
+    seat = await Visitor(server, "room").enter()
+    await seat.ask(seat.key, b"here", bool)
+    silent = [socket.create_connection(("127.0.0.1", int(server.rsplit(":", 1)[1]))) for _ in range(200)]
+    restarted = await Visitor(server, "room").enter()
+    await restarted.post(seat.key, b"back")
+    while await seat.read() != (restarted.key, b"back"):
+        pass
+    del silent
+
+
+@test
+async def a_sound_races_own_trace_passes_the_check():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=1", "--seconds=3", "--trace")
+    await hosting.says("Result verified")
+    await until("the host has ended", lambda: hosting.poll() is not None)
+    subprocess.run([SKIDLINE, "check", *OUT.glob("host/*/host/heat-1")], check=True)
+
+
+@test
+async def a_spectator_shows_a_result_that_it_cannot_save_and_fails_if_it_has_none():
+    follow = await host("--feed", "--players=1", "--seconds=15").says(FOLLOW)
+    unsaved = Program("unsaved", SKIDLINE, "watch", follow, "--headless", "--result", OUT / "nowhere/result.json")
+    ended = Program("ended", SKIDLINE, "watch", follow, "--headless")
+    await ended.says("Fed by")
+    ended.terminate()
+    await until("it has ended", lambda: ended.poll() is not None)
+    await unsaved.says("Result verified")
+    assert ended.returncode == 1
+
+
+if sys.argv[1:]:
+    network()
+    asyncio.run(TESTS[sys.argv[1]]())
+else:
+    print(*TESTS)
