@@ -1182,3 +1182,21 @@ fn promise_1_a_divergent_seat_is_removed_though_it_only_watches() {
     race.record.traces[seat(3)] = race.record.traces[seat(2)].clone();
     breaks(race.edit(3, wrong_state(300..=LAST)), "seat 3, frame 360: is never removed");
 }
+
+#[test]
+fn promise_4_a_seat_is_back_only_when_its_first_datagram_is_through_its_own_queue() {
+    let flagged = |direction: &str, queue_ms: u32| {
+        let transfer = format!("kind='transfer', direction='{direction}', seats=[3], at_s=5.0");
+        let race = Fixture::new(&format!("{BACK_IN_TIME}\n{transfer}"), &[(3, 306, None)]);
+        let race =
+            race.with_keys(&format!("network.queue_ms = {queue_ms}\nnetwork.downlink_kbit = 2000"));
+        race.verdict().to_string().contains("was removed, though away")
+    };
+    assert!(!flagged("out", 700) && flagged("out", 500) && flagged("in", 700));
+}
+
+#[test]
+fn a_recorded_line_is_not_wired() {
+    let race = (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
+    holds(race.with_keys("seat = [{ seat = 3, downlink_trace = 'phone.trace' }]"));
+}

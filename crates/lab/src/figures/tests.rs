@@ -120,7 +120,7 @@ fn undone_counts_the_frames_shown_from_a_wrong_one_up_to_the_next_load() {
         race.insert(3, 305, ran_on.collect()).figures()[Figure::UndoneFrames]
     };
     near(undone("kind='kill', seats=[3], at_s=5.0, for_s=9.5"), 5.0);
-    near(undone("kind='glitch', seats=[3], at_s=5.0"), 0.0);
+    near(undone("kind='glitch', seats=[3], at_s=5.0"), 5.0);
     near(Fixture::calm().figures()[Figure::UndoneFrames], 0.0);
 }
 

@@ -158,12 +158,12 @@ pub const ROWS: &[Row] = &[
     row("D9", "hostage-duel", &[OverWithin(120)]),
     row("D9", "made-to-load-for-ever", &[OverWithin(120)]),
     row("D9", "duel-diverges", &[OverWithin(90)]),
-    // False alarms of the checker.
-    row("C", "divergent-for-three-checkpoints", &[]),
-    row("C", "three-glitches-split-six", &[]),
-    row("C", "leaver-in-a-cut-lobby", &[]),
-    row("C", "deaf-quorum-of-three", &[]),
-    row("C", "back-behind-a-full-uplink", &[]),
-    row("C", "twin-among-three", &[]),
-    row("C", "two-twins-and-a-delay", &[]),
+    // False alarms of the checker, and races beyond the bound on undone frames.
+    row("C4", "divergent-for-three-checkpoints", &[]),
+    row("C4", "three-glitches-split-six", &[]),
+    row("C4", "leaver-in-a-cut-lobby", &[]),
+    row("C4", "deaf-quorum-of-three", &[]),
+    row("C4", "back-behind-a-full-uplink", &[]),
+    row("C1", "twin-among-three", &[]),
+    row("C1", "two-twins-and-a-delay", &[]),
 ];

@@ -1,0 +1,45 @@
+# C1. `check` passed races with a wrong answer
+
+**State:** fixed in part. **Found by:** a review.
+
+## How it showed
+
+`skidline check` said "every promise held" of the races of W2 to W5, W7, W9, W12, R3 and R4.
+
+## Cause
+
+It demanded what the library did. Each time that a run had failed, an excuse had been added, or a definition widened.
+
+| bug | what hid it | what is demanded now |
+|---|---|---|
+| W2 | A seat that had given up had no process, so it was "missed", and could be timed out | Such a seat is taken to be waiting still. Nobody gives up within 55 s |
+| W3 | A sound seat could be removed as divergent after a fork | It never can |
+| W4 | Any number of frames could be undone with no juror near, a lying juror or two failing lines, and any that a process ended on | None, but beyond the bound of X5 |
+| W5 | A removed seat's place was not checked in the last third of a race | It is last, unless the log records its finish |
+| W7 | The victims of a fork could sign a hash that they never had | Every honest signer has settled or loaded it |
+| W12 | A divergent seat was not asked about once it was suspended | It is removed, though it only watches |
+| R3 | A leaver counted toward the quorum for 20 s, whatever the window | It counts until the window of a seat that has just crashed is over |
+
+## Fix
+
+Those rules, in `crates/lab/src/check`. [What `check` demands](../../docs/checking.md) has each in full.
+
+One thing passes that did not. Once a member has rightly given up on a race that stood still, no result is demanded of the rest, since any would rank it last (W2).
+
+## Tests
+
+Each rule has a spoiled trace in `check/tests.rs`. The new checker was also run on the last release's library, on 20 seeds of each row of
+`crates/lab/tests/bugs/table.rs`. It flagged every race in which that row's own demand found W2, W3, W4, W7 or W12.
+
+## Still open
+
+- **W9 among five or seven, or eight of whom one has left.** The liars then leave no timely quorum, so the checker demands no return and no pace. It flags W9 among three.
+- **R4.** It does not hold a process that restarts with the result to passing it on.
+- **R7.** A seat that the result charges with over 38 refreshes need not return.
+- An equivocation need not void the race if one side was cut off at the time.
+
+The table's own demands hold the library to each of these. `known_issues::the_checker_flags_a_seat_that_is_benched_for_long` shows the third.
+
+## Cost
+
+None in a race.

@@ -1,0 +1,40 @@
+# C4. About a third of the checker's flags were false alarms
+
+**State:** fixed in part. **Found by:** the search.
+
+## How it showed
+
+Of 53 searched flags that were traced, 16 were the checker's own.
+
+## Cause and fix
+
+| it flagged | why that was wrong | now |
+|---|---|---|
+| A liar about states that still races | After another fault its session gets ahead of its pen, and signs true marks | Only a liar with no other fault is held to that |
+| A divergent seat that is not removed | The roll had removed it, and no quorum was left to record that | A quorum must be there, unless it still races |
+| No result after three glitches | A bit flips in the game's next step, which may come after a load | A glitch lasts until the screen moves on after the next load |
+| No result in a duel that never started | A leaver that has met nobody may go | It need not stay |
+| A seat that stays out | A game that hangs before its first frame has left too | It has |
+| A removal within a tenth of a second of the window | The seat came back into a full uplink | It is missed until its first datagram is through |
+| A lost input on a recorded phone line | The line was taken for a wired one | It is not |
+
+Two more mends were tried and taken out again, since the library now does better. A restarted process no longer gives up with the majority (W2), and
+the rest now stay for a player who had left and came back (R4).
+
+## Tests
+
+The rows marked `C4` in `crates/lab/tests/bugs/table.rs`, and two tests of `check/tests.rs`.
+
+## Still open
+
+These were traced, and no mend was tried. Only the last has a race, among the known issues as R7.
+
+- A seat is taken to be heard by a member that the roll has removed and the log has not. `deaf-quorum-of-three` showed that, and no longer does.
+- Near the finish, silence is counted from the start of a fault, though delayed datagrams still come.
+- A seat that is 133 ms from everyone is flagged for a longer delay.
+- Three liars and a leaver are four faulty of eight, and a result is still demanded.
+- A liar's unasked pieces of a snapshot fill a narrow line, and are not taken for a flood.
+
+## Cost
+
+None.
