@@ -15,13 +15,13 @@ use table::{ROWS, Row};
 
 #[test]
 fn every_fixed_bug_stays_fixed_on_its_first_seed() {
-    hold(|row, _| usize::from(!row.is_slow));
+    hold(|row, _| usize::from(row.slow.is_none()));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn every_fixed_bug_stays_fixed_on_twenty_seeds() {
-    hold(|_, reproducer| reproducer.seeds);
+    hold(|row, reproducer| row.slow.unwrap_or(reproducer.seeds));
 }
 
 /// Runs each row on so many seeds, on all cores, and prints how many of them fail.

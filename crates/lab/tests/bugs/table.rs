@@ -12,13 +12,13 @@ pub struct Row {
     pub race: &'static str,
     demands: &'static [Demand],
     is_checked: bool,
-    /// A race takes many seconds, so only the long test has it.
-    pub is_slow: bool,
+    /// A race takes many seconds, so only the long test has it, on this many seeds.
+    pub slow: Option<usize>,
 }
 
 /// The checker must pass the race too.
 const fn row(bug: &'static str, race: &'static str, demands: &'static [Demand]) -> Row {
-    Row { bug, race, demands, is_checked: true, is_slow: false }
+    Row { bug, race, demands, is_checked: true, slow: None }
 }
 
 impl Row {
@@ -27,8 +27,8 @@ impl Row {
         Row { is_checked: false, ..self }
     }
 
-    const fn slow(self) -> Row {
-        Row { is_slow: true, ..self }
+    const fn slow(self, seeds: usize) -> Row {
+        Row { slow: Some(seeds), ..self }
     }
 
     /// What the row's own demands find, and what the checker does.
@@ -122,7 +122,7 @@ pub const ROWS: &[Row] = &[
     row("W13", "cut-off-tells-unrecorded-rulings", &[]),
     row("W13", "other-side-certificate-among-three", &[OneCertificate]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
-    row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(),
+    row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R2", "hitch-then-two-go", &[ResultFor(&[0, 2, 3, 4])]),
     row("R3", "leave-at-the-finish-then-crash", &[ResultFor(&[1, 3, 5])]),
@@ -132,7 +132,7 @@ pub const ROWS: &[Row] = &[
     row("R4", "straggler", &[ResultFor(&[2])]),
     row("R4", "no-quorum-beside-the-result", &[ResultFor(&[6])]),
     row("R6", "three-far-one-restarts", &[]),
-    row("R6", "crash-loop", &[]).slow(),
+    row("R6", "crash-loop", &[]).slow(20),
     row("R6", "restart-behind-a-full-downlink", &[]),
     row("R6", "neighbours-have-gone", &[]),
     row("R6", "far-seat-is-skipped", &[]),
@@ -153,11 +153,14 @@ pub const ROWS: &[Row] = &[
     row("R8", "put-out-among-three", &[]),
     row("R8", "watcher-returns-behind", &[]),
     row("R8", "accusers-and-a-lag-switch", &[]),
-    row("R8", "thin-far-uplinks", &[]),
+    row("R8", "thin-far-uplinks", &[]).slow(4),
     row("D9", "hostage-five", &[OverWithin(120)]),
     row("D9", "hostage-duel", &[OverWithin(120)]),
     row("D9", "made-to-load-for-ever", &[OverWithin(120)]),
     row("D9", "duel-diverges", &[OverWithin(90)]),
+    row("D9", "flood-and-three-hung-games", &[]).slow(4),
+    row("D9", "flood-crawls", &[]).slow(2),
+    row("D9", "slow-flood", &[]).slow(1),
     // False alarms of the checker, and races beyond the bound on undone frames.
     row("C4", "divergent-for-three-checkpoints", &[]),
     row("C4", "three-glitches-split-six", &[]),
