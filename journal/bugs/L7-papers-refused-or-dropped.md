@@ -11,6 +11,7 @@
 | A liar's short record had a latecomer barred, and the result that it won left the bar. | A record can leave out an admission, so it proves no absence. | Only a result bars a no-show. |
 | After an outage of 20 s, one life was in two rosters. | Its ticket had been swept. | A called ticket is kept for an hour, and that life is told to take a new one. |
 | A result was answered `finished` after another copy had undone it (by reading). | The answer came from this copy's last look at the race. | Each request looks. |
+| A quorum signed a void with one seat in its standings 255 times. The next seat's place overflowed. `odd_input` found it, on a build with checks. | Nothing checks those standings. | Each seat is placed once. |
 | SQLite's files, which have addresses, could be read by all. | | A new one is 0600. |
 
 A first start on a full disk left an empty key. That went with D3, and `full_disk_at_first` in `tools/league/cases.py` tests it here.
@@ -21,7 +22,8 @@ no more for each second, since an address pays by the byte up to its burst. Noth
 
 ## Tests
 In `crates/league/tests/service`: `a_result_counts_though_three_liars_have_had_all_their_lives`, `a_paper_that_is_not_kept_gets_no_receipt`, `each_record_with_a_receipt_counts_in_whichever_order_they_come`,
-`a_record_that_leaves_out_a_latecomer_bars_nobody` and `one_life_is_never_in_two_rosters`. The last two rows have none.
+`a_record_that_leaves_out_a_latecomer_bars_nobody`, `one_life_is_never_in_two_rosters` and `a_seat_that_is_in_a_voids_standings_many_times_has_one_place`.
+The stale answer and the files' mode have none.
 `free_keys_cannot_have_the_league_keep_a_long_paper_for_good` in `known_issues.rs` is expected to fail.
 
 ## Cost

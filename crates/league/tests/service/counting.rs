@@ -238,3 +238,17 @@ async fn races_that_cannot_be_rated_hold_up_no_other() {
         assert_eq!((refusal(its).0, ours.unwrap().state), (503, RaceState::Finished));
     }
 }
+
+#[tokio::test]
+async fn a_seat_that_is_in_a_voids_standings_many_times_has_one_place() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let (notary, ranking) = (race.start(), [vec![seat(0); 255], order("123")].concat());
+    let standings = Some(Standings { frame: Frame(120), hash: Hash::default(), ranking });
+    let (proof, tally) = (notary.fork(seat(3)), Tally { standings, ..Tally::default() });
+    field
+        .result(&race, &notary.end(Outcome::Void { cheater: seat(3) }, tally, Some(proof)))
+        .await
+        .unwrap();
+    assert_eq!(field.places(&race).await, "1234");
+}
