@@ -62,4 +62,20 @@ known! {
         "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":
         "glitch-in-a-duel" => ResultFor(&[0]);
+    clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
+        "a-death-and-three-clocks-that-jump" => Checked;
+    a_seat_that_is_back_just_inside_its_window_is_heard_through_a_new_relay, "known issue W10":
+        "restarted-behind-a-restarted-relay" => Keeps(&[3]);
+    no_bench_outlasts_its_reason, "known issue R7":
+        "honest-seat-benched" => Races(7, 75);
+    bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
+        "bad-snapshots-fill-a-narrow-line" => Checked;
+    a_steady_seat_among_three_is_never_put_out, "known issue R8":
+        "put-out-among-three" => Checked;
+    a_steady_seat_loses_no_input_to_accusers, "known issue R8":
+        "accusers-and-a-lag-switch" => Checked;
+    dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
+        "thin-far-uplinks" => Checked;
+    the_checker_flags_a_seat_that_is_benched_for_long, "known issue C1":
+        "honest-seat-benched" => Flagged;
 }
