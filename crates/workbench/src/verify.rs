@@ -62,6 +62,12 @@ pub fn verify(args: VerifyArgs) -> Result<ExitCode> {
                 );
             }
             say!("id: {}", result.id());
+            // Leavers can shrink a race to one key. Each removed seat's place rests on the quorum that removed it.
+            let (signers, seats) = (result.signers().len(), roster.seats().len());
+            let members = seats - statement.removed.len();
+            say!(
+                "rests on: {signers} of {seats} keys, with {members} still in the race at the end"
+            );
             Ok(ExitCode::SUCCESS)
         }
         Err(problem) => {

@@ -23,6 +23,14 @@ fn a_calm_race_charges_nobody() {
 }
 
 #[test]
+fn it_says_how_few_keys_the_result_of_a_shrunken_race_rests_on() {
+    let bench = simulated(3, "{ at_s = 1, kind = 'quit', seats = [1, 2] }");
+    let said =
+        bench.ok("verify out/race-0000/seat-0.result.json --roster out/race-0000/roster.json");
+    assert!(said.contains("rests on: 1 of 3 keys, with 1 still in the race"), "{said}");
+}
+
+#[test]
 fn a_seat_that_made_the_others_wait_is_named_with_its_charge() {
     for frames in [7, 8] {
         let lie =
