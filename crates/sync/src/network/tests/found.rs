@@ -96,3 +96,14 @@ fn a_queue_shows_before_the_least_transit_has_risen() {
     let now = rig.pass(ms(400)).send(1, Part::Extra).now();
     assert!(rig.network().links.get(seat(1)).unwrap().rise(now) > 200);
 }
+
+#[test]
+fn three_of_seven_cannot_aim_this_peer_at_an_address() {
+    let is_aimed = |by: &str| {
+        let (mut rig, address) = (Rig::racing(100), SocketAddr::from(([10, 0, 0, 7], 9)));
+        rig.rule(remove(6, 100));
+        seats(by).iter().for_each(|by| _ = rig.send(by.index(), Part::Address(seat(7), address)));
+        rig.pass(ms(450)).report("12345", |_| {}).node.locate(seat(7), None).is_some()
+    };
+    assert_eq!(["123", "1234"].map(is_aimed), [false, true]);
+}
