@@ -123,9 +123,10 @@ fn a_stale_record_verifies_but_any_newer_one_outranks_it() {
     let rising = [
         progress(&Field::lobby(), None),
         progress(&racing, None),
+        progress(&Field::after(&[void(1)]), None),
         progress(&longer, Some(120)),
         progress(&racing, Some(240)),
-        progress(&Field::after(&[void(1)]), None),
+        progress(&Field::after(&[void(1)]), Some(240)),
     ];
     assert!(rising.is_sorted_by(|a, b| a < b));
 }
