@@ -11,24 +11,28 @@ not from the argument in `docs/protocol.md`, so that it could disagree with both
 
 Three have no clocks, so what they show holds on any network, against one liar.
 
-- **The search** covers every run over one frame: late inputs, verdicts, unsigned words, a naming at any time, halts, a strike, a crash
+- **The search** covers every run over one frame: late inputs, verdicts, a naming at any time, halts, a strike, a crash
   and a restart. A ruling is made as soon as a quorum would accept it. Each state is then run on with the liar silent, and must come through.
 - **The walk** is the same world, seeded, over ten frames and up to eight seats.
 - **The vote** covers every run of one ruling for a few rounds. Every wait is over at once, and a voter may forget what it heard.
 
 Three have clocks, and are sampled. A tick is Δ/3. Timely lines take from nothing to Δ, in any order, and the others any time at all.
+So a one-way delay of 133 ms is covered, even through a relay, in steps of 125 ms. A frame takes a tick, so nothing here says what lag that costs.
 Liars see everything and deliver at once. They choose whom each seat hears, apart from the timely, and how near a quorum seems.
 
 - **`agree`** looks for two entries that *could be assembled*. Voters also give up at will. In a quarter of the runs polkas are held
   for Δ/3 as the library holds them, on lines that are quicker by as much.
 - **`decide`** uses the library's timers, and demands that every timely voter decides while `is_promising`.
-- **`race`** has streams, complaints, halts, strikes, resumptions and checkpoints, with a frame to a tick. Liars drip cells, give their word
-  and take it back, sign any halt to anyone, and can have any honest seat complain of any other. Half of the runs use the real agreement.
+- **`race`** has streams, complaints, halts, strikes, resumptions and checkpoints, with a frame to a tick. Liars drip cells, agree with whatever
+  a seat has decided, sign any halt to anyone, and can have any honest seat complain of any other. Half of the runs use the real agreement.
   In the rest a ruling is made the moment that enough honest seats would accept it, and the liars choose which.
+
+  With `Field::settling` a game is given a frame as at a node: only when half of the members have said that they decided it alike, by the library's `Accord`.
+  Without it a game is given all that is decided. The rules of strikes and certificates hold even so, and far more runs then put them to the test.
 
 Two run the library's `Line` and `Witness` a frame at a time, for the extra delay. The walk and `race` can also give honest seats one, and deadlines of 0.
 
-- **`impose`** puts every honest seat on a good line. Liars choose their streams, acknowledgements, round trips and marks, and can have anyone blamed or struck.
+- **`impose`** puts every honest seat on a good line, of up to 133 ms one way. Liars choose their streams, acknowledgements, round trips and marks, and can have anyone blamed or struck.
   No honest seat may take a delay, be put on probation or lose an input.
 - **`declare`** shows a juror one cheater's stream with and without the delays that it declares. They may buy it no later deadline than lateness would.
 
@@ -36,7 +40,7 @@ Two run the library's `Line` and `Witness` a frame at a time, for the extra dela
 
 ## Holes found
 
-Each is mended, and has a test that fails without that.
+Each is mended. The first two needed a seat that took its own input on trust, which none does any longer.
 
 1. **A halt that was of no use was dropped for good.** The liar tells A "halt 7" and B "halt 3". A has halted at 7 itself, so it drops
    the 3 that B passes on. Then A gives up frame 7, which it had on trust, and now needs the 3. B has no complaint, so the race stands.
@@ -60,16 +64,20 @@ And the claim that a strike undoes nothing of an unstruck seat was too strong, a
 
 ## What is claimed, and what is not
 
-- A strike undoes nothing that a timely *racing* seat has released, with one exception. After 3Δ the seat gives up frames that rest on its own input
-  taken on trust, and that no other timely seat has released. A seat that is suspended has no such promise.
+- **A settled frame is final.** No two honest games are given one frame differently, on any network, with one liar from four seats up and none among three.
+  With more liars it takes those and the seats that are out of the race to be over half of the members. A peer that lags may still load a snapshot
+  for a strike that left its frames as they were.
+- A strike undoes nothing that a timely *racing* seat has decided before it halted.
 - Four liars of eight get two entries within 43 runs, and two liars on a bad network within 432. Both are beyond the table, and both are tests.
-- **Two liars and an outage can stop the log for good**, though every line then comes right. Each side is locked on its own polka of one round, and the other's came
-  too late to back anything. That is the price of the rule on late rivals. It gives no wrong result, and one liar can't do it.
+- Two liars and an outage no longer stop the log. Each side could be locked on its own polka of one round, with the other's too late to back anything.
+  A late rival now backs a value once more have since prevoted it, or signed both polkas, than can be faulty. Without that rule the log stops within
+  1,657 runs, and with one voucher fewer it forks within 15.
 - An outage can use up the promising rounds: one came to round 18 among five. So after one the model demands only a decision.
 
 ## What is covered
 
-No claim broke in any of these. The timed runs are on seeds from 1,000,000. Holes 1 and 2 were mended before.
+No claim broke in any of these. The timed runs are on seeds from 1,000,000. The waits, the numbers of states and most mutants' runs were counted
+while a seat could still take its own input on trust.
 
 | runs, by seats | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
 |---|---|---|---|---|---|---|---|
@@ -85,6 +93,9 @@ No claim broke in any of these. The timed runs are on seeds from 1,000,000. Hole
 | `race`, a faulty minority | 5,000 | 20,000 | 10,000 | 6,000 | 4,000 | 3,000 | 4,000 |
 | `race`, a bare quorum, where that is more seats | | | | 4,000 | | 2,000 | |
 | `race`, after an outage | | 10,000 | 5,000 | 2,000 | | | 1,000 |
+| `decide`, two liars after an outage | | | | | | | 30,000 |
+| `race` with settling, after an outage, one liar from four seats | | 5,000 | 5,000 | 1,000 | 1,000 | 500 | 500 |
+| `race` with settling, the most liars | | 5,000 | | 2,000 | 1,000 | 1,000 | 1,000 |
 
 Those waits are the worst that the adversary found, with lines as slow as Δ and voters who begin by differing.
 
@@ -92,32 +103,31 @@ Those waits are the worst that the adversary found, with lines as slow as Δ and
 |---|---|---|
 | one ruling, in 3 / 2 rounds | 4 / 5 | 422,049 / 48,449 |
 | the start, with a restart that votes twice | 4 | 24,370 |
-| a late input and a lying juror, without / with unsigned words | 4 | 10,498 / 189,908 |
-| two late inputs, one of them firm | 3 | 27,225 |
+| a late input and a lying juror | 4 | 10,498 |
 | a late input, and a strike of its seat / a juror / both | 3 | 49,642 / 54,024 / 86,770 |
 | a late input and a strike, with the liar as its owner / a juror | 4 | 515,823 / 475,336 |
-| a juror dies while a firm seat goes on trust | 3 | 1,476 |
 | a juror restarts, and the late seat is struck | 3 | 77,548 |
 | 20,000 / 30,000 / 8,000 / 9,000 walks | 3 / 4 / 5 / 8 | 1.6 / 3.9 / 1.6 / 3.8 million steps |
 
 ## Can it fail?
 
 The library has no switch that weakens it. `build.rs` writes a copy of its source that has, and `tests/mutants.rs` builds the same models
-over that. 58 mutants are caught, each by the one claim that is named for it. Beside each is the number of runs that it took, if it is sampled.
+over that. Over fifty mutants are caught, each by the one claim that is named for it. Beside each is the number of runs that it took, if it is sampled.
 A star marks a rule of the node's, which the model copies, so the mutant shows that the rule is needed and not that the node keeps it.
 
 | claim broken | damage |
 |---|---|
-| `OneRuling`, with three liars of eight | no wait (5), or half of it (2,175); two may doubt (68); silence (5) or dissent (27) is no doubt; a rival is ignored (54), or backs when late (15); no lock, or one fixed too early (3,750); a change of mind at once (167), or after Δ (28,502); no polka\* (55), rival\* (600) or give-up\* (1,143) is passed on |
+| `OneRuling`, with three liars of eight | no wait (5), or half of it (2,175); two may doubt (68); silence (5) or dissent (27) is no doubt; a rival is ignored (54), or backs when late (15), or on too few vouchers (15); no lock, or one fixed too early (3,750); a change of mind at once (167), or after Δ (28,502); no polka\* (55), rival\* (600) or give-up\* (1,143) is passed on |
 | `GoodReason` | a leader is followed blindly (391) |
-| `Decides` | a late polka locks (7); no change of mind (5); no rival backs (3); a polka is not followed (162) or proposed (7); no listening (1,774); a polka is given up after D (2); a rival is waited out (3) |
+| `Decides` | a late polka locks (7); no change of mind (5); nobody vouches for a late rival (1,657); a polka is not followed (162) or proposed (7); no listening (1,774); a polka is given up after D (2); a rival is waited out (3) |
 | `OnlyTheNamedAreStruck` | too few complaints (3); those of different stalls add up (2); namings never grow stale (93); no naming is needed (3) |
-| `OnlyTheStruckGoBack` | the game races on\* (2); a halt short of what it has (2); the others need not halt (8); 2Δ to halt (2,472) |
-| `TimeToHalt` | a seat in touch is given no time (1) |
+| `OnlyTheStruckGoBack` | the game races on\* (2); a halt short of what it has (2); the others need not halt (8) |
+| `TimeToHalt` | a seat in touch is given no time (1), or 2Δ (193) |
+| `SettledIsFinal` | a game waits for nobody\* (10), or for a minority\* (13); a word with another digest counts (21); a halted peer gives its word\* (31) |
 | `RulingsStand` | a strike before the floor (485) |
 | `CertificatesStand` | the voter need not halt (35); a halt before a certificate (267); belief at once (37), while stopped (99), with two doubters (95) or against its own halt (37); any vote (1,293), or one of a later height (9,283), clears a doubt |
-| `NamingEnds`, `NoDeadlock` | trust is never given up (4); all that is decided is sure (4); a seat's first halt (31) or naming (668) counts; hole 1 (6,984); hole 2\* (1,094 from a chosen seed, and none in 60,000 others); a halt is awaited for ever (38); the latest halt of all is chosen (939); the floor is not proposed (194); a strike at an unsure frame (304); a void certificate is kept (6,014); only the awaited are accused\*; nobody is resumed |
-| `HadCounts`, `OneRoll` | one "lacked" is enough; a juror settles what it said it lacked; a strike undoes nothing; trust is never checked |
+| `NamingEnds`, `NoDeadlock` | a seat's first halt (31) or naming (668) counts; a halt is awaited for ever (38); the latest halt of all is chosen (939); a void certificate is kept (6,014); nobody is resumed |
+| `HadCounts`, `OneRoll` | one "lacked" is enough; a juror settles what it said it lacked; a strike undoes nothing |
 
 Nine more are for the extra delay, and each is caught within a dozen runs.
 
@@ -130,11 +140,13 @@ Nine more are for the extra delay, and each is caught within a dozen runs.
 Most of those on halts and certificates are caught among three seats, where one honest vote carries a ruling. Belief at once, and a halt before a certificate, were
 not caught among eight in 2,000 runs, so the sample is thin there.
 
-Seven mutants survive, and a test says so.
+Thirteen mutants survive, and two tests say so.
 
 | rule | why nothing catches it |
 |---|---|
 | give up a split round, a doubted round 0, or an absent leader's at once | They only save time. Without the last, the longest wait was 24 s and not 17. |
+| a rival that came in time backs a value | The rule on late rivals now does the same, some rounds later. |
+| a peer strikes only where it is sure, and not at all that it has decided; it proposes the floor; it keeps a halt that is of no use yet; it complains of every silent seat | These five were caught only where a seat took its own input on trust. A juror that dies before it signs its verdicts, or a record after the halts, may still need them. No run has shown that. |
 | a polka opens its round | Needless for the claims: the give-ups that opened it are passed on too. It saves a peer that lost those. |
 | later rounds are longer | Needless among timely seats. It is for lines that stay slower than Δ, which are untested here. |
 | a doubted certificate waits 2D, and not D | A strike shows itself within D. The rest is slack, and time for the proof of a fork, which is untested here. |
@@ -147,5 +159,4 @@ Seven mutants survive, and a test says so.
 - Forked inputs, signatures, bandwidth and loss. A message that comes too early is as good as sent again at once.
 - Snapshots. A peer that goes back signs on, where a node falls silent and loads one. Restarts are only in the models without clocks.
 - Budgets, windows, divergence, records, the finish, and so any change of the members.
-- What is shorter than a tick. One such gap is known by arithmetic: a seat gives up its trust after 3Δ, and a verdict with the longest deadline, from a juror whose
-  clock is 300 ms behind and Δ away, can take up to 125 ms more.
+- What is shorter than a tick, and how long a watcher waits before it settles.

@@ -13,8 +13,8 @@ pub mod check;
 /// The code under test. `tests/mutants.rs` builds `check` again over a damaged copy of it.
 mod code {
     pub use skidline_sync::wire::{
-        Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History, Line,
-        Observation, Opinion, Progress, Roll, Rules, Witness,
+        Accord, Agreement, Ballot, Checkpoints, Complaint, Echoes, Evidence, Halt, Halts, History,
+        Line, Observation, Opinion, Progress, Roll, Rules, Witness,
     };
 
     /// Whether to keep a rule of the node's, which the models copy, or to be the mutant without it.

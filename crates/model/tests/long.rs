@@ -2,7 +2,7 @@
 
 use skidline_model::check::Sight::*;
 use skidline_model::check::{
-    Case, Field, Vote, agree, decide, declare, impose, race, search, walk,
+    Case, Claim, Field, Vote, agree, decide, declare, impose, race, search, walk,
 };
 use skidline_sync::wire::minority;
 
@@ -76,6 +76,17 @@ sizes! { a_bare_quorum_decides: decide, Field::bare_quorum => [Decision];
 sizes! { all_decide_after_an_outage: decide, |it| lone_liar(it).after_an_outage() => [Decision];
     two: 2 x 30_000, three: 3 x 30_000, four: 4 x 30_000, five: 5 x 30_000, six: 6 x 30_000,
     seven: 7 x 30_000, eight: 8 x 30_000
+}
+
+sizes! { even_with_two_liars: decide, |it: Field| it.liars(2).after_an_outage().only(Claim::Decides) => [Rival];
+    eight: 8 x 30_000
+}
+
+sizes! { a_settled_frame_is_final: race, |it| lone_liar(it).after_an_outage().settling() => [Spared];
+    three: 3 x 5_000, four: 4 x 5_000, five: 5 x 1_000, six: 6 x 1_000, seven: 7 x 500, eight: 8 x 500
+}
+sizes! { within_its_bound: race, |it| most_liars(it).settling() => [Spared];
+    three: 3 x 5_000, five: 5 x 2_000, six: 6 x 1_000, seven: 7 x 1_000, eight: 8 x 1_000
 }
 
 sizes! { a_race_withstands_liars: race, most_liars => [Undone, MissingHalt];

@@ -16,7 +16,7 @@ use model::check;
 mod code {
     include!(concat!(env!("OUT_DIR"), "/code.rs"));
     pub use self::roll::{Roll, Rules, history::History, verdict::*};
-    pub use self::{agreement::*, checkpoints::*, halts::*, line::*, witness::*};
+    pub use self::{accord::Accord, agreement::*, checkpoints::*, halts::*, line::*, witness::*};
 
     pub fn keeps(mutant: &str) -> bool {
         !crate::is(mutant)
@@ -82,6 +82,15 @@ fn an_outage(claim: Claim) -> Findings {
     race(Field::of(3).after_an_outage().only(claim), 0..30_000)
 }
 
+fn settling(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
+    let field = Field::of(seats).liars(liars).after_an_outage().settling();
+    move |claim| race(field.only(claim), 0..20_000)
+}
+
+fn two_locks(claim: Claim) -> Findings {
+    decide(Field::of(8).liars(2).after_an_outage().only(claim), 0..100_000)
+}
+
 fn a_good_line(seats: usize, liars: usize) -> impl Fn(Claim) -> Findings {
     move |claim| impose(Field::of(seats).liars(liars).only(claim), 0..2000)
 }
@@ -95,7 +104,6 @@ mutants! {
     own_word breaks OneRoll in struck_juror;
     strike_unnoticed breaks OneRoll in struck_juror;
     no_resumption breaks NoDeadlock in |claim| walk(Case::wild(3).only(claim), 0..100);
-    sure_of_all breaks NoDeadlock in race_of(3, 1);
 
     reach_without_delay breaks HadCounts in |claim| walk(Case::wild(3).with_extra_delays().only(claim), 0..3000);
     one_juror_makes_a_gap breaks NoDelayImposed in a_good_line(8, 1);
@@ -118,6 +126,7 @@ mutants! {
     fickle breaks OneRuling in a_fork;
     #[ignore] quick_to_change breaks OneRuling in a_fork;
     late_rival_backs breaks OneRuling in a_fork;
+    liars_vouch_for_a_rival breaks OneRuling in a_fork;
     polka_kept breaks OneRuling in a_fork;
     rival_kept breaks OneRuling in a_fork;
     give_ups_kept breaks OneRuling in a_fork;
@@ -125,7 +134,7 @@ mutants! {
 
     late_lock breaks Decides in a_stall;
     stubborn breaks Decides in a_stall;
-    no_rival_backs breaks Decides in a_stall;
+    no_rival_is_vouched_for breaks Decides in two_locks;
     polka_not_followed breaks Decides in a_stall;
     polka_not_proposed breaks Decides in a_stall;
     no_listening breaks Decides in a_stall;
@@ -135,23 +144,24 @@ mutants! {
     too_few_complaints breaks OnlyTheNamedAreStruck in race_of(4, 0);
     complaints_add_up breaks OnlyTheNamedAreStruck in an_outage;
     first_naming_counts breaks NamingEnds in race_of(3, 1);
-    #[ignore] silent_not_accused breaks NoDeadlock in |claim| walk(Case::wild(8).liar(7).reborn(&[]).only(claim), 2000..10_000);
     namings_never_stale breaks OnlyTheNamedAreStruck in race_of(3, 1);
     unnamed_struck breaks OnlyTheNamedAreStruck in race_of(8, 3);
 
     races_on breaks OnlyTheStruckGoBack in race_of(8, 3);
     halts_too_early breaks OnlyTheStruckGoBack in race_of(8, 3);
     first_halt_counts breaks NoDeadlock in race_of(3, 1);
-    #[ignore] needless_halts_dropped breaks NamingEnds in race_of(3, 1);
     halt_not_awaited breaks TimeToHalt in race_of(8, 3);
-    #[ignore] no_time_to_halt breaks OnlyTheStruckGoBack in race_of(3, 1);
+    no_time_to_halt breaks TimeToHalt in race_of(4, 1);
     halt_awaited_for_ever breaks NamingEnds in race_of(3, 1);
 
     others_need_not_halt breaks OnlyTheStruckGoBack in race_of(8, 3);
     latest_of_all breaks NamingEnds in race_of(3, 1);
-    unsure_strike breaks NoDeadlock in race_of(3, 1);
     below_the_floor breaks RulingsStand in race_of(3, 1);
-    floor_not_proposed breaks NamingEnds in an_outage;
+
+    own_word_settles breaks SettledIsFinal in settling(4, 0);
+    a_minority_settles breaks SettledIsFinal in settling(4, 1);
+    any_digest_will_do breaks SettledIsFinal in settling(4, 1);
+    halted_peer_gives_its_word breaks SettledIsFinal in settling(4, 1);
 
     voter_need_not_halt breaks CertificatesStand in race_of(8, 3);
     halts_before_a_certificate breaks CertificatesStand in race_of(3, 1);
@@ -171,6 +181,8 @@ fn the_copy_is_sound_without_them() {
     damaged("nothing", || agree(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || decide(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || race(Field::of(3).liars(1), 0..500)).assert_sound(&[]);
+    damaged("nothing", || race(Field::of(4).liars(1).after_an_outage().settling(), 0..100))
+        .assert_sound(&[]);
     damaged("nothing", || impose(Field::of(5).liars(2), 0..20)).assert_sound(&[]);
     damaged("nothing", || declare(Field::of(8), 0..100)).assert_sound(&[]);
 }
@@ -180,11 +192,26 @@ fn the_copy_is_sound_without_them() {
 #[ignore = "takes many runs"]
 fn some_rules_keep_no_claim() {
     let of_rounds = ["split_awaited", "doubt_awaited", "absent_leader_awaited"];
-    for name in of_rounds.into_iter().chain(["polka_opens_no_round", "rounds_do_not_grow"]) {
+    for name in of_rounds.into_iter().chain([
+        "polka_opens_no_round",
+        "rounds_do_not_grow",
+        "no_rival_backs",
+    ]) {
         damaged(name, || agree(Field::of(8).liars(3), 0..10_000)).assert_sound(&[]);
         damaged(name, || decide(Field::of(8).liars(3), 0..20_000)).assert_sound(&[]);
     }
     for name in ["believes_after_one_wait", "any_inputs_clear_doubt"] {
         damaged(name, || race(Field::of(3).liars(1), 0..10_000)).assert_sound(&[]);
+    }
+}
+
+/// These mattered while a peer could take its own input on trust, and so halt short of what it had decided.
+/// The model has no records, no restarts on a clock and no forks, for which they may still be needed.
+#[test]
+#[ignore = "takes many runs"]
+fn some_rules_have_kept_no_claim_since_nothing_is_taken_on_trust() {
+    let of_halts = ["needless_halts_dropped", "floor_not_proposed", "silent_not_accused"];
+    for name in of_halts.into_iter().chain(["sure_of_all", "unsure_strike"]) {
+        damaged(name, || race(Field::of(3).liars(1), 0..3000)).assert_sound(&[]);
     }
 }

@@ -36,11 +36,27 @@ fn a_bare_quorum_decides_at_every_size() {
     (2..=8).for_each(|n| decide(Field::of(n).bare_quorum(), 0..1000).assert_sound(&[Decision]));
 }
 
-/// Each side is locked on its own polka, and the other's came too late to back anything.
+/// Each side may be locked on its own polka, and the other's have come too late to back anything by itself.
 #[test]
-fn two_liars_and_an_outage_can_stop_the_log_for_good() {
-    decide(Field::of(8).liars(2).after_an_outage().only(Claim::Decides), 0..100_000)
-        .assert_breaks(Claim::Decides);
+fn two_liars_and_an_outage_do_not_stop_the_log() {
+    decide(Field::of(8).liars(2).after_an_outage().only(Claim::Decides), 0..3000)
+        .assert_sound(&[Decision, Rival]);
+}
+
+#[test]
+fn no_network_and_no_lone_liar_undoes_a_settled_frame() {
+    for n in 3..=8 {
+        let field = Field::of(n).liars(usize::from(n > 3)).after_an_outage().settling();
+        race(field, 0..1600 / n.pow(2) as u64).assert_sound(&[Spared, Belief]);
+    }
+}
+
+#[test]
+fn nor_do_more_liars_unless_they_and_the_struck_are_over_half() {
+    for n in [5, 8] {
+        race(Field::of(n).liars(minority(n)).settling(), 0..6000 / n.pow(2) as u64)
+            .assert_sound(&[Spared, Belief]);
+    }
 }
 
 #[test]

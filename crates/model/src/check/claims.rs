@@ -15,6 +15,9 @@ pub enum Claim {
     OneRoll,
     /// A racing peer goes back only for a strike of its own seat.
     OnlyTheStruckGoBack,
+    /// No honest game is given a frame otherwise than any was before. That is so on any network against one liar, from four
+    /// seats up, and against more unless they and the seats that are out are over half of the members.
+    SettledIsFinal,
     /// An input is dropped only if every honest juror lacked it.
     HadCounts,
     /// No honest voter backs a ruling that none of them would have accepted.
@@ -47,6 +50,8 @@ pub enum Sight {
     Strike,
     /// A strike makes a peer go back.
     Undone,
+    /// It goes back only over frames that its game had yet to be given.
+    Spared,
     Readmission,
     Resumption,
     Decision,

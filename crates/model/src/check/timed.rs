@@ -42,6 +42,8 @@ pub struct Field {
     heals: bool,
     /// Whether some seats of a race sign early.
     has_delays: bool,
+    /// Whether a game waits for the others' words, as a node's does.
+    settles: bool,
     /// The one claim to check, if not all.
     only: Option<Claim>,
 }
@@ -55,6 +57,7 @@ impl Field {
             faulty: 0,
             heals: false,
             has_delays: false,
+            settles: false,
             only: None,
         }
     }
@@ -85,6 +88,14 @@ impl Field {
 
     pub fn with_extra_delays(self) -> Field {
         Field { has_delays: true, ..self }
+    }
+
+    /// A game is given a frame only when half of the members have said that they decided it alike.
+    ///
+    /// Without this it is given each as soon as it is decided. No node does that, but the rules of strikes and
+    /// certificates hold even so, and far more runs put them to the test.
+    pub fn settling(self) -> Field {
+        Field { settles: true, ..self }
     }
 
     pub fn only(self, claim: Claim) -> Field {

@@ -85,7 +85,7 @@ impl Dice {
         match self.rng.u32(..16 + 4 * case.seats.len() as u32) {
             0..=2 if case.has_delays => Action::Sign(me, self.deadlines(0), self.rng.u8(..3)),
             0..=2 => Action::Sign(me, self.deadlines(SOON + 1), 0),
-            3 => Action::Lie(self.lie(case, world)),
+            3 => Action::Lie(self.lie(world)),
             5..=7 if world.named.contains(seat) || rare && self.suspects.contains(seat) => {
                 Action::Halt(me, seat)
             }
@@ -112,7 +112,7 @@ impl Dice {
         deadlines
     }
 
-    fn lie(&mut self, case: &Case, world: &World) -> Mark {
+    fn lie(&mut self, world: &World) -> Mark {
         let long = self.rng.i32(SOON..=Deadlines::LONGEST);
         let mut some = || Seats::ALL.filter(|_| self.rng.bool());
         let (lacked, blamed, unheard, vouched) = (some(), some(), some(), some());

@@ -2,13 +2,14 @@
 
 mod liars;
 mod racer;
+mod settling;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use skidline_sync::wire::{Checkpoint, CheckpointVote, Deadlines, Lineup, Ruling};
+use skidline_sync::wire::{Checkpoint, CheckpointVote, Deadlines, Digest, Lineup, Ruling};
 use skidline_sync::wire::{FIRST_FRAME, Height, Mark, Round, Turn};
 use skidline_sync::{Frame, PerSeat, Seat, Seats};
 
@@ -20,6 +21,7 @@ use super::{CROSSING, Cast, Claim, Field, Findings, Run, Sight, Tick};
 use super::{chance, one, pick, sample, some, time};
 use liars::Plan;
 use racer::{Grid, Racer};
+use settling::Settled;
 
 /// A frame takes a tick, so this is a second between checkpoints, and this a second of signing ahead.
 const INTERVAL: u16 = 8;
@@ -37,6 +39,8 @@ pub fn race(field: Field, seeds: Range<u64>) -> Findings {
 enum Word {
     /// Each stream, up to a frame.
     Cells(PerSeat<Frame>),
+    /// A seat's unsigned word that it has decided so far, and will not halt before that.
+    Decided(Seat, Frame, Digest),
     Complaint(Seat, Complaint),
     Naming(Complaint),
     Halt(Seat, Halt),
@@ -50,6 +54,8 @@ struct Race {
     rng: Rng,
     run: Run,
     plan: Plan,
+    /// `None` if games wait for nobody's word.
+    settled: Option<Settled>,
     tick: Tick,
     lines: Lines<Word>,
     streams: Streams,
@@ -86,6 +92,7 @@ impl Race {
             checkpoints: Vec::new(),
             believed: Vec::new(),
             stopped: BTreeMap::new(),
+            settled: field.settles.then(Settled::default),
             tick: 0,
             cast,
             rng,
@@ -171,9 +178,11 @@ impl Race {
         let racer = self.racers[me].as_mut().expect("the seat is honest");
         racer.sign(Race::stream_mut(&mut self.streams, me), self.plan.marks[me]);
         self.attend(me);
-        let racer = self.racer_mut(me);
-        racer.release();
-        let cells = Word::Cells(racer.held());
+        match self.settled.is_some() {
+            true => self.settle(me),
+            false => self.racer_mut(me).release(),
+        }
+        let cells = Word::Cells(self.racer(me).held());
         self.lines.send(me, cells, &mut self.rng);
     }
 
@@ -316,6 +325,7 @@ impl Race {
             };
             let are_named = out.iter().all(complained);
             self.run.require(Claim::OnlyTheNamedAreStruck, are_named);
+            self.note_strike(height, after, out);
         }
         self.run.note(Sight::Strike, ruling.undoes_after().is_some());
         self.run.note(Sight::Resumption, !ruling.ends_turn());
@@ -330,6 +340,7 @@ impl Race {
         let kept = racer.peer.released;
         let (backed, undone) = (racer.checkpoints.backed(), racer.enact(ruling, self.cast));
         self.run.note(Sight::VoidCertificate, racer.checkpoints.backed() < backed);
+        self.run.note(Sight::Spared, undone.is_some_and(|frame| frame > kept));
         let undone = undone.filter(|&frame| frame <= kept);
         let races_on = undone.is_some_and(|frame| racer.peer.races_in(frame, &self.streams));
         self.run.note(Sight::Undone, undone.is_some());

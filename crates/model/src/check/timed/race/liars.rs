@@ -123,6 +123,13 @@ impl Race {
             }
             let mut lies = Vec::new();
             self.show_cells(me, &mut lies);
+            // They agree with whatever a favourite has decided, or anyone.
+            if self.settled.is_some() && (self.plan.favourites.contains(me) || self.plan.epoch <= 8)
+            {
+                let roll = self.racer(me).peer.history.roll();
+                let echo = |by| Word::Decided(by, roll.frame(), roll.digest());
+                lies.extend(self.cast.liars.iter().map(echo));
+            }
             if chance(&mut self.rng, self.plan.naming) && !self.plan.favourites.contains(me) {
                 let named = self.complaints.iter().filter(|it| self.cast.carries(*it.1));
                 let named = named.filter(|it| !self.plan.spared.contains(it.0.seat));
@@ -202,7 +209,7 @@ impl Race {
         }
     }
 
-    /// Liars also give their unsigned word for everything, and pass on the cells of the untimely.
+    /// Liars also pass on the cells of the untimely.
     fn show_cells(&mut self, me: Seat, lies: &mut Vec<Word>) {
         let mut frames = self.racer(me).held();
         for seat in self.cast.liars | some(&mut self.rng, self.cast.untimely, 10) {
