@@ -2,7 +2,7 @@
 
 use skidline_sync::{Frame, Game, Seat};
 
-const SAVED_BYTES: usize = 1100;
+pub const SAVED_BYTES: usize = 1100;
 
 pub struct Stir {
     pub seats: usize,

@@ -1,6 +1,7 @@
 //! What the fuzz targets do with an input. `fuzz/run` steers them by coverage; the tests use the
 //! same code with fixed inputs, and need nothing but Rust.
 
+pub mod archive;
 pub mod codec;
 pub mod feed;
 pub mod forger;

@@ -1,14 +1,31 @@
 //! Genuine results of each kind and a record of abandonment, and the judge of what is made from them.
 
 use skidline_sync::wire::Part;
-use skidline_sync::{Abandoned, Abandonment, Ending, Frame, RaceResult, Roster, Statement};
+use skidline_sync::{
+    Abandoned, Abandonment, Ending, Frame, RaceResult, Replay, Replayed, Roster, Statement,
+};
 
 use crate::Table;
 use crate::forger::Liar;
+use crate::game::Stir;
+
+macro_rules! of_version_3 {
+    ($($path:literal),*) => { [$(include_str!(concat!("../../fixtures/protocol-3/", $path))),*] };
+}
+
+/// Each roster, and then its file.
+const OLD_RESULTS: [[&str; 2]; 3] = [
+    of_version_3!("restart/roster.json", "restart/data/result.json"),
+    of_version_3!("removed/roster.json", "removed/data/result.json"),
+    of_version_3!("void/roster.json", "void/result.json"),
+];
+const OLD_RECORD: [&str; 2] =
+    of_version_3!("abandoned/roster.json", "abandoned/data/abandonment.json");
+const OLD_REPLAY: [&str; 1] = of_version_3!("restart/data/inputs.replay");
 
 pub struct Genuine {
     results: Vec<(Roster, String, Statement)>,
-    record: (Roster, String, Abandoned),
+    records: [(Roster, String, Abandoned); 2],
 }
 
 impl Genuine {
@@ -24,25 +41,51 @@ impl Genuine {
             let claim = liar.claim(0, Frame(125), &[(0, 3)], 2);
             liar.tell_everyone(table, &Part::Inputs(claim));
         };
-        let results = vec![
+        let mut results = vec![
             result_of("removal", dies),
             result_of("inputs", two_inputs),
             result_of("marks", two_marks),
         ];
-        Genuine { results, record: abandoned() }
+        let roster = |text| serde_json::from_str::<Roster>(text).expect("a roster");
+        for (roster, file) in OLD_RESULTS.map(|[its, file]| (roster(its), file)) {
+            let proved = RaceResult::from_json(file).expect("a result").verify(&roster);
+            results.push((roster, file.into(), proved.expect("a good one")));
+        }
+        let (roster, file) = (roster(OLD_RECORD[0]), OLD_RECORD[1]);
+        let proved = Abandonment::from_json(file).expect("a record").verify(&roster);
+        Genuine {
+            results,
+            records: [abandoned(), (roster, file.into(), proved.expect("a good one"))],
+        }
     }
 
     pub fn files(&self) -> impl Iterator<Item = &str> {
-        self.results.iter().map(|(_, file, _)| file.as_str()).chain([self.record.1.as_str()])
+        self.results
+            .iter()
+            .map(|(_, file, _)| file.as_str())
+            .chain(self.records.iter().map(|it| it.1.as_str()))
+    }
+
+    /// Those, and the beginning of a replay.
+    pub fn seeds(&self) -> impl Iterator<Item = &str> {
+        self.files().chain([&OLD_REPLAY[0][..4000]])
     }
 
     /// Says whether `file` verifies for any of the races. It must then say what really happened.
     pub fn judge(&self, file: &[u8]) -> bool {
         let text = String::from_utf8_lossy(file);
-        let (roster, _, genuine) = &self.record;
-        let proved = Abandonment::from_json(&text).ok().and_then(|it| it.verify(roster).ok());
-        assert!(proved.as_ref().is_none_or(|it| it == genuine));
-        let Ok(result) = RaceResult::from_json(&text) else { return proved.is_some() };
+        if let Ok(replay) = Replay::parse(file) {
+            let (roster, result, _) = &self.results[self.results.len() - OLD_RESULTS.len()];
+            let result = RaceResult::from_json(result).expect("a result");
+            // Every claim is checked before the game is asked for.
+            assert!(Replayed::<Stir>::check(roster, &result, &[replay], |_| None).is_err());
+        }
+        let record = Abandonment::from_json(&text).ok();
+        let is_record = self.records.iter().any(|(roster, _, genuine)| {
+            let proved = record.as_ref().and_then(|it| it.verify(roster).ok());
+            proved.inspect(|it| assert_eq!(it, genuine)).is_some()
+        });
+        let Ok(result) = RaceResult::from_json(&text) else { return is_record };
         assert_eq!(RaceResult::from_json(&result.to_json()).ok().as_ref(), Some(&result));
         self.results.iter().any(|(roster, genuine, statement)| {
             let Ok(proved) = result.verify(roster) else { return false };

@@ -1,4 +1,4 @@
-//! Result files and records of abandonment, mutated from genuine ones.
+//! Result files, records of abandonment and replays, of this version and the last, mutated from genuine ones.
 
 #![no_main]
 
@@ -15,7 +15,7 @@ fuzz_target!(|file: &[u8]| {
 
 // No mutation finds a signature, so now and then it starts again from a genuine file.
 fuzz_mutator!(|file: &mut [u8], size: usize, most: usize, seed: u32| {
-    match GENUINE.files().nth(seed as usize % 64).filter(|genuine| genuine.len() <= most) {
+    match GENUINE.seeds().nth(seed as usize % 64).filter(|genuine| genuine.len() <= most) {
         Some(genuine) => {
             file[..genuine.len()].copy_from_slice(genuine.as_bytes());
             genuine.len()

@@ -5,7 +5,7 @@ use std::time::Duration;
 use arbitrary::Unstructured;
 use skidline_fuzz::forger::{Draw, Kind, Liar};
 use skidline_fuzz::results::Genuine;
-use skidline_fuzz::{Phase, Table, hostile, stranger};
+use skidline_fuzz::{Phase, Table, archive, hostile, stranger};
 use skidline_sync::wire::{Cell, Insight, MAX_RUN, Mark, Part, Report, Stance, encode};
 use skidline_sync::{Bytes, Ending, Frame, Seat, Seats};
 
@@ -31,9 +31,21 @@ fn genuine_results_verify_and_none_with_another_ranking_or_cheater() {
     let genuine = Genuine::race();
     for file in genuine.files() {
         assert!(genuine.judge(file.as_bytes()));
-        let forged = file.replace("[0,1,2,3]", "[1,0,2,3]").replace("\":3", "\":2");
+        let forged = file.replace("cheater\\\":2", "cheater\\\":1");
+        let forged = forged.replace("[0,1,2,3]", "[1,0,2,3]").replace("\":3", "\":2");
         assert!(!genuine.judge(forged.as_bytes()));
     }
+}
+
+#[test]
+fn a_forged_race_of_version_3_reaches_its_roll_and_breaks_nothing() {
+    assert_eq!(archive::play(&[]), Ok(Frame(400)));
+    let (mut noise, mut bytes) = (blake3::Hasher::new().finalize_xof(), [0; 1400]);
+    let ends = (0..100).filter_map(|_| {
+        noise.fill(&mut bytes);
+        archive::play(&bytes).ok()
+    });
+    assert!(ends.filter(|last| last.0 > 0).count() >= 10);
 }
 
 #[test]

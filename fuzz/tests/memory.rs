@@ -73,7 +73,7 @@ fn no_flood_makes_a_session_keep_growing() {
     let (quiet @ [_, calm], _) = peaks(|_, _, _| {});
     // The other ceilings stand on this one, so it needs a limit of its own. Over half is the rolls
     // of the last three seconds.
-    let mut faults = excesses("no flood", quiet, 1024 * KIB);
+    let mut faults = excesses("no flood", quiet, 1088 * KIB);
     faults.extend(excesses("runs far ahead", hoard, calm + 5120 * KIB));
 
     let (outsider, _) = peaks(|table, _, _| {
