@@ -10,7 +10,8 @@ not that the rules are right. What is demanded of a race still comes from the pr
 tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|homes|failures|players] target/release/skidline
 ```
 
-32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races.
+32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races. It knows only the present
+version of the protocol, and of a result of another it says that, and judges nothing.
 
 - **Launched races** run under `skidline race`, on scenarios from `draw.py`: every fault and lie, overlapping, at the
   start and at the finish; returns after 9.7 s and 13 s; 4–4 splits; majorities paused or killed; all eight restarted in
@@ -46,7 +47,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | No steady seat is removed, no honest one without grounds, and nobody unless the marks say so | promise 1, threat model | P `removals_have_grounds`, `records_follow_from_the_marks` | **1** |
 | A seat that is heard is never removed for being slow | the design | P `the_heard_are_kept` | |
 | No rollback or guess is deeper than 2 frames, but for the README's two exceptions | promise 2 | P `rollbacks_are_shallow` | |
-| No more than 2 shown frames are undone for a seat with a near peer (16 if two lines fail together) | README | P `shown_frames_stay` | |
+| A settled frame is final, but for a fork or more liars than the bound allows | protocol | P `settled_frames_are_final` | |
 | The delay is 6 frames on a good line, and never over 16 | README | P `good_lines_keep_the_fixed_delay` | **35** |
 | Only a suspended or divergent seat gives up settled frames, so a drop costs no snapshot | the design | P `loads_hide_no_rollback` | |
 | Settled inputs are the ones that one process pressed and signed | promise 3 | P `settled_inputs_are_the_pressed_ones`, W `settled_inputs_are_the_signed_ones` | 11 |
@@ -61,7 +62,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | Nobody precommits, or believes a certificate, while two doubt it, unless 2D have passed | protocol | W `nobody_precommits_over_a_doubt`, `nobody_believes_over_a_doubt` | |
 | A voter changes its mind only for a polka, or after D if it has not precommitted | protocol | W `minds_change_only_by_the_rules` | |
 | A halt or a strike follows a naming, and all who race on had halted | protocol | W `only_a_naming_halts_or_strikes`, `all_who_race_on_had_halted` | |
-| The game has no frame beyond a halt, and a strike undoes only the struck, unless 3Δ have passed | protocol | W `a_halt_is_kept`, P `a_strike_undoes_only_the_struck` | 31 |
+| The game has no frame beyond a halt | protocol | W `a_halt_is_kept` | 31 |
 | No certificate that was believed is voided by a strike | protocol | W `certificates_stand` | |
 | A polite leave costs no result, takes 20 s at most, and ranks behind those who stay | protocol | P `leaving_costs_no_result`, `leavers_are_let_go`, `leavers_rank_behind_those_who_stay` | **30** |
 | No disk holds up a race or ends it, and a result that is not saved is named | formats | P `a_bad_disk_is_named`, and every check of a steady seat | |
@@ -70,7 +71,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | The result's charges follow from the blame in the marks | protocol | P `charges_follow_from_the_marks`, by `budgets.py` | |
 | A removed seat that is in touch is told | promise 4 | P `the_refused_are_told` | |
 | A restarted process signs nothing before its admission, and loads a snapshot before it races or votes | protocol | W `only_admitted_lives_sign`, `restarted_voters_catch_up_first`, P `the_race_is_run_once` | |
-| No honest process signs two votes or checkpoints for one place, unless that frame was undone | protocol | W `nobody_signs_twice` | |
+| No honest process signs two votes or checkpoints for one place | protocol | W `nobody_signs_twice` | |
 | A result, its log and its proof verify from the roster; `verify` refuses spoiled ones | promise 5 | P `results_verify`, `spoil.RESULTS` | |
 | There is one start and one result, whatever disks are lost, and each signer had that state | promise 5 | P `the_race_is_run_once`, `there_is_one_result`, `signers_agree`, `ends_are_true` | 3 |
 | Restarting all eight in turn ends with a result, and removes nobody | the design | P `restarts_in_turn_cost_nobody_the_race` | |
@@ -78,7 +79,7 @@ The checks are functions in `promises.py` (P), `wire.py` and `voting.py` (W, pro
 | `replay` confirms the result | formats | P `own_tools_accept` | 6 |
 | A quorum in touch gets a result; nobody hangs, or gives up early | threat model | P `races_end`, `nobody_gives_up_early` | 3 |
 | A player is told when the quorum is lost, the warning stands, and there is a true record of abandonment | protocol | P `those_who_give_up_were_told`, `a_lost_quorum_is_told_and_recorded`, `abandoned_races_leave_true_records` | **36** |
-| Nobody resigns early, or gives up alone among a majority, and a majority's resignations end the race | protocol | W `nobody_resigns_early`, `a_majority_gives_up_together` | |
+| The last quorum moves no seat from the place that an earlier one recorded | protocol | P `results_verify` | |
 | Up to three liars forge no snapshot or result, and no number of them signs in an honest seat's name | threat model | P `loads_are_certified`, `there_is_one_result`, `settled_inputs_are_the_pressed_ones`, on `attacks` | |
 | One liar puts the result off by about a window at most (15 s is allowed) | protocol | P `one_liar_delays_a_result_by_one_window` | |
 | Liars can't hurry the clock | protocol | P `clocks_are_not_dragged_on` | **29** |
@@ -99,7 +100,7 @@ freeze and lag, with a liar or without, since a busy machine moves those too; th
 precommit, the search for forks and the shares of the uplink, except by their outcome; that lines settled by a decision which was never recorded agree between seats;
 `rejoin_ms` in races with several faults; races with another `[config]`; displays, hitches and hung games;
 floods on a limited downlink; new addresses behind the proxy; a power loss (only the order of the syncs); a second start when
-clocks are set back; how many frames are undone in a race with a liar or a glitch; the NAT transport and the C
+clocks are set back; the NAT transport and the C
 interface; that a void names its cheater when a forked verdict leaves seats stuck (only unit tests try that); how far a cheater sees
 ahead; and what a datagram without its tag costs. The proxy tells one lie. The others are the project's own liars.
 

@@ -18,6 +18,7 @@ from math import ceil
 from pathlib import Path
 
 from . import attacks, draw, figures, players, promises, spoil, voting, wire
+from .log import OtherVersion
 from .record import GHOSTWRITERS, Record, only
 from .rig import Rig, end_group
 
@@ -122,7 +123,6 @@ def proxied(binary, deck, seed, index, _, folder):
     counts["checked strikes"] = len(seen.decisions[0].strikes)
     counts["checked namings"] = len(list(voting.namings(seen)))
     counts["checked waits"] = len(list(voting.doubted_precommits(seen))) + len(list(voting.doubted_certificates(seen)))
-    counts["checked resignations"] = len(seen.signed("resignation"))
     counts["checked halts"] = len(seen.signed("halt"))
     counts["checked later rounds"] = sum(vote.body["round"] > 0 for vote in seen.signed("vote"))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
@@ -141,6 +141,8 @@ def work(job):
     run, *arguments, folder = job
     try:
         found, seen = run(*arguments, folder)
+    except OtherVersion as why:
+        found, seen = [f"not judged: {why}"], Counter()
     except Exception:
         found, seen = [traceback.format_exc()], Counter()
     if not found:

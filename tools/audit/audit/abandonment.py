@@ -47,8 +47,10 @@ def verify(record, roster):
         need(log.binding.convicts(proof, cheater), "no proof of cheating")
     if log.outcome and codec.variant(log.outcome)[0] == "finished":
         need(sorted(log.outcome["finished"]["ranking"]) == list(log.seats), "the ranking is not of all seats")
+        log.need_recorded_places()
     lives = log.rulings[0]["start"]["lives"] if log.rulings else []
     said = {
+        "protocol": codec.VERSION,
         "starters": [seat for seat, life in zip(log.seats, lives) if life],
         "admitted": [seat for seat in log.seats if log.terms[seat]],
         "rulings": len(log.rulings),

@@ -7,6 +7,8 @@ from blake3 import blake3
 
 from . import packed
 
+VERSION = 4
+
 
 class Type(NamedTuple):
     write: Callable  # value -> bytes
@@ -128,7 +130,7 @@ MARK_FIELDS = dict(
     unheard=U8,
     expired=U8,
     ready=TERMS,
-    stance=enum(droppable=None, firm=None, leaving=None),
+    stance=enum(racing=None, leaving=None),
     state=raw(4),
     extra_delay=U8,
 )
@@ -150,21 +152,6 @@ DECISION = struct(
 )
 FINISH = struct(frame=FRAME, hash=HASH, ranking=vec(SEAT))
 DETAILS = struct(tied=U8, teams=vec(U8), payload=vec(U8))
-TALLY = struct(charged=per_seat(U32), standings=option(FINISH), details=DETAILS)
-RULING = enum(
-    start=struct(lives=per_seat(option(LIFE)), setup=HASH),
-    admit=signed(JOIN_REQUEST),
-    strike=struct(after=FRAME, out=U8),
-    resume=struct(frame=FRAME, terms=TERMS),
-    record=struct(frame=FRAME, decisions=vec(DECISION)),
-    end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
-)
-VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
-ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
-COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
-HALT = struct(turn=U32, after=FRAME)
-PRESENCE = struct(term=U8, count=U32, due=FRAME)
-RESIGNATION = struct()
 CHECKPOINT = struct(
     frame=FRAME,
     state=HASH,
@@ -173,6 +160,20 @@ CHECKPOINT = struct(
     standings=per_seat(option(SEAT)),
     charged=per_seat(U32),
 )
+TALLY = struct(charged=per_seat(U32), standings=option(FINISH), details=DETAILS, last=option(CHECKPOINT))
+RULING = enum(
+    start=struct(lives=per_seat(option(LIFE)), setup=HASH),
+    admit=signed(JOIN_REQUEST),
+    strike=struct(after=FRAME, out=U8),
+    resume=struct(frame=FRAME, terms=TERMS),
+    record=struct(frame=FRAME, decisions=vec(DECISION), finishers=vec(row(SEAT, U8))),
+    end=row(enum(finished=FINISH, void=struct(cheater=SEAT)), TALLY),
+)
+VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULING, give_up=None))
+ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
+COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
+HALT = struct(turn=U32, after=FRAME)
+PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))))
 CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
@@ -186,7 +187,6 @@ MESSAGE = enum(
     proof=enum(inputs=row(CLAIM, CLAIM)),
     endorsement=row(SEAT, SIGNATURE),
     presence=signed(PRESENCE),
-    resignation=signed(RESIGNATION),
 )
 
 
@@ -207,6 +207,7 @@ REPORT = struct(
     height=U32,
     needs=raw(2),
     decided=U32,
+    digest=raw(4),
     flags=raw(4),
     heard=U8,
     highest=FRAME,
@@ -232,7 +233,7 @@ PART = enum(
     prints=row(FRAME, vec(row(SEAT, U8, vec(raw(2))))),
     sequel=struct(rest=CLAIM, frames=U8, unknown=U8),
 )
-SETUP = row(U8, U8, U16, U64, TEXT, HASH)
+SETUP = row(U32, U8, U8, U16, U64, TEXT, HASH)
 
 HEADER_BYTES, TAG_BYTES = 9, 5
 

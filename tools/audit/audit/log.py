@@ -16,6 +16,15 @@ class Invalid(Exception):
     pass
 
 
+class OtherVersion(Exception):
+    """A file that this checker can't judge, and that may well be sound."""
+
+
+def need_this_version(signed_text):
+    if (version := json.loads(signed_text).get("protocol", "3 or earlier")) != codec.VERSION:
+        raise OtherVersion(f"it is of version {version} of the protocol, and the audit knows only {codec.VERSION}")
+
+
 def need(condition, otherwise):
     if not condition:
         raise Invalid(otherwise)
@@ -35,6 +44,7 @@ class Log:
         self.members = set(self.seats)
         self.terms = [[] for _ in self.seats]
         self.removals = []  # (frame, seat)
+        self.finishers = {}  # for each seat that was removed after the line, those who crossed no later
         self.told = []  # (kind, seat, frame), as a trace has them
         self.records = {}  # the decisions up to the step of each frame, since the last
         self.about = defaultdict(list)  # the strikes and resumptions after each frame
@@ -102,6 +112,9 @@ class Log:
             if decision["change"] == "remove":
                 self.members.remove(seat)
                 self.removals.append((decision["frame"], seat))
+        removed = {it["seat"] for it in fields["decisions"] if it["change"] == "remove"}
+        need({seat for seat, _ in fields["finishers"]} <= removed, "a record places a seat that it does not remove")
+        self.finishers |= {seat: codec.seats(no_later) for seat, no_later in fields["finishers"]}
 
     def _end(self, fields):
         self.outcome, self.tally = fields
@@ -109,10 +122,21 @@ class Log:
     def absent_from(self, seat):
         return next(frame for frame, removed in self.removals if removed == seat)
 
+    def need_recorded_places(self):
+        """A later, smaller quorum can't change the place of a seat that an earlier one removed."""
+        said = json.loads(self.statement())
+        ranking, places = said["ranking"], said["places"]
+        last = [seat for seat in said["removed"][::-1] if seat not in self.finishers]
+        need(ranking[len(ranking) - len(last) :] == last, "the removed are not last, the earliest lowest")
+        need(all(places.count(places[seat]) == 1 for seat in last), "a removed seat has drawn")
+        for seat, no_later in self.finishers.items():
+            beaten = set(self.seats) - no_later - {seat}
+            need(all(places[seat] < places[other] for other in beaten), f"seat {seat} is behind one that it beat")
+
     def statement(self):
         outcome, fields = codec.variant(self.outcome)
         removed = [seat for _, seat in sorted(self.removals, key=lambda removal: removal[0])]
-        facts = {**fields, "outcome": outcome, "race": self.binding.name, "removed": removed}
+        facts = {**fields, "outcome": outcome, "protocol": codec.VERSION, "race": self.binding.name, "removed": removed}
         facts["lives"] = [terms[-1].life if terms else None for terms in self.terms]
         details, places = self.tally["details"], {}
         for at, seat in enumerate(fields.get("ranking", [])):
@@ -138,6 +162,9 @@ def verify(result, roster):
         need(sorted(fields["ranking"]) == list(log.seats), "the ranking is not of all seats")
         need(codec.seats(details["tied"]) <= set(fields["ranking"][1:]), "a seat has drawn with nobody")
         need(len(details["teams"]) in (0, len(log.seats)) and len(details["payload"]) <= 256, "the details don't fit")
+        log.need_recorded_places()
+        last = log.tally["last"]
+        need(last and (last["frame"], last["state"]) == (fields["frame"], fields["hash"]), "it certifies another state")
     else:
         need(not any(details.values()), "a void has details")
         need(result.get("proof") and log.binding.convicts(result["proof"], fields["cheater"]), "no proof of cheating")

@@ -1,7 +1,7 @@
 """Reads the packed parts of protocol.md, into the form that their plain encodings have."""
 
 NO_CHAIN = "00" * 12
-STANCES = ["droppable", "firm", "leaving"]
+STANCES = ["racing", "leaving"]
 BLANK_MARK = dict(
     deadlines="00000000",
     lacked=0,
@@ -9,7 +9,7 @@ BLANK_MARK = dict(
     unheard=0,
     expired=0,
     ready=[],
-    stance="droppable",
+    stance="racing",
     state="00000000",
     extra_delay=0,
 )
@@ -53,13 +53,13 @@ class Bits:
         highest, behind = self.frame(), [self.number(2) for _ in range(8)]
         transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
         height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
-        need, sets, heard, terms = 0, [0] * 4, 255, []
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 4, 255, []
         if self.bits(1):
             need, sets = self.number(1, 3), [self.unless(0, self.bits, 8) for _ in sets]
             heard, terms = self.unless(heard, self.bits, 8), self.unless(terms, self.terms)
         timing, flags = transit.to_bytes(2, "little") + bytes([rise, spread]), bytes(sets)
         unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=flags.hex())
-        return unread | dict(height=height, heard=heard, highest=highest, behind=behind, terms=terms)
+        return unread | dict(height=height, digest=digest, heard=heard, highest=highest, behind=behind, terms=terms)
 
     def same(self):
         return [self.bits(3), self.frame(), self.raw(12)]
@@ -90,7 +90,7 @@ class Bits:
         readers = {name: (self.bits, 8) for name in before} | {
             "deadlines": (self.deadlines, before["deadlines"]),
             "ready": (self.terms,),
-            "stance": (lambda: STANCES[self.number(1, 2)],),
+            "stance": (lambda: STANCES[self.number(1, 1)],),
             "state": (self.raw, 4),
             "extra_delay": (self.number, 2, 255),
         }

@@ -11,6 +11,8 @@ from .signing import digest
 
 CHECKS = []
 INTERVAL, DEPTH, WINDOW, DELTA = 120, 2, 10 * SECOND, 375_000
+# A minute, less the two that a certificate may come after its frame.
+PATIENCE = 58 * SECOND
 
 
 def check(function):
@@ -125,6 +127,11 @@ def divergent_marks_remove(race):
             yield f"the marks of seat {seat} differed twice running, and it still counts at {step + 1}"
 
 
+def was_wrong_twice_running(race, seat):
+    wrong = {e["frame"] for e in only(race.traces[seat], "settle") if e["frame"] % INTERVAL == 0 and race.wrong(e)}
+    return any(frame + INTERVAL in wrong for frame in wrong)
+
+
 @check
 def removals_have_grounds(race):
     for seat in race.honest:
@@ -138,7 +145,7 @@ def removals_have_grounds(race):
             since = max(signed, default=min(events[0]["t"] for _, events in race.lives))
             grounds = {
                 "left": "quit" in kinds,
-                "divergent": "glitch" in kinds and len(kinds) > 1,
+                "divergent": "glitch" in kinds and len(kinds) > 1 and was_wrong_twice_running(race, seat),
                 "timed_out": race.first_told(ruling) - since >= WINDOW,
             }
             if seat in race.steady or not grounds.get(ruling["why"]):
@@ -150,8 +157,8 @@ def the_heard_are_kept(race):
     """However slow a seat is, only ten seconds in which it may have gone unheard can time it out."""
 
     def mutes(fault):
-        # A peer that hears nobody gives up after 30 s.
-        cut = fault["kind"] == "cut" and (fault.get("direction") != "in" or fault.get("for_s", inf) > 28)
+        # A peer that hears nobody gives up in the end.
+        cut = fault["kind"] == "cut" and (fault.get("direction") != "in" or fault.get("for_s", inf) * SECOND > PATIENCE)
         return cut or fault["kind"] in ("kill", "pause", "quit")
 
     for seat in set(race.honest) - race.named("absent"):
@@ -208,38 +215,20 @@ def loads_hide_no_rollback(race):
             yield f"seat {stretch.seat} was neither suspended nor divergent: {load}"
 
 
-def has_a_near_peer(race, seat, frame):
-    """Whether a seat that races on is within 100 ms of round trip, with the worst of the jitter and no slow line."""
-    network, slowed = race.scenario["network"], race.named("delay", "transfer")
-    slowed |= {table["seat"] for table in race.scenario.get("seat", []) if table.keys() - {"seat", "clock_ppm"}}
-    regions, delays = network["region"], network["delay_ms"]
-    near = [
-        other
-        for other in counted(race.history[frame]) - slowed - {seat}
-        if delays[regions[seat]][regions[other]] + delays[regions[other]][regions[seat]] + 2 * network["jitter_ms"]
-        <= 100
-    ]
-    return near and seat not in race.named("delay")
-
-
 @check
-def shown_frames_stay(race):
-    """A load undoes at most 2 shown frames, but for the exceptions in the README's limits."""
-    for stretch, settles in race.standing if not race.named("lie", "diverge", "glitch") else []:
-        if (
-            len(settles) == len(stretch.settles)
-            or (undone := stretch.settles[len(settles)])["frame"] not in race.history
-        ):
-            continue
-        frame, until = undone["frame"], (stretch.ended or {"t": inf})["t"]
-        shows = only(race.traces[stretch.seat], "show")
-        until = min([until, *(e["t"] for e in only(race.traces[stretch.seat], "start") if e["t"] > undone["t"])])
-        depth = max((e["frame"] + 1 - frame for e in shows if stretch.began["t"] < e["t"] < until), default=0)
-        # Another's line failed within a tenth of a second, if its inputs stop counting within 6 frames.
-        around = [counted(race.history[at]) for at in range(frame - 7, frame + 7) if at in race.history]
-        together = any(a - b - {stretch.seat} for a, b in pairwise(around))
-        if depth > (16 if together else DEPTH) and has_a_near_peer(race, stretch.seat, frame):
-            yield f"seat {stretch.seat} had shown {depth} frames from {frame} on, which were undone"
+def settled_frames_are_final(race):
+    """No load withdraws a line's inputs. Only liars can part two screens: by a fork, or beyond the protocol's bound."""
+    liars, troubled, first = race.named("lie"), set(race.seats) - set(race.steady), {}
+    members = len(race.seats) - sum(ruling["kind"] == "remove" for ruling in race.rulings)
+    if len(liars) >= (2 if members > 3 else 1) and 2 * len(troubled) > len(race.seats):
+        return
+    for stretch in race.stretches:
+        for settle in (settle for settle in stretch.settles if settle["frame"] < race.forked_at):
+            given = settle["inputs"], stretch.played(settle)
+            seat, other = first.setdefault(settle["frame"], (stretch.seat, given))
+            if given != other:
+                yield f"seat {seat} settled {other} in frame {settle['frame']}, and seat {stretch.seat} {given}"
+                break
 
 
 @check
@@ -278,29 +267,14 @@ def all_count_the_same_inputs(race):
         if len(settles) == len(stretch.settles):
             continue
         undone = stretch.settles[len(settles)]
-        suspensions = race.rulings_on(stretch.seat, "suspend") + race.rulings_on(stretch.seat, "remove")
-        # It may have dropped out before its `load`, but then it must be put out before it races on far.
-        put_out = any(ruling["frame"] <= stretch.settles[-1]["frame"] + INTERVAL for ruling in suspensions)
         # The roll runs ahead of its record, which may never come.
         unruled = (
             not race.finished
             and len(stretch.settles) - len(settles) <= INTERVAL
             and not any(e["frame"] >= undone["frame"] for _, e in race.honest_events("checkpoint"))
         )
-        if not put_out and not unruled:
+        if not unruled and undone["frame"] < race.forked_at:
             yield f"seat {stretch.seat} went against the rulings or the drops: {undone}"
-
-
-@check
-def a_strike_undoes_only_the_struck(race):
-    """One that races on gives up frames only if they were its own history alone, which it can't know within 3Δ."""
-    for stretch, settles in race.standing if race.log else []:
-        for undone in stretch.settles[len(settles) :][:1]:
-            for _, after, out in race.log.strikes:
-                by_the_strike = undone["frame"] == after + 1 and stretch.played(undone) & out
-                if by_the_strike and stretch.seat in race.racing(after) - out:
-                    if not stretch.ended or stretch.ended["t"] - undone["t"] < 3 * DELTA:
-                        yield f"seat {stretch.seat} was not struck after frame {after}, and had settled {undone}"
 
 
 @check
@@ -395,9 +369,9 @@ def unpressed(life, stint):
 def replays_prove_the_inputs(race):
     yield from (f"a claim does not hold: {claim}" for claim, holds in race.claims if not holds)
     for header in race.headers if race.log else []:
-        names = ("input_delay", "max_rollback", "checkpoint_interval", "rejoin_window_ms", "rules", "state")
+        names = ("protocol", "input_delay", "max_rollback", "checkpoint_interval", "rejoin_window_ms", "rules", "state")
         conditions = [header["conditions"][name] for name in names]
-        delay, rollback, interval, window, rules, _ = conditions
+        _, delay, rollback, interval, window, rules, _ = conditions
         legible = bytes([delay, rollback]) + interval.to_bytes(2, "little") + window.to_bytes(8, "little")[:2]
         setup = legible + digest(rules.encode())[:4] + digest(codec.SETUP.write(conditions))[10:]
         if (header["start"], setup.hex()) != (race.log.binding.start.hex(), race.log.rulings[0]["start"]["setup"]):
@@ -700,7 +674,7 @@ def nobody_gives_up_early(race):
         for end in only(events, "end"):
             since = max(event["t"] for event in events if event["ev"] in ("start", "checkpoint"))
             # A certificate can be completed by a datagram that was held up.
-            if end["outcome"] == "no_quorum" and end["t"] - since < 28 * SECOND and seat not in race.named("clock"):
+            if end["outcome"] == "no_quorum" and end["t"] - since < PATIENCE and seat not in race.named("clock"):
                 yield f"seat {seat} gave up after {(end['t'] - since) / SECOND:.1f} s"
 
 

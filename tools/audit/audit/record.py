@@ -9,7 +9,7 @@ from functools import cached_property, partial
 from itertools import takewhile
 from math import inf
 
-from .log import QUORUM, Invalid, Log, verify
+from .log import QUORUM, Invalid, Log, need_this_version, verify
 from .roll import Roll
 from .signing import Binding, streams
 
@@ -82,8 +82,10 @@ class Record:
             self.torn += torn + more
             if (path := folder / f"seat-{seat}.result.json").exists():
                 self.results[seat] = json.loads(path.read_text())
+                need_this_version(self.results[seat]["statement"])
             if (path := folder / f"seat-{seat}.abandonment.json").exists():
                 self.abandonments[seat] = json.loads(path.read_text())
+                need_this_version(self.abandonments[seat]["abandonment"])
 
     def output(self, seat):
         """What it printed, in a proxied race."""
@@ -236,8 +238,12 @@ class Record:
     def claims(self):
         """Each claim in an honest replay, and whether it holds."""
         lines = {json.dumps(line): line for seat in self.honest for line in self.replays[seat] if "claim" in line}
-        binding = lines and Binding(self.roster, bytes.fromhex(self.headers[0]["start"]))
-        return [(line["claim"], binding.claim_holds(line["claim"])) for line in lines.values()]
+        claims, log = [line["claim"] for line in lines.values()], self.longest_log
+        binding = log.binding if log else claims and Binding(self.roster, bytes.fromhex(self.headers[0]["start"]))
+        # A run is bound to the ruling that opened its term. With no result, that may be in no file.
+        terms = [max(1, len(log.terms[seat])) if log else 1 for seat in self.seats]
+        known = [it for it in claims if self.log or it["run"]["body"]["term"] < terms[it["run"]["seat"]]]
+        return [(claim, binding.claim_holds(claim)) for claim in known]
 
     @cached_property
     def signed(self):
@@ -277,7 +283,7 @@ class Record:
 
     @cached_property
     def standing(self):
-        """(stretch, its lines up to the first that a ruling or a drop undid)."""
+        """(stretch, its lines up to the first that goes against the recorded rulings or the drops)."""
 
         def stands(stretch, settle):
             return self.as_ruled(settle) and stretch.played(settle) <= self.racing(settle["frame"])

@@ -55,7 +55,7 @@ class Place:
 
     @property
     def on_the_brink(self):
-        return self.says["stance"] == "firm" or self.arrears >= BRINK
+        return self.arrears >= BRINK
 
 
 def bits(seats):
@@ -177,9 +177,11 @@ class Roll:
                 place.unheard += 1
             elif len(deaf | blank) < quorum:
                 place.unheard = 0
-            expired = sum(mark["expired"] >> seat & 1 for mark in marks.values()) >= quorum
-            if place.term is None and (expired or place.unheard > WINDOW_WITH_TRANSIT):
+            against = {by for by, mark in marks.items() if mark["expired"] >> seat & 1}
+            if place.term is None and (len(against & deaf) >= quorum or place.unheard > WINDOW_WITH_TRANSIT):
                 self.remove(seat, frame, "timed_out")
+            elif place.term is None and len(against - deaf) >= quorum:
+                self.remove(seat, frame, "divergent")
 
     def compare_states(self, frame):
         judged = {seat: it for seat in sorted(self.active) if (it := self.places[seat]).since <= it.counted}

@@ -19,7 +19,6 @@ KINDS = {
     "join_request": (5, codec.JOIN_REQUEST),
     "complaint": (6, codec.COMPLAINT),
     "presence": (7, codec.PRESENCE),
-    "resignation": (8, codec.RESIGNATION),
 }
 
 
@@ -42,6 +41,7 @@ class Binding:
     def __init__(self, roster, start=bytes(32)):
         self.name, self.keys, self.start = roster["race"], roster["keys"], start
         self.logs = [bytes(32)]  # the hash of the rulings before each height
+        self.terms = defaultdict(list)  # that hash after the ruling that opened each term of a seat
         self.first_lives = roster.get("first_lives")
         lives = codec.option(codec.vec(codec.LIFE)).write(self.first_lives) if self.first_lives else b""
         self.race = digest(codec.TEXT.write(self.name) + codec.vec(codec.HASH).write(self.keys) + lives)
@@ -49,17 +49,21 @@ class Binding:
     def extend(self, ruling):
         self.logs.append(digest(b"".join(self.logs[1:][-1:]) + codec.RULING.write(ruling)))
         self.start = self.logs[1]
+        kind, fields = codec.variant(ruling)
+        opened = [seat for seat, life in enumerate(fields["lives"]) if life] if kind == "start" else []
+        for seat in [fields["seat"]] if kind == "admit" else opened:
+            self.terms[seat].append(self.logs[-1])
 
     def signed_bytes(self, kind, seat, body):
         number, body_type = KINDS[kind]
-        bound = (
-            self.logs[body["height"]]
-            if kind == "vote"
-            else bytes(32)
-            if kind in ("join_request", "resignation")
-            else self.start
-        )
-        return b"skidline/2" + self.race + bound + bytes([number, seat]) + body_type.write(body)
+        if kind == "vote":
+            bound = self.logs[body["height"]]
+        elif kind == "run" and body["term"] < len(self.terms[seat]):
+            bound = self.terms[seat][body["term"]]
+        else:
+            bound = bytes(32) if kind == "join_request" else self.start
+        domain = b"skidline:" + codec.U32.write(codec.VERSION)
+        return domain + self.race + bound + bytes([number, seat]) + body_type.write(body)
 
     def good(self, kind, seat, body, signature):
         if kind == "vote" and body["height"] >= len(self.logs):
@@ -70,7 +74,8 @@ class Binding:
         """`seed` is the sender's."""
         theirs = VerifyKey(bytes.fromhex(self.keys[receiver])).to_curve25519_public_key()
         shared = crypto_scalarmult(bytes(SigningKey(seed).to_curve25519_private_key()), bytes(theirs))
-        return blake3(shared + self.race + bytes([sender, receiver]), derive_key_context="skidline/1 link").digest()
+        material = codec.U32.write(codec.VERSION) + shared + self.race + bytes([sender, receiver])
+        return blake3(material, derive_key_context="skidline link").digest()
 
     def claim_holds(self, claim):
         seat, run = claim["run"]["seat"], claim["run"]["body"]

@@ -170,8 +170,8 @@ def rank_first(seat):
 
 
 FOLDERS = [
-    (promises.a_strike_undoes_only_the_struck, STRUCK, race_past_the_strike),
-    (promises.a_strike_undoes_only_the_struck, STRUCK, drop_past_the_strike),
+    (promises.settled_frames_are_final, STRUCK, race_past_the_strike),
+    (promises.settled_frames_are_final, STRUCK, drop_past_the_strike),
     (promises.all_count_the_same_inputs, STRUCK, drop_past_the_strike),
     (promises.leaving_costs_no_result, STRUCK, lambda race: race.results.clear()),
     (promises.leavers_are_let_go, STRUCK, lambda race: line(race, 7, "end").update(t=race.spell(2)[0] + 21 * SECOND)),
@@ -241,7 +241,7 @@ FOLDERS = [
     (promises.a_lost_quorum_is_told_and_recorded, ABANDONED, take_the_warning_down),
     (promises.records_follow_from_the_marks, EVENTFUL, cut_the_replays_short),
     (promises.records_follow_from_the_marks, ABANDONED, record_a_removal),
-    (promises.shown_frames_stay, STRUCK, change(0, "settle", 30, inputs=[None] * 8)),
+    (promises.settled_frames_are_final, STRUCK, change(0, "settle", 30, inputs=[None] * 8)),
     (promises.good_lines_keep_the_fixed_delay, EVENTFUL, take_a_delay),
     (promises.clocks_are_not_dragged_on, EVENTFUL, change(0, "input", -1, t=20 * SECOND)),
     (promises.races_last_their_time, EVENTFUL, lambda race: race.scenario.update(seconds=30)),
@@ -353,10 +353,7 @@ def halt_later(seen):
 
 
 def halt_earlier(seen):
-    named = next(voting.namings(seen))[0].t
-    seen.sightings.extend(
-        s._replace(t=named, body=s.body | {"after": s.body["after"] - 30}) for s in seen.signed("halt")
-    )
+    seen.sightings.extend(s._replace(body=s.body | {"after": s.body["after"] - 30}) for s in seen.signed("halt"))
 
 
 def ignore_prevotes(seen):
@@ -397,29 +394,6 @@ def other_digest(seen):
     seen.sightings.append(vote._replace(body=vote.body | {"checkpoint": checkpoint}))
 
 
-def resign(seats, t):
-    def spoil(seen):
-        for seat in seats:
-            seen.sightings.append(wire.Sighting(t(seen), seat, "", "resignation", seat, {}, str(seat)))
-            seen.learned[0, str(seat)] = t(seen)
-
-    return spoil
-
-
-def without_an_end(spoil):
-    def spoil_more(seen):
-        seen.decisions[0].outcome = None
-        spoil(seen)
-
-    return spoil_more
-
-
-def give_up_alone(seen):
-    seen.race = copy.copy(seen.race)
-    seen.race.lives = [(0, [{"ev": "end", "outcome": "no_quorum", "t": line(seen.race, 0, "settle", 600)["t"]}])]
-    seen.race.traces = [only(trace, "start") for trace in seen.race.traces]
-
-
 def send(data):
     return lambda seen: seen.datagrams.append(seen.datagrams[-1]._replace(data=data(seen)))
 
@@ -429,9 +403,6 @@ WIRE = [
     (wire.datagrams_are_well_formed, send(lambda seen: seen.datagrams[-1].data)),
     (wire.only_good_signatures_are_sent, resight("checkpoint", body={"height": 9})),
     (wire.short_headers_follow_a_long_one, lambda seen: setattr(seen, "delivered", seen.delivered[5000:])),
-    (voting.nobody_resigns_early, resign([0], lambda seen: line(seen.race, 0, "end")["t"])),
-    (voting.a_majority_gives_up_together, without_an_end(resign(range(1, 6), lambda _: 1))),
-    (voting.a_majority_gives_up_together, without_an_end(give_up_alone)),
     (wire.one_ruling_is_decided, rival_start),
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),

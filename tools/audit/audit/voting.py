@@ -9,8 +9,8 @@ from itertools import pairwise
 from math import inf
 
 from . import codec
-from .promises import DELTA, WINDOW
-from .record import SECOND, only
+from .promises import DELTA
+from .record import only
 from .roll import INTERVAL
 from .wire import check
 
@@ -208,14 +208,12 @@ def only_a_naming_halts_or_strikes(wire):
 
 @check
 def a_halt_is_kept(wire):
-    """The game has no frame beyond a halt, before it or until the turn ends. Only after 3Δ may a seat halt earlier."""
+    """The game has no frame beyond a halt, before it or until the turn ends."""
     for halt in wire.signed("halt"):
         height = end_of_turn(wire, halt.body["turn"])
-        named = [it for it in namings(wire) if it[0].body["turn"] == halt.body["turn"]]
-        known = min((earliest_quorum(it, quorum_at(wire, height), halt.seat) for it in named), default=inf)
         stretches = [it for it in wire.race.stretches if it.seat == halt.seat and it.began["t"] < halt.t]
         until = earliest_entry(wire, height, halt.seat)
-        if halt.t - known < 3 * DELTA and stretches and stretches[-1].began["t"] < known:
+        if stretches:
             for settle in [e for e in stretches[-1].settles if e["frame"] > halt.body["after"] and e["t"] < until][:1]:
                 yield f"seat {halt.seat} signed {halt.body}, and settled {settle}"
 
@@ -230,42 +228,6 @@ def all_who_race_on_had_halted(wire):
         struck = out.union(*(seats for _, frame, seats in strikes[:turn] if frame == after))
         if after in wire.roll.frames and (rest := wire.roll.frames[after].racing_on - struck - halted):
             yield f"{rest} had not halted by the strike after frame {after}, and are not struck"
-
-
-def hopeful_since(wire, seat, t):
-    """The seat's last start or certificate before then. A later process counts from its own start."""
-    return max(e["t"] for e in wire.race.traces[seat] if e["ev"] in ("start", "checkpoint") and e["t"] < t)
-
-
-@check
-def nobody_resigns_early(wire):
-    for vote in wire.signed("resignation"):
-        # A certificate can be completed by a datagram that was held up, or come just after the signature.
-        if (waited := vote.t - hopeful_since(wire, vote.seat, vote.t - DELTA)) < 28 * SECOND:
-            yield f"seat {vote.seat} resigned after {waited / SECOND:.1f} s"
-
-
-@check
-def a_majority_gives_up_together(wire):
-    """An admitted peer in touch with a majority goes on its resignations, and otherwise only 5 s after its own."""
-    log, resignations = wire.decisions[0], [it for it in wire.sightings if it.kind == "resignation"]
-    height = len(log.rulings)
-    for seat, end in wire.race.honest_events("end") if height and not log.outcome else []:
-        life = next(
-            (it.data[1:5].hex() for it in reversed(wire.datagrams) if it.sender == seat and it.t < end["t"]), ""
-        )
-        if [life] != [term.life[:8] for term in log.terms[seat][-1:]]:
-            continue
-        held = wire.held_by(seat, resignations, end["t"])
-        if end["outcome"] == "no_quorum" and all(2 * len(held & it) <= len(it) for it in log.memberships):
-            there = surely_in_touch(wire, seat, height, end["t"] - 3 * SECOND, end["t"] - SECOND) | {seat}
-            if 2 * len(there) > len(log.members) and end["t"] - hopeful_since(wire, seat, end["t"]) < 33 * SECOND:
-                yield f"seat {seat} gave up in touch with {there}, when only {held} had resigned"
-        reached = sorted(wire.learned.get((seat, it.signature), inf) for it in resignations if it.seat in log.members)
-        majority = ([*reached, *[inf] * 8])[len(log.members) // 2]
-        # What came in pieces has no time. A peer lingers for a window and a second at most.
-        if seat in wire.race.steady and majority and end["t"] > majority + WINDOW + 3 * SECOND:
-            yield f"seat {seat} stayed for {(end['t'] - majority) / SECOND:.1f} s after a majority had resigned"
 
 
 @check

@@ -43,7 +43,7 @@ def signatures_in(part):
         yield from signatures_in(fields)
     elif kind == "inputs":
         yield "run", *fields["run"].values()
-    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence", "resignation"):
+    elif kind in ("join_request", "complaint", "halt", "vote", "checkpoint", "presence"):
         yield kind, *fields.values()
     elif kind in ("polka", "ruled"):
         yield from (("vote", seat, fields["body"], signature) for seat, signature in fields["signatures"])
@@ -228,13 +228,11 @@ def one_ruling_is_decided(wire):
 @check
 def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
-    kinds = ("run", "vote", "complaint", "halt", "checkpoint", "endorsement", "presence", "resignation")
+    kinds = ("run", "vote", "complaint", "halt", "checkpoint", "endorsement", "presence")
     for t, _, life, kind, seat, body, _ in (sighting for of in kinds for sighting in wire.signed(of)):
         if kind in ("run", "presence"):
             terms = log.terms[seat][body["term"] :][:1]
-        elif kind == "resignation" and not log.rulings:
-            continue
-        elif kind in ("complaint", "halt", "resignation"):
+        elif kind in ("complaint", "halt"):
             terms = log.terms[seat]
         else:
             height = body["height"] if body else len(log.rulings)
@@ -246,21 +244,6 @@ def only_admitted_lives_sign(wire):
             yield f"life {life} of seat {seat} signed a {kind} while not admitted: {body}"
 
 
-def undoings(race, vote):
-    """How often a seat had settled a vote's frame against a ruling before it settled the state that the vote names."""
-    checkpoint, undone = vote.body["checkpoint"], 0
-    # Dropping an input that was the same as the last one changes the digest, and not the state.
-    played = race.roll.frames.get(checkpoint["frame"]) if race.log else None
-    is_true = played and checkpoint["inputs"] == played.digest.hex()
-    for stretch, standing in race.standing:
-        for index, settle in enumerate(stretch.settles if stretch.seat == vote.seat else []):
-            if settle["frame"] == checkpoint["frame"]:
-                if settle["hash"] == checkpoint["state"] and (index < len(standing) or not is_true):
-                    return undone
-                undone += index >= len(standing)
-    return 0
-
-
 @check
 def nobody_signs_twice(wire):
     slots = {
@@ -270,7 +253,7 @@ def nobody_signs_twice(wire):
             codec.variant(s.body["ballot"])[0],
             s.body["height"] or s.life,
         ),
-        "checkpoint": lambda s: (s.life, s.body["checkpoint"]["frame"], undoings(wire.race, s)),
+        "checkpoint": lambda s: (s.life, s.body["checkpoint"]["frame"]),
     }
     for kind, slot in slots.items():
         first = {}
@@ -315,14 +298,12 @@ def certificates_were_voted(wire):
             if seen > event["t"]:
                 yield f"seat {seat} had no vote of seat {signer}: {event}"
     digests = {frame: it.digest for frame, it in race.roll.frames.items() if frame in race.history} if race.log else {}
-    undone = {(it.seat, e["frame"], e["hash"]) for it, standing in race.standing for e in it.settles[len(standing) :]}
-    for seat, checkpoint in ((vote.seat, vote.body["checkpoint"]) for vote in votes):
+    for checkpoint in (vote.body["checkpoint"] for vote in votes):
         frame = checkpoint["frame"]
         if (
             frame in digests
             and checkpoint["state"] == race.history[frame]["hash"]
             and checkpoint["inputs"] != digests[frame].hex()
-            and (seat, frame, checkpoint["state"]) not in undone
         ):
             if not race.named("equivocate"):
                 yield f"the digest voted at frame {frame} is not that of the settled inputs"
