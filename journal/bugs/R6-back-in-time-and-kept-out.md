@@ -1,0 +1,26 @@
+# R6. A seat that was back in time stayed out
+
+**State:** fixed. **Found by:** the search, a tester and a review.
+
+## How it showed
+Its kart had no driver for 10 s, or for the rest of the race.
+
+## Cause
+| when | why | now |
+|---|---|---|
+| behind a full downlink | it took the full queue for the empty one, and asked for every beat twice | it asks for less if every round trip is over 400 ms |
+| its neighbours had gone | it measured its distance to removed seats too | only to members |
+| far away | its stream was skipped to beyond cells that were in time | by an allowance less |
+| after a quick restart | it believed a transit that was measured against its last life's clock | that is ignored |
+| after a jump of its clock | it took the jump for a queue, and stopped steering | it forgets its baselines |
+| after many restarts | it waited up to 16 s to be admitted, and longer to be vouched for | 2 s, and a new term is no relapse |
+| among three at 133 ms, or by liars' reports | the old rules for what a watcher may settle | those went with [W4](W4-settled-frames-undone.md) |
+
+## Fix
+As in the table.
+
+## Tests
+The R6 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after.
+
+## Cost
+Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster.

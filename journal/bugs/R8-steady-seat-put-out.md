@@ -1,0 +1,20 @@
+# R8. A steady seat lost an input, or was put out
+
+**State:** fixed in part. **Found by:** the search.
+
+## How it showed
+Most often just after its return, or among three. Also behind three withholders at the start, and by an old complaint.
+
+## Cause
+A seat that had just returned sent sequels to frames that the others had skipped. Two jurors gave the deadline of seven. A seat that was 1.4 s away completed four old complaints. In the countdown, small jumps after another late clock kept a clock from catching up.
+
+## Fix
+No sequel goes until both seats have raced for a whole run. Two jurors wait 4 frames longer. A suspended seat with no timely link complains only after 2 s. No short jump interrupts a clock that is catching up.
+
+Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before), and with accusers and a lag switch. `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
+
+## Tests
+The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.
+
+## Cost
+A few more bytes for a second after each return.

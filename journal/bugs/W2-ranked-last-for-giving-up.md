@@ -1,0 +1,35 @@
+# W2. A seat that never failed gave up, and was ranked last
+
+**State:** fixed. **Found by:** a tester, and two reviews.
+
+## How it showed
+Five of eight were paused for 31 s. The other three gave up. The five woke, timed them out, and signed a result with those three last.
+A quorum's sleep did the same, and so could a minority of liars, in four ways.
+
+## Cause
+Safety rested on the honest peers giving up *together*. Any limit on a private clock can be straddled, and a paused peer's clock left its pause out.
+
+## Fix
+Those who stay keep the promise, and not those who go. Resignations and the free rounds are deleted.
+- A peer gives up by its own clock, and never before a minute, whatever its `quorum_wait`.
+- Each peer keeps the longest that another can have waited, its own pauses and suspends included (`finish/lookback.rs`). From 57 s it votes for no time-out of a seat that it had heard and
+  that has not raced since, nor for a finish while that seat is missing.
+- Meanwhile it admits no new process, which would know nothing of this.
+- A lobby waits afresh for each seat that comes.
+
+[The argument](../../docs/protocol.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show.
+
+## Tests
+The W2 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. In `crates/sync/src/node/tests/ending.rs`: `no_setting_makes_a_peer_give_up_sooner_than_the_others_allow_for`,
+`a_patient_peer_allows_for_one_with_the_usual_patience`, `a_lobby_is_given_up_no_sooner_than_a_minute_after_the_last_seat_came` and
+`no_new_process_is_admitted_while_a_seat_that_may_have_given_up_is_missing`.
+
+## Cost
+Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
+([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. The wire changes.
+
+## What failed
+- Resignations that expire, a cap on the free rounds, and resigning after a pause were each holed within an hour.
+- Refusing after 27 s since the last checkpoint was beaten by two pauses and a short cut, and lost the result for any death in 27 s.
+- On the look-back alone, a tester had the seat ranked last again in two ways, as real processes: the sleepers restarted one by one, and a first comer gave up just as its lobby filled. A review
+  found a third, with different values of `quorum_wait`. Those are the last three points above.
