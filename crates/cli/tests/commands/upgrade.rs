@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use skidline_net::{DataFolder, RosterFile};
+
 use crate::Bench;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
@@ -43,6 +45,43 @@ fn assert_prints_what_it_did(version: &str) {
 #[test]
 fn all_that_version_3_saved_is_verified_and_replayed_as_it_was() {
     assert_prints_what_it_did("protocol-3");
+}
+
+/// If a change to the roll breaks this, it needs a new version: see `docs/upgrading.md`.
+#[test]
+fn and_so_is_all_that_version_4_saved() {
+    assert_prints_what_it_did("protocol-4");
+}
+
+#[test]
+fn a_fleets_records_of_either_version_are_gathered_checked_and_reported() {
+    for bench in ["protocol-3", "protocol-4"].map(saved_by) {
+        bench.ok("fleet gather --out run fleet/host-0 fleet/host-1 fleet/host-2");
+        assert!(bench.ok("check run").contains("1 finished; every promise held"));
+        bench.ok("report run");
+    }
+}
+
+#[test]
+fn a_peer_gives_the_result_that_either_version_saved_and_does_not_race_again() {
+    let start = |version| {
+        let bench = saved_by(version);
+        let roster = RosterFile::read(&bench.path("clean/roster.json")).unwrap().roster;
+        assert!(DataFolder::new(bench.path("clean/data")).saved_result(&roster).is_some());
+        // A roster that names its version is refused by any other before the folder is looked at.
+        let mut bare = serde_json::json!(roster);
+        bare["protocol"].take();
+        bare["addresses"] = vec!["127.0.0.1:9"; roster.seats().len()].into();
+        bench.write("bare.json", &bare.to_string());
+        let saved = bench.read("clean/data/result.json");
+        let peer = "peer --key clean/seat-0.key --roster bare.json --data clean/data";
+        (bench.start(&format!("{peer} --listen 127.0.0.1:0")), saved, bench)
+    };
+    for (peer, saved, bench) in ["protocol-3", "protocol-4"].map(start) {
+        let said = peer.ok();
+        assert!(said.contains("finished at frame"), "{said}");
+        assert_eq!(bench.read("clean/data/result.json"), saved);
+    }
 }
 
 #[test]

@@ -1,0 +1,202 @@
+//! Pins the version to the wire: one of everything that is sent or signed, against `fixtures/protocol-N/wire.txt`.
+//!
+//! No two fields of a value are alike and none is left to a default, so that none can be added, moved or changed unseen.
+
+use skidline_sync::wire::*;
+use skidline_sync::{
+    Bytes, Change, Config, Details, Frame, Outcome, PROTOCOL_VERSION, PerSeat, Roster, Seat, Seats,
+    SecretKey, Standings, Why,
+};
+
+fn seat(index: usize) -> Seat {
+    Seat::new(index).unwrap()
+}
+
+fn key(index: u8) -> SecretKey {
+    SecretKey::from_seed([index; 32])
+}
+
+fn terms() -> Terms {
+    vec![(seat(2), 3)].into()
+}
+
+fn mark(stance: Stance) -> Mark {
+    let [lacked, blamed, unheard, expired] = [1, 2, 3, 4].map(Seats::first);
+    let (deadlines, ready, state) = (Deadlines(Bytes([5, 6, 7, 8])), terms(), Bytes([9; _]));
+    Mark { deadlines, lacked, blamed, unheard, expired, ready, stance, state, extra_delay: 10 }
+}
+
+fn checkpoint() -> Checkpoint {
+    let outline = Outline { bytes: 3, state_bytes: 4, top: Bytes([5; _]) };
+    let (standings, charged) = ([0, 1, 2, 3, 4, 5, 6, 8].map(Seat::new), PerSeat([6; _]));
+    let (frame, state, inputs) = (Frame(120), Bytes([1; _]), Bytes([2; _]));
+    Checkpoint { frame, state, inputs, outline, standings, charged }
+}
+
+fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
+    use Why::*;
+    let changes = [Change::Suspend, Change::Readmit, Change::Remove].into_iter().cycle();
+    let decisions = changes.zip([NoShow, Late, Returned, TimedOut, Divergent, Left]);
+    let decisions =
+        decisions.map(|(change, why)| Decision { seat: seat(7), change, frame: Frame(8), why });
+    let (frame, hash, ranking) = (Frame(9), Bytes([3; _]), vec![seat(1), seat(0)]);
+    let tally = Tally {
+        charged: PerSeat([4; _]),
+        standings: Some(Standings { frame: Frame(5), hash: Bytes([6; _]), ranking: vec![seat(7)] }),
+        details: Details { tied: seat(3).into(), teams: vec![1, 2], payload: vec![3] },
+        last: Some(checkpoint().into()),
+    };
+    vec![
+        Ruling::Start { lives: PerSeat([Some(Bytes([1; _])); _]), setup: Bytes([2; _]) },
+        Ruling::Admit(request),
+        Ruling::Strike { after: frame, out: seat(6).into() },
+        Ruling::Resume { frame, terms: terms() },
+        Ruling::Record {
+            frame,
+            decisions: decisions.collect(),
+            finishers: vec![(seat(5), Seats::first(2))],
+        },
+        Ruling::End(Outcome::Finished { frame, hash, ranking }, tally.clone()),
+        Ruling::End(Outcome::Void { cheater: seat(4) }, tally),
+    ]
+}
+
+fn report(need: Need, redundancy: Redundancy) -> Report {
+    let [late, needed, standby, unanchored, heard] = [1, 2, 3, 4, 5].map(Seats::first);
+    Report {
+        transit: [6, 7],
+        rise: 8,
+        spread: 9,
+        height: 10,
+        need,
+        redundancy,
+        decided: 11,
+        digest: Bytes([12; _]),
+        late,
+        relays: Relays { needed, standby },
+        unanchored,
+        heard,
+        held: Held::new(&PerSeat::from_fn(|seat| Frame(20 + seat.index() as i32))),
+        terms: terms(),
+    }
+}
+
+/// Signed in a race whose log has a start and an admission, so that every binding differs.
+fn parts(context: &mut SigningContext) -> Vec<Part> {
+    let request = JoinRequest { life: Bytes([7; _]), term: 1, setup: Bytes([8; _]) };
+    let request = context.sign(&key(1), seat(1), request);
+    let (rulings, mut log) = (rulings(request.clone()), Log::new(context.roster()));
+    let vote = |ballot| Vote { height: 2, round: 3, ballot };
+    for ruling in &rulings[..3] {
+        log.push(
+            Entry { body: vote(Ballot::Precommit(ruling.clone())), signatures: vec![] },
+            context,
+        );
+    }
+    fn signed<T: Signable>(context: &SigningContext, body: T) -> Signed<T> {
+        context.sign(&key(1), seat(1), body)
+    }
+    let (frame, signature) = (Frame(70), Bytes([9; _]));
+    let chain = Chain::new(seat(1), frame, Bytes([7; _]));
+    let marks = [(Stance::Racing, 2), (Stance::Leaving, 7)];
+    let marks = marks.map(|(stance, frames)| Span { value: mark(stance), frames }).into();
+    let spans = vec![Span { value: 300, frames: 4 }, Span { value: 1, frames: 5 }];
+    let run = signed(context, Run { term: 1, last: frame, spans, marks, anchor: chain.anchor() });
+    let claim = Claim { run, same: chain.link(frame + 3).map(|link| (3, link)) };
+    let complaint = Complaint { turn: 1, checkpoint: frame, seat: seat(2) };
+    let presence =
+        Presence { term: 1, count: 2, due: frame, decided: Some((Frame(3), Bytes([4; _]))) };
+    let polka = Certificate {
+        body: vote(Ballot::Prevote(rulings[2].clone())),
+        signatures: vec![(seat(2), signature)],
+    };
+    let mut messages = vec![
+        Message::JoinRequest(request),
+        Message::Complaint(signed(context, complaint)),
+        Message::Naming(Certificate { body: complaint, signatures: vec![(seat(2), signature)] }),
+        Message::Halt(signed(context, Halt { turn: 1, after: frame })),
+        Message::Polka(polka.clone()),
+        Message::Checkpoint(signed(
+            context,
+            CheckpointVote { checkpoint: checkpoint(), height: 7 },
+        )),
+        Message::Proof(Proof::Inputs(claim.clone(), claim.clone())),
+        Message::Endorsement(seat(2), signature),
+        Message::Presence(signed(context, presence)),
+    ];
+    let ballots = rulings.into_iter().map(Ballot::Precommit).chain([Ballot::GiveUp]);
+    messages.extend(ballots.map(|ballot| Message::Vote(signed(context, vote(ballot)))));
+    let (piece, print) = (PieceId { level: 1, index: 2 }, Bytes([1, 2]));
+    let offer = Certificate { body: checkpoint(), signatures: vec![(seat(2), (3, signature))] };
+    let mut parts = vec![
+        Part::Inputs(claim.clone()),
+        Part::Same(seat(1), frame, Bytes([2; _])),
+        Part::Digest(frame, Bytes([2; _])),
+        Part::Have(vec![Bytes([2; _])]),
+        Part::Ruled(polka.into()),
+        Part::Offer(Some(offer.into())),
+        Part::Ask(frame, vec![piece]),
+        Part::Piece(frame, piece, vec![3, 4]),
+        Part::Extra,
+        Part::Fragment(Bytes([1; _]), 2, vec![3]),
+        Part::Address(seat(1), ([127, 0, 0, 1], 9).into()),
+        Part::Skipped,
+        Part::Trail(frame, vec![print]),
+        Part::Prints(frame, vec![(seat(3), 4, vec![print])]),
+        Part::Sequel(Sequel::new(claim.clone(), 5, &claim.cell(frame - 5).unwrap())),
+    ];
+    use Redundancy::*;
+    let needs = [Need::Inputs, Need::Snapshot, Need::Nothing, Need::Leave].into_iter().cycle();
+    parts.extend(
+        needs
+            .zip([Sparse, Light, Plain, Sometimes, Double])
+            .map(|it| Part::Report(report(it.0, it.1))),
+    );
+    parts.extend(messages.into_iter().map(|it| Part::Gossip(it.into())));
+    parts
+}
+
+/// The roll as a snapshot holds it, and its digest, after one frame.
+fn roll() -> Roll {
+    let mut roll = Roll::new(Seats::ALL, Seats::first(7));
+    let cell = |seat: Seat| Cell { value: seat.index() as u64, mark: mark(Stance::Racing) };
+    let cells = PerSeat::from_fn(|seat| (seat.index() < 6).then(|| cell(seat)));
+    roll.step(&cells, Rules::new(120, 10_000), &mut Vec::new());
+    roll
+}
+
+#[test]
+fn nothing_that_is_sent_or_signed_changes_within_a_version() {
+    let roster = serde_json::json!({ "race": "pinned", "keys": [key(0).public(), key(1).public()],
+        "first_lives": [Bytes([1; 8]), Bytes([2; 8])] });
+    let mut context = SigningContext::new(serde_json::from_value::<Roster>(roster).unwrap());
+    let [link, _] = LinkKey::pair(&context, &key(0), seat(0), seat(1)).unwrap();
+    let header = Header { from: seat(0), life: Bytes([1; _]), stamp: 0x7_bcde };
+    let conditions = Conditions::new(&Config::default(), "rules".into(), Bytes([1; _]));
+    let snapshot = Snapshot::new(&roll(), &[seat(1)], vec![7; 2000], &encode(&roll()));
+    let mut lines = vec![
+        conditions.hash().0.into(),
+        encode(&snapshot.checkpoint),
+        link.receipt(&Bytes([1; _])).0.into(),
+    ];
+    for part in parts(&mut context) {
+        lines.extend([encode(&part), part.packed()]);
+    }
+    for is_short in [false, true] {
+        let mut packet = Packet::default();
+        packet.push(&Part::Extra);
+        lines.push(packet.authenticate_with(&header, is_short, &link).into());
+    }
+    lines.dedup();
+    let now = String::from_iter(lines.iter().map(|line| hex::encode(line) + "\n"));
+    let file = format!("../../fixtures/protocol-{PROTOCOL_VERSION}/wire.txt");
+    let pinned =
+        std::fs::read_to_string(&file).unwrap_or_else(|_| panic!("{file} should be:\n{now}"));
+    let advice = "the wire has changed, so it needs a new version: see docs/upgrading.md";
+    pinned.lines().zip(now.lines()).for_each(|(then, now)| assert_eq!(then, now, "{advice}"));
+    assert_eq!(pinned.len(), now.len(), "{advice}");
+    // Nor is there a new kind of part, message or ruling.
+    for tags in [&[17][..], &[4, 10], &[4, 4, 0, 0, 0, 0, 6]] {
+        assert!(Part::unpack(&[tags, &[0; 1000]].concat()).is_none(), "{advice}");
+    }
+}
