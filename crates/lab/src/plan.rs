@@ -48,13 +48,14 @@ impl Plan {
         let keys = PerSeat::from_fn(|seat| SecretKey::from_seed(seed.bytes("key", seat.index())));
         let name = format!("race-{:016x}", seed.derive("name", 0).0);
         let lives = Vec::from_iter(scenario.everyone().iter().map(|seat| life(seed, seat, 0)));
-        let roster = Roster::new(
-            name,
-            &keys.0.each_ref().map(SecretKey::public)[..scenario.players],
-            &lives,
-        )
-        .expect("keys made from different seeds are good and distinct")
-        .with_build(skidline_kart::BUILD);
+        let public = &keys.0.each_ref().map(SecretKey::public)[..scenario.players];
+        let roster = match scenario.can_run_twice {
+            true => Roster::that_can_run_twice(name, public),
+            false => Roster::new(name, public, &lives),
+        };
+        let roster = roster
+            .expect("keys made from different seeds are good and distinct")
+            .with_build(skidline_kart::BUILD);
         let config = scenario.config.to_config();
         Plan {
             scenario: scenario.seated(),
