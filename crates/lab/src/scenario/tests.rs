@@ -133,3 +133,10 @@ fn the_rest_are_the_rest_of_the_players() {
 fn the_default_config_is_the_librarys() {
     assert_eq!(ConfigSpec::default().to_config(), skidline_sync::Config::default());
 }
+
+#[test]
+fn outages_too_many_to_keep_are_refused() {
+    let problem =
+        Scenario::parse("seconds = 5\n[network]\noutage_every_s = 1e-9\noutage_ms = 1e-9");
+    assert!(problem.unwrap_err().to_string().contains("outage_every_s"));
+}

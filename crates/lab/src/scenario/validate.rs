@@ -77,11 +77,16 @@ fn network(network: &NetworkSpec, players: usize) -> Checked {
     within("loss", network.loss, CHANCE)?;
     within("duplicate", network.duplicate, CHANCE)?;
     within("corrupt", network.corrupt, CHANCE)?;
-    within("outage_every_s", network.outage_every_s, SECONDS)?;
+    gap("outage_every_s", network.outage_every_s)?;
     within("outage_ms", network.outage_ms, MILLISECONDS)?;
     within("uplink_kbit", network.uplink_kbit, KBIT)?;
     downlink(network.downlink_kbit)?;
     within("queue_ms", network.queue_ms, MILLISECONDS)
+}
+
+/// Every outage is kept for the record, so there is a limit to how often they may come.
+fn gap(key: &str, seconds: f64) -> Checked {
+    if seconds == 0.0 { Ok(()) } else { within(key, seconds, 0.001..=*SECONDS.end()) }
 }
 
 fn downlink(kbit: f64) -> Checked {
@@ -95,9 +100,9 @@ fn seat(spec: &SeatSpec, earlier: &[SeatSpec], everyone: Seats) -> Checked {
     within("step_us", spec.step_us.unwrap_or(0).into(), STEP_US)?;
     display(spec.display_hz.unwrap_or(0.0))?;
     within("loss", spec.loss, CHANCE)?;
-    within("outage_every_s", spec.outage_every_s, SECONDS)?;
+    gap("outage_every_s", spec.outage_every_s)?;
     within("outage_ms", spec.outage_ms, MILLISECONDS)?;
-    within("spike_every_s", spec.spike_every_s, SECONDS)?;
+    gap("spike_every_s", spec.spike_every_s)?;
     within("spike_ms", spec.spike_ms, MILLISECONDS)?;
     within("clump_ms", spec.clump_ms, MILLISECONDS)?;
     within("queue_ms", spec.queue_ms.unwrap_or(0.0), MILLISECONDS)?;
