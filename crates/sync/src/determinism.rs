@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::base::divergence::first_difference;
 use crate::base::game::saved;
-use crate::{Config, Frame, Game, Input, Seat, Seats};
+use crate::{Config, Details, Frame, Game, Input, Seat, Seats};
 
 /// The first frame at which two ways to the same state gave different ones.
 #[derive(Clone, PartialEq, Eq)]
@@ -94,12 +94,17 @@ struct Look {
     saved: Vec<u8>,
     ranking: Option<Vec<Seat>>,
     finished: Vec<Option<Frame>>,
+    standings: Vec<Seat>,
+    /// Asked for only once the race is over.
+    details: Option<Details>,
 }
 
 impl Look {
     fn at<G: Game>(game: &G, state: &G::State, seats: Seats) -> Look {
         let finished = seats.iter().map(|seat| game.finished_at(state, seat)).collect();
-        Look { saved: saved(game, state), ranking: game.ranking(state), finished }
+        let (ranking, standings) = (game.ranking(state), game.standings(state));
+        let details = ranking.is_some().then(|| game.details(state));
+        Look { saved: saved(game, state), ranking, finished, standings, details }
     }
 
     fn compare(&self, found: Look, frame: Frame, detour: Detour) -> Result<(), Nondeterminism> {

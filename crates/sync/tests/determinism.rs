@@ -112,3 +112,46 @@ fn the_report_has_both_states_and_says_where_they_part() {
     let said = "frame 17 differs after saving and loading, from byte 1: [aa] became [99]";
     assert_eq!(found.to_string(), said);
 }
+
+/// Its standings, or else its details, go by how often it has been stepped, which is not in its state.
+struct Forgetful {
+    steps: u8,
+    in_standings: bool,
+}
+
+impl Game for Forgetful {
+    type State = u8;
+    type Input = bool;
+
+    fn start(&mut self) -> u8 {
+        0
+    }
+    fn step(&mut self, frames: &mut u8, _: Frame, _: &[Option<bool>]) {
+        (*frames, self.steps) = (*frames + 1, self.steps + 1);
+    }
+    fn save(&self, frames: &u8, out: &mut Vec<u8>) {
+        out.push(*frames);
+    }
+    fn load(&self, bytes: &[u8]) -> Option<u8> {
+        bytes.first().copied()
+    }
+    fn ranking(&self, frames: &u8) -> Option<Vec<Seat>> {
+        (*frames >= 3).then(|| skidline_sync::Seats::first(2).iter().collect())
+    }
+    fn standings(&self, _: &u8) -> Vec<Seat> {
+        let leader = usize::from(self.in_standings && self.steps % 2 == 1);
+        [leader, 1 - leader].into_iter().filter_map(Seat::new).collect()
+    }
+    fn details(&self, _: &u8) -> skidline_sync::Details {
+        let payload = vec![if self.in_standings { 0 } else { self.steps }];
+        skidline_sync::Details { payload, ..Default::default() }
+    }
+}
+
+#[test]
+fn standings_and_details_are_compared_too() {
+    for in_standings in [true, false] {
+        let game = &mut Forgetful { steps: 0, in_standings };
+        assert!(check_determinism(game, 2, 10, |_, _| Some(false)).is_err(), "{in_standings}");
+    }
+}
