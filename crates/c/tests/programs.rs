@@ -359,6 +359,14 @@ fn misuse_and_panics_come_back_as_errors() {
 }
 
 #[test]
+#[ignore = "needs a C compiler"]
+fn a_transport_can_not_free_its_peer_and_impossible_details_are_broken() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut program = Command::new(compile("tests/callbacks.c", "libskidline_c.a", folder.path()));
+    run(program.args([7030, 7031].map(|port| address(port).to_string())).current_dir(&folder));
+}
+
+#[test]
 #[ignore = "needs Mono"]
 fn no_exception_crosses_the_library_and_no_callback_needs_code_made_at_run_time() {
     let folder = tempfile::tempdir().unwrap();
