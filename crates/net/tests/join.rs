@@ -132,3 +132,38 @@ fn a_roster_file_with_no_first_lives_is_refused_unless_it_asks_for_the_risk() {
     json["can_run_twice"] = true.into();
     join(&json).unwrap().abandon();
 }
+
+mod known_issues {
+    use super::*;
+
+    /// `skidline peer` passes on a result that it finds. A game is only told that the race is over.
+    #[test]
+    #[should_panic(expected = "known issue R4")]
+    fn a_restarted_player_passes_on_the_result_that_it_saved() {
+        let (folder, sockets) = (tempfile::tempdir().unwrap(), [socket(), socket()]);
+        let (keys, lives) = ([fresh_key(), fresh_key()], [draw_first_life(), draw_first_life()]);
+        let roster = RosterFile {
+            roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public), &lives).unwrap(),
+            addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
+        };
+        let join = |seat: usize, data: &str| {
+            let (key, socket) = (keys[seat].clone(), sockets[seat].try_clone().unwrap());
+            let data = DataFolder::new(folder.path().join(data));
+            Player::join(Blink, Config::default(), key, &roster, socket, data)
+        };
+        std::thread::scope(|scope| {
+            for player in [join(0, "0"), join(1, "1")] {
+                scope.spawn(|| race(player.unwrap()));
+            }
+        });
+        let (_holder, mut straggler) = (join(0, "0"), join(1, "empty").unwrap());
+        let began = Instant::now();
+        while straggler.ending().is_none() && began.elapsed() < Duration::from_secs(5) {
+            straggler.refresh(false).unwrap();
+            std::thread::sleep(Duration::from_millis(8));
+        }
+        let has_result = straggler.ending().is_some_and(|it| it.result().is_some());
+        straggler.abandon();
+        assert!(has_result, "known issue R4: the holder has kept the result to itself");
+    }
+}
