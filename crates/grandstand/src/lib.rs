@@ -197,10 +197,13 @@ impl Commentary {
                 self.is_over = true;
                 report.statement = spectator.result().map(|result| result.statement.clone());
                 report.confirmed = spectator.has_confirmed();
+                let to_save = args.result.as_ref().zip(spectator.result());
+                let saved = to_save.map(|(path, result)| {
+                    save_result(path, result).with_context(|| path.display().to_string())
+                });
+                // The verdict is told once it is on the disk, and also if the disk refuses it.
                 say!("{}", verdict.to_text(&scene.names));
-                if let Some((path, result)) = args.result.as_ref().zip(spectator.result()) {
-                    save_result(path, result).with_context(|| path.display().to_string())?;
-                }
+                saved.transpose()?;
             }
             _ if report.first.is_some() => {
                 report.refreshes += 1;

@@ -30,7 +30,9 @@ fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_resul
     let (early, link) =
         feeding(&bench, "early", &format!("{watch} {link} --result early.json --feed {host}:0"));
     wait_until("the race is under way", || bench.events("trace", "checkpoint").len() >= 3);
+    bench.write("late.json", "the last race's");
     let said = bench.ok(&format!("{watch} {link} --result late.json"));
+    assert_eq!(bench.read("late.json.earlier-1"), "the last race's");
     assert!(said.contains("Result verified") && !said.contains("from frame 0\n"), "{said}");
     others.into_iter().chain([racer, early]).for_each(|running| drop(running.ok()));
     for file in ["early.json", "late.json"] {
