@@ -18,7 +18,7 @@ pub fn lose_disks(bench: &Bench, seats: usize) {
 }
 
 /// The processes that write `traces` are launched a second time. If they could, they would start at once.
-fn assert_no_start<const N: usize>(
+pub fn assert_no_start<const N: usize>(
     bench: &Bench,
     traces: [&str; N],
     launch: impl Fn(usize) -> Running,
@@ -27,7 +27,9 @@ fn assert_no_start<const N: usize>(
     let again: [_; N] = std::array::from_fn(launch);
     wait_until("all run", || traces.iter().all(|it| !bench.events(it, "start").is_empty()));
     std::thread::sleep(Duration::from_secs(6));
-    assert!(traces.iter().all(|it| bench.lines(it).iter().all(|line| line["ev"] == "start")));
+    for ev in ["input", "show", "settle", "end"] {
+        assert!(traces.iter().all(|it| bench.events(it, ev).is_empty()), "a trace has `{ev}`");
+    }
     drop(again);
 }
 
