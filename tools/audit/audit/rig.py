@@ -60,7 +60,7 @@ class Rig:
         (folder / "keys").mkdir()
         keys = [subprocess.check_output([binary, "keygen", self.key(seat)], text=True).strip() for seat in self.seats]
         self.seeds = [bytes.fromhex(self.key(seat).read_text()) for seat in self.seats]
-        roster = {"race": f'audit "{seed}" \\ é', "keys": keys}
+        roster = {"race": f'audit "{seed}" \\ é', "keys": keys, "can_run_twice": True}
         if scenario["name"] == "amnesia":
             # A roster that is made before its processes has only this against a second start.
             roster["start_by"] = int(time.time()) + 6
