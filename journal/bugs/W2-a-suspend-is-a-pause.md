@@ -1,0 +1,28 @@
+# W2. A quorum that sleeps times out those who stayed awake
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+
+The machines of a quorum slept for 65 s. The others gave up meanwhile. The sleepers woke, timed them out, and took the first places.
+
+## Cause
+
+A process that knows that it was stopped does not time out a seat that may have given up. It knows from a gap in its clock, and Linux's monotonic clock has none after a suspend.
+
+## Fix
+
+`crates/net/src/clock.rs` reads the clock that counts suspends, less the time that the machine had slept before the process began.
+
+## Tests
+
+`a_peers_clock_counts_the_suspends_that_it_lives_through_and_no_earlier_one` in `crates/cli/tests/commands/system_calls.rs`, which feigns the suspend. It fails on the last release.
+No machine was put to sleep, and the clocks of other systems and of browsers were not tested.
+
+## Cost
+
+After a suspend, that process's trace is ahead of the machine's monotonic clock by the time that it slept.
+
+## What failed
+
+The first attempt used that clock as it is. On a machine that had ever slept, no trace then lined up with the monotonic clock, as the format promises.
