@@ -92,13 +92,12 @@ impl<'a> Timeliness<'a> {
             late.is_some_and(|late| late.p99 as f64 / 1e3 > WORKABLE_WAKE_MS)
         });
         let seats = roster.seats();
-        let names_lives = seats.iter().all(|seat| roster.first_life(seat).is_some());
         let field = Field {
             scenario: sources.scenario,
             lines: timeliness.lines.as_ref(),
             seats,
             honest,
-            starters: if names_lives { 0 } else { (3 * seats.len()).div_ceil(4) },
+            starters: if roster.starts_once() { 0 } else { (seats.len() / 2 + 2).min(seats.len()) },
             started: lives()
                 .filter_map(|life| Some(clocks.at(life, life.inputs().next()?.0)))
                 .min()
@@ -171,7 +170,7 @@ struct Field<'a> {
     lines: Option<&'a Lines<'a>>,
     seats: Seats,
     honest: Seats,
-    /// The least quorum for the start. It is three quarters of a roster that names no first lives.
+    /// The least quorum for the start. With no first lives it is a majority and one more, as the protocol says.
     starters: usize,
     /// When the first input was signed.
     started: Us,
