@@ -31,3 +31,6 @@ A few syncs, none on a thread of a race. A launch that finds a result may wait a
 ## What failed
 
 The first attempt at keys needed hard links, so `keygen` failed on FAT.
+
+A durable write needs room for a second copy, so a restarted `fleet run` with a full `--out` failed to rewrite its rosters, and lost every seat. A tester found that. It now
+writes none that is there, and reports a failure of the record only at the end (`a_host_whose_record_can_not_be_written_races_and_says_so_at_the_end`).

@@ -12,14 +12,21 @@ pub fn entry_path(record: &Path, race: u16) -> PathBuf {
     record.join(race_name(race.into())).join("entry.txt")
 }
 
+/// Whether `folder` is a record of this race already. It is an error if it is one of another.
+pub fn is_record_of(race: Option<&RosterFile>, folder: &Path) -> Result<bool> {
+    let Ok(kept) = RosterFile::read(&folder.join(ROSTER_FILE)) else { return Ok(false) };
+    let is_same = race.is_some_and(|it| it.roster.race() == kept.roster.race());
+    ensure!(is_same, "{} holds a race of another plan", folder.display());
+    Ok(true)
+}
+
 /// Makes `folder` a record of the race with this roster, unless it is one of another race.
 pub fn enter(roster: &Path, folder: &Path) -> Result<RosterFile> {
-    let (file, kept) = (RosterFile::read(roster)?, folder.join(ROSTER_FILE));
-    // One that can't be read was being written when the power went.
-    let other = RosterFile::read(&kept).is_ok_and(|kept| kept.roster.race() != file.roster.race());
-    ensure!(!other, "{} holds a race of another plan", folder.display());
-    fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
-    file.write(&kept)?;
+    let file = RosterFile::read(roster)?;
+    if !is_record_of(Some(&file), folder)? {
+        fs::create_dir_all(folder).map_err(FileError::about("folder", folder))?;
+        file.write(&folder.join(ROSTER_FILE))?;
+    }
     Ok(file)
 }
 

@@ -9,15 +9,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skidline_lab::record::{
-    ROSTER_FILE, abandonment_file, race_name, replay_file, result_file, trace_file,
-};
+use skidline_lab::record::{abandonment_file, race_name, replay_file, result_file, trace_file};
 use skidline_net::{DataFolder, FileError, RosterFile, read_key, write_durably};
 use skidline_sync::Seat;
 use skidline_terminal::{say, warn};
 
 use super::plan::{HOSTS_FILE, Hosts, KEY_FILE, SETTINGS_FILE, read_json, roster_path};
-use super::record::{copy, enter, entry_path};
+use super::record::{copy, enter, entry_path, is_record_of};
 use crate::entry::Entry;
 use crate::peer::{LOOK_FOR_ROSTER, Settings};
 use crate::system::{explain, raise_limits};
@@ -85,20 +83,18 @@ impl Entrant {
         let (race, roster) = (race_name(index.into()), roster_path(&args.plan, index));
         let (data, out) = (args.data.join(&race), args.out.join(&race));
         let listen = SocketAddr::new(args.listen.unwrap_or(address.ip()), address.port());
-        if roster.exists() {
-            enter(&roster, &out)?;
-        } else {
-            let is_used = out.join(ROSTER_FILE).exists();
-            ensure!(!is_used, "{} holds a race of another plan", out.display());
-            fs::create_dir_all(&out).map_err(FileError::about("folder", &out))?;
-        }
+        let file = roster.exists().then(|| RosterFile::read(&roster)).transpose()?;
+        is_record_of(file.as_ref(), &out)?;
+        // No disk keeps a peer from its race. What the record refuses is reported at the end.
+        let _ = fs::create_dir_all(&out);
+        let _ = enter(&roster, &out);
 
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["peer", "--announce"]).args(settings.flags());
         command.arg("--key").arg(args.plan.join(KEY_FILE)).arg("--roster").arg(&roster);
         command.arg("--data").arg(&data).arg("--trace").arg(out.join(trace_file(seat)));
         command.args([format!("--listen={listen}"), format!("--launcher={}", process::id())]);
-        let (data, entry) = (DataFolder::open(&data)?, entry_path(&args.out, index));
+        let (data, entry) = (DataFolder::new(&data), entry_path(&args.out, index));
         let process = command.stdout(Stdio::piped()).spawn().map_err(explain)?;
         Ok(Entrant { race, process, data, roster, out, entry, seat })
     }
@@ -141,7 +137,7 @@ impl Entrant {
     /// Copies the peer's files into the record.
     fn keep_files(&self) -> Result<()> {
         // The folder may still have the files of another plan's race.
-        let (file, seat) = (RosterFile::read(&self.roster)?, self.seat);
+        let (file, seat) = (enter(&self.roster, &self.out)?, self.seat);
         let Some(data) = self.data.of_race(file.roster.race()) else { return Ok(()) };
         let files = [
             (data.result_path(), result_file(seat)),

@@ -88,3 +88,13 @@ fn a_plan_that_can_run_twice_must_be_started_within_an_hour_unless_told_otherwis
         assert!((before..=now()).contains(&(start_by - seconds)));
     }
 }
+
+#[test]
+fn a_host_whose_record_can_not_be_written_races_and_says_so_at_the_end() {
+    let bench = Bench::new();
+    plan(&bench, 7250, 2, "--can-run-twice --seconds 3 --lobby-seconds 25 --out plan");
+    let _rival = run(&bench, 1);
+    let output = bench.start("fleet run plan/seat-0 --data data --out /proc/skidline").finish();
+    assert!(output.stdout.starts_with(b"race-0000: finished") && output.status.code() == Some(1));
+    bench.ok("verify data/race-0000/result.json --roster plan/seat-0/race-0000/roster.json");
+}
