@@ -127,7 +127,7 @@ impl Station {
             let file = file?;
             let age = file.metadata()?.modified()?.elapsed().unwrap_or_default();
             if fault.disk.forgets(age) {
-                fs::remove_file(file.path())?;
+                fs::remove_file(file.path()).or_else(|_| fs::remove_dir_all(file.path()))?;
             }
         }
         if fault.new_address {
