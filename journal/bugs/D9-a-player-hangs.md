@@ -15,7 +15,7 @@
 ## Fix
 
 - A refresh waits until 100 µs after the last, and the node takes 4,096 orders at most between two ticks.
-- A free from inside a transport's callback is `BUSY`.
+- Any call on a peer from inside a transport's callback is `BUSY`.
 
 ## Tests
 

@@ -66,6 +66,7 @@ static size_t free_own_peer(void *has_tried, uint8_t *bytes) {
     if (*(bool *)has_tried) return 0;
     *(bool *)has_tried = true;
     expect(read(handles[0], &peer, sizeof peer) == sizeof peer, "a handle");
+    EXPECT(BUSY, skidline_peer_leave(peer));
     EXPECT(BUSY, skidline_peer_free(peer));
     EXPECT(BUSY, skidline_peer_abandon(peer));
     expect(write(answers[1], "", 1) == 1, "an answer");
