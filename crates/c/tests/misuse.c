@@ -69,11 +69,11 @@ static void write_roster(const char *address) {
     EXPECT(OK, skidline_create_key("0.key", &keys[0]));
     EXPECT(IO, skidline_create_key("0.key", &keys[1]));
     EXPECT(OK, skidline_create_key("1.key", &keys[1]));
-    const char *names[] = {"roster.json", "unasked.json"}, *asks[] = {", \"can_run_twice\": true", ""};
-    for (int at = 0; at < 2; at++) {
+    const char *names[] = {"roster.json", "second.json", "unasked.json"}, *ask = ", \"can_run_twice\": true";
+    for (int at = 0; at < 3; at++) {
         FILE *file = fopen(names[at], "w");
-        fprintf(file, "{\"race\": \"misuse\", \"keys\": [\"%s\", \"%s\"], \"addresses\": [\"%s\"]%s}", keys[0].hex,
-                keys[1].hex, address, asks[at]);
+        fprintf(file, "{\"race\": \"%s\", \"keys\": [\"%s\", \"%s\"], \"addresses\": [\"%s\"]%s}", names[at],
+                keys[0].hex, keys[1].hex, address, at < 2 ? ask : "");
         fclose(file);
     }
 }
@@ -164,8 +164,9 @@ static void other_settings(void) {
     EXPECT(OK, skidline_default_config(&config));
     config.input_delay++;
     SkidlineOptions options = {
-        .key_path = "1.key", .roster_path = "roster.json", .data_path = "odd", .listen = "127.0.0.1:0", .config = &config};
+        .key_path = "1.key", .roster_path = "second.json", .data_path = "odd", .listen = "127.0.0.1:0", .config = &config};
     SkidlineOptions usual = OPTIONS;
+    usual.roster_path = "second.json"; // a race that has begun is not started again, even in a new folder
     usual.data_path = "usual";
     SkidlinePeer other;
     EXPECT(OK, skidline_peer_join(&game, &usual, &peer));
