@@ -55,7 +55,7 @@ pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
 pub(crate) fn sync_name(path: &Path) -> io::Result<()> {
     if cfg!(windows) {
         // A folder can't be synced there. Flushing the file flushes NTFS's journal, which has its name.
-        return File::options().append(true).open(path)?.sync_all();
+        return File::options().write(true).open(path)?.sync_all();
     }
     sync_folder(path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new(".")))
 }
