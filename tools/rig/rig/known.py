@@ -1,0 +1,52 @@
+"""The open bugs that the rig shows. A break that is not listed here fails the run."""
+
+import re
+from typing import NamedTuple
+
+
+class Known(NamedTuple):
+    bug: str
+    cases: str  # a pattern for the names of the cases that may show it
+    claims: str  # and for what the judge then says
+    always: str = ""  # cases that show it in every race: if one passes, the run fails, so that this list is mended
+
+
+NO_RESULT = r"P\d+ no result"
+SECOND_RACE = "P10 started twice|P18 two results|P45 two identities"
+
+KNOWN = [
+    # A roster that names no first lives, and has no deadline, can be raced again by machines that lost their disks.
+    Known("W1", r".*-no-lives-lose-disks", SECOND_RACE, always=r".*/p[23]-no-lives-lose-disks"),
+    # Four of seven, or three of five, are no quorum.
+    Known("X2", r".*/(four-of-seven|shrinking|b-rage1-then3)", NO_RESULT, always=r".*/four-of-seven"),
+    # More seats restart at once than a quorum can spare. These cases owe the result under P9 only if they drew so many.
+    Known(
+        "X3",
+        r".*-(all-keep|all-empty|all-at-finish|over-spare|at-launch|at-start-many|at-finish-many|rolling)"
+        r"|.*/p2-(one|at-start|at-finish|quit-kill-back|restart)|.*/rage3-then-crash",
+        "P9 no result",
+        always=r".*-(all-keep|all-empty|over-spare)",
+    ),
+    Known("X3", r".*/(kill-4|finish-kill-4|finish-lose-6-disks|wide-lobby)", NO_RESULT, always=r".*/kill-4"),
+    Known("X3", r".*(-at-finish-many|/finish-lose-6-disks)", "P42 no copy is left anywhere"),
+    # Seen once, on an overloaded machine: three seats were out, two more were struck, and no ruling ever followed.
+    Known("R20", "networks/home-world", "P17 no result"),
+    # After a lobby of nearly a minute, a seat that crashes at once is never timed out.
+    Known("R21", r".*-slower-lobby", "P17 no result", always=r".*/p8-slower-lobby"),
+    # A seat's window stands still while the race does.
+    Known("X8", r".*(-gone|/kill-13s)", ".* in a race that stalled"),
+]
+
+
+def bug_behind(name, claim):
+    return next((it.bug for it in KNOWN if re.fullmatch(it.cases, name) and re.fullmatch(it.claims, claim)), None)
+
+
+def surprises(race):
+    """What broke that is not known, and what is known to break but held."""
+    name, broken = race["name"], race["broken"]
+    found = [f"{claim}: {detail}" for claim, detail in broken.items() if not bug_behind(name, claim)]
+    for it in KNOWN:
+        if re.fullmatch(it.always, name) and not any(re.fullmatch(it.claims, claim) for claim in broken):
+            found.append(f"expected to show {it.bug}, and did not")
+    return found
