@@ -118,7 +118,10 @@ async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()
             // Anyone can send one, and this task reads for all links. So a parser's panic costs one datagram.
             let _ = catch_unwind(AssertUnwindSafe(|| {
                 sockets.unwrap(source, local, &buffer[..length], |source, destination, bytes| {
-                    connections.any(|it| it.handle_datagram(source, destination, bytes));
+                    // A peer that dials again does so from the address of its dead link, so both must see it.
+                    connections
+                        .by_ref()
+                        .for_each(|it| it.handle_datagram(source, destination, bytes));
                 })
             }));
             drop(connections);

@@ -87,6 +87,21 @@ fn a_link_carries_whole_datagrams_across_a_restart_and_after_the_introducer_has_
     exchange([&stayer, &second], b"3");
 }
 
+/// As a spectator does after a pause. The dead link used to take the handshake, until ICE gave it up after 40 s.
+#[test]
+fn an_end_that_hangs_up_and_dials_again_from_the_same_socket_is_linked_again() {
+    let server = Server::start();
+    let (feed, spectator) = (server.endpoint(1), server.endpoint(2));
+    feed.connect(spectator.key());
+    for round in 0..3 {
+        let began = Instant::now();
+        spectator.connect(feed.key());
+        exchange([&feed, &spectator], &[round]);
+        assert!(began.elapsed() < Duration::from_secs(30), "it took {:?}", began.elapsed());
+        spectator.disconnect(&feed.key());
+    }
+}
+
 #[test]
 fn letters_reach_their_reader_who_is_told_when_the_writer_has_gone() {
     let server = Server::start();
