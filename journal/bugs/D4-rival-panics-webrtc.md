@@ -22,7 +22,7 @@ links, and nothing started it again. The node's thread took the feed's lock in e
 ## Tests
 
 `a_rivals_offer_costs_no_seat` and `a_spectators_answer_costs_no_feed` in `.ci/strangers` fail on the last release. `native/connection/tests.rs` has the
-panic, the second channel and the streams, and `switchboard/tests.rs` the offers and the redialling. No test shows the hatch by itself.
+panic and the second channel, `native/guard/tests.rs` the limit on time, and `switchboard/tests.rs` the offers and the redialling. No test shows the hatch by itself.
 
 ## Cost
 

@@ -18,7 +18,7 @@ use crate::now;
 
 /// An offer is repeated each second, so the keys that matter stay among the latest.
 const MOST_EXPECTED: usize = 16;
-/// The bytes that a tray holds, and may send at once: the longest letter, and some usual ones.
+/// The bytes that a tray holds: the longest letter, and some usual ones.
 const TRAY_BYTES: usize = LONGEST_MESSAGE + 8 * 1024;
 /// How often a letter that waits for its tray's allowance is tried.
 const RETRY: Duration = Duration::from_millis(10);
@@ -108,7 +108,8 @@ impl Pigeonhole {
 
 impl Tray {
     fn new(most: usize, kbit_per_s: u32) -> Tray {
-        let allowance = Allowance::new(TRAY_BYTES as u32, Duration::from_millis(8) / kbit_per_s);
+        let allowance =
+            Allowance::new(LONGEST_MESSAGE as u32, Duration::from_millis(8) / kbit_per_s);
         Tray { letters: Vec::new(), most, turn: 0, allowance }
     }
 

@@ -88,7 +88,7 @@ fn letters_are_paced_on_their_readers_line() {
         stranger.write(&seat, Body::Mail(vec![0; 25_000]), 1);
         seat.next_writer();
     }
-    assert!(began.elapsed() >= Duration::from_millis(1800), "it took {:?}", began.elapsed());
+    assert!(began.elapsed() >= Duration::from_secs(2), "it took {:?}", began.elapsed());
 }
 
 fn key(number: u8) -> PublicKey {

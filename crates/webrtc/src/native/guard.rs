@@ -6,6 +6,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::{Duration, Instant};
 
+use skidline_sync::Time;
 use str0m::{Input, Rtc};
 
 use super::now;
@@ -32,13 +33,17 @@ impl Guard {
     pub fn call<T>(&mut self, call: impl FnOnce(&mut Rtc) -> T) -> Option<T> {
         let (rtc, began) = (self.rtc.as_mut()?, Instant::now());
         let outcome = catch_unwind(AssertUnwindSafe(|| call(rtc)));
-        let took = began.elapsed().min(LONGEST_CALL).as_micros() as u32;
         if outcome.is_err() {
             self.give_up("it panicked");
-        } else if !self.work.take_many(took, now()) {
+        }
+        self.charge(began.elapsed(), now());
+        outcome.ok().filter(|_| self.rtc.is_some())
+    }
+
+    fn charge(&mut self, took: Duration, now: Time) {
+        if !self.work.take_many(took.min(LONGEST_CALL).as_micros() as u32, now) {
             self.give_up("it takes too much time");
         }
-        outcome.ok().filter(|_| self.rtc.is_some())
     }
 
     /// Every connection is asked about every datagram, so this is not counted against it.
@@ -56,3 +61,6 @@ impl Guard {
         self.rtc.as_ref().is_some_and(Rtc::is_alive)
     }
 }
+
+#[cfg(test)]
+mod tests;

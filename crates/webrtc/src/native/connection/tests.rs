@@ -80,19 +80,3 @@ fn a_second_channel_breaks_the_connection() {
     pair.hostile.direct_api().create_data_channel(channel(None));
     pair.until(|pair| !pair.honest.is_open());
 }
-
-/// No event tells of a stream that is written to and never opened. A slow machine can only break it sooner.
-#[test]
-fn streams_that_make_every_poll_dear_break_the_connection() {
-    let (mut pair, mut streams, mut unwritten) = (Pair::linked(), 1..20_000, Vec::new());
-    pair.until(|Pair { honest, hostile }| {
-        unwritten.retain(|&id| {
-            !hostile.channel(id).is_some_and(|mut it| it.write(true, b".").unwrap_or(false))
-        });
-        for stream in streams.by_ref().take(50 - unwritten.len()) {
-            unwritten.push(hostile.direct_api().create_data_channel(channel(Some(stream))));
-        }
-        honest.send(None);
-        !honest.is_open()
-    });
-}
