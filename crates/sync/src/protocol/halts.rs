@@ -162,9 +162,9 @@ impl<S: Clone> Halts<S> {
         Seats::ALL.filter(|seat| self.named[seat].is_some_and(|at| frame - at < 2 * self.interval))
     }
 
-    /// Where this peer has yet to halt, if it has `decided` so far and a quorum has `backed` a checkpoint.
+    /// Where this peer has yet to halt, if it has given its word on the frames up to `decided` and a quorum has `backed` a checkpoint.
     pub fn due(&self, decided: Frame, backed: Option<Frame>) -> Option<Frame> {
-        // Others have gone by its word that it had decided so far. This keeps *a settled frame is final*.
+        // Others have gone by that word. This keeps *a settled frame is final*.
         let after = self.is_stopped().then_some(decided)?;
         // This keeps *a certificate stands*.
         Some(after).max(backed).filter(|&after| self.is_new_halt(self.me, after))
