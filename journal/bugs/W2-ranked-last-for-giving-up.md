@@ -1,6 +1,6 @@
 # W2. A seat that never failed gave up, and was ranked last
 
-**State:** fixed. **Found by:** a tester, and two reviews.
+**State:** fixed, but for a roster with no first lives. **Found by:** a tester, and two reviews.
 
 ## How it showed
 Five of eight were paused for 31 s. The other three gave up. The five woke, timed them out, and signed a result with those three last.
@@ -14,15 +14,17 @@ Those who stay keep the promise, and not those who go. Resignations and the free
 - A peer gives up by its own clock, and never before a minute, whatever its `quorum_wait`.
 - Each peer keeps the longest that another can have waited, its own pauses and suspends included (`finish/lookback.rs`). From 57 s it votes for no time-out of a seat that it had heard and
   that has not raced since, nor for a finish while that seat is missing.
-- Meanwhile it admits no new process, which would know nothing of this.
+- Meanwhile it admits no new process, which would know nothing of this. One that comes sooner takes the wait over from the others' reports, in the place of a field that nobody read any more.
 - A lobby waits afresh for each seat that comes.
 
-[The argument](../../docs/protocol.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show.
+[The argument](../../docs/protocol.md#removals) has it in full. One who gives up in a lobby before the others have come at all still counts as a no-show. And with a roster that can run twice,
+seats that are launched again just as the first comer gives up can start without it: the lobby waits afresh for each seat, and not for each life, since a liar has no end of those.
 
 ## Tests
 The W2 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. In `crates/sync/src/node/tests/ending.rs`: `no_setting_makes_a_peer_give_up_sooner_than_the_others_allow_for`,
-`a_patient_peer_allows_for_one_with_the_usual_patience`, `a_lobby_is_given_up_no_sooner_than_a_minute_after_the_last_seat_came` and
-`no_new_process_is_admitted_while_a_seat_that_may_have_given_up_is_missing`.
+`a_patient_peer_allows_for_one_with_the_usual_patience`, `a_lobby_is_given_up_no_sooner_than_a_minute_after_the_last_seat_came`,
+`a_new_process_takes_over_a_wait_that_more_report_than_can_be_liars` and `no_new_process_is_admitted_while_a_seat_that_may_have_given_up_is_missing`.
+`a_lobby_with_no_first_lives_waits_afresh_for_a_seat_that_is_launched_again` is expected to fail.
 
 ## Cost
 Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
@@ -33,3 +35,4 @@ Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as
 - Refusing after 27 s since the last checkpoint was beaten by two pauses and a short cut, and lost the result for any death in 27 s.
 - On the look-back alone, a tester had the seat ranked last again in two ways, as real processes: the sleepers restarted one by one, and a first comer gave up just as its lobby filled. A review
   found a third, with different values of `quorum_wait`. Those are the last three points above.
+- Refusing admissions was beaten in turn by five restarts between two pauses of 41 s: 7 of 8 seeds, and none since a new process takes the wait over.

@@ -41,14 +41,14 @@ impl Cheat for Tease {
 
     /// Its reports stay true about what it holds, or it would fall too far behind to offer anything.
     fn rewrite(&mut self, turn: &mut Turn, letter: &mut Letter) {
-        let (forger, outsiders) = (turn.forger, turn.outsiders());
+        let forger = turn.forger;
         if !forger.is_suspended() || !turn.victims.contains(letter.to) {
             claims::remove(letter, forger.me);
         }
         for part in &mut letter.parts {
             if let (Part::Report(report), Some(theirs)) = (part, &forger.reports[letter.to]) {
                 claim_round_trip(report, theirs, LONGEST_TRIP as u16);
-                report.late = outsiders;
+                report.waited = u8::MAX;
                 turn.attempt();
             }
         }

@@ -58,6 +58,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "outwait-seven", &[NobodyRemoved]),
     row("W2", "split-shown-to-one", &[NobodyRemoved]),
     row("W2", "restarts-after-a-long-pause", &[NobodyRemoved]),
+    row("W2", "restarts-between-two-standstills", &[NobodyRemoved]),
     // And keeping that promise loses no result that it need not.
     row("W2", "crash-in-a-long-standstill", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
     row("W2", "clock-jump-then-a-leaver", &[]),

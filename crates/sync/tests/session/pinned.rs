@@ -62,7 +62,7 @@ fn rulings(request: Signed<JoinRequest>) -> Vec<Ruling> {
 }
 
 fn report(need: Need, redundancy: Redundancy) -> Report {
-    let [late, needed, standby, unanchored, heard] = [1, 2, 3, 4, 5].map(Seats::first);
+    let [needed, standby, unanchored, heard] = [2, 3, 4, 5].map(Seats::first);
     Report {
         transit: [6, 7],
         rise: 8,
@@ -72,7 +72,7 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         redundancy,
         decided: 11,
         digest: Bytes([12; _]),
-        late,
+        waited: 1,
         relays: Relays { needed, standby },
         unanchored,
         heard,
