@@ -29,10 +29,8 @@ KNOWN = [
     ),
     Known("X3", r".*/(kill-4|finish-kill-4|finish-lose-6-disks|wide-lobby)", NO_RESULT, always=r".*/kill-4"),
     Known("X3", r".*(-at-finish-many|/finish-lose-6-disks)", "P42 no copy is left anywhere"),
-    # Seen once, on an overloaded machine: three seats were out, two more were struck, and no ruling ever followed.
-    Known("R20", "networks/home-world", "P17 no result"),
     # After a lobby of nearly a minute, a seat that crashes at once is never timed out.
-    Known("R21", r".*-slower-lobby", "P17 no result", always=r".*/p8-slower-lobby"),
+    Known("X7", r".*-slower-lobby", "P17 no result", always=r".*/p8-slower-lobby"),
     # A seat's window stands still while the race does.
     Known("X8", r".*(-gone|/kill-13s)", ".* in a race that stalled"),
 ]
