@@ -68,6 +68,8 @@ known! {
         "a-death-and-three-clocks-that-jump" => Checked;
     a_seat_that_is_back_just_inside_its_window_is_heard_through_a_new_relay, "known issue W10":
         "restarted-behind-a-restarted-relay" => Keeps(&[3]);
+    a_long_backlog_on_a_narrow_line_keeps_no_seat_out_for_over_five_seconds, "known issue R6":
+        "long-backlog-on-a-narrow-line" => Checked;
     no_bench_outlasts_its_reason, "known issue R7":
         "honest-seat-benched" => Races(7, 75);
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":

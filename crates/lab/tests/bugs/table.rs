@@ -139,7 +139,6 @@ pub const ROWS: &[Row] = &[
     row("R6", "clock-jump-stops-steering", &[]),
     row("R6", "nothing-decided", &[Races(0, 75)]),
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
-    row("R6", "long-backlog-on-a-narrow-line", &[]),
     row("R7", "steady-seat-out-for-the-rest", &[Races(2, 75)]),
     row("R8", "returned-seat-cannot-be-read", &[]),
     row("R8", "three-one-poor-line", &[]),

@@ -8,7 +8,7 @@ use crate::rival::SETUPS;
 const INTRODUCTION: &str = "\
 The published `ggrs` 0.13.0 and this library race the same seeds through the same network model, game,
 bots, 60 Hz displays and figures, both in virtual time and with a rollback of 2. Our input delay is 6, and
-GGRS may have up to 8, since a display lets our lag be that much. A race's figure is that of its worst
+GGRS may have up to 8, which is our lag on one continent. A race's figure is that of its worst
 steady seat ([formats.md](formats.md) defines them). Lag is the mean of the steady seats' medians. Pace and
 upload are medians over the races; with under 100 races, p99 is the worst. The bystander figures, as median / p99, are those of
 the worst steady seat whose line has no trouble of its own. GGRS signs nothing and is charged no CPU time.";

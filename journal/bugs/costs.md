@@ -1,0 +1,43 @@
+# What the fixes cost
+
+Simulated races of the public scenarios, on 60 Hz displays, with seed 1. Each cell is **before → after**.
+
+*Before* is version 3 of the protocol, from the 30 races of [the comparison with GGRS](../../docs/versus.md). *After* is 20 races, and 100 of
+`world`. Those ran when all the first fixes were joined, and before the last few, which concern giving up, hung games and the countdown.
+
+| scenario | stall %, median | stall %, worst | freeze ms, median | freeze ms, worst | mean lag, frames | upload kbit/s, median |
+|---|---|---|---|---|---|---|
+| `metro` | 0.00 → 0.03 | 0.03 → 0.03 | 17 → 33 | 33 → 33 | 6.9 → 7.5 | 269 → 305 |
+| `jitter` | 0.03 → 0.39 | 0.14 → 0.64 | 33 → 33 | 50 → 50 | 7.5 → **13.0** | 448 → **698** |
+| `wifi` | 0.47 → 0.74 | 1.31 → 1.71 | 233 → 267 | 583 → 583 | 6.9 → 7.6 | 277 → 316 |
+| `home` | 0.39 → 0.84 | 1.20 → 1.53 | 117 → 133 | 433 → 450 | 7.1 → 7.5 | 291 → 328 |
+| `world` | 0.20 → 0.20 | 0.56 → 0.49 | 67 → 33 | 150 → 67 | 7.5 → **11.6** | 388 → 450 |
+| `edge` | 0.11 → 0.06 | 0.17 → 0.14 | 33 → 33 | 50 → 33 | 7.5 → **16.0** | 378 → 453 |
+| `beyond` | 0.42 → 0.25 | 1.26 → 0.36 | 50 → 33 | 133 → 33 | 9.0 → **18.6** | 370 → 465 |
+| `crash` | 0.00 → 0.17 | 0.08 → 0.34 | 17 → 50 | 67 → 67 | 6.9 → 7.5 | 280 → 320 |
+| `dropout` | 0.88 → 1.22 | 1.47 → 1.51 | 200 → 200 | 233 → 217 | 7.5 → **11.7** | 404 → 481 |
+
+After a restart the laptop races again in 0.65 → 0.75 s in `crash`, and 0.98 → 0.89 s in `dropout`, at the median.
+
+The simulator's charge for CPU is 0.26 → 0.28% of a core on `metro`, and 0.25 → 0.70% on `jitter`. It counts only signatures and the like, and real processes were not measured again.
+
+```sh
+skidline sim scenarios/world.toml --races 20 --seed 1 --set game.display_hz=60
+```
+
+## Which fix cost what
+
+The fixes were measured together. Only W4's was also measured alone, when it was first tried, and it accounts for nearly all of the table.
+
+| fix | cost |
+|---|---|
+| [W4](W4-settled-frames-undone.md): a frame waits for the word of half of the members | The lag. A seat far from everyone has 19 frames, for 14. A press across the world is shown 4 frames later |
+| The same: a report with a digest goes in every beat | An eighth to a quarter more upload. Why `jitter` takes over a half more, and nearly three times the CPU, was not traced |
+| The same: a hiccup of any witness can hold a frame up | Bystanders' median stall on `wifi` is 0.06 → 0.36%, and on `home` 0.11 → 0.53%. Full uplinks stall the race ([R10](R10-full-uplinks-stall.md)) |
+| The same, for a game with one thread | A median stall of 0.7 to 1.2% on `world`, `edge` and `jitter`, where the gate had allowed 0.3% at most |
+| The same: the cushion may be 200 ms | It takes some seconds to grow, and frames are skipped as it shrinks. A lag switch of 200 ms on a near network may go unbenched |
+| [W2](W2-ranked-last-for-giving-up.md): giving up makes no seat removable | A dead race is given up after 60 s, for 30 to 35. A death in a long standstill costs the result (X7) |
+| [W3](W3-misled-seat-removed.md): the finish waits for a member that could bring a proof | A death at the line delays the result by the window: 1.6 → 10.2 s |
+
+Beyond one continent, no stall figure [stands](../../docs/formats.md#when-a-stall-figure-stands) any more by the lab's own rule, which allows a lag of 8.1.
+The rule is unchanged, so that `sim` goes on saying so. The smoothness gate has a limit on lag for each scenario instead.
