@@ -160,3 +160,5 @@ Thirteen mutants survive, and two tests say so.
 - Snapshots. A peer that goes back signs on, where a node falls silent and loads one. Restarts are only in the models without clocks.
 - Budgets, windows, divergence, records, the finish, and so any change of the members.
 - What is shorter than a tick, and how long a watcher waits before it settles.
+- The limit on how far a seat signs ahead. A node gives its word on a frame, and halts there, only if that limit lets it sign its verdicts
+  (`policy/halting.rs::promised`). Here a seat always can, so the model missed the deadlock that this rule ends.
