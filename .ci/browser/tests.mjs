@@ -248,6 +248,27 @@ const tests = {
     assert.equal(await tab.save("result"), result);
   },
 
+  /** The whole browser is killed as the race begins, and is started again. However long that takes, the link leads to its seat. */
+  async crashed_browser() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const open = async () => Tab.open("Host", await chromium(null, [`--user-data-dir=${out}/tmp/profile`]), { width: 400, height: 300 });
+    const first = await open();
+    await first.enter(`${page}/#players=2`);
+    await first.reaches("lobby");
+    const link = await first.page.$eval("#link", (it) => it.value);
+    native("Guest", ["join", link]);
+    await first.shows(1);
+    const killed = new Promise((resolve) => first.browser.process().once("exit", resolve));
+    first.page.on("error", () => {});
+    process.kill(-first.browser.process().pid, "SIGKILL");
+    await killed;
+    // Nothing here reaps its processes, so it would take them for another browser with this profile.
+    sh(`rm -f ${out}/tmp/profile/Singleton*`);
+    const again = await open();
+    await again.page.goto(link);
+    await until("it has a seat", async () => (await again.state()).seat === "0", 60);
+  },
+
   /** One of two crashes for good. The other is told why it waits, and on leaving has the signed record of it. */
   async abandoned() {
     const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);

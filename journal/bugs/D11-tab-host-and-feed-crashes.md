@@ -1,6 +1,6 @@
 # D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 
@@ -15,17 +15,13 @@ The page left its key for the next tab only at `pagehide`, which no crash sends.
 
 ## Fix
 
-A racing tab keeps its locker in the local storage, and a new tab takes it unless the first answers within 500 ms. A host that rejoins opens its lobby again, with the card.
+A racing tab keeps its locker in IndexedDB, synced, and a new tab takes it unless the first answers within 500 ms. A host that rejoins opens its lobby again, with the card.
 A tape that has the result sends the log and that.
-
-## What is open
-
-A browser writes its local storage to disk some seconds late, and a page can't make it sync. By reading, one that is killed as a whole in those first seconds still loses its seat. No test shows that.
 
 ## Tests
 
-`crashed_tab` in `.ci/browsers`, `a_host_that_crashed_at_the_start_still_gives_out_the_card` in `.ci/strangers`, and
-`a_feed_that_restarts_at_the_finish_passes_on_the_result_that_it_has` in `watch/tests/watch/races.rs`.
+`crashed_tab` and `crashed_browser` in `.ci/browsers`, `a_host_that_crashed_at_the_start_still_gives_out_the_card` in `.ci/strangers`, and
+`watch/src/tape/tests.rs`. The race that first showed the feed's bug, in `watch/tests/watch/races.rs`, no longer reaches it under version 4 of the protocol.
 
 ## Cost
 
@@ -33,4 +29,5 @@ Half a second more to take up a closed tab's seat. The key is on disk while the 
 
 ## What failed
 
-The first fix let a second tab with the same link take over a seat that was racing, which ends a race of two.
+The first fix let a second tab with the same link take over a seat that was racing, which ends a race of two. It also used the local storage, which a browser
+writes to disk seconds late, so one that was killed at the start still lost its seat.
