@@ -22,7 +22,8 @@ links, and nothing started it again. The node's thread took the feed's lock in e
 ## Tests
 
 `a_rivals_offer_costs_no_seat` and `a_spectators_answer_costs_no_feed` in `.ci/strangers` fail on the last release. `native/connection/tests.rs` has the
-panic and the second channel, `native/guard/tests.rs` the limit on time, and `switchboard/tests.rs` the offers and the redialling. No test shows the hatch by itself.
+panic and the second channel, `native/guard/tests.rs` the limit on time, and `switchboard/tests.rs` the offers and the redialling. Each was seen to fail without its fix, but for the guard's own. No test shows the hatch by itself.
+By hand, a spectator that opened channels lost its link and caused no stall, and one that wrote to unopened streams lost it after 5,700.
 
 ## Cost
 
