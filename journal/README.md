@@ -12,14 +12,12 @@ the design moves on, so its figures are those of the commits that it names. [doc
 | | [roll](roll.md) | Who races is worked out from those signatures, and not voted on. |
 | | [budgets](budgets.md) | A seat is charged what a quorum has each waited for it. |
 | | [poor-lines](poor-lines.md) | A poor line pays in lag of its own. |
-| | [undone-frames](undone-frames.md) | When the jurors' answers are overdue, a screen shows only what enough others have decided. |
 | | [probation](probation.md) | Across the world a seat that keeps dropping out must sign early. |
 | | [forks](forks.md) | Two histories are searched for the first frame that differs. Work and uplink are bounded for each seat. |
 | **The log** | [agreement](agreement.md) | Our own Tendermint, and not a library's. |
 | | [waiting-for-dissent](waiting-for-dissent.md) | Five of eight, made safe against three liars by time. |
 | | [strikes](strikes.md) | When verdicts can't decide, all halt, and the log strikes seats out after one frame. |
 | | [leaving](leaving.md) | A leaver stays a member until the rest can spare it. |
-| | [giving-up](giving-up.md) | A hopeless race is given up together. |
 | | [two-results](two-results.md) | Which keys two results may name. |
 | **Smoothness** | [pacing](pacing.md) | How eight clocks keep in step. |
 | | [button-through-a-stall](button-through-a-stall.md) | Inputs are signed on through a stall. |
@@ -41,7 +39,7 @@ the design moves on, so its figures are those of the commits that it names. [doc
 
 ## Records of what was measured or attacked
 
-[last-searches](last-searches.md) is what the long searches find today. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
+[bugs](bugs/README.md) has every known bug, fixed or open. [last-searches](last-searches.md) is what the long searches found before those fixes. [attacks-on-the-argument](attacks-on-the-argument.md), [attacks-on-the-services](attacks-on-the-services.md), [audit](audit.md) and [mutants](mutants.md) are the work of
 people or tools that had no part in the design. [separate-machines](separate-machines.md), [ggrs](ggrs.md) and [baseline](baseline.md) are comparisons.
 
 ## Decisions that were replaced
@@ -51,4 +49,6 @@ people or tools that had no part in the design. [separate-machines](separate-mac
 | [sealing](sealing.md) | Each peer sealed a late stream on its own timer, and the log voted. | [verdicts](verdicts.md) and [roll](roll.md) |
 | [seals](seals.md) | The log said where each lost stream ends. | [strikes](strikes.md) |
 | [attacks](attacks.md), [liars](liars.md), [fault-search](fault-search.md) | Attacks on the first design, and its court. The lab's liars and search are still in use. | [roll](roll.md) |
+| [undone-frames](undone-frames.md) | A screen showed unconfirmed frames until the jurors' answers were overdue. | [W4](bugs/W4-settled-frames-undone.md) |
+| [giving-up](giving-up.md) | Peers resigned, and gave up a hopeless race together. | [W2](bugs/W2-ranked-last-for-giving-up.md) |
 | [attacks-on-the-roll](attacks-on-the-roll.md) | Thirty-one attacks, mended one at a time. | [the argument](../docs/protocol.md#14-the-argument) |

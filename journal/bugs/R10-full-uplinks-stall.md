@@ -4,6 +4,7 @@
 
 ## How it showed
 With three liars who ask for everything, a far race stalls 4.9%, where it stalled none. Nearly all of it is in the 3 s after they begin. Uplinks of 320 or 500 kbit/s stall more too: `thin-far-uplinks` by 57%, where it was 19%, and it is then flagged for seats that are dead and not removed.
+A far Wi-Fi seat among three stalled 7 and 22% as real processes, and spectators that begin to fill a thin uplink cost its racer a few refreshes.
 
 ## Cause
 It is a cost of [W4](W4-settled-frames-undone.md). A frame now waits for the others' words, which queue behind whatever fills their lines, and the cushion grows by under a frame a second. A report in every beat takes more of a thin line.
@@ -12,7 +13,7 @@ It is a cost of [W4](W4-settled-frames-undone.md). A frame now waits for the oth
 Sending old inputs and pieces to a racer only at beats changed nothing (4.4%). A cushion that jumps when it keeps being passed gave 3.5%, against the test's 2%. Neither was kept.
 
 ## Tests
-`asking_for_everything_overfills_no_uplink` in `crates/lab/tests/liars/attacks.rs`, with its limit unchanged, is expected to fail. So is R10 in `crates/lab/tests/bugs/known_issues.rs`.
+`asking_for_everything_overfills_no_uplink` in `crates/lab/tests/liars/attacks.rs`, with its limit unchanged, is expected to fail. So are R10 in `crates/lab/tests/bugs/known_issues.rs`, and `gluttons_get_only_the_idle_time_of_a_thin_uplink` in `crates/watch/tests/watch/uplink.rs`.
 
 ## Cost
 None.

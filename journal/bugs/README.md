@@ -1,0 +1,94 @@
+# The bugs
+
+One page for each: how it showed, what caused it, what was done, which test shows it, and what that cost. An open one has a test that is expected to fail, and a line in
+[the README](../../README.md#known-issues). [X](X-no-fix.md) has those with no fix. [costs](costs.md) measures all the fixes together, and [races](races.md) gives each simulated race before and after.
+
+## A race gives a wrong answer
+
+| bug | state | cost |
+|---|---|---|
+| [W1. A race is run twice, and two results verify](W1-a-race-is-run-twice.md) | fixed in part: for every roster that is made the default way, and not for one with no first lives | No time in a race, and no change to the wire |
+| [W2. A quorum that sleeps times out those who stayed awake](W2-a-suspend-is-a-pause.md) | fixed | After a suspend, that process's trace is ahead of the machine's monotonic clock by the time that it slept |
+| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed, but for a roster with no first lives | Giving up takes 60 s, and not 30 to 35 |
+| [W3. A sound seat was removed as divergent after one equivocation](W3-misled-seat-removed.md) | fixed, but for [W14](W14-fork-to-a-leaver.md) and [X6](X-no-fix.md) | A death at the line delays the result by the window: 10.2 s, where it was 1.6 |
+| [W4. Settled frames were undone](W4-settled-frames-undone.md) | fixed, but for [X5](X-no-fix.md) | Lag goes from 8 frames to 12 on `world` and 16 on `edge`; without `strict` it was 11 and 10 when that was tried |
+| [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed | `Record` has a new field |
+| [W6. A minority talked an honest seat out of the lobby](W6-talked-out-of-the-lobby.md) | fixed | A lobby of five with two seats that really have other settings takes a minute to end |
+| [W7. Honest seats signed a finish whose hash they never had](W7-finish-signed-unseen.md) | fixed | `Tally` has a new field, so votes and results change |
+| [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
+| [W9. A false position kept a returning rival out, or made every clock jump](W9-false-positions.md) | fixed | Among three, the returning clock can be early, and the third seat is then put out for a moment ([R8](R8-steady-seat-put-out.md)) |
+| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed in part | None was seen |
+| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed in part | None |
+| [W12. A divergent seat that stayed suspended was never removed](W12-divergent-while-suspended.md) | fixed | A seat that catches up over several checkpoints votes on fewer of them |
+| [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed in part | None was seen |
+| [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | open |  |
+
+## Data is lost, or a program crashes, hangs or can be attacked
+
+| bug | state | cost |
+|---|---|---|
+| [D1. A second race in a data folder destroys the first one's result](D1-a-second-race-destroys-the-first.md) | fixed | Two more files in a folder, and one synced write at the launch, off the race's threads |
+| [D2. Two processes of one seat ruin the replay](D2-two-processes-ruin-the-replay.md) | fixed | None that was measured |
+| [D3. A result or a key is reported that is not synced](D3-reported-but-not-synced.md) | fixed | A few syncs, none on a thread of a race |
+| [D4. A rival panics a seat's WebRTC, and a spectator kills a feed or stalls its racer](D4-rival-panics-webrtc.md) | fixed, for native seats | A thread for each racer who feeds, and up to a beat before a spectator's ask is read |
+| [D5. A host fork-bombs its guests, and one guest ends the lobby for all](D5-host-forks-guest.md) | fixed | None for an honest lobby |
+| [D6. A host shows each guest another "verified" winner](D6-host-swaps-names.md) | fixed | A race's name is 35 letters longer |
+| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed | Everyone who uses that ticket with that data folder hides from then on |
+| [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed in part | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
+| [D8. A stranger fills the memory of anyone who races over iroh](D8-unread-streams-over-iroh.md) | fixed | A lobby's stream carries at most 256 KiB in a round trip, far more than it needs |
+| [D9. A game with no vsync, or a `free` from a callback, hangs its player](D9-a-player-hangs.md) | fixed | A game gets at most 10,000 refreshes a second |
+| [D9. Races that never ended](D9-races-that-never-end.md) | fixed | A race that runs at under eight frames a second is given up, where it was two |
+| [D9. A spectator or a guest waits for ever](D9-spectator-and-guest-wait.md) | fixed | A follower who comes over half an hour early has to open the link again |
+| [D10. A setting, a replay or one socket error crashes a program](D10-settings-replays-and-socket-errors.md) | fixed | A game can't wait for more than a day |
+| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed in part | Half a second more to take up a closed tab's seat |
+| [D12. Two of five could aim a peer at any address](D12-address-from-a-minority.md) | fixed | Among five or seven, one more seat must know a new address |
+| [D12. Smaller faults of `host`, `join`, `watch` and the page](D12-online-commands.md) | fixed | A guest whose host has crashed is told 15 s later than before |
+| [D12. Small faults of the native libraries](D12-small-native-faults.md) | fixed | A leaver whose disk is stuck may go with its record unsaved, and has been told so |
+| [D13. An upgrade made saved results unreadable, and an older peer was not told why it could not race](D13-old-files-and-old-peers.md) | fixed | About 1,400 lines that must be kept |
+| [D13. An older spectator calls an honest feed a liar, and an older page is ranked last](D13-older-spectators-and-guests.md) | fixed | Links change, and are ten letters longer |
+| [D13. The league's side of an upgrade](D13-the-league-in-an-upgrade.md) | fixed | Once a league is upgraded, its players must upgrade to race, and it can go back only by a backup |
+| [D20. With no relay, two players who have each restarted never link again](D20-restarts-lose-each-other.md) | fixed | Whoever knows a key knows its likely port |
+| [D21. A guest rejoins in the seat of one that died earlier on its machine](D21-rejoin-takes-a-dead-seat.md) | fixed | None |
+| [D22. A spectator that is paused for 3 s gets no feed for 35 s](D22-dead-link-takes-the-handshake.md) | fixed | Each datagram is shown to all of an endpoint's connections, and not to half of them on average |
+
+## The league
+
+| bug | state | cost |
+|---|---|---|
+| [L1. The league's backup had none of its results, and an empty or old database answered as the league](L1-backup-has-no-results.md) | fixed | A league whose key comes from `keygen` needs `init` once |
+| [L2. One address made a rating NaN, and other people's races were then never counted](L2-rating-not-a-number.md) | fixed | A new column, so `a830270` won't start on a database that this version has opened |
+| [L3. A redirect from the accounts admitted anyone](L3-redirect-admits-anyone.md) | fixed | Players use the same client, so `--league` and `--accounts` must be the final URL |
+| [L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings](L4-fined-for-a-race-that-never-started.md) | fixed, at a price that is a known issue | Half of the seats can now deny a result for nothing, if they sign no checkpoint from the start on |
+| [L5. A rival's receipt passed for yours, an old call for a new one, and the saved receipt was unsigned](L5-a-rivals-receipt.md) | fixed | A receipt has two more fields, and `result.receipt.json` is now `{"text", "signature"}` |
+| [L6. One paused copy stopped all matching, and a copy never recovered from a database that hung](L6-a-paused-copy-stops-matching.md) | fixed | One more round trip each time that a connection is given back, and a small write for each `/health` |
+| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed in part | A proxy must let longer bodies through |
+| [L8. One key was called to any number of races, dodged for free, or stopped every race from one address](L8-one-key-in-many-races.md) | fixed in part | A player who leaves a race in its first seconds waits for up to 9 s to queue |
+| [L9. A player who was cut off at the start was told that the race was called off, and was rated last](L9-called-off-while-it-runs.md) | fixed | A race that too few came to is called off after about 21 s, and not 11 |
+| [L10. With a full, read-only or slow disk, `join --league` neither rejoined nor handed in](L10-a-players-full-disk.md) | fixed | None known |
+| [L11. In an abandoned race, those who stayed were fined if they signed their records at different times](L11-those-who-stayed-are-fined.md) | fixed | A quitter that goes on answering for a second after the quorum is lost, and hands in a record, passes for one who stayed |
+| [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed in part | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked again |
+
+## No result, or a player is kept out
+
+| bug | state | cost |
+|---|---|---|
+| [R1. Old resignations ended a healthy race](R1-old-resignations.md) | fixed | As for W2 |
+| [R2. Four of six were there, and got no result](R2-never-sure-after-a-snapshot.md) | fixed | None was seen |
+| [R3. A polite leave cost the result](R3-polite-leave-costs-the-result.md) | fixed in part | With a window over 10 s, leaving can take that much longer than 20 s |
+| [R4. A seat that is killed while saving is told that the race had no result](R4-the-result-and-the-disk.md) | fixed in part | Peers linger for up to 11 s for a slow disk, and a `peer` that finds a fresh result can take as long to exit |
+| [R5. Two liars and an outage stopped the log for good](R5-log-stopped-for-good.md) | fixed | One more rule in the agreement |
+| [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
+| [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | open |  |
+| [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
+| [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed in part | None |
+| [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
+| [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
+
+## The checks
+
+| bug | state | cost |
+|---|---|---|
+| [C1. `check` passed races with a wrong answer](C1-checker-passes-wrong-answers.md) | fixed in part | None in a race |
+| [C2. `check` never ran a result's replay](C2-results-were-not-replayed.md) | fixed | Each checked race is run once more, and its signatures are checked once more |
+| [C3. The adversary's search was blind in a race that had shrunk](C3-faults-counted-against-the-roster.md) | fixed | None |
+| [C4. About a third of the checker's flags were false alarms](C4-false-alarms.md) | fixed in part | None |
