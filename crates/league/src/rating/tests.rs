@@ -122,7 +122,7 @@ fn every_form_within_bounds_can_be_rated_alone_or_in_any_team() {
     for (ours, theirs) in extremes.iter().flat_map(|a| extremes.iter().map(move |b| (*a, *b))) {
         for team in 1..8 {
             let forms = Vec::from_iter((0..8).map(|seat| if seat < team { ours } else { theirs }));
-            let fate = |seat| Fate {
+            let fate = |seat: u8| Fate {
                 place: Some(seat + 1),
                 team: Some(u8::from(seat < team)),
                 ..Fate::default()
