@@ -86,7 +86,7 @@ async fn free_keys_cannot_have_the_league_keep_a_long_paper_for_good() {
 #[tokio::test]
 #[should_panic(expected = "known issue L12")]
 async fn a_player_who_was_never_given_its_call_is_not_barred() {
-    let (field, all) = (Field::open("").await, keys(8));
+    let (field, all) = (Field::open("--fewest 8").await, keys(8));
     let life = entry("").life;
     field.sql(&format!(
         "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
