@@ -1,4 +1,6 @@
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
@@ -167,10 +169,16 @@ async fn a_race_is_not_called_off_while_a_seat_could_still_come_back_to_it() {
 
 /// The call may be made at once, and its `start_by` is 9 s later.
 #[tokio::test]
-async fn a_copy_that_hangs_is_given_up_in_time_to_ask_another() {
-    let hung = pose(Router::new().fallback(std::future::pending::<()>)).await;
-    let client = Client::new(http_client(None).unwrap(), &hung, fresh_key().public());
-    let (key, entry) = (fresh_key(), entry(""));
-    // If the machine is so slow that both times are up, the request's own is seen first.
-    assert!(tokio::time::timeout(Duration::from_secs(8), client.queue(&key, &entry)).await.is_ok());
+async fn a_request_that_hangs_is_made_again_and_one_that_is_slow_is_not_given_up() {
+    for delays in [[3600, 0], [6, 3600]] {
+        let asked = Arc::new(AtomicUsize::new(0));
+        let answer = async move || {
+            let delay = delays[asked.fetch_add(1, Ordering::Relaxed)];
+            tokio::time::sleep(Duration::from_secs(delay)).await;
+            StatusCode::ACCEPTED
+        };
+        let url = pose(Router::new().fallback(answer)).await;
+        let client = Client::new(http_client(None).unwrap(), &url, fresh_key().public());
+        assert!(client.queue(&fresh_key(), &entry("")).await.unwrap().is_none());
+    }
 }
