@@ -1,0 +1,502 @@
+"""cases.py SKIDLINE [CASE ...]: the league's tests that take real processes, or a database to hurt. By default, all at once.
+
+The rest are in crates/league/tests/service.
+"""
+
+import asyncio
+import json
+import random
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+
+from aiohttp import web
+from rig import HERE, PROTOCOL, ZERO, Key, Line, Postgres, Race, Rig, compact, entry, identity, keys
+
+CASES, QUICK, ORDER = {}, "--hearing 0 --seconds 1".split(), list(range(8))
+ROOT = HERE.parent.parent
+
+
+def case(function):
+    CASES[function.__name__] = function
+    return function
+
+
+async def until(condition, what, patience=90):
+    """The limit only turns a hang into a failure."""
+    end = time.time() + patience
+    while not (await it if asyncio.iscoroutine(it := condition()) else it):
+        assert time.time() < end, what
+        await asyncio.sleep(0.2)
+
+
+async def insist(copy, race, paper):
+    while (receipt := await copy.hand_in(race, paper)).get("status", 0) in (None, 503):
+        await asyncio.sleep(0.2)
+    assert "state" in receipt, receipt
+    return receipt
+
+
+async def finished(copy, count):
+    async def one():
+        race = await copy.race(keys(8))
+        result = race.start().finish(ORDER)
+        return race, result, await insist(copy, race, result)
+
+    return await asyncio.gather(*(one() for _ in range(count)))
+
+
+async def is_in(copy, race, state):
+    status, page = await copy.get(f"/v1/races/{race}")
+    return status == 200 and page["state"] == state
+
+
+async def on_the_path(copy, meddle):
+    """The URL of a proxy to `copy`, which gives the answer of `meddle(path)` if there is one."""
+
+    async def handle(request):
+        headers = {"Authorization": request.headers.get("Authorization", "")}
+        body = await request.read()
+        status, answer = meddle(request.path) or await copy.send(request.method, request.path, body, headers)
+        return web.json_response(answer, status=status or 502)
+
+    app = web.Application()
+    app.router.add_route("*", "/{path:.*}", handle)
+    runner = web.AppRunner(app)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    return f"http://127.0.0.1:{runner.addresses[0][1]}"
+
+
+class Player:
+    """The real `join --league`, and its folder."""
+
+    def __init__(self, rig, copy, name, key=None):
+        self.rig, self.copy, self.key, self.data = rig, copy, key, rig.work / name
+        self.log, self.process = rig.work / f"{name}.log", None
+        rig.cleanups.append(self.stop)
+        if key:
+            self.data.mkdir()
+            (self.data / "player.key").write_text(bytes(key.secret).hex())
+
+    def keep(self, race, name, paper):
+        """Makes the folder that it would have after that race."""
+        folder = self.data / f"league-{self.copy.key[:8]}" / race.id
+        folder.mkdir(parents=True)
+        for file, content in {name: paper, "call.json": race.call, "over": ""}.items():
+            (folder / file).write_text(compact(content))
+        return folder
+
+    def start(self, url=None):
+        self.stop()
+        words = f"join --league {url or self.copy.url} --league-key {self.copy.key} --headless --no-relay".split()
+        with open(self.log, "wb") as log:
+            command = [self.rig.binary, *words, "--data", self.data]
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        return self
+
+    def stop(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    async def says(self, words):
+        await until(lambda: words in self.log.read_text(), f"{self.data.name} never says {words!r}")
+
+    async def gets_receipt(self, folder, kind="result"):
+        path = folder / f"{kind}.receipt.json"
+        await until(lambda: path.exists() and "signature" in path.read_text(), f"there is no signed {path}")
+        receipt = self.copy.opened("receipt", json.loads(path.read_text()))
+        assert receipt["paper"] == identity(json.loads((folder / f"{kind}.json").read_text()))
+        return receipt
+
+
+# Backups
+
+
+async def as_documented(rig, title, env):
+    """Runs the block of docs/league.md that begins with this comment."""
+    block = re.search(rf"```sh\n(# {title}.*?)```", (ROOT / "docs/league.md").read_text(), re.S)[1]
+    status, said = await rig.program("bash", "-ec", block, env=env)
+    assert status == 0, said
+
+
+async def backup_and_restore(rig, kind):
+    pg = kind == "PostgreSQL" and Postgres(rig)
+    env = {"SKIDLINE_DATABASE": pg.url()} if pg else {}
+    copy = await rig.copy("--rate", 100000, *(["--key", await rig.found(pg.url())] if pg else []), env=env)
+    ann, bob, cy = (Player(rig, copy, name, Key()) for name in ("ann", "bob", "cy"))
+    confirmed, is_loading = [], True
+
+    async def load():
+        while is_loading:
+            confirmed.extend(await finished(copy, 1))
+
+    loads = asyncio.gather(*(load() for _ in range(8)))
+    running = await copy.race([cy.key, *keys(7)])
+    await until(lambda: len(confirmed) >= 40 or loads.done(), "there is no load")
+    before = list(confirmed)
+    await as_documented(rig, f"Back up {kind}", env)
+
+    # What is confirmed from here on is in no backup. Ann stays in the queue all through, and the others go away.
+    later = [await copy.race([it.key, *keys(7)]) for it in (ann, bob)]
+    for player, race in zip((ann, bob, cy), (*later, running)):
+        folder = player.keep(race, "result.json", race.start().finish(ORDER))
+        await player.start().gets_receipt(folder)
+    bob.stop(), cy.stop()
+    is_loading = False
+    await loads
+    copy.kill()
+
+    if pg:
+        pg.select("CREATE DATABASE restored")
+        env["SKIDLINE_DATABASE"] = pg.url(name="restored")
+    else:
+        for file in copy.data.glob("league.sqlite*"):
+            file.unlink()
+    copy.spawn()
+    await until(lambda: copy.process.poll() is not None, "a copy serves an empty database")
+    assert "is empty" in copy.log.read_text()
+    await as_documented(rig, f"Restore {kind}", env)
+    await copy.start()
+
+    for race, result, receipt in before:
+        status, kept = await copy.get(f"/v1/races/{race.id}/result")
+        assert status == 200 and kept["statement"] == result["statement"], f"{receipt} is not in the backup"
+        assert (await copy.standing(race.keys[0]))["wins"] == 1
+    assert await is_in(copy, running.id, "open") and not await is_in(copy, later[1].id, "finished")
+    await insist(copy, running, running.start().finish(ORDER[::-1]))
+    bob.start(), cy.start()
+    for race in later:
+        await until(lambda: is_in(copy, race.id, "finished"), "a confirmed result is not handed in again")
+    await cy.says("has two results of this race")
+    assert await is_in(copy, running.id, "conflict") and "the database is older" in copy.log.read_text()
+    print(f"{len(before)} receipts before the backup, and {len(confirmed) - len(before) + 3} after")
+
+
+@case
+async def backup_of_sqlite(rig):
+    """The documented backup has every receipt from before it, and players hand in the rest after a restore."""
+    await backup_and_restore(rig, "SQLite")
+
+
+@case
+async def backup_of_postgres(rig):
+    """The same on PostgreSQL."""
+    await backup_and_restore(rig, "PostgreSQL")
+
+
+@case
+async def stopped_league(rig):
+    """After SIGTERM, the league's two files have all that was confirmed."""
+    copy = await rig.copy("--rate", 100000)
+    done = await finished(copy, 20)
+    copy.kill(signal.SIGTERM)
+    (rig.work / "restored").mkdir()
+    for name in ("league.key", "league.sqlite"):
+        shutil.copy(copy.data / name, rig.work / "restored")
+    again = await rig.copy("--rate", 100000, data="restored")
+    assert all([await is_in(again, race.id, "finished") for race, *_ in done])
+
+
+@case
+async def swapped_database(rig):
+    """A running copy does not answer from another league's database, when that takes the place of its own."""
+    ours, theirs = Postgres(rig), Postgres(rig)
+    line = await Line(ours.port).open()
+    copy = await rig.copy("--rate", 100000, "--database", ours.url(line.port))
+    await rig.found(theirs.url())
+    line.to = theirs.port
+    line.reset()
+    for _ in range(6):
+        assert {it[0] for it in await asyncio.gather(copy.get("/health"), copy.get("/v1/leaderboard"))} == {503}
+
+
+@case
+async def full_disk_at_first(rig):
+    """A first start that finds the disk full can be repeated."""
+    command = f"trap '' XFSZ; ulimit -f 0; exec {rig.binary} league --listen 127.0.0.1:0 --data league"
+    assert (await rig.program("bash", "-c", command))[0] != 0
+    await rig.copy()
+
+
+# Handing in
+
+
+@case
+async def rivals_receipt(rig):
+    """A rival on the path can't pass its own receipt off as one for the player's record."""
+    copy = await rig.copy("--seats", 2, *QUICK)
+    race = await copy.race(keys(2))
+    notary, ann = race.start(), Player(rig, copy, "ann", race.keys[0])
+    theirs = notary.record(1, [], notary.certificate(120, [1, 0]))
+    answer = await copy.signed(race.keys[1], "POST", f"/v1/races/{race.id}/abandonment", theirs)
+    folder = ann.keep(race, "abandonment.json", notary.record(0, [], notary.certificate(3000, [0, 1])))
+    await ann.start(await on_the_path(copy, lambda path: path.endswith("/abandonment") and answer)).says(
+        "not confirmed"
+    )
+    await ann.start().gets_receipt(folder, "abandonment")
+    assert await copy.until(race, "abandoned", 90) and (await copy.placings(race))[0]["place"] == 1
+
+
+@case
+async def bad_races_in_the_outbox(rig):
+    """Neither a race that the league fails on nor a damaged file keeps a later result back. The player is told of both."""
+    copy = await rig.copy("--seats", 2, *QUICK)
+    ann = Player(rig, copy, "ann", Key())
+    races = [await copy.race([ann.key, Key()]) for _ in range(3)]
+    _, damaged, sound = (ann.keep(it, "result.json", it.start().finish([0, 1])) for it in races)
+    (damaged / "result.json").write_text('{"statem')
+    failure = 503, {"error": "unavailable", "message": "try again"}
+    await ann.start(await on_the_path(copy, lambda path: races[0].id in path and failure)).gets_receipt(sound)
+    await ann.says("result.json can't be read")
+    await ann.says("is kept until")
+
+
+@case
+async def players_full_disk(rig):
+    """A player whose disk takes nothing more still hands in what is on it."""
+    copy = await rig.copy("--seats", 2)
+    race = await copy.race(keys(2))
+    Player(rig, copy, "ann", race.keys[0]).keep(race, "result.json", race.start().finish([0, 1]))
+    words = f"join --league {copy.url} --league-key {copy.key} --headless --no-relay --data ann"
+    joined = asyncio.create_task(rig.program("bash", "-c", f"trap '' XFSZ; ulimit -f 0; exec {rig.binary} {words}"))
+    await until(lambda: joined.done() or is_in(copy, race.id, "finished"), "it is not handed in")
+    assert not joined.done(), joined.result()
+
+
+@case
+async def upgraded_player(rig):
+    """A player who crashed in a race of protocol 3, and then upgraded, hands in all that it saved, and can queue."""
+    shutil.copytree(ROOT / "fixtures/protocol-3/league", rig.work / "league", copy_function=shutil.copyfile)
+    copy = await rig.copy()
+    player = Player(rig, copy, "league/player")
+    *old, last = sorted(player.data.glob("league-*/*"))
+    crashed = last.with_name(last.name + "0")
+    crashed.mkdir()
+    shutil.copyfile(last / "call.json", crashed / "call.json")
+    await player.start().says("Waiting for rivals")
+    await player.says("can't rejoin your last race")
+    kinds = ["result", "result", "abandonment", "result"]
+    states = [(await player.gets_receipt(*it))["state"] for it in zip([*old, last], kinds, strict=True)]
+    assert states == ["finished", "finished", "abandoned", "finished"] and player.process.poll() is None
+
+
+# Holding up the rest
+
+
+@case
+async def silent_database(rig):
+    """The database's machine hangs for 30 s, and is switched off and on. A copy serves again."""
+    pg = Postgres(rig)
+    line = await Line(pg.port).open()
+    copy = await rig.copy("--rate", 100000, "--database", pg.url(line.port))
+    races = await asyncio.gather(*(copy.race(keys(8)) for _ in range(40)))
+    papers = [it.start().finish(ORDER) for it in races]
+
+    async def player(n):
+        while True:
+            await copy.signed(Key(), "POST", "/v1/queue", entry(build=str(n)))
+            await copy.hand_in(races[n], papers[n])
+            await copy.get("/health")
+            await asyncio.sleep(0.2)
+
+    load = [asyncio.create_task(player(n)) for n in range(30)]
+    await asyncio.gather(asyncio.sleep(6), *(copy.get("/") for _ in range(40)))
+    # Its kernel still acknowledges what is sent, so nothing is left for the copy's to send again.
+    line.is_swallowing = True
+    await asyncio.sleep(30)
+    assert (await copy.get("/health"))[0] == 503
+    line.forget()
+    [it.cancel() for it in load]
+    until, seen = time.time() + 40, None
+    while seen != ("finished", 200):
+        assert time.time() < until, f"a result and /health are answered {seen}"
+        receipt = await copy.hand_in(races[-1], papers[-1])
+        seen = receipt.get("state") or receipt["status"], (await copy.get("/health"))[0]
+
+
+@case
+async def paused_matcher(rig):
+    """A copy that is paused soon loses its locks, so the others go on making races."""
+    pg, tickets = Postgres(rig), 10000
+    paused = await rig.copy("--rate", 100000, "--database", pg.url())
+    # A queue of players whose builds keep them waiting, each with eight races behind it and an address of ordinary length.
+    met = json.dumps(["0123abcd"] * 56, separators=(",", ":"))
+    pg.select(f"""INSERT INTO tickets SELECT lpad(to_hex(n), 64, '0'), '{"0" * 16}', 'Ann', '["' || n || '",{PROTOCOL}]', '{{}}',
+                  repeat('a', 150), 25, '{met}', 0, 9e15 FROM generate_series(1, {tickets}) AS n""")
+    holder = "SELECT state, wait_event FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE locktype = 'advisory' AND objid = x'69640001'::int"
+    for tries in range(1, 201):
+        await asyncio.sleep(0.05 + tries * 0.0137 % 0.2)
+        paused.process.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.3)
+        if pg.select(holder) == [("active", "ClientWrite")]:
+            break
+        paused.process.send_signal(signal.SIGCONT)
+    else:
+        return print("no pause fell within the reading of the queue") or True
+    other, began = await rig.copy("--rate", 100000, "--database", pg.url()), time.time()
+    calls = await asyncio.gather(*(other.queue(key, patience=60) for key in keys(8)))
+    print(
+        f"pause {tries}, after {time.time() - began:.0f} s: the lock's holder {pg.select(holder)}, called {sum(map(bool, calls))} of 8"
+    )
+    print("health of the other copy:", (await other.get("/health"))[0])
+    assert all(calls)
+
+
+@case
+async def odd_input(rig):
+    """Forged, replayed, mangled, long and slow requests are refused, and hurt nothing."""
+    copy, rng, wrong = await rig.copy("--rate", 100000, *QUICK), random.Random(1), []
+
+    def expect(what, status, *good):
+        wrong.extend([] if status in good else [(what, status)])
+
+    async def raw(request, patience=20):
+        reader, writer = await asyncio.open_connection("127.0.0.1", copy.port)
+        writer.write(request)
+        try:
+            return int((await asyncio.wait_for(reader.read(12), patience))[9:] or 0)
+        except (asyncio.TimeoutError, OSError) as error:
+            return type(error).__name__
+        finally:
+            writer.close()
+
+    slow = asyncio.gather(
+        raw(b"GET / HTTP/1.1\r\n", 60), raw(b"POST /v1/queue HTTP/1.1\r\nContent-Length: 9\r\n\r\n{", 60)
+    )
+    names = [
+        "<script>alert(1)</script>",
+        "'); DROP TABLE players;--",
+        '"\\u0000$1',
+        "IN LIST($1)",
+        "\u202e\U0001f600",
+        "",
+        "null",
+        "1e5",
+    ]
+    players = keys(8)
+    calls = await asyncio.gather(
+        *(copy.queue(key, name=name, address=name, build="'\"") for key, name in zip(players, names))
+    )
+    race = Race(calls[0]["roster"], players)
+    path, result = f"/v1/races/{race.id}", race.start().finish(ORDER)
+    for url in (
+        "javascript:alert(1)",
+        " javascript:alert(1)",
+        "data:text/html,x",
+        "//x",
+        "file:///etc/passwd",
+        "https://x/" + "é" * 900,
+    ):
+        expect(url, (await copy.signed(players[0], "POST", path + "/links", {"kind": "replay", "url": url}))[0], 400)
+    await copy.signed(
+        players[0], "POST", path + "/links", {"kind": "replay", "url": 'https://x/\0"><script>#\'"<script>'}
+    )
+    body = compact(result).encode()
+    header = copy.credentials(players[0], "POST", path + "/result", body)
+    for other in (path + "/abandonment", path.upper().replace("/V1/RACES", "/v1/races") + "/result"):
+        expect("another path", (await copy.send("POST", other, body, header))[0], 401)
+    posed = {"Authorization": header["Authorization"].replace(players[0].hex, players[1].hex)}
+    expect("another key", (await copy.send("POST", path + "/result", body, posed))[0], 401)
+    expect("no seat", (await copy.hand_in(race, result, Key())).get("status"), 403)
+
+    def mangle(value):
+        if isinstance(value, (dict, list)) and value and rng.random() < 0.9:
+            at, value = rng.choice(list(value) if isinstance(value, dict) else range(len(value))), value.copy()
+            value[at] = mangle(value[at])
+            return value
+        odd = [None, -1, 7, 8, 255, 2**31, 2**64, 1e308, "", "\0", "\ud800", [], {}, [[]] * 9, "ff" * 64]
+        return rng.choice(odd + ([value * 2, value[::-1], value[1:]] * 3 if isinstance(value, (list, str)) else []))
+
+    notary, statuses = race.start(), Counter()
+    papers = [notary.record(0, [1], notary.certificate(120, ORDER), notary.proof(3)), result]
+    papers.append(race.start().end({"void": {"cheater": 3}}).result(notary.proof(3)))
+    for n in range(6000):
+        what = ["/abandonment", "/result", "/result", "queue"][n % 4]
+        target, paper = (
+            ("/v1/queue", entry(delays={"a": 1}, region="a", token="a")) if n % 4 == 3 else (path + what, papers[n % 4])
+        )
+        status = (await copy.signed(players[0], "POST", target, mangle(paper), patience=0.1 if n % 4 == 3 else 30))[0]
+        statuses[status] += 1
+        expect(what, status, 200, 400, 422, *([None, 202, 403] if n % 4 == 3 else [409]))
+    # What a quorum of liars can sign.
+    for ranking in ([], [0] * 300, [0] * 255 + [1], [7] * 9, ORDER[:3]):
+        theirs = await copy.race(keys(8))
+        notary = theirs.start()
+        notary.end({"void": {"cheater": 3}}, {"frame": -(2**31), "hash": ZERO, "ranking": ranking})
+        expect("a void", (await copy.hand_in(theirs, notary.result(notary.proof(3)))).get("status"), None, 422)
+    theirs = await copy.race(keys(8))
+    decisions = [dict(seat=it, change="remove", frame=1, why="left") for it in ORDER]
+    await copy.hand_in(
+        theirs, theirs.start().rule({"record": {"frame": 1, "decisions": decisions, "finishers": []}}).record(0, [])
+    )
+    expect("nobody is left", bool(await copy.until(theirs, "abandoned")), True)
+
+    for target in ("/../league.key", "/races/..%2f..%2fleague.key", "/v1/races/%00", "/players/%ff", "/?limit=-1", "/?after=<script>",
+                   "/v1/leaderboard?after=1_NaN_" + ZERO, "/v1/races/'or'1", "/" + "a" * 100_000):  # fmt: skip
+        expect(
+            target[:40],
+            await raw(f"GET {target} HTTP/1.1\r\n\r\n".encode()),
+            400,
+            404,
+            414,
+            431,
+            "ConnectionResetError",
+        )
+    expect("cursor", (await copy.get(f"/?after=4294967295_1e308_{ZERO}&limit=4294967295"))[0], 200)
+    expect("long", await raw(f"POST {path}/result HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n".encode()), 413)
+    expect(
+        "chunks",
+        await raw(b"POST /v1/queue HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n4000\r\n" + b"a" * 0x4000 + b"\r\n"),
+        413,
+    )
+    expect("deep", (await copy.signed(players[0], "POST", path + "/result", b'{"x":' + b"[" * 400_000))[0], 400)
+    header = copy.credentials(players[0], "POST", path + "/result", body)
+    twice = await asyncio.gather(*(copy.send("POST", path + "/result", body, header) for _ in range(20)))
+    expect("replays", sorted(it[0] for it in twice), [200] + [409] * 19)
+    pages = [await copy.get(it) for it in ("/", f"/races/{race.id}", *(f"/players/{key.hex}" for key in players))]
+    expect("pages", any(status != 200 or "<script" in text for status, text in pages), False)
+    expect("names", sorted((await copy.get(path))[1]["names"]), sorted(names))
+    expect("slow", await slow, [0, 408], [408, 408])
+    secret = (copy.data / "league.key").read_text().strip()
+    expect("log", any(it in copy.log.read_text() for it in (secret, "panic", "failed")), False)
+    print(dict(statuses), {it.name: oct(it.stat().st_mode)[-3:] for it in copy.data.iterdir()}, *wrong[:20], sep="\n")
+    assert not wrong and await finished(copy, 1)
+
+
+async def alone(binary, name):
+    async with Rig(binary) as rig:
+        try:
+            await CASES[name](rig)
+        except BaseException:
+            print(*(f"---- {it.name}\n{it.read_text()[-2000:]}" for it in rig.work.glob("**/*.log")), sep="\n")
+            raise
+
+
+async def together(binary, names):
+    """Each in a process of its own, since some of what a case does blocks."""
+
+    async def run(name):
+        began = time.time()
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-B", __file__, binary, name, stdout=-1, stderr=-2
+        )
+        said = (await process.communicate())[0].decode()
+        print(
+            f"{'FAILED' if process.returncode else 'ok'}: {name}, in {time.time() - began:.0f} s\n{said}",
+            end="",
+            flush=True,
+        )
+        return process.returncode
+
+    return any(await asyncio.gather(*map(run, names)))
+
+
+if __name__ == "__main__":
+    _, binary, *names = sys.argv
+    sys.exit(asyncio.run(alone(binary, *names) if len(names) == 1 else together(binary, names or CASES)))
