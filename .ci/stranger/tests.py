@@ -190,7 +190,8 @@ async def a_hosts_link_outlasts_its_server():
     hosting = host()
     link = await hosting.says(LINK)
     await (await Guest(link).enter()).is_told(GATHERING)
-    [server] = processes("serve")
+    # A host that is slow to reach its server starts a second, which ends at once.
+    [server] = await until("there is one server", lambda: len(found := processes("serve")) == 1 and found)
     os.kill(server, signal.SIGKILL)
     await until("another server is there", lambda: set(processes("serve")) - {server}, seconds=30)
     await player("guest", "join", link).says("In the lobby")
