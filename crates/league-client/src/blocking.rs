@@ -9,9 +9,8 @@ use skidline_net::{DataFolder, JoinError, Player, RosterFile, Threads, Udp, fres
 use skidline_sync::{Config, Game, PROTOCOL_VERSION, PublicKey, SecretKey, Setup};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::{
-    Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, Signed, http_client, save_call,
-};
+use crate::saved::save_call_among_others;
+use crate::{Client, Entrant, Entry, Error, Leaderboard, Pause, Receipt, Signed, http_client};
 
 /// How long handing in goes on trying a league that is down.
 const HANDING_IN: Duration = Duration::from_secs(60);
@@ -93,7 +92,7 @@ impl BlockingClient {
     pub fn hand_in(&self, race: &str, data: &DataFolder) -> Result<Option<Receipt>, Error> {
         let call = self.calls().get(race).cloned();
         // A full disk must not keep a saved paper from the league.
-        if call.is_some_and(|it| save_call(data, &it).is_ok()) {
+        if call.is_some_and(|it| save_call_among_others(data, race, &it).is_ok()) {
             self.calls().remove(race);
         }
         let (began, mut pause) = (Instant::now(), Pause::default());

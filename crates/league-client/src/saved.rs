@@ -49,10 +49,6 @@ impl Paper {
         self.path == self.data.result_path()
     }
 
-    pub(crate) fn call(&self) -> Option<Signed> {
-        read_signed(&call_path(&self.data))
-    }
-
     pub(crate) fn save_receipt(&self, receipt: &Signed) -> Result<(), Error> {
         write_signed(self.receipt_path(), receipt)
     }
@@ -67,8 +63,25 @@ pub fn save_call(data: &DataFolder, call: &Signed) -> Result<(), Error> {
     write_signed(call_path(data), call)
 }
 
+/// The same for a folder that may be used for other races too.
+pub(crate) fn save_call_among_others(
+    data: &DataFolder,
+    race: &str,
+    call: &Signed,
+) -> Result<(), Error> {
+    write_signed(named_call_path(data, race), call)
+}
+
+pub(crate) fn saved_call(data: &DataFolder, race: &str) -> Option<Signed> {
+    read_signed(&named_call_path(data, race)).or_else(|| read_signed(&call_path(data)))
+}
+
 fn call_path(data: &DataFolder) -> PathBuf {
     data.result_path().with_file_name("call.json")
+}
+
+fn named_call_path(data: &DataFolder, race: &str) -> PathBuf {
+    data.result_path().with_file_name(format!("call-{}.json", Bytes::<8>::of(race.as_bytes())))
 }
 
 fn read(path: &Path) -> io::Result<Vec<u8>> {

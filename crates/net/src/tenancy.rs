@@ -207,7 +207,10 @@ impl Tenancy {
 }
 
 fn is_of_a_race(name: &str) -> bool {
-    [RESULT, ABANDONMENT, REPLAY].contains(&name) || name.starts_with(DIVERGED) && !is_partial(name)
+    // A league's receipt goes with the paper that it is for.
+    [RESULT, ABANDONMENT, REPLAY].contains(&name)
+        || name.ends_with(".receipt.json")
+        || name.starts_with(DIVERGED) && !is_partial(name)
 }
 
 fn is_partial(name: &str) -> bool {
