@@ -18,6 +18,12 @@ SQLite's newest commits are in a third file, its log. Any empty database was tak
 
 Until one player of a lost race is back, the league knows nothing of it, and takes a second result as it would a first. No fix can change that: its database is the same as if the first had never been sent.
 
+## What failed
+A tester broke the first version of the fix in three ways, which are mended.
+- A player who had been cut off came back first, with a record. The race was rated as abandoned, and the signers of its confirmed result were fined. Now a race that is known to have been lost is rated by records only once every seat's is back.
+- In a data folder that is used for several races, the second overwrote the first's call and receipt, and its result was sent for the first.
+- The commands for SQLite, tried a second time, could put the first try's files in place.
+
 ## Tests
 - `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `stopped_league` and `swapped_database`.
 - `crates/league/tests/service/keeping.rs`, and in `upgrade.rs` a database that `a830270` made.
@@ -26,4 +32,4 @@ Until one player of a lost race is back, the league knows nothing of it, and tak
 ## Cost
 A league whose key comes from `keygen` needs `init` once. Each player makes one more request every 30 s, and one for each 64 saved races as it starts.
 There are two new routes. After a restore, races count in the order of their return, so ratings are near what they were and not the same.
-A game with its own client has to ask for itself.
+If the quitters of a lost race never hand in a record, it is never rated. A game with its own client has to ask for itself.

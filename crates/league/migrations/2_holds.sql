@@ -3,3 +3,6 @@ ALTER TABLE players ADD COLUMN undone BIGINT NOT NULL DEFAULT 0;
 
 -- See `Ticket::held_until`. A ticket that has been called has no address, and is kept for an hour.
 ALTER TABLE tickets ADD COLUMN held_until BIGINT NOT NULL DEFAULT 0;
+
+-- See `Race::lost`.
+ALTER TABLE races ADD COLUMN lost BIGINT NOT NULL DEFAULT 0;

@@ -19,7 +19,8 @@ use crate::tables::Race;
 pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec<String>> {
     let races = list(receipts.iter().map(|(it, _)| &it.race));
     let sql = "SELECT race, slot, gist FROM papers WHERE race IN LIST($1)";
-    let kept: Vec<Kept> = league.database.connect_for_request().await?.select(sql, [races]).await?;
+    let mut connection = league.database.connect_for_request().await?;
+    let kept: Vec<Kept> = connection.select(sql, [races]).await?;
     let is_kept = |receipt: &Receipt| {
         // A record that came after a result was of no use, and that result stands for it.
         let ids = [Some(receipt.paper), receipt.result.filter(|_| receipt.is_for_a_record)];
@@ -29,6 +30,9 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     let is_ours = |signed: &Signed| signed.open::<Receipt>(&league.public_key()).is_some();
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
     let lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
+    if !lost.is_empty() {
+        connection.run("UPDATE races SET lost = 1 WHERE id IN LIST($1)", [list(&lost)]).await?;
+    }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
     Ok(Vec::from_iter(lost))
 }
@@ -36,7 +40,7 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
 /// Takes back the race of a call that the league has signed, if it lacks it.
 pub async fn recall(league: &League, call: &Call) -> Result<()> {
     let mut connection = league.database.connect().await?;
-    let race = [Race::called(call, unix_ms())];
+    let race = [Race { lost: 1, ..Race::called(call, unix_ms()) }];
     if !connection.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
         tell(league, "the roster", call.roster.race());
     }

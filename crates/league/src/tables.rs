@@ -82,8 +82,10 @@ pub struct Race {
     pub since: i64,
     /// While it is open, when it should be over. Once reported, when it is to be rated.
     pub due: i64,
+    /// 1 if the league is known to have lost some of what it had of this race, and else 0.
+    pub lost: i64,
 }
-table!(Race, "races", "id", roster names state result since due);
+table!(Race, "races", "id", roster names state result since due lost);
 
 impl Race {
     pub fn called(call: &Call, now: i64) -> Race {
@@ -95,6 +97,7 @@ impl Race {
             result: None,
             since: now,
             due: now + i64::from(call.seconds) * 1200,
+            lost: 0,
         }
     }
 

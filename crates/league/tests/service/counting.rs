@@ -221,7 +221,7 @@ async fn races_that_cannot_be_rated_hold_up_no_other() {
     let mut sql = format!("UPDATE papers SET gist = 'torn' WHERE race = '{id}';");
     for n in 0..501 {
         sql += &format!(
-            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0 FROM races WHERE id = '{id}';
+            "INSERT INTO races SELECT '{n}', roster, names, 'reported', NULL, 0, 0, 0 FROM races WHERE id = '{id}';
              INSERT INTO papers VALUES ('{n}', '0', '', 'torn');"
         );
     }

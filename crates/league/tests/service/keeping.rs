@@ -174,3 +174,39 @@ async fn a_copy_that_cannot_write_is_not_healthy() {
     field.sql("ALTER TABLE nonces RENAME TO gone").await;
     assert_eq!(refusal(field.copies[0].get::<()>("/health").await).0, 503);
 }
+
+/// Seat 0 was cut off, and is the first to come back. Its rival may have had a result confirmed, or a record.
+#[tokio::test]
+async fn nobody_is_fined_for_a_paper_that_the_league_has_lost() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    for has_the_roster in [true, false] {
+        let kept = Kept::abandoned(field.race().await, 0);
+        let race = &kept.race;
+        field.result(race, &race.start().finish(order("10"))).await.unwrap();
+        kept.hand_in(&field).await;
+        let races = match has_the_roster {
+            true => "UPDATE races SET state = 'open', result = NULL",
+            false => "DELETE FROM races",
+        };
+        field
+            .sql(&format!("DELETE FROM papers; DELETE FROM placings; DELETE FROM players; {races}"))
+            .await;
+        assert!(kept.is_lost(&field).await);
+        kept.hand_in(&field).await;
+        field.until_rated(race).await;
+        assert_eq!(field.moves(race).await, "==");
+    }
+}
+
+#[tokio::test]
+async fn a_race_is_handed_in_from_where_a_later_one_has_moved_it() {
+    let field = Field::open("--seats 2").await;
+    let (first, second) = (field.race().await, Kept::finished(field.race().await));
+    let earlier = second.data.result_path().with_file_name("earlier-1");
+    fs::create_dir(&earlier).unwrap();
+    let owner = serde_json::json!({ "race": first.id(), "tag": "0".repeat(16) });
+    fs::write(earlier.join("race.json"), owner.to_string()).unwrap();
+    fs::write(earlier.join("result.json"), first.start().finish(order("01")).to_json()).unwrap();
+    field.copies[0].hand_in_saved(&first.keys[0], first.id(), &second.data).await.unwrap();
+    assert!(earlier.join("result.receipt.json").exists());
+}

@@ -87,7 +87,7 @@ async fn an_old_race_is_judged_by_its_own_rules_and_a_new_one_never_by_those() {
         let (id, names) = (roster["race"].as_str().unwrap(), json!(["A", "B", "C", "D"]));
         field
             .sql(&format!(
-                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0)"
+                "INSERT INTO races VALUES ('{id}', '{roster}', '{names}', 'open', NULL, 0, 0, 0)"
             ))
             .await;
         for (result, due) in [(&first, RaceState::Finished), (&second, RaceState::Conflict)] {
