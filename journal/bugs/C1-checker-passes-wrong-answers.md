@@ -29,7 +29,8 @@ One thing passes that did not. Once a member has rightly given up on a race that
 ## Tests
 
 Each rule has a spoiled trace in `check/tests.rs`. The new checker was also run on the last release's library, on 20 seeds of each row of
-`crates/lab/tests/bugs/table.rs`. It flagged every race in which that row's own demand found W2, W3, W4, W7 or W12.
+`crates/lab/tests/bugs/table.rs`. It flagged every race in which that row's own demand found W2, W3, W4, W7 or W12. It flags W5 on the 3 seeds of `winner-leaves` on which
+the winner was removed ahead of its rival. It flagged R4 there too, but only because that library gave up after 30 s.
 
 ## Still open
 

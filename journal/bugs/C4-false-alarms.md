@@ -10,7 +10,7 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 
 | it flagged | why that was wrong | now |
 |---|---|---|
-| A liar about states that still races | After another fault its session gets ahead of its pen, and signs true marks | Only a liar with no other fault is held to that |
+| A liar about states that still races | After another fault its session gets ahead of its pen, and signs true marks | Only a liar with no other fault by then is held to that |
 | A divergent seat that is not removed | The roll had removed it, and no quorum was left to record that | A quorum must be there, unless it still races |
 | No result after three glitches | A bit flips in the game's next step, which may come after a load | A glitch lasts until the screen moves on after the next load |
 | No result in a duel that never started | A leaver that has met nobody may go | It need not stay |

@@ -236,10 +236,10 @@ fn promise_2_without_a_liar_no_settled_frame_is_undone_however_far_or_many_the_s
 }
 
 #[test]
-fn promise_2_only_several_liars_who_with_the_struck_are_half_of_the_members_may_undo_one() {
+fn promise_2_only_several_liars_who_with_the_struck_are_over_half_of_the_members_may_undo_one() {
     assert!(undoing_is_flagged(&[1, 2, 3], "[7]", ""), "one liar is withstood on any network");
-    assert!(undoing_is_flagged(&[3], "[6, 7]", ""), "three are a minority");
-    assert!(!undoing_is_flagged(&[2, 3], "[6, 7]", ""));
+    assert!(undoing_is_flagged(&[2, 3], "[6, 7]", ""), "four are only half");
+    assert!(!undoing_is_flagged(&[1, 2, 3], "[6, 7]", ""));
     assert!(!undoing_is_flagged(&[1, 2, 3], "[7]", "config.strict = false"));
     assert!(undoing_is_flagged(&[2, 3], "[7]", "config.strict = false"));
 }

@@ -96,7 +96,7 @@ impl Freeze<'_> {
         let faults = self.faults(story, awaited);
         let mut sentences = vec![match (down, awaited.is_empty()) {
             (true, _) => "its own process was not running".into(),
-            (false, true) if !self.drops(story, self.seat.into()).is_empty() => {
+            (false, true) if !self.waits().is_empty() && !self.at_fault(story).is_empty() => {
                 self.awaiting_own(story)
             }
             (false, true) => self.without_anyone_late(),
@@ -146,7 +146,8 @@ impl Freeze<'_> {
             (ruling.seat, ruling.kind) == (self.seat, Change::Suspend)
                 && (self.from..self.until + NEAR).contains(at)
         });
-        let was_late = was_put_out && awaited == own || !self.drops(story, own).is_empty();
+        let was_late =
+            was_put_out && (awaited - own).is_empty() || !self.drops(story, own).is_empty();
         match 2 * awaited.len() > story.seats.len() || was_late {
             true => own,
             false => awaited - own,

@@ -125,6 +125,7 @@ mod known_issues {
         race.assert_pace_kept();
         assert!(race.report.figures[Figure::WorkMs] < 8.0);
         let stall = race.report.figures[Figure::StallPercent];
+        assert!(stall < 7.0, "it has got worse: {stall}%");
         assert!(stall < 2.0, "known issue R10: a stall of {stall}%");
     }
 }
