@@ -28,9 +28,13 @@ and on the first attempt below. Also `crates/net/tests/folders.rs`, and `crates/
 ## Cost
 
 Two more files in a folder, and one synced write at the launch, off the race's threads. Nothing prunes `earlier-N/`. A process that is stopped between two system calls of
-its own takeover can move a later race's files there too. They are kept, but are not where they are looked for first.
+its own takeover can move one of a later race's files there too. It is kept, and a result is still found, but it is no longer at `result.json`.
 
 ## What failed
 
 The first attempt locked the folder for the length of a race. A process that was stopped with Ctrl-Z then kept the next race off the disk for good. It
 also took a folder with no `race.json` for its own, and overwrote it.
+
+A tester then broke the second in four ways, all mended. A process that was stopped in its takeover hid a later result under another race's `race.json`: it now stops moving
+once the folder has an owner, and a result is found by what it says. The league's receipt and call were overwritten, and `hand_in` took the newest race's paper. `watch --result`
+overwrote through a link. And `roster` overwrote the only roster that verified the last result.

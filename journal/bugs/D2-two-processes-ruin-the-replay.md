@@ -23,3 +23,8 @@ The replay is only ever appended to, and never truncated. The usual name of a pa
 ## Cost
 
 None that was measured.
+
+## What failed
+
+At first a process that was stopped just before its rename could put a poorer record of abandonment over its replacement's. A tester found that. A writer now removes the other partial
+files before it judges what is there, so the late rename fails (`a_twin_that_was_stopped_before_its_rename_judges_again`).

@@ -42,3 +42,6 @@ too many of its processes have died before the start. `Roster::new` has a third 
 
 Holding the result until the roster's deadline is safe too, but lost results to a kill, a leaver or a slow clock during the wait. The note beside
 the key alone does nothing for a new machine. A first form of it was written only after a file with bytes, so full disks gave two results.
+
+A tester found that an unused life outlived a `fork`, so a supervisor could start the race once for each child. A life now belongs to the process that drew it (`crates/c/tests/callbacks.c`).
+A copy of a whole machine's memory, made before the join, would still have it.

@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -102,11 +103,34 @@ static void impossible_details(void) {
     for (int seat = 0; seat < 2; seat++) EXPECT(OK, skidline_peer_abandon(peers[seat]));
 }
 
+// Or a supervisor could run the race once for each child.
+static void a_forked_child_has_no_first_life(void) {
+    int status;
+    if (fork() != 0) {
+        expect(wait(&status) > 0 && status == 0, "the child is content");
+        return;
+    }
+    SkidlineOptions options[] = {{.key_path = "0.key", .roster_path = "roster.json", .data_path = "0"},
+                                 {.key_path = "1.key", .roster_path = "roster.json", .data_path = "1"}};
+    SkidlinePeer peers[2];
+    for (int seat = 0; seat < 2; seat++) EXPECT(OK, skidline_peer_join(&GAME, &options[seat], &peers[seat]));
+    for (int turn = 0; turn < 1000; turn++) {
+        uint8_t state;
+        SkidlineRefresh refreshed;
+        EXPECT(OK, skidline_peer_refresh(peers[turn % 2], 0, NULL, &state, 1, &refreshed));
+        expect(refreshed.frame == SKIDLINE_NO_FRAME, "no start");
+        nanosleep(&(struct timespec){.tv_nsec = 4000000}, NULL);
+    }
+    _exit(0);
+}
+
 int main(int argc, char **argv) {
     expect(argc == 3, "usage: callbacks IP:PORT IP:PORT");
     alarm(120); // turns a hang into a failure
     EXPECT(OK, skidline_create_key("0.key", &keys[0]));
     EXPECT(OK, skidline_create_key("1.key", &keys[1]));
+    write_roster("forked", argv + 1);
+    a_forked_child_has_no_first_life();
     write_roster("freed", argv + 1);
     free_from_the_transport();
     write_roster("drawn", argv + 1);

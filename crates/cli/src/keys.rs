@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use skidline_net::{RosterFile, create_key, fresh_life};
+use skidline_net::{RosterFile, create_key, fresh_life, keep_earlier};
 use skidline_sync::Roster;
 use skidline_terminal::say;
 
@@ -38,7 +38,7 @@ pub struct RosterArgs {
     /// The build of the game that every peer must have.
     #[arg(long, default_value = skidline_kart::BUILD)]
     build: String,
-    /// The file to write.
+    /// The file to write. One that is there is kept as NAME.earlier-N.
     #[arg(long, default_value = "roster.json")]
     out: PathBuf,
 }
@@ -58,6 +58,8 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
     if let Some(deadline) = args.start_by.or(args.start_within.map(|it| now + u64::from(it))) {
         roster = roster.with_start_by(deadline);
     }
+    // Without its roster, the last race's result proves nothing.
+    keep_earlier(&args.out, |_| true).with_context(|| args.out.display().to_string())?;
     RosterFile { roster, addresses }.write(&args.out)?;
     Ok(ExitCode::SUCCESS)
 }

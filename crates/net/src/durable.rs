@@ -25,10 +25,18 @@ pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Stores a result in a file of the user's choosing, as [`write_durably`] does. If that has another result,
 /// or anything else, that is kept beside it as `NAME.earlier-N`.
 pub fn save_result(path: &Path, result: &RaceResult) -> io::Result<()> {
-    if path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+    keep_earlier(path, |found| {
+        let found = RaceResult::from_json(&String::from_utf8_lossy(found));
+        !found.is_ok_and(|it| it.statement == result.statement)
+    })?;
+    write_durably(path, result.to_json().as_bytes())
+}
+
+/// Before `path` is replaced, copies what it has to `NAME.earlier-N`, if that `is_wanted`.
+pub fn keep_earlier(path: &Path, is_wanted: impl FnOnce(&[u8]) -> bool) -> io::Result<()> {
+    if path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
         let found = fs::read(path)?;
-        let parsed = RaceResult::from_json(&String::from_utf8_lossy(&found));
-        if !parsed.is_ok_and(|it| it.statement == result.statement) {
+        if is_wanted(&found) {
             let mut places =
                 (1..).map(|it: u64| path.with_added_extension(format!("earlier-{it}")));
             write_durably(
@@ -37,7 +45,7 @@ pub fn save_result(path: &Path, result: &RaceResult) -> io::Result<()> {
             )?;
         }
     }
-    write_durably(path, result.to_json().as_bytes())
+    Ok(())
 }
 
 /// A name beside `path` that no other writer has.
@@ -49,6 +57,15 @@ pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(bytes)?;
     file.sync_all()
+}
+
+/// Makes a file that another process wrote outlast a power cut.
+pub(crate) fn sync_found(path: &Path) -> io::Result<()> {
+    // Windows syncs the file with its name.
+    if cfg!(unix) {
+        File::open(path)?.sync_all()?;
+    }
+    sync_name(path)
 }
 
 /// Makes the name of the file at `path` outlast a power cut.

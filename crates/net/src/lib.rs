@@ -25,7 +25,7 @@ pub use chore::unless_stuck;
 pub use clock::now;
 pub use closing::Closing;
 pub use data_folder::{DataFolder, Saved};
-pub use durable::{save_result, write_durably};
+pub use durable::{keep_earlier, save_result, write_durably};
 pub use file_error::FileError;
 pub use join::JoinError;
 pub use keys::{create_key, fresh_key, fresh_life, read_key};

@@ -17,7 +17,9 @@ use skidline_sync::{Abandonment, Divergence, RaceResult, Replay, Roster};
 
 use crate::DataFolder;
 use crate::data_folder::{ABANDONMENT, DIVERGED, Owner, REPLAY, RESULT, read_plain_file};
-use crate::durable::{own_partial, sync_folder, sync_name, write_durably, write_synced};
+use crate::durable::{
+    own_partial, sync_folder, sync_found, sync_name, write_durably, write_synced,
+};
 
 /// How often a write begins again because the folder changed hands under it.
 const TRIES: usize = 8;
@@ -49,31 +51,34 @@ impl Tenancy {
         let mut has_had_it = self.has_had_it.lock().unwrap_or_else(PoisonError::into_inner);
         let own = Owner::of(&self.roster);
         self.folder.make()?;
-        let owner = self.folder.owner()?;
-        if owner.as_ref() != Some(&own) {
-            if *has_had_it {
-                let is_own = |it: &DataFolder| it.owner().is_ok_and(|it| it.as_ref() == Some(&own));
-                if let Some(home) = self.folder.with_earlier().find(is_own) {
-                    return Ok(home);
-                }
-                if owner.is_some() {
-                    return claim(self.make_earlier()?, &own);
-                }
-            }
+        let mut owner = self.folder.owner()?;
+        let is_own = |it: &DataFolder| it.owner().is_ok_and(|it| it.as_ref() == Some(&own));
+        let earlier = || self.folder.with_earlier().find(is_own);
+        if owner.as_ref() != Some(&own) && (!*has_had_it || owner.is_none() && earlier().is_none())
+        {
             self.clear()?;
-            claim(self.folder.clone(), &own)?;
-            self.remove_partials()?;
+            // If it has an owner again, that came while this process was stopped, and so later.
+            owner = self.folder.owner()?;
+            if owner.is_none() {
+                claim(self.folder.clone(), &own)?;
+                self.remove_partials()?;
+                owner = Some(own.clone());
+            }
         }
         *has_had_it = true;
-        Ok(self.folder.clone())
+        match owner.as_ref() == Some(&own) {
+            true => Ok(self.folder.clone()),
+            false => earlier().map_or_else(|| claim(self.make_earlier()?, &own), Ok),
+        }
     }
 
     pub fn save_result(&self, result: &RaceResult) -> io::Result<()> {
         self.store(DataFolder::result_path, result.to_json().as_bytes(), |found| {
-            let found = RaceResult::from_json(found).ok();
-            match found.is_some_and(|it| it.statement == result.statement) {
-                true => Found::Replace,
-                false => Found::MoveAside,
+            match RaceResult::from_json(found) {
+                Ok(it) if it.statement == result.statement && it.verify(&self.roster).is_ok() => {
+                    Found::Keep
+                }
+                _ => Found::MoveAside,
             }
         })
     }
@@ -135,9 +140,16 @@ impl Tenancy {
                 Err(_) => own_partial(&path),
             };
             write_synced(&partial, bytes)?;
+            // Another process of this race may have been stopped just before its rename. It must judge again.
+            if partial.exists() {
+                let rivals = files(home, is_partial)?.into_iter();
+                let mut rivals =
+                    rivals.filter(|it| *it != partial && it.file_prefix() == path.file_prefix());
+                rivals.try_for_each(|it| unless_gone(fs::remove_file(it)))?;
+            }
             match read_unless_empty(&path)?.map(|it| judge(&String::from_utf8_lossy(&it))) {
                 Some(Found::Keep) => {
-                    return fs::remove_file(partial).and_then(|()| sync_name(&path));
+                    return unless_gone(fs::remove_file(partial)).and_then(|()| sync_found(&path));
                 }
                 Some(Found::MoveAside) => self.move_aside_from(home, &path)?,
                 Some(Found::Replace) | None => {}
@@ -172,25 +184,24 @@ impl Tenancy {
 
     /// Moves whatever race is in the folder to a new `earlier-N/`.
     fn clear(&self) -> io::Result<()> {
-        if !self.folder.owner_path().is_file() && self.files(is_of_a_race)?.is_empty() {
+        if !self.folder.owner_path().is_file() && files(&self.folder, is_of_a_race)?.is_empty() {
             return Ok(());
         }
         let aside = self.make_earlier()?;
         move_to(&aside, &self.folder.owner_path())?;
         self.remove_partials()?;
-        self.files(is_of_a_race)?.iter().try_for_each(|it| move_to(&aside, it))?;
+        for file in files(&self.folder, is_of_a_race)? {
+            // This process has been stopped, and the files are a later one's.
+            if self.folder.owner_path().is_file() {
+                break;
+            }
+            move_to(&aside, &file)?;
+        }
         sync_folder(aside.path())
     }
 
     fn remove_partials(&self) -> io::Result<()> {
-        self.files(is_partial)?.iter().try_for_each(|it| unless_gone(fs::remove_file(it)))
-    }
-
-    /// The plain files in the folder that have such a name.
-    fn files(&self, has_name: fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
-        let entries = fs::read_dir(self.folder.path())?.collect::<io::Result<Vec<_>>>()?;
-        let named = entries.iter().filter(|it| it.file_name().to_str().is_some_and(has_name));
-        Ok(named.map(fs::DirEntry::path).filter(|it| it.is_file()).collect())
+        files(&self.folder, is_partial)?.iter().try_for_each(|it| unless_gone(fs::remove_file(it)))
     }
 
     fn make_earlier(&self) -> io::Result<DataFolder> {
@@ -204,6 +215,13 @@ impl Tenancy {
             }
         }
     }
+}
+
+/// The plain files in `folder` that have such a name.
+fn files(folder: &DataFolder, has_name: fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(folder.path())?.collect::<io::Result<Vec<_>>>()?;
+    let named = entries.iter().filter(|it| it.file_name().to_str().is_some_and(has_name));
+    Ok(named.map(fs::DirEntry::path).filter(|it| it.is_file()).collect())
 }
 
 fn is_of_a_race(name: &str) -> bool {

@@ -105,8 +105,8 @@ pub fn roster_path(host_folder: &Path, race: u16) -> PathBuf {
 /// Puts the roster of a race in every host's folder.
 pub fn hand_out(plan: &Path, race: u16, mut file: RosterFile) -> Result<()> {
     file.roster = file.roster.with_build(skidline_kart::BUILD);
-    for seat in file.roster.seats() {
-        let path = roster_path(&host_folder(plan, seat.index()), race);
+    for seat in (0..file.roster.seats().len()).rev() {
+        let path = roster_path(&host_folder(plan, seat), race);
         path.parent().map(fs::create_dir_all).transpose()?;
         file.write(&path)?;
     }

@@ -36,7 +36,11 @@ pub fn roster(args: RosterArgs) -> Result<ExitCode> {
         }
         rosters.push(roster_of(None, &entries, false)?);
     }
-    (0..).zip(rosters).try_for_each(|(race, file)| hand_out(&args.plan, race, file))?;
+    // The file that says that all is done comes last.
+    (0..plan.races)
+        .zip(rosters)
+        .rev()
+        .try_for_each(|(race, file)| hand_out(&args.plan, race, file))?;
     Ok(ExitCode::SUCCESS)
 }
 

@@ -81,7 +81,10 @@ fn a_roster_that_can_run_twice_must_be_asked_for_by_name() {
     bench.fails(&format!("roster --can-run-twice {a}+0011223344556677 {b}"), 2, "one first life");
     assert!(!bench.path("roster.json").exists());
     bench.ok(&format!("roster --can-run-twice {a} {b}"));
-    assert!(bench.read("roster.json").contains(r#""can_run_twice": true"#));
+    let first = bench.read("roster.json");
+    assert!(first.contains(r#""can_run_twice": true"#));
+    bench.ok(&format!("roster --can-run-twice {a} {b}"));
+    assert_eq!(bench.read("roster.json.earlier-1"), first, "the last race's is kept");
 }
 
 #[test]

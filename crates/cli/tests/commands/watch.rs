@@ -30,7 +30,8 @@ fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_resul
     let (early, link) =
         feeding(&bench, "early", &format!("{watch} {link} --result early.json --feed {host}:0"));
     wait_until("the race is under way", || bench.events("trace", "checkpoint").len() >= 3);
-    bench.write("late.json", "the last race's");
+    bench.write("linked.json", "the last race's");
+    std::os::unix::fs::symlink("linked.json", bench.path("late.json")).unwrap();
     let said = bench.ok(&format!("{watch} {link} --result late.json"));
     assert_eq!(bench.read("late.json.earlier-1"), "the last race's");
     assert!(said.contains("Result verified") && !said.contains("from frame 0\n"), "{said}");

@@ -113,3 +113,28 @@ fn races_that_use_one_folder_all_at_once_lose_no_file() {
         assert!(texts.contains(&name), "{name}");
     }
 }
+
+#[test]
+fn a_twin_that_was_stopped_before_its_rename_judges_again() {
+    let (folder, roster) = (tempfile::tempdir().unwrap(), roster("race"));
+    let (folder, once) = (folder.path(), std::sync::Once::new());
+    let (paused, path) = (process(folder, &roster), DataFolder::abandonment_path);
+    paused.store(path, b"first", |_| Found::Replace).unwrap();
+    let meanwhile = |found: &str| {
+        once.call_once(|| {
+            process(folder, &roster).store(path, b"best", |_| Found::Replace).unwrap()
+        });
+        if found == "best" { Found::Keep } else { Found::Replace }
+    };
+    paused.store(path, b"worse", meanwhile).unwrap();
+    assert_eq!(read(folder, "abandonment.json"), "best");
+}
+
+#[test]
+fn a_receipt_goes_with_its_race() {
+    let folder = tempfile::tempdir().unwrap();
+    process(folder.path(), &roster("one"));
+    fs::write(folder.path().join("result.receipt.json"), "one").unwrap();
+    process(folder.path(), &roster("two"));
+    assert_eq!(read(folder.path(), "earlier-1/result.receipt.json"), "one");
+}
