@@ -24,7 +24,10 @@ fn a_calm_race_charges_nobody() {
 
 #[test]
 fn it_says_how_few_keys_the_result_of_a_shrunken_race_rests_on() {
-    let bench = simulated(3, "{ at_s = 1, kind = 'quit', seats = [1, 2] }");
+    let bench = Bench::new();
+    let faults = "fault = [{ at_s = 1, kind = 'quit', seats = [1, 2] }]";
+    bench.write("race.toml", &format!("seconds = 8\nplayers = 3\n{faults}"));
+    bench.ok("sim race.toml --out out");
     let said =
         bench.ok("verify out/race-0000/seat-0.result.json --roster out/race-0000/roster.json");
     assert!(said.contains("rests on: 1 of 3 keys, with 1 still in the race"), "{said}");
