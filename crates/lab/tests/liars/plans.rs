@@ -41,7 +41,7 @@ fn assert_freeze_within(race: &Race, most_ms: f64) {
 #[test]
 fn removed_seats_that_report_a_longer_log_freeze_nobody() {
     let rules = [
-        rule("alter", "mark", ALL, &["for_ms = 500", &edit("stance", "set", 2)]),
+        rule("alter", "mark", ALL, &["for_ms = 500", &edit("stance", "set", 1)]),
         rule("ignore", "ruled", ALL, &[]),
         rule("ignore", "vote", ALL, &[]),
         rule("alter", "report", ALL, &["from_ms = 1000", &edit("height", "add", 1000)]),
@@ -108,7 +108,7 @@ fn complaints_that_are_kept_for_later_cut_nobody() {
 /// Its signature still counted, but the others reckoned with one liar fewer and dismissed nothing.
 #[test]
 fn kept_complaints_cut_nobody_after_one_of_the_liars_has_left() {
-    let keys = ["by = 7", "from_ms = 4000", "for_ms = 500", &edit("stance", "set", 2)];
+    let keys = ["by = 7", "from_ms = 4000", "for_ms = 500", &edit("stance", "set", 1)];
     assert_kept_complaints_cut_nobody(GANG, TWO_GO_DEAF, &[rule("alter", "mark", ALL, &keys)]);
 }
 
