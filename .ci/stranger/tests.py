@@ -72,8 +72,14 @@ async def a_player_who_hid_is_still_hidden_when_it_rejoins():
         await first.says("You have seat")
     for first in (hosting, guest):
         first.crash()
-        await player(f"{first.name}-again", "join", ticket, data=first.name).says("You have seat")
+        again = player(f"{first.name}-again", "join", ticket, data=first.name)
+        await again.says("You have seat")
     assert subprocess.check_output(["ss", "-Huan"]) == b"", "someone has a UDP socket"
+    again.crash()
+    [note] = OUT.glob("guest/*/relay-only")
+    note.unlink()
+    note.mkdir()
+    await player("unsure", "join", ticket, data="guest").says("whether you hid your address, so try again")
 
 
 @test

@@ -21,4 +21,9 @@ If it can't be saved, the player is told to give the flag again.
 
 ## Cost
 
-Everyone who uses that ticket with that data folder hides from then on. A note that the disk does not give within 4 s is taken for none.
+Everyone who uses that ticket with that data folder hides from then on. If the note can't be read, a stored seat is not taken.
+A player whose disk gives neither the note nor the seat is warned, and knocks at the host unhidden, since a stuck disk must cost a newcomer no race.
+
+## What failed
+
+The first fix took a slow or failed read for no note, and gave the address away in silence. A tester found that. The test now has a note that can't be read.
