@@ -30,6 +30,11 @@ spectators would end the first, and with it every feed behind a router. Behind a
 `silent_connections_keep_nobody_from_the_introducer` in `.ci/strangers` fails on the last release. `introducer/tests.rs`, `introducer/door/tests.rs` and
 `switchboard/tests.rs` have the rest. Expected to fail: `nobody_can_have_checks_sent_to_a_third_party` there, and `a_full_feed_aims_nobody_at_a_third_party` in `watch/tests/watch/waits.rs`.
 
+## What failed
+
+The first fair queue counted the sockets that an address had open. One that opened and closed 300 a second filled every tray with words that keys had gone, and kept
+guests out. A tester found that. It now counts the keys of that address that have letters waiting.
+
 ## Cost
 
 A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly. After a burst, a game's letter of 16 kB takes 3 s.

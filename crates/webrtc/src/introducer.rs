@@ -151,18 +151,17 @@ impl Hall {
             && let Some(room) = self.rooms().get(room)
             && let Some(((address, _), (_, pigeonhole))) = room.get(&from).zip(room.get(&letter.to))
         {
-            let crowd = room.values().filter(|(its, _)| its == address).count();
-            pigeonhole.put(from, crowd, encode(&Down::Letter(letter)).into());
+            pigeonhole.put(from, *address, encode(&Down::Letter(letter)).into());
         }
     }
 
     fn see_out(&self, name: &str, key: PublicKey, own: &Arc<Pigeonhole>) {
         let mut rooms = self.rooms();
         let Some(room) = rooms.get_mut(name) else { return };
-        if room.get(&key).is_some_and(|(_, newest)| Arc::ptr_eq(newest, own)) {
+        if let Some(&(address, _)) = room.get(&key).filter(|(_, newest)| Arc::ptr_eq(newest, own)) {
             room.remove(&key);
             let gone = Bytes::from(encode(&Down::Gone(key)));
-            room.values().for_each(|(_, pigeonhole)| pigeonhole.put(key, 1, gone.clone()));
+            room.values().for_each(|(_, pigeonhole)| pigeonhole.put(key, address, gone.clone()));
         }
         if room.is_empty() {
             rooms.remove(name);

@@ -3,7 +3,8 @@
 //! Those of the keys that the peer itself is linking with are in one tray, and all others in another. Each tray has a
 //! rate, since the peer's line has a race to carry, and shares it evenly among those who write.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ use crate::now;
 const MOST_EXPECTED: usize = 16;
 /// The bytes that a tray holds: the longest letter, and some usual ones.
 const TRAY_BYTES: usize = LONGEST_MESSAGE + 8 * 1024;
+/// A word that someone has gone is shorter, but takes a place in the tray like any letter.
+const LEAST_COST: usize = 200;
 /// How often a letter that waits for its tray's allowance is tried.
 const RETRY: Duration = Duration::from_millis(10);
 
@@ -48,6 +51,7 @@ struct Tray {
 
 struct Waiting {
     writer: PublicKey,
+    address: IpAddr,
     turn: u64,
     bytes: Bytes,
 }
@@ -68,13 +72,10 @@ impl Pigeonhole {
         expected.drain(..expected.len().saturating_sub(MOST_EXPECTED));
     }
 
-    /// Keys are free, so the `crowd` of strangers at the writer's address have one share between them.
-    pub fn put(&self, writer: PublicKey, crowd: usize, letter: Bytes) {
+    pub fn put(&self, writer: PublicKey, address: IpAddr, letter: Bytes) {
         let Trays { expected, linking, strangers } = &mut *self.trays();
-        match expected.contains(&writer) {
-            true => linking.put(writer, 1, letter),
-            false => strangers.put(writer, crowd, letter),
-        }
+        let tray = if expected.contains(&writer) { linking } else { strangers };
+        tray.put(writer, address, letter);
         self.arrival.notify_one();
     }
 
@@ -113,11 +114,15 @@ impl Tray {
         Tray { letters: Vec::new(), most, turn: 0, allowance }
     }
 
-    fn put(&mut self, writer: PublicKey, crowd: usize, bytes: Bytes) {
+    fn put(&mut self, writer: PublicKey, address: IpAddr, bytes: Bytes) {
+        // Keys are free, so those of one address that have letters here have one share between them.
+        let neighbours = self.letters.iter().filter(|it| it.address == address).map(|it| it.writer);
+        let crowd = BTreeSet::from_iter(neighbours.chain([writer])).len();
         let last = self.letters.iter().rfind(|it| it.writer == writer);
-        let turn = last.map_or(self.turn, |it| it.turn) + (bytes.len() * crowd) as u64;
+        let turn =
+            last.map_or(self.turn, |it| it.turn) + (bytes.len().max(LEAST_COST) * crowd) as u64;
         let at = self.letters.partition_point(|it| it.turn <= turn);
-        self.letters.insert(at, Waiting { writer, turn, bytes });
+        self.letters.insert(at, Waiting { writer, address, turn, bytes });
         // Whoever is furthest ahead loses its oldest. Its newest may say that it has gone.
         while self.letters.len() > self.most || self.bytes() > TRAY_BYTES {
             let greediest = self.letters.last().map(|it| it.writer);

@@ -1,6 +1,6 @@
 //! A room's name is no secret, so anyone may come in and write to a seat.
 
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 
 use skidline_sync::SecretKey;
 use tokio_tungstenite::tungstenite::{self, WebSocket, client};
@@ -91,6 +91,9 @@ fn letters_are_paced_on_their_readers_line() {
     assert!(began.elapsed() >= Duration::from_secs(2), "it took {:?}", began.elapsed());
 }
 
+const HOME: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+const AWAY: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 2));
+
 fn key(number: u8) -> PublicKey {
     skidline_sync::Bytes([number; 32])
 }
@@ -111,7 +114,7 @@ fn no_flood_takes_much_of_a_readers_line_or_of_the_servers_memory() {
         let (pigeonhole, letter) = (Pigeonhole::new(), Bytes::from(vec![0; 32_000]));
         (0..expected).for_each(|number| pigeonhole.expect(key(number)));
         let read =
-            minute_of(&pigeonhole, |ms| pigeonhole.put(key(ms as u8 % 32), 1, letter.clone()));
+            minute_of(&pigeonhole, |ms| pigeonhole.put(key(ms as u8 % 32), HOME, letter.clone()));
         assert!(read.concat().len() * 8 / 60_000 <= most_kbit);
     }
 }
@@ -119,13 +122,14 @@ fn no_flood_takes_much_of_a_readers_line_or_of_the_servers_memory() {
 #[test]
 fn no_stranger_drowns_a_guests_hello() {
     // One key at the guest's own address, as behind a proxy, or many at another.
-    for (keys, guests_crowd) in [(1, 2), (200, 1)] {
-        for size in [140, 1_000, 32_000] {
+    for (keys, address) in [(1, HOME), (200, AWAY)] {
+        // The shortest is the word that a key has gone.
+        for size in [33, 140, 1_000, 32_000] {
             let (pigeonhole, junk) = (Pigeonhole::new(), Bytes::from(vec![0; size]));
             let read = minute_of(&pigeonhole, |ms| {
-                pigeonhole.put(key((ms % keys) as u8), keys.max(2) as usize, junk.clone());
+                pigeonhole.put(key((ms % keys) as u8), address, junk.clone());
                 if ms % 1000 == 0 {
-                    pigeonhole.put(key(255), guests_crowd, vec![1; 250].into());
+                    pigeonhole.put(key(255), HOME, vec![1; 250].into());
                 }
             });
             let hellos = read.iter().filter(|letter| letter[0] == 1).count();
