@@ -1,6 +1,6 @@
 # L1. The league's backup had none of its results, and an empty or old database answered as the league
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a wait that has no fix. **Found by:** a tester.
 
 ## How it showed
 - A league was stopped with SIGTERM, and the two files that the documents named were copied. The copy had 0 of 20 confirmed results, and started without a word.
@@ -17,6 +17,7 @@ SQLite's newest commits are in a third file, its log. Any empty database was tak
   That needs no word from whoever restored it, so it covers an old disk too. The league warns and counts each loss. A second result that came first is undone as a conflict.
 
 Until one player of a lost race is back, the league knows nothing of it, and takes a second result as it would a first. No fix can change that: its database is the same as if the first had never been sent.
+`an_old_database_counts_no_second_result_before_any_player_is_back` in `known_issues.rs` is expected to fail.
 
 ## What failed
 A tester broke the first version of the fix in three ways, which are mended.

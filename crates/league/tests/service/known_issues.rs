@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use skidline_league::trials::Notary;
-use skidline_league_client::PlayerPage;
+use skidline_league_client::{PlayerPage, RaceState};
 use skidline_sync::wire::Ruling;
 use skidline_sync::{Frame, PROTOCOL_VERSION, Seats};
 use tokio::time::timeout;
@@ -105,4 +105,17 @@ async fn a_player_who_was_never_given_its_call_is_not_barred() {
         page.standing.barred_until, 0,
         "known issue L12: it is barred for the league's fault"
     );
+}
+
+/// The database is then just as if the first had never been sent. `keeping.rs` shows the second undone when a player is back.
+#[tokio::test]
+#[should_panic(expected = "known issue L1")]
+async fn an_old_database_counts_no_second_result_before_any_player_is_back() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    let forget = "DELETE FROM papers; DELETE FROM placings; DELETE FROM players; UPDATE races SET state = 'open', result = NULL";
+    field.sql(forget).await;
+    let second = field.result(&race, &race.start().finish(order("10"))).await.unwrap();
+    assert_eq!(second.state, RaceState::Conflict, "known issue L1: the second result is counted");
 }
