@@ -2,7 +2,9 @@
 
 Each is a row of `crates/lab/tests/bugs/table.rs`, and a file in `scenarios/holes/`, `scenarios/findings/` or `journal/data/open-races/`.
 A seed fails if the row's own demand is not met, or if the checker flags it. *Before* is the last release's library under the new checker.
-A row that passed before guards against a fault that an earlier form of the fix brought in, or a false alarm.
+A row that passed before guards against a fault that an earlier form of the fix brought in, or a false alarm. That library gave up after 30 s,
+which the new checker flags by itself: so it is in R4's rows and in `restart-while-another-is-paused`, whose own demands fail too.
+The counts *after* are from before the last two changes to the protocol's rules, for W2 and R20. CI runs them all again.
 
 The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when they were run before. That message no longer exists.
 
@@ -24,7 +26,7 @@ The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when
 | W2 | `outwait-seven` | 20 of 20 | 20 | 0 of 20 |
 | W2 | `split-shown-to-one` | 0 of 20 | 0 | 0 of 20 |
 | W2 | `restarts-after-a-long-pause` | not run |  | 0 of 20 |
-| W2 | `restarts-between-two-standstills` | not run |  | not run |
+| W2 | `restarts-between-two-standstills` | not run |  | 0 of 20 |
 | W2 | `crash-in-a-long-standstill` | 0 of 20 | 0 | 0 of 20 |
 | W2 | `clock-jump-then-a-leaver` | 0 of 20 | 0 | 0 of 20 |
 | W2 | `slow-lobby` | 0 of 20 | 0 | 0 of 20 |
@@ -100,28 +102,28 @@ The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when
 | R6 | `clock-jump-stops-steering` | 18 of 20 | 18 | 0 of 20 |
 | R6 | `nothing-decided` | 20 of 20 | 0 | 0 of 20 |
 | R6 | `bloated-pause` | 20 of 20 | 0 | 0 of 20 |
-| R7 | `steady-seat-out-for-the-rest` | 3 of 20 | 0 | 0 of 3 |
-| R8 | `returned-seat-cannot-be-read` | 8 of 20 | 8 | 0 of 2 |
-| R8 | `three-one-poor-line` | 13 of 100 | 13 | 0 of 2 |
-| R8 | `late-complaint-strikes-three` | 1 of 20 | 1 | 0 of 2 |
-| R8 | `crash-among-three-on-a-lossy-line` | 2 of 20 | 2 | 0 of 2 |
-| R8 | `blip-and-crash-among-four` | 1 of 20 | 1 | 0 of 2 |
-| R8 | `firm-among-three-loads-twice` | 20 of 20 | 20 | 0 of 2 |
-| R8 | `watcher-returns-behind` | 0 of 20 | 0 | 0 of 2 |
-| D9 | `hostage-five` | not run |  | 0 of 2 |
-| D9 | `hostage-duel` | not run |  | 0 of 2 |
-| D9 | `made-to-load-for-ever` | not run |  | not run |
-| D9 | `duel-diverges` | not run |  | 0 of 3 |
-| D9 | `flood-and-three-hung-games` | not run |  | not run |
-| D9 | `flood-crawls` | not run |  | not run |
-| D9 | `slow-flood` | not run |  | not run |
-| C4 | `divergent-for-three-checkpoints` | not run |  | 0 of 2 |
-| C4 | `three-glitches-split-six` | not run |  | 0 of 2 |
-| C4 | `leaver-in-a-cut-lobby` | not run |  | 0 of 2 |
-| C4 | `deaf-quorum-of-three` | not run |  | 0 of 2 |
-| C4 | `back-behind-a-full-uplink` | not run |  | 3 of 3 |
-| C1 | `twin-among-three` | not run |  | 0 of 2 |
-| C1 | `two-twins-and-a-delay` | not run |  | 0 of 2 |
+| R7 | `steady-seat-out-for-the-rest` | 3 of 20 | 0 | 1 of 20 |
+| R8 | `returned-seat-cannot-be-read` | 8 of 20 | 8 | 0 of 20 |
+| R8 | `three-one-poor-line` | 13 of 100 | 13 | 0 of 100 |
+| R8 | `late-complaint-strikes-three` | 1 of 20 | 1 | 0 of 20 |
+| R8 | `crash-among-three-on-a-lossy-line` | 2 of 20 | 2 | 0 of 20 |
+| R8 | `blip-and-crash-among-four` | 1 of 20 | 1 | 0 of 20 |
+| R8 | `firm-among-three-loads-twice` | 20 of 20 | 20 | 0 of 20 |
+| R8 | `watcher-returns-behind` | 0 of 20 | 0 | 0 of 20 |
+| D9 | `hostage-five` | not run |  | 0 of 20 |
+| D9 | `hostage-duel` | 2 of 2 | 2 | 0 of 20 |
+| D9 | `made-to-load-for-ever` | not run |  | 0 of 20 |
+| D9 | `duel-diverges` | 2 of 2 | 0 | 0 of 20 |
+| D9 | `flood-and-three-hung-games` | not run |  | 0 of 4 |
+| D9 | `flood-crawls` | not run |  | 0 of 2 |
+| D9 | `slow-flood` | not run |  | 0 of 1 |
+| C4 | `divergent-for-three-checkpoints` | not run |  | 0 of 20 |
+| C4 | `three-glitches-split-six` | not run |  | 0 of 20 |
+| C4 | `leaver-in-a-cut-lobby` | not run |  | 0 of 20 |
+| C4 | `deaf-quorum-of-three` | not run |  | 0 of 20 |
+| C4 | `back-behind-a-full-uplink` | not run |  | 0 of 20 |
+| C1 | `twin-among-three` | not run |  | 0 of 20 |
+| C1 | `two-twins-and-a-delay` | not run |  | 0 of 20 |
 
 ## Still failing
 
