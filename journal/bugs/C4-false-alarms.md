@@ -33,6 +33,7 @@ These were traced, and no mend was tried. Only the last has a race, among the kn
 - Near the finish, silence is counted from the start of a fault, though delayed datagrams still come.
 - A seat that is 133 ms from everyone is flagged for a longer delay.
 - Three liars and a leaver are four faulty of eight, and a result is still demanded.
+- One liar among five or seven, and a cut, can have both sides settle, which has no fix (X5). The checker flags it all the same.
 - A liar's unasked pieces of a snapshot fill a narrow line, and are not taken for a flood.
 
 ## Cost
