@@ -161,8 +161,9 @@ impl Height {
 
     fn check_promise(&mut self, me: Seat) {
         let agreement = &self.voters[me].agreement;
-        let is_hopeful =
-            agreement.round() == 0 || !agreement.is_under_way() || agreement.is_promising();
+        // An honest quorum needs no more rounds than let the voters lead twice each.
+        let most = 2 * (2 + self.cast.seats.len() as u32);
+        let is_hopeful = !agreement.is_under_way() || agreement.round() <= most;
         self.run.worst = (self.tick + 1, self.run.worst.1.max(agreement.round()));
         // Once there is an entry, what is left is to pass it on. An outage can use up any number of rounds.
         let is_out = !(self.cast.lasting() - self.voting).is_empty();
