@@ -26,6 +26,7 @@ def check_process(r, s, life, must_load):
 
     def check_undone(how):
         depth = last_shown - wrong[0] + 1 if wrong else 0
+        r.hold("P20 settled frame undone", not any(frame in r.history for frame in wrong), (s, wrong[:1], how))
         r.hold("P3 frames undone", depth <= 2, wrong and f"seat {s} showed {depth} from {wrong[0]}, then {how}")
 
     for e in life:
