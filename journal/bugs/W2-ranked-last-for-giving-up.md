@@ -36,3 +36,5 @@ Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as
 - On the look-back alone, a tester had the seat ranked last again in two ways, as real processes: the sleepers restarted one by one, and a first comer gave up just as its lobby filled. A review
   found a third, with different values of `quorum_wait`. Those are the last three points above.
 - Refusing admissions was beaten in turn by five restarts between two pauses of 41 s: 7 of 8 seeds, and none since a new process takes the wait over.
+- With no result, the sleepers still certified checkpoints in which the missing kart stood still, and a league rated it last by their records. So they now vote on none
+  (`no_standings_are_signed_while_a_seat_that_may_have_given_up_is_missing`).
