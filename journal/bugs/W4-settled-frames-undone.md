@@ -13,7 +13,7 @@ different, and the rest, who are a quorum, go on without that input. So it must 
 So among four, six or eight no protocol withstands two liars on every network, and among three not one. And the lag is at least the round trip to the last of those, less 2 frames.
 
 ## Fix
-The game is given a frame only when half of the members have said that they decided it with the same digest (`policy/permits.rs::standing`). Nobody halts before a frame on which it has given its word. Trust, the firm
+The game is given a frame only when half of the members have said that they decided it with the same digest (`policy/permits.rs::standing`). Nobody halts before a frame on which it has given its word, and a new process halts only once it is past its last life's. Trust, the firm
 stance and the measure of overdue answers are deleted. `Config::strict = false` waits for a minority instead, which one liar with a cut can beat.
 
 ## Tests
@@ -26,3 +26,6 @@ Thin uplinks stall more, and so do races in which liars fill the uplinks ([R10](
 ## What failed
 Making nobody firm left 31 of 51 such races. Always waiting, but on unsigned acknowledgements, left those with a liar. The first version lost the result of a seat that had restarted far behind, so a vote on a checkpoint counts as a word. It also
 stopped a race whose two leavers had no link, and stalled a far Wi-Fi seat by 14 to 23%, since the cushion left out the verdict on its own input.
+
+A tester then had up to 73 frames undone with no liar, in 8 of 8 real races: among three, the only witness restarted behind one-way cuts, and halted as soon as it had been stuck for 2 s. Now it doesn't, so a quorum that needs it waits until
+it can hear the rest. By reading, one gap is left, with no test: a peer that has not heard of the restart can still count the last life's word for a frame that it decides later. That takes a liar or a second restart too, or a race of three.

@@ -24,6 +24,7 @@ pub struct Consensus {
     join_requests: JoinRequests,
     /// This process began the race, or has since learned enough of it to vote.
     caught_up: bool,
+    may_halt: bool,
 }
 
 impl Consensus {
@@ -38,6 +39,7 @@ impl Consensus {
             standstill: Standstill::default(),
             join_requests: JoinRequests::default(),
             caught_up: false,
+            may_halt: false,
         }
     }
 
@@ -136,6 +138,15 @@ impl Consensus {
 
     pub fn handle_load(&mut self) {
         self.standstill.handle_load();
+    }
+
+    /// Whether this process is known to be beyond every frame on which an earlier one of its seat gave its word.
+    pub fn may_halt(&self) -> bool {
+        self.may_halt
+    }
+
+    pub fn handle_last_word_passed(&mut self) {
+        self.may_halt = true;
     }
 
     pub fn handle_caught_up(&mut self) {

@@ -49,10 +49,12 @@ known! {
         "three-far-one-restarts" => AtMost(LagMedianFrames, 6.5);
     liars_and_slow_links_undo_no_settled_frame, "known issue X5":
         "twin-among-three" => SettledIsFinal,
+        "twin-among-five" => SettledIsFinal,
         "two-twins-and-a-delay" => SettledIsFinal;
     a_fork_that_comes_to_light_after_the_finish_voids_the_race, "known issue X6":
         "fork-at-the-finish-and-a-long-cut" => Void;
     a_death_in_a_long_standstill_costs_no_result, "known issue X7":
+        "three-pauses-and-a-crash" => ResultFor(&[0]),
         "crash-in-a-longer-standstill" => ResultFor(&[0]);
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
