@@ -119,3 +119,18 @@ async fn an_old_database_counts_no_second_result_before_any_player_is_back() {
     let second = field.result(&race, &race.start().finish(order("10"))).await.unwrap();
     assert_eq!(second.state, RaceState::Conflict, "known issue L1: the second result is counted");
 }
+
+/// Three of four are paused for over a minute. The fourth gives up, and they wake and hear only one another.
+#[tokio::test]
+#[should_panic(expected = "known issue L13")]
+async fn one_who_gave_up_on_a_paused_quorum_is_not_blamed_most() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    for (by, in_touch) in [(0, ""), (1, "23"), (2, "13"), (3, "12")] {
+        let record = race.start().abandon(seat(by), seats(in_touch), Frame(240), &order("0123"));
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    let placings = field.placings(&race).await;
+    assert!(placings[0].fine <= placings[1].fine, "known issue L13: it is taken for the quitter");
+}
