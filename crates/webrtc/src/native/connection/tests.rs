@@ -80,3 +80,10 @@ fn a_second_channel_breaks_the_connection() {
     pair.hostile.direct_api().create_data_channel(channel(None));
     pair.until(|pair| !pair.honest.is_open());
 }
+
+/// With the introducer gone, a link that is given up is never made again.
+#[test]
+fn a_silent_path_is_checked_for_longer_than_a_race_waits() {
+    let (period, checks) = ICE_CHECKS;
+    assert!(period * checks as u32 > skidline_sync::Config::default().quorum_wait);
+}
