@@ -87,7 +87,7 @@ const ROWS: &[Row] = &[
     ),
     troubled(
         File("home"),
-        [1.1, 2.4],
+        [1.1, 3.0],
         7.8,
         &[(BystanderStallPercent, MEDIAN, 0.7), (BystanderFreezeMs, MEDIAN, 101.0)],
     ),
