@@ -41,3 +41,33 @@ The fixes were measured together. Only W4's was also measured alone, when it was
 
 Beyond one continent, no stall figure [stands](../../docs/formats.md#when-a-stall-figure-stands) any more by the lab's own rule, which allows a lag of 8.1.
 The rule is unchanged, so that `sim` goes on saying so. The smoothness gate has a limit on lag for each scenario instead.
+
+## The gate's own run
+
+100 races of each row of `smooth`, after the fixes. [The figures from before](../../docs/figures.md) have the same seeds. The largest change
+that the table above does not show is `poor-wifi`, whose median stall was 1.45%.
+
+| scenario | stall, median / p99 | bystanders' stall | freeze, median / p99 | mean lag | most upload | p99 wait for the result | inputs dropped |
+|---|---|---|---|---|---|---|---|
+| metro | 0.03 / 0.03% | 0.03 / 0.03% | 33 / 33 ms | 7.50 | 309 kbit/s | 222 ms | 0.00% |
+| jitter | 0.39 / 0.56% | 0.39 / 0.56% | 33 / 50 ms | 12.98 | 715 kbit/s | 497 ms | 0.00% |
+| world | 0.19 / 0.36% | 0.19 / 0.36% | 33 / 67 ms | 11.57 | 465 kbit/s | 493 ms | 0.00% |
+| edge | 0.03 / 0.17% | 0.03 / 0.17% | 33 / 33 ms | 15.99 | 478 kbit/s | 627 ms | 0.00% |
+| metro, one thread | 0.00 / 0.06% | 0.00 / 0.06% | 17 / 33 ms | 8.00 | 310 kbit/s | 267 ms | 0.00% |
+| jitter, one thread | 1.23 / 1.54% | 1.23 / 1.54% | 50 / 50 ms | 12.13 | 729 kbit/s | 567 ms | 0.00% |
+| world, one thread | 1.11 / 1.55% | 1.11 / 1.55% | 50 / 67 ms | 11.18 | 488 kbit/s | 584 ms | 0.00% |
+| edge, one thread | 0.61 / 1.39% | 0.61 / 1.39% | 33 / 33 ms | 15.41 | 473 kbit/s | 717 ms | 0.00% |
+| drawn | 0.08 / 0.97% | 0.08 / 0.97% | 33 / 67 ms | 8.04 | 530 kbit/s | 381 ms | 0.00% |
+| drawn, wireless | 0.59 / 4.11% | 0.25 / 1.47% | 118 / 833 ms | 8.29 | 568 kbit/s | 406 ms | 0.10% |
+| wifi | 0.78 / 1.90% | 0.36 / 0.86% | 283 / 700 ms | 7.53 | 332 kbit/s | 273 ms | 0.16% |
+| home | 0.81 / 2.29% | 0.47 / 1.73% | 150 / 750 ms | 7.53 | 362 kbit/s | 246 ms | 0.07% |
+| crash | 0.17 / 0.33% | 0.17 / 0.33% | 50 / 67 ms | 7.51 | 325 kbit/s | 220 ms | 0.00% |
+| dropout | 1.22 / 1.51% | 1.22 / 1.51% | 200 / 217 ms | 11.65 | 499 kbit/s | 497 ms | 0.00% |
+| beyond | 0.25 / 0.38% | 0.25 / 0.38% | 33 / 33 ms | 18.60 | 479 kbit/s | 709 ms | 0.00% |
+| findings/poor-wifi | 3.48 / 5.26% | 0.61 / 0.98% | 283 / 567 ms | 8.14 | 388 kbit/s | 423 ms | 0.15% |
+| findings/poor-wifi-world | 2.85 / 6.43% | 1.06 / 1.65% | 267 / 550 ms | 13.22 | 502 kbit/s | 683 ms | 0.10% |
+| findings/blips-world | 1.91 / 2.35% | 1.91 / 2.35% | 217 / 250 ms | 11.95 | 500 kbit/s | 488 ms | 0.00% |
+| more/loner | 0.14 / 0.53% | 0.14 / 0.53% | 33 / 50 ms | 8.99 | 407 kbit/s | 485 ms | 0.00% |
+| more/hitch | 0.16 / 0.28% | 0.16 / 0.28% | 50 / 67 ms | 7.47 | 337 kbit/s | 281 ms | 0.00% |
+| more/lag-switch | 0.99 / 1.28% | 0.99 / 1.28% | 117 / 133 ms | 7.58 | 323 kbit/s | 242 ms | 0.00% |
+| more/thin-uplink | 0.27 / 0.52% | 0.25 / 0.52% | 33 / 83 ms | 11.66 | 484 kbit/s | 508 ms | 0.00% |

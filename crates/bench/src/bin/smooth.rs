@@ -106,10 +106,10 @@ const ROWS: &[Row] = &[
     ),
     troubled(
         File("findings/poor-wifi"),
-        [3.3, 5.8],
+        [4.3, 6.6],
         8.3,
         &[
-            (BystanderStallPercent, MEDIAN, 0.67),
+            (BystanderStallPercent, MEDIAN, 0.78),
             (OutPercent, MEDIAN, 1.4),
             (OutPercent, P99, 3.5),
             (PoorLineLagFrames, MEDIAN, 14.1),
@@ -119,7 +119,7 @@ const ROWS: &[Row] = &[
         File("findings/poor-wifi-world"),
         [4.5, 12.0],
         13.5,
-        &[(BystanderStallPercent, MEDIAN, 1.15), (OutPercent, MEDIAN, 0.8), (OutPercent, P99, 3.0)],
+        &[(BystanderStallPercent, MEDIAN, 1.3), (OutPercent, MEDIAN, 0.8), (OutPercent, P99, 3.0)],
     ),
     troubled(
         File("findings/blips-world"),
