@@ -10,6 +10,7 @@ A seat that had just returned sent sequels to frames that the others had skipped
 
 ## Fix
 No sequel goes until both seats have raced for a whole run. Two jurors wait 4 frames longer. A suspended seat with no timely link complains only after 2 s. No short jump interrupts a clock that is catching up.
+A tester found that the other fixes had made it worse among five at 60 ms, where what all sent to a returning seat held up their own inputs (9 of 10 real races). A juror that is sending such a backlog now waits 4 frames longer.
 
 Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before), and with accusers and a lag switch. `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
 

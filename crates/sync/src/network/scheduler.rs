@@ -128,6 +128,11 @@ impl Scheduler {
         (self.line.left(self.now) + self.price(bytes, 1.0)).div_duration_f64(FRAME)
     }
 
+    /// Whether what a returning seat needs has just gone beyond what the line has room for.
+    pub fn is_serving_a_return(&self) -> bool {
+        !self.accounts[2 * MAX_SEATS].left(self.now).is_zero()
+    }
+
     fn fits(&self, class: Class, packet: &Packet) -> bool {
         let Rule { depth, steady_depth, .. } = class.rule();
         self.depth(packet.len()) < depth
