@@ -10,17 +10,18 @@ The winner left just after the line, and was removed. The loser, now a quorum of
 
 ## Fix
 The record that removes a seat fixes its place: last, or if it had crossed the line, ahead of all who crossed later. `verify` holds the ranking to that, and says how many keys a result rests on.
-A leaver that has just crossed the line stays for the result. A peer votes on no record beyond what it has settled. If its game has hung it only seconds another's.
+A leaver that has just crossed the line stays for the result. A peer votes on no record beyond what it has settled. If its game has hung it only seconds what more have prevoted than can be liars.
 
 The last quorum still orders its own members, writes the teams and the payload, and can withhold the result.
 
 ## Tests
 `the_last_member_cannot_write_an_ending_of_its_own` in `crates/lab/tests/holes.rs`, and `it_says_how_few_keys_the_result_of_a_shrunken_race_rests_on` in `crates/cli/tests/commands/verify.rs`.
-The W5 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after.
+`a_peer_whose_game_has_hung_votes_on_its_own_removal_without_settling_it` in `crates/sync/src/node/tests/found.rs`. The W5 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after.
 
 ## Cost
-`Record` has a new field. `Game::finished_at` is called at every settled frame, and must never change. If the games of a quorum hang just before the line, there is no result.
+`Record` has a new field. `Game::finished_at` is called at every settled frame, and must never change. If the games of half of the members or more hang for good, there may be no result.
 
 ## What failed
 Recording the frame at which a seat finished: the last member would give itself an earlier one. The first version let any leaver record what it had not settled, so the winner could be last. The second
 let a hung game do so, and a tester had the winner last again, with two games of three hung.
+The third let a hung game second anyone, and one liar of three then had the winner last in 6 of 12 real races.
