@@ -62,6 +62,8 @@ known! {
         "flood-fills-a-downlink" => Races(0, 75);
     a_fork_that_only_a_leaver_sees_voids_the_race, "known issue W14":
         "fork-to-a-leaver" => Void;
+    a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
+        "new-process-hears-too-few" => ResultFor(&[1]);
     a_duellist_who_leaves_outwaits_a_paused_rival, "known issue R3":
         "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":

@@ -95,6 +95,7 @@ pub const ROWS: &[Row] = &[
     row("W4", "only-witness-restarts", &[SettledIsFinal]),
     row("W4", "only-witness-restarts-unheard", &[SettledIsFinal]),
     row("W4", "one-witness-restarts-and-one-lies", &[FinalOrVoid]),
+    row("W4", "three-witnesses-restart", &[SettledIsFinal]),
     row("W4", "unlinked-leavers", &[ResultFor(&[2, 3, 4])]),
     row("W4", "wifi-seat-far-from-the-rest", &[AtMost(StallPercent, 5.0)]),
     // No smaller quorum writes the ending. `tests/holes.rs` tries to forge one.
@@ -144,6 +145,7 @@ pub const ROWS: &[Row] = &[
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
     row("R7", "steady-seat-out-for-the-rest", &[Races(2, 75)]),
     row("R8", "returned-seat-cannot-be-read", &[]),
+    row("R8", "backlog-delays-the-steady", &[]),
     row("R8", "three-one-poor-line", &[]),
     row("R8", "late-complaint-strikes-three", &[]),
     row("R8", "crash-among-three-on-a-lossy-line", &[]),
