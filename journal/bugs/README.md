@@ -40,7 +40,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D9. Races that never ended](D9-races-that-never-end.md) | fixed | A race that runs at under eight frames a second is given up, where it was two |
 | [D9. A spectator or a guest waits for ever](D9-spectator-and-guest-wait.md) | fixed | A follower who comes over half an hour early has to open the link again |
 | [D10. A setting, a replay or one socket error crashes a program](D10-settings-replays-and-socket-errors.md) | fixed | A game can't wait for more than a day |
-| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed in part | Half a second more to take up a closed tab's seat |
+| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed | Half a second more to take up a closed tab's seat |
 | [D12. Two of five could aim a peer at any address](D12-address-from-a-minority.md) | fixed | Among five or seven, one more seat must know a new address |
 | [D12. Smaller faults of `host`, `join`, `watch` and the page](D12-online-commands.md) | fixed | A guest whose host has crashed is told 15 s later than before |
 | [D12. Small faults of the native libraries](D12-small-native-faults.md) | fixed | A leaver whose disk is stuck may go with its record unsaved, and has been told so |
@@ -55,7 +55,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 
 | bug | state | cost |
 |---|---|---|
-| [L1. The league's backup had none of its results, and an empty or old database answered as the league](L1-backup-has-no-results.md) | fixed | A league whose key comes from `keygen` needs `init` once |
+| [L1. The league's backup had none of its results, and an empty or old database answered as the league](L1-backup-has-no-results.md) | fixed, but for a wait that has no fix | A league whose key comes from `keygen` needs `init` once |
 | [L2. One address made a rating NaN, and other people's races were then never counted](L2-rating-not-a-number.md) | fixed | A new column, so `a830270` won't start on a database that this version has opened |
 | [L3. A redirect from the accounts admitted anyone](L3-redirect-admits-anyone.md) | fixed | Players use the same client, so `--league` and `--accounts` must be the final URL |
 | [L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings](L4-fined-for-a-race-that-never-started.md) | fixed, at a price that is a known issue | Half of the seats can now deny a result for nothing, if they sign no checkpoint from the start on |
@@ -66,7 +66,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L9. A player who was cut off at the start was told that the race was called off, and was rated last](L9-called-off-while-it-runs.md) | fixed | A race that too few came to is called off after about 21 s, and not 11 |
 | [L10. With a full, read-only or slow disk, `join --league` neither rejoined nor handed in](L10-a-players-full-disk.md) | fixed | None known |
 | [L11. In an abandoned race, those who stayed were fined if they signed their records at different times](L11-those-who-stayed-are-fined.md) | fixed | A quitter that goes on answering for a second after the quorum is lost, and hands in a record, passes for one who stayed |
-| [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed in part | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked again |
+| [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed in part | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked twice |
+| [L13. A player who gives up on a paused quorum is fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | open |  |
 
 ## No result, or a player is kept out
 
@@ -77,12 +78,13 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R3. A polite leave cost the result](R3-polite-leave-costs-the-result.md) | fixed in part | With a window over 10 s, leaving can take that much longer than 20 s |
 | [R4. A seat that is killed while saving is told that the race had no result](R4-the-result-and-the-disk.md) | fixed in part | Peers linger for up to 11 s for a slow disk, and a `peer` that finds a fresh result can take as long to exit |
 | [R5. Two liars and an outage stopped the log for good](R5-log-stopped-for-good.md) | fixed | One more rule in the agreement |
-| [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
+| [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed in part | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
 | [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | open |  |
 | [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
 | [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed in part | None |
 | [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
+| [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |
 
 ## The checks
 
