@@ -13,6 +13,7 @@ A request for a race that has no answer after 5 s is made again beside the first
 
 ## What failed
 To give the first up after 5 s. A tester showed that with accounts that take 2.3 s every request then timed out, and the player missed the start.
+To ask only once more: one 502 for that, and the player asked nothing for 10 s, and was barred. It now asks on.
 
 ## Still open
 A player who can reach no other copy is still barred. The league would have to note each call that it hands out, which is one more write for each player. That was not tried.

@@ -170,12 +170,14 @@ async fn a_race_is_not_called_off_while_a_seat_could_still_come_back_to_it() {
 /// The call may be made at once, and its `start_by` is 9 s later.
 #[tokio::test]
 async fn a_request_that_hangs_is_made_again_and_one_that_is_slow_is_not_given_up() {
-    for delays in [[3600, 0], [6, 3600]] {
+    let (hung, waits) = ((3600, StatusCode::ACCEPTED), (0, StatusCode::ACCEPTED));
+    let (slow, fails) = ((6, StatusCode::ACCEPTED), (0, StatusCode::BAD_GATEWAY));
+    for answers in [[hung, waits, hung], [slow, hung, hung], [hung, fails, waits]] {
         let asked = Arc::new(AtomicUsize::new(0));
         let answer = async move || {
-            let delay = delays[asked.fetch_add(1, Ordering::Relaxed)];
+            let (delay, status) = answers[asked.fetch_add(1, Ordering::Relaxed)];
             tokio::time::sleep(Duration::from_secs(delay)).await;
-            StatusCode::ACCEPTED
+            status
         };
         let url = pose(Router::new().fallback(answer)).await;
         let client = Client::new(http_client(None).unwrap(), &url, fresh_key().public());
