@@ -25,8 +25,11 @@ A tester broke the first version of the fix in three ways, which are mended.
 - In a data folder that is used for several races, the second overwrote the first's call and receipt, and its result was sent for the first.
 - The commands for SQLite, tried a second time, could put the first try's files in place.
 
+A second tester had the signers fined again, with no liar, by a record that the backup had already, or that came with no receipt. The commands for a restore now mark every race
+that was under way as one that may have lost papers. After a restore in any other way they can still be fined, until one of them is back.
+
 ## Tests
-- `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `stopped_league` and `swapped_database`.
+- `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `restore_of_sqlite_fines_nobody`, the same of PostgreSQL, `stopped_league` and `swapped_database`.
 - `crates/league/tests/service/keeping.rs`, and in `upgrade.rs` a database that `a830270` made.
 - `tools/league/torture.py` now runs in CI, on both databases.
 

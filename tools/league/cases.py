@@ -190,6 +190,39 @@ async def backup_of_postgres(rig):
     await backup_and_restore(rig, "PostgreSQL")
 
 
+async def restore_a_race_under_way(rig, kind):
+    pg = kind == "PostgreSQL" and Postgres(rig)
+    env = {"SKIDLINE_DATABASE": pg.url()} if pg else {}
+    key = ["--key", await rig.found(pg.url())] if pg else []
+    copy = await rig.copy("--seats", 4, *QUICK, *key, env=env)
+    race = await copy.race(keys(4))
+    notary = race.start()
+    record = notary.record(3, [], notary.certificate(120, ORDER[:4]))
+    await as_documented(rig, f"Back up {kind}", env)
+    await insist(copy, race, notary.finish(ORDER[:4]))
+    copy.kill()
+    if pg:
+        pg.select("CREATE DATABASE restored")
+        env["SKIDLINE_DATABASE"] = pg.url(name="restored")
+    await as_documented(rig, f"Restore {kind}", env)
+    await copy.start()
+    await copy.signed(race.keys[3], "POST", f"/v1/races/{race.id}/abandonment", record)
+    assert await copy.until(race, "abandoned", 90)
+    assert not any(it and it["fine"] for it in await copy.placings(race)), "the signers of a result are fined"
+
+
+@case
+async def restore_of_sqlite_fines_nobody(rig):
+    """One who was cut off comes back first, to a league that has lost the others' result."""
+    await restore_a_race_under_way(rig, "SQLite")
+
+
+@case
+async def restore_of_postgres_fines_nobody(rig):
+    """The same on PostgreSQL."""
+    await restore_a_race_under_way(rig, "PostgreSQL")
+
+
 @case
 async def stopped_league(rig):
     """After SIGTERM, the league's two files have all that was confirmed."""
