@@ -83,6 +83,24 @@ async def a_player_who_hid_is_still_hidden_when_it_rejoins():
 
 
 @test
+async def a_player_whose_disk_tells_nothing_is_not_unhidden():
+    """Expected to fail, so it passes while the known issue D7 is there."""
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--relay-only")
+    ticket = await hosting.says(TICKET)
+    guest = player("guest", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
+    await guest.says("In the lobby")
+    guest.crash()
+    for file in [*OUT.glob("guest/*/relay-only"), *OUT.glob("guest/*/*/key")]:
+        file.unlink()
+        file.mkdir()
+    await player("again", "join", ticket, data="guest").says("it is not hidden now")
+    await until("it has a UDP socket, as D7 says", lambda: subprocess.check_output(["ss", "-Huan"]))
+
+
+@test
 async def a_host_starts_no_processes_on_a_guests_machine_by_a_link():
     hosting = await Host(await serve()).enter()
     guest = player("guest", "join", hosting.link)

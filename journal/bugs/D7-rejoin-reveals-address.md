@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a disk that tells nothing. **Found by:** a tester.
 
 ## How it showed
 
@@ -22,7 +22,11 @@ If it can't be saved, the player is told to give the flag again.
 ## Cost
 
 Everyone who uses that ticket with that data folder hides from then on. If the note can't be read, a stored seat is not taken.
-A player whose disk gives neither the note nor the seat is warned, and knocks at the host unhidden, since a stuck disk must cost a newcomer no race.
+
+## Still open
+
+A player whose disk gives neither the note nor the seat, as in a stall of 10 s, is warned, and knocks at the host unhidden. It can't be told from a newcomer, whom a stuck disk must cost no race.
+To hide by default there was not tried. `a_player_whose_disk_tells_nothing_is_not_unhidden` in `.ci/strangers` is expected to fail.
 
 ## What failed
 
