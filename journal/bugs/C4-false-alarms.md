@@ -34,6 +34,7 @@ These were traced, and no mend was tried. Only the last has a race, among the kn
 - A seat that is 133 ms from everyone is flagged for a longer delay.
 - Three liars and a leaver are four faulty of eight, and a result is still demanded.
 - One liar among five or seven, and a cut, can have both sides settle, which has no fix (X5). The checker flags it all the same.
+- A seat that gave up, and is launched again after its window, is flagged for staying out.
 - A liar's unasked pieces of a snapshot fill a narrow line, and are not taken for a flood.
 
 ## Cost

@@ -5,6 +5,8 @@
 ## How it showed
 Three of four were stopped for 63 s, and the fourth gave up. All handed in records. The one that never failed was fined 10.79, and each of the others 3.67.
 
+By reading, a cheater among those who slept can also hand in a later certificate than honest records have, in which that player's kart stands still. So can a void's standings be. Neither has a test.
+
 ## Cause
 The blame goes to the fewest seats whose dropping out explains the records (`rating/blame.rs`). One who hears nobody, against three who hear one another, looks like one whose own line failed.
 

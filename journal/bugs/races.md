@@ -4,7 +4,7 @@ Each is a row of `crates/lab/tests/bugs/table.rs`, and a file in `scenarios/hole
 A seed fails if the row's own demand is not met, or if the checker flags it. *Before* is the last release's library under the new checker.
 A row that passed before guards against a fault that an earlier form of the fix brought in, or a false alarm. That library gave up after 30 s,
 which the new checker flags by itself: so it is in R4's rows and in `restart-while-another-is-paused`, whose own demands fail too.
-The counts *after* are from before the last two changes to the protocol's rules, for W2 and R20. CI runs them all again.
+The counts *after* are from before the last changes to the protocol's rules, for W2, W4, R8 and R20. CI runs them all again.
 
 The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when they were run before. That message no longer exists.
 
@@ -102,7 +102,6 @@ The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when
 | R6 | `clock-jump-stops-steering` | 18 of 20 | 18 | 0 of 20 |
 | R6 | `nothing-decided` | 20 of 20 | 0 | 0 of 20 |
 | R6 | `bloated-pause` | 20 of 20 | 0 | 0 of 20 |
-| R7 | `steady-seat-out-for-the-rest` | 3 of 20 | 0 | 1 of 20 |
 | R8 | `returned-seat-cannot-be-read` | 8 of 20 | 8 | 0 of 20 |
 | R8 | `three-one-poor-line` | 13 of 100 | 13 | 0 of 100 |
 | R8 | `late-complaint-strikes-three` | 1 of 20 | 1 | 0 of 20 |
@@ -125,6 +124,21 @@ The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when
 | C1 | `twin-among-three` | not run |  | 0 of 20 |
 | C1 | `two-twins-and-a-delay` | not run |  | 0 of 20 |
 
+## Races that a fix's first form failed
+
+Attacks on the joined fixes found these. They were not run on the last release, so *before* is the fix as it stood when the race was found.
+
+| bug | race | fails before | fails after |
+|---|---|--:|--:|
+| W2 | `restarts-between-two-standstills` | 7 of 8 | 0 of 8 |
+| W2 | `glitch-while-one-is-missed` | 6 of 6 | 0 of 6 |
+| W4 | `only-witness-restarts` | 8 of 8 | 0 of 8 |
+| W4 | `only-witness-restarts-unheard` | 8 of 8 | 0 of 8 |
+| W4 | `one-witness-restarts-and-one-lies` | 8 of 8 | 0 of 8 |
+| W4 | `three-witnesses-restart` | 6 of 6 | 0 of 6 |
+| R8 | `backlog-delays-the-steady` | 6 of 6 | 0 of 6 |
+| R8 | `thin-line-among-jitter` | 4 of 8 | 0 of 8 |
+
 ## Still failing
 
 These are in `known_issues.rs`, beside those of part X.
@@ -135,6 +149,7 @@ These are in `known_issues.rs`, beside those of part X.
 | W10 | `restarted-behind-a-restarted-relay` | 19 of 20 | 3 of 3 |
 | R6 | `long-backlog-on-a-narrow-line` | 0 of 20 | 1 of 20 |
 | R7 | `honest-seat-benched` | 20 of 20 | 3 of 3 |
+| R7 | `steady-seat-out-for-the-rest` | 3 of 20 | 1 of 20 |
 | R7 | `bad-snapshots-fill-a-narrow-line` | 10 of 20 | 3 of 3 |
 | R8 | `put-out-among-three` | 0 of 20 | 2 of 3 |
 | R8 | `accusers-and-a-lag-switch` | 0 of 20 | 1 of 3 |

@@ -2,7 +2,7 @@
 
 use skidline_sync::{Abandoned, Change, Seat, Seats};
 
-use super::Found;
+use super::{Found, ending};
 use crate::evidence::{Evidence, Life, SECOND, Us, us};
 use crate::scenario::FaultKind;
 use crate::trace::Entry;
@@ -82,7 +82,10 @@ fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
         (&race.lives[seat], record.standings.as_ref().map(|it| (it.frame, it.hash)));
     let frame = stood.map(|(frame, _)| frame);
     let newest = lives.last().filter(|life| life.end.is_some_and(|it| it.1.outcome == NoQuorum));
-    let newest = newest.and_then(|life| certified(life).into_iter().map(|(frame, _)| frame).max());
+    // Standings in which the kart of one that gave up stands still would rank it last.
+    let is_fair = |&frame: &_| !ending::misses_one_since_a_standstill(race, frame);
+    let seen = newest.into_iter().flat_map(certified).map(|(frame, _)| frame);
+    let newest = seen.filter(is_fair).max();
     let removed: Seats = record.removed.iter().copied().collect();
     let what = if record.account.seat != seat {
         "is another seat's"

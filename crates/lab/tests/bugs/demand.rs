@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use skidline_lab::figures::Figure;
 use skidline_lab::trace::{self, Entry};
-use skidline_sync::{Frame, Outcome, Seat, Seats, Why};
+use skidline_sync::{Abandonment, Frame, Outcome, Seat, Seats, Why};
 
 use crate::race::Race;
 
@@ -35,6 +35,8 @@ pub enum Demand {
     SignersAgree,
     /// No honest seat holds a certificate for a state that it never settled.
     OneCertificate,
+    /// Every seat has a record of abandonment, with standings from between these two frames.
+    RecordsFrom(i32, i32),
     /// This seat loads no snapshot.
     NeverLoads(usize),
     /// This seat's input counts in at least so many per cent of the frames.
@@ -110,6 +112,15 @@ impl Demand {
                     }
                     _ => None,
                 })
+            }),
+            Demand::RecordsFrom(first, last) => honest.iter().find_map(|seat| {
+                let file = race.finished.record.abandonments.as_ref().unwrap()[seat].as_ref();
+                let record = file.map(|it| Abandonment::from_json(it).unwrap());
+                let standings =
+                    record.and_then(|it| it.verify(&race.plan.roster).unwrap().standings);
+                let at = standings.map(|it| it.frame);
+                let is_within = at.is_some_and(|it| (first..=last).contains(&it.0));
+                (!is_within).then(|| format!("seat {seat} has standings at {at:?}"))
             }),
             Demand::NeverLoads(it) => {
                 let load = race.entries(seat(it)).find(|it| matches!(it, Entry::Load { .. }));

@@ -75,7 +75,8 @@ known! {
     a_long_backlog_on_a_narrow_line_keeps_no_seat_out_for_over_five_seconds, "known issue R6":
         "long-backlog-on-a-narrow-line" => Checked;
     no_bench_outlasts_its_reason, "known issue R7":
-        "honest-seat-benched" => Races(7, 75);
+        "honest-seat-benched" => Races(7, 75),
+        "steady-seat-out-for-the-rest" => Races(2, 75);
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
         "bad-snapshots-fill-a-narrow-line" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Facts;
+use super::{Facts, ending};
 use crate::{Abandonment, Account, Ending};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
@@ -19,6 +19,16 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     is_due.then(|| record(facts, left))
 }
 
+/// A league goes by a record's standings, so the kart of a seat that may have given up must not stand still in them.
+pub fn has_newer_fair_standings(facts: &Facts) -> bool {
+    let has_driven = |seat, frame| facts.history().roll().last_counted(seat).0 >= frame;
+    facts.checkpoints.newest().is_some_and(|newest| {
+        let missed = || ending::missed_since_a_standstill(facts).iter();
+        Some(newest) != facts.checkpoints.fair()
+            && missed().all(|seat| has_driven(seat, newest.body.frame))
+    })
+}
+
 fn record(facts: &Facts, left: bool) -> Abandonment {
     let (roster, log, links) = (facts.identity.roster(), facts.log(), facts.network.links());
     let silence = |seat| Some(links.get(seat)?.silence(facts.now)).filter(|&it| it < Duration::MAX);
@@ -31,6 +41,6 @@ fn record(facts: &Facts, left: bool) -> Abandonment {
         silent_ms: roster.seats().iter().map(|it| Some(silence(it)?.as_millis() as u64)).collect(),
     };
     let proof = facts.inputs.proofs().0.iter().flatten().next().cloned();
-    let certificate = facts.checkpoints.newest().filter(|it| it.has_quorum(log)).cloned();
+    let certificate = facts.checkpoints.fair().filter(|it| it.has_quorum(log)).cloned();
     Abandonment::sign(account, facts.identity.key(), log, certificate, proof)
 }
