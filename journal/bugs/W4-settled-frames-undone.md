@@ -28,4 +28,4 @@ Making nobody firm left 31 of 51 such races. Always waiting, but on unsigned ack
 stopped a race whose two leavers had no link, and stalled a far Wi-Fi seat by 14 to 23%, since the cushion left out the verdict on its own input.
 
 A tester then had up to 73 frames undone with no liar, in 8 of 8 real races: among three, the only witness restarted behind one-way cuts, and halted as soon as it had been stuck for 2 s. Now it doesn't, so a quorum that needs it waits until
-it can hear the rest ([R22](R22-new-process-may-not-halt.md)). That was beaten in turn among eight, by three witnesses that restarted together and covered for one another, so only processes that have raced count. By reading, one gap is left, with no test: a peer that has not heard of the restart can still count the last life's word for a frame that it decides later. That takes a liar or a second restart too, or a race of three.
+it can hear the rest ([R22](R22-new-process-may-not-halt.md)). That was beaten in turn among eight, by three witnesses that restarted together and covered for one another, so only processes that have raced count. A third tester got round that by the other way to pass the word, which took the report of a new process, or of one liar, for how far the race had come. It now takes two reports of processes that have raced. By reading, one gap is left, with no test: a peer that has not heard of the restart can still count the last life's word for a frame that it decides later. That takes a liar or a second restart too, or a race of three.

@@ -136,6 +136,8 @@ Attacks on the joined fixes found these. They were not run on the last release, 
 | W4 | `only-witness-restarts-unheard` | 8 of 8 | 0 of 8 |
 | W4 | `one-witness-restarts-and-one-lies` | 8 of 8 | 0 of 8 |
 | W4 | `three-witnesses-restart` | 6 of 6 | 0 of 6 |
+| W4 | `restarts-hear-only-restarts` | 6 of 6 | 0 of 6 |
+| W4 | `only-report-understates` | 4 of 4 | 0 of 6 |
 | R8 | `backlog-delays-the-steady` | 6 of 6 | 0 of 6 |
 | R8 | `thin-line-among-jitter` | 4 of 8 | 0 of 8 |
 

@@ -98,6 +98,8 @@ pub const ROWS: &[Row] = &[
     row("W4", "only-witness-restarts-unheard", &[SettledIsFinal]),
     row("W4", "one-witness-restarts-and-one-lies", &[FinalOrVoid]),
     row("W4", "three-witnesses-restart", &[SettledIsFinal]),
+    row("W4", "restarts-hear-only-restarts", &[SettledIsFinal]),
+    row("W4", "only-report-understates", &[FinalOrVoid]),
     row("W4", "unlinked-leavers", &[ResultFor(&[2, 3, 4])]),
     row("W4", "wifi-seat-far-from-the-rest", &[AtMost(StallPercent, 5.0)]),
     // No smaller quorum writes the ending. `tests/holes.rs` tries to forge one.
