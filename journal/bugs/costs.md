@@ -32,11 +32,12 @@ The fixes were measured together. Only W4's was also measured alone, when it was
 | fix | cost |
 |---|---|
 | [W4](W4-settled-frames-undone.md): a frame waits for the word of half of the members | The lag. A seat far from everyone has 19 frames, for 14. A press across the world is shown 4 frames later |
-| The same: a report with a digest goes in every beat | An eighth to a quarter more upload. Why `jitter` takes over a half more, and nearly three times the CPU, was not traced |
+| The same: a report with a digest goes in every beat | An eighth to a quarter more upload. On `jitter` the marks changed in nearly every frame, until [R8](R8-steady-seat-put-out.md)'s last fix: it now has 13.8 frames of lag, about 555 kbit/s and 0.38% of a core |
 | The same: a hiccup of any witness can hold a frame up | Bystanders' median stall on `wifi` is 0.06 → 0.36%, and on `home` 0.11 → 0.53%. Full uplinks stall the race ([R10](R10-full-uplinks-stall.md)) |
 | The same, for a game with one thread | A median stall of 0.7 to 1.2% on `world`, `edge` and `jitter`, where the gate had allowed 0.3% at most |
 | The same: the cushion may be 200 ms | It takes some seconds to grow, and frames are skipped as it shrinks: in 1 of 80 drawn races that was more than the gate's 0.25 points over stall, so the gate now allows 0.75, which is 200 ms in 27 s. A lag switch of 200 ms on a near network may go unbenched |
 | [W2](W2-ranked-last-for-giving-up.md): giving up makes no seat removable | A dead race is given up after 60 s, for 30 to 35. A death in a long standstill costs the result (X7) |
+| [R20](R20-halt-that-nobody-can-reach.md): a game that hangs stops being a witness sooner | The median stall on `hitch` is 0.16 → 0.32%. It is put down to this fix by reading |
 | [W3](W3-misled-seat-removed.md): the finish waits for a member that could bring a proof | A death at the line delays the result by the window: 1.6 → 10.2 s |
 
 Beyond one continent, no stall figure [stands](../../docs/formats.md#when-a-stall-figure-stands) any more by the lab's own rule, which allows a lag of 8.1.
@@ -49,25 +50,25 @@ that the table above does not show is `poor-wifi`, whose median stall was 1.45%.
 
 | scenario | stall, median / p99 | bystanders' stall | freeze, median / p99 | mean lag | most upload | p99 wait for the result | inputs dropped |
 |---|---|---|---|---|---|---|---|
-| metro | 0.03 / 0.03% | 0.03 / 0.03% | 33 / 33 ms | 7.50 | 309 kbit/s | 222 ms | 0.00% |
-| jitter | 0.39 / 0.56% | 0.39 / 0.56% | 33 / 50 ms | 12.98 | 715 kbit/s | 497 ms | 0.00% |
-| world | 0.19 / 0.36% | 0.19 / 0.36% | 33 / 67 ms | 11.57 | 465 kbit/s | 493 ms | 0.00% |
-| edge | 0.03 / 0.17% | 0.03 / 0.17% | 33 / 33 ms | 15.99 | 478 kbit/s | 627 ms | 0.00% |
-| metro, one thread | 0.00 / 0.06% | 0.00 / 0.06% | 17 / 33 ms | 8.00 | 310 kbit/s | 267 ms | 0.00% |
-| jitter, one thread | 1.23 / 1.54% | 1.23 / 1.54% | 50 / 50 ms | 12.13 | 729 kbit/s | 567 ms | 0.00% |
-| world, one thread | 1.11 / 1.55% | 1.11 / 1.55% | 50 / 67 ms | 11.18 | 488 kbit/s | 584 ms | 0.00% |
-| edge, one thread | 0.61 / 1.39% | 0.61 / 1.39% | 33 / 33 ms | 15.41 | 473 kbit/s | 717 ms | 0.00% |
-| drawn | 0.08 / 0.97% | 0.08 / 0.97% | 33 / 67 ms | 8.04 | 530 kbit/s | 381 ms | 0.00% |
-| drawn, wireless | 0.59 / 4.11% | 0.25 / 1.47% | 118 / 833 ms | 8.29 | 568 kbit/s | 406 ms | 0.10% |
-| wifi | 0.78 / 1.90% | 0.36 / 0.86% | 283 / 700 ms | 7.53 | 332 kbit/s | 273 ms | 0.16% |
-| home | 0.81 / 2.29% | 0.47 / 1.73% | 150 / 750 ms | 7.53 | 362 kbit/s | 246 ms | 0.07% |
-| crash | 0.17 / 0.33% | 0.17 / 0.33% | 50 / 67 ms | 7.51 | 325 kbit/s | 220 ms | 0.00% |
-| dropout | 1.22 / 1.51% | 1.22 / 1.51% | 200 / 217 ms | 11.65 | 499 kbit/s | 497 ms | 0.00% |
-| beyond | 0.25 / 0.38% | 0.25 / 0.38% | 33 / 33 ms | 18.60 | 479 kbit/s | 709 ms | 0.00% |
-| findings/poor-wifi | 3.48 / 5.26% | 0.61 / 0.98% | 283 / 567 ms | 8.14 | 388 kbit/s | 423 ms | 0.15% |
-| findings/poor-wifi-world | 2.85 / 6.43% | 1.06 / 1.65% | 267 / 550 ms | 13.22 | 502 kbit/s | 683 ms | 0.10% |
-| findings/blips-world | 1.91 / 2.35% | 1.91 / 2.35% | 217 / 250 ms | 11.95 | 500 kbit/s | 488 ms | 0.00% |
-| more/loner | 0.14 / 0.53% | 0.14 / 0.53% | 33 / 50 ms | 8.99 | 407 kbit/s | 485 ms | 0.00% |
-| more/hitch | 0.16 / 0.28% | 0.16 / 0.28% | 50 / 67 ms | 7.47 | 337 kbit/s | 281 ms | 0.00% |
-| more/lag-switch | 0.99 / 1.28% | 0.99 / 1.28% | 117 / 133 ms | 7.58 | 323 kbit/s | 242 ms | 0.00% |
-| more/thin-uplink | 0.27 / 0.52% | 0.25 / 0.52% | 33 / 83 ms | 11.66 | 484 kbit/s | 508 ms | 0.00% |
+| metro | 0.03 / 0.06% | 0.03 / 0.06% | 33 / 33 ms | 7.50 | 310 kbit/s | 222 ms | 0.00% |
+| jitter | 0.45 / 0.67% | 0.45 / 0.67% | 33 / 50 ms | 13.82 | 577 kbit/s | 477 ms | 0.00% |
+| world | 0.20 / 0.45% | 0.20 / 0.45% | 33 / 67 ms | 11.56 | 468 kbit/s | 501 ms | 0.00% |
+| edge | 0.03 / 0.17% | 0.03 / 0.17% | 33 / 33 ms | 15.99 | 479 kbit/s | 622 ms | 0.00% |
+| metro, one thread | 0.00 / 0.06% | 0.00 / 0.06% | 17 / 33 ms | 8.00 | 308 kbit/s | 251 ms | 0.00% |
+| jitter, one thread | 1.14 / 1.51% | 1.14 / 1.51% | 50 / 67 ms | 12.99 | 625 kbit/s | 550 ms | 0.00% |
+| world, one thread | 1.11 / 1.82% | 1.11 / 1.82% | 50 / 83 ms | 11.19 | 497 kbit/s | 584 ms | 0.00% |
+| edge, one thread | 0.61 / 1.31% | 0.61 / 1.31% | 33 / 33 ms | 15.40 | 474 kbit/s | 717 ms | 0.00% |
+| drawn | 0.04 / 1.01% | 0.04 / 1.01% | 33 / 67 ms | 8.04 | 538 kbit/s | 396 ms | 0.00% |
+| drawn, wireless | 0.63 / 4.32% | 0.25 / 1.63% | 118 / 833 ms | 8.29 | 567 kbit/s | 415 ms | 0.10% |
+| wifi | 0.78 / 1.92% | 0.35 / 0.84% | 283 / 700 ms | 7.53 | 327 kbit/s | 398 ms | 0.16% |
+| home | 0.84 / 2.29% | 0.50 / 1.73% | 167 / 767 ms | 7.53 | 365 kbit/s | 218 ms | 0.07% |
+| crash | 0.19 / 0.33% | 0.19 / 0.33% | 50 / 67 ms | 7.51 | 326 kbit/s | 220 ms | 0.00% |
+| dropout | 1.22 / 1.60% | 1.22 / 1.60% | 200 / 233 ms | 11.65 | 504 kbit/s | 497 ms | 0.00% |
+| beyond | 0.28 / 0.36% | 0.28 / 0.36% | 33 / 33 ms | 18.60 | 482 kbit/s | 684 ms | 0.00% |
+| findings/poor-wifi | 3.35 / 5.01% | 0.50 / 0.92% | 283 / 567 ms | 8.16 | 394 kbit/s | 402 ms | 0.13% |
+| findings/poor-wifi-world | 2.85 / 6.18% | 1.01 / 1.56% | 250 / 567 ms | 13.23 | 503 kbit/s | 561 ms | 0.10% |
+| findings/blips-world | 1.95 / 2.41% | 1.95 / 2.41% | 217 / 250 ms | 12.00 | 503 kbit/s | 488 ms | 0.00% |
+| more/loner | 0.17 / 0.50% | 0.17 / 0.50% | 33 / 50 ms | 9.00 | 402 kbit/s | 490 ms | 0.00% |
+| more/hitch | 0.32 / 0.56% | 0.32 / 0.56% | 56 / 67 ms | 7.50 | 338 kbit/s | 258 ms | 0.00% |
+| more/lag-switch | 0.99 / 1.40% | 0.99 / 1.40% | 117 / 133 ms | 7.59 | 325 kbit/s | 239 ms | 0.00% |
+| more/thin-uplink | 0.28 / 0.53% | 0.25 / 0.53% | 33 / 83 ms | 11.67 | 478 kbit/s | 509 ms | 0.00% |

@@ -67,14 +67,14 @@ const fn troubled(source: Source, stall: [f64; 2], lag: f64, limits: &'static [L
     Row { may_suspend: true, ..steady(source, stall, lag, limits) }
 }
 
-const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 770.0), (ResultWaitMs, P99, 1000.0)];
+const EVERYWHERE: &[Limit] = &[(UploadKbit, WORST, 660.0), (ResultWaitMs, P99, 1000.0)];
 const ROWS: &[Row] = &[
     steady(File("metro"), [0.03, 0.06], 7.8, &[(UploadKbit, WORST, 325.0)]),
-    steady(File("jitter"), [0.52, 0.95], 13.3, &[(UploadKbit, WORST, 745.0)]),
+    steady(File("jitter"), [0.52, 0.95], 14.1, &[(UploadKbit, WORST, 605.0)]),
     steady(File("world"), [0.32, 0.75], 11.9, &[(UploadKbit, WORST, 490.0)]),
     steady(File("edge"), [0.15, 0.35], 16.3, &[(UploadKbit, WORST, 490.0)]),
     steady(OneThread("metro"), [0.03, 0.12], 8.3, &[]),
-    steady(OneThread("jitter"), [1.6, 2.3], 12.5, &[]),
+    steady(OneThread("jitter"), [1.6, 2.3], 13.3, &[]),
     steady(OneThread("world"), [1.4, 2.2], 11.5, &[]),
     steady(OneThread("edge"), [0.95, 2.2], 15.8, &[]),
     steady(Drawn(0), [0.14, 1.5], 8.7, &[]),
@@ -133,7 +133,7 @@ const ROWS: &[Row] = &[
         9.3,
         &[(OutPercent, P99, 2.0), (PoorLineLagFrames, WORST, 21.1)],
     ),
-    troubled(File("more/hitch"), [0.27, 0.4], 7.8, &[(FreezeMs, P99, 101.0)]),
+    troubled(File("more/hitch"), [0.43, 0.75], 7.8, &[(FreezeMs, P99, 101.0)]),
     troubled(File("more/lag-switch"), [1.3, 1.8], 7.9, &[]),
     steady(File("more/thin-uplink"), [0.52, 1.3], 12.0, &[]),
 ];

@@ -64,6 +64,8 @@ known! {
         "fork-to-a-leaver" => Void;
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
+    two_hung_games_and_a_restart_cost_no_result, "known issue R23":
+        "two-hung-games-and-a-restart" => ResultFor(&[0]);
     a_duellist_who_leaves_outwaits_a_paused_rival, "known issue R3":
         "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":
