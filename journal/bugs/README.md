@@ -79,7 +79,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R3. A polite leave cost the result](R3-polite-leave-costs-the-result.md) | fixed in part | With a window over 10 s, leaving can take that much longer than 20 s |
 | [R4. A seat that is killed while saving is told that the race had no result](R4-the-result-and-the-disk.md) | fixed in part | Peers linger for up to 11 s for a slow disk, and a `peer` that finds a fresh result can take as long to exit |
 | [R5. Two liars and an outage stopped the log for good](R5-log-stopped-for-good.md) | fixed | One more rule in the agreement |
-| [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed in part | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
+| [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
 | [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | open |  |
 | [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
 | [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed in part | None |

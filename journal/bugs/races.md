@@ -138,7 +138,7 @@ Attacks on the joined fixes found these. They were not run on the last release, 
 | W4 | `three-witnesses-restart` | 6 of 6 | 0 of 6 |
 | W4 | `restarts-hear-only-restarts` | 6 of 6 | 0 of 6 |
 | W4 | `only-report-understates` | 4 of 4 | 0 of 6 |
-| R8 | `backlog-delays-the-steady` | 6 of 6 | 0 of 6 |
+| R6 | `long-backlog-on-a-narrow-line` | 1 of 20 | 0 of 400 |
 | R8 | `thin-line-among-jitter` | 4 of 8 | 0 of 8 |
 
 ## Still failing
@@ -149,10 +149,11 @@ These are in `known_issues.rs`, beside those of part X.
 |---|---|--:|--:|
 | X7 | `a-death-and-three-clocks-that-jump` | 0 of 20 | 3 of 3 |
 | W10 | `restarted-behind-a-restarted-relay` | 19 of 20 | 3 of 3 |
-| R6 | `long-backlog-on-a-narrow-line` | 0 of 20 | 1 of 20 |
 | R7 | `honest-seat-benched` | 20 of 20 | 3 of 3 |
 | R7 | `steady-seat-out-for-the-rest` | 3 of 20 | 1 of 20 |
 | R7 | `bad-snapshots-fill-a-narrow-line` | 10 of 20 | 3 of 3 |
+| R8 | `backlog-delays-the-steady` | 0 of 60 | 8 of 100 |
+| X7 | `restarts-between-two-standstills`, by the checker | not run | 1 of 20 |
 | R8 | `put-out-among-three` | 0 of 20 | 2 of 3 |
 | R8 | `accusers-and-a-lag-switch` | 0 of 20 | 1 of 3 |
 | R10 | `thin-far-uplinks` | 8 of 20 | 2 of 2 |

@@ -56,6 +56,8 @@ known! {
     a_death_in_a_long_standstill_costs_no_result, "known issue X7":
         "three-pauses-and-a-crash" => ResultFor(&[0]),
         "crash-in-a-longer-standstill" => ResultFor(&[0]);
+    a_restarted_seat_is_let_in_while_one_that_gave_up_is_missing, "known issue X7":
+        "restarts-between-two-standstills" => Checked;
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
     a_flood_silences_no_line, "known issue X9":
@@ -74,8 +76,6 @@ known! {
         "a-death-and-three-clocks-that-jump" => Checked;
     a_seat_that_is_back_just_inside_its_window_is_heard_through_a_new_relay, "known issue W10":
         "restarted-behind-a-restarted-relay" => Keeps(&[3]);
-    a_long_backlog_on_a_narrow_line_keeps_no_seat_out_for_over_five_seconds, "known issue R6":
-        "long-backlog-on-a-narrow-line" => Checked;
     no_bench_outlasts_its_reason, "known issue R7":
         "honest-seat-benched" => Races(7, 75),
         "steady-seat-out-for-the-rest" => Races(2, 75);
@@ -85,6 +85,8 @@ known! {
         "put-out-among-three" => Checked;
     a_steady_seat_loses_no_input_to_accusers, "known issue R8":
         "accusers-and-a-lag-switch" => Checked;
+    a_backlog_costs_no_steady_seat_an_input, "known issue R8":
+        "backlog-delays-the-steady" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
     the_checker_flags_a_seat_that_is_benched_for_long, "known issue C1":

@@ -24,6 +24,15 @@ fn every_fixed_bug_stays_fixed_on_twenty_seeds() {
     hold(|row, reproducer| row.slow.unwrap_or(reproducer.seeds));
 }
 
+/// It was nearly every seed. That it is any at all is the known issue R8.
+#[test]
+fn a_backlog_seldom_costs_a_steady_seat_an_input() {
+    let reproducer = Reproducer::load("backlog-delays-the-steady");
+    let flaws = (0..10).filter_map(|index| demand::Demand::Checked.flaw(&reproducer.run(index)));
+    let flaws = Vec::from_iter(flaws);
+    assert!(flaws.len() <= 2, "{flaws:?}");
+}
+
 /// Runs each row on so many seeds, on all cores, and prints how many of them fail.
 fn hold(seeds: fn(&Row, &Reproducer) -> usize) {
     let only = env::var("ONLY").unwrap_or_default();
