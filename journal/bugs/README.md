@@ -87,6 +87,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
 | [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |
 | [R23. Two hung games and a restart leave five with no result](R23-hung-games-and-a-restart.md) | open |  |
+| [R24. A ruling froze every screen for three refreshes](R24-a-ruling-freezes-the-screens.md) | fixed | A vote that is passed on over a busy line goes a beat or two later |
 
 ## The checks
 

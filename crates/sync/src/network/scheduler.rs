@@ -17,7 +17,7 @@ pub enum Class {
     Inputs { skipped: u32 },
     /// What can clear a seat: the search for forks, signed messages and rulings.
     Urgent(Seat),
-    /// The same, for a peer that has not answered two sendings, and may never.
+    /// The same, for a peer that has not answered two sendings and may never, or while frames flow.
     Repeat(Seat),
     /// Inputs that this peer has no other way to get.
     Relay(Seat),
