@@ -15,7 +15,7 @@ That takes it from 58 of 60 simulated races to 8 of 100, and the last release ha
 The gate for smoothness found that W4's fix had a steady seat benched under heavy jitter, in 1 race of 100. A juror's early word on each input changed its mark in nearly every frame, and each change is a signature,
 which a line that is thin, or takes itself for thin, sends late. A jittery stream now gets one frame more. At 460 kbit/s that ends it, and at 420 it is 1 of 6 races, where it was 5, and none in the last release.
 
-Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before), and with accusers and a lag switch. A tester also saw a restarted seat lose an input when another stops half a second after its return (6 of 6, and none before), which has no test. `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
+Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before), and with accusers and a lag switch. A tester also saw a restarted seat lose an input when another stops half a second after its return (8 of 8, and none before). `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
 
 ## Tests
 The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.

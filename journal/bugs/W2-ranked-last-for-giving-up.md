@@ -28,7 +28,7 @@ The W2 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their 
 
 ## Cost
 Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
-([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. The wire changes.
+([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. While such a seat is missing, a record of abandonment has older standings than its signer has seen certified, or none, which is less than P32 promised. The wire changes.
 
 ## What failed
 - Resignations that expire, a cap on the free rounds, and resigning after a pause were each holed within an hour.

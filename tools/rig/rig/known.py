@@ -31,6 +31,12 @@ KNOWN = [
     Known("X3", r".*(-at-finish-many|/finish-lose-6-disks)", "P42 no copy is left anywhere"),
     # After a lobby of nearly a minute, a seat that crashes at once is never timed out.
     Known("X7", r".*-slower-lobby", "P17 no result", always=r".*/p8-slower-lobby"),
+    # While a seat is missing that may have given up, a record keeps the standings from before.
+    Known(
+        "X7",
+        r".*-(stop-55-70|stop-quorum-57-66|asleep|control-stopped|slower-lobby|restart-in-long-pause)",
+        "P32 stale record",
+    ),
     # A seat's window stands still while the race does.
     Known("X8", r".*(-gone|/kill-13s)", ".* in a race that stalled"),
 ]

@@ -87,6 +87,8 @@ known! {
         "accusers-and-a-lag-switch" => Checked;
     a_backlog_costs_no_steady_seat_an_input, "known issue R8":
         "backlog-delays-the-steady" => Checked;
+    a_crash_costs_no_input_of_a_seat_that_is_just_back, "known issue R8":
+        "crash-just-after-a-return" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
     the_checker_flags_a_seat_that_is_benched_for_long, "known issue C1":
