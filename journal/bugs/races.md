@@ -139,6 +139,7 @@ Attacks on the joined fixes found these. They were not run on the last release, 
 | W4 | `restarts-hear-only-restarts` | 6 of 6 | 0 of 6 |
 | W4 | `only-report-understates` | 4 of 4 | 0 of 6 |
 | R6 | `long-backlog-on-a-narrow-line` | 1 of 20 | 0 of 400 |
+| R8 | `accusers-and-a-lag-switch` | 1 of 3 | 0 of 100 |
 | R8 | `thin-line-among-jitter` | 4 of 8 | 0 of 8 |
 
 ## Still failing
@@ -155,5 +156,5 @@ These are in `known_issues.rs`, beside those of part X.
 | R8 | `backlog-delays-the-steady` | 0 of 60 | 8 of 100 |
 | X7 | `restarts-between-two-standstills`, by the checker | not run | 1 of 20 |
 | R8 | `put-out-among-three` | 0 of 20 | 2 of 3 |
-| R8 | `accusers-and-a-lag-switch` | 0 of 20 | 1 of 3 |
+| R8 | `crash-just-after-a-return` | 0 of 8 | 8 of 8 |
 | R10 | `thin-far-uplinks` | 8 of 20 | 2 of 2 |

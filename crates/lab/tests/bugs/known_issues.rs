@@ -83,8 +83,6 @@ known! {
         "bad-snapshots-fill-a-narrow-line" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
-    a_steady_seat_loses_no_input_to_accusers, "known issue R8":
-        "accusers-and-a-lag-switch" => Checked;
     a_backlog_costs_no_steady_seat_an_input, "known issue R8":
         "backlog-delays-the-steady" => Checked;
     a_crash_costs_no_input_of_a_seat_that_is_just_back, "known issue R8":

@@ -150,6 +150,7 @@ pub const ROWS: &[Row] = &[
     row("R6", "nothing-decided", &[Races(0, 75)]),
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
     row("R8", "returned-seat-cannot-be-read", &[]),
+    row("R8", "accusers-and-a-lag-switch", &[]),
     row("R8", "thin-line-among-jitter", &[AtMost(OutPercent, 0.0)]).slow(8),
     row("R8", "three-one-poor-line", &[]),
     row("R8", "late-complaint-strikes-three", &[]),
