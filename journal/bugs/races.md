@@ -154,7 +154,7 @@ These are in `known_issues.rs`, beside those of part X.
 | R7 | `steady-seat-out-for-the-rest` | 3 of 20 | 1 of 20 |
 | R7 | `bad-snapshots-fill-a-narrow-line` | 10 of 20 | 3 of 3 |
 | R8 | `backlog-delays-the-steady` | 0 of 60 | 8 of 100 |
-| X7 | `restarts-between-two-standstills`, by the checker | not run | 1 of 20 |
+| X7 | `restart-while-one-is-missed` | not run | 3 of 3 |
 | R8 | `put-out-among-three` | 0 of 20 | 2 of 3 |
 | R8 | `crash-just-after-a-return` | 0 of 8 | 8 of 8 |
 | R10 | `thin-far-uplinks` | 8 of 20 | 2 of 2 |

@@ -60,8 +60,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "restarts-after-a-long-pause", &[NobodyRemoved]),
     row("W2", "records-of-those-who-slept", &[RecordsFrom(840, 960)]),
     row("W2", "glitch-while-one-is-missed", &[NobodyRemoved, ResultFor(&[0, 1, 2, 3, 4, 5])]),
-    row("W2", "restarts-between-two-standstills", &[NobodyRemoved, OneResult, SettledIsFinal])
-        .unchecked(),
+    row("W2", "restarts-between-two-standstills", &[NobodyRemoved, OneResult, SettledIsFinal]),
     // And keeping that promise loses no result that it need not.
     row("W2", "crash-in-a-long-standstill", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
     row("W2", "clock-jump-then-a-leaver", &[]),
