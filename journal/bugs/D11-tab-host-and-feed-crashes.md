@@ -1,6 +1,6 @@
 # D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a browser that is killed as a whole. **Found by:** a tester.
 
 ## How it showed
 

@@ -17,7 +17,7 @@ It checks 75 times.
 
 ## Tests
 
-`a_silent_path_is_checked_for_longer_than_a_race_waits` in `webrtc/src/native/connection/tests.rs`. It only compares the two numbers.
+`a_silent_path_is_checked_for_longer_than_a_race_waits` in `webrtc/src/native/connection/tests.rs`. It only compares the two numbers. The case above, run again by hand, gave all eight the result.
 
 ## Cost
 

@@ -40,7 +40,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D9. Races that never ended](D9-races-that-never-end.md) | fixed | A race that runs at under eight frames a second is given up, where it was two |
 | [D9. A spectator or a guest waits for ever](D9-spectator-and-guest-wait.md) | fixed | A follower who comes over half an hour early has to open the link again |
 | [D10. A setting, a replay or one socket error crashes a program](D10-settings-replays-and-socket-errors.md) | fixed | A game can't wait for more than a day |
-| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed | Half a second more to take up a closed tab's seat |
+| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed, but for a browser that is killed as a whole | Half a second more to take up a closed tab's seat |
 | [D12. Two of five could aim a peer at any address](D12-address-from-a-minority.md) | fixed | Among five or seven, one more seat must know a new address |
 | [D12. Smaller faults of `host`, `join`, `watch` and the page](D12-online-commands.md) | fixed | A guest whose host has crashed is told 15 s later than before |
 | [D12. Small faults of the native libraries](D12-small-native-faults.md) | fixed | A leaver whose disk is stuck may go with its record unsaved, and has been told so |

@@ -50,25 +50,25 @@ that the table above does not show is `poor-wifi`, whose median stall was 1.45%.
 
 | scenario | stall, median / p99 | bystanders' stall | freeze, median / p99 | mean lag | most upload | p99 wait for the result | inputs dropped |
 |---|---|---|---|---|---|---|---|
-| metro | 0.03 / 0.06% | 0.03 / 0.06% | 33 / 33 ms | 7.50 | 310 kbit/s | 222 ms | 0.00% |
-| jitter | 0.45 / 0.67% | 0.45 / 0.67% | 33 / 50 ms | 13.82 | 577 kbit/s | 477 ms | 0.00% |
-| world | 0.20 / 0.45% | 0.20 / 0.45% | 33 / 67 ms | 11.56 | 468 kbit/s | 501 ms | 0.00% |
-| edge | 0.03 / 0.17% | 0.03 / 0.17% | 33 / 33 ms | 15.99 | 479 kbit/s | 622 ms | 0.00% |
-| metro, one thread | 0.00 / 0.06% | 0.00 / 0.06% | 17 / 33 ms | 8.00 | 308 kbit/s | 251 ms | 0.00% |
-| jitter, one thread | 1.14 / 1.51% | 1.14 / 1.51% | 50 / 67 ms | 12.99 | 625 kbit/s | 550 ms | 0.00% |
+| metro | 0.03 / 0.06% | 0.03 / 0.06% | 33 / 33 ms | 7.50 | 310 kbit/s | 220 ms | 0.00% |
+| jitter | 0.42 / 0.64% | 0.42 / 0.64% | 33 / 50 ms | 13.82 | 577 kbit/s | 490 ms | 0.00% |
+| world | 0.20 / 0.45% | 0.20 / 0.45% | 33 / 67 ms | 11.56 | 467 kbit/s | 505 ms | 0.00% |
+| edge | 0.03 / 0.17% | 0.03 / 0.17% | 33 / 33 ms | 15.99 | 478 kbit/s | 621 ms | 0.00% |
+| metro, one thread | 0.00 / 0.06% | 0.00 / 0.06% | 17 / 33 ms | 8.00 | 308 kbit/s | 250 ms | 0.00% |
+| jitter, one thread | 1.12 / 1.51% | 1.12 / 1.51% | 50 / 67 ms | 12.99 | 623 kbit/s | 567 ms | 0.00% |
 | world, one thread | 1.11 / 1.82% | 1.11 / 1.82% | 50 / 83 ms | 11.19 | 497 kbit/s | 584 ms | 0.00% |
 | edge, one thread | 0.61 / 1.31% | 0.61 / 1.31% | 33 / 33 ms | 15.40 | 474 kbit/s | 717 ms | 0.00% |
-| drawn | 0.04 / 1.01% | 0.04 / 1.01% | 33 / 67 ms | 8.04 | 538 kbit/s | 396 ms | 0.00% |
-| drawn, wireless | 0.63 / 4.32% | 0.25 / 1.63% | 118 / 833 ms | 8.29 | 567 kbit/s | 415 ms | 0.10% |
-| wifi | 0.78 / 1.92% | 0.35 / 0.84% | 283 / 700 ms | 7.53 | 327 kbit/s | 398 ms | 0.16% |
-| home | 0.84 / 2.29% | 0.50 / 1.73% | 167 / 767 ms | 7.53 | 365 kbit/s | 218 ms | 0.07% |
-| crash | 0.19 / 0.33% | 0.19 / 0.33% | 50 / 67 ms | 7.51 | 326 kbit/s | 220 ms | 0.00% |
-| dropout | 1.22 / 1.60% | 1.22 / 1.60% | 200 / 233 ms | 11.65 | 504 kbit/s | 497 ms | 0.00% |
-| beyond | 0.28 / 0.36% | 0.28 / 0.36% | 33 / 33 ms | 18.60 | 482 kbit/s | 684 ms | 0.00% |
-| findings/poor-wifi | 3.35 / 5.01% | 0.50 / 0.92% | 283 / 567 ms | 8.16 | 394 kbit/s | 402 ms | 0.13% |
-| findings/poor-wifi-world | 2.85 / 6.18% | 1.01 / 1.56% | 250 / 567 ms | 13.23 | 503 kbit/s | 561 ms | 0.10% |
-| findings/blips-world | 1.95 / 2.41% | 1.95 / 2.41% | 217 / 250 ms | 12.00 | 503 kbit/s | 488 ms | 0.00% |
-| more/loner | 0.17 / 0.50% | 0.17 / 0.50% | 33 / 50 ms | 9.00 | 402 kbit/s | 490 ms | 0.00% |
-| more/hitch | 0.32 / 0.56% | 0.32 / 0.56% | 56 / 67 ms | 7.50 | 338 kbit/s | 258 ms | 0.00% |
-| more/lag-switch | 0.99 / 1.40% | 0.99 / 1.40% | 117 / 133 ms | 7.59 | 325 kbit/s | 239 ms | 0.00% |
-| more/thin-uplink | 0.28 / 0.53% | 0.25 / 0.53% | 33 / 83 ms | 11.67 | 478 kbit/s | 509 ms | 0.00% |
+| drawn | 0.04 / 1.01% | 0.04 / 1.01% | 33 / 67 ms | 8.05 | 538 kbit/s | 392 ms | 0.00% |
+| drawn, wireless | 0.63 / 4.32% | 0.25 / 1.63% | 118 / 833 ms | 8.29 | 567 kbit/s | 400 ms | 0.10% |
+| wifi | 0.78 / 1.92% | 0.35 / 0.84% | 283 / 700 ms | 7.53 | 329 kbit/s | 386 ms | 0.16% |
+| home | 0.84 / 2.29% | 0.47 / 1.73% | 167 / 767 ms | 7.53 | 365 kbit/s | 218 ms | 0.07% |
+| crash | 0.11 / 0.30% | 0.11 / 0.30% | 50 / 67 ms | 7.50 | 325 kbit/s | 220 ms | 0.00% |
+| dropout | 1.09 / 1.43% | 1.09 / 1.43% | 200 / 233 ms | 11.63 | 500 kbit/s | 494 ms | 0.00% |
+| beyond | 0.28 / 0.36% | 0.28 / 0.36% | 33 / 33 ms | 18.60 | 482 kbit/s | 682 ms | 0.00% |
+| findings/poor-wifi | 3.48 / 5.01% | 0.50 / 0.92% | 283 / 567 ms | 8.16 | 394 kbit/s | 402 ms | 0.13% |
+| findings/poor-wifi-world | 2.85 / 6.27% | 1.00 / 1.56% | 267 / 567 ms | 13.23 | 503 kbit/s | 578 ms | 0.10% |
+| findings/blips-world | 1.93 / 2.36% | 1.93 / 2.36% | 217 / 250 ms | 12.00 | 503 kbit/s | 486 ms | 0.00% |
+| more/loner | 0.17 / 0.50% | 0.17 / 0.50% | 33 / 50 ms | 9.00 | 407 kbit/s | 502 ms | 0.00% |
+| more/hitch | 0.32 / 0.56% | 0.32 / 0.56% | 56 / 67 ms | 7.50 | 338 kbit/s | 259 ms | 0.00% |
+| more/lag-switch | 0.99 / 1.40% | 0.99 / 1.40% | 117 / 133 ms | 7.59 | 325 kbit/s | 235 ms | 0.00% |
+| more/thin-uplink | 0.28 / 0.53% | 0.25 / 0.53% | 33 / 83 ms | 11.67 | 477 kbit/s | 503 ms | 0.00% |
