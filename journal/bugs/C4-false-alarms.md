@@ -37,6 +37,9 @@ These were traced, and no mend was tried. Only the last has a race, among the kn
 - A seat that gave up, and is launched again after its window, is flagged for staying out.
 - A liar's unasked pieces of a snapshot fill a narrow line, and are not taken for a flood.
 
+One of the project's tests can fail by chance too. `a_player_who_is_killed_rejoins_and_all_verify_one_result` of the Bevy example demands that the returning bot hits somebody. On an overloaded
+machine another seat was put out at the start, the game went another way, and that bot hit nobody at all. That was 1 run of 18. It should demand a throw, and not a hit.
+
 ## Cost
 
 None.
