@@ -105,8 +105,9 @@ const tests = {
     await Promise.all(tabs.slice(1).map((tab) => tab.enter(`${link}&trace&bot`)));
     await Promise.all(tabs.map((tab) => tab.shows(180)));
 
-    const reader = await first.browser.newPage();
     await record.fault("kill", first.seat, 180, () => first.page.close(), true);
+    // Not sooner: a new tab can freeze the racing one for over a second, and the record would date its absence too late.
+    const reader = await first.browser.newPage();
     await rest[0].shows(1020);
     await record.fault("quit", leaver.seat, 1020, () => leaver.page.click("#leave"), true);
     await record.takeTab(leaver, false);

@@ -40,6 +40,9 @@ These were traced, and no mend was tried. Only the last has a race, among the kn
 One of the project's tests can fail by chance too. `a_player_who_is_killed_rejoins_and_all_verify_one_result` of the Bevy example demands that the returning bot hits somebody. On an overloaded
 machine another seat was put out at the start, the game went another way, and that bot hit nobody at all. That was 1 run of 18. It should demand a throw, and not a hit.
 
+The browser test `browsers_only` once flagged a removal after 9.6 s. The tab had fallen silent 1.3 s before the recorded kill, while the test opened a second tab beside it, and was removed
+10.9 s after its last input. The second tab is now opened after the kill.
+
 ## Cost
 
 None.
