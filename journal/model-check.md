@@ -27,6 +27,8 @@ Liars see everything and deliver at once. They choose whom each seat hears, apar
   a seat has decided, sign any halt to anyone, and can have any honest seat complain of any other. Half of the runs use the real agreement.
   In the rest a ruling is made the moment that enough honest seats would accept it, and the liars choose which.
 
+  As at a node, a seat signs nothing far beyond a checkpoint that its game has not come to, and gives its word and halts only where it may sign its verdicts.
+
   With `Field::settling` a game is given a frame as at a node: only when half of the members have said that they decided it alike, by the library's `Accord`.
   Without it a game is given all that is decided. The rules of strikes and certificates hold even so, and far more runs then put them to the test.
 
@@ -126,7 +128,7 @@ A star marks a rule of the node's, which the model copies, so the mutant shows t
 | `SettledIsFinal` | a game waits for nobody\* (10), or for a minority\* (13); a word with another digest counts (21); a halted peer gives its word\* (31) |
 | `RulingsStand` | a strike before the floor (485) |
 | `CertificatesStand` | the voter need not halt (35); a halt before a certificate (267); belief at once (37), while stopped (99), with two doubters (95) or against its own halt (37); any vote (1,293), or one of a later height (9,283), clears a doubt |
-| `NamingEnds`, `NoDeadlock` | a seat's first halt (31) or naming (668) counts; a halt is awaited for ever (38); the latest halt of all is chosen (939); a void certificate is kept (6,014); nobody is resumed |
+| `NamingEnds`, `NoDeadlock` | a word or a halt on any decided frame\* (1), which was [R20](bugs/R20-halt-that-nobody-can-reach.md); a peer is sure of all that it has decided (6), or strikes where it is not sure (405); a seat's first halt (31) or naming (668) counts; a halt is awaited for ever (38); the latest halt of all is chosen (939); a void certificate is kept (6,014); nobody is resumed |
 | `HadCounts`, `OneRoll` | one "lacked" is enough; a juror settles what it said it lacked; a strike undoes nothing |
 
 Nine more are for the extra delay, and each is caught within a dozen runs.
@@ -140,13 +142,15 @@ Nine more are for the extra delay, and each is caught within a dozen runs.
 Most of those on halts and certificates are caught among three seats, where one honest vote carries a ruling. Belief at once, and a halt before a certificate, were
 not caught among eight in 2,000 runs, so the sample is thin there.
 
-Thirteen mutants survive, and two tests say so.
+Eleven mutants survive, and two tests say so.
 
 | rule | why nothing catches it |
 |---|---|
 | give up a split round, a doubted round 0, or an absent leader's at once | They only save time. Without the last, the longest wait was 24 s and not 17. |
 | a rival that came in time backs a value | The rule on late rivals now does the same, some rounds later. |
-| a peer strikes only where it is sure, and not at all that it has decided; it proposes the floor; it keeps a halt that is of no use yet; it complains of every silent seat | These five were caught only where a seat took its own input on trust. A juror that dies before it signs its verdicts, or a record after the halts, may still need them. No run has shown that. |
+| a peer keeps a seat's earlier halt, though the one that it holds is no later than its own | It votes only for a strike at or after its own halt, for which the one that it holds will do, and it has passed that one on. So the rule matters only if a peer halts again, earlier, in one turn. Only a snapshot can take a peer back in a turn, and the model has none. |
+| it proposes the floor if every halt is earlier | Here the floor is a strike's frame, of which a quorum was sure. One of those is in any quorum that is left, and halts no earlier. That fails only once that voter has loaded a snapshot, or for the frame of a record, and the model has neither. |
+| it complains of every silent seat\*, and not only of those that it waits for | Timely peers come to be stuck at one frame for want of the same seats, so one is named. Any other silent seat then fails to halt, and is named for that. The rule saves that second round of complaints. |
 | a polka opens its round | Needless for the claims: the give-ups that opened it are passed on too. It saves a peer that lost those. |
 | later rounds are longer | Needless among timely seats. It is for lines that stay slower than Δ, which are untested here. |
 | a doubted certificate waits 2D, and not D | A strike shows itself within D. The rest is slack, and time for the proof of a fork, which is untested here. |
@@ -160,5 +164,3 @@ Thirteen mutants survive, and two tests say so.
 - Snapshots. A peer that goes back signs on, where a node falls silent and loads one. Restarts are only in the models without clocks.
 - Budgets, windows, divergence, records, the finish, and so any change of the members.
 - What is shorter than a tick, and how long a watcher waits before it settles.
-- The limit on how far a seat signs ahead. A node gives its word on a frame, and halts there, only if that limit lets it sign its verdicts
-  (`policy/halting.rs::promised`). Here a seat always can, so the model missed the deadlock that this rule ends.

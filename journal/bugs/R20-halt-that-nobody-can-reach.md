@@ -13,7 +13,7 @@ nothing far beyond a checkpoint that its game has not come to. With the games st
 A peer gives its word, and halts, no further than 30 frames before that limit (`policy/halting.rs::promised`).
 
 ## Tests
-`a_peer_gives_no_word_and_no_halt_on_a_frame_whose_verdicts_it_may_not_sign` in `crates/sync/src/node/tests/halting.rs`. No whole race shows it, and the model has no such limit.
+`a_peer_gives_no_word_and_no_halt_on_a_frame_whose_verdicts_it_may_not_sign` in `crates/sync/src/node/tests/halting.rs`. No whole race shows it. The model has the limit since, and its mutant `promises_all` deadlocks in the first run.
 
 ## Cost
 A peer whose game hitches stops being a witness half a second sooner.

@@ -149,6 +149,8 @@ mutants! {
 
     races_on breaks OnlyTheStruckGoBack in race_of(8, 3);
     halts_too_early breaks OnlyTheStruckGoBack in race_of(8, 3);
+    promises_all breaks NamingEnds in settling(4, 1);
+    sure_of_all breaks NoDeadlock in settling(4, 1);
     first_halt_counts breaks NoDeadlock in race_of(3, 1);
     halt_not_awaited breaks TimeToHalt in race_of(8, 3);
     no_time_to_halt breaks TimeToHalt in race_of(4, 1);
@@ -156,6 +158,7 @@ mutants! {
 
     others_need_not_halt breaks OnlyTheStruckGoBack in race_of(8, 3);
     latest_of_all breaks NamingEnds in race_of(3, 1);
+    unsure_strike breaks NamingEnds in settling(4, 1);
     below_the_floor breaks RulingsStand in race_of(3, 1);
 
     own_word_settles breaks SettledIsFinal in settling(4, 0);
@@ -205,13 +208,14 @@ fn some_rules_keep_no_claim() {
     }
 }
 
-/// These mattered while a peer could take its own input on trust, and so halt short of what it had decided.
-/// The model has no records, no restarts on a clock and no forks, for which they may still be needed.
+/// These only save time, or matter only to a peer that has loaded a snapshot, as none does here.
+/// `journal/model-check.md` has the argument for each.
 #[test]
 #[ignore = "takes many runs"]
-fn some_rules_have_kept_no_claim_since_nothing_is_taken_on_trust() {
-    let of_halts = ["needless_halts_dropped", "floor_not_proposed", "silent_not_accused"];
-    for name in of_halts.into_iter().chain(["sure_of_all", "unsure_strike"]) {
+fn some_rules_of_halts_keep_no_claim() {
+    for name in ["needless_halts_dropped", "floor_not_proposed", "silent_not_accused"] {
         damaged(name, || race(Field::of(3).liars(1), 0..3000)).assert_sound(&[]);
+        damaged(name, || race(Field::of(4).liars(1).after_an_outage().settling(), 0..1000))
+            .assert_sound(&[]);
     }
 }

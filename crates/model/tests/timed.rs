@@ -61,7 +61,7 @@ fn nor_do_more_liars_unless_they_and_the_struck_are_over_half() {
 
 #[test]
 fn a_race_of_eight_withstands_three_liars() {
-    race(Field::of(8).liars(3), 0..200).assert_sound(&[
+    race(Field::of(8).liars(3), 0..600).assert_sound(&[
         VoidCertificate,
         Undone,
         MissingHalt,

@@ -26,6 +26,8 @@ use settling::Settled;
 /// A frame takes a tick, so this is a second between checkpoints, and this a second of signing ahead.
 const INTERVAL: u16 = 8;
 const LEAD: i32 = 8;
+/// No verdict comes later than this after its frame: half a second.
+const LONGEST_REACH: i32 = 4;
 /// The longest that a timely quorum may take over one turn, or to get going again: a minute.
 const PATIENCE: Tick = 480;
 
@@ -265,7 +267,7 @@ impl Race {
         }
         self.complain(me, accused);
         let racer = self.racers[me].as_mut().expect("the seat is honest");
-        if let Some(halt) = racer.poll_halt() {
+        if let Some(halt) = racer.poll_halt(&self.streams) {
             self.tell(me, || format!("halts after {}", halt.after));
             self.accept(me, Word::Halt(me, halt));
         }

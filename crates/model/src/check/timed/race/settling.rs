@@ -32,8 +32,8 @@ impl Race {
             let first = settled.digests.entry(roll.frame()).or_insert(roll.digest());
             self.run.require(Claim::SettledIsFinal, *first == roll.digest());
         }
-        if !racer.peer.halts.is_stopped() || !keeps("halted_peer_gives_its_word") {
-            let roll = racer.peer.history.roll();
+        let is_free = !racer.peer.halts.is_stopped() || !keeps("halted_peer_gives_its_word");
+        if let Some(roll) = racer.peer.history.at(racer.promised()).filter(|_| is_free) {
             let word = Word::Decided(me, roll.frame(), roll.digest());
             self.lines.send(me, word, &mut self.rng);
         }
