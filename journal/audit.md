@@ -11,7 +11,8 @@ tools/audit/run [--races 200] [--seed 1] [--deck standard|attacks|crowds|lines|h
 ```
 
 32 races took 71 s on 8 cores. It exits with 1 on any violation, and keeps the folders of those races. It knows only the present
-version of the protocol, and of a result of another it says that, and judges nothing.
+version of the protocol, and of a result of another it says that, and judges nothing. Its `skipped` line counts what a check had before it and could not judge,
+such as the frames after a fork, or claims of a term whose admission no file has.
 
 - **Launched races** run under `skidline race`, on scenarios from `draw.py`: every fault and lie, overlapping, at the
   start and at the finish; returns after 9.7 s and 13 s; 4–4 splits; majorities paused or killed; all eight restarted in

@@ -60,6 +60,7 @@ def tally(race):
     seen["scenario " + race.scenario["name"]] = 1
     seen["checked longer delays"] = len({seat for seat, line in race.honest_events("delay") if line["frames"] > 6})
     seen["checked abandonments"] = len(race.abandonments)
+    seen.update({f"skipped {what}:": count for what, count in race.skipped.items()})
     return seen
 
 
@@ -126,9 +127,11 @@ def proxied(binary, deck, seed, index, _, folder):
     counts["checked halts"] = len(seen.signed("halt"))
     counts["checked later rounds"] = sum(vote.body["round"] > 0 for vote in seen.signed("vote"))
     counts["checked syncs"] = len(seen.syncs.keys() & race.results.keys())
+    # Spoiling runs the checks again, which would count what they skip again.
+    counts = tally(race) + Counter(counts)
     if index == 0 and not found:
         found, counts["spoiled records"] = list(spoil.unnoticed_on_the_wire(seen)), len(spoil.WIRE)
-    return found, tally(race) + Counter(counts)
+    return found, counts
 
 
 def spoiled(binary, _deck, _seed, _index, _count, folder):
@@ -204,6 +207,8 @@ def main():
             f"{group}:",
             ", ".join(f"{name.split(' ', 1)[1]} {n}" for name, n in sorted(seen.items()) if name.startswith(group)),
         )
+    if not any(name.startswith("skipped") for name in seen):
+        print("skipped: nothing")
     print(f"{failed} runs broke a promise, and are kept in {out}" if failed else "every promise held")
     if not failed:
         out.rmdir()

@@ -172,9 +172,11 @@ def the_heard_are_kept(race):
 def records_follow_from_the_marks(race):
     """The log's decisions are the roll's, in its order, and a finish waits for all up to its last frame."""
     before, last = -inf, race.statement.get("frame", inf)
-    for frame, recorded in race.longest_log.records.items() if race.longest_log else []:
+    records = race.longest_log.records if race.longest_log else {}
+    for done, (frame, recorded) in enumerate(records.items()):
         # The roll has no meaning beyond a frame for which a seat signed two cells, and with no disk there is no replay.
         if frame >= race.forked_at or frame not in race.roll.frames and (race.roll.is_forked or race.no_disk_is_good):
+            race.skipped["records beyond a fork or with no replay"] = len(records) - done
             return
         if frame not in race.roll.frames:
             yield f"the record of frame {frame} has {recorded}, and the replays prove nothing from {race.roll.stopped}"
@@ -221,7 +223,10 @@ def settled_frames_are_final(race):
     liars, troubled, first = race.named("lie"), set(race.seats) - set(race.steady), {}
     members = len(race.seats) - sum(ruling["kind"] == "remove" for ruling in race.rulings)
     if len(liars) >= (2 if members > 3 else 1) and 2 * len(troubled) > len(race.seats):
+        race.skipped["races beyond the bound on final frames"] = 1
         return
+    forked = [settle for _, settle in race.honest_events("settle") if settle["frame"] >= race.forked_at]
+    race.skipped["settles from a fork on"] = len(forked)
     for stretch in race.stretches:
         for settle in (settle for settle in stretch.settles if settle["frame"] < race.forked_at):
             given = settle["inputs"], stretch.played(settle)
@@ -273,7 +278,9 @@ def all_count_the_same_inputs(race):
             and len(stretch.settles) - len(settles) <= INTERVAL
             and not any(e["frame"] >= undone["frame"] for _, e in race.honest_events("checkpoint"))
         )
-        if not unruled and undone["frame"] < race.forked_at:
+        if unruled:
+            race.skipped["settles ahead of a ruling that never came"] += len(stretch.settles) - len(settles)
+        elif undone["frame"] < race.forked_at:
             yield f"seat {stretch.seat} went against the rulings or the drops: {undone}"
 
 
@@ -324,7 +331,9 @@ def bystanders_lose_no_input(race):
         frames = sorted(frame for frame in race.history if frame < race.forked_at)
         lost = [frame for frame in frames if seat not in counted(race.history[frame])]
         for frame in (frame for frame in lost if frame - 1 not in lost and is_on_a_good_line(race, seat)):
-            if not was_held_up(race, seat, frame):
+            if was_held_up(race, seat, frame):
+                race.skipped["lost inputs of a seat that the machine held up"] += 1
+            else:
                 yield f"steady seat {seat} lost its input in frame {frame}, and {len(lost)} in all"
 
 

@@ -72,6 +72,7 @@ class Record:
         self.fault_times, _ = json_lines(folder / "faults.jsonl", bool)
         self.traces, self.replays, self.results, self.torn = [], [], {}, []
         self.abandonments = {}
+        self.skipped = Counter()  # what the checks could not judge, by the reason
         path = folder / "proxy-held.json"
         self.proxy_holds = json.loads(path.read_text()) if path.exists() else []
         for seat in self.seats:
@@ -243,6 +244,7 @@ class Record:
         # A run is bound to the ruling that opened its term. With no result, that may be in no file.
         terms = [max(1, len(log.terms[seat])) if log else 1 for seat in self.seats]
         known = [it for it in claims if self.log or it["run"]["body"]["term"] < terms[it["run"]["seat"]]]
+        self.skipped["claims of a term that no saved log opens"] = len(claims) - len(known)
         return [(claim, binding.claim_holds(claim)) for claim in known]
 
     @cached_property

@@ -274,7 +274,9 @@ def settled_inputs_are_the_signed_ones(wire):
             terms = range(len(wire.decisions[0].terms[seat]))
             values = {race.traced(seat, v) for term in terms for v, _ in signed.get((seat, term, frame), ())}
             # With two terms, the one that counted may be the one that only a `Same` carried.
-            if len(terms) == len(values) == 1 and settle["inputs"][seat] not in {None, *values}:
+            if not len(terms) == len(values) == 1:
+                race.skipped["inputs that only the replays prove"] += settle["inputs"][seat] is not None
+            elif settle["inputs"][seat] not in {None, *values}:
                 yield f"seat {seat} signed another input for frame {frame}"
 
 
