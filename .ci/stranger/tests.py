@@ -79,12 +79,14 @@ async def a_player_who_hid_is_still_hidden_when_it_rejoins():
     [note] = OUT.glob("guest/*/relay-only")
     note.unlink()
     note.mkdir()
-    await player("unsure", "join", ticket, data="guest").says("whether you hid your address, so try again")
+    unsure = player("unsure", "join", ticket, data="guest")
+    await unsure.says("whether you hid your address")
+    await unsure.says("You have seat")
+    assert subprocess.check_output(["ss", "-Huan"]) == b"", "it has a UDP socket"
 
 
 @test
 async def a_player_whose_disk_tells_nothing_is_not_unhidden():
-    """Expected to fail, so it passes while the known issue D7 is there."""
     (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
     Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
     await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
@@ -95,9 +97,45 @@ async def a_player_whose_disk_tells_nothing_is_not_unhidden():
     guest.crash()
     for file in [*OUT.glob("guest/*/relay-only"), *OUT.glob("guest/*/*/key")]:
         file.unlink()
-        file.mkdir()
-    await player("again", "join", ticket, data="guest").says("it is not hidden now")
-    await until("it has a UDP socket, as D7 says", lambda: subprocess.check_output(["ss", "-Huan"]))
+        os.mkfifo(file)
+    again = player("again", "join", ticket, data="guest")
+    await again.says("whether you hid your address")
+    await again.says("In the lobby")
+    assert subprocess.check_output(["ss", "-Huan"]) == b"", "it has a UDP socket"
+
+
+@test
+async def a_guest_whose_disk_is_slow_to_wake_gets_its_own_seat_back():
+    ticket = await player("host", "host", "--no-relay", "--no-link", "--players=2").says(TICKET)
+    guest = player("guest", "join", ticket)
+    await guest.says("You have seat 1")
+    guest.crash()
+    [card] = OUT.glob("guest/*/guest-1/heat-1/card")
+    saved = card.read_bytes()
+    card.unlink()
+    os.mkfifo(card)
+    again = player("again", "join", ticket, data="guest")
+    # This opens once the guest has begun to read.
+    with card.open("wb") as slow:
+        await asyncio.sleep(5)
+        slow.write(saved)
+    await again.says("You have seat 1")
+
+
+@test
+async def a_rejoiner_passes_on_the_result_that_it_saved():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2", "--seconds=3")
+    ticket = await hosting.says(TICKET)
+    await player("guest", "join", ticket).says("Result verified")
+    await until("all have ended", lambda: not processes("--headless"))
+    for file in [*OUT.glob("*/*/*/heat-1/over"), *OUT.glob("guest/*/*/heat-1/result.json")]:
+        file.unlink()
+    straggler = player("straggler", "join", ticket, data="guest")
+    await straggler.says("You have seat")
+    # Only a fresh result is passed on, and this machine may be slow.
+    next(OUT.glob("host/*/host/heat-1/result.json")).touch()
+    player("holder", "join", ticket, data="host")
+    await straggler.says("Result verified")
 
 
 @test

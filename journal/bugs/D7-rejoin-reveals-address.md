@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed, but for a disk that tells nothing. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 
@@ -14,20 +14,19 @@ Hiding was taken for a choice of one process. It is one of the machine, toward t
 
 `online/src/hiding.rs` leaves a synced note in the ticket's folder, with the relay that was trusted, before any other player is contacted. With that note `join` hides, and refuses a link or a feed.
 If it can't be saved, the player is told to give the flag again.
+If the disk won't say whether there is a note, a player with the ticket hides anyway, behind the ticket's relay. One who hid has trusted that relay, and one who didn't has no reason not to.
+
+Nobody can have hidden with a ticket that has no relay, or by a link. So those are let in on such a disk, unless the link is given for a stored seat of the ticket's.
+One who hid, whose disk gives neither the note nor the seat, and who then gives the link and not the ticket, is taken at its word.
 
 ## Tests
 
-`a_player_who_hid_is_still_hidden_when_it_rejoins` in `.ci/strangers`, for a host and a guest, fails on the last release.
+In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on the last release, and `a_player_whose_disk_tells_nothing_is_not_unhidden` on the first two fixes.
 
 ## Cost
 
-Everyone who uses that ticket with that data folder hides from then on. If the note can't be read, a stored seat is not taken.
-
-## Still open
-
-A player whose disk gives neither the note nor the seat, as in a stall of 10 s, is warned, and knocks at the host unhidden. It can't be told from a newcomer, whom a stuck disk must cost no race.
-To hide by default there was not tried. `a_player_whose_disk_tells_nothing_is_not_unhidden` in `.ci/strangers` is expected to fail.
+Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators.
 
 ## What failed
 
-The first fix took a slow or failed read for no note, and gave the address away in silence. A tester found that. The test now has a note that can't be read.
+The first fix took a slow or failed read for no note, and gave the address away in silence. A tester found that. The second refused a stored seat then, but still let a player with none knock unhidden.

@@ -2,16 +2,17 @@
 //!
 //! A player who comes back after a crash gives only the ticket, and must not be given away for leaving out `--relay-only`.
 
+use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use skidline_iroh::Relay;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_lobby::Secret;
 use skidline_terminal::warn;
 
-use crate::locker::{Locker, on_disk};
+use crate::locker::on_disk;
 use crate::ticket::Ticket;
 
 /// It holds the address of the relay that was trusted.
@@ -19,34 +20,22 @@ fn path(data: &Path, secret: &Secret) -> PathBuf {
     data.join(secret.name()).join("relay-only")
 }
 
-/// What the note says, if there is one. If the disk won't tell, a stored seat is taken only by a player who hides anyway.
-pub fn recall(
-    data: &Path,
-    secret: &Secret,
-    locker: &Locker,
-    hides: bool,
-) -> Result<Option<String>> {
-    let read = || {
-        let path = path(data, secret);
-        on_disk(|| match std::fs::read_to_string(path) {
-            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
-            noted => Ok(Some(noted?)),
-        })
+/// What the disk says of an earlier choice.
+pub enum Recalled {
+    Open,
+    /// Behind this relay.
+    Hidden(String),
+    /// It is stuck, or the note can't be read.
+    Unknown(io::Error),
+}
+
+pub fn recall(data: &Path, secret: &Secret) -> Recalled {
+    let path = path(data, secret);
+    let read = || match std::fs::read_to_string(path) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Recalled::Open),
+        noted => Ok(Recalled::Hidden(noted?)),
     };
-    let has_seat = locker.last_heat().is_some();
-    match read().or_else(|error| if has_seat { read() } else { Err(error) }) {
-        Ok(noted) => Ok(noted),
-        Err(_) if hides => Ok(None),
-        Err(error) if has_seat => {
-            bail!("the disk does not say whether you hid your address, so try again: {error}")
-        }
-        Err(error) => {
-            warn!(
-                "warning: the disk does not say whether you hid your address, and it is not hidden now: {error}"
-            );
-            Ok(None)
-        }
-    }
+    on_disk(read).unwrap_or_else(Recalled::Unknown)
 }
 
 /// Leaves the note, unless the ticket's relay is one that is not `trusted` with the address.

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
 use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
-use skidline_sync::SecretKey;
+use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
 
 const HOST: &str = "host";
@@ -51,42 +51,43 @@ impl Locker {
     /// Takes the first folder of this ticket that suits `role` and that no process has.
     pub fn open(data: &Path, secret: &Secret, role: Role) -> Locker {
         let race = data.join(secret.name());
-        let its = race.clone();
-        on_disk(move || Locker::take(its, role)).unwrap_or_else(|error| {
+        Locker::take(race.clone(), role).unwrap_or_else(|error| {
             warn!("warning: your key is not saved, so you can't rejoin after a crash: {error}");
             let key = fresh_key();
             Locker { folder: race.join(key.public().to_string()), key, last: None, _lock: None }
         })
     }
 
-    fn take(race: PathBuf, role: Role) -> Result<Locker> {
-        let numbered = |kind: &'static str| {
-            (1..).map(move |n| format!("{kind}-{n}")).map(|name| race.join(name))
-        };
-        let host = Some(race.join(HOST));
-        let candidates: Box<dyn Iterator<Item = PathBuf>> = match role {
-            Role::Host => Box::new(host.into_iter()),
-            Role::Bot => Box::new(numbered("bot").filter(|folder| last_heat(folder).is_none())),
-            Role::Guest => {
-                let earlier = numbered("guest").take_while(|folder| folder.exists());
-                let mut earlier: Vec<_> = earlier.chain(host).collect();
-                // A crash leaves no note, so a seat that died long ago looks as if it were racing too.
-                earlier.sort_by_cached_key(|folder| Reverse(last_written(folder)));
-                let racing = |folder: &PathBuf| {
-                    last_heat(folder).is_some_and(|heat| !heat.join(OVER).exists())
-                };
-                Box::new(earlier.into_iter().filter(racing).chain(numbered("guest")))
+    fn take(race: PathBuf, role: Role) -> io::Result<Locker> {
+        if role == Role::Guest {
+            // A new key is of no use to one who has a seat, so this is worth as long as the seat is kept.
+            let (its, patience) = (race.clone(), Config::default().rejoin_window);
+            if let Some(locker) = within(patience, move || Locker::first_free(racing(&its)))? {
+                return Ok(locker);
             }
-        };
-        for folder in candidates {
+        }
+        on_disk(move || {
+            match role {
+                Role::Host => Locker::first_free([race.join(HOST)]),
+                Role::Guest => Locker::first_free(numbered(&race, "guest")),
+                Role::Bot => {
+                    Locker::first_free(numbered(&race, "bot").filter(|it| last_heat(it).is_none()))
+                }
+            }?
+            .context("another process is hosting this race")
+        })
+    }
+
+    fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
+        for folder in folders {
             if let Some(lock) = lock(&folder).map_err(FileError::about("data folder", &folder))? {
                 let key = folder.join("key");
                 let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
                 let last = last_heat(&folder).map(Heat::read).transpose()?;
-                return Ok(Locker { folder, key, last, _lock: Some(lock) });
+                return Ok(Some(Locker { folder, key, last, _lock: Some(lock) }));
             }
         }
-        anyhow::bail!("another process is hosting this race")
+        Ok(None)
     }
 
     pub fn is_the_hosts(&self) -> bool {
@@ -154,7 +155,28 @@ impl Heat {
 pub fn on_disk<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> io::Result<T> {
-    unless_stuck(PATIENCE, || work().map_err(|error| io::Error::other(format!("{error:#}"))))
+    within(PATIENCE, work)
+}
+
+fn within<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> io::Result<T> {
+    unless_stuck(patience, || work().map_err(|error| io::Error::other(format!("{error:#}"))))
+}
+
+fn numbered(race: &Path, kind: &str) -> impl Iterator<Item = PathBuf> {
+    (1..).map(move |n| race.join(format!("{kind}-{n}")))
+}
+
+/// The folders of people whose last race has not ended for them, the latest first.
+fn racing(race: &Path) -> Vec<PathBuf> {
+    let guests = numbered(race, "guest").take_while(|folder| folder.exists());
+    let mut folders = Vec::from_iter(guests.chain([race.join(HOST)]));
+    folders.retain(|folder| last_heat(folder).is_some_and(|heat| !heat.join(OVER).exists()));
+    // A crash leaves no note, so a seat that died long ago looks as if it were racing too.
+    folders.sort_by_cached_key(|folder| Reverse(last_written(folder)));
+    folders
 }
 
 /// The folder of the latest race in `locker` that has its card.
