@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::UdpSocket;
 
-use skidline_sync::{Config, Game, Roster, SecretKey, Setup, SetupError, Statement};
+use skidline_sync::{Config, Game, SecretKey, Setup, SetupError, Statement};
 
 use crate::{DataFolder, FileError, Player, RosterFile, Threads, Udp, with_own_life};
 
@@ -12,13 +12,14 @@ use crate::{DataFolder, FileError, Player, RosterFile, Threads, Udp, with_own_li
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum JoinError {
-    /// The data folder has this race's verified result, saved by an earlier process.
+    /// The data folder has this race's verified result, saved by an earlier process. If that was moments ago, it has been
+    /// [passed on](crate::Saved::pass_on) first, which can take 11 s.
     #[error("the race is over, and its result is in the data folder")]
     AlreadyOver(Box<Statement>),
     /// The data folder has a result that may be this race's, of a version that this program can't read.
     #[error(transparent)]
     UnreadableResult(#[from] FileError),
-    /// The roster's file has no first lives, and does not ask for [the risk](Roster::that_can_run_twice) either.
+    /// The roster's file has no first lives, and does not ask for [the risk](skidline_sync::Roster::that_can_run_twice) either.
     #[error(
         "the roster has no \"first_lives\", so its race could be run twice and have two results: \
          name them, or accept that with \"can_run_twice\": true"
@@ -30,16 +31,6 @@ pub enum JoinError {
     /// The socket, or the thread that reads it, can't be set up.
     #[error("the socket can't be used: {0}")]
     Socket(#[from] io::Error),
-}
-
-impl JoinError {
-    pub(crate) fn unless_open(data: &DataFolder, roster: &Roster) -> Result<(), JoinError> {
-        match data.saved(roster)? {
-            Some(saved) => Err(JoinError::AlreadyOver(Box::new(saved.statement))),
-            None if roster.is_unsafe_unasked() => Err(JoinError::NoFirstLives),
-            None => Ok(()),
-        }
-    }
 }
 
 impl<G: Game> Player<G> {

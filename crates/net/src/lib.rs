@@ -11,6 +11,7 @@ mod join;
 mod keeper;
 mod keys;
 mod lives;
+mod passing_on;
 mod peer;
 mod player;
 mod replay_file;

@@ -1,8 +1,10 @@
 //! Joining a race, and the ways that is refused.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::net::UdpSocket;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
 
 use skidline_net::{
     DataFolder, JoinError, Player, RosterFile, Threads, Udp, draw_first_life, fresh_key, fresh_life,
@@ -37,6 +39,12 @@ fn socket() -> UdpSocket {
     UdpSocket::bind("127.0.0.1:0").unwrap()
 }
 
+/// Of the result in `data`. Only a fresh one is passed on.
+fn set_age(data: &Path, age: Duration) {
+    let result = File::options().append(true).open(DataFolder::new(data).result_path()).unwrap();
+    result.set_modified(SystemTime::now() - age).unwrap();
+}
+
 fn race(mut player: Player<Blink>) {
     while !player.is_done() {
         player.refresh(false).unwrap();
@@ -67,6 +75,7 @@ fn a_stranger_is_refused_and_a_finished_race_is_not_run_again() {
             scope.spawn(|| race(player));
         }
     });
+    set_age(&folder.path().join(keys[0].public().to_string()), Duration::from_secs(60));
     let again = join(&keys[0], socket());
     assert!(matches!(again, Err(JoinError::AlreadyOver(statement)) if statement.race == "blink"));
 }
@@ -133,37 +142,37 @@ fn a_roster_file_with_no_first_lives_is_refused_unless_it_asks_for_the_risk() {
     join(&json).unwrap().abandon();
 }
 
-mod known_issues {
-    use super::*;
-
-    /// `skidline peer` passes on a result that it finds. A game is only told that the race is over.
-    #[test]
-    #[should_panic(expected = "known issue R4")]
-    fn a_restarted_player_passes_on_the_result_that_it_saved() {
-        let (folder, sockets) = (tempfile::tempdir().unwrap(), [socket(), socket()]);
-        let (keys, lives) = ([fresh_key(), fresh_key()], [draw_first_life(), draw_first_life()]);
-        let roster = RosterFile {
-            roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public), &lives).unwrap(),
-            addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
-        };
-        let join = |seat: usize, data: &str| {
-            let (key, socket) = (keys[seat].clone(), sockets[seat].try_clone().unwrap());
-            let data = DataFolder::new(folder.path().join(data));
-            Player::join(Blink, Config::default(), key, &roster, socket, data)
-        };
-        std::thread::scope(|scope| {
-            for player in [join(0, "0"), join(1, "1")] {
-                scope.spawn(|| race(player.unwrap()));
-            }
-        });
-        let (_holder, mut straggler) = (join(0, "0"), join(1, "empty").unwrap());
-        let began = Instant::now();
-        while straggler.ending().is_none() && began.elapsed() < Duration::from_secs(5) {
+#[test]
+fn a_restarted_player_passes_on_the_result_that_it_saved() {
+    let (folder, sockets) = (tempfile::tempdir().unwrap(), [socket(), socket()]);
+    let (keys, lives) = ([fresh_key(), fresh_key()], [draw_first_life(), draw_first_life()]);
+    let roster = RosterFile {
+        roster: Roster::new("blink", &keys.each_ref().map(SecretKey::public), &lives).unwrap(),
+        addresses: sockets.iter().map(|socket| socket.local_addr().ok()).collect(),
+    };
+    let join = |seat: usize, data: &str| {
+        let (key, socket) = (keys[seat].clone(), sockets[seat].try_clone().unwrap());
+        let data = DataFolder::new(folder.path().join(data));
+        Player::join(Blink, Config::default(), key, &roster, socket, data)
+    };
+    std::thread::scope(|scope| {
+        for player in [join(0, "0"), join(1, "1")] {
+            scope.spawn(|| race(player.unwrap()));
+        }
+    });
+    // Or the straggler would find the result in what was sent to its first process.
+    for socket in &sockets {
+        socket.set_nonblocking(true).unwrap();
+        while socket.recv(&mut [0; 2048]).is_ok() {}
+    }
+    let mut straggler = join(1, "empty").unwrap();
+    std::thread::scope(|scope| {
+        set_age(&folder.path().join("0"), Duration::ZERO);
+        scope.spawn(|| assert!(matches!(join(0, "0"), Err(JoinError::AlreadyOver(_)))));
+        while !straggler.is_done() {
             straggler.refresh(false).unwrap();
             std::thread::sleep(Duration::from_millis(8));
         }
-        let has_result = straggler.ending().is_some_and(|it| it.result().is_some());
-        straggler.abandon();
-        assert!(has_result, "known issue R4: the holder has kept the result to itself");
-    }
+    });
+    assert!(straggler.ending().unwrap().result().is_some());
 }

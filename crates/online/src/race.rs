@@ -70,9 +70,17 @@ pub fn run(
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
+    let config = Config { lobby_wait, ..Config::default() };
+    let setup = Setup { config, ..Setup::new(roster.clone(), key.clone(), life) };
     if let Some(saved) = data.saved(&roster)? {
         say!("{}", Verdict::of_result(&saved.result, &roster, &scene.names).to_text(&scene.names));
-        saved.unsaved.inspect(|unsaved| warn!("warning: {unsaved}"));
+        saved.unsaved.as_ref().inspect(|unsaved| warn!("warning: {unsaved}"));
+        if saved.is_fresh(&setup.config)
+            && let Ok((meshes, _)) = ways.mesh(card, &roster, &key, seat)
+        {
+            let quits = || screen.quit.load(Ordering::Relaxed);
+            let _the_result_stands = saved.pass_on(card.game(), setup, meshes, quits);
+        }
         return Ok(true);
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
@@ -88,8 +96,6 @@ pub fn run(
         });
         meshes.hold_until_idle();
     }
-    let config = Config { lobby_wait, ..Config::default() };
-    let setup = Setup { config, ..Setup::new(roster, key.clone(), life) };
     let mut player = Player::start(game, setup, meshes, data.clone(), Threads::Two)?;
     ways.feed.iter_mut().for_each(|feed| feed.open(card, key.clone(), &mut player));
     let mut warnings = Warnings::default();
