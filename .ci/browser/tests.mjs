@@ -270,6 +270,58 @@ const tests = {
     await until("it has a seat", async () => (await again.state()).seat === "0", 60);
   },
 
+  /** A browser whose disk is slow is killed as soon as a rival has the card: as a host, and then as a guest. */
+  async slow_disk() {
+    const open = async () => Tab.open("Slow", await chromium(null, [`--user-data-dir=${out}/tmp/profile`]), { width: 400, height: 300 });
+    async function crash(tab, url, rival) {
+      await tab.page.evaluateOnNewDocument(() => {
+        // Each write takes 2 s. The page's patience is by the date, and must not run out on a busy machine.
+        const [put, date] = [IDBObjectStore.prototype.put, Date.now()];
+        Date.now = () => date;
+        IDBObjectStore.prototype.put = function (...given) {
+          const end = performance.now() + 2000;
+          const holdOpen = () => performance.now() < end && (this.count().onsuccess = holdOpen);
+          return (holdOpen(), put.apply(this, given));
+        };
+      });
+      await tab.page.goto("about:blank");
+      await tab.page.goto(url);
+      await tab.reaches("lobby");
+      const link = await tab.page.$eval("#link", (it) => it.value);
+      await rival(link).says(/You have seat/);
+      const killed = new Promise((resolve) => tab.browser.process().once("exit", resolve));
+      tab.page.on("error", () => {});
+      process.kill(-tab.browser.process().pid, "SIGKILL");
+      await killed;
+      sh(`rm -f ${out}/tmp/profile/Singleton*`);
+      const again = await open();
+      await again.page.goto(link);
+      await until("it has a seat", async () => (await again.state()).seat, 60);
+      return again;
+    }
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await crash(await open(), `${page}/#players=2&name=Slow`, (link) => native("Guest", ["join", link]));
+    assert.equal((await tab.state()).seat, "0");
+    const hosting = host(2, 200, ["--listen=198.51.100.1:0"]);
+    assert.equal((await (await crash(tab, `${await hosting.says(LINK)}&name=Slow`, () => hosting)).state()).seat, "1");
+  },
+
+  /** A tab that is reloaded after the finish has the result for a rival who has lost it. */
+  async straggler() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await Tab.open("Holder", await chromium(), { width: 400, height: 300 });
+    await tab.enter(`${page}/#players=2&seconds=3&bot`);
+    await tab.reaches("lobby");
+    const join = ["join", await tab.page.$eval("#link", (it) => it.value)];
+    await native("Guest", join).exited;
+    await tab.page.waitForSelector("#again:enabled", { timeout: 60_000 });
+    sh(`cd ${out}; rm Guest.log Guest/*/*/heat-1/{over,result.json}`);
+    const guest = native("Guest", join);
+    await guest.says(/You have seat/);
+    await tab.page.reload();
+    await guest.says(/Result verified/);
+  },
+
   /** One of two crashes for good. The other is told why it waits, and on leaving has the signed record of it. */
   async abandoned() {
     const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);

@@ -117,6 +117,8 @@ pub struct Racer {
     /// A host's, even in the race: a guest may have missed the card.
     room: Option<Room>,
     phase: Phase,
+    /// After a reload, it offers the result to stragglers, as the last page would have.
+    herald: Option<Player<Skidline>>,
     painter: Painter,
     scene: Scene,
     /// Whether the button is down, and whether it has gone down since the last frame.
@@ -157,6 +159,7 @@ impl Racer {
             endpoint: None,
             room: None,
             phase: Phase::Over,
+            herald: None,
             painter: Painter::on(canvas)
                 .ok_or_else(|| JsError::new("the canvas can't be drawn on"))?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
@@ -188,7 +191,10 @@ impl Racer {
         match (racer.locker.is_over, racer.locker.wants_more) {
             // A fresh life, which can rejoin the race but never start it.
             (false, _) => racer.race(card, random())?,
-            (true, false) => racer.recall(&card)?,
+            (true, false) => {
+                racer.recall(&card)?;
+                racer.herald = racer.pass_on(&card);
+            }
             (true, true) => racer.gather()?,
         }
         Ok(racer)
@@ -199,8 +205,9 @@ impl Racer {
         self.see_off_spectators();
         let mut own = None;
         if let (Some(room), Some(endpoint)) = (&mut self.room, &self.endpoint) {
-            room.advance(now(), start);
+            // In this order, so that the page can store a new card before any guest is sent it.
             room.answer(endpoint);
+            room.advance(now(), start);
             own = Some(room.notice(&endpoint.key()));
         }
         let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
@@ -234,6 +241,13 @@ impl Racer {
                 self.phase = Phase::Over;
                 self.endpoint.take_if(|_| self.room.is_none());
             }
+        }
+        if self
+            .herald
+            .take_if(|it| it.refresh(Default::default()).is_err() || it.is_done())
+            .is_some()
+        {
+            self.endpoint.take_if(|_| self.room.is_none());
         }
         self.see_off_spectators();
         self.scene.has_touch = self.has_touch;
@@ -349,6 +363,7 @@ impl Racer {
     }
 
     fn gather(&mut self) -> Result<(), JsError> {
+        self.herald = None;
         let (endpoint, life, is_host) = (self.endpoint()?, random(), self.is_host());
         let Locker { link, name, seconds, expected, card, .. } = &self.locker;
         let (key, mut visit) = (self.key.public(), None);
@@ -421,6 +436,14 @@ impl Racer {
             },
         });
         Ok(())
+    }
+
+    fn pass_on(&mut self, card: &Card) -> Option<Player<Skidline>> {
+        let result = RaceResult::from_json(self.locker.result.as_ref()?).ok()?;
+        let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
+        let setup = Setup { config, ..Setup::new(card.roster().ok()?, self.key.clone(), random()) };
+        let player = Player::start(card.game(), setup, &self.endpoint().ok()?).ok()?;
+        player.with_node(|node| node.recall_result(result)).ok().map(|()| player)
     }
 
     fn set_scene(&mut self, card: &Card) -> Result<(), JsError> {
