@@ -17,7 +17,8 @@ It checks 75 times.
 
 ## Tests
 
-`a_silent_path_is_checked_for_longer_than_a_race_waits` in `webrtc/src/native/connection/tests.rs`. It only compares the two numbers. The case above, run again by hand, gave all eight the result.
+`a_link_that_was_cut_carries_again_before_its_race_is_given_up` in `webrtc/src/native/connection/tests.rs` cuts two real connections apart, on a feigned clock. With 40 checks, one that is cut for 40 s or more is silent
+until the 63rd second, when SCTP next tries. With 75 it carries within a second of the cut's end, or within 7 s of one that lasted 37 to 47 s. The case above, run again by hand, gave all eight the result.
 
 ## Cost
 

@@ -3,6 +3,9 @@
 //! An offer names the fingerprint of its sender's DTLS certificate, and a letter is signed by its
 //! sender's key. So a link is with that key, whatever the introducer does.
 
+// Only the fuzzer sees it from outside.
+#![allow(missing_docs)]
+
 use ed25519_zebra::VerificationKey;
 use serde::{Deserialize, Serialize};
 use skidline_sync::{Bytes, PublicKey, SecretKey, Signature};

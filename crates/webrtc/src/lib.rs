@@ -26,6 +26,8 @@ pub use introducer::Introducer;
 pub use meeting::{BadIceServer, IceServer, Meeting};
 #[cfg(not(target_arch = "wasm32"))]
 pub use native::Mesh;
+#[cfg(all(feature = "internals", not(target_arch = "wasm32")))]
+pub use native::internals;
 pub use platform::now;
 pub use switchboard::{Datagram, Mail};
 

@@ -1,11 +1,13 @@
 //! An endpoint outside a browser: `str0m`, on a thread that reads the sockets and talks to the introducer.
 
+mod clock;
 mod connection;
 mod guard;
 mod mesh;
 mod sockets;
 
 use std::io;
+use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -34,7 +36,20 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The introducer pings three times in this.
 const INTRODUCERS_SILENCE: Duration = Duration::from_secs(45);
 
-type Board = Switchboard<Str0m>;
+/// All of an endpoint but its thread.
+pub type Board = Switchboard<Str0m>;
+
+/// An endpoint's insides, for the fuzzer. They are not stable.
+#[cfg(feature = "internals")]
+#[doc(hidden)]
+pub mod internals {
+    pub use super::Board;
+    pub use super::clock::feigned::pass;
+    pub use super::clock::{instant, now};
+    pub use super::sockets::Sockets;
+    pub use crate::letter::{Body, Description, Down, Letter, Up, encode};
+    pub use crate::switchboard::Role;
+}
 
 #[derive(Clone)]
 pub struct Station {
@@ -106,6 +121,32 @@ impl Shared {
     }
 }
 
+impl Board {
+    /// Takes what came to the socket at `local`.
+    pub fn handle_datagram(&mut self, source: SocketAddr, local: SocketAddr, bytes: &[u8]) {
+        let (sockets, mut connections) = self.connections();
+        // Anyone can send one, and one task reads for all links. So a parser's panic costs one datagram.
+        let _ = catch_unwind(AssertUnwindSafe(|| {
+            sockets.unwrap(source, local, bytes, |source, destination, bytes| {
+                // A peer that dials again does so from the address of its dead link, so both must see it.
+                connections.by_ref().for_each(|it| it.handle_datagram(source, destination, bytes));
+            })
+        }));
+        drop(connections);
+        self.tick(clock::now());
+    }
+
+    /// Does what is due, and gives when to call again, which is `latest` at the latest.
+    pub fn handle_time(&mut self, latest: Instant) -> Instant {
+        let (sockets, connections) = self.connections();
+        sockets.tick();
+        let wakes = connections.filter_map(|it| it.tick(sockets.candidates()));
+        let wake = wakes.fold(latest, Instant::min);
+        self.tick(clock::now());
+        wake
+    }
+}
+
 async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()> {
     let (local, socket) = (socket.local_addr()?, UdpSocket::from_std(socket)?);
     let mut buffer = [0; 2048];
@@ -114,18 +155,7 @@ async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()
         let Ok((length, source)) = socket.recv_from(&mut buffer).await else { continue };
         let mut is_for_the_race = false;
         shared.act(|board| {
-            let (sockets, mut connections) = board.connections();
-            // Anyone can send one, and this task reads for all links. So a parser's panic costs one datagram.
-            let _ = catch_unwind(AssertUnwindSafe(|| {
-                sockets.unwrap(source, local, &buffer[..length], |source, destination, bytes| {
-                    // A peer that dials again does so from the address of its dead link, so both must see it.
-                    connections
-                        .by_ref()
-                        .for_each(|it| it.handle_datagram(source, destination, bytes));
-                })
-            }));
-            drop(connections);
-            board.tick(now());
+            board.handle_datagram(source, local, &buffer[..length]);
             is_for_the_race = board.has_datagram(true);
         });
         if is_for_the_race {
@@ -138,13 +168,7 @@ async fn read(shared: Arc<Shared>, socket: std::net::UdpSocket) -> io::Result<()
 async fn keep_time(shared: Arc<Shared>) {
     loop {
         let mut wake = Instant::now() + NAP;
-        shared.act(|board| {
-            let (sockets, connections) = board.connections();
-            sockets.tick();
-            wake =
-                connections.filter_map(|it| it.tick(sockets.candidates())).fold(wake, Instant::min);
-            board.tick(now());
-        });
+        shared.act(|board| wake = board.handle_time(wake));
         tokio::time::sleep_until(wake.into()).await;
     }
 }

@@ -4,12 +4,12 @@
 //! endpoint share a thread and a lock, so either must cost that one connection, and nothing else.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use skidline_sync::Time;
 use str0m::{Input, Rtc};
 
-use super::now;
+use super::clock::{instant, now};
 use crate::allowance::Allowance;
 
 /// In microseconds: an eighth of the time, and 100 ms at once. An honest link takes about a hundredth.
@@ -31,12 +31,12 @@ impl Guard {
 
     /// Gives `None` if the connection is broken, by this call or an earlier one.
     pub fn call<T>(&mut self, call: impl FnOnce(&mut Rtc) -> T) -> Option<T> {
-        let (rtc, began) = (self.rtc.as_mut()?, Instant::now());
+        let (rtc, began) = (self.rtc.as_mut()?, instant());
         let outcome = catch_unwind(AssertUnwindSafe(|| call(rtc)));
         if outcome.is_err() {
             self.give_up("it panicked");
         }
-        self.charge(began.elapsed(), now());
+        self.charge(instant() - began, now());
         outcome.ok().filter(|_| self.rtc.is_some())
     }
 

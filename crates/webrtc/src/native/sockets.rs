@@ -1,5 +1,8 @@
 //! A UDP socket on each network, and the candidates that they have: local, by STUN, and by TURN.
 
+// Only the fuzzer sees it from outside.
+#![allow(missing_docs)]
+
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};

@@ -1,6 +1,7 @@
 //! One honest connection, and a hostile one whose datagrams are handed over with no socket.
 
 use super::*;
+use crate::native::clock::feigned;
 
 struct Pair {
     honest: Str0m,
@@ -81,9 +82,37 @@ fn a_second_channel_breaks_the_connection() {
     pair.until(|pair| !pair.honest.is_open());
 }
 
+/// Runs two honest connections on the feigned clock. Says whether the last one has had a message.
+fn run(ends: &mut [Str0m; 2], span: Duration, is_cut: bool) -> bool {
+    const BEAT: Duration = Duration::from_millis(20);
+    let mut has_come = false;
+    for _ in 0..span.as_millis() / BEAT.as_millis() {
+        feigned::pass(BEAT);
+        for from in [0, 1] {
+            ends[from].send(Some(b"hi"));
+            ends[from].pass_time();
+            for it in ends[from].poll_transmits().into_iter().filter(|_| !is_cut) {
+                ends[1 - from].handle_datagram(it.source, it.destination, &it.contents);
+            }
+        }
+        has_come |= !std::mem::take(&mut ends[1].messages).is_empty();
+    }
+    has_come
+}
+
 /// With the introducer gone, a link that is given up is never made again.
 #[test]
-fn a_silent_path_is_checked_for_longer_than_a_race_waits() {
-    let (period, checks) = ICE_CHECKS;
-    assert!(period * checks as u32 > skidline_sync::Config::default().quorum_wait);
+fn a_link_that_was_cut_carries_again_before_its_race_is_given_up() {
+    let (second, wait) = (Duration::from_secs(1), skidline_sync::Config::default().quorum_wait);
+    feigned::pass(Duration::ZERO);
+    for cut in (6..wait.as_secs()).step_by(6).map(Duration::from_secs) {
+        let sockets = [(); 2].map(|()| Sockets::bind(Some([127, 0, 0, 1].into())).unwrap());
+        let mut caller = Str0m::new(&sockets[0], &[], None).unwrap();
+        let called = Str0m::new(&sockets[1], &[], Some(&caller.sdp)).unwrap();
+        caller.handle_answer(&called.sdp);
+        let mut ends = [caller, called];
+        assert!(run(&mut ends, 2 * second, false));
+        assert!(!run(&mut ends, cut, true));
+        assert!(run(&mut ends, wait - cut, false), "it is still silent after a cut of {cut:?}");
+    }
 }

@@ -2,7 +2,7 @@ use super::*;
 
 /// Whether a connection outlasts a minute with ten calls in each beat, of which the first takes `first` and the others `rest`.
 fn outlasts(first: Duration, rest: Duration) -> bool {
-    let mut guard = Guard::new(Rtc::new(Instant::now()));
+    let mut guard = Guard::new(Rtc::new(instant()));
     for call in 0..36_000 {
         guard.charge(if call % 10 == 0 { first } else { rest }, Time(call / 10 * 16_667));
     }
