@@ -97,6 +97,7 @@ fn a_host_can_show_no_guest_other_names_for_the_same_race() {
     assert_ne!(card.race, swapped.race);
     let takes = |seat: usize, its: Card| {
         let hello = Hello::new(&Secret::draw(), card.players[seat].clone(), 0);
+        let hello = Hello { room: card.room().into(), ..hello };
         matches!(hello.vet(Notice::Start(its)), Notice::Start(_))
     };
     assert!((0..3).all(|seat| takes(seat, card.clone())));
@@ -117,4 +118,16 @@ fn a_card_says_its_room_and_its_protocol_as_does_one_from_before_an_upgrade() {
     let old = Card { race: "race-0-1".into(), ..card.clone() };
     assert_eq!((card.room(), card.protocol()), ("race-0", PROTOCOL_VERSION));
     assert_eq!((old.room(), old.protocol()), ("race-0", 3));
+}
+
+#[test]
+fn a_card_of_another_room_is_refused() {
+    let mut room = started(&[false; 2]);
+    room.advance(Time(1), false);
+    let hello = Hello::new(&room.secret, player(1, false), 0);
+    let Notice::Start(card) = hello.vet(room.notice(&hello.player.key)) else { panic!("no card") };
+    for name in [&Secret::draw().name(), "../\u{1b}[2J"] {
+        let renamed = Notice::Start(card.clone().sealed(name));
+        assert_eq!(hello.vet(renamed), Notice::Refused(Refusal::FalseCard));
+    }
 }
