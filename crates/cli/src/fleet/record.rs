@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use skidline_lab::record::{ROSTER_FILE, race_name};
-use skidline_net::{FileError, RosterFile, write_durably};
+use skidline_net::{FileError, RosterFile, keep_earlier, write_durably};
+use skidline_sync::{Abandonment, RaceResult, Replay, Roster};
 
 /// Where a host's record has the entry that its peer in `race` announced.
 pub fn entry_path(record: &Path, race: u16) -> PathBuf {
@@ -34,4 +35,43 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     // Reading it whole first is safe even if the two are one file.
     let bytes = fs::read(from).map_err(FileError::about("file", from))?;
     Ok(write_durably(to, &bytes).map_err(FileError::about("file", to))?)
+}
+
+/// What to make of the file that a record has, and a new one. With `None` the first is kept beside the second.
+pub type Merge = fn(&Roster, &[u8], &[u8]) -> Option<Vec<u8>>;
+
+/// Puts a peer's file in the record, which may have the only copy of more: the data folder can be old, or new.
+pub fn merge(from: &Path, to: &Path, roster: &Roster, how: Merge) -> Result<()> {
+    let mut bytes = fs::read(from).map_err(FileError::about("file", from))?;
+    let is_wanted = |found: &[u8]| {
+        !bytes.starts_with(found) && how(roster, found, &bytes).map(|it| bytes = it).is_none()
+    };
+    let kept = keep_earlier(to, is_wanted).and_then(|()| write_durably(to, &bytes));
+    Ok(kept.map_err(FileError::about("file", to))?)
+}
+
+/// One after the other, as a restarted peer writes them.
+pub fn both_replays(_: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    if found.starts_with(new) || found.ends_with(new) {
+        return Some(found.into());
+    }
+    let is_same = Replay::parse(found).ok()?.is_same_race(&Replay::parse(new).ok()?);
+    is_same.then(|| [found, b"\n", new].concat())
+}
+
+pub fn further_record(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    let progress = |json| {
+        let record = Abandonment::from_json(str::from_utf8(json).ok()?).ok()?;
+        Some(record.verify(roster).ok()?.progress())
+    };
+    Some(if progress(found)? >= progress(new)? { found } else { new }.into())
+}
+
+/// The one that is there, if they say the same. Only their signers can differ then.
+pub fn same_result(roster: &Roster, found: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    let statement = |json| {
+        let result = RaceResult::from_json(str::from_utf8(json).ok()?).ok()?;
+        result.verify(roster).is_ok().then_some(result.statement)
+    };
+    (statement(found)? == statement(new)?).then(|| found.into())
 }

@@ -15,7 +15,9 @@ use skidline_sync::Seat;
 use skidline_terminal::{say, warn};
 
 use super::plan::{HOSTS_FILE, Hosts, KEY_FILE, SETTINGS_FILE, read_json, roster_path};
-use super::record::{copy, enter, entry_path, is_record_of};
+use super::record::{
+    Merge, both_replays, enter, entry_path, further_record, is_record_of, merge, same_result,
+};
 use crate::entry::Entry;
 use crate::peer::{LOOK_FOR_ROSTER, Settings};
 use crate::system::{explain, raise_limits};
@@ -139,12 +141,13 @@ impl Entrant {
         // The folder may still have the files of another plan's race.
         let (file, seat) = (enter(&self.roster, &self.out)?, self.seat);
         let Some(data) = self.data.of_race(file.roster.race()) else { return Ok(()) };
-        let files = [
-            (data.result_path(), result_file(seat)),
-            (data.abandonment_path(), abandonment_file(seat)),
-            (data.replay_path(), replay_file(seat)),
+        let files: [(_, _, Merge); 3] = [
+            (data.result_path(), result_file(seat), same_result),
+            (data.abandonment_path(), abandonment_file(seat), further_record),
+            (data.replay_path(), replay_file(seat), both_replays),
         ];
-        let mut found = files.into_iter().filter(|(file, _)| file.exists());
-        found.try_for_each(|(file, name)| copy(&file, &self.out.join(name)))
+        let mut found = files.into_iter().filter(|(file, ..)| file.exists());
+        found
+            .try_for_each(|(from, name, how)| merge(&from, &self.out.join(name), &file.roster, how))
     }
 }

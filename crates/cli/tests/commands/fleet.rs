@@ -1,5 +1,7 @@
 //! `fleet`, with every host on loopback.
 
+use std::fs::File;
+
 use nix::sys::signal::Signal;
 
 use crate::by_hand::host;
@@ -97,4 +99,27 @@ fn a_host_whose_record_can_not_be_written_races_and_says_so_at_the_end() {
     let output = bench.start("fleet run plan/seat-0 --data data --out /proc/skidline").finish();
     assert!(output.stdout.starts_with(b"race-0000: finished") && output.status.code() == Some(1));
     bench.ok("verify data/race-0000/result.json --roster plan/seat-0/race-0000/roster.json");
+}
+
+#[test]
+fn a_host_that_is_run_again_on_an_old_data_folder_takes_nothing_from_its_record() {
+    let bench = Bench::new();
+    plan(&bench, 7270, 2, "--can-run-twice --seconds 3 --lobby-seconds 25 --out plan");
+    let _said = [0, 1].map(|seat| run(&bench, seat)).map(Running::ok);
+    // Or the peer would stay to pass it on.
+    let result = File::options().append(true).open(bench.path("data-0/race-0000/result.json"));
+    result.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let replay = bench.read("data-0/race-0000/inputs.replay");
+    let lines = Vec::from_iter(replay.split_inclusive('\n').filter(|it| *it != "\n"));
+    // Its beginning, and what a process that came back with no folder would have.
+    for old in [lines[..3].concat(), [lines[0], lines[lines.len() - 1]].concat()] {
+        bench.write("data-0/race-0000/inputs.replay", &old);
+        run(&bench, 0).ok();
+        assert!(bench.ok("replay host-0/race-0000").contains("confirmed"));
+    }
+
+    bench.write("host-0/race-0000/seat-0.abandonment.json", "the only copy");
+    bench.write("data-0/race-0000/abandonment.json", "another");
+    run(&bench, 0).ok();
+    assert_eq!(bench.read("host-0/race-0000/seat-0.abandonment.json.earlier-1"), "the only copy");
 }
