@@ -3,12 +3,15 @@
 
 pub mod archive;
 pub mod codec;
+mod damage;
 pub mod feed;
 pub mod forger;
 mod game;
 pub mod hostile;
+pub mod lobby;
 pub mod results;
 pub mod stranger;
 mod table;
+pub mod webrtc;
 
 pub use table::{Phase, Table};
