@@ -139,6 +139,42 @@ async def a_rejoiner_passes_on_the_result_that_it_saved():
 
 
 @test
+async def a_guest_outwaits_a_host_that_is_away_for_longer_than_a_handshake():
+    hosting = player("host", "host", "--no-relay", "--no-link")
+    ticket = await hosting.says(TICKET)
+    await hosting.says("In the lobby")
+    hosting.send_signal(signal.SIGSTOP)
+    guest = player("guest", "join", ticket)
+    await guest.says("Looking for the host")
+    await asyncio.sleep(7)
+    hosting.send_signal(signal.SIGCONT)
+    await guest.says("In the lobby")
+
+
+@test
+async def a_guest_that_crashed_long_ago_rejoins_only_a_race_that_the_host_has_not_left():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2", "--seconds=3", "--races=2")
+    ticket = await hosting.says(TICKET)
+
+    async def crash(guest):
+        await guest.says("You have seat 1.*heat-1")
+        guest.crash()
+        for file in OUT.glob("guest/*/*/heat-1/*"):
+            os.utime(file, (0, 0))
+
+    await crash(player("guest", "join", ticket))
+    await crash(player("soon", "join", ticket, data="guest"))
+    await hosting.says("Result verified.*\n(.*\n)*In the lobby")
+    # On a busy machine the host may not answer in time, and the guest must then try the old race.
+    for attempt in range(5):
+        late = player(f"late-{attempt}", "join", ticket, data="guest")
+        if await late.says(r"heat-\d") == "heat-2":
+            return
+        await crash(late)
+    raise AssertionError("it keeps going back to the race that is over")
+
+
+@test
 async def a_host_starts_no_processes_on_a_guests_machine_by_a_link():
     hosting = await Host(await serve()).enter()
     guest = player("guest", "join", hosting.link)

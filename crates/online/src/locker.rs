@@ -12,7 +12,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
-use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
+use skidline_net::{
+    DataFolder, FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck,
+};
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
 
@@ -45,6 +47,8 @@ pub struct Heat {
     pub card: Card,
     pub folder: PathBuf,
     pub is_over: bool,
+    /// It has no result, and nothing has been written for longer than a running race keeps a seat.
+    pub is_stale: bool,
 }
 
 impl Locker {
@@ -104,7 +108,7 @@ impl Locker {
         ensure!(is_new, "the host offers a race that has been run");
         let roster = RosterFile { roster: card.roster()?, addresses: Vec::new() };
         let folder = self.folder.join(format!("{HEAT}{}", card.heat));
-        let heat = Heat { card, folder, is_over: false };
+        let heat = Heat { card, folder, is_over: false, is_stale: false };
         let its = heat.clone();
         if let Err(error) = on_disk(move || its.write(&roster)) {
             let folder = heat.folder.display();
@@ -132,7 +136,10 @@ impl Heat {
         let path = folder.join(CARD);
         let read = || anyhow::Ok(postcard::from_bytes(&fs::read(&path)?)?);
         let card = read().with_context(|| path.display().to_string())?;
-        Ok(Heat { card, is_over: folder.join(OVER).exists(), folder })
+        let age = folder.parent().and_then(last_written).and_then(|it| it.elapsed().ok());
+        let is_stale = age.is_some_and(|age| age > Config::default().rejoin_window)
+            && !DataFolder::new(&folder).result_path().exists();
+        Ok(Heat { card, is_over: folder.join(OVER).exists(), is_stale, folder })
     }
 
     /// Stores the card, whole or not at all, and the roster for `skidline verify`.
