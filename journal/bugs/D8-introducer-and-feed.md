@@ -1,6 +1,6 @@
 # D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed, but for a first datagram, which has no fix. **Found by:** a tester.
 
 ## How it showed
 
@@ -22,8 +22,16 @@ Limits were for each key, which is free, and in letters, which have any size. Ad
 
 ## What is open
 
-A third party can still be sent ICE checks, and a spectator's asks. Each end has to send to an address to learn who is there. Taking no candidates from
-spectators would end the first, and with it every feed behind a router. Behind a proxy all clients have one address, so many keys still drown a lobby there unless the proxy limits them.
+A third party can still be sent ICE checks, and a spectator's asks, within the limits above. No rule brings that to none and keeps the links.
+
+Take an honest peer behind a router, which lets nothing in until the peer has sent to that address. Each end must therefore send first, to an address that it has only been told.
+Now let a liar say the very same, with the address of a third party. Until something has been sent there, the two cases look alike to this end. So it sends in both, or in neither.
+
+- Having the introducer vouch for an address moves the lie to the introducer, which the host runs. It would also refuse every address that the introducer can't see: of a LAN, of the other IP version, or behind a proxy.
+- Having a spectator that feeds call the newcomer, and not the other way, lets the same feed aim that one. With no referrals at all, a racer has two spectators and no more.
+- Sending only to a relay does end it, and is what `--relay-only` does.
+
+These were reasoned through, and not built. Behind a proxy all clients have one address, so many keys still drown a lobby there unless the proxy limits them.
 
 ## Tests
 

@@ -23,6 +23,7 @@ The processes come first. Each draws a life and announces it, and the roster nam
 
 **`skidline peer` still takes a roster with only `race` and `keys`**, and warns of what it risks. The documented format promises that to outside programs, which
 write the roster first and then launch. For such a roster no fix exists: kill everyone after the result, put the disks back, and launch again.
+So `peer`, and `fleet run` through it, is the one place where the weaker kind is raced without being asked for by name. Refusing it there would stop those programs, and mend no race: with the flag, it can still run twice.
 
 The note of the start beside the key stays, for those rosters only. It costs an empty file, and closes the likeliest case, in which the data folders
 are lost and the keys are not. The note now goes by the keys as well as the name, and the last release's note is still heeded.
