@@ -9,6 +9,7 @@ step() {
     local verdict
     printf -v verdict '%-6s %4d s  %s' "$([ $status = 0 ] && echo ok || echo FAILED)" $((SECONDS - began)) "$*"
     echo "$verdict" >>"$logs/verdicts"
+    [ $status = 0 ] || say $'\n'"== the end of: $*" <(tail -n 60 "$log" | cut -c 1-400) >>"$logs/failures"
     say $'\n'"== $verdict" "$log"
     return $status
 }
@@ -39,8 +40,9 @@ conclude() {
     local status=$? lane
     for lane in "${lanes[@]}"; do kill -- "-$lane" 2>/dev/null || true; done
     printf '\n== %s after %d s\n' "$([ $status = 0 ] && echo passed || echo FAILED)" $SECONDS
-    cat "$logs/verdicts"
+    # What failed comes last, since a long output may be kept only in part.
+    cat "$logs/verdicts" "$logs/failures"
 }
-: >"$logs/verdicts"
+: >"$logs/verdicts" >"$logs/failures"
 trap conclude EXIT
 trap 'exit 130' INT TERM HUP

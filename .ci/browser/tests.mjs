@@ -365,6 +365,12 @@ const tests = {
   figures_of_tickets: () => figures(Array(7).fill("ticket")),
 };
 
+// Node's own report would bury the message under a dump of the error's fields.
+process.on("uncaughtException", (error) => {
+  console.log(`failed after ${Math.round(process.uptime())} s: ${error.stack ?? error}`);
+  process.exit(1);
+});
+
 network();
 await tests[process.argv[2]]();
 console.log("passed");
