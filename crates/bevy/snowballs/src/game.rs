@@ -58,6 +58,12 @@ pub struct Snowball {
 pub struct Hits(pub [u32; 8]);
 
 #[derive(Message, Clone, Debug)]
+pub struct Throw {
+    pub frame: i32,
+    pub by: Seat,
+}
+
+#[derive(Message, Clone, Debug)]
 pub struct Hit {
     pub frame: i32,
     pub by: Seat,
@@ -70,6 +76,7 @@ pub fn plugin(app: &mut App) {
         .rollback_component::<Player>()
         .rollback_component::<Snowball>()
         .rollback_resource::<Hits>()
+        .rollback_message::<Throw>()
         .rollback_message::<Hit>()
         .add_systems(RollbackStartup, line_up)
         .add_systems(RollbackSchedule, (run_and_throw, fly, score).chain());
@@ -86,8 +93,9 @@ fn line_up(mut commands: Commands, players: Res<Players>) {
 
 fn run_and_throw(
     mut commands: Commands,
-    inputs: Res<PlayerInputs<Controls>>,
+    (frame, inputs): (Res<RollbackFrame>, Res<PlayerInputs<Controls>>),
     mut players: Query<(&RollbackId, &mut Player, &mut Position)>,
+    mut throws: MessageWriter<Throw>,
 ) {
     // Sorted, because the order of spawning is part of the state.
     for (_, mut player, mut at) in players.iter_mut().sort::<&RollbackId>() {
@@ -100,6 +108,7 @@ fn run_and_throw(
         if throw && player.reload == 0 {
             player.reload = RELOAD;
             commands.spawn((Snowball { by: player.seat, velocity: player.facing * THROW }, *at));
+            throws.write(Throw { frame: frame.0.0, by: player.seat });
         }
     }
 }

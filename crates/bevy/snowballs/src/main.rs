@@ -17,7 +17,7 @@ use skidline_sync::{Config, Event, Roster, SecretKey};
 
 #[cfg(not(feature = "window"))]
 use bot::plugin as player;
-use game::{Controls, Hit, Hits};
+use game::{Controls, Hit, Hits, Throw};
 #[cfg(feature = "window")]
 use window::plugin as player;
 
@@ -92,16 +92,23 @@ fn commentary(app: &mut App) {
     app.add_systems(Update, (tell, conclude).chain());
 }
 
-fn tell(mut events: MessageReader<SessionEvent<Controls>>, mut hits: MessageReader<Hit>) {
+fn tell(
+    mut events: MessageReader<SessionEvent<Controls>>,
+    mut throws: MessageReader<Throw>,
+    mut hits: MessageReader<Hit>,
+) {
     for SessionEvent(event) in events.read() {
         match event {
             Event::Certified(it) => println!("certified: frame {}", it.frame),
-            Event::Ruled { seat, change, .. } => println!("seat {seat}: {change:?}"),
+            Event::Ruled { seat, change, frame, .. } => {
+                println!("seat {seat}: {change:?} at frame {frame}")
+            }
             Event::Loaded { snapshot, .. } => println!("rejoined from frame {}", snapshot.frame),
             Event::Diverged(it) => println!("diverged by frame {}", it.frame),
             _ => {}
         }
     }
+    throws.read().for_each(|Throw { frame, by }| println!("seat {by}: throw at frame {frame}"));
     hits.read()
         .for_each(|Hit { frame, by, at }| println!("hit: frame {frame}, seat {by}, at {at}"));
 }

@@ -54,7 +54,17 @@ fn a_player_who_is_killed_rejoins_and_all_verify_one_result() {
     let [result, others @ ..] = ["0", "1", "2", "3-again"].map(|data| proved(data).unwrap());
     assert!(others.iter().all(|other| *other == result));
     assert!(matches!(result.outcome, Outcome::Finished { .. }) && result.removed.is_empty());
-    assert!(said[3].contains("rejoined from frame") && said[0].contains("seat 3: Readmit"));
+    assert!(said[3].contains("rejoined from frame"));
+
+    // Its inputs count again, in its own world and in another's. A button that stayed down would throw every 30 frames.
+    let frames = |said: &str, what: &str| {
+        Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix(what)?.parse::<i32>().ok()))
+    };
+    let back = frames(&said[0], "seat 3: Readmit at frame ")[0];
+    for said in [&said[0], &said[3]] {
+        let throws = frames(said, "seat 3: throw at frame ");
+        assert!(throws.windows(2).any(|it| it[0] >= back && it[1] - it[0] > 30));
+    }
 
     // Whoever never loaded has heard of each hit once, and every app's world ends with their sum.
     let hits = |said: &String| {
@@ -63,7 +73,7 @@ fn a_player_who_is_killed_rejoins_and_all_verify_one_result() {
     let all = said.iter().map(hits).max_by_key(Vec::len).unwrap();
     let count = |seat| all.iter().filter(|hit| hit.contains(&format!("seat {seat}"))).count();
     let scores = format!("scores {:?}, verified Some", std::array::from_fn::<_, 8, _>(count));
-    assert!(all.len() > 5 && hits(&said[3]).iter().any(|hit| hit.contains("seat 3")));
+    assert!(all.len() > 5);
     for said in &said {
         assert!(said.contains(&scores) && !said.contains("diverged"));
         assert!(said.contains("rejoined") || hits(said) == all);
