@@ -31,10 +31,16 @@ def now_ms():
     return int(time.time() * 1000)
 
 
+CLAIMS = []
+
+
 def free_port(ports=iter(random.sample(range(20000, 32000), 2000))):
-    """Below those that the system hands out, so that no connection takes it while its owner is down."""
+    """Nobody takes it while its owner is down: the system hands out higher ones, and other runs see its claim."""
     for port in ports:
+        claim = socket.socket(type=socket.SOCK_DGRAM)
         with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            claim.bind(("127.0.0.1", port))
+            CLAIMS.append(claim)
             return port
 
 
