@@ -4,7 +4,7 @@
 
 mod hatch;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, io};
@@ -62,6 +62,8 @@ pub struct Channels {
     dialled: Option<PublicKey>,
     /// Those who have a place here, and when each was last sent any of its stream.
     fed: BTreeMap<PublicKey, Time>,
+    /// Those that it has left, or feeds no more, whose links are still to be closed.
+    left: BTreeSet<PublicKey>,
     next_dial: Time,
     /// The letters that are too short to be datagrams, for a [`Booth`].
     notes: VecDeque<(PublicKey, Vec<u8>)>,
@@ -167,8 +169,8 @@ impl FromStr for Follow {
 impl Channels {
     /// `endpoint` is one that has [entered](Venue::enter) the link's venue.
     pub fn new(endpoint: Endpoint) -> Channels {
-        let (dialled, fed, next_dial, notes) = Default::default();
-        Channels { endpoint, dialled, fed, next_dial, notes }
+        let (dialled, fed, left, next_dial, notes) = Default::default();
+        Channels { endpoint, dialled, fed, left, next_dial, notes }
     }
 
     fn keep_link(&mut self, key: PublicKey, now: Time) {
@@ -181,10 +183,18 @@ impl Channels {
         }
     }
 
+    /// Without the introducer none could be made again, so all are kept.
     fn close_idle_links(&mut self, now: Time) {
+        if !self.endpoint.is_introduced() {
+            return;
+        }
         let idle = self.fed.extract_if(.., |_, last| now - *last > SILENCE);
-        let idle = idle.filter(|&(key, _)| Some(key) != self.dialled);
-        idle.for_each(|(key, _)| self.endpoint.disconnect(&key));
+        self.left.extend(idle.map(|(key, _)| key));
+        for key in std::mem::take(&mut self.left) {
+            if Some(key) != self.dialled && !self.fed.contains_key(&key) {
+                self.endpoint.disconnect(&key);
+            }
+        }
     }
 }
 
@@ -229,9 +239,9 @@ impl Carrier for Channels {
 
     fn dial(&mut self, feed: Option<Address>) {
         let key = if let Some(Address::Key(key)) = feed { Some(key) } else { None };
-        let last = std::mem::replace(&mut self.dialled, key);
-        last.filter(|last| !self.fed.contains_key(last))
-            .inspect(|last| self.endpoint.disconnect(last));
+        self.left.extend(self.dialled.take());
+        self.close_idle_links(now());
+        self.dialled = key;
         key.inspect(|&key| self.endpoint.connect(key));
     }
 }

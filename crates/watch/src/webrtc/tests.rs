@@ -1,4 +1,6 @@
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread::spawn;
+use std::time::Instant;
 
 use skidline_webrtc::Introducer;
 
@@ -35,4 +37,64 @@ fn a_follower_gives_up_on_a_race_that_never_begins() {
     }
     let polls = [0, 1799, 1801].map(|seconds| usher.poll(at(seconds)));
     assert_eq!(polls, [Ok(None), Ok(None), Err(NoRace::NotBegun)]);
+}
+
+/// An introducer behind a proxy, and what cuts every connection to it for good.
+fn mortal_introducer() -> (String, impl FnOnce()) {
+    let [real, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [behind, front] = [&real, &proxy].map(|it| it.local_addr().unwrap());
+    let (calls, streams) = std::sync::mpsc::channel();
+    spawn(|| Introducer::default().serve(real));
+    spawn(move || {
+        for near in proxy.incoming().flatten() {
+            let Ok(()) = calls.send(near.try_clone().unwrap()) else { return };
+            let far = TcpStream::connect(behind).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                spawn(move || io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    let kill = move || {
+        let open = Vec::from_iter(streams.try_iter());
+        drop(streams);
+        open.iter().for_each(|it| drop(it.shutdown(Shutdown::Both)));
+    };
+    (format!("http://{front}"), kill)
+}
+
+/// The limit only turns a hang into a failure.
+#[track_caller]
+fn until(mut is_so: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < Duration::from_secs(60), "it never came about");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_spectator_can_go_back_to_a_feed_that_it_left_after_the_introducer_had_died() {
+    let (page, kill) = mortal_introducer();
+    let meeting = Meeting { bind: Some([127, 0, 0, 1].into()), ..Meeting::new(page, "room") };
+    let ends = [1, 2].map(|it| Endpoint::open(SecretKey::from_seed([it; 32]), &meeting).unwrap());
+    let [at_feed, at_spectator] = ends.each_ref().map(|it| Address::Key(it.key()));
+    let [mut feed, mut spectator] = ends.clone().map(Channels::new);
+    let data = |byte| Datagram::Answer(random(), Answer::Data(0, vec![byte])).to_bytes();
+    let is_fed = |feed: &mut Channels, spectator: &mut Channels, data: &[u8]| {
+        feed.send(at_spectator, data);
+        spectator.receive() == Some((at_feed, data.into()))
+    };
+    let (first, second) = (data(1), data(2));
+    spectator.dial(Some(at_feed));
+    until(|| is_fed(&mut feed, &mut spectator, &first));
+
+    kill();
+    until(|| ends.iter().all(|it| !it.is_introduced()));
+    spectator.dial(None);
+    for end in [&mut feed, &mut spectator] {
+        end.close_idle_links(now() + 10 * SILENCE);
+    }
+    spectator.dial(Some(at_feed));
+    until(|| is_fed(&mut feed, &mut spectator, &second));
 }
