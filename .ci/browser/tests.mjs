@@ -78,7 +78,7 @@ const tests = {
       await native("host", ["join", ticket]).says(/You have seat 0[^]*You have seat 0/);
     });
     await desk.shows(2280);
-    process.kill(Number(sh("pgrep -f '[s]erve --until-idle'")), "SIGKILL");
+    process.kill(Number(sh("pgrep --oldest -f '[s]erve --until-idle'")), "SIGKILL");
     await Promise.all([desk, phone, fox].map((tab) => tab.shoot("race")));
 
     for (const tab of [desk, phone, fox]) await record.takeTab(tab);
@@ -105,15 +105,11 @@ const tests = {
     await Promise.all(tabs.slice(1).map((tab) => tab.enter(`${link}&trace&bot`)));
     await Promise.all(tabs.map((tab) => tab.shows(180)));
 
-    await record.fault("kill", first.seat, 180, () => first.page.close(), true);
-    // Not sooner: a new tab can freeze the racing one for over a second, and the record would date its absence too late.
-    const reader = await first.browser.newPage();
+    await record.fault("kill", first.seat, 180, async () => record.write("seat-0.jsonl", await first.close()), true);
     await rest[0].shows(1020);
     await record.fault("quit", leaver.seat, 1020, () => leaver.page.click("#leave"), true);
     await record.takeTab(leaver, false);
     for (const tab of rest) await record.takeTab(tab);
-    await reader.goto(page);
-    record.write("seat-0.jsonl", await reader.evaluate(() => Object.entries(localStorage).find(([name]) => name.includes("/trace/"))[1]));
     record.check([first.seat, leaver.seat]);
   },
 
@@ -170,8 +166,11 @@ const tests = {
     await until("the native seats have ended", () => record.takeNatives() === 3);
     record.check();
     // In frames of the race. SCTP by itself would wait out a timeout of 8 s, and keep a seat out for 880.
-    for (const victim of [tab.seat, seat]) {
-      const [gone, back] = record.trace(fox.seat).filter((it) => it.ev === "ruling" && it.seat === victim);
+    for (const [at, victim] of [tab.seat, seat].entries()) {
+      const mended = record.faults[2 * at + 1].t;
+      const rulings = record.trace(fox.seat).filter((it) => it.ev === "ruling" && it.seat === victim);
+      const [gone, back] = [rulings.findLast((it) => it.t < mended), rulings.find((it) => it.t > mended)];
+      assert.deepEqual([gone.kind, back.kind], ["suspend", "readmit"]);
       assert(back.frame - gone.frame < 450 + 300, `seat ${victim} was out from ${gone.frame} to ${back.frame}`);
     }
   },

@@ -13,6 +13,12 @@ const FILES = `http://${HERE}:8099`;
 const frameOf = async (tab) => Number((await tab.state()).frame);
 const statement = (result) => JSON.parse(result).statement;
 
+/** When a native seat first had `frame` as final, in milliseconds. */
+function firstSettled(frame) {
+  const lines = sh(`grep -rh --include='seat-*.jsonl' '"frame":${frame},' ${out} | grep '"ev":"settle"'`).split("\n");
+  return Math.min(...lines.map((line) => JSON.parse(line).t)) / 1000;
+}
+
 function serveFiles(read) {
   const server = http.createServer((request, answer) => answer.writeHead(200, { "access-control-allow-origin": "*" }).end(read(request.url)));
   return new Promise((resolve) => server.listen(new URL(FILES).port, HERE, resolve));
@@ -55,12 +61,15 @@ export async function spectators() {
   await natives[1].says(/Watching from frame/);
   const states = () => Promise.all(tabs.map((tab) => tab.state()));
   await until("the browsers feed the others", async () => (await states()).reduce((sum, it) => sum + Number(it.viewers), 0) === 2);
-  const [seen, raced] = [await frameOf(tabs[0]), await frameOf(racer)];
-  assert((await racer.state()).phase === "racing" && raced - seen >= 570, `it saw frame ${seen} at frame ${raced}`);
+  const [seen, seenAt] = [await frameOf(tabs[0]), Date.now()];
+  assert.equal((await racer.state()).phase, "racing");
   await tabs[0].shoot("watching");
 
   await racer.reaches("over");
   const result = await racer.save("result");
+  // By the clock, and not in frames, of which a race that stalls has fewer in ten seconds.
+  const heldBack = seenAt - firstSettled(seen);
+  assert(heldBack >= 9500, `frame ${seen} was seen only ${heldBack} ms after it was raced`);
   for (const tab of tabs) await tab.endsWith(result);
   await tabs[0].shoot("seen");
   for (const { name, exited } of natives) {

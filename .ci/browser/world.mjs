@@ -142,10 +142,25 @@ export class Tab {
     this.seat = Number((await this.state()).seat);
   }
 
+  /**
+   * Closes a racing tab, and gives its trace. A busy browser closes a tab without waiting for `pagehide`, so that is sent here.
+   * It follows a refresh, at which the trace notes any freeze: the tab's absence would have begun with that.
+   */
+  async close() {
+    const trace = await this.page.evaluate(async () => {
+      await new Promise(requestAnimationFrame);
+      dispatchEvent(new Event("pagehide"));
+      return Object.entries(localStorage).find(([name]) => name.includes("/trace/"))[1];
+    });
+    await this.page.close();
+    return trace;
+  }
+
   shoot = (what) => this.page.screenshot({ path: `${out}/${this.name}-${what}.png` });
 
   /** Clicks a button that saves a file, and gives the file. */
   async save(what) {
+    assert(await this.page.$(`#save-${what}:enabled`), `${this.name} has no ${what} to save`);
     await this.page.evaluate(() => {
       window.saved = new Promise((resolve) => {
         HTMLAnchorElement.prototype.click = function () {
