@@ -303,6 +303,18 @@ fn promise_3_a_kill_may_take_the_last_input_lines() {
     breaks(rejoined().without(3, tail).edit(1, settled_input(300, 3, flip)), "frame 300: differs");
 }
 
+/// One that is back at once signs frames that its forerunner has signed too, and those are the ones that count.
+#[test]
+fn promise_3_so_it_may_though_the_next_process_signs_the_same_frames() {
+    let tail = |entry: &Entry| matches!(entry, Input { frame: Frame(290..=306), .. });
+    let signs = |frames: std::ops::Range<i32>| {
+        Vec::from_iter(frames.map(|frame| Input { frame: Frame(frame), value: false }))
+    };
+    holds(rejoined().without(3, tail).insert(3, 915, signs(280..306)));
+    let unsigned = rejoined().without(3, tail).edit_all(settled_input(289, 3, flip));
+    breaks(unsigned, "frame 289: settled an input that seat 3 did not sign");
+}
+
 #[test]
 fn promise_3_two_histories_may_differ_on_whether_an_input_counts_but_not_on_what_it_was() {
     let flagged = |change| {
