@@ -1,5 +1,6 @@
 //! Two apps race over a link so slow that they guess, and are rolled back.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -13,6 +14,10 @@ use skidline_net::{Arrival, DataFolder, Player, Threads, Transport, fresh_key, f
 use skidline_sync::{Config, Details, Ending, Roster, Seat, SecretKey, Setup, Time, Wake};
 use tempfile::TempDir;
 
+thread_local! {
+    static DELAY: Cell<Duration> = const { Cell::new(Duration::from_millis(60)) };
+}
+
 type Queue = Arc<Mutex<VecDeque<(Time, Vec<u8>)>>>;
 
 struct Slow {
@@ -24,7 +29,7 @@ impl Transport for Slow {
     type Source = ();
 
     fn send(&mut self, _: Seat, datagram: &[u8]) {
-        self.to.lock().unwrap().push_back((now() + Duration::from_millis(60), datagram.into()));
+        self.to.lock().unwrap().push_back((now() + DELAY.get(), datagram.into()));
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(Arrival<()>)) -> io::Result<bool> {
@@ -150,16 +155,23 @@ fn the_apps_world_follows_rollbacks_and_hears_only_of_final_frames() {
     let folder = tempfile::tempdir().unwrap();
     let mut apps = duel(&folder);
     while !apps.iter().all(|app| session(app).is_done()) {
+        // A screen may wait 200 ms for a link that is slow from the start, and never guess. So it gets slower than that.
+        if apps.iter().all(|app| session(app).view().frame.0 >= 30) {
+            DELAY.set(Duration::from_millis(260));
+        }
         apps.iter_mut().for_each(App::update);
         std::thread::sleep(Duration::from_millis(7));
     }
+
+    // An app that is a trip behind the other need not guess. The other then guesses all the further.
+    let rollbacks = apps.each_ref().map(|app| session(app).stats().rollbacks);
+    assert!(rollbacks[0] + rollbacks[1] >= 2, "{rollbacks:?}");
 
     let sparks = |app: &mut App| app.world_mut().query::<&Spark>().iter(app.world()).count();
     let [first, second] = apps.map(|mut app| {
         let session = app.world_mut().remove_resource::<Session<bool>>().unwrap();
         let proved = session.ending().unwrap().result().unwrap().verify(session.roster()).unwrap();
         assert_eq!([proved.places, proved.teams, proved.payload], [&[1, 1][..], &[4, 5], &[150]]);
-        assert!(session.stats().rollbacks > 0);
         let Heard(heard) = app.world_mut().remove_resource().unwrap();
         assert_eq!(sparks(&mut app), heard.iter().filter(|lit| lit.0 > 140).count());
         app.update();
