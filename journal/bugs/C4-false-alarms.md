@@ -17,25 +17,29 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 | A seat that stays out | A game that hangs before its first frame has left too | It has |
 | A removal within a tenth of a second of the window | The seat came back into a full uplink | It is missed until its first datagram is through |
 | A lost input on a recorded phone line | The line was taken for a wired one | It is not |
+| A death in a long standstill, as "not removed" and "no result" | Nobody can tell it from giving up ([X7](X-no-fix.md)) | Excused, if 40 s of 55 had no timely quorum and no frames, and the silence began then or within 4 s |
+| Such a seat, launched again after its window, for staying out | It is too late to come back | It is owed no return |
+| A seat that is not removed after 12 s | Its last datagrams were delayed, and still came | Its silence begins when they have |
 
 Two more mends were tried and taken out again, since the library now does better. A restarted process no longer gives up with the majority (W2), and
 the rest now stay for a player who had left and came back (R4).
 
 ## Tests
 
-The rows marked `C4` in `crates/lab/tests/bugs/table.rs`, and two tests of `check/tests.rs`.
+The rows marked `C4` in `crates/lab/tests/bugs/table.rs`, and four tests of `check/tests.rs`.
 
 ## Still open
 
-These were traced, and no mend was tried. Only the last has a race, among the known issues as R7.
+These were once traced, and no race shows them now, so no mend was tried.
 
-- A seat is taken to be heard by a member that the roll has removed and the log has not. `deaf-quorum-of-three` showed that, and no longer does.
-- Near the finish, silence is counted from the start of a fault, though delayed datagrams still come.
-- A seat that is 133 ms from everyone is flagged for a longer delay.
+- A seat is taken to be heard by a member that the roll has removed and the log has not. `deaf-quorum-of-three` showed that.
+- A seat that is 133 ms from everyone is flagged for a longer delay. Four races of that kind passed.
 - Three liars and a leaver are four faulty of eight, and a result is still demanded.
-- One liar among five or seven, and a cut, can have both sides settle, which has no fix (X5). The checker flags it all the same.
-- A seat that gave up, and is launched again after its window, is flagged for staying out.
-- A liar's unasked pieces of a snapshot fill a narrow line, and are not taken for a flood.
+
+Two more were once listed here, and are no false alarms: a player was promised better, and does not get it. They stay flagged, as known issues.
+
+- One liar among five or seven, and a cut, can have both sides settle (X5).
+- A liar's unasked pieces of a snapshot fill a narrow line (R7).
 
 One of the project's tests can fail by chance too. `a_player_who_is_killed_rejoins_and_all_verify_one_result` of the Bevy example demands that the returning bot hits somebody. On an overloaded
 machine another seat was put out at the start, the game went another way, and that bot hit nobody at all. That was 1 run of 18. It should demand a throw, and not a hit.

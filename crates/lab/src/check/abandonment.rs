@@ -93,6 +93,8 @@ fn is_true(race: &Evidence, seat: Seat, record: &Abandoned, found: &mut Found) {
         "has standings that it never saw certified"
     } else if frame < newest {
         "lacks the last standings that it saw certified"
+    } else if frame.is_some_and(|frame| ending::left_standing(race, frame).is_some()) {
+        "has standings in which the kart of a seat that gave up stands still"
     } else if !(removed - race.rulings.removed()).is_empty() {
         "removes a seat that no ruling does"
     } else if record.cheater.is_some_and(|cheater| !race.liars.contains(cheater)) {

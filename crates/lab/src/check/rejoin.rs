@@ -71,7 +71,11 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
         let slow =
             2 * us(scenario.queue(seat)) + 4 * Us::from(missed) * us(scenario.step_cost(seat));
         let allowed = if is_promised { usual } else { usual + slow };
-        if let Some(due) = has_waited(allowed) {
+        // One that was lost in a standstill is too late to come back, though nobody may remove it.
+        let is_owed = |due: &Frame| {
+            removals::lost_in_a_standstill(race, seat).is_none_or(|at| time.shown.at(at) > *due)
+        };
+        if let Some(due) = has_waited(allowed).filter(is_owed) {
             let seconds = allowed as f64 / 1e6;
             let what = format_args!("is still out, {seconds:.1} s after it could have raced again");
             found.add(seat, due, what);

@@ -4,6 +4,10 @@ use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats, Why};
 
 use super::*;
 use crate::fixture::{self, Fixture, LAST, certified, seat, settle, time};
+use crate::plan::Plan;
+use crate::scenario::Scenario;
+use crate::seed::Seed;
+use crate::sim;
 use crate::trace::Entry::{self, Checkpoint, End, Input, Load, Settle, Show};
 use crate::trace::Line;
 use crate::trace::Outcome::{Left, NoQuorum, Removed, Void};
@@ -1211,4 +1215,64 @@ fn promise_4_a_seat_is_back_only_when_its_first_datagram_is_through_its_own_queu
 fn a_recorded_line_is_not_wired() {
     let race = (0..8).fold(Fixture::calm(), |race, it| race.with_drop(it, 3, 500, 1));
     holds(race.with_keys("seat = [{ seat = 3, downlink_trace = 'phone.trace' }]"));
+}
+
+#[test]
+fn promise_1_only_trouble_between_the_checkpoints_that_convict_it_excuses_removing_a_glitched_seat()
+{
+    let flagged = |at_s: f64| {
+        let pause = format!("kind='pause', seats=[0,1,2,4], at_s={at_s:.1}, for_s=0.5");
+        let race = Fixture::new(&format!("{GLITCH}\n{pause}"), &[(3, 600, None)]);
+        race.verdict().to_string().contains("removed for one glitch")
+    };
+    assert!(flagged(5.2) && !flagged(6.5));
+}
+
+#[test]
+fn only_a_death_in_a_long_standstill_or_just_after_it_may_cost_the_result() {
+    let flags = |stood_s: u64, dies_after_s: u64, is_paused: bool| {
+        let (pause, at_s) = ("kind='pause', seats=[0,1,2,4,5], at_s=20.0", 20 + stood_s);
+        let mut faults = format!("kind='kill', seats=[3], at_s={}.0", at_s + dies_after_s);
+        faults.extend(is_paused.then(|| format!("\n{pause}, for_s={stood_s}.0")));
+        let race = Fixture::new(&faults, &[(3, 1206 + 60 * dies_after_s as i32, None)]);
+        let mut race = no_result((0..8).fold(race, |race, it| race.without(it, is_removal)));
+        let later = race.record.traces.0.iter_mut().flatten().filter(|it| it.t > time(1200));
+        later.for_each(|line| line.t += stood_s * 1_000_000);
+        let verdict = race.verdict().to_string();
+        ["yet not removed", "no result, though"].map(|it| verdict.contains(it))
+    };
+    assert_eq!([flags(42, 0, true), flags(42, 15, true)], [[false; 2]; 2]);
+    assert_eq!(flags(39, 0, true), [true; 2], "nobody could have given up yet");
+    assert_eq!(flags(42, 20, true), [true; 2], "it had raced on since");
+    assert_eq!(flags(42, 0, false), [true; 2], "a timely quorum hung");
+}
+
+#[test]
+fn no_record_has_standings_from_after_a_seat_gave_up_on_a_standstill() {
+    let pause = "fault = [{ kind = 'pause', seats = [0, 1, 2], at_s = 3, for_s = 63 }]";
+    let scenario = Scenario::parse(&format!("seconds = 10\nplayers = 4\n{pause}")).unwrap();
+    let record = sim::run(&Plan::new(scenario.clone(), Seed(1))).record;
+    let mut race = Evidence::new(&record, Some(&scenario));
+    assert!(Verdict::of(&race).all_held(), "{}", Verdict::of(&race));
+
+    let (frame, records) = (Frame(480), race.abandonments.as_mut().unwrap());
+    let standings = records[seat(0)].as_mut().unwrap().as_mut().unwrap().standings.as_mut();
+    let standings = standings.unwrap();
+    (standings.frame, standings.hash) = (frame, *race.history.state(frame).unwrap().hash);
+    let verdict = Verdict::of(&race).to_string();
+    assert!(verdict.contains("the kart of a seat that gave up stands still"), "{verdict}");
+}
+
+#[test]
+fn promise_4_a_seat_is_silent_only_once_its_delayed_datagrams_have_come() {
+    let flagged = |seat: usize, ms: u32| {
+        let delay =
+            format!("kind='delay', seats=[{seat}], others=[4], at_s=4.0, for_s=1.0, ms={ms}");
+        let faults = format!("{GONE}, for_s=12.5\n{delay}");
+        Fixture::new(&faults, &[(3, 306, Some(1070))])
+            .verdict()
+            .to_string()
+            .contains("yet not removed")
+    };
+    assert!(!flagged(3, 800) && flagged(3, 400) && flagged(2, 800));
 }

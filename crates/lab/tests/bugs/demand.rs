@@ -47,8 +47,6 @@ pub enum Demand {
     OverWithin(u64),
     /// The checker finds nothing.
     Checked,
-    /// It finds something.
-    Flagged,
 }
 
 impl Demand {
@@ -147,7 +145,6 @@ impl Demand {
                 };
                 honest.iter().find(is_late).map(|seat| format!("seat {seat} {}", race.end_of(seat)))
             }
-            Demand::Flagged => race.report.verdict.all_held().then(|| "it passes".into()),
             Demand::Checked => race.report.verdict.violations.first().map(|it| it.to_string()),
         }
         .map(|how| format!("seed {}: {self:?}: {how}", race.plan.seed.0))

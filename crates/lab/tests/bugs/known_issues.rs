@@ -1,5 +1,7 @@
 //! The README's known issues. Each test demands what a player would want, and is expected to fail.
 //! Once it passes, move its races to the table and take the issue out of the README.
+//!
+//! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
 use skidline_lab::figures::Figure::LagMedianFrames;
 
@@ -10,7 +12,11 @@ use crate::race::Reproducer;
 fn flaws(races: &[(&str, Demand)]) -> Option<Vec<String>> {
     let flaw = |&(name, demand): &(&str, Demand)| {
         let reproducer = Reproducer::load(name);
-        let flaw = (0..reproducer.seeds).find_map(|index| demand.flaw(&reproducer.run(index)));
+        let flaw_of = |index| demand.flaw(&reproducer.run(index));
+        if let Some(seeds) = crate::seeds_asked_for() {
+            println!("{name}: {} of {seeds} fail", (0..seeds).filter_map(flaw_of).count());
+        }
+        let flaw = (0..reproducer.seeds).find_map(flaw_of);
         println!("{name}: {}", flaw.as_deref().unwrap_or("holds on every seed"));
         flaw
     };
@@ -18,7 +24,9 @@ fn flaws(races: &[(&str, Demand)]) -> Option<Vec<String>> {
 }
 
 macro_rules! known {
-    ($($(#[$more:meta])* $name:ident, $issue:literal: $($race:literal => $demand:expr),+;)*) => {$(
+    ($($(#[$more:meta])* $name:ident, $issue:literal: $($race:literal => $demand:expr),+;)*) => {
+    pub const RACES: &[&str] = &[$($($race),+),*];
+    $(
         #[test]
         #[should_panic(expected = $issue)]
         $(#[$more])*
@@ -58,6 +66,8 @@ known! {
         "crash-in-a-longer-standstill" => ResultFor(&[0]);
     a_restarted_seat_is_let_in_while_one_that_gave_up_is_missing, "known issue X7":
         "restart-while-one-is-missed" => Races(1, 75);
+    a_new_process_records_no_standings_from_after_a_seat_gave_up, "known issue W2":
+        "new-process-records-late-standings" => Checked;
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
     a_flood_silences_no_line, "known issue X9":
@@ -89,6 +99,4 @@ known! {
         "crash-just-after-a-return" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
-    the_checker_flags_a_seat_that_is_benched_for_long, "known issue C1":
-        "honest-seat-benched" => Flagged;
 }

@@ -8,20 +8,29 @@ mod race;
 mod table;
 
 use std::sync::Mutex;
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use race::Reproducer;
 use table::{ROWS, Row};
 
 #[test]
 fn every_fixed_bug_stays_fixed_on_its_first_seed() {
-    hold(|row, _| usize::from(row.slow.is_none()));
+    hold(|row, reproducer| if row.slow.is_some() { 0 } else { reproducer.found_with.len() });
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn every_fixed_bug_stays_fixed_on_twenty_seeds() {
     hold(|row, reproducer| row.slow.unwrap_or(reproducer.seeds));
+}
+
+#[test]
+fn every_open_race_is_a_row_or_a_known_issue() {
+    let held = Vec::from_iter(ROWS.iter().map(|it| it.race).chain(known_issues::RACES.to_vec()));
+    for file in fs::read_dir(race::root().join(race::OPEN_RACES)).unwrap() {
+        let path = file.unwrap().path();
+        assert!(held.contains(&path.file_stem().unwrap().to_str().unwrap()), "{path:?}");
+    }
 }
 
 /// It was nearly every seed. That it is any at all is the known issue R8.
@@ -33,10 +42,14 @@ fn a_backlog_seldom_costs_a_steady_seat_an_input() {
     assert!(flaws.len() <= 2, "{flaws:?}");
 }
 
+fn seeds_asked_for() -> Option<usize> {
+    env::var("SEEDS").ok().map(|it| it.parse().unwrap())
+}
+
 /// Runs each row on so many seeds, on all cores, and prints how many of them fail.
 fn hold(seeds: fn(&Row, &Reproducer) -> usize) {
     let only = env::var("ONLY").unwrap_or_default();
-    let asked = env::var("SEEDS").ok().map(|it| it.parse().unwrap());
+    let asked = seeds_asked_for();
     let picks = |row: &Row, it: &str| row.bug == it || row.race.contains(it);
     let rows = ROWS.iter().filter(|row| only.split(',').any(|it| picks(row, it)));
     let rows = Vec::from_iter(rows.map(|row| {

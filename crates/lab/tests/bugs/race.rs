@@ -1,6 +1,6 @@
 //! A reproducer's file, and one race of it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use skidline_lab::plan::Plan;
 use skidline_lab::report::Report;
@@ -10,36 +10,45 @@ use skidline_lab::sim::{Finished, Sim};
 use skidline_lab::trace::{Entry, Line};
 use skidline_sync::{RaceResult, Seat, Seats, Statement};
 
-const FOLDERS: [&str; 3] = ["scenarios/holes", "scenarios/findings", "journal/data/open-races"];
+pub const OPEN_RACES: &str = "journal/data/open-races";
+const FOLDERS: [&str; 3] = ["scenarios/holes", "scenarios/findings", OPEN_RACES];
+
+pub fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
+}
 
 pub struct Reproducer {
     scenario: Scenario,
-    /// The one that it was found with, which its first line names.
-    seed: Seed,
-    /// Twenty, or more if its first line asks for that because the bug is rare.
+    /// Those that it was found with, which its first line names.
+    pub found_with: Vec<Seed>,
+    /// Twenty for each of those, or more if its first line asks for that because the bug is rare.
     pub seeds: usize,
 }
 
 impl Reproducer {
     pub fn load(name: &str) -> Reproducer {
-        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-        let mut paths = FOLDERS.iter().map(|it| root.join(it).join(format!("{name}.toml")));
+        let mut paths = FOLDERS.iter().map(|it| root().join(it).join(format!("{name}.toml")));
         let path = paths.find(|it| it.exists()).unwrap_or_else(|| panic!("no race named {name}"));
         let text = std::fs::read_to_string(&path).unwrap();
-        let number = |key: &str| {
-            let words = text.lines().next()?.split(' ');
-            words.skip_while(|it| it.trim_start_matches('-') != key).nth(1)?.parse::<u64>().ok()
+        let words = Vec::from_iter(text.lines().take(1).flat_map(|it| it.split(' ')));
+        let numbers = |key: &'static str| {
+            let pairs = words.windows(2).filter(move |it| it[0].trim_start_matches('-') == key);
+            pairs.filter_map(|it| it[1].parse::<u64>().ok())
         };
+        let named = Vec::from_iter(numbers("seed").map(Seed));
+        let found_with = if named.is_empty() { vec![Seed(1)] } else { named };
         Reproducer {
             scenario: Scenario::load(&path).unwrap(),
-            seed: Seed(number("seed").unwrap_or(1)),
-            seeds: number("races").unwrap_or(0).max(20) as usize,
+            seeds: found_with.len() * numbers("races").fold(20, u64::max) as usize,
+            found_with,
         }
     }
 
-    /// The same race as number `index` of `skidline sim` with its seed.
+    /// The same race as number `index` of `skidline sim` with its seed. Several seeds take turns.
     pub fn run(&self, index: usize) -> Race {
-        let plan = Plan::new(self.scenario.clone(), self.seed.of_race(index));
+        let count = self.found_with.len();
+        let seed = self.found_with[index % count].of_race(index / count);
+        let plan = Plan::new(self.scenario.clone(), seed);
         let finished = Sim::new(&plan).with_replays().finish();
         let report = finished.report(&plan).unwrap();
         Race { plan, finished, report }
