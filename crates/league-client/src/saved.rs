@@ -39,6 +39,15 @@ impl Paper {
         Ok(Some(Paper { id: paper_id(&file).ok_or_else(damaged)?, data: data.clone(), path, file }))
     }
 
+    /// The paper of this race, in a folder that may have been used again since.
+    pub(crate) fn of_race(data: &DataFolder, race: &str) -> Result<Option<Paper>, Error> {
+        match data.of_race(race).map_err(|error| Error::Unreadable(Paper::path_in(data), error))? {
+            Some(its) => Paper::read(&its),
+            // What is there is another race's, unless it is too damaged to say.
+            None => Paper::read(data).map(|_| None),
+        }
+    }
+
     /// The receipt that lies beside it, if `league` signed that for just this paper.
     pub fn receipt(&self, league: &PublicKey) -> Option<Signed> {
         let is_its = |it: &Signed| it.open(league).is_some_and(|it: Receipt| it.paper == self.id);

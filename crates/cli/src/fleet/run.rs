@@ -140,7 +140,7 @@ impl Entrant {
     fn keep_files(&self) -> Result<()> {
         // The folder may still have the files of another plan's race.
         let (file, seat) = (enter(&self.roster, &self.out)?, self.seat);
-        let Some(data) = self.data.of_race(file.roster.race()) else { return Ok(()) };
+        let Some(data) = self.data.of_race(file.roster.race())? else { return Ok(()) };
         let files: [(_, _, Merge); 3] = [
             (data.result_path(), result_file(seat), same_result),
             (data.abandonment_path(), abandonment_file(seat), further_record),

@@ -210,3 +210,23 @@ async fn a_race_is_handed_in_from_where_a_later_one_has_moved_it() {
     field.copies[0].hand_in_saved(&first.keys[0], first.id(), &second.data).await.unwrap();
     assert!(earlier.join("result.receipt.json").exists());
 }
+
+/// The next race's process was killed as it took the folder over, between moving `race.json` and moving the rest.
+#[tokio::test]
+async fn a_record_is_handed_in_though_it_was_parted_from_its_label() {
+    let field = Field::open("--seats 2").await;
+    let kept = Kept::abandoned(field.race().await, 0);
+    let earlier = kept.data.result_path().with_file_name("earlier-1");
+    fs::create_dir(&earlier).unwrap();
+    let owner = serde_json::json!({ "race": kept.race.id(), "tag": "0".repeat(16) });
+    fs::write(earlier.join("race.json"), owner.to_string()).unwrap();
+    assert_eq!(kept.hand_in(&field).await, RaceState::Reported);
+}
+
+#[tokio::test]
+async fn one_races_paper_is_never_sent_for_another() {
+    let field = Field::open("--seats 2").await;
+    let (first, second) = (field.race().await, Kept::finished(field.race().await));
+    let answer = field.copies[0].hand_in_saved(&first.keys[0], first.id(), &second.data).await;
+    assert!(matches!(answer, Ok(None)), "{answer:?}");
+}

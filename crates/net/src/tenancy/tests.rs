@@ -71,7 +71,7 @@ fn a_race_that_has_lost_the_folder_goes_on_in_the_earlier_one() {
         [read(folder, "result.json"), read(folder, "inputs.replay")],
         ["two".into(), header('b')]
     );
-    let earlier = DataFolder::new(folder).of_race("one").unwrap();
+    let earlier = DataFolder::new(folder).of_race("one").unwrap().unwrap();
     assert_eq!(read(earlier.path(), "result.json"), "one");
     assert_eq!(read(earlier.path(), "inputs.replay"), header('a') + "more");
 }
