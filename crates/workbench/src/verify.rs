@@ -122,6 +122,9 @@ fn verify_abandonment(record: &Abandonment, roster: &Roster) -> Result<ExitCode>
     let company =
         if account.in_touch.is_empty() { "nobody".into() } else { list(account.in_touch) };
     say!("its word: it {how} at frame {}, in touch with {company}", account.frame);
+    if account.dropped_out {
+        say!("its word: it had been stopped, or had crashed");
+    }
     for seat in roster.seats().without(account.seat) {
         match account.silent_ms[seat.index()] {
             Some(ms) => say!("its word: it last heard seat {seat} {:.1} s before", ms as f64 / 1e3),

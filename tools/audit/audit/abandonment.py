@@ -30,7 +30,8 @@ def verify(record, roster):
     """What the record says, or Invalid."""
     text, log = record["abandonment"], Log(roster)
     account = json.loads(text)["account"]
-    need(list(account) == ["race", "seat", "left", "frame", "in_touch", "silent_ms"], "its account has other keys")
+    keys = ["race", "seat", "left", "frame", "in_touch", "silent_ms"]
+    need(list(account) == keys + ["dropped_out"] * (account.get("dropped_out") is True), "its account has other keys")
     need(account["race"] == roster["race"] and len(account["silent_ms"]) == len(log.seats), "it is of another race")
     need(ed25519(roster["keys"][account["seat"]], text.encode(), record["signature"]), "its seat did not sign it")
     for entry in record["log"]:
@@ -45,6 +46,9 @@ def verify(record, roster):
     if proof:
         cheater = proof["inputs"][0]["run"]["seat"]
         need(log.binding.convicts(proof, cheater), "no proof of cheating")
+    racers = sorted(claim["run"]["seat"] for claim in record.get("claims", []))
+    need(len(set(racers)) == len(racers) and all(log.terms[seat] for seat in racers), "its claims are of other seats")
+    need(all(map(log.binding.claim_holds, record.get("claims", []))), "a claim is not signed")
     if log.outcome and codec.variant(log.outcome)[0] == "finished":
         need(sorted(log.outcome["finished"]["ranking"]) == list(log.seats), "the ranking is not of all seats")
         log.need_recorded_places()
@@ -59,6 +63,7 @@ def verify(record, roster):
         "certifiers": sorted(seat for seat, _ in certificate["signatures"]) if certificate else [],
         "ruled": log.outcome,
         "cheater": cheater,
+        **({"racers": racers} if racers else {}),
         "account": account,
     }
     need(text == json.dumps(said, separators=(",", ":"), ensure_ascii=False), "its text does not follow")

@@ -20,6 +20,10 @@ pub struct Notary {
     pub context: SigningContext,
     /// What its records say of how long each seat has been silent.
     pub silent_ms: Vec<Option<u64>>,
+    /// The seats whose records own up to having dropped out.
+    pub dropped_out: Seats,
+    /// The seats of which its records show a signed input.
+    pub racers: Seats,
     log: Log,
 }
 
@@ -29,8 +33,9 @@ impl Notary {
         let log = Log::new(roster);
         let signers = present.iter().take(log.quorum()).collect();
         let silent_ms = vec![Some(0); keys.len()];
-        let mut notary =
-            Notary { keys, signers, silent_ms, context: SigningContext::new(roster.clone()), log };
+        let (context, dropped_out, racers) =
+            (SigningContext::new(roster.clone()), Seats::NONE, Seats::NONE);
+        let mut notary = Notary { keys, signers, silent_ms, dropped_out, racers, context, log };
         let lives =
             PerSeat::from_fn(|seat| roster.first_life(seat).filter(|_| present.contains(seat)));
         notary.rule(Ruling::Start { lives, setup: Hash::default() });
@@ -55,13 +60,14 @@ impl Notary {
 
     /// Has `cheater` sign two inputs for one frame.
     pub fn fork(&self, cheater: Seat) -> Proof {
-        let claim = |value| {
-            let (spans, marks) =
-                (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
-            let run = Run { term: 0, last: Frame(5), spans, marks, anchor: Default::default() };
-            Claim { run: self.context.sign(&self.keys[cheater.index()], cheater, run), same: None }
-        };
-        Proof::Inputs(claim(1), claim(2))
+        Proof::Inputs(self.claim(cheater, 1), self.claim(cheater, 2))
+    }
+
+    fn claim(&self, seat: Seat, value: u64) -> Claim {
+        let (spans, marks) =
+            (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
+        let run = Run { term: 0, last: Frame(5), spans, marks, anchor: Default::default() };
+        Claim { run: self.context.sign(&self.keys[seat.index()], seat, run), same: None }
     }
 
     pub fn finish(self, ranking: Vec<Seat>) -> RaceResult {
@@ -111,7 +117,9 @@ impl Notary {
     ) -> Abandonment {
         let frame = certificate.as_ref().map_or(Frame(0), |it| it.body.frame);
         let (race, silent_ms) = (self.context.roster().race().into(), self.silent_ms.clone());
-        let account = Account { race, seat, left: true, frame, in_touch, silent_ms };
-        Abandonment::sign(account, &self.keys[seat.index()], &self.log, certificate, proof)
+        let dropped_out = self.dropped_out.contains(seat);
+        let account = Account { race, seat, left: true, frame, in_touch, silent_ms, dropped_out };
+        let claims = self.racers.iter().map(|it| self.claim(it, 1)).collect();
+        Abandonment::sign(account, &self.keys[seat.index()], &self.log, certificate, proof, claims)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Facts, ending};
-use crate::{Abandonment, Account, Ending};
+use crate::{Abandonment, Account, Ending, Frame};
 
 /// The record that is due: when the race ends for want of a quorum, or as soon as its player has left
 /// while it is held up. A leaver may stay on for the others, and its game should not wait for that.
@@ -32,6 +32,7 @@ pub fn has_newer_fair_standings(facts: &Facts) -> bool {
 fn record(facts: &Facts, left: bool) -> Abandonment {
     let (roster, log, links) = (facts.identity.roster(), facts.log(), facts.network.links());
     let silence = |seat| Some(links.get(seat)?.silence(facts.now)).filter(|&it| it < Duration::MAX);
+    let certificate = facts.checkpoints.fair().filter(|it| it.has_quorum(log)).cloned();
     let account = Account {
         race: roster.race().into(),
         seat: facts.me,
@@ -39,8 +40,20 @@ fn record(facts: &Facts, left: bool) -> Abandonment {
         frame: facts.simulation.settled(),
         in_touch: facts.in_touch().without(facts.me),
         silent_ms: roster.seats().iter().map(|it| Some(silence(it)?.as_millis() as u64)).collect(),
+        dropped_out: has_dropped_out(facts),
     };
     let proof = facts.inputs.proofs().0.iter().flatten().next().cloned();
-    let certificate = facts.checkpoints.fair().filter(|it| it.has_quorum(log)).cloned();
-    Abandonment::sign(account, facts.identity.key(), log, certificate, proof)
+    // The start alone does not show that anyone but the signer knew of it.
+    let claim = |seat| facts.inputs.streams().followed(seat)?.newest().cloned();
+    let claims =
+        roster.seats().iter().filter(|_| certificate.is_none()).filter_map(claim).collect();
+    Abandonment::sign(account, facts.identity.key(), log, certificate, proof, claims)
+}
+
+/// Only this peer can know that it was away. If it kept quiet, those who waited for it would look like the ones who went.
+fn has_dropped_out(facts: &Facts) -> bool {
+    let certified = facts.checkpoints.fair().map_or(Frame::START, |it| it.body.frame);
+    let is_last_stop = |at| certified - at < 2 * facts.history().rules().interval;
+    facts.finish.slept_at().is_some_and(is_last_stop)
+        || !facts.is_first_life() && !facts.is_admitted()
 }

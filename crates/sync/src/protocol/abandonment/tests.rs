@@ -13,6 +13,7 @@ fn account(by: usize) -> Account {
         frame: Frame(130),
         in_touch: seats("12"),
         silent_ms,
+        dropped_out: false,
     }
 }
 
@@ -25,7 +26,7 @@ fn signed(
     certificate: Option<CheckpointCertificate>,
     proof: Option<Proof>,
 ) -> Abandonment {
-    Abandonment::sign(account(0), &key(seat(0)), &field.log, certificate, proof)
+    Abandonment::sign(account(0), &key(seat(0)), &field.log, certificate, proof, Vec::new())
 }
 
 fn verified(record: &Abandonment) -> Result<Abandoned, InvalidAbandonment> {
@@ -50,6 +51,7 @@ fn it_proves_the_start_the_removals_the_standings_and_a_cheater() {
         certifiers: seats("01345"),
         ruled: None,
         cheater: Some(seat(2)),
+        racers: Seats::NONE,
         account: account(0),
     };
     assert_eq!(proved, expected);
@@ -87,8 +89,9 @@ fn its_signer_cannot_make_up_evidence() {
 #[test]
 fn it_cannot_speak_for_another_seat_or_race_or_say_more_than_its_evidence() {
     let field = Field::after(&[]);
-    let says =
-        |account| verified(&Abandonment::sign(account, &key(seat(0)), &field.log, None, None));
+    let says = |account| {
+        verified(&Abandonment::sign(account, &key(seat(0)), &field.log, None, None, Vec::new()))
+    };
     assert_eq!(says(account(1)), Err(InvalidAbandonment::BadSignature(seat(1))));
     assert_eq!(
         says(Account { race: "other".into(), ..account(0) }),
@@ -141,4 +144,23 @@ fn neither_a_record_nor_a_result_passes_for_the_other() {
     let dressed = RaceResult { statement, signatures, log, proof, v3: None };
     assert!(dressed.verify(&roster("field")).is_err());
     assert!(Abandonment::from_json(&dressed.to_json()).is_err());
+}
+
+#[test]
+fn a_racer_is_proved_only_by_its_own_signature_since_the_start() {
+    let racers = |field: &Field, claims| {
+        let record = Abandonment::sign(account(0), &key(seat(0)), &field.log, None, None, claims);
+        verified(&record).map(|it| it.racers)
+    };
+    let field = Field::after(&[]);
+    let [Proof::Inputs(one, again), Proof::Inputs(two, _)] =
+        [1, 2].map(|it| field.equivocation(it));
+    assert_eq!(racers(&field, vec![one.clone(), two.clone()]), Ok(seats("12")));
+
+    let unproved = Err(InvalidAbandonment::UnprovedRacer(seat(1)));
+    let mut forged = two;
+    forged.run.seat = seat(1);
+    assert_eq!(racers(&field, vec![forged]), unproved);
+    assert_eq!(racers(&field, vec![one.clone(), again]), unproved);
+    assert_eq!(racers(&Field::lobby(), vec![one]), unproved);
 }

@@ -156,7 +156,16 @@ impl From<Text> for Abandoned {
             certifiers: Seats::from_iter(text.certifiers),
             ruled: text.ruled.map(Into::into),
             cheater: text.cheater,
-            account: crate::Account { race, seat, left, frame, in_touch, silent_ms },
+            racers: Seats::NONE,
+            account: crate::Account {
+                race,
+                seat,
+                left,
+                frame,
+                in_touch,
+                silent_ms,
+                dropped_out: false,
+            },
         }
     }
 }
