@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use skidline_league_client::{Signed, save_call};
-use skidline_net::{DataFolder, RosterFile, create_key, read_key, write_durably};
+use skidline_net::{DataFolder, RosterFile, create_key, read_key, unless_stuck, write_durably};
 use skidline_sync::{Bytes, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 
@@ -15,6 +15,8 @@ use crate::locker::{OVER, lock, on_disk};
 const CALL: &str = "call.json";
 /// A race that was called longer ago than this, and its own length, can't be running.
 const SLACK: Duration = Duration::from_secs(120);
+/// The rivals wait only for [`LOBBY_WAIT`](super::LOBBY_WAIT), and the race has its own folder to look at. A slower write goes on behind.
+const BEFORE_THE_START: Duration = Duration::from_secs(1);
 
 pub struct Folder {
     /// That of the league's races.
@@ -96,9 +98,10 @@ impl Folder {
         let write = move || {
             fs::create_dir_all(&folder)?;
             roster.write(&folder.join("roster.json"))?;
-            Ok(save_call(&DataFolder::new(folder), &call)?)
+            anyhow::Ok(save_call(&DataFolder::new(folder), &call)?)
         };
-        if let Err(error) = on_disk(write) {
+        let write = || write().map_err(|error| std::io::Error::other(format!("{error:#}")));
+        if let Err(error) = unless_stuck(BEFORE_THE_START, write) {
             warn!("warning: the roster is not saved, so you can't rejoin after a crash: {error}");
         }
         Ok(())
