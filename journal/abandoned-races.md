@@ -64,7 +64,8 @@ those with one rule, and is 256 sets at most.
 
 ## What it can't do
 
-- A race that breaks off through nobody's fault, as in a partition or a divergence of the game, still fines its players, by about half each.
+- A race that breaks off through nobody's fault, as in a partition or a divergence of the game, still fines its players, by about half each, unless
+  enough of them [own up](bugs/L13-fined-for-outwaiting-a-pause.md) to a pause or a crash.
 - A player with a long clean record can frame a new key in a duel, a few times, until its own suspicion has grown. The new key is still rated as it stood.
 - A friend with a throwaway key can void a race while its patron leads, and only the friend is fined. Accounts are the answer to that, and the season has no voids.
 - A game that gives no `Game::standings` leaves nothing to rate, so only the fine deters.

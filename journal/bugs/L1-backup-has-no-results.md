@@ -26,10 +26,12 @@ A tester broke the first version of the fix in three ways, which are mended.
 - The commands for SQLite, tried a second time, could put the first try's files in place.
 
 A second tester had the signers fined again, with no liar, by a record that the backup had already, or that came with no receipt. The commands for a restore now mark every race
-that was under way as one that may have lost papers. After a restore in any other way they can still be fined, until one of them is back.
+that was under way as one that may have lost papers. A third had them fined after a restore of the last release's backup, which can't be marked. Now the league finds the gap in
+its own uptime, however it was restored ([L14](L14-an-outage-ends-the-hearing.md)). A database that goes back by less than that can see, 3 s at a start or 30 s under a running copy, looks like one that
+never did: `a_database_that_goes_back_by_a_moment_fines_nobody` is expected to fail.
 
 ## Tests
-- `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `restore_of_sqlite_fines_nobody`, the same of PostgreSQL, `stopped_league` and `swapped_database`.
+- `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `restore_of_sqlite_fines_nobody`, the same of PostgreSQL, `old_disk_fines_nobody`, `stopped_league` and `swapped_database`.
 - `crates/league/tests/service/keeping.rs`, and in `upgrade.rs` a database that `a830270` made.
 - `tools/league/torture.py` now runs in CI, on both databases.
 

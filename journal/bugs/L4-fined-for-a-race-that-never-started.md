@@ -1,6 +1,6 @@
 # L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings
 
-**State:** fixed, at a price that is a known issue. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 - Exactly a quorum came. The liar took the others' votes for the start, kept its own, and handed in a record with the start. The rest had called the race off, and had no record. Each was fined 16.5, and the liar 0.2.
@@ -10,15 +10,19 @@
 "Named in the start" was taken for "was racing". And any ruled end counted as further on than any certificate, though a void ranks nobody.
 
 ## Fix
-- A race is held against its seats only if a record shows that a quorum knew of the start: by a certificate, or by any later ruling. Otherwise it is called off, and only a proved cheater is fined.
+- A race is held against its seats only if a record shows that a quorum knew of the start: by a certificate, by any later ruling, or by a signed input of each. Otherwise it is called off, and only a proved cheater is fined.
 - Only a ruled finish counts as further on, in the league and in `Abandoned::progress`.
 
 To blame only the seats that signed such a certificate would let most quitters go, since it need have only a quorum's signatures.
 
+## What failed
+At first only a certificate or a ruling would do. Half of the seats could then deny a result for nothing, if they signed no checkpoint from the start on.
+So a record with no certificate now carries one signed run of each seat. A seat that signs none has not raced, and is no better off than a no-show.
+
 ## Tests
-In `crates/league/tests/service/abandoned.rs`, `a_start_that_one_seat_kept_to_itself_is_held_against_nobody` and `quitters_who_keep_a_void_to_themselves_do_not_choose_the_standings`.
+In `crates/league/tests/service/abandoned.rs`, `a_start_that_one_seat_kept_to_itself_is_held_against_nobody`, `quitters_who_keep_a_void_to_themselves_do_not_choose_the_standings`
+and `a_duellist_that_signs_no_checkpoint_and_quits_is_fined`. Also `a_record_with_no_checkpoint_still_proves_who_raced` in `crates/lab/tests/faults/abandonment.rs`, and
+`a_racer_is_proved_only_by_its_own_signature_since_the_start` in `crates/sync`.
 
 ## Cost
-Half of the seats can now deny a result for nothing, if they sign no checkpoint from the start on. They could already keep such a race from being rated, but were fined. So can honest players who all quit in the first two seconds.
-That is less bad than fining the innocent. It would take one signed run of each seat in a record to tell the two apart, which is a change of format.
-`a_duellist_that_signs_no_checkpoint_and_quits_is_fined` in `known_issues.rs` is expected to fail.
+A record has two new fields, `claims` and `racers`. A race with no certificate is fined like any other abandoned one ([L13](L13-fined-for-outwaiting-a-pause.md)), but has no standings to rate.

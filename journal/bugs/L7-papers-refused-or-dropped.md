@@ -1,6 +1,6 @@
 # L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed, but for what free keys can store, which has no fix. **Found by:** a tester.
 
 ## How it showed, its cause and its fix
 
@@ -16,9 +16,12 @@
 
 A first start on a full disk left an empty key. That went with D3, and `full_disk_at_first` in `tools/league/cases.py` tests it here.
 
-## Still open
+## What has no fix
 Free keys can sign a made-up race with a log as long as the limit, and the league keeps it for good. The higher limit makes that four times as much for each race, though
-no more for each second, since an address pays by the byte up to its burst. Nothing was tried: only accounts can tell such keys from players.
+no more for each second, since an address pays by the byte up to its burst. Only accounts can tell such keys from players.
+
+An honest race with three liars gives the same long paper, so it can't be refused. Its log is what makes it verify and what convicts the signers of a second result, so
+it can't be cut or dropped once it has a receipt. It is mostly signatures, which don't compress. And short made-up races would fill the disk as well.
 
 ## Tests
 In `crates/league/tests/service`: `a_result_counts_though_three_liars_have_had_all_their_lives`, `a_paper_that_is_not_kept_gets_no_receipt`, `each_record_with_a_receipt_counts_in_whichever_order_they_come`,

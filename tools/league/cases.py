@@ -5,6 +5,7 @@ The rest are in crates/league/tests/service.
 
 import asyncio
 import json
+import os
 import random
 import re
 import shutil
@@ -13,9 +14,11 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from contextlib import closing
 
+import psycopg2
 from aiohttp import web
-from rig import HERE, PROTOCOL, ZERO, Key, Line, Postgres, Race, Rig, compact, entry, identity, keys
+from rig import HERE, PROTOCOL, ZERO, Copy, Key, Line, Postgres, Race, Rig, compact, entry, identity, keys
 
 CASES, QUICK, ORDER = {}, "--hearing 0 --seconds 1".split(), list(range(8))
 ROOT = HERE.parent.parent
@@ -91,12 +94,13 @@ class Player:
             (folder / file).write_text(compact(content))
         return folder
 
-    def start(self, url=None):
+    def start(self, url=None, env=None):
         self.stop()
         words = f"join --league {url or self.copy.url} --league-key {self.copy.key} --headless --no-relay".split()
         with open(self.log, "wb") as log:
             command = [self.rig.binary, *words, "--data", self.data]
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            env = os.environ | (env or {})
+            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env)
         return self
 
     def stop(self):
@@ -224,6 +228,41 @@ async def restore_of_postgres_fines_nobody(rig):
 
 
 @case
+async def old_disk_fines_nobody(rig):
+    """The same if the database goes back and nobody says so."""
+    copy = await rig.copy("--seats", 4, *QUICK)
+    race = await copy.race(keys(4))
+    notary = race.start()
+    record = notary.record(3, [], notary.certificate(120, ORDER[:4]))
+    await as_documented(rig, "Back up SQLite", {})
+    await insist(copy, race, notary.finish(ORDER[:4]))
+    copy.kill()
+    shutil.rmtree(copy.data)
+    (rig.work / "backup").rename(copy.data)
+    await asyncio.sleep(4)
+    await copy.start()
+    await insist(copy, race, record)
+    assert await copy.until(race, "abandoned", 90)
+    assert not any(it["fine"] or it["place"] for it in await copy.placings(race)), "it goes by one seat's record"
+
+
+@case
+async def reloaded_postgres(rig):
+    """What is confirmed is on the disk, though `synchronous_commit` is turned off under a running copy."""
+    pg = Postgres(rig, "-c wal_writer_delay=10s")
+    copy = await rig.copy("--rate", 100000, "--database", pg.url())
+    races = await asyncio.gather(*(copy.race(keys(8)) for _ in range(5)))
+    pg.select("ALTER SYSTEM SET synchronous_commit = off")
+    pg.select("SELECT pg_reload_conf()")
+    await until(lambda: pg.select("SHOW synchronous_commit") == [("off",)], "it is not reloaded")
+    for race in races:
+        await insist(copy, race, race.start().finish(ORDER))
+    pg.run("pg_ctl", "-m", "immediate", "stop")
+    pg.start()
+    assert pg.select("SELECT count(*) FROM races WHERE state = 'finished'") == [(5,)], "a confirmed result is lost"
+
+
+@case
 async def stopped_league(rig):
     """After SIGTERM, the league's two files have all that was confirmed."""
     copy = await rig.copy("--rate", 100000)
@@ -303,6 +342,57 @@ async def players_full_disk(rig):
 
 
 @case
+async def players_stuck_disk(rig):
+    """A player whose old papers can't be read in any time is still called to a race."""
+    copy = await rig.copy("--seats", 2)
+    race = await copy.race(keys(2))
+    ann, result = Player(rig, copy, "ann", Key()), race.start().finish([0, 1])
+    for number in range(30):
+        race.id = f"{number:02}"
+        ann.keep(race, "result.json", result)
+    source = HERE / "stuck.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", rig.work / "stuck.so", source, "-ldl"], check=True)
+    ann.start(env={"LD_PRELOAD": str(rig.work / "stuck.so")})
+    Player(rig, copy, "bob", Key()).start()
+    await ann.says("You have seat")
+
+
+@case
+async def refused_player(rig):
+    """A player whom the league will not queue still hands in all that it has saved."""
+    copy = await rig.copy("--seats", 2, "--rate", 100000)
+    ann = Player(rig, copy, "ann", Key())
+    races = []
+    for _ in range(3):
+        races.append(await copy.race([ann.key, Key()]))
+        ann.keep(races[-1], "result.json", result := races[-1].start().finish([0, 1]))
+        # Or the key would not be called again.
+        await insist(copy, races[-1], result)
+    refusal = 403, {"error": "not_admitted", "message": "your token has expired"}
+    ann.start(await on_the_path(copy, lambda path: path == "/v1/queue" and refusal))
+    await ann.says("your token has expired")
+    assert len(list(ann.data.glob("*/*/result.receipt.json"))) == 3, "it ends before it has handed in"
+
+
+@case
+async def upgrade_beside_a_filing(rig):
+    """A copy that brings the tables up to date does not deadlock with an older one, which locks races and then players."""
+    pg = Postgres(rig)
+    copy = await rig.copy("--database", pg.url())
+    copy.kill()
+    added = dict(tickets="held_until origin", races="lost", players="undone", league="up_at up_since down_until")
+    for table, columns in added.items():
+        pg.select("; ".join(f"ALTER TABLE {table} DROP COLUMN IF EXISTS {it}" for it in columns.split()))
+    pg.select("DROP TABLE IF EXISTS handouts; DELETE FROM _sqlx_migrations WHERE version > 1")
+    with closing(psycopg2.connect(pg.url())) as filing:
+        filing.cursor().execute("SELECT * FROM races FOR UPDATE")
+        copy.spawn()
+        await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it does not wait")
+        filing.cursor().execute("SELECT * FROM players FOR UPDATE NOWAIT")
+    await until(lambda: "Players join" in copy.log.read_text().split("Players join", 1)[1], "it does not start")
+
+
+@case
 async def upgraded_player(rig):
     """A player who crashed in a race of protocol 3, and then upgraded, hands in all that it saved, and can queue."""
     shutil.copytree(ROOT / "fixtures/protocol-3/league", rig.work / "league", copy_function=shutil.copyfile)
@@ -379,6 +469,28 @@ async def paused_matcher(rig):
     )
     print("health of the other copy:", (await other.get("/health"))[0])
     assert all(calls)
+
+
+@case
+async def paused_start(rig):
+    """A copy that is paused as it starts keeps no other from starting."""
+    pg = Postgres(rig)
+    paused = await rig.copy("--database", pg.url())
+    paused.kill()
+    await until(lambda: not pg.select("SELECT pid FROM pg_locks WHERE locktype = 'advisory'"), "it holds a lock")
+    # It takes the lock on the migrations, and then waits for this one.
+    with closing(psycopg2.connect(pg.url())) as holder:
+        holder.cursor().execute("LOCK TABLE _sqlx_migrations")
+        paused.spawn()
+        await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it does not wait")
+        paused.process.send_signal(signal.SIGSTOP)
+    other = Copy(rig, paused.data, "--database", pg.url())
+    other.spawn()
+
+    async def is_healthy():
+        return (await other.get("/health", patience=2))[0] == 200
+
+    await until(is_healthy, "the other copy never serves")
 
 
 @case

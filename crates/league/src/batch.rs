@@ -65,6 +65,11 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
         Batcher(sender)
     }
 
+    /// For work that nobody waits for, and that may be lost.
+    pub fn tell(&self, question: Q) {
+        let _backlog_is_full = self.0.try_send((question, oneshot::channel().0));
+    }
+
     /// After a refusal the work may have been done or not, so it must be safe to ask again.
     pub async fn ask(&self, question: Q) -> Result<A, Refusal> {
         let (asker, answer) = oneshot::channel();

@@ -9,13 +9,15 @@ use skidline_league_client::unix_ms;
 
 use crate::database::Turn;
 use crate::tables::Race;
-use crate::{League, http, queue};
+use crate::{League, http, queue, uptime};
 
 pub async fn run(league: Arc<League>) -> Infallible {
     let league = &*league;
     tokio::select! {
         never = every(100, league, "matching", || queue::make_races(league)) => never,
-        never = every(1000, league, "hearings", || league.counter.close_hearings(&league.database)) => never,
+        // By itself too, so that a long round of hearings leaves no gap.
+        never = every(1000, league, "uptime", || async { uptime::note(&league.database, league.began).await.map(drop) }) => never,
+        never = every(1000, league, "hearings", || close_hearings(league)) => never,
         never = every(2000, league, "sweeping", || sweep(league)) => never,
     }
 }
@@ -32,6 +34,11 @@ async fn every<F: Future<Output = Result<()>>>(
     }
 }
 
+async fn close_hearings(league: &League) -> Result<()> {
+    let uptime = uptime::note(&league.database, league.began).await?;
+    league.counter.close_hearings(&league.database, &uptime).await
+}
+
 /// A bounded amount at a time, so that it catches up after an outage too.
 async fn sweep(league: &League) -> Result<()> {
     league.gate.forget_the_idle();
@@ -42,6 +49,8 @@ async fn sweep(league: &League) -> Result<()> {
     turn.run(sql, [(now - http::NONCES_KEPT_MS).into()]).await?;
     let sql = "DELETE FROM calls WHERE race < $1";
     turn.run(sql, [Race::id_at(now - 2 * queue::CALL_KEPT_MS).into()]).await?;
+    let sql = "DELETE FROM handouts WHERE race IN (SELECT race FROM handouts WHERE race < $1 ORDER BY race LIMIT 20000)";
+    turn.run(sql, [Race::id_at(now - queue::HANDOUT_KEPT_MS).into()]).await?;
     let sql = "DELETE FROM tickets WHERE expires < $1
                AND key IN (SELECT key FROM tickets WHERE expires < $1 FOR UPDATE SKIP LOCKED)";
     turn.run(sql, [now.into()]).await?;

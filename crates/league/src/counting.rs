@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::Result;
-use skidline_league_client::{RaceState, Receipt, unix_ms};
+use skidline_league_client::{RaceState, Receipt};
 use skidline_sync::{Abandonment, Bytes, PublicKey, RaceResult, Roster};
 use tokio::sync::{Mutex as Turns, Semaphore};
 
@@ -17,7 +17,8 @@ use crate::database::{Database, list};
 use crate::metrics::Metrics;
 use crate::refusal::Refusal;
 use crate::tables::{Paper, Race};
-use ledger::{Filed, Filing};
+use crate::uptime::Uptime;
+use ledger::{Filed, Filing, Motion};
 pub use verdict::Gist;
 
 /// How often a filing finds its rows taken and tries again, before it has its whole batch wait for them.
@@ -31,6 +32,7 @@ pub struct Counter {
     filings: Batcher<Filing, Filed>,
     desks: Mutex<HashMap<String, Weak<Desk>>>,
     verifiers: Arc<Semaphore>,
+    hearing_ms: i64,
     metrics: Metrics,
 }
 
@@ -48,6 +50,7 @@ impl Counter {
             verifiers: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
+            hearing_ms,
             metrics: metrics.clone(),
         }
     }
@@ -76,7 +79,7 @@ impl Counter {
             return Ok(receipt(race, identity));
         }
         let paper = self.verify(&race, move |roster| verdict::of_result(&result, roster)).await?;
-        Ok(receipt(filed.insert(self.file(id, Some(paper)).await?), identity))
+        Ok(receipt(filed.insert(self.file(id, Motion::Take(paper.into())).await?), identity))
     }
 
     pub async fn take_record(
@@ -88,28 +91,35 @@ impl Counter {
         let (race, _) = self.seat_in(id, by).await?;
         let paper = self.verify(&race, move |roster| verdict::of_record(&record, roster)).await?;
         let identity = paper.gist.record().and_then(|it| it.id).ok_or(Refusal::Unavailable)?;
-        let race = self.file(id, Some(paper)).await?;
+        let race = self.file(id, Motion::Take(paper.into())).await?;
         Ok(Receipt { is_for_a_record: true, ..receipt(&race, identity) })
     }
 
     /// Rates the abandoned races for which there has been time to hear every side.
-    pub async fn close_hearings(self: &Arc<Self>, database: &Database) -> Result<()> {
+    pub async fn close_hearings(
+        self: &Arc<Self>,
+        database: &Database,
+        uptime: &Uptime,
+    ) -> Result<()> {
+        if uptime.up_at < uptime.up_since + self.hearing_ms {
+            return Ok(());
+        }
         let sql =
             "SELECT * FROM races WHERE state = 'reported' AND due <= $1 ORDER BY due LIMIT 500";
-        let due: Vec<Race> = database.connect().await?.select(sql, [unix_ms().into()]).await?;
+        let due: Vec<Race> = database.connect().await?.select(sql, [uptime.up_at.into()]).await?;
         let close = |race: Race| {
-            let counter = self.clone();
-            async move { counter.file(&race.id, None).await }
+            let (counter, had_an_outage) = (self.clone(), race.id < Race::id_at(uptime.down_until));
+            async move { counter.file(&race.id, Motion::Close { had_an_outage }).await }
         };
         // One that fails is due again later.
         tokio::task::JoinSet::from_iter(due.into_iter().map(close)).join_all().await;
         Ok(())
     }
 
-    async fn file(&self, race: &str, paper: Option<Paper>) -> Result<Race, Refusal> {
-        let paper = paper.map(Arc::new);
+    async fn file(&self, race: &str, motion: Motion) -> Result<Race, Refusal> {
         for tried in 0..=TRIES {
-            let filing = Filing { race: race.into(), paper: paper.clone(), waits: tried == TRIES };
+            let filing =
+                Filing { race: race.into(), motion: motion.clone(), waits: tried == TRIES };
             match self.filings.ask(filing).await? {
                 Filed::Done(race) => return Ok(race),
                 Filed::Refused(refusal) => return Err(refusal),

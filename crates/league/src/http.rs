@@ -77,14 +77,17 @@ pub async fn serve(league: Arc<League>, listener: TcpListener) -> Infallible {
 async fn attend(
     State(league): Shared,
     Extension(peer): Extension<IpAddr>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let began = Instant::now();
     let route =
         request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
     let mut response = match league.gate.pace(peer, &request) {
-        Ok(()) => next.run(request).await,
+        Ok(client) => {
+            request.extensions_mut().insert(client);
+            next.run(request).await
+        }
         Err(refusal) => refusal.into_response(),
     };
     // The pages show what players have typed, and need no script.

@@ -20,6 +20,7 @@ mod refusal;
 mod settings;
 mod tables;
 pub mod trials;
+mod uptime;
 
 use std::sync::Arc;
 
@@ -40,6 +41,8 @@ pub use settings::Settings;
 pub struct League {
     settings: Settings,
     key: SecretKey,
+    /// When this copy was started.
+    began: i64,
     database: Database,
     metrics: Metrics,
     gate: Gate,
@@ -75,6 +78,7 @@ impl League {
             counter: Arc::new(Counter::new(&settings, &database, &metrics)),
             settings,
             key,
+            began: skidline_league_client::unix_ms(),
             database,
             metrics,
         })

@@ -31,7 +31,8 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
     let lost = receipts.iter().filter(|(receipt, signed)| !is_kept(receipt) && is_ours(signed));
     let lost = BTreeSet::from_iter(lost.map(|(it, _)| it.race.clone()));
     if !lost.is_empty() {
-        connection.run("UPDATE races SET lost = 1 WHERE id IN LIST($1)", [list(&lost)]).await?;
+        let sql = "UPDATE races SET lost = $2 WHERE id IN LIST($1)";
+        connection.run(sql, [list(&lost), Race::LOST.into()]).await?;
     }
     lost.iter().for_each(|race| tell(league, "a confirmed paper", race));
     Ok(Vec::from_iter(lost))
@@ -40,7 +41,7 @@ pub async fn find(league: &League, receipts: &[(Receipt, Signed)]) -> Result<Vec
 /// Takes back the race of a call that the league has signed, if it lacks it.
 pub async fn recall(league: &League, call: &Call) -> Result<()> {
     let mut connection = league.database.connect().await?;
-    let race = [Race { lost: 1, ..Race::called(call, unix_ms()) }];
+    let race = [Race { lost: Race::LOST, ..Race::called(call, unix_ms()) }];
     if !connection.insert::<_, Value>(&race, "NOTHING RETURNING id").await?.is_empty() {
         tell(league, "the roster", call.roster.race());
     }

@@ -82,12 +82,18 @@ pub struct Race {
     pub since: i64,
     /// While it is open, when it should be over. Once reported, when it is to be rated.
     pub due: i64,
-    /// 1 if the league is known to have lost some of what it had of this race, and else 0.
+    /// Whether the league may lack a paper of this race by its own fault: one of the three constants below.
     pub lost: i64,
 }
 table!(Race, "races", "id", roster names state result since due lost);
 
 impl Race {
+    pub const NOT_LOST: i64 = 0;
+    /// Its database is known to be from before some of the race. The commands for a restore write this number.
+    pub const LOST: i64 = 1;
+    /// It was down, or its database went back, between the call and the end of the hearing.
+    pub const MAYBE_LOST: i64 = 2;
+
     pub fn called(call: &Call, now: i64) -> Race {
         Race {
             id: call.roster.race().into(),
@@ -97,7 +103,7 @@ impl Race {
             result: None,
             since: now,
             due: now + i64::from(call.seconds) * 1200,
-            lost: 0,
+            lost: Race::NOT_LOST,
         }
     }
 
@@ -169,8 +175,18 @@ pub struct Ticket {
     pub race: Option<String>,
     /// Once it is called, no new life of its key takes its place before this, unless the race has a result.
     pub held_until: i64,
+    /// A hash of the address that it was asked for from.
+    pub origin: Bytes<4>,
 }
-table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until);
+table!(Ticket, "tickets", "key", life name build delays address rating met since expires race held_until origin);
+
+/// This player was given its call in time for the start.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Handout {
+    pub race: String,
+    pub key: PublicKey,
+}
+table!(Handout, "handouts", "race, key",);
 
 #[derive(Serialize, Deserialize)]
 pub struct SignedCall {

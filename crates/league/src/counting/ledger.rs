@@ -19,7 +19,7 @@ use crate::database::{Database, Transaction, json, list};
 use crate::metrics::Metrics;
 use crate::rating::{Form, Note, rate};
 use crate::refusal::Refusal;
-use crate::tables::{Paper, Placing, Player, Race, face};
+use crate::tables::{Handout, Paper, Placing, Player, Race, face};
 
 /// Liars who hold a quorum could sign any number.
 const MOST_RESULTS: usize = 3;
@@ -34,10 +34,18 @@ const CHEAT_BAR_MS: i64 = 24 * 3_600_000;
 
 pub struct Filing {
     pub race: String,
-    /// None asks whether the race's hearing is over.
-    pub paper: Option<Arc<Paper>>,
+    pub motion: Motion,
     /// For rows that another copy holds.
     pub waits: bool,
+}
+
+#[derive(Clone)]
+pub enum Motion {
+    Take(Arc<Paper>),
+    /// Rates the race, if its hearing is over. The league may have been down since it was called.
+    Close {
+        had_an_outage: bool,
+    },
 }
 
 pub enum Filed {
@@ -78,10 +86,10 @@ pub async fn file(
     let mut refusals = Vec::new();
     for filing in &filings {
         let case = cases.get_mut(&filing.race).filter(|it| it.fault.is_none());
-        refusals.push(match (case, &filing.paper) {
-            (Some(case), Some(paper)) => case.take(paper, now, hearing_ms).err(),
-            (Some(Case { race, is_to_rate, .. }), None) => {
-                *is_to_rate |= race.state == RaceState::Reported && race.due <= now;
+        refusals.push(match (case, &filing.motion) {
+            (Some(case), Motion::Take(paper)) => case.take(paper, now, hearing_ms).err(),
+            (Some(case), &Motion::Close { had_an_outage }) => {
+                case.close(had_an_outage, now);
                 None
             }
             (None, _) => None,
@@ -90,11 +98,12 @@ pub async fn file(
     let keys = cases.values().filter(|it| it.is_to_rate).flat_map(|it| it.keys.clone()).collect();
     let mut players = lock_players(&mut transaction, keys, lock).await?;
     cases.retain(|_, it| !it.is_to_rate || it.keys.iter().all(|key| players.contains_key(key)));
+    let handouts = handouts(&mut transaction, &cases).await?;
 
     let (mut papers, mut placings, mut races) = (Vec::new(), Vec::new(), Vec::new());
     for case in cases.values_mut().filter(|it| it.is_to_rate || !it.new_slots.is_empty()) {
         if case.is_to_rate {
-            match case.rate(&mut players, now) {
+            match case.rate(&mut players, &handouts, now) {
                 Ok(rated) => placings.extend(rated),
                 Err(fault) => {
                     case.fault = Some(fault);
@@ -151,7 +160,7 @@ async fn open(
     let needs_its_past = |filing: &&Filing| {
         cases.get(&filing.race).is_some_and(|case| {
             case.race.state != RaceState::Open
-                && !filing.paper.as_ref().is_some_and(|it| case.is_counted(it))
+                && !matches!(&filing.motion, Motion::Take(it) if case.is_counted(it))
         })
     };
     let known = Vec::from_iter(filings.iter().filter(needs_its_past).map(|it| &it.race));
@@ -179,6 +188,20 @@ fn share_out<T: DeserializeOwned>(
         }
     }
     Ok(())
+}
+
+/// Who was given the call, in the few races whose result has a no-show.
+async fn handouts(
+    transaction: &mut Transaction,
+    cases: &BTreeMap<String, Case>,
+) -> Result<Vec<Handout>> {
+    let has_a_no_show = |paper: &&Paper| matches!(&paper.gist, Gist::Result(_, fates) if fates.iter().any(|it| it.note == Note::NoShow));
+    let papers = cases.values().filter(|it| it.is_to_rate).flat_map(|it| &it.papers);
+    let races = Vec::from_iter(papers.filter(has_a_no_show).map(|it| &it.race));
+    if races.is_empty() {
+        return Ok(Vec::new());
+    }
+    transaction.select("SELECT * FROM handouts WHERE race IN LIST($1)", [list(races)]).await
 }
 
 /// Only a row can be locked, so new players get theirs first.
@@ -257,10 +280,20 @@ impl Case {
         self.papers.push(paper);
     }
 
+    fn close(&mut self, had_an_outage: bool, now: i64) {
+        if self.race.state == RaceState::Reported && self.race.due <= now {
+            self.is_to_rate = true;
+            if had_an_outage && self.race.lost == Race::NOT_LOST {
+                self.race.lost = Race::MAYBE_LOST;
+            }
+        }
+    }
+
     /// If it fails, it has changed none of `players`.
     fn rate(
         &mut self,
         players: &mut BTreeMap<PublicKey, Player>,
+        handouts: &[Handout],
         now: i64,
     ) -> Result<Vec<Placing>> {
         let keys = &self.keys;
@@ -285,9 +318,10 @@ impl Case {
             }
             player.score = player.form.score();
             let is_new_note = earlier(&key).is_none_or(|it| it.note != note);
+            let was_told = || handouts.iter().any(|it| it.race == self.race.id && it.key == key);
             player.barred_until = player.barred_until.max(match note {
                 // Only a result proves that a seat never came: a record may leave out that it was let in.
-                Note::NoShow if state != RaceState::Abandoned => now + NO_SHOW_BAR_MS,
+                Note::NoShow if state != RaceState::Abandoned && was_told() => now + NO_SHOW_BAR_MS,
                 Note::Cheated if is_new_note => now + CHEAT_BAR_MS,
                 _ => 0,
             });

@@ -1,11 +1,12 @@
 //! The routes for programs. Their comments are the OpenAPI description.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router, routing};
+use axum::{Extension, Json, Router, routing};
 use serde::Deserialize;
 use skidline_league_client::{
     About, Call, Entry, Leaderboard, Link, Lost, MOST_RECEIPTS, PlayerPage, Problem, RacePage,
@@ -75,11 +76,15 @@ async fn about(State(league): Shared) -> Json<About> {
     (status = 202, body = Wait),
     (status = "4XX", body = Problem),
 ))]
-async fn enter(State(league): Shared, request: ByPlayer) -> Result<Response, Refusal> {
+async fn enter(
+    State(league): Shared,
+    Extension(from): Extension<IpAddr>,
+    request: ByPlayer,
+) -> Result<Response, Refusal> {
     let mut entry: Entry = request.read()?;
     queue::check(&entry)?;
     entry.name = league.accounts.admit(&request.key, &entry).await?;
-    Ok(match league.queue.enter(request.key, entry).await? {
+    Ok(match league.queue.enter(request.key, entry, from).await? {
         Answer::Called(signed) => (JSON, signed).into_response(),
         Answer::Waiting { since } => {
             (StatusCode::ACCEPTED, Json(Wait { waited_ms: unix_ms() - since })).into_response()

@@ -74,8 +74,8 @@ impl Gate {
         }
     }
 
-    /// Charges a request to its address, before any work is done for it.
-    pub fn pace(&self, peer: IpAddr, request: &Request) -> Result<(), Refusal> {
+    /// Charges a request to its address, before any work is done for it, and gives that address.
+    pub fn pace(&self, peer: IpAddr, request: &Request) -> Result<IpAddr, Refusal> {
         let forwarded = || {
             let hops = request.headers().get_all("x-forwarded-for").iter().next_back()?;
             hops.to_str().ok()?.rsplit(',').next()?.trim().parse().ok()
@@ -91,7 +91,7 @@ impl Gate {
         };
         let cost = NonZeroU32::new(cost.min(self.burst) as u32).unwrap_or(NonZeroU32::MIN);
         matches!(self.addresses.check_key_n(&from, cost), Ok(Ok(())))
-            .then_some(())
+            .then_some(from)
             .ok_or(Refusal::TooMany)
     }
 

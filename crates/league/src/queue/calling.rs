@@ -15,8 +15,8 @@ use crate::database::{Turn, json, list, overwrite};
 use crate::tables::{Race, SignedCall, Ticket};
 
 /// From a call to its `start_by`.
-const START_WITHIN_MS: i64 = 9000;
-/// How long the league remembers that a life has had its race, for a player who was cut off and asks again.
+pub const START_WITHIN_MS: i64 = 9000;
+/// How long after its likely end the league remembers that a life has had its race, for a player who was cut off and asks again.
 const CALLED_KEPT_MS: i64 = 3_600_000;
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -53,8 +53,8 @@ pub async fn make_races(league: &League) -> Result<()> {
         // Nobody can choose a seat by when they queue.
         fastrand::shuffle(&mut group);
         let (race, call) = call(league, &group, now)?;
-        // After `start_by` the race may have been called off, and nobody can prove that it was not.
-        let (expires, held_until) = (now + CALLED_KEPT_MS, race.due.min(now + START_WITHIN_MS));
+        // The race may be called off, but nobody can prove that it was.
+        let (expires, held_until) = (race.due + CALLED_KEPT_MS, race.due);
         let mark = |it: &&Ticket| Ticket {
             key: it.key,
             race: Some(race.id.clone()),
@@ -68,7 +68,8 @@ pub async fn make_races(league: &League) -> Result<()> {
     }
     turn.put(&races).await?;
     turn.put(&calls).await?;
-    let marks = overwrite(["race", "expires", "held_until", "address", "met"].into_iter());
+    let marks =
+        overwrite(["race", "expires", "held_until", "address", "origin", "met"].into_iter());
     turn.insert::<_, Value>(&called, &marks).await?;
     turn.commit().await?;
     league.metrics.rosters.inc_by(races.len() as u64);

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use skidline_sync::wire::quorum;
+
 use crate::tables::{Ticket, face};
 
 /// A cost of 1 is borne at once, and each further 1 after this long.
@@ -41,7 +43,14 @@ pub fn group<'a>(waiting: &'a [Ticket], sizes: &Sizes, now: i64) -> Vec<Vec<&'a 
         let near = below.chain(free.range(first + 1..).take(NEIGHBOURS)).copied();
         let near = near.filter(|&at| by_rating[at].build == by_rating[first].build);
         let bearable = 1.0 + waited as f64 / WAIT_MS;
-        let group = gather(&by_rating, first, near, bearable, sizes.full);
+        let is_fair = |group: &[usize], seats| {
+            is_fair(group.iter().map(|&at| by_rating[at]), seats, now - sizes.patience_ms)
+        };
+        let fits = |group: &[usize]| is_fair(group, sizes.full);
+        let mut group = gather(&by_rating, first, near, bearable, sizes.full, fits);
+        while !is_fair(&group, group.len()) {
+            group.pop();
+        }
         if group.len() >= if waited < sizes.patience_ms { sizes.full } else { sizes.fewest } {
             group.iter().for_each(|at| _ = free.remove(at));
             groups.push(group.into_iter().map(|at| by_rating[at]).collect());
@@ -57,17 +66,36 @@ fn gather(
     near: impl Iterator<Item = usize>,
     bearable: f64,
     full: usize,
+    fits: impl Fn(&[usize]) -> bool,
 ) -> Vec<usize> {
     let (mut group, mut near) = (vec![first], Vec::from_iter(near.map(|at| (at, 0.0_f64))));
     while let Some(&last) = group.last().filter(|_| group.len() < full) {
         near.retain_mut(|(at, worst)| {
             *worst = worst.max(cost(tickets[last], tickets[*at]));
-            *at != last && *worst <= bearable
+            group.push(*at);
+            let is_in = *at != last && *worst <= bearable && fits(&group);
+            group.pop();
+            is_in
         });
         let Some(&(best, _)) = near.iter().min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         group.push(best);
     }
     group
+}
+
+/// Whether the rest could race without the players of any one address, since keys are free and those need never come.
+///
+/// A player who has waited since before `long_ago` takes that risk, or a household and a stranger would never meet.
+fn is_fair<'a>(
+    group: impl Iterator<Item = &'a Ticket> + Clone,
+    seats: usize,
+    long_ago: i64,
+) -> bool {
+    let spare = (seats - quorum(seats)).max(1);
+    group.clone().all(|one| {
+        group.clone().filter(|it| it.origin == one.origin).count() <= spare
+            || group.clone().all(|it| it.origin == one.origin || it.since <= long_ago)
+    })
 }
 
 fn cost(a: &Ticket, b: &Ticket) -> f64 {

@@ -209,3 +209,106 @@ async fn those_who_stay_are_not_blamed_for_signing_at_different_times() {
     let blames = Vec::from_iter(field.placings(&race).await.iter().map(|it| it.blame));
     assert!(blames[0] < 0.05 && blames[1] < 0.05 && blames[2] == 1.0, "{blames:?}");
 }
+
+/// Has each seat hand in a record: whom it still hears, and the frame of its certificate. Seat 0 leads until frame 240.
+async fn hear(field: &Field, dropped_out: &str, words: &[(&str, i32)]) -> (String, Vec<f64>) {
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.dropped_out = seats(dropped_out);
+    for (by, &(in_touch, frame)) in words.iter().enumerate() {
+        let mut ranking = Vec::from_iter(race.roster.seats());
+        ranking.rotate_left((frame != 240).into());
+        let record = notary.abandon(seat(by), seats(in_touch), Frame(frame), &ranking);
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    (field.places(&race).await, field.placings(&race).await.iter().map(|it| it.blame).collect())
+}
+
+/// Three of four are paused for over a minute. The fourth gives up, and they wake and hear only one another.
+#[tokio::test]
+async fn one_who_gave_up_on_a_paused_quorum_is_not_fined() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let words = [("", 240), ("23", 240), ("13", 240), ("12", 240)];
+    assert_eq!(hear(&field, "123", &words).await, ("1234".into(), vec![0.0, 1.0, 1.0, 1.0]));
+}
+
+/// They race on as they wake, and seat 3 shows a certificate in which seat 0 stands still.
+#[tokio::test]
+async fn a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    for owning_up in ["123", "12"] {
+        let words = [("", 240), ("23", 240), ("13", 240), ("12", 1800)];
+        assert_eq!(hear(&field, owning_up, &words).await.0, "1234");
+    }
+}
+
+#[tokio::test]
+async fn quitters_that_own_up_do_not_choose_the_standings() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    // With and without the record of one who stayed.
+    for words in [
+        &[("1", 120), ("0", 120), ("3", 240), ("2", 240)][..],
+        &[("1", 120), ("0", 120), ("3", 240)],
+    ] {
+        let (places, blames) = hear(&field, "01", words).await;
+        assert_eq!((&*places, &blames[..3]), ("1234", &[1.0, 1.0, 0.0][..]));
+    }
+}
+
+/// The rest have pulled the plug, and hand in nothing.
+#[tokio::test]
+async fn one_who_restarts_in_a_race_that_has_stopped_is_not_fined() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    assert_eq!(hear(&field, "0", &[("1", 240), ("0", 240)]).await.1, [0.0, 0.0, 1.0, 1.0]);
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    assert_eq!(hear(&field, "0", &[("", 240)]).await.1, [0.0, 1.0]);
+}
+
+/// One who kept the start to itself can show only its own input.
+#[tokio::test]
+async fn a_duellist_that_signs_no_checkpoint_and_quits_is_fined() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    for (racers, is_fined) in [("01", [false, true]), ("0", [false, false])] {
+        let race = field.race().await;
+        let mut notary = race.start();
+        notary.racers = seats(racers);
+        field.record(&race, &notary.record(seat(0), Seats::NONE, None, None)).await.unwrap();
+        field.until_rated(&race).await;
+        assert!(field.standings(&race).await.iter().map(|it| it.fine > 0.0).eq(is_fined));
+    }
+}
+
+/// The race's own time is up, but the league has only just been started.
+#[tokio::test]
+async fn a_hearing_lasts_until_the_league_has_been_up_for_all_of_it() {
+    let field = Field::open("--hearing 3600").await;
+    let race = field.race().await;
+    report(&field, &race, "7", 120, "76543210").await;
+    field.sql("UPDATE races SET due = 0").await;
+    let later = field.copies[0].now_ms() + 3000;
+    field.until_found(&format!("SELECT id FROM league WHERE up_at > {later}")).await;
+    assert_eq!(field.page(&race).await.state, RaceState::Reported);
+    let is_rated = "UPDATE league SET up_since = 0; SELECT id FROM races WHERE state = 'abandoned'";
+    field.until_found(is_rated).await;
+}
+
+/// A quorum of silent seats may hold a result. Fewer can't, so that race is rated as it stood.
+#[tokio::test]
+async fn nobody_is_fined_for_silence_in_a_race_that_an_outage_fell_in() {
+    for (side, places) in [("3", "----"), ("23", "4321")] {
+        let field = Field::open("--seats 4 --hearing 0 --seconds 3600").await;
+        let race = field.race().await;
+        report(&field, &race, side, 120, "3210").await;
+        // Its last note that it was up is from long ago, until it has noticed that.
+        let now = field.copies[0].now_ms();
+        let outage = format!(
+            "UPDATE league SET up_at = 1 WHERE down_until <= {now}; SELECT id FROM league WHERE down_until > {now}"
+        );
+        field.until_found(&outage).await;
+        field.sql(&format!("UPDATE races SET due = {}", field.copies[0].now_ms() + 1)).await;
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, places);
+        assert!(field.placings(&race).await.iter().all(|it| it.fine == 0.0));
+    }
+}

@@ -50,7 +50,7 @@ async fn races_that_share_their_players_all_count_at_once() {
     let mut races = Vec::new();
     for _ in 0..12 {
         races.push(field.race_of(&keys).await);
-        // Or they would have to wait for each start to pass.
+        // Or they would have to wait for each race to end.
         field.sql("DELETE FROM tickets").await;
     }
     let hand_in = |(n, race): (usize, &Race)| {
@@ -97,6 +97,8 @@ async fn only_what_verifies_against_the_leagues_own_roster_counts() {
 async fn one_who_never_came_moves_no_rating_and_must_wait_to_queue() {
     let field = Field::open("").await;
     let race = field.race().await;
+    let no_show = race.keys[7].public();
+    field.until_found(&format!("SELECT key FROM handouts WHERE key = '{no_show}'")).await;
     let result =
         Notary::start(&race.roster, race.keys.clone(), seats("0123456")).finish(order("01234567"));
     field.copies[0].hand_in_result(&race.keys[0], race.id(), &result).await.unwrap();

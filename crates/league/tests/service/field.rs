@@ -74,6 +74,30 @@ impl Field {
         JoinSet::from_iter(keys.iter().enumerate().map(queue)).join_all().await
     }
 
+    /// Queues a new key from each of these addresses, through a proxy, and gives the addresses in the first race that is called.
+    pub async fn call_from(&self, addresses: &[u8]) -> Vec<u8> {
+        let queue = |&address: &u8| {
+            let headers = [(
+                "x-forwarded-for".parse().unwrap(),
+                format!("10.0.0.{address}").parse().unwrap(),
+            )];
+            let http = reqwest::Client::builder()
+                .tls_certs_only([])
+                .default_headers(headers.into_iter().collect());
+            let copy = Client::new(http.build().unwrap(), &self.urls[0], self.copies[0].league());
+            let (key, entry) = (fresh_key(), entry(&address.to_string()));
+            async move {
+                loop {
+                    if let Some(call) = copy.queue(&key, &entry).await.unwrap() {
+                        return copy.open_call(&call, &key.public()).unwrap().entrants;
+                    }
+                }
+            }
+        };
+        let first = JoinSet::from_iter(addresses.iter().map(queue)).join_next().await;
+        first.unwrap().unwrap().iter().map(|it| it.name.parse().unwrap()).collect()
+    }
+
     pub async fn race_of(&self, keys: &[SecretKey]) -> Race {
         let (roster, call) = self.signed_calls(keys).await.remove(0);
         let mut keys = keys.to_vec();
@@ -130,11 +154,27 @@ impl Field {
 
     /// Goes behind the league's back.
     pub async fn sql(&self, sql: &str) {
+        self.count(sql).await;
+    }
+
+    /// Waits until `sql` gives a row. The limit only turns a hang into a failure.
+    pub async fn until_found(&self, sql: &str) {
+        for _ in 0..1200 {
+            if self.count(sql).await > 0 {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        panic!("there is never a row of {sql}");
+    }
+
+    async fn count(&self, sql: &str) -> usize {
         let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
         let database = self.settings.database.clone().unwrap_or_else(file);
         let pool = sqlx::AnyPool::connect(&database).await.unwrap();
-        sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(&pool).await.unwrap();
+        let rows = sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).fetch_all(&pool).await.unwrap();
         pool.close().await;
+        rows.len()
     }
 
     /// In seat order.

@@ -8,7 +8,8 @@ use axum::response::Redirect;
 use axum::{Json, Router, routing};
 use serde_json::{Value, json};
 use skidline_league::League;
-use skidline_league_client::{Client, Entry, Error, http_client};
+use skidline_league::trials::Notary;
+use skidline_league_client::{Client, Entry, Error, PlayerPage, http_client};
 use skidline_net::fresh_key;
 use skidline_sync::{Config, PROTOCOL_VERSION};
 
@@ -183,4 +184,64 @@ async fn a_request_that_hangs_is_made_again_and_one_that_is_slow_is_not_given_up
         let client = Client::new(http_client(None).unwrap(), &url, fresh_key().public());
         assert!(client.queue(&fresh_key(), &entry("")).await.unwrap().is_none());
     }
+}
+
+#[tokio::test]
+async fn a_key_is_not_called_again_while_its_race_runs() {
+    let field = Field::open("--seats 2 --seconds 3600").await;
+    let race = field.race().await;
+    let pass = |ms: u32| {
+        format!("UPDATE tickets SET held_until = held_until - {ms}, expires = expires - {ms}")
+    };
+    field.sql(&pass(3_700_000)).await;
+    let ([one, other], its) = (&field.copies, entry(""));
+    let answers = tokio::join!(one.queue(&race.keys[0], &its), other.queue(&race.keys[1], &its));
+    assert!(matches!(answers, (Ok(None), Ok(None))), "{answers:?}");
+
+    // A race that was called off never has a result.
+    field.sql(&pass(700_000)).await;
+    field.race_of(&race.keys).await;
+}
+
+#[tokio::test]
+async fn a_refusal_is_not_hidden_by_a_request_that_hangs() {
+    let asked = Arc::new(AtomicUsize::new(0));
+    let answer = async move || {
+        if asked.fetch_add(1, Ordering::Relaxed) == 0 {
+            std::future::pending::<()>().await;
+        }
+        (StatusCode::CONFLICT, Json(json!({ "error": "missed", "message": "" })))
+    };
+    let url = pose(Router::new().fallback(answer)).await;
+    let client = Client::new(http_client(None).unwrap(), &url, fresh_key().public());
+    assert_eq!(refusal(client.queue(&fresh_key(), &entry("")).await), (409, "missed".into()));
+}
+
+/// As when the copy that it waits at is paused, and it has no other to ask.
+#[tokio::test]
+async fn a_player_who_was_never_given_its_call_is_not_barred() {
+    let (field, all) = (Field::open("--fewest 8").await, keys(8));
+    let life = entry("").life;
+    field.sql(&format!(
+        "INSERT INTO tickets (key, life, name, build, delays, address, rating, met, since, expires)
+         VALUES ('{}', '{life}', '', '[\"test\",{PROTOCOL_VERSION}]', '{{}}', '', 25, '[]', 0, 9e15)",
+        all[0].public()
+    )).await;
+    let roster = field.call(&all[1..]).await.remove(0);
+    let (untold, mut seated) = (roster.seat_of(&all[0].public()).unwrap(), all.clone());
+    seated.sort_by_key(|key| roster.seat_of(&key.public()));
+    let result =
+        Notary::start(&roster, seated, roster.seats().without(untold)).finish(order("01234567"));
+    field.copies[0].hand_in_result(&all[1], roster.race(), &result).await.unwrap();
+    let page: PlayerPage =
+        field.copies[0].get(&format!("/v1/players/{}", all[0].public())).await.unwrap();
+    assert_eq!(page.standing.barred_until, 0, "it is barred for the league's fault");
+}
+
+/// Seven keys at one address need never come. They are too few for a race of their own.
+#[tokio::test]
+async fn one_address_cannot_keep_the_race_of_strangers_from_starting() {
+    let field = Field::open("--behind-proxy").await;
+    let called = field.call_from(&[1, 1, 1, 1, 1, 1, 1, 2, 3, 4, 5, 6]).await;
+    assert_eq!(called.iter().filter(|&&it| it == 1).count(), 3, "{called:?}");
 }

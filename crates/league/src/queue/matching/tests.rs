@@ -62,3 +62,20 @@ fn a_race_is_short_handed_only_after_a_wait() {
     assert_eq!((sizes_at(29), sizes_at(31)), (vec![8], vec![8, 5]));
     assert!(races(&waiting[..3], &sizes, 3600).is_empty());
 }
+
+/// The first twenty are at one address, and each of the rest has its own.
+#[test]
+fn one_address_gets_too_few_seats_of_a_strangers_race_to_stop_it() {
+    let sizes = Sizes { full: 8, fewest: 4, patience_ms: 30_000 };
+    let waiting = queue::<25>(|n, it| {
+        (it.origin, it.since) = (Bytes([n.max(19) as u8; 4]), (n % 5) as i64);
+    });
+    let strangers = |race: &Vec<u8>| race.iter().filter(|&&it| it >= 20).count();
+    let counts = BTreeSet::from_iter(races(&waiting, &sizes, 0).iter().map(strangers));
+    assert_eq!(counts, [0, 5].into());
+    // A household of three and a stranger meet in the end, however long the three have waited.
+    let few = queue::<4>(|n, it| {
+        (it.origin, it.since) = [(Bytes([0; 4]), 0), (Bytes([1; 4]), 20_000)][n / 3]
+    });
+    assert_eq!([31, 51].map(|seconds| races(&few, &sizes, seconds).len()), [0, 1]);
+}

@@ -1,0 +1,20 @@
+# L14. The league's own outage used up a hearing, and the signers of a result were fined
+
+**State:** fixed. **Found by:** a review, and then a tester.
+
+## How it showed
+One of four quit during a hold-up, and the league took its record. The league was killed. The other three finished, could not hand in their result, and quit. Two seconds after the league was back it had
+rated the race by the quitter's record, and fined each of the three 10.83.
+
+## Cause
+A hearing went by the wall clock, so the time in which nobody could be heard counted as silence.
+
+## Fix
+Each copy notes in the database, every second, that it is up (`uptime.rs`). No hearing ends until the league has been up for all of `--hearing`.
+That saves those who wait. For those who gave up, a race that an outage fell in fines nobody while any seat is silent, and is not rated while a quorum is, since that may hold a result.
+
+## Tests
+`a_hearing_lasts_until_the_league_has_been_up_for_all_of_it` and `nobody_is_fined_for_silence_in_a_race_that_an_outage_fell_in` in `crates/league/tests/service/abandoned.rs`, and `old_disk_fines_nobody` in `tools/league/cases.py`.
+
+## Cost
+Two small writes a second for each copy, and three new columns. Whoever quits a race that an outage falls in, and hands in nothing, is not fined. A league that stalls for 3 s in every minute closes no hearing until that stops.
