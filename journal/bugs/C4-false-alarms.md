@@ -20,13 +20,14 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 | A death in a long standstill, as "not removed" and "no result" | Nobody can tell it from giving up ([X7](X-no-fix.md)) | Excused, if 40 s of 55 had no timely quorum and no frames, and the silence began then or within 4 s |
 | Such a seat, launched again after its window, for staying out | It is too late to come back | It is owed no return |
 | A seat that is not removed after 12 s | Its last datagrams were delayed, and still came | Its silence begins when they have |
+| Giving up too soon, after half of the seats restarted at the finish | The quorum before that could only wait for a missed seat | That wait, of one window at most, gives no new hope |
 
 Two more mends were tried and taken out again, since the library now does better. A restarted process no longer gives up with the majority (W2), and
 the rest now stay for a player who had left and came back (R4).
 
 ## Tests
 
-The rows marked `C4` in `crates/lab/tests/bugs/table.rs`, and four tests of `check/tests.rs`.
+The rows marked `C4` in `crates/lab/tests/bugs/table.rs`, and five tests of `check/tests.rs`.
 
 ## Still open
 

@@ -1276,3 +1276,18 @@ fn promise_4_a_seat_is_silent_only_once_its_delayed_datagrams_have_come() {
     };
     assert!(!flagged(3, 800) && flagged(3, 400) && flagged(2, 800));
 }
+
+#[test]
+fn a_quorum_that_waits_at_the_finish_for_a_missed_seat_gives_no_new_hope_for_one_window() {
+    let flagged = |faults: &str| {
+        let race = Fixture::new(faults, &[]).insert(0, LAST, vec![Checkpoint(certified(LAST))]);
+        let mut race = no_result(no_result(race));
+        race.record.traces[seat(0)].sort_by_key(|line| line.t);
+        race.verdict().to_string().contains("seat 0, frame 2410: no result, though")
+    };
+    let half = |at_s: f64| format!("kind='kill', seats=[4,5,6,7], at_s={at_s:.1}");
+    let paused = "kind='pause', seats=[3], at_s=40.0, for_s=20.0";
+    assert!(!flagged(&format!("{paused}\n{}", half(49.0))));
+    assert!(flagged(&half(49.0)), "nobody was missed");
+    assert!(flagged(&format!("{paused}\n{}", half(56.0))), "its window was over");
+}
