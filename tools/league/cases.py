@@ -58,6 +58,10 @@ async def is_in(copy, race, state):
     return status == 200 and page["state"] == state
 
 
+async def is_healthy(copy):
+    return (await copy.get("/health", patience=5))[0] == 200
+
+
 async def on_the_path(copy, meddle):
     """The URL of a proxy to `copy`, which gives the answer of `meddle(path)` if there is one."""
 
@@ -389,7 +393,7 @@ async def upgrade_beside_a_filing(rig):
         copy.spawn()
         await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it does not wait")
         filing.cursor().execute("SELECT * FROM players FOR UPDATE NOWAIT")
-    await until(lambda: "Players join" in copy.log.read_text().split("Players join", 1)[1], "it does not start")
+    await until(lambda: is_healthy(copy), "it does not start")
 
 
 @case
@@ -486,11 +490,7 @@ async def paused_start(rig):
         paused.process.send_signal(signal.SIGSTOP)
     other = Copy(rig, paused.data, "--database", pg.url())
     other.spawn()
-
-    async def is_healthy():
-        return (await other.get("/health", patience=2))[0] == 200
-
-    await until(is_healthy, "the other copy never serves")
+    await until(lambda: is_healthy(other), "the other copy never serves")
 
 
 @case
