@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 from visitor import ANSWER, FILLING, GATHERING, OFFER, START, Guest, Host, Spectator, Visitor, offer, sized, stun_check
 from world import FOLLOW, LINK, OUT, SKIDLINE, TICKET, Program, host, network, player, processes, serve, until
@@ -172,6 +173,17 @@ async def a_guest_that_crashed_long_ago_rejoins_only_a_race_that_the_host_has_no
             return
         await crash(late)
     raise AssertionError("it keeps going back to the race that is over")
+
+
+@test
+async def a_host_gives_out_no_card_while_its_disk_may_yet_take_it():
+    ticket = await player("host", "host", "--no-relay", "--no-link", "--players=2").says(TICKET)
+    heat = next(OUT.glob("host/*")) / "host/heat-1"
+    heat.mkdir(parents=True)
+    os.mkfifo(heat / "roster.json")
+    began = time.monotonic()
+    await player("guest", "join", ticket).says("You have seat")
+    assert time.monotonic() - began >= 4, "a crash would have cost the host a seat in a race that runs"
 
 
 @test

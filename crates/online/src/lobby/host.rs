@@ -47,6 +47,11 @@ impl Host {
         Ok(Host { room, key })
     }
 
+    /// Call it once the card that [`poll`](Lobby::poll) gave is stored.
+    pub fn give_out_card(&mut self) {
+        self.room.send_modify(|room| room.withholds_card = false);
+    }
+
     /// As [`Room::reopen`].
     pub fn reopen(&mut self, me: Player) {
         self.room.send_modify(|room| room.reopen(me));
@@ -57,7 +62,10 @@ impl Lobby for Host {
     const PROMPT: &str = "The ticket is in your terminal          ENTER  start          ESC  quit";
 
     fn poll(&mut self, start: bool) -> Result<Option<Notice>> {
-        self.room.send_if_modified(|room| room.advance(now(), start));
+        self.room.send_if_modified(|room| {
+            room.withholds_card = true;
+            room.advance(now(), start)
+        });
         Ok(Some(self.room.borrow().notice(&self.key)))
     }
 }
