@@ -6,7 +6,7 @@
 The liars of `liars.md` try attacks that we had thought of. A fuzzer is for the rest. Random datagrams never get past
 the tag, so one target holds a real key.
 
-    fuzz/run 240                      # all three targets, side by side; `.ci/run` gives them 30 s
+    fuzz/run 240                      # all the targets, side by side; `.ci/run` gives them 30 s
     cargo test -p skidline-fuzz       # every finding below, and the floods
 
 | target | input | what must hold |
@@ -14,12 +14,18 @@ the tag, so one target holds a real key.
 | `stranger` | raw bytes, and overheard datagrams altered, cut short or misdirected | nothing is accepted, checked or changed |
 | `hostile` | a script for one seat: 19 kinds of part, correctly tagged and signed, new lives, replays, silence and time | the race is run to its end: every honest peer has the same result, and none is removed or blamed |
 | `result` | mutations of three genuine files: a removal, and each kind of proof | whatever verifies has the genuine statement |
+| `lobby` | a script of hostile guests for a room, of changed notices for a guest, and of changed links | no panic; an honest guest's notice fits a letter and is never spoilt; nothing that is shown has control characters |
+| `webrtc` | a script for a rival or a stranger with a real `str0m`, which changes its descriptions, its STUN and DTLS datagrams, and the SCTP inside | no panic gets past its connection, and an honest link of the same endpoint still carries |
 
 The first two meet real sessions in six phases: lobby, countdown, racing, sealed, rejoining and finishing.
 
 It is libFuzzer on stable Rust. `cargo-fuzz` was not tried: all we need of it is four compiler flags, and
 `fuzz/instrument` gives those to our own crates only. Overflow checks are on. There is no sanitizer, as the library has
 no unsafe code.
+
+`str0m` draws its own keys, so with `FUZZ_SEED` the scripts of `webrtc` come from the seed alone, and coverage does not steer them. It is not instrumented either. STUN and TURN servers' answers,
+the introducer's own end, tickets and a browser's WebRTC are not fuzzed. In five minutes on a busy machine `lobby` ran 53,000 scripts, and three of `webrtc` ran 34,000, with no find.
+`lobby` had found [D25](bugs/D25-a-host-names-the-race.md) in its first hundred. About seven random scripts in ten get the rival's data through to the endpoint.
 
 ## Runs
 

@@ -16,7 +16,7 @@ It begins another every 2 s, until one gets through or the 15 s are over.
 
 ## Tests
 
-`a_guest_outwaits_a_host_that_is_away_for_longer_than_a_handshake` in `.ci/strangers`.
+`a_guest_outwaits_a_host_that_is_away_for_longer_than_a_handshake` in `.ci/strangers`. In the case above, run again, the guest had its seat a second after the host was back.
 
 ## Cost
 
