@@ -3,6 +3,12 @@
 The aim is nothing in 200,000 searched races, and nothing in 20,000 for each number of the adversary's keys. **That is missed.** These ran on separate machines, in batches on fresh seeds
 (`skidline search --races N --seed S`, with `--adversary --liars K` for the adversary). Every run is here, the latest first.
 
+## After the first fixes of [the bugs](bugs/README.md)
+
+On the library of `c69fe6f7`, with the excuse for a long bench taken out of the checker. The search of seed 35001 flagged 3 of 3,000 races: a seat on the bench ([R7](bugs/R7-kept-on-the-bench.md)),
+inputs lost behind a full downlink ([R8](bugs/R8-steady-seat-put-out.md)), and a false alarm at the finish ([C4](bugs/C4-false-alarms.md)). That of seed 1 flagged 1 of 600, a seat that was out for too long.
+The adversary found nothing in 600 races with each of one, two and three keys (seeds 35101 to 35103), by the checker as it was before.
+
 ## With resignations, the packed wire and stalls for overdue answers
 
 | flagged, of races | just after `671e195` | `02b4584` | `bb89af8` |

@@ -18,6 +18,8 @@ which a line that is thin, or takes itself for thin, sends late. A jittery strea
 
 Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before). `accusers-and-a-lag-switch` failed on 1 seed of 3, and since [R24](R24-a-ruling-freezes-the-screens.md)'s fix on 0 of 100. A tester also saw a restarted seat lose an input when another stops half a second after its return (8 of 8, and none before). `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
 
+Also open, with nothing tried: in `downlink-stays-full` a seat with a downlink of 1 Mbit and a queue of 1 s signs late, and loses 35 inputs, over 2 s after a download of 0.25 s. The search found it.
+
 ## Tests
 The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.
 

@@ -97,6 +97,8 @@ known! {
         "backlog-delays-the-steady" => Checked;
     a_crash_costs_no_input_of_a_seat_that_is_just_back, "known issue R8":
         "crash-just-after-a-return" => Checked;
+    a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
+        "downlink-stays-full" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
 }
