@@ -58,8 +58,16 @@ pub fn replay<G: Playable>(
     match race.statement.outcome {
         Outcome::Finished { .. } => {
             say!("{frames} frames of signed inputs lead to that frame, state and ranking");
+            if let Some((frame, seat)) = race.fork {
+                warn!("frame {frame}, seat {seat}: the seat signed two different inputs");
+            }
         }
-        Outcome::Void { .. } => say!("the first {frames} frames are signed and undisputed"),
+        Outcome::Void { .. } => {
+            say!("the first {frames} frames are signed and undisputed");
+            if race.statement.standings.as_ref().is_some_and(|it| it.frame > race.last) {
+                warn!("its standings and charges are of a later frame, and are not confirmed");
+            }
+        }
     }
     then(Confirmed { race, result, roster })?;
     Ok(ExitCode::SUCCESS)

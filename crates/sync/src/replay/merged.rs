@@ -9,11 +9,20 @@ use crate::protocol::mark::{Cell, Term};
 use crate::protocol::roll::history::amendments_after;
 use crate::protocol::roll::verdict::{Evidence, Fate, fate};
 use crate::protocol::roll::{Amendment, Roll, Rules};
+use crate::protocol::ruling::Decision;
 use crate::protocol::run::Claim;
 use crate::protocol::signing::{SigningContext, encode};
 use crate::{Frame, PerSeat, Seat, Seats};
 
-#[derive(Debug)]
+/// What the roll has made of the cells.
+pub struct Played {
+    /// From frame 0.
+    pub inputs: Vec<FrameInputs>,
+    pub roll: Roll,
+    pub decisions: Vec<Decision>,
+}
+
+#[derive(Clone, Debug)]
 pub struct MergedCells<'a> {
     lineup: &'a Lineup,
     /// `None` where a seat signed two cells.
@@ -58,17 +67,32 @@ impl<'a> MergedCells<'a> {
         }
     }
 
-    /// The inputs from frame 0 to `last` if the race has one, or else to where they end or fork, and the roll there.
-    pub fn inputs(
+    /// The earliest frame for which a seat signed two cells.
+    pub fn fork(&self) -> Option<(Frame, Seat)> {
+        let forked = self.cells.iter().filter(|(_, cell)| cell.is_none());
+        forked.map(|(&(seat, _, frame), _)| (frame, seat)).min()
+    }
+
+    /// The cells with every fork settled as one of the merged `files` has it. A file of two processes may have both sides.
+    pub fn sides(&self, files: &[Replay]) -> impl Iterator<Item = Self> {
+        let all = || files.iter().flat_map(|it| &it.live.claims);
+        files.iter().map(|it| it.live.claims.iter()).flat_map(move |own| {
+            [self.taking(own.clone().chain(all())), self.taking(own.rev().chain(all()))]
+        })
+    }
+
+    /// Plays up to `last` if the race has such a frame, or else to where the inputs end or fork.
+    pub fn play(
         &self,
         seats: Seats,
         rules: Rules,
         last: Option<Frame>,
-    ) -> Result<(Vec<FrameInputs>, Roll), InvalidReplay> {
+    ) -> Result<Played, InvalidReplay> {
         let (mut roll, mut inputs) = (Roll::new(seats, self.lineup.starters()), Vec::new());
-        while last.is_none_or(|last| roll.frame() < last) {
+        let mut decisions = Vec::new();
+        'frames: while last.is_none_or(|last| roll.frame() < last) {
             let frame = roll.frame() + 1;
-            amendments_after(roll.frame(), self).for_each(|it| roll.amend(it, &mut Vec::new()));
+            amendments_after(roll.frame(), self).for_each(|it| roll.amend(it, &mut decisions));
             if roll.stands_still() {
                 break;
             }
@@ -79,16 +103,29 @@ impl<'a> MergedCells<'a> {
                     // The last verdicts may be signed after the result, whose hash then shows what they were.
                     Fate::Unconfirmed(cell, _) if last.is_some() => Some(*cell),
                     Fate::Dropped => None,
-                    Fate::Unconfirmed(..) => return Ok((inputs, roll)),
-                    Fate::Awaited(_) => {
-                        return self.hole(&roll, seat, frame, last).map_or(Ok((inputs, roll)), Err);
-                    }
+                    Fate::Unconfirmed(..) => break 'frames,
+                    Fate::Awaited(_) => match self.hole(&roll, seat, frame, last) {
+                        Some(hole) => return Err(hole),
+                        None => break 'frames,
+                    },
                 };
             }
-            roll.step(&cells, rules, &mut Vec::new());
+            roll.step(&cells, rules, &mut decisions);
             inputs.extend((frame.0 >= 0).then(|| roll.inputs()));
         }
-        Ok((inputs, roll))
+        Ok(Played { inputs, roll, decisions })
+    }
+
+    /// Where a seat signed two cells, takes the first that `claims` give.
+    fn taking<'c>(&self, claims: impl Iterator<Item = &'c Claim>) -> Self {
+        let mut side = self.clone();
+        for claim in claims {
+            for (frame, cell) in claim.cells() {
+                let key = (claim.seat(), claim.term(), frame);
+                side.cells.entry(key).or_default().get_or_insert(cell);
+            }
+        }
+        side
     }
 
     fn add(&mut self, claim: &Claim) {

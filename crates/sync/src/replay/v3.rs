@@ -82,7 +82,7 @@ pub fn check<G: Game>(
     let mut changes = log.changes.clone();
     changes.sort_by_key(|&(frame, ..)| frame);
     let last = Frame(inputs.len() as i32 - 1);
-    let mut race = Replayed { game, statement, last, changes, seats, inputs };
+    let mut race = Replayed { game, statement, last, changes, fork: None, seats, inputs };
     race.run(&mut state);
     confirm_end(&race, &state, log, &roll)?;
     Ok(race)
