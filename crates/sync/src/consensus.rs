@@ -74,7 +74,7 @@ impl Consensus {
         now: Time,
     ) -> Option<Certificate<Complaint>> {
         match message {
-            Message::JoinRequest(request) => self.join_requests.handle_request(request),
+            Message::JoinRequest(request) => self.join_requests.handle_request(request, now),
             Message::Complaint(Signed { seat, body, signature }) => {
                 let (members, quorum) = (self.log.lineup().members(), self.log.quorum());
                 return self.halts.handle_complaint((seat, body, signature), members, quorum);

@@ -48,7 +48,7 @@ impl Cheat for Tease {
         for part in &mut letter.parts {
             if let (Part::Report(report), Some(theirs)) = (part, &forger.reports[letter.to]) {
                 claim_round_trip(report, theirs, LONGEST_TRIP as u16);
-                report.waited = u8::MAX;
+                report.legacy.waited = u8::MAX;
                 turn.attempt();
             }
         }

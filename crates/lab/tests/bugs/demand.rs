@@ -37,6 +37,8 @@ pub enum Demand {
     OneCertificate,
     /// Every seat has a record of abandonment, with standings from between these two frames.
     RecordsFrom(i32, i32),
+    /// No result has standings of a later frame.
+    NoStandingsAfter(i32),
     /// This seat loads no snapshot.
     NeverLoads(usize),
     /// This seat's input counts in at least so many per cent of the frames.
@@ -119,6 +121,10 @@ impl Demand {
                 let at = standings.map(|it| it.frame);
                 let is_within = at.is_some_and(|it| (first..=last).contains(&it.0));
                 (!is_within).then(|| format!("seat {seat} has standings at {at:?}"))
+            }),
+            Demand::NoStandingsAfter(last) => statements.find_map(|it| {
+                let at = it.standings.as_ref()?.frame;
+                (at.0 > last).then(|| format!("a result has standings at {at}"))
             }),
             Demand::NeverLoads(it) => {
                 let load = race.entries(seat(it)).find(|it| matches!(it, Entry::Load { .. }));

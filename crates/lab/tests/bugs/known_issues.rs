@@ -72,8 +72,6 @@ known! {
         "window-stops-in-a-standstill" => Removes(7);
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
-    a_fork_that_only_a_leaver_sees_voids_the_race, "known issue W14":
-        "fork-to-a-leaver" => Void;
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
     two_hung_games_and_a_restart_cost_no_result, "known issue R23":
@@ -84,8 +82,6 @@ known! {
         "glitch-in-a-duel" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
-    a_seat_that_is_back_just_inside_its_window_is_heard_through_a_new_relay, "known issue W10":
-        "restarted-behind-a-restarted-relay" => Keeps(&[3]);
     no_bench_outlasts_its_reason, "known issue R7":
         "honest-seat-benched" => Races(7, 75),
         "steady-seat-out-for-the-rest" => Races(2, 75);

@@ -65,6 +65,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "crash-in-a-long-standstill", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
     row("W2", "clock-jump-then-a-leaver", &[]),
     row("W2", "slow-lobby", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7])]),
+    row("W2", "void-after-a-long-pause", &[Void, NoStandingsAfter(900)]),
     // An equivocation fails closed, and its victim stays.
     row("W3", "fork-to-a-seat-that-is-cut-off", &[NobodyRemoved, Void]),
     row("W3", "fork-and-back-at-the-finish", &[NobodyRemoved, Void]),
@@ -122,6 +123,7 @@ pub const ROWS: &[Row] = &[
     row("W10", "heard-through-one-seat", &[Keeps(&[6])]),
     row("W10", "heard-through-one-seat-and-timed-out", &[Keeps(&[6])]),
     row("W10", "back-in-a-stall", &[Keeps(&[3])]),
+    row("W10", "restarted-behind-a-restarted-relay", &[Keeps(&[3])]),
     row("W12", "divergent-while-suspended", &[Removes(3)]),
     row("W12", "glitch-while-cut-off", &[NobodyRemoved]),
     row("W12", "glitch-and-a-cut-to-a-checkpoint", &[NobodyRemoved]),
@@ -129,6 +131,8 @@ pub const ROWS: &[Row] = &[
     row("W13", "quitter-keeps-its-place", &[]),
     row("W13", "cut-off-tells-unrecorded-rulings", &[]),
     row("W13", "other-side-certificate-among-three", &[OneCertificate]),
+    // An equivocation voids the race though its only witness is leaving.
+    row("W14", "fork-to-a-leaver", &[Void]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),

@@ -19,13 +19,9 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     is_due.then(|| record(facts, left))
 }
 
-/// A league goes by a record's standings, so the kart of a seat that may have given up must not stand still in them.
 pub fn has_newer_fair_standings(facts: &Facts) -> bool {
-    let has_driven = |seat, frame| facts.history().roll().last_counted(seat).0 >= frame;
     facts.checkpoints.newest().is_some_and(|newest| {
-        let missed = || ending::missed_since_a_standstill(facts).iter();
-        Some(newest) != facts.checkpoints.fair()
-            && missed().all(|seat| has_driven(seat, newest.body.frame))
+        Some(newest) != facts.checkpoints.fair() && ending::is_fair(facts, newest.body.frame)
     })
 }
 

@@ -72,7 +72,7 @@ fn report(need: Need, redundancy: Redundancy) -> Report {
         redundancy,
         decided: 11,
         digest: Bytes([12; _]),
-        waited: 1,
+        legacy: Legacy { waited: 1, is_partial: true },
         relays: Relays { needed, standby },
         unanchored,
         heard,
@@ -104,8 +104,13 @@ fn parts(context: &mut SigningContext) -> Vec<Part> {
     let run = signed(context, Run { term: 1, last: frame, spans, marks, anchor: chain.anchor() });
     let claim = Claim { run, same: chain.link(frame + 3).map(|link| (3, link)) };
     let complaint = Complaint { turn: 1, checkpoint: frame, seat: seat(2) };
-    let presence =
-        Presence { term: 1, count: 2, due: frame, decided: Some((Frame(3), Bytes([4; _]))) };
+    let presence = Presence {
+        term: 1,
+        count: 2,
+        due: frame,
+        decided: Some((Frame(3), Bytes([4; _]))),
+        height: 5,
+    };
     let polka = Certificate {
         body: vote(Ballot::Prevote(rulings[2].clone())),
         signatures: vec![(seat(2), signature)],

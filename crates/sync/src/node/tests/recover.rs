@@ -8,7 +8,7 @@ use crate::protocol::snapshot::PIECE;
 /// The most that a repair fetches.
 const QUICK: usize = 32 * 1024;
 
-fn snapshot(frame: i32, bytes: usize) -> Snapshot {
+pub fn snapshot(frame: i32, bytes: usize) -> Snapshot {
     snapshot_of(frame, vec![1; bytes])
 }
 

@@ -60,7 +60,13 @@ impl Racer {
         let is_own =
             |it: &&Checkpoint| history.at(it.frame).is_some_and(|own| own.digest() == it.inputs);
         let reached = |seat| {
-            let voted = self.checkpoints.votes_of(seat).filter(is_own).map(|it| it.frame).max();
+            let voted = self
+                .checkpoints
+                .votes_of(seat)
+                .map(|it| &it.checkpoint)
+                .filter(is_own)
+                .map(|it| it.frame)
+                .max();
             if seat == self.peer.me {
                 Some(Frame::NEVER)
             } else {
