@@ -1,7 +1,7 @@
 """What each seat is charged, and when it must sit out, worked out again from the blame in the marks."""
 
 BLAME, BUDGET, PROBATION, FORGIVEN_EVERY = 5, 30, 25, 150
-PENALTIES = [90, 960, 3840]
+PENALTIES = [90, 240]
 
 
 def suffered_by(quorum, waits):
@@ -43,5 +43,5 @@ class Budgets:
             for by in members:
                 owed[by] = min(owed[by], excused[by] + PROBATION)
             if not serving:
-                self.out_until[seat] = frame + PENALTIES[min(self.offences[seat], 2)]
+                self.out_until[seat] = frame + PENALTIES[min(self.offences[seat], 1)]
                 self.offences[seat] += 1

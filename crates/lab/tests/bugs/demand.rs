@@ -43,6 +43,8 @@ pub enum Demand {
     NeverLoads(usize),
     /// This seat's input counts in at least so many per cent of the frames.
     Races(usize, usize),
+    /// This seat is never out for more than so many frames at a stretch.
+    BackWithin(usize, usize),
     /// The worst honest seat's figure is no more than this.
     AtMost(Figure, f64),
     /// Every honest process that is not killed has ended, so many seconds after the launch.
@@ -130,13 +132,12 @@ impl Demand {
                 let load = race.entries(seat(it)).find(|it| matches!(it, Entry::Load { .. }));
                 load.map(|load| format!("{load:?}"))
             }
+            Demand::BackWithin(it, frames) => {
+                let out = raced(race, seat(it))?.split(|&it| it).map(<[_]>::len).max()?;
+                (out > frames).then(|| format!("out for {out} frames"))
+            }
             Demand::Races(it, percent) => {
-                let witness =
-                    honest.without(seat(it)).iter().max_by_key(|&it| race.trace(it).len());
-                let counted = Vec::from_iter(race.entries(witness?).filter_map(|entry| {
-                    let Entry::Settle { inputs, .. } = entry else { return None };
-                    Some(inputs[seat(it)].is_some())
-                }));
+                let counted = raced(race, seat(it))?;
                 let (raced, all) = (counted.iter().filter(|&&it| it).count(), counted.len());
                 (100 * raced < percent * all.max(1)).then(|| format!("{raced} of {all} counted"))
             }
@@ -163,6 +164,15 @@ fn seat(index: usize) -> Seat {
 
 fn seats(indices: &[usize]) -> Seats {
     indices.iter().copied().map(seat).collect()
+}
+
+/// For each frame, whether `seat` raced in it, by the longest trace of another honest seat.
+fn raced(race: &Race, seat: Seat) -> Option<Vec<bool>> {
+    let witness = race.honest().without(seat).iter().max_by_key(|&it| race.trace(it).len())?;
+    Some(Vec::from_iter(race.entries(witness).filter_map(|entry| {
+        let Entry::Settle { inputs, .. } = entry else { return None };
+        Some(inputs[seat].is_some())
+    })))
 }
 
 fn ends_with_a_result(race: &Race, seat: Seat) -> bool {

@@ -66,33 +66,22 @@ known! {
         "crash-in-a-longer-standstill" => ResultFor(&[0]);
     a_restarted_seat_is_let_in_while_one_that_gave_up_is_missing, "known issue X7":
         "restart-while-one-is-missed" => Races(1, 75);
-    a_new_process_records_no_standings_from_after_a_seat_gave_up, "known issue W2":
-        "new-process-records-late-standings" => Checked;
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
-    two_hung_games_and_a_restart_cost_no_result, "known issue R23":
-        "two-hung-games-and-a-restart" => ResultFor(&[0]);
     a_duellist_who_leaves_outwaits_a_paused_rival, "known issue R3":
         "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":
         "glitch-in-a-duel" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
-    no_bench_outlasts_its_reason, "known issue R7":
-        "honest-seat-benched" => Races(7, 75),
-        "steady-seat-out-for-the-rest" => Races(2, 75);
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
         "bad-snapshots-fill-a-narrow-line" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
-    a_backlog_costs_no_steady_seat_an_input, "known issue R8":
-        "backlog-delays-the-steady" => Checked;
-    a_crash_costs_no_input_of_a_seat_that_is_just_back, "known issue R8":
-        "crash-just-after-a-return" => Checked;
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
         "downlink-stays-full" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":

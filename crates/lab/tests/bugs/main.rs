@@ -33,15 +33,6 @@ fn every_open_race_is_a_row_or_a_known_issue() {
     }
 }
 
-/// It was nearly every seed. That it is any at all is the known issue R8.
-#[test]
-fn a_backlog_seldom_costs_a_steady_seat_an_input() {
-    let reproducer = Reproducer::load("backlog-delays-the-steady");
-    let flaws = (0..10).filter_map(|index| demand::Demand::Checked.flaw(&reproducer.run(index)));
-    let flaws = Vec::from_iter(flaws);
-    assert!(flaws.len() <= 2, "{flaws:?}");
-}
-
 fn seeds_asked_for() -> Option<usize> {
     env::var("SEEDS").ok().map(|it| it.parse().unwrap())
 }

@@ -35,7 +35,9 @@ fn a_seat_that_returns_only_to_drop_out_gets_ever_fewer_chances() {
     let race = survived(NEAR, 20, &[&lie("yo_yo", ALONE, "at_s = 1")]);
     let returns = race.rulings(Change::Readmit);
     assert!((2..=6).contains(&returns.len()), "{returns:?}");
-    assert!(returns.iter().filter(|(_, frame)| *frame > Frame(600)).count() <= 1, "{returns:?}");
+    // They can't grow fewer than that, since a line that is good again must race within 5 s.
+    let mut late = returns.windows(2).filter(|pair| pair[1].1 > Frame(600));
+    assert!(late.all(|pair| pair[1].1 - pair[0].1 >= 270), "{returns:?}");
 }
 
 #[test]

@@ -88,14 +88,14 @@ fn a_seat_has_room_for_two_votes_on_each_of_four_checkpoints() {
 }
 
 #[test]
-fn a_peer_is_outvoted_only_alone_against_nearly_a_quorum_with_the_same_inputs() {
+fn a_peer_is_outvoted_only_by_nearly_a_quorum_with_the_same_inputs() {
     let (own, rival) = (checkpoint(120, 1), checkpoint(120, 2));
     let outvoted = |rulings: &[_], ours, theirs, rival| {
         let field = Field::after(rulings);
         after(&field, &[(ours, own), (theirs, rival)]).outvoted(&own, field.log.lineup())
     };
-    assert!(outvoted(&[], "0", "1234", rival));
-    assert!(!outvoted(&[], "0", "123", rival) && !outvoted(&[], "05", "1234", rival));
+    assert!(outvoted(&[], "0", "1234", rival) && outvoted(&[], "0567", "1234", rival));
+    assert!(!outvoted(&[], "0", "123", rival) && !outvoted(&[], "0567", "1", rival));
     assert!(!outvoted(&[], "0", "1234", Checkpoint { inputs: Bytes([1; _]), ..rival }));
     assert!(!outvoted(&[remove(7, 9)], "0", "1237", rival));
 }

@@ -25,6 +25,8 @@ pub enum Class {
     Double,
     /// What a seat needs in order to come back.
     Returning,
+    /// The old inputs among that. All send them at once, and the race's own must not wait behind them.
+    Backlog,
     /// Old inputs and snapshots for this peer, while it races.
     Bulk(Seat),
     /// Inputs that are only at risk on another link.
@@ -50,13 +52,15 @@ impl Class {
         // streams, however fat, take nothing from what would clear a seat (*Reserved*).
         let own = |seat: Seat| Some((seat.index(), 0.035));
         let urgent = |seat: Seat| Some((MAX_SEATS + seat.index(), 0.035));
+        let returning = Some((2 * MAX_SEATS, 0.15));
         let (depth, steady_depth, share) = match self {
             Class::Inputs { skipped } => (2.0 + f64::from(skipped) / 2.0, f64::MAX, None),
             Class::Urgent(to) => (2.0, f64::MAX, urgent(to)),
             Class::Repeat(to) => (0.9, 3.2, urgent(to)),
             Class::Relay(to) => (1.5, f64::MAX, own(to)),
             Class::Double => (1.5, 2.7, None),
-            Class::Returning => (1.1, f64::MAX, Some((2 * MAX_SEATS, 0.15))),
+            Class::Returning => (1.1, f64::MAX, returning),
+            Class::Backlog => (0.7, f64::MAX, returning),
             Class::Bulk(to) => (0.9, 3.2, own(to)),
             Class::Standby => (1.0, 1.3, None),
         };

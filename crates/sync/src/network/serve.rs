@@ -69,9 +69,19 @@ impl Network {
         self.write_rulings(supply, to, report.height..supply.log.height(), packet);
         if is_member {
             let is_racing = supply.situation.racing.contains(to);
-            let class = if is_racing { Class::Bulk(to) } else { Class::Returning };
-            self.write_backlog(supply, (to, &report), class, packet);
-            self.write_snapshot(supply, (to, &report), class, packet);
+            let class = |otherwise| if is_racing { Class::Bulk(to) } else { otherwise };
+            self.write_backlog(supply, (to, &report), class(Class::Backlog), packet);
+            self.write_snapshot(supply, (to, &report), class(Class::Returning), packet);
+        }
+    }
+
+    /// The next ruling for a peer that has been sent it many times. That goes before a beat's inputs, since a line
+    /// with a short queue drops whatever comes behind them, every time.
+    pub(super) fn write_overdue_ruling(&mut self, supply: &Supply, to: Seat, packet: &mut Packet) {
+        let is_overdue = self.links.get(to).is_some_and(|link| link.owed.ruling.1.sends % 4 == 3);
+        if let Some(its) = self.fresh_report(to).filter(|_| is_overdue) {
+            let next = its.height..supply.log.height().min(its.height.saturating_add(1));
+            self.write_rulings(supply, to, next, packet);
         }
     }
 

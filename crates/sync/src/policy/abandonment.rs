@@ -19,9 +19,13 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     is_due.then(|| record(facts, left))
 }
 
+/// A new process doesn't know who may have given up until it has caught up.
 pub fn has_newer_fair_standings(facts: &Facts) -> bool {
+    let is_informed = facts.is_first_life() || facts.consensus.is_caught_up();
     facts.checkpoints.newest().is_some_and(|newest| {
-        Some(newest) != facts.checkpoints.fair() && ending::is_fair(facts, newest.body.frame)
+        is_informed
+            && Some(newest) != facts.checkpoints.fair()
+            && ending::is_fair(facts, newest.body.frame)
     })
 }
 

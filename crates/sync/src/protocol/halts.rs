@@ -201,16 +201,18 @@ impl<S: Clone> Halts<S> {
     /// Those who could yet vote to undo `frame`, if `unvoted` are in touch and have not vouched for it. This
     /// peer is one of them if it has halted before it, or `dissents` from a signer's inputs.
     ///
-    /// Once its certificate has been known for `age`, any strike that could undo it has shown itself.
+    /// Once its certificate has been known for `age`, any strike that could undo it has shown itself. After a naming,
+    /// so have the halts that it needs. The strike may be waiting for this peer, which has no vote until it has a state.
     pub fn doubters(
         &self,
         frame: Frame,
         (unvoted, dissents): (Seats, bool),
-        age: Duration,
+        (age, now): (Duration, Time),
     ) -> Seats {
-        let has_waited = age > 2 * GRACE && !self.is_stopped();
+        let has_waited = age > 2 * GRACE && (!self.is_stopped() || self.are_overdue(now));
         let own = Seats::from(self.me).filter(|me| dissents || self.halted(frame - 1).contains(me));
-        if has_waited { Seats::NONE } else { unvoted.without(self.me) | own }
+        let doubters = unvoted.without(self.me) | own;
+        if has_waited { doubters & self.halted(frame - 1) } else { doubters }
     }
 
     /// Whether a timely seat has had time to hear of the naming, to halt, and to send the cells up to its halt.

@@ -44,7 +44,8 @@ fn the_blame_of_seats_that_have_left_does_not_make_up_a_quorum() {
 }
 
 #[test]
-fn a_seat_that_has_spent_its_budget_sits_out_for_longer_each_time() {
+fn a_seat_that_has_spent_its_budget_sits_out_for_longer_after_the_first_time_but_under_five_seconds()
+ {
     let mut race = Race::full();
     race.say("0123456", ready(7, 0));
     let offences = [(); 4].map(|()| {
@@ -53,7 +54,7 @@ fn a_seat_that_has_spent_its_budget_sits_out_for_longer_each_time() {
     });
     let [first, second, ..] = offences.map(|(raced, _)| raced);
     assert_eq!([first, second], [30 / BLAME + 1, 2], "it comes back on probation");
-    assert_eq!(offences.map(|(_, sat_out)| sat_out), [90, 960, 3840, 3840]);
+    assert_eq!(offences.map(|(_, sat_out)| sat_out), [90, 240, 240, 240]);
 }
 
 #[test]
