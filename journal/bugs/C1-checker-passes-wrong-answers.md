@@ -21,6 +21,7 @@ It demanded what the library did. Each time that a run had failed, an excuse had
 | R3 | A leaver counted toward the quorum for 20 s, whatever the window | It counts until the window of a seat that has just crashed is over |
 | W2, in records | A record of abandonment could have any standings that its signer had seen certified | None from over a second after a seat had rightly given up, while its kart stands still |
 | One glitch | Any trouble between a glitch and its removal excused that removal | Only trouble from the first of the two checkpoints that convict the seat |
+| R7 | A seat that the result charged with over 38 refreshes needed not return | It returns like any other |
 
 ## Fix
 
@@ -35,14 +36,13 @@ Each rule has a spoiled trace in `check/tests.rs`. The new checker was also run 
 the winner was removed ahead of its rival. It flagged R4 there too, but only because that library gave up after 30 s.
 
 The rule on records at once flagged one of the table's own races: a process that restarts while such a seat is missed took a late certificate for a fair one (`new-process-records-late-standings`).
-The race that had stood for the long bench, `honest-seat-benched`, showed none: its seat is charged nothing, and is back 2.9 s after its last outage.
+The race that had stood for the long bench, `honest-seat-benched`, showed none: its seat is charged nothing, and is back 2.9 s after its last outage. `restarts-earn-the-bench` does show it, and is flagged on 10 seeds of 10.
 
 ## Still open
 
 - **W9 among five or seven, or eight of whom one has left.** The liars then leave no timely quorum, so the checker demands no return and no pace. It flags W9 among three.
 - **R4.** It does not hold a process that restarts with the result to passing it on.
 - A seat that has crossed the line can't be told from one that has not, so it is not flagged if a winner is ranked last for leaving.
-- **R7.** A seat that the result charges with over 38 refreshes need not return.
 - An equivocation need not void the race if one side was cut off at the time.
 
 The table's own demands hold the library to W9 and R4.

@@ -48,9 +48,6 @@ fn loads(race: &Evidence, found: &mut Found) {
 /// No seat sits out for longer than its trouble lasts, and the time to rejoin.
 fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
     let time = &race.timeliness;
-    if has_spent_its_budget(race, seat) {
-        return;
-    }
     let usual = RULING + removals::loading_time(scenario);
     let is_calm = |it: &Moment| (it.calm - it.upset).contains(seat);
     let (calm, mostly_calm) = (time.when(is_calm), time.spells(is_calm));
@@ -120,11 +117,4 @@ fn back_after_transfer(race: &Evidence, scenario: &Scenario, seat: Seat, found: 
     {
         found.add(seat, due, "is still out, two seconds after its queue has drained");
     }
-}
-
-/// Whether a quorum has signed that the seat stalled them enough to sit out twice. The second time is long.
-fn has_spent_its_budget(race: &Evidence, seat: Seat) -> bool {
-    const REFRESHES: u32 = 38;
-    let mut results = race.results.0.iter().flatten().flatten();
-    results.any(|result| result.statement.charged.get(seat.index()) > Some(&REFRESHES))
 }

@@ -1218,6 +1218,12 @@ fn a_recorded_line_is_not_wired() {
 }
 
 #[test]
+fn promise_4_no_charge_excuses_a_long_stay_on_the_bench() {
+    let race = following(306, 1266).with_keys(SPIKY);
+    breaks(race.edit_results(|it| it.statement.charged[3] = 100), "is still out");
+}
+
+#[test]
 fn promise_1_only_trouble_between_the_checkpoints_that_convict_it_excuses_removing_a_glitched_seat()
 {
     let flagged = |at_s: f64| {
