@@ -20,7 +20,7 @@ It demanded what the library did. Each time that a run had failed, an excuse had
 | W12 | A divergent seat was not asked about once it was suspended | It is removed, though it only watches |
 | R3 | A leaver counted toward the quorum for 20 s, whatever the window | It counts until the window of a seat that has just crashed is over |
 | W2, in records | A record of abandonment could have any standings that its signer had seen certified | None from over a second after a seat had rightly given up, while its kart stands still |
-| One glitch | Any trouble between a glitch and its removal excused that removal | Only trouble from the first of the two checkpoints that convict the seat |
+| One glitch | Any trouble between a glitch and its removal excused that removal, and so did liars who left no calm quorum | Only trouble of honest seats, from the first of the two checkpoints that convict the seat |
 | R7 | A seat that the result charged with over 38 refreshes needed not return | It returns like any other |
 
 ## Fix

@@ -1297,3 +1297,12 @@ fn a_quorum_that_waits_at_the_finish_for_a_missed_seat_gives_no_new_hope_for_one
     assert!(flagged(&half(49.0)), "nobody was missed");
     assert!(flagged(&format!("{paused}\n{}", half(56.0))), "its window was over");
 }
+
+#[test]
+fn promise_1_liars_who_leave_no_calm_quorum_are_no_ground_for_removing_a_glitched_seat() {
+    let liars = lie("accuse", 1.0).replace("[7]", "[5, 6, 7]");
+    breaks(
+        Fixture::new(&format!("{GLITCH}\n{liars}"), &[(3, 600, None)]),
+        "removed for one glitch",
+    );
+}
