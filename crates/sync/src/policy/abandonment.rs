@@ -54,6 +54,6 @@ fn record(facts: &Facts, left: bool) -> Abandonment {
 fn has_dropped_out(facts: &Facts) -> bool {
     let certified = facts.checkpoints.fair().map_or(Frame::START, |it| it.body.frame);
     let is_last_stop = |at| certified - at < 2 * facts.history().rules().interval;
-    facts.finish.slept_at().is_some_and(is_last_stop)
+    facts.finish.lookback().slept_at().is_some_and(is_last_stop)
         || !facts.is_first_life() && !facts.is_admitted()
 }
