@@ -26,12 +26,12 @@ struct Held {
 }
 
 pub async fn make_races(league: &League) -> Result<()> {
-    let Some(mut turn) = league.database.take_turn(Turn::Matching).await? else { return Ok(()) };
     let (now, settings) = (unix_ms(), &league.settings);
     // Of too many it draws lots. The oldest might all be ones that match nobody.
     let sql =
         "SELECT * FROM tickets WHERE race IS NULL AND expires > $1 ORDER BY random() LIMIT 10000";
-    let mut waiting: Vec<Ticket> = turn.select(sql, [now.into()]).await?;
+    let read = league.database.read_in_turn::<Ticket>(Turn::Matching, sql, [now.into()]).await?;
+    let Some((mut waiting, turn)) = read else { return Ok(()) };
     // In an upgrade, a copy of another version may have taken a ticket.
     waiting.retain(|it| it.build.1 == PROTOCOL_VERSION);
     let sizes = Sizes {
@@ -40,6 +40,15 @@ pub async fn make_races(league: &League) -> Result<()> {
         patience_ms: i64::from(settings.patience) * 1000,
     };
     let mut groups = group(&waiting, &sizes, now);
+    let mut turn = match turn {
+        Some(turn) => turn,
+        None if groups.is_empty() => {
+            league.metrics.waiting.set(waiting.len() as i64);
+            return Ok(());
+        }
+        None => league.database.begin().await?,
+    };
+    let now = unix_ms();
 
     // A player may have left since, or be asking again just now. That race is made next time.
     let sql = "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL FOR UPDATE SKIP LOCKED";
