@@ -16,6 +16,7 @@ A spectator whose only linked feed dies then still has nobody to turn to.
 
 ## Tests
 `a_spectator_can_go_back_to_a_feed_that_it_left_after_the_introducer_had_died` in `crates/watch/src/webrtc/tests.rs`.
+By hand, `mixed` with its spectator frozen for 3 s after the server's death failed without the fix, and passed with it.
 
 ## Cost
 An idle link's keep-alives, for as long as the introducer is gone.
