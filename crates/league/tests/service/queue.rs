@@ -139,6 +139,8 @@ async fn a_key_is_not_called_again_while_its_race_is_starting() {
     assert!(matches!(answers, (Ok(None), Ok(None))), "{answers:?}");
 
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    // The rival comes back with a new life. Its old ticket could be matched first, and it would wait out that race.
+    field.sql("DELETE FROM tickets WHERE race IS NULL").await;
     field.race_of(&[spoiler.clone(), rival]).await;
 }
 
