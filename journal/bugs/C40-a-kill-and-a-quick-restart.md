@@ -3,7 +3,7 @@
 **State:** fixed. **Found by:** a tester.
 
 ## How it showed
-On a loaded machine, `a_host_that_crashes_is_run_again_and_every_race_is_gathered` failed in about a third of its runs, with
+On a loaded machine, `a_host_that_crashes_is_run_again_and_every_race_is_gathered` failed in 3 of 13 runs, with
 "settled an input that seat 3 did not sign" or "its input counted before its readmission".
 Taking the last dozen `input` lines of the killed process out of a sound record gave the first of these too.
 
