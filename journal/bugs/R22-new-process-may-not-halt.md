@@ -9,7 +9,10 @@ One of eight restarted, with no link to three of the others. Those three crashed
 It is the price of the last fix for [W4](W4-settled-frames-undone.md). A new process halts only once it knows that it is past its last life's word. The three may have settled by that word, and it can't ask them.
 
 ## What was tried
-Nothing more. Halting after 2 s, as before, undoes settled frames. A signed word from those who admit it would carry through a relay.
+Halting after 2 s, as before, undoes settled frames. [R25](R25-restarts-in-turn.md) mends it where everyone is there. A signed word from the three would carry through a relay, which was not tried. It would be a new kind of message,
+and helps only if they sign it in the half second between the admission and their crash: after that the race has moved on, which is enough.
+
+Since a new process goes by reports from after its admission, the same happens with no link missing, if those that it needs die within a round trip of that. Just before it, they would have left no quorum to admit it.
 
 ## Tests
 R22 in `crates/lab/tests/bugs/known_issues.rs`, which is expected to fail.

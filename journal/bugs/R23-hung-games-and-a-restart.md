@@ -1,18 +1,21 @@
-# R23. Two hung games and a restart leave five with no result
+# R23. Two hung games and a restart left five with no result
 
-**State:** open. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 Of five, one game hung for 14 s and another for good. A third seat restarted just after the first had woken. Nobody had a result, in 2 of 2 real races and 8 of 8 simulated ones. The last release had one in 5 of 5.
 
 ## Cause
-Not traced. Three of five are faulty, so the checker demands no result, but one of this release's fixes has lost it.
+A mend for [W13](W13-quitter-keeps-its-place.md) let a hung game go as soon as the rest were a bare quorum, as being of no use. But it can still vote, and the restart needed its vote.
 
-## What was tried
-Nothing yet.
+## Fix
+It allows for one of the rest to fail, as any leaver does. It goes sooner only where it is in the way: when the race runs on by other leavers, who wait for its removal.
 
 ## Tests
-R23 in `crates/lab/tests/bugs/known_issues.rs`, which is expected to fail.
+The R23 row of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
-None.
+A hung game's process can stay for up to 19 s longer.
+
+## What failed
+To delete the exception lost the result of `two-hung-games-and-two-leavers`, in 8 of 8.

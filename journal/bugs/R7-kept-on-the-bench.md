@@ -1,18 +1,21 @@
 # R7. The bench keeps an honest seat out for too long
 
-**State:** open. **Found by:** a review.
+**State:** fixed in part. **Found by:** a review, and a tester.
 
 ## How it showed
-A seat with 3.6 s of outages in all was out for 38% of the race. One liar's bad snapshots kept a seat on a narrow line out for over 10 s.
+A seat that had restarted six times sat out for 16 s with a good line. One with 3.6 s of outages in all was out for 38% of the race. One liar's bad snapshots kept a seat on a narrow line out for over 10 s.
 
 ## Cause
-A penalty runs its whole length, up to 64 s, though the line is good again. Pieces that nobody asked for fill the line.
+A penalty ran for up to 64 s, and the time for which a line had to prove itself doubled without end. Pieces that nobody asked for fill the line.
 
-## What was tried
-Nothing yet.
+## Fix
+No penalty and no proof lasts over 4 s. The seat with the outages is still out for as long, since they come every 3 s, but it is back 2.9 s after the last. The bad snapshots are open: they fill the line before any program sees them, as in [X9](X-no-fix.md).
 
 ## Tests
-R7 in `crates/lab/tests/bugs/known_issues.rs`, which is expected to fail.
+The R7 rows of `crates/lab/tests/bugs/table.rs`. The bad snapshots are in `crates/lab/tests/bugs/known_issues.rs`, and expected to fail.
 
 ## Cost
-None.
+A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64.
+
+## What failed
+A proof of 80 beats every time brought the 38% down to 27%, but let a cheater come and go every 2 s.

@@ -11,12 +11,12 @@ A seat that had just returned sent sequels to frames that the others had skipped
 ## Fix
 No sequel goes until both seats have raced for a whole run. Two jurors wait 4 frames longer. A suspended seat with no timely link complains only after 2 s. No short jump interrupts a clock that is catching up.
 A tester found that the other fixes had made it worse among five at 60 ms, where what all sent to a returning seat held up their own inputs (9 of 10 real races). A juror that is sending such a backlog now waits 4 frames longer.
-That takes it from 58 of 60 simulated races to 8 of 100, and the last release had none. To wait so whenever any backlog is sent left 7. So `backlog-delays-the-steady` is still among the known issues.
-A queue of 0.7 frames for `Class::Returning`, for 1.1, gave 0 of 30. What that costs a snapshot was not measured, so it is not in.
+That takes it from 58 of 60 simulated races to 8 of 100, and the last release had none. To wait so whenever any backlog is sent left 7.
+What ended it is that a backlog may queue for only 0.7 frames on its sender's line, and not 1.1 (`Class::Backlog`). Snapshots keep the 1.1.
 The gate for smoothness found that W4's fix had a steady seat benched under heavy jitter, in 1 race of 100. A juror's early word on each input changed its mark in nearly every frame, and each change is a signature,
 which a line that is thin, or takes itself for thin, sends late. A jittery stream now gets one frame more. At 460 kbit/s that ends it, and at 420 it is 1 of 6 races, where it was 5, and none in the last release.
 
-Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before). `accusers-and-a-lag-switch` failed on 1 seed of 3, and since [R24](R24-a-ruling-freezes-the-screens.md)'s fix on 0 of 100. A tester also saw a restarted seat lose an input when another stops half a second after its return (8 of 8, and none before). `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
+Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before). `accusers-and-a-lag-switch` failed on 1 seed of 3, and since [R24](R24-a-ruling-freezes-the-screens.md)'s fix on 0 of 100. A tester also saw a restarted seat lose an input when another stops half a second after its return, which was [R26](R26-a-watcher-waits-for-the-dead.md). `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
 
 Also open, with nothing tried: in `downlink-stays-full` a seat with a downlink of 1 Mbit and a queue of 1 s signs late, and loses 35 inputs, over 2 s after a download of 0.25 s. The search found it.
 

@@ -1,18 +1,18 @@
 # W11. `replay` confirmed a removal that the marks deny
 
-**State:** fixed in part. **Found by:** a review.
+**State:** fixed, but for [X11](X-no-fix.md). **Found by:** a review.
 
 ## How it showed
-Two keys of three recorded that the winner had timed out at frame 0. The winner's own replay, in which all its inputs count, confirmed that it came last.
+Two keys of three recorded that the winner had timed out at frame 0. The winner's own replay, in which all its inputs count, confirmed that it came last. So it did with forged charges, and a void's forged standings.
 
 ## Cause
-The ranking went by the log's removals, which were never held against the roll.
+The ranking went by the log's removals, which were never held against the roll. Nor was anything else that the log has.
 
 ## Fix
-They are now (`replay/check.rs::confirm_end`). Still open, and not tried: a forged strike passes, and the charges and a void's standings are not checked. Each takes a quorum of liars.
+Every recorded change must be one that the roll makes, and the charges must be the roll's (`replay/check.rs`). A void's standings and charges are confirmed if the undisputed inputs reach their frame, and otherwise `replay` says that they are not.
 
 ## Tests
-`a_replay_does_not_confirm_a_removal_that_its_marks_deny` in `crates/lab/tests/holes.rs`, and beside it `a_replay_does_not_confirm_charges_that_its_marks_deny`, which is expected to fail.
+The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`.
 
 ## Cost
-None.
+A void race is played twice as far as its standings.

@@ -39,4 +39,6 @@ Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as
 - With no result, the sleepers still certified checkpoints in which the missing kart stood still, and a league rated it last by their records. So a record now has the last standings from before
   (`no_standings_are_recorded_while_a_seat_that_may_have_given_up_is_missing`), also if that seat is launched again too late (`a_seat_that_gave_up_is_still_missed_if_it_is_heard_after_its_window`).
   The checker demands no later ones. The league fined that seat all the same ([L13](L13-fined-for-outwaiting-a-pause.md)).
+- The same standings still got into a void's tally, if one of the sleepers then signed two inputs (a tester), and into the record of a process that had only just restarted (the checker). Such a void now has no standings,
+  and a new process takes none for fair until it has caught up: `void-after-a-long-pause` and `new-process-records-late-standings`.
 - The first mend for that was to vote on no checkpoint meanwhile. But repairs rest on those votes, so one glitch then had a seat removed as divergent: `glitch-while-one-is-missed`. It was taken out.

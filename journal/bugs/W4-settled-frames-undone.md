@@ -28,4 +28,8 @@ Making nobody firm left 31 of 51 such races. Always waiting, but on unsigned ack
 stopped a race whose two leavers had no link, and stalled a far Wi-Fi seat by 14 to 23%, since the cushion left out the verdict on its own input.
 
 A tester then had up to 73 frames undone with no liar, in 8 of 8 real races: among three, the only witness restarted behind one-way cuts, and halted as soon as it had been stuck for 2 s. Now it doesn't, so a quorum that needs it waits until
-it can hear the rest ([R22](R22-new-process-may-not-halt.md)). That was beaten in turn among eight, by three witnesses that restarted together and covered for one another, so only processes that have raced count. A third tester got round that by the other way to pass the word, which took the report of a new process, or of one liar, for how far the race had come. It now takes two reports of processes that have raced. By reading, one gap is left, with no test: a peer that has not heard of the restart can still count the last life's word for a frame that it decides later. That takes a liar or a second restart too, or a race of three.
+it can hear the rest ([R22](R22-new-process-may-not-halt.md)). That was beaten in turn among eight, by three witnesses that restarted together and covered for one another, so only processes that have raced count. A third tester got round that by the other way to pass the word, which took the report of a new process, or of one liar, for how far the race had come. It now takes two reports of processes that have raced. 
+
+A review found two more gaps, which were never seen in a race. A peer that had not heard of a restart could add the last life's word to words that others gave later, and the last life's vote on a checkpoint counted even after the admission.
+Now a word counts only at a peer whose log is as long as its giver's, and a new process goes by reports from after its admission. The three tests after `ahead_of_the_words` in `halting.rs` show it. A `Presence` has a byte more.
+Counting only processes that have raced brought in [R25](R25-restarts-in-turn.md), and the rule for a suspended seat [R26](R26-a-watcher-waits-for-the-dead.md).

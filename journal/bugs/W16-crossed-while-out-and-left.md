@@ -1,0 +1,18 @@
+# W16. A player who crossed the line and then left was ranked last
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+After an outage of a second, a player saw its kart cross the line and left, before it had been readmitted. It was timed out in 5 of 8 real races, and lost places in 3. The last release has it too.
+
+## Cause
+A suspended leaver goes by falling silent, and a time-out dates from the suspension. That was before it crossed.
+
+## Fix
+Such a seat says nothing of its leaving until it has been readmitted (`policy/ending.rs::reports_leaving`).
+
+## Tests
+The W16 row of `crates/lab/tests/bugs/table.rs`.
+
+## Cost
+Its process stays until then, or for the usual 19 s.
