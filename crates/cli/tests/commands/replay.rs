@@ -135,6 +135,7 @@ fn a_seat_cannot_rewrite_its_own_inputs_with_its_own_key() {
     bench.fails(ALONE, 1, "the inputs are all signed, but lead to another");
     // A stream begins with the countdown.
     // The other files have the input that counted, so it is named, and the result stands.
+    assert!(bench.ok("replay out").contains("confirmed: "));
     bench.fails("replay out", 0, "frame -90, seat 3: the seat signed two different inputs");
 }
 

@@ -31,7 +31,7 @@ fn join_requests_that_only_some_hear_do_not_hold_up_the_result() {
 }
 
 #[test]
-fn a_seat_that_returns_only_to_drop_out_gets_ever_fewer_chances() {
+fn a_seat_that_returns_only_to_drop_out_gets_fewer_chances() {
     let race = survived(NEAR, 20, &[&lie("yo_yo", ALONE, "at_s = 1")]);
     let returns = race.rulings(Change::Readmit);
     assert!((2..=6).contains(&returns.len()), "{returns:?}");
