@@ -16,6 +16,8 @@ The W15 rows of `crates/lab/tests/bugs/table.rs`, and `an_even_split_of_four_tha
 
 ## Cost
 If the states split evenly, the sound half also goes back to its last certified snapshot once. It can't tell that from a glitch of its own and a liar. Two glitches among four now leave a result.
+But it is a rollback of about 150 frames, which the last release did not make, so it is a known issue: `even-split-with-a-liar`. No faulty minority can cause it.
+What is left to try is to repair only once a quorum's marks have differed, and then to let the marks stand for the state that was played again.
 
 ## What failed
 The first form took a state for its own rival, so sound seats repaired whenever a certificate was late. Fourteen rows of the table caught it.

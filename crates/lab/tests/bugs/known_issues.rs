@@ -76,6 +76,8 @@ known! {
         "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":
         "glitch-in-a-duel" => ResultFor(&[0]);
+    a_liar_and_a_glitch_take_no_sound_seat_back, "known issue W15":
+        "even-split-with-a-liar" => Checked;
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":

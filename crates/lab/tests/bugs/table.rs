@@ -59,6 +59,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "split-shown-to-one", &[NobodyRemoved]),
     row("W2", "restarts-after-a-long-pause", &[NobodyRemoved]),
     row("W2", "new-process-records-late-standings", &[]),
+    row("W2", "late-process-records-late-standings", &[]),
     row("W2", "records-of-those-who-slept", &[RecordsFrom(840, 960)]),
     row("W2", "glitch-while-one-is-missed", &[NobodyRemoved, ResultFor(&[0, 1, 2, 3, 4, 5])]),
     row("W2", "restarts-between-two-standstills", &[NobodyRemoved, OneResult, SettledIsFinal]),
@@ -67,6 +68,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "clock-jump-then-a-leaver", &[]),
     row("W2", "slow-lobby", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7])]),
     row("W2", "void-after-a-long-pause", &[Void, NoStandingsAfter(900)]),
+    row("W2", "deaf-before-a-standstill", &[Keeps(&[0])]),
     // An equivocation fails closed, and its victim stays.
     row("W3", "fork-to-a-seat-that-is-cut-off", &[NobodyRemoved, Void]),
     row("W3", "fork-and-back-at-the-finish", &[NobodyRemoved, Void]),

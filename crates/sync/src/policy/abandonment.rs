@@ -19,14 +19,11 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
     is_due.then(|| record(facts, left))
 }
 
-/// A new process doesn't know who may have given up until it has caught up.
-pub fn has_newer_fair_standings(facts: &Facts) -> bool {
-    let is_informed = facts.is_first_life() || facts.consensus.is_caught_up();
-    facts.checkpoints.newest().is_some_and(|newest| {
-        is_informed
-            && Some(newest) != facts.checkpoints.fair()
-            && ending::is_fair(facts, newest.body.frame)
-    })
+/// The last certified frame whose standings may go into a record, if that is later than the one that it keeps.
+pub fn newer_fair_standings(facts: &Facts) -> Option<Frame> {
+    let kept = facts.checkpoints.fair().map(|it| it.body.frame);
+    let newer = facts.checkpoints.certified().filter(|&frame| Some(frame) > kept);
+    newer.filter(|&frame| !ending::is_in_the_dark(facts) && ending::is_fair(facts, frame)).max()
 }
 
 fn record(facts: &Facts, left: bool) -> Abandonment {
