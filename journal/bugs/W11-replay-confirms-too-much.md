@@ -16,3 +16,6 @@ The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`.
 
 ## Cost
 A void race is played twice as far as its standings.
+
+## What failed
+A tester found that the first form rejected a true void, given only the file of the seat that was shown the other input. Where the result's own proof can explain the difference, the standings are now only "not confirmed".
