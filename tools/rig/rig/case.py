@@ -45,6 +45,7 @@ class Case:
 
     # What is due, beyond the promises that hold in any race.
     owed: str | None = "P17"  # the promise under which there must be a result
+    is_rolling: bool = False  # the seats crash one after another, and nothing else befalls them
     also_shows: set = fresh(set)  # promises that this case is about: they held if nothing broke
     poor: set = fresh(set)  # seats with a fault, or a worse line than the rest
     unreachable: set = fresh(set)  # seats that are away for good, though no step cuts them off

@@ -28,6 +28,8 @@ KNOWN = [
         always=r".*-(all-keep|all-empty|over-spare)",
     ),
     Known("X3", r".*/(kill-4|finish-kill-4|finish-lose-6-disks|wide-lobby)", NO_RESULT, always=r".*/kill-4"),
+    # Admissions can pile up. In any rolling case, the judge says something else if a quorum was admitted.
+    Known("X3", r".*/rolling-1s", NO_RESULT),
     Known("X3", r".*(-at-finish-many|/finish-lose-6-disks)", "P42 no copy is left anywhere"),
     # After a lobby of nearly a minute, a seat that crashes at once is never timed out.
     Known("X7", r".*-slower-lobby", "P17 no result", always=r".*/p8-slower-lobby"),

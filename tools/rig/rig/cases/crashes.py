@@ -145,7 +145,7 @@ def restart_many(c, disk, count=None, since="start"):
 
 def rolling(c):
     gap = c.u(1.5, 3)
-    c.seconds, c.owed = int(8 + gap * c.n), "P9"
+    c.seconds, c.owed, c.is_rolling = int(8 + gap * c.n), "P9", True
     for i, s in enumerate(c.pick(c.n)):
         c.crash(2 + gap * i, c.u(0.05, 0.5), [s])
 

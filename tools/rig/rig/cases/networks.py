@@ -104,6 +104,7 @@ def wide(c, began, spread, since="start"):
 
 
 def rolling(c, apart):
+    c.is_rolling = True
     for i, s in enumerate(c.pick(8)):
         c.kill(5 + i * apart, 1, [s], c.rng.choice(["keep", "empty"]))
 

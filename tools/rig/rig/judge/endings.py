@@ -6,6 +6,8 @@ import signal
 from ..record import S, only, outcome
 
 GIVE_UP_S = 60  # P31 says 30: docs/promises.md has why it is longer now
+INTERVAL = 120  # frames between two checkpoints
+LONG_STOP_S = 10
 
 
 def check(r):
@@ -71,5 +73,14 @@ def check_record(r, s, life):
     if len(r.starts) <= 1:
         newest = max((e["frame"] for e in only("checkpoint", life)), default=-1)
         r.hold("P32 stale record", standings["frame"] >= newest, (s, standings, newest))
+        floor = last_checkpoint_before_the_standstill(r, life) - INTERVAL
+        r.hold("P32 record from before the standstill", standings["frame"] >= floor, (s, standings, floor))
         certified = [e["hash"] for e in r.lines("checkpoint") if e["frame"] == standings["frame"]]
         r.hold("P49 standings", all(it == standings["hash"] for it in certified), record)
+
+
+def last_checkpoint_before_the_standstill(r, life):
+    """Its frame, or -1. If no seat was stopped for long, any standstill was the lobby's."""
+    pauses = (it for s in r.seats for it in zip(r.of("stop", s), r.of("cont", s)))
+    began = min((stop["t"] for stop, cont in pauses if cont["t"] - stop["t"] > LONG_STOP_S * S), default=r.began)
+    return max((e["frame"] for e in only("checkpoint", life) if e["t"] < began), default=-1)

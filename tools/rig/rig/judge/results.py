@@ -7,6 +7,7 @@ import struct
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
+from ..case import QUORUM
 from ..record import S, only
 
 
@@ -20,7 +21,10 @@ def check_all_disks(r):
         r.hold("P34 started twice", len(r.starts) <= 1)
     if r.case.owed and r.stayers:
         why = sorted({e["why"] for e in r.lines("blocked")})[:2]
-        r.hold(f"{r.case.owed} no result", r.results, (r.ends, why))
+        if r.case.is_rolling and len(seats := admitted(r)) >= QUORUM[r.n]:
+            r.hold("P9 no result though a quorum was admitted", r.results, (seats, r.ends, why))
+        else:
+            r.hold(f"{r.case.owed} no result", r.results, (r.ends, why))
     for path, result in r.results.items():
         check_signatures(r, path, result)
     if not r.results:
@@ -39,6 +43,13 @@ def check_all_disks(r):
     for other in [path for path, it in r.results.items() if it["statement"] != result["statement"]][:1]:
         status, text = r.skidline("verify", first, other)
         r.hold("P47 conflict", status == 1 and "conflict" in text and not re.search(r"seat \d, key", text), text)
+
+
+def admitted(r):
+    """The seats that gave up with a vote. Where seats only crash, `dropped_out` marks a life that was never let in."""
+    paths = (r.folder / f"data-{s}/abandonment.json" for s in r.seats)
+    records = {r.seat_of(it): json.loads(json.loads(it.read_text())["abandonment"]) for it in paths if it.exists()}
+    return [s for s, record in records.items() if not record["account"].get("dropped_out")]
 
 
 def check_signatures(r, path, result):
