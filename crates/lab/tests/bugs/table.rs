@@ -65,6 +65,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "restarts-between-two-standstills", &[NobodyRemoved, OneResult, SettledIsFinal]),
     // And keeping that promise loses no result that it need not.
     row("W2", "crash-in-a-long-standstill", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
+    row("W2", "crash-in-a-standstill-of-41-s", &[ResultFor(&[0, 1, 2, 3, 4, 5, 6])]),
     row("W2", "clock-jump-then-a-leaver", &[]),
     row("W2", "slow-lobby", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7])]),
     row("W2", "void-after-a-long-pause", &[Void, NoStandingsAfter(900)]),

@@ -79,6 +79,21 @@ async fn a_duellist_who_stayed_is_not_fined_though_the_quitter_says_that_it_did(
     assert_eq!(field.placings(&race).await[0].fine, 0.0, "known issue L13: it is fined by half");
 }
 
+/// Three of four are paused for over a minute. The fourth gives up, and they wake, hear only one another, and don't own up.
+#[tokio::test]
+#[should_panic(expected = "known issue L13")]
+async fn one_who_gave_up_on_a_quorum_that_does_not_own_up_is_not_blamed_most() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    for (by, in_touch) in [(0, ""), (1, "23"), (2, "13"), (3, "12")] {
+        let record = race.start().abandon(seat(by), seats(in_touch), Frame(240), &order("0123"));
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    let placings = field.placings(&race).await;
+    assert!(placings[0].fine <= placings[1].fine, "known issue L13: it is taken for the quitter");
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue L8")]
 async fn two_addresses_cannot_have_most_seats_of_a_race() {
