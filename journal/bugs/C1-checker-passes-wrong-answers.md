@@ -45,7 +45,7 @@ The race that had stood for the long bench, `honest-seat-benched`, showed none: 
 - A seat that has crossed the line can't be told from one that has not, so it is not flagged if a winner is ranked last for leaving.
 - An equivocation need not void the race if one side was cut off at the time.
 
-The table's own demands hold the library to W9 and R4.
+The table's own demands hold the library to W9 and R4. `liars_among_seven_may_not_keep_a_rival_out` in `check/tests/known_issues.rs` shows the first point, and is expected to fail.
 
 ## Cost
 

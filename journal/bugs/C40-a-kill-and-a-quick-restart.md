@@ -17,6 +17,7 @@ and end where the seat was put out. In those, the other seats must still agree o
 
 ## Tests
 `promise_3_so_it_may_though_the_next_process_signs_the_same_frames` in `crates/lab/src/check/tests.rs`.
+`promise_3_no_input_beyond_the_reach_of_a_killed_process_counts_before_a_readmission` holds the allowance to its last frame.
 
 ## Cost
 In those few frames, the checker can't tell which of the two processes an input came from.

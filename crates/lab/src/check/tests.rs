@@ -1,5 +1,7 @@
 //! Each clause is shown to fail on a spoiled trace, and to pass on what only looks like one.
 
+mod known_issues;
+
 use skidline_sync::{Certified, Change, Hash, LoadReason, Outcome, Seats, Why};
 
 use super::*;
@@ -317,6 +319,14 @@ fn promise_3_so_it_may_though_the_next_process_signs_the_same_frames() {
     holds(rejoined().without(3, tail).insert(3, 915, signs(280..306)));
     let unsigned = rejoined().without(3, tail).edit_all(settled_input(289, 3, flip));
     breaks(unsigned, "frame 289: settled an input that seat 3 did not sign");
+}
+
+/// Frame 206 is the last that anyone had signed at the restart, and the most extra delay is 10.
+#[test]
+fn promise_3_no_input_beyond_the_reach_of_a_killed_process_counts_before_a_readmission() {
+    let load = Load { snapshot: certified(120), why: LoadReason::Rejoin };
+    let race = Fixture::calm().insert(3, 200, vec![Entry::Start { clock: None }, load]);
+    breaks(race, "seat 3, frame 217: restarted, and its input counted before its readmission");
 }
 
 #[test]
