@@ -1,6 +1,6 @@
 # D28. A guest who crashed in the last race is kept from the next lobby for a minute
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a guest that comes back during the next race, or in a page. **Found by:** a tester.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ One that comes back while the second race is already running, or a page, still t
 ## Tests
 
 `a_guest_that_crashed_long_ago_rejoins_only_a_race_that_the_host_has_not_left` in `.ci/strangers`.
+It restarts the guest up to five times, and passes if one of them gets into the second race, since a busy host may not answer within the 2 s.
+So it would miss a guest that goes wrong only now and then. No test shows the late guest or the page.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for a rejoin by the link on a disk that tells nothing. **Found by:** a tester.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ If it can't be saved, the player is told to give the flag again.
 If the disk won't say whether there is a note, a player with the ticket hides anyway, behind the ticket's relay. One who hid has trusted that relay, and one who didn't has no reason not to.
 
 Nobody can have hidden with a ticket that has no relay, or by a link. So those are let in on such a disk, unless the link is given for a stored seat of the ticket's.
-One who hid, whose disk gives neither the note nor the seat, and who then gives the link and not the ticket, is taken at its word.
+One who hid, whose disk gives neither the note nor the seat, and who then gives the link and not the ticket, is taken at its word. No test shows that.
 
 ## Tests
 

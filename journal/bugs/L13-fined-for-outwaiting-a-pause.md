@@ -24,14 +24,15 @@ leaves just the same records. The first rule fines the honest for that, and the 
 
 ## What has no fix
 A seat whose line failed does not know it, and a quitter need not say. Each side's record then mirrors the other's, so a rule that never fines one who stayed never fines a quitter
-either, and [then quitting pays](../abandoned-races.md). The league still shares that fine by likelihood. Nor can it tell a quitter's silence from that of a player who can't reach it
+either, and [then quitting pays](../abandoned-races.md). The league still shares that fine by likelihood, so one who stayed pays most if three of four don't own up. Nor can it tell a quitter's silence from that of a player who can't reach it
 while it is up. That fine is taken back when the record comes.
 
 ## Tests
 In `crates/league/tests/service/abandoned.rs`: `one_who_gave_up_on_a_paused_quorum_is_not_fined`, `a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last`,
 `quitters_that_own_up_do_not_choose_the_standings` and `one_who_restarts_in_a_race_that_has_stopped_is_not_fined`. In `crates/lab/tests/faults/abandonment.rs`:
 `those_who_slept_or_crashed_own_up_and_those_who_waited_do_not` and `a_pause_that_the_race_outlived_or_that_came_after_its_end_is_not_owned_up_to`.
-`a_duellist_who_stayed_is_not_fined_though_the_quitter_says_that_it_did` in `known_issues.rs` is expected to fail.
+`a_duellist_who_stayed_is_not_fined_though_the_quitter_says_that_it_did` and `one_who_gave_up_on_a_quorum_that_does_not_own_up_is_not_blamed_most`
+in `known_issues.rs` are expected to fail.
 
 ## Cost
 A record's `account` has a new field. Those who slept pay a whole fine, and not a third. A duellist who restarts after its rival has quit and lied pays the whole fine, and not half.

@@ -33,3 +33,6 @@ Four tests in `known_issues.rs` there are expected to fail: one for each point a
 ## Cost
 The players of a race that is called off wait until 72 s after the call, by default, and not 21 s. One who leaves a race waits for its end. Four or more behind one address meet strangers only
 after those have waited for `--patience`. The busy players of `skidline league load` race about once a second, and not four times.
+
+A player who restarts in the queue can have its dead life called, since that ticket lasts for up to 5 s. The new life then waits until that race has a result, or for 72 s. This is by reading.
+To let go of a key that was never handed its call would not be safe: the note of a handout is written after the answer, and may be lost, and a rival can pass the roster on.
