@@ -16,3 +16,6 @@ The W16 row of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
 Its process stays until then, or for the usual 19 s.
+
+## What failed
+A tester had it ranked last all the same, in 3 of 4 real races: once the race was over it went after 2 s, as a seat that the rest can spare. Now it stays then too.

@@ -143,6 +143,7 @@ pub const ROWS: &[Row] = &[
     row("W15", "glitch-and-one-liar-of-five", &[Keeps(&[0])]),
     // A leaver that has crossed the line keeps its place.
     row("W16", "crossed-while-out-then-leaves", &[Keeps(&[0])]),
+    row("W16", "crossed-while-out-at-the-finish", &[Keeps(&[0])]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
