@@ -19,3 +19,5 @@ A hung game's process can stay for up to 19 s longer.
 
 ## What failed
 To delete the exception lost the result of `two-hung-games-and-two-leavers`, in 8 of 8.
+A tester then lost one where the hung game went too late for the leaver, and would have woken in time: `hung-game-and-a-leaver`. It now goes only while the leavers have a window left.
+If it never wakes, that race has no result, since a leaver stays for only 19 s ([R3](R3-polite-leave-costs-the-result.md)).

@@ -42,5 +42,5 @@ Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as
 - The same standings still got into a void's tally, if one of the sleepers then signed two inputs (a tester), and into the record of a process that had only just restarted (the checker). Such a void now has no standings,
   and reports go on telling of the standstill while a seat is missed, so that a new process takes no later standings for fair: `void-after-a-long-pause`, and the two races `*-records-late-standings`.
 - A seat that was 12 s behind when the standstill began took the race to have stood at its own frame, and so excused nobody. With a liar among three, a tester had the one that gave up ranked last. The frame now moves on
-  by whatever that seat catches up faster than the clock: `deaf-before-a-standstill`. By reading, a liar that is such a seat's only source can still feed it those frames at the clock's pace. That has no test.
+  by whatever that seat catches up faster than the clock: `deaf-before-a-standstill`. A slow snapshot beat that, since certificates counted as progress while it came: `deaf-and-slow-to-load`. By reading, a liar that is such a seat's only source can still feed it those frames at the clock's pace. That has no test.
 - The first mend for that was to vote on no checkpoint meanwhile. But repairs rest on those votes, so one glitch then had a seat removed as divergent: `glitch-while-one-is-missed`. It was taken out.

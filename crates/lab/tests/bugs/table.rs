@@ -70,6 +70,7 @@ pub const ROWS: &[Row] = &[
     row("W2", "slow-lobby", &[ResultFor(&[1, 2, 3, 4, 5, 6, 7])]),
     row("W2", "void-after-a-long-pause", &[Void, NoStandingsAfter(900)]),
     row("W2", "deaf-before-a-standstill", &[Keeps(&[0])]),
+    row("W2", "deaf-and-slow-to-load", &[Keeps(&[0])]),
     // An equivocation fails closed, and its victim stays.
     row("W3", "fork-to-a-seat-that-is-cut-off", &[NobodyRemoved, Void]),
     row("W3", "fork-and-back-at-the-finish", &[NobodyRemoved, Void]),
@@ -184,6 +185,7 @@ pub const ROWS: &[Row] = &[
     row("R8", "backlog-delays-the-steady", &[]),
     row("R8", "crash-just-after-a-return", &[]),
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
+    row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
     row("R25", "restarts-one-at-a-time", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R26", "restart-just-after-a-return", &[ResultFor(&[0, 1, 2, 3])]),
     row("R27", "restart-never-believes", &[ResultFor(&[0, 1])]),
