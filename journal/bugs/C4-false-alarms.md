@@ -51,3 +51,5 @@ The browser test `browsers_only` once flagged a removal after 9.6 s. The tab had
 ## Cost
 
 None.
+
+A tester found one more, which is open: a leaver that stays on because a hung game leaves the rest no quorum is flagged as away and not removed. `leaver-outstays-a-hung-game` is expected to fail.

@@ -17,3 +17,6 @@ The W10 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their
 
 ## Cost
 A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process.
+
+## What failed
+Behind a relay whose uplink is full, and with a liar that loads it more, a seat is still timed out in about 1 simulated race of 10. Its signs of life wait in that queue with everything else. `restart-behind-a-busy-relay` is expected to fail.

@@ -78,6 +78,15 @@ known! {
         "glitch-in-a-duel" => ResultFor(&[0]);
     a_liar_and_a_glitch_take_no_sound_seat_back, "known issue W15":
         "even-split-with-a-liar" => Checked;
+    no_record_has_standings_from_after_a_seat_gave_up, "known issue W2":
+        "all-who-slept-restart" => Checked,
+        "hitch-before-a-standstill" => Checked;
+    a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
+        "restart-just-after-a-standstill" => Checked;
+    a_seat_behind_a_full_uplink_is_not_timed_out, "known issue W10":
+        "restart-behind-a-busy-relay" => NobodyRemoved;
+    the_checker_takes_no_needed_leaver_to_be_away, "known issue C4":
+        "leaver-outstays-a-hung-game" => Checked;
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
