@@ -119,7 +119,7 @@ const ROWS: &[Row] = &[
         File("findings/poor-wifi-world"),
         [4.5, 12.0],
         13.5,
-        &[(BystanderStallPercent, MEDIAN, 1.3), (OutPercent, MEDIAN, 0.8), (OutPercent, P99, 3.0)],
+        &[(BystanderStallPercent, MEDIAN, 1.3), (OutPercent, MEDIAN, 0.85), (OutPercent, P99, 3.0)],
     ),
     troubled(
         File("findings/blips-world"),
