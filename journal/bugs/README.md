@@ -9,7 +9,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 |---|---|---|
 | [W1. A race is run twice, and two results verify](W1-a-race-is-run-twice.md) | fixed in part: for every roster that is made the default way, and not for one with no first lives | No time in a race, and no change to the wire |
 | [W2. A quorum that sleeps times out those who stayed awake](W2-a-suspend-is-a-pause.md) | fixed | After a suspend, that process's trace is ahead of the machine's monotonic clock by the time that it slept |
-| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed, but for a roster with no first lives | Giving up takes 60 s, and not 30 to 35 |
+| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed in part: in results, but for a roster with no first lives, and in most records | Giving up takes 60 s, and not 30 to 35 |
 | [W3. A sound seat was removed as divergent after one equivocation](W3-misled-seat-removed.md) | fixed, but for [W14](W14-fork-to-a-leaver.md) and [X6](X-no-fix.md) | A death at the line delays the result by the window: 10.2 s, where it was 1.6 |
 | [W4. Settled frames were undone](W4-settled-frames-undone.md) | fixed, but for [X5](X-no-fix.md) | Lag goes from 8 frames to 12 on `world` and 16 on `edge`; without `strict` it was 11 and 10 when that was tried |
 | [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed | `Record` has a new field |
@@ -17,11 +17,13 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W7. Honest seats signed a finish whose hash they never had](W7-finish-signed-unseen.md) | fixed | `Tally` has a new field, so votes and results change |
 | [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
 | [W9. A false position kept a returning rival out, or made every clock jump](W9-false-positions.md) | fixed | Among three, the returning clock can be early, and the third seat is then put out for a moment ([R8](R8-steady-seat-put-out.md)) |
-| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed in part | None was seen |
-| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed in part | None |
+| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed in part | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
+| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for [X11](X-no-fix.md) | A void race is played twice as far as its standings |
 | [W12. A divergent seat that stayed suspended was never removed](W12-divergent-while-suspended.md) | fixed | A seat that catches up over several checkpoints votes on fewer of them |
-| [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed in part | None was seen |
-| [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | open |  |
+| [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed | None was seen |
+| [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | fixed, but for [X6](X-no-fix.md) | A leaver's process stays for two beats more for each such claim |
+| [W15. A liar had an honest seat removed for one glitch](W15-one-glitch-and-a-liar.md) | fixed | If the states split evenly, the sound half also goes back to its last certified snapshot once |
+| [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or for the usual 19 s |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -33,14 +35,14 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D4. A rival panics a seat's WebRTC, and a spectator kills a feed or stalls its racer](D4-rival-panics-webrtc.md) | fixed, for native seats | A thread for each racer who feeds, and up to a beat before a spectator's ask is read |
 | [D5. A host fork-bombs its guests, and one guest ends the lobby for all](D5-host-forks-guest.md) | fixed | None for an honest lobby |
 | [D6. A host shows each guest another "verified" winner](D6-host-swaps-names.md) | fixed | A race's name is 35 letters longer |
-| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a disk that tells nothing | Everyone who uses that ticket with that data folder hides from then on |
-| [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed in part | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
+| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a rejoin by the link on a disk that tells nothing | Everyone who uses that ticket with that data folder hides from then on |
+| [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed, but for a first datagram, which has no fix | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
 | [D8. A stranger fills the memory of anyone who races over iroh](D8-unread-streams-over-iroh.md) | fixed | A lobby's stream carries at most 256 KiB in a round trip, far more than it needs |
 | [D9. A game with no vsync, or a `free` from a callback, hangs its player](D9-a-player-hangs.md) | fixed | A game gets at most 10,000 refreshes a second |
 | [D9. Races that never ended](D9-races-that-never-end.md) | fixed | A race that runs at under eight frames a second is given up, where it was two |
 | [D9. A spectator or a guest waits for ever](D9-spectator-and-guest-wait.md) | fixed | A follower who comes over half an hour early has to open the link again |
 | [D10. A setting, a replay or one socket error crashes a program](D10-settings-replays-and-socket-errors.md) | fixed | A game can't wait for more than a day |
-| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed, but for a browser that is killed as a whole | Half a second more to take up a closed tab's seat |
+| [D11. A crashed tab loses its seat, a crashed host strands its guests, and a feed withholds its result](D11-tab-host-and-feed-crashes.md) | fixed | Half a second more to take up a closed tab's seat |
 | [D12. Two of five could aim a peer at any address](D12-address-from-a-minority.md) | fixed | Among five or seven, one more seat must know a new address |
 | [D12. Smaller faults of `host`, `join`, `watch` and the page](D12-online-commands.md) | fixed | A guest whose host has crashed is told 15 s later than before |
 | [D12. Small faults of the native libraries](D12-small-native-faults.md) | fixed | A leaver whose disk is stuck may go with its record unsaved, and has been told so |
@@ -51,6 +53,13 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D21. A guest rejoins in the seat of one that died earlier on its machine](D21-rejoin-takes-a-dead-seat.md) | fixed | None |
 | [D22. A spectator that is paused for 3 s gets no feed for 35 s](D22-dead-link-takes-the-handshake.md) | fixed | Each datagram is shown to all of an endpoint's connections, and not to half of them on average |
 | [D23. WebRTC gives a link up after 40 s, and a race now waits for 60](D23-a-link-is-given-up-before-the-race.md) | fixed | A link whose other end has vanished is kept for 35 s longer |
+| [D24. A disk that is slow to wake costs a rejoiner its seat](D24-a-slow-read-costs-the-seat.md) | fixed | A newcomer whose disk can't even be read comes to the lobby 6 s later |
+| [D25. A host can give its guests' race any name](D25-a-host-names-the-race.md) | fixed | None |
+| [D26. A fleet's host that is run again overwrites its record with a worse one](D26-a-fleet-overwrites-its-record.md) | fixed | A joined replay can have some inputs twice |
+| [D27. A guest gives up on its host after 6 s, and not 15](D27-a-guest-gives-up-early.md) | fixed | A guest with the ticket of a lobby that has closed is told after the stated 15 s |
+| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed, but for a guest that comes back during the next race, or in a page | If a race has stood still for 10 s and its host is gone, a rejoin takes 2 s longer |
+| [D29. A native host gives out the card before it has stored it](D29-a-card-goes-out-unsaved.md) | fixed | A race starts later by the time that the guests' disks take, which used to pass beside the host's |
+| [D40. A spectator hung up a link that it could not make again](D40-spectator-hangs-up-its-last-link.md) | fixed | An idle link's keep-alives, for as long as the introducer is gone |
 
 ## The league
 
@@ -59,16 +68,22 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L1. The league's backup had none of its results, and an empty or old database answered as the league](L1-backup-has-no-results.md) | fixed, but for a wait that has no fix | A league whose key comes from `keygen` needs `init` once |
 | [L2. One address made a rating NaN, and other people's races were then never counted](L2-rating-not-a-number.md) | fixed | A new column, so `a830270` won't start on a database that this version has opened |
 | [L3. A redirect from the accounts admitted anyone](L3-redirect-admits-anyone.md) | fixed | Players use the same client, so `--league` and `--accounts` must be the final URL |
-| [L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings](L4-fined-for-a-race-that-never-started.md) | fixed, at a price that is a known issue | Half of the seats can now deny a result for nothing, if they sign no checkpoint from the start on |
+| [L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings](L4-fined-for-a-race-that-never-started.md) | fixed | A record has two new fields, `claims` and `racers` |
 | [L5. A rival's receipt passed for yours, an old call for a new one, and the saved receipt was unsigned](L5-a-rivals-receipt.md) | fixed | A receipt has two more fields, and `result.receipt.json` is now `{"text", "signature"}` |
 | [L6. One paused copy stopped all matching, and a copy never recovered from a database that hung](L6-a-paused-copy-stops-matching.md) | fixed | One more round trip each time that a connection is given back, and a small write for each `/health` |
-| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed in part | A proxy must let longer bodies through |
-| [L8. One key was called to any number of races, dodged for free, or stopped every race from one address](L8-one-key-in-many-races.md) | fixed in part | A player who leaves a race in its first seconds waits for up to 9 s to queue |
+| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed, but for what free keys can store, which has no fix | A proxy must let longer bodies through |
+| [L8. One key was called to any number of races, dodged for free, or stopped every race from one address](L8-one-key-in-many-races.md) | fixed, but for what free keys can do, and for a race that runs over its time | The players of a race that is called off wait until 72 s after the call, by default, and not 21 s |
 | [L9. A player who was cut off at the start was told that the race was called off, and was rated last](L9-called-off-while-it-runs.md) | fixed | A race that too few came to is called off after about 21 s, and not 11 |
 | [L10. With a full, read-only or slow disk, `join --league` neither rejoined nor handed in](L10-a-players-full-disk.md) | fixed | None known |
 | [L11. In an abandoned race, those who stayed were fined if they signed their records at different times](L11-those-who-stayed-are-fined.md) | fixed | A quitter that goes on answering for a second after the quorum is lost, and hands in a record, passes for one who stayed |
-| [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed in part | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked twice |
-| [L13. A player who gives up on a paused quorum is fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | open |  |
+| [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked twice |
+| [L13. A player who gave up on a paused quorum was fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | fixed, but for seats that don't own up, which has no fix | A record's `account` has a new field |
+| [L14. The league's own outage used up a hearing, and the signers of a result were fined](L14-an-outage-ends-the-hearing.md) | fixed | Two small writes a second for each copy, and three new columns |
+| [L15. Confirmed results were lost if PostgreSQL's `synchronous_commit` was turned off under a running copy](L15-a-reload-loses-results.md) | fixed | A server's `local` or `remote_write` is raised to `on`, so commits wait for a synchronous standby's disk |
+| [L16. A copy that was paused as it started kept every other from starting](L16-a-paused-start-blocks-every-start.md) | fixed | A copy that is paused for 10 s just then fails to start |
+| [L17. In a folder that several races share, the league was sent no paper, or another race's](L17-the-wrong-paper-or-none.md) | fixed | `of_race` returns a `Result` |
+| [L18. With a stuck disk `join --league` missed its race, and after a refusal it kept its papers](L18-the-outbox-holds-up-the-queue.md) | fixed | One more thread |
+| [L19. On SQLite, matching a long queue kept requests waiting until they failed](L19-matching-starves-sqlite.md) | fixed | None known |
 
 ## No result, or a player is kept out
 
@@ -77,17 +92,22 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R1. Old resignations ended a healthy race](R1-old-resignations.md) | fixed | As for W2 |
 | [R2. Four of six were there, and got no result](R2-never-sure-after-a-snapshot.md) | fixed | None was seen |
 | [R3. A polite leave cost the result](R3-polite-leave-costs-the-result.md) | fixed in part | With a window over 10 s, leaving can take that much longer than 20 s |
-| [R4. A seat that is killed while saving is told that the race had no result](R4-the-result-and-the-disk.md) | fixed in part | Peers linger for up to 11 s for a slow disk, and a `peer` that finds a fresh result can take as long to exit |
+| [R4. A seat that is killed while saving is told that the race had no result](R4-the-result-and-the-disk.md) | fixed | Peers linger for up to 11 s for a slow disk, and a `peer` or a game's `join` that finds a fresh result can take as long |
 | [R5. Two liars and an outage stopped the log for good](R5-log-stopped-for-good.md) | fixed | One more rule in the agreement |
 | [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
-| [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | open |  |
+| [R7. The bench keeps an honest seat out for too long](R7-kept-on-the-bench.md) | fixed in part | A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64 |
 | [R8. A steady seat lost an input, or was put out](R8-steady-seat-put-out.md) | fixed in part | A few more bytes for a second after each return |
 | [R9. Three of four can't start](R9-three-of-four-can-not-start.md) | fixed in part | None |
 | [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
 | [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |
-| [R23. Two hung games and a restart leave five with no result](R23-hung-games-and-a-restart.md) | open |  |
-| [R24. A ruling froze every screen for three refreshes](R24-a-ruling-freezes-the-screens.md) | fixed | A vote that is passed on over a busy line goes a beat or two later |
+| [R23. Two hung games and a restart left five with no result](R23-hung-games-and-a-restart.md) | fixed | A hung game's process can stay for up to 19 s longer |
+| [R24. A ruling froze every screen for three refreshes](R24-a-ruling-freezes-the-screens.md) | fixed | A vote that is passed on over a busy line goes a beat or two later, and a peer's own up to 25 ms |
+| [R25. Seats that restarted one at a time stopped the race for good](R25-restarts-in-turn.md) | fixed | A bit in some reports |
+| [R26. A seat that was just back stood for 1.5 s if another had crashed](R26-a-watcher-waits-for-the-dead.md) | fixed | None was seen |
+| [R27. While a strike was due, a restarted seat never loaded or voted](R27-no-certificate-during-a-strike.md) | fixed | None was seen |
+| [R28. A seat that heard nothing for 48 s took the race to have stood still](R28-a-deaf-seat-saw-a-standstill.md) | fixed | None was seen |
+| [R29. Behind a line with a short queue, a seat never got a ruling](R29-a-ruling-behind-a-short-queue.md) | fixed | A peer that never answers can hold up a beat's inputs by one entry, in every fourth sending |
 
 ## The checks
 
@@ -97,3 +117,4 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C2. `check` never ran a result's replay](C2-results-were-not-replayed.md) | fixed | Each checked race is run once more, and its signatures are checked once more |
 | [C3. The adversary's search was blind in a race that had shrunk](C3-faults-counted-against-the-roster.md) | fixed | None |
 | [C4. About a third of the checker's flags were false alarms](C4-false-alarms.md) | fixed in part | None |
+| [C40. The checker blamed a quick restart for the lines that a kill had taken](C40-a-kill-and-a-quick-restart.md) | fixed | In those few frames, the checker can't tell which of the two processes an input came from |
