@@ -1,6 +1,7 @@
 """tests.py TEST runs one, by .ci/strangers. With none it lists them. journal/bugs has what each once showed."""
 
 import asyncio
+import base64
 import json
 import os
 import re
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import time
 
+from blake3 import blake3
 from visitor import ANSWER, FILLING, GATHERING, OFFER, START, Guest, Host, Spectator, Visitor, offer, sized, stun_check
 from world import FOLLOW, LINK, OUT, SKIDLINE, TICKET, Program, host, network, player, processes, serve, until
 
@@ -20,6 +22,21 @@ TESTS = {}
 
 def test(function):
     TESTS[function.__name__] = function
+
+
+def known_issue(function):
+    """A test that must fail, at its assertion that says "known issue"."""
+
+    async def must_fail():
+        try:
+            await function()
+        except AssertionError as error:
+            if "known issue" in str(error):
+                return
+            raise
+        raise AssertionError("it passes, so take it out of the known issues")
+
+    TESTS[function.__name__] = must_fail
 
 
 @test
@@ -103,6 +120,49 @@ async def a_player_whose_disk_tells_nothing_is_not_unhidden():
     await again.says("whether you hid your address")
     await again.says("In the lobby")
     assert subprocess.check_output(["ss", "-Huan"]) == b"", "it has a UDP socket"
+
+
+async def hide_and_crash():
+    """Gives two more tickets with the guest's secret: one with no relay, and one with another."""
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    ticket = await player("host", "host", "--relay=http://127.0.0.1:3340", "--relay-only").says(TICKET)
+    guest = player("guest", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
+    await guest.says("In the lobby")
+    guest.crash()
+    code = ticket.removeprefix("skid1").upper()
+    body = base64.b32hexdecode(code + "=" * (-len(code) % 8))[:-2]
+    direct = body[: body.index(b"http://") - 3] + bytes([1, 1, 0, 127, 0, 0, 1, 9, 0])
+    codes = [base64.b32hexencode(it + blake3(it).digest()[:2]) for it in (direct, body.replace(b":3340", b":3341"))]
+    return ["skid1" + it.decode().lower().rstrip("=") for it in codes]
+
+
+def make_unreadable(pattern):
+    for file in OUT.glob(pattern):
+        file.unlink()
+        file.mkdir()
+
+
+@test
+async def a_second_ticket_unhides_nobody_whose_note_cannot_be_read():
+    direct, other_relay = await hide_and_crash()
+    make_unreadable("guest/*/relay-only")
+    await player("direct", "join", direct, data="guest").says("there is no relay to race through")
+    await player("other", "join", other_relay, data="guest").says("which would learn your address")
+    make_unreadable("guest/*/*/relay-only")
+    await player("no-copy", "join", direct, data="guest").says("so try again")
+
+
+@known_issue
+async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
+    direct, _ = await hide_and_crash()
+    for pattern in ("guest/*/relay-only", "guest/*/*/relay-only", "guest/*/*/key"):
+        make_unreadable(pattern)
+    again = player("again", "join", direct, data="guest")
+    sockets = lambda: subprocess.check_output(["ss", "-Huan"])
+    await until("it knocks or has ended", lambda: sockets() or again.poll() is not None)
+    assert not sockets(), "known issue D7: it has a UDP socket"
 
 
 @test

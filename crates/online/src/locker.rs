@@ -38,7 +38,7 @@ pub struct Locker {
     pub key: SecretKey,
     /// The last race in which this or an earlier process got as far as the start.
     last: Option<Heat>,
-    _lock: Option<File>,
+    lock: Option<File>,
 }
 
 /// One race, and the folder with its card, roster and result.
@@ -58,7 +58,7 @@ impl Locker {
         Locker::take(race.clone(), role).unwrap_or_else(|error| {
             warn!("warning: your key is not saved, so you can't rejoin after a crash: {error}");
             let key = fresh_key();
-            Locker { folder: race.join(key.public().to_string()), key, last: None, _lock: None }
+            Locker { folder: race.join(key.public().to_string()), key, last: None, lock: None }
         })
     }
 
@@ -88,10 +88,15 @@ impl Locker {
                 let key = folder.join("key");
                 let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
                 let last = last_heat(&folder).map(Heat::read).transpose()?;
-                return Ok(Some(Locker { folder, key, last, _lock: Some(lock) }));
+                return Ok(Some(Locker { folder, key, last, lock: Some(lock) }));
             }
         }
         Ok(None)
+    }
+
+    /// Its folder, unless the disk failed it.
+    pub fn saved_in(&self) -> Option<&Path> {
+        self.lock.is_some().then_some(&self.folder)
     }
 
     pub fn is_the_hosts(&self) -> bool {
