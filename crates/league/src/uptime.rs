@@ -26,15 +26,17 @@ pub struct Uptime {
 
 /// Notes that the league is up, by a copy that was started at `began`.
 pub async fn note(database: &Database, began: i64) -> Result<Uptime> {
+    // A last note from the future was made by a clock that has been set back since. How long ago that was, nobody knows.
     let sql = format!(
         "UPDATE league SET
-            up_at = CASE WHEN up_at < $1 THEN $1 ELSE up_at END,
-            up_since = CASE WHEN up_at < $1 - {GAP_MS} THEN $1 ELSE up_since END,
+            up_at = CASE WHEN up_at < $1 OR up_at > $1 + {GAP_MS} THEN $1 ELSE up_at END,
+            up_since = CASE WHEN up_at < $1 - {GAP_MS} OR up_at > $1 + {GAP_MS} THEN $1 ELSE up_since END,
             down_until = CASE WHEN up_at > 0 AND up_at < $1 - {LONG_GAP_MS} THEN $1
+                WHEN down_until > $1 + {GAP_MS} THEN $1
                 WHEN up_at < $2 - {GAP_MS} THEN $2 ELSE down_until END
         RETURNING up_at, up_since, down_until"
     );
     let (mut connection, now) = (database.connect().await?, unix_ms());
-    let mut rows = connection.select(&sql, [now.into(), began.into()]).await?;
+    let mut rows = connection.select(&sql, [now.into(), began.min(now).into()]).await?;
     rows.pop().context("the league's row has gone")
 }
