@@ -12,7 +12,7 @@ fn gains(fates: &[Fate]) -> Vec<f64> {
 fn blamed(sides: &str, suspicions: [f64; 8]) -> Vec<i64> {
     let forms = suspicions.map(|suspicion| Form { suspicion, ..Form::default() });
     let heard = |side| (side != '-').then(|| sides.chars().map(|it| it == side).collect());
-    let blames = blame(&forms, &Vec::from_iter(sides.chars().map(heard)), 5);
+    let blames = blame(&forms, &Vec::from_iter(sides.chars().map(heard)), &[], 5);
     blames.into_iter().map(|it| (100.0 * it).round() as i64).collect()
 }
 

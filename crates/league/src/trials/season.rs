@@ -254,7 +254,7 @@ impl Season {
                     (0..size).map(|a| Some((0..size).map(|b| hears(a, b)).collect())),
                 );
                 let blamed = |(fate, blame)| Fate { blame, note: Note::Abandoned, ..fate };
-                fates(at).zip(blame(&forms, &heard, quorum(size))).map(blamed).collect()
+                fates(at).zip(blame(&forms, &heard, &[], quorum(size))).map(blamed).collect()
             }
         };
         table

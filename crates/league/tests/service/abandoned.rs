@@ -244,6 +244,23 @@ async fn a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last
 }
 
 #[tokio::test]
+async fn a_sleeper_cannot_take_back_that_it_owned_up() {
+    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.dropped_out = seats("01");
+    for (by, in_touch) in [(0, "1"), (1, "0"), (2, "")] {
+        let record = notary.abandon(seat(by), seats(in_touch), Frame(240), &order("210"));
+        field.record(&race, &record).await.unwrap();
+    }
+    let late = race.start().abandon(seat(0), seats("1"), Frame(1200), &order("012"));
+    field.record(&race, &late).await.unwrap();
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "321");
+    assert_eq!(field.placings(&race).await[2].fine, 0.0);
+}
+
+#[tokio::test]
 async fn quitters_that_own_up_do_not_choose_the_standings() {
     let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
     // With and without the record of one who stayed.
@@ -263,6 +280,33 @@ async fn one_who_restarts_in_a_race_that_has_stopped_is_not_fined() {
     assert_eq!(hear(&field, "0", &[("1", 240), ("0", 240)]).await.1, [0.0, 0.0, 1.0, 1.0]);
     let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
     assert_eq!(hear(&field, "0", &[("", 240)]).await.1, [0.0, 1.0]);
+}
+
+/// Seat 0 is gone for good, and the other two are a quorum until seat 1 crashes.
+#[tokio::test]
+async fn one_who_stayed_is_not_fined_beside_a_silent_seat_and_one_that_owns_up() {
+    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
+    assert_eq!(hear(&field, "1", &[("1", 240), ("0", 240)]).await.1, [0.0, 1.0, 1.0]);
+}
+
+/// Seats 0 and 1 quit, show a certificate from when they led, and only one owns up. Seat 2 launches its frozen game again, and so has none.
+#[tokio::test]
+async fn a_restart_lets_no_quitters_choose_the_standings_or_pass_on_their_fine() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.dropped_out = seats("02");
+    for record in [
+        notary.abandon(seat(0), Seats::NONE, Frame(120), &order("0123")),
+        notary.abandon(seat(1), Seats::NONE, Frame(120), &order("0123")),
+        notary.record(seat(2), seats("3"), None, None),
+        notary.abandon(seat(3), seats("2"), Frame(720), &order("3210")),
+    ] {
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    let blames = places_and_blame(&field, &race).await;
+    assert_eq!(blames, [(4, 1), (3, 1), (2, 0), (1, 0)]);
 }
 
 /// One who kept the start to itself can show only its own input.
@@ -311,4 +355,19 @@ async fn nobody_is_fined_for_silence_in_a_race_that_an_outage_fell_in() {
         assert_eq!(field.places(&race).await, places);
         assert!(field.placings(&race).await.iter().all(|it| it.fine == 0.0));
     }
+}
+
+/// As on a machine that boots with its clock two hours ahead, which is then set right.
+#[tokio::test]
+async fn a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage() {
+    let field = Field::open("--seats 2 --hearing 1 --seconds 1").await;
+    let ahead = field.copies[0].now_ms() + 7_200_000;
+    let sql =
+        format!("UPDATE league SET up_at = {ahead}, up_since = {ahead}, down_until = {ahead}");
+    field.sql(&sql).await;
+    field.until_found(&format!("SELECT id FROM league WHERE down_until < {ahead}")).await;
+    let race = field.race().await;
+    report(&field, &race, "0", 120, "10").await;
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "21");
 }

@@ -127,3 +127,21 @@ async fn a_database_that_goes_back_by_a_moment_fines_nobody() {
     field.until_rated(&race).await;
     assert_eq!(field.placings(&race).await[1].fine, 0.0, "known issue L1: its signer is fined");
 }
+
+/// Two of three are paused for over a minute, and race on as they wake. Seat 1 owns up, and seat 0 shows what they then certified.
+#[tokio::test]
+#[should_panic(expected = "known issue L13")]
+async fn a_sleeper_that_never_owns_up_cannot_have_the_one_who_gave_up_rated_last() {
+    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.dropped_out = seats("1");
+    for (by, in_touch, frame, ranking) in
+        [(0, "1", 1200, "012"), (1, "0", 240, "210"), (2, "", 240, "210")]
+    {
+        let record = notary.abandon(seat(by), seats(in_touch), Frame(frame), &order(ranking));
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "321", "known issue L13: the late certificate counts");
+}
