@@ -35,7 +35,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D4. A rival panics a seat's WebRTC, and a spectator kills a feed or stalls its racer](D4-rival-panics-webrtc.md) | fixed, for native seats | A thread for each racer who feeds, and up to a beat before a spectator's ask is read |
 | [D5. A host fork-bombs its guests, and one guest ends the lobby for all](D5-host-forks-guest.md) | fixed | None for an honest lobby |
 | [D6. A host shows each guest another "verified" winner](D6-host-swaps-names.md) | fixed | A race's name is 35 letters longer |
-| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a rejoin by the link on a disk that tells nothing | Everyone who uses that ticket with that data folder hides from then on |
+| [D7. A player who hid its address reveals it by the documented rejoin](D7-rejoin-reveals-address.md) | fixed, but for a rejoin by the link or another ticket on a disk that tells nothing | Everyone who uses that ticket with that data folder hides from then on |
 | [D8. A stranger fills the introducer, drowns a lobby, or aims a feed at others](D8-introducer-and-feed.md) | fixed, but for a first datagram, which has no fix | A racer reads about 26 spectators' asks a second through the introducer, where it read 50, so a crowd finds its places more slowly |
 | [D8. A stranger fills the memory of anyone who races over iroh](D8-unread-streams-over-iroh.md) | fixed | A lobby's stream carries at most 256 KiB in a round trip, far more than it needs |
 | [D9. A game with no vsync, or a `free` from a callback, hangs its player](D9-a-player-hangs.md) | fixed | A game gets at most 10,000 refreshes a second |
