@@ -12,7 +12,7 @@ The roll removed leavers after the last frame, which the log never records. A le
 No leave is signed after the last frame, and a leaver outlasts any window. The duel is open: the leaver would have to stay while the race is held up, which was not tried. Its rival can't finish alone, or there could be two results.
 
 ## Tests
-The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The duel is in `crates/lab/tests/bugs/known_issues.rs`.
+The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The duel, and games that hang for good, are in `crates/lab/tests/bugs/known_issues.rs`.
 
 ## Cost
 With a window over 10 s, leaving can take that much longer than 20 s.

@@ -16,7 +16,7 @@ The R7 rows of `crates/lab/tests/bugs/table.rs`. The bad snapshots are in `crate
 
 ## Cost
 A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64.
-In a race of 60 s at 60 ms, one that returns only to drop out came back 14 times and not 6, and the others stalled 1.73% and not 0.69%. One that sends its inputs in bursts stalls them 8.9% and not 2.4%, and adds 1.7 frames of lag. The first one's test had demanded ever fewer chances, and now demands 4.5 s between them.
+In a race of 60 s at 60 ms, one that returns only to drop out came back 14 times and not 6, and the others stalled 1.73% and not 0.69%. One that sends its inputs in bursts stalls them 8.9% and not 2.4%, and adds 1.7 frames of lag. With the fixes that came with this one, poor Wi-Fi across the world is out for 0.81% and not 0.76%, and its gate was raised by as much. The first one's test had demanded ever fewer chances, and now demands 4.5 s between them.
 
 ## What failed
 A proof of 80 beats every time brought the 38% down to 27%, but let a cheater come and go every 2 s.

@@ -15,8 +15,8 @@ That takes it from 58 of 60 simulated races to 8 of 100, and the last release ha
 What ended it is that a backlog may queue for only 0.7 frames on its sender's line, and not 1.1 (`Class::Backlog`). Snapshots keep the 1.1.
 The gate for smoothness found that W4's fix had a steady seat benched under heavy jitter, in 1 race of 100. A juror's early word on each input changed its mark in nearly every frame, and each change is a signature,
 which a line that is thin, or takes itself for thin, sends late. A jittery stream now gets one frame more. At 460 kbit/s that ends it, and at 420 it is 1 of 6 races, where it was 5, and none in the last release.
-It had not ended: after other changes one of that test's 8 seeds failed, and 4 of 96. Jitter hides the thin line from the seat itself, so it took no extra delay while its debt grew. A seat that owes 20 refreshes
-now takes 4 frames, whatever it measures: 0 of 96. To do so only on a line that it knows to be thin left 2.
+It had not ended: after other changes one of that test's 8 seeds failed, and 4 of 96. Jitter hides the thin line from the seat itself, so it took no extra delay while its debt grew. A seat whose links all jitter, and that owes 20 refreshes,
+now takes 4 frames: 0 of 96. To do so only on a line that it knows to be thin left 2. To do so for the debt alone let liars impose the delay, which the model check caught.
 
 Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before). `accusers-and-a-lag-switch` failed on 1 seed of 3, and since [R24](R24-a-ruling-freezes-the-screens.md)'s fix on 0 of 100. A tester also saw a restarted seat lose an input when another stops half a second after its return, which was [R26](R26-a-watcher-waits-for-the-dead.md). `late-start-among-withholders` passes on its own seed, but is flagged on 5 of 60, where it was 12.
 
@@ -26,4 +26,4 @@ Also open, with nothing tried: in `downlink-stays-full` a seat with a downlink o
 The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.
 
 ## Cost
-A few more bytes for a second after each return. A seat that has cost a quorum 20 refreshes has 4 frames more of input delay until they are forgiven. Under heavy jitter, a frame of lag, which saves a fifth of the upload.
+A few more bytes for a second after each return. A jittery seat that has cost a quorum 20 refreshes has 4 frames more of input delay until they are forgiven. Under heavy jitter, a frame of lag, which saves a fifth of the upload.

@@ -4,7 +4,7 @@ Each is a row of `crates/lab/tests/bugs/table.rs`, and a file in `scenarios/hole
 A seed fails if the row's own demand is not met, or if the checker flags it. *Before* is the last release's library under the new checker.
 A row that passed before guards against a fault that an earlier form of the fix brought in, or a false alarm. That library gave up after 30 s,
 which the new checker flags by itself: so it is in R4's rows and in `restart-while-another-is-paused`, whose own demands fail too.
-The counts *after* are from before the last changes to the protocol's rules, for W2, W4, R8 and R20. CI runs them all again.
+The counts *after* are from before the last changes to the protocol's rules, for W2, W4, R8 and R20. CI runs them all again. Rows that were added later have their counts on their bugs' pages.
 
 The races `halt-one-*` and `resigned-and-recovered` had a liar that resigns when they were run before. That message no longer exists.
 

@@ -87,6 +87,10 @@ known! {
         "restart-behind-a-busy-relay" => NobodyRemoved;
     the_checker_takes_no_needed_leaver_to_be_away, "known issue C4":
         "leaver-outstays-a-hung-game" => Checked;
+    a_seat_that_is_late_after_a_long_standstill_costs_no_result, "known issue X7":
+        "late-but-alive" => ResultFor(&[0]);
+    a_leaver_outwaits_a_game_that_has_hung, "known issue R3":
+        "hung-for-good-and-a-leaver" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
