@@ -173,7 +173,7 @@ VOTE = struct(height=U32, round=U32, ballot=enum(prevote=RULING, precommit=RULIN
 ENTRY = struct(body=VOTE, signatures=vec(row(SEAT, SIGNATURE)))
 COMPLAINT = struct(turn=U32, checkpoint=FRAME, seat=SEAT)
 HALT = struct(turn=U32, after=FRAME)
-PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))))
+PRESENCE = struct(term=U8, count=U32, due=FRAME, decided=option(row(FRAME, raw(16))), height=U32)
 CHECKPOINT_VOTE = struct(checkpoint=CHECKPOINT, height=U32)
 PIECE_ID = struct(level=U8, index=U32)
 MESSAGE = enum(
@@ -208,7 +208,7 @@ REPORT = struct(
     needs=raw(2),
     decided=U32,
     digest=raw(4),
-    flags=raw(4),
+    flags=raw(5),
     heard=U8,
     highest=FRAME,
     behind=per_seat(U32),

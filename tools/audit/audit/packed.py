@@ -53,9 +53,10 @@ class Bits:
         highest, behind = self.frame(), [self.number(2) for _ in range(8)]
         transit, rise, spread = self.bits(16), self.number(1, 255), self.unless(0, self.bits, 8)
         height, redundancy, decided = self.number(1), self.number(1, 4), self.number(2)
-        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 4, 255, []
+        digest, need, sets, heard, terms = self.raw(4), 0, [0] * 5, 255, []
         if self.bits(1):
-            need, sets = self.number(1, 3), [self.unless(0, self.bits, 8) for _ in sets]
+            need, waited, is_partial = self.number(1, 3), self.unless(0, self.bits, 8), self.bits(1)
+            sets = [waited, is_partial] + [self.unless(0, self.bits, 8) for _ in range(3)]
             heard, terms = self.unless(heard, self.bits, 8), self.unless(terms, self.terms)
         timing, flags = transit.to_bytes(2, "little") + bytes([rise, spread]), bytes(sets)
         unread = dict(timing=timing.hex(), needs=bytes([need, redundancy]).hex(), decided=decided, flags=flags.hex())

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashSet};
 
 use super::{InvalidReplay, Replay};
-use crate::protocol::FrameInputs;
 use crate::protocol::lineup::Lineup;
 use crate::protocol::mark::{Cell, Term};
 use crate::protocol::roll::history::amendments_after;
@@ -12,6 +11,7 @@ use crate::protocol::roll::{Amendment, Roll, Rules};
 use crate::protocol::ruling::Decision;
 use crate::protocol::run::Claim;
 use crate::protocol::signing::{SigningContext, encode};
+use crate::protocol::{FIRST_FRAME, FrameInputs};
 use crate::{Frame, PerSeat, Seat, Seats};
 
 /// What the roll has made of the cells.
@@ -69,7 +69,8 @@ impl<'a> MergedCells<'a> {
 
     /// The earliest frame for which a seat signed two cells.
     pub fn fork(&self) -> Option<(Frame, Seat)> {
-        let forked = self.cells.iter().filter(|(_, cell)| cell.is_none());
+        // A stream's first run is padded with frames that nobody reads.
+        let forked = self.cells.iter().filter(|(it, cell)| cell.is_none() && it.2 >= FIRST_FRAME);
         forked.map(|(&(seat, _, frame), _)| (frame, seat)).min()
     }
 
