@@ -19,4 +19,5 @@ To do that only toward the seat that is back: 7 of 12. Shorter queues for gossip
 `a_snapshot_of_one_mebibyte_comes_within_the_uplinks_and_stalls_nobody` in `crates/lab/tests/faults/rejoining.rs`.
 
 ## Cost
-A vote that is passed on over a busy line goes a beat or two later, and a peer's own up to 25 ms.
+A vote that is passed on over a busy line goes a beat or two later, and a peer's own up to 25 ms. So far peers record a suspension up to 50 ms later, and the report no longer named it beside
+the freeze that led to it. It now goes by the frames too.

@@ -240,12 +240,18 @@ impl Freeze<'_> {
     }
 
     fn rulings(&self, story: &Story, awaited: Seats) -> Vec<String> {
-        let concerned = awaited.with(self.seat);
+        let (concerned, waits) = (awaited.with(self.seat), self.waits());
         // A peer may go on as soon as a suspension is certain, a little before it is made.
         let bears = story.rulings.iter().filter(|(at, ruling)| {
             let foregone = ruling.kind == Change::Suspend && concerned.contains(ruling.seat);
             let near = self.from < *at && *at < self.until + if foregone { NEAR } else { T };
-            near && (awaited.is_empty() || concerned.contains(ruling.seat))
+            // Far peers can take longer to record the one that ends the very drops which were waited for.
+            let ends_the_drops = story.drops.iter().any(|(seat, frames)| {
+                (*seat, frames.end) == (ruling.seat, ruling.frame)
+                    && waits.iter().any(|wait| frames.contains(&wait.0))
+            });
+            (near || foregone && ends_the_drops)
+                && (awaited.is_empty() || concerned.contains(ruling.seat))
         });
         bears.take(MOST_NAMED).map(|(_, ruling)| words::ruling(ruling)).collect()
     }
