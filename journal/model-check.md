@@ -9,12 +9,14 @@ not from the argument in `docs/protocol.md`, so that it could disagree with both
 
 ## The models
 
-Three have no clocks, so what they show holds on any network, against one liar.
+Four have no clocks, so what they show holds on any network, against one liar.
 
 - **The search** covers every run over one frame: late inputs, verdicts, a naming at any time, halts, a strike, a crash
   and a restart. A ruling is made as soon as a quorum would accept it. Each state is then run on with the liar silent, and must come through.
 - **The walk** is the same world, seeded, over ten frames and up to eight seats.
 - **The vote** covers every run of one ruling for a few rounds. Every wait is over at once, and a voter may forget what it heard.
+- **The turn** covers every order of four halts at one peer, in 93,620 runs. That peer may halt again, earlier, as after a snapshot, and the log may have named a frame
+  beyond every halt, as a record can. It must propose a strike just if the halts that it was sent allow one.
 
 Three have clocks, and are sampled. A tick is Δ/3. Timely lines take from nothing to Δ, in any order, and the others any time at all.
 So a one-way delay of 133 ms is covered, even through a relay, in steps of 125 ms. A frame takes a tick, so nothing here says what lag that costs.
@@ -128,7 +130,7 @@ A star marks a rule of the node's, which the model copies, so the mutant shows t
 | `SettledIsFinal` | a game waits for nobody\* (10), or for a minority\* (13); a word with another digest counts (21); a halted peer gives its word\* (31) |
 | `RulingsStand` | a strike before the floor (485) |
 | `CertificatesStand` | the voter need not halt (35); a halt before a certificate (267); belief at once (37), while stopped (99), with two doubters (95) or against its own halt (37); any vote (1,293), or one of a later height (9,283), clears a doubt |
-| `NamingEnds`, `NoDeadlock` | a word or a halt on any decided frame\* (1), which was [R20](bugs/R20-halt-that-nobody-can-reach.md); a peer is sure of all that it has decided (6), or strikes where it is not sure (405); a seat's first halt (31) or naming (668) counts; a halt is awaited for ever (38); the latest halt of all is chosen (939); a void certificate is kept (6,014); nobody is resumed |
+| `NamingEnds`, `NoDeadlock` | a word or a halt on any decided frame\* (1), which was [R20](bugs/R20-halt-that-nobody-can-reach.md); a peer is sure of all that it has decided (6), or strikes where it is not sure (405); a seat's first halt (31) or naming (668) counts; a halt is awaited for ever (38); the latest halt of all is chosen (939); a void certificate is kept (6,014); a halt that is of no use yet is dropped, or the floor is not proposed, both in the turn; nobody is resumed |
 | `HadCounts`, `OneRoll` | one "lacked" is enough; a juror settles what it said it lacked; a strike undoes nothing |
 
 Nine more are for the extra delay, and each is caught within a dozen runs.
@@ -142,15 +144,13 @@ Nine more are for the extra delay, and each is caught within a dozen runs.
 Most of those on halts and certificates are caught among three seats, where one honest vote carries a ruling. Belief at once, and a halt before a certificate, were
 not caught among eight in 2,000 runs, so the sample is thin there.
 
-Eleven mutants survive, and two tests say so.
+Nine mutants survive, and two tests say so.
 
 | rule | why nothing catches it |
 |---|---|
 | give up a split round, a doubted round 0, or an absent leader's at once | They only save time. Without the last, the longest wait was 24 s and not 17. |
 | a rival that came in time backs a value | The rule on late rivals now does the same, some rounds later. |
-| a peer keeps a seat's earlier halt, though the one that it holds is no later than its own | It votes only for a strike at or after its own halt, for which the one that it holds will do, and it has passed that one on. So the rule matters only if a peer halts again, earlier, in one turn. Only a snapshot can take a peer back in a turn, and the model has none. |
-| it proposes the floor if every halt is earlier | Here the floor is a strike's frame, of which a quorum was sure. One of those is in any quorum that is left, and halts no earlier. That fails only once that voter has loaded a snapshot, or for the frame of a record, and the model has neither. |
-| it complains of every silent seat\*, and not only of those that it waits for | Timely peers come to be stuck at one frame for want of the same seats, so one is named. Any other silent seat then fails to halt, and is named for that. The rule saves that second round of complaints. |
+| it complains of every silent seat\*, and not only of those that it waits for | No claim of safety can rest on it: a complaint binds nobody, and liars may draw any complaint from anyone. For progress, take a race that stands for good with a timely quorum. Its peers come to hold the same cells, and each has signed its verdicts up to the frame that it has given its word on. So they are stuck for want of the same streams, and name one. From then on the rule is not asked: any other silent seat fails to halt, and is named for that. It only saves that second round of complaints. |
 | a polka opens its round | Needless for the claims: the give-ups that opened it are passed on too. It saves a peer that lost those. |
 | later rounds are longer | Needless among timely seats. It is for lines that stay slower than Δ, which are untested here. |
 | a doubted certificate waits 2D, and not D | A strike shows itself within D. The rest is slack, and time for the proof of a fork, which is untested here. |

@@ -8,6 +8,7 @@ mod peer;
 mod search;
 mod stream;
 mod timed;
+mod turn;
 mod vote;
 mod walk;
 mod world;
@@ -22,6 +23,7 @@ pub use case::Case;
 pub use claims::{Claim, Sight};
 pub use search::search;
 pub use timed::{Field, agree, decide, declare, impose, race};
+pub use turn::turn;
 pub use vote::Vote;
 pub use walk::walk;
 

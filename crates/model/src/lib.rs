@@ -3,6 +3,7 @@
 //! Three models have no clocks, and so hold on any network. A [`check::Case`] says who races and what
 //! may happen to them. [`check::search`] covers every run of a small case, and [`check::walk`] samples
 //! runs of a large one. Both take it that the log is agreed, which is what a [`check::Vote`] checks.
+//! A fourth, [`check::turn`], covers every order of one peer's halts.
 //!
 //! The rest have clocks, and a [`check::Field`] with any minority of liars. [`check::agree`] and
 //! [`check::decide`] sample one ruling, and [`check::race`] a stretch of a race.

@@ -24,7 +24,7 @@ mod code {
 }
 
 use check::{
-    Case, Claim, Field, Findings, Vote, agree, decide, declare, impose, race, search, walk,
+    Case, Claim, Field, Findings, Vote, agree, decide, declare, impose, race, search, turn, walk,
 };
 
 /// There is one copy for all mutants, which is quick to build, so they take turns.
@@ -152,12 +152,14 @@ mutants! {
     promises_all breaks NamingEnds in settling(4, 1);
     sure_of_all breaks NoDeadlock in settling(4, 1);
     first_halt_counts breaks NoDeadlock in race_of(3, 1);
+    needless_halts_dropped breaks NamingEnds in |_| turn();
     halt_not_awaited breaks TimeToHalt in race_of(8, 3);
     no_time_to_halt breaks TimeToHalt in race_of(4, 1);
     halt_awaited_for_ever breaks NamingEnds in race_of(3, 1);
 
     others_need_not_halt breaks OnlyTheStruckGoBack in race_of(8, 3);
     latest_of_all breaks NamingEnds in race_of(3, 1);
+    floor_not_proposed breaks NamingEnds in |_| turn();
     unsure_strike breaks NamingEnds in settling(4, 1);
     below_the_floor breaks RulingsStand in race_of(3, 1);
 
@@ -181,6 +183,7 @@ mutants! {
 #[test]
 fn the_copy_is_sound_without_them() {
     damaged("nothing", || search(Case::of(3).late(&[0]).suspects(&[2]))).assert_sound(&[]);
+    damaged("nothing", turn).assert_sound(&[]);
     damaged("nothing", || agree(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || decide(Field::of(8).liars(3), 0..500)).assert_sound(&[]);
     damaged("nothing", || race(Field::of(3).liars(1), 0..500)).assert_sound(&[]);
@@ -208,14 +211,12 @@ fn some_rules_keep_no_claim() {
     }
 }
 
-/// These only save time, or matter only to a peer that has loaded a snapshot, as none does here.
-/// `journal/model-check.md` has the argument for each.
+/// This only saves time. `journal/model-check.md` has the argument.
 #[test]
 #[ignore = "takes many runs"]
-fn some_rules_of_halts_keep_no_claim() {
-    for name in ["needless_halts_dropped", "floor_not_proposed", "silent_not_accused"] {
-        damaged(name, || race(Field::of(3).liars(1), 0..3000)).assert_sound(&[]);
-        damaged(name, || race(Field::of(4).liars(1).after_an_outage().settling(), 0..1000))
-            .assert_sound(&[]);
-    }
+fn complaining_of_every_silent_seat_keeps_no_claim() {
+    let name = "silent_not_accused";
+    damaged(name, || race(Field::of(3).liars(1), 0..3000)).assert_sound(&[]);
+    damaged(name, || race(Field::of(4).liars(1).after_an_outage().settling(), 0..1000))
+        .assert_sound(&[]);
 }

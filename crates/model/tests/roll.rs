@@ -1,7 +1,7 @@
 //! The small cases of the roll. `long.rs` has the larger ones.
 
 use skidline_model::check::Sight::*;
-use skidline_model::check::{Case, search, walk};
+use skidline_model::check::{Case, search, turn, walk};
 
 #[test]
 fn a_late_input_has_one_fate_whatever_the_liar_says() {
@@ -54,4 +54,9 @@ fn eight_seats_meet_everything() {
 fn extra_delays_that_come_and_go_change_no_answer() {
     walk(Case::wild(3).with_extra_delays(), 0..200).assert_sound(&[Drop, Undone]);
     walk(Case::wild(4).liar(3).with_extra_delays(), 0..100).assert_sound(&[Drop, Undone]);
+}
+
+#[test]
+fn a_strike_is_proposed_whenever_the_halts_allow_one() {
+    turn().assert_sound(&[Strike]);
 }
