@@ -6,7 +6,7 @@ from random import Random
 from . import machine
 
 SEATS = range(8)
-QUORUM = {2: 2, 3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 5}
+QUORUM = {1: 1, 2: 2, 3: 2, 4: 3, 5: 4, 6: 4, 7: 5, 8: 5}
 REGIONS = [[10, 35, 45, 85], [35, 10, 75, 55], [45, 75, 10, 113], [85, 55, 113, 10]]  # two seats in each
 
 BURSTS = dict(bad_every=2000, bad_for=40, bad_loss=0.8)

@@ -21,7 +21,8 @@ def check_all_disks(r):
         r.hold("P34 started twice", len(r.starts) <= 1)
     if r.case.owed and r.stayers:
         why = sorted({e["why"] for e in r.lines("blocked")})[:2]
-        if r.case.is_rolling and len(seats := admitted(r)) >= QUORUM[r.n]:
+        members = set(r.seats) - {it.seat for it in r.removals}
+        if r.case.is_rolling and len(seats := members.intersection(admitted(r))) >= QUORUM[len(members)]:
             r.hold("P9 no result though a quorum was admitted", r.results, (seats, r.ends, why))
         else:
             r.hold(f"{r.case.owed} no result", r.results, (r.ends, why))
