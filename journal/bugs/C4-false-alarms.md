@@ -19,6 +19,7 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 | A lost input on a recorded phone line | The line was taken for a wired one | It is not |
 | A death in a long standstill, as "not removed" and "no result" | Nobody can tell it from giving up ([X7](X-no-fix.md)) | Excused, if 40 s of 55 had no timely quorum and no frames, and the silence began then or within 4 s |
 | Such a seat, launched again after its window, for staying out | It is too late to come back | It is owed no return |
+| "Counted seats" that no ruling has readmitted, while such a seat is missing | The log records decisions in order, and may not record that time-out. So it has none after it, though the roll goes on | No ruling is demanded from the end of that window on. All must still count the same seats |
 | A seat that is not removed after 12 s | Its last datagrams were delayed, and still came | Its silence begins when they have |
 | Giving up too soon, after half of the seats restarted at the finish | The quorum before that could only wait for a missed seat | That wait, of one window at most, gives no new hope |
 

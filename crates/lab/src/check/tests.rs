@@ -1264,6 +1264,29 @@ fn only_a_death_in_a_long_standstill_or_just_after_it_may_cost_the_result() {
 }
 
 #[test]
+fn promise_3_rulings_may_be_lacking_only_behind_a_time_out_that_nobody_may_record() {
+    let is_flagged = |stood_s: u64, witnesses: usize, from: i32| {
+        let pause = format!("kind='pause', seats=[0,1,2,4,5], at_s=20.0, for_s={stood_s}.0");
+        let faults = format!("kind='kill', seats=[3], at_s={}.0\n{pause}", 20 + stood_s);
+        let race = Fixture::new(&faults, &[(3, 1206, None)]);
+        let race = no_result((0..8).fold(race, |race, it| race.without(it, is_removal)));
+        let mut race = (0..witnesses).fold(race, |race, index| {
+            race.edit(index, |entry| match entry {
+                Settle { frame, inputs, .. } if frame.0 >= from => inputs[seat(7)] = None,
+                _ => {}
+            })
+        });
+        let later = race.record.traces.0.iter_mut().flatten().filter(|it| it.t > time(1200));
+        later.for_each(|line| line.t += stood_s * 1_000_000);
+        miscounts(race)
+    };
+    assert!(!is_flagged(42, 8, 1820));
+    assert!(is_flagged(42, 8, 1790), "the window was still open");
+    assert!(is_flagged(42, 7, 1820), "one seat counted it");
+    assert!(is_flagged(39, 8, 1820), "nobody could have given up yet");
+}
+
+#[test]
 fn no_record_has_standings_from_after_a_seat_gave_up_on_a_standstill() {
     let pause = "fault = [{ kind = 'pause', seats = [0, 1, 2], at_s = 3, for_s = 63 }]";
     let scenario = Scenario::parse(&format!("seconds = 10\nplayers = 4\n{pause}")).unwrap();

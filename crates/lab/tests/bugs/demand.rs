@@ -19,6 +19,8 @@ pub enum Demand {
     Keeps(&'static [usize]),
     /// There is a result, and it removes this seat.
     Removes(usize),
+    /// Some game is told of a ruling on this seat.
+    RuledOn(usize),
     /// A divergent seat is removed from this frame on.
     DivergentOutAt(i32),
     /// No result names an honest seat as the cheater.
@@ -73,6 +75,12 @@ impl Demand {
             Demand::NobodyRemoved => wrongly_removed(honest),
             Demand::Keeps(kept) => wrongly_removed(seats(kept)),
             Demand::Removes(it) => (!removed.contains(seat(it))).then(|| "not removed".into()),
+            Demand::RuledOn(it) => {
+                let mut entries = honest.iter().flat_map(|seat| race.entries(seat));
+                let is_on_it =
+                    |entry: &Entry| matches!(entry, Entry::Ruling(on) if on.seat == seat(it));
+                (!entries.any(is_on_it)).then(|| "no game is told".into())
+            }
             Demand::DivergentOutAt(frame) => {
                 let mut entries = honest.iter().flat_map(|seat| race.entries(seat));
                 let out = entries.find_map(|entry| match entry {

@@ -66,6 +66,8 @@ known! {
         "crash-in-a-longer-standstill" => ResultFor(&[0]);
     a_restarted_seat_is_let_in_while_one_that_gave_up_is_missing, "known issue X7":
         "restart-while-one-is-missed" => Races(1, 75);
+    games_are_told_of_rulings_while_one_that_gave_up_is_missing, "known issue X7":
+        "return-behind-a-lost-seat" => RuledOn(1);
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
     a_flood_silences_no_line, "known issue X9":

@@ -209,6 +209,7 @@ pub const ROWS: &[Row] = &[
     row("C4", "three-pauses-and-a-crash", &[]),
     row("C4", "launched-again-after-giving-up", &[NobodyRemoved]),
     row("C4", "delayed-and-then-paused", &[]),
+    row("C4", "return-behind-a-lost-seat", &[]),
     row("C4", "half-restart-while-the-finish-waits", &[]),
     row("C1", "twin-among-three", &[]),
     row("C1", "two-twins-and-a-delay", &[]),
