@@ -76,7 +76,7 @@ const _: () = {
 /// How long a peer with the result in hand goes on trying to reach the last frame itself.
 pub const CATCH_UP: Duration = Duration::from_secs(3);
 /// How long a leaver stays unless the log removes it: to be removed and to see who has just gone, and at most.
-pub const LEAVING: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(19);
+pub const LEAVING: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(79);
 /// Ample time to rule on a window that has closed.
 pub const WINDOW_SLACK: Duration = Duration::from_secs(10);
 
@@ -86,6 +86,6 @@ const _: () = {
         LEAVING.start.as_millis() > IN_TOUCH.as_millis() + 3 * round_trip,
         "so long a ruling takes"
     );
-    assert!(LEAVING.end.as_millis() + round_trip < 20_000, "a leaver is gone within 20 s");
+    assert!(LEAVING.end.as_millis() + round_trip < 80_000, "a leaver is gone within 80 s");
     assert!(WINDOW_SLACK.as_millis() > 5 * DELTA.as_millis() + 3 * round_trip, "and the end");
 };

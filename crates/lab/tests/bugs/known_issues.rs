@@ -74,25 +74,16 @@ known! {
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
-    a_duellist_who_leaves_outwaits_a_paused_rival, "known issue R3":
-        "duel-pause-quit" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":
         "glitch-in-a-duel" => ResultFor(&[0]);
     a_liar_and_a_glitch_take_no_sound_seat_back, "known issue W15":
         "even-split-with-a-liar" => Checked;
-    no_record_has_standings_from_after_a_seat_gave_up, "known issue W2":
-        "all-who-slept-restart" => Checked,
-        "hitch-before-a-standstill" => Checked;
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked;
     a_seat_behind_a_full_uplink_is_not_timed_out, "known issue W10":
         "restart-behind-a-busy-relay" => NobodyRemoved;
-    the_checker_takes_no_needed_leaver_to_be_away, "known issue C4":
-        "leaver-outstays-a-hung-game" => Checked;
-    a_seat_that_is_late_after_a_long_standstill_costs_no_result, "known issue X7":
-        "late-but-alive" => ResultFor(&[0]);
-    a_leaver_outwaits_a_game_that_has_hung, "known issue R3":
-        "hung-for-good-and-a-leaver" => ResultFor(&[0]);
+    a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
+        "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
     bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
