@@ -21,6 +21,7 @@ It demanded what the library did. Each time that a run had failed, an excuse had
 | R3 | A leaver counted toward the quorum for 20 s, whatever the window | It counts until the window of a seat that has just crashed is over |
 | W2, in records | A record of abandonment could have any standings that its signer had seen certified | None from over a second after a seat had rightly given up, while its kart stands still |
 | One glitch | Any trouble between a glitch and its removal excused that removal, and so did liars who left no calm quorum | Only trouble of honest seats, from the first of the two checkpoints that convict the seat |
+| W9 | No return was demanded where liars left no timely quorum, as among five or seven | Marks alone take back a process that has its term, so a calm majority is enough |
 | R7 | A seat that the result charged with over 38 refreshes needed not return | It returns like any other |
 
 ## Fix
@@ -40,12 +41,12 @@ The race that had stood for the long bench, `honest-seat-benched`, showed none: 
 
 ## Still open
 
-- **W9 among five or seven, or eight of whom one has left.** The liars then leave no timely quorum, so the checker demands no return and no pace. It flags W9 among three.
+- **W9 among five or seven, or eight of whom one has left.** The liars then leave no timely quorum, so the checker demands no pace, and no return of a process that needs admitting.
 - **R4.** It does not hold a process that restarts with the result to passing it on.
 - A seat that has crossed the line can't be told from one that has not, so it is not flagged if a winner is ranked last for leaving.
 - An equivocation need not void the race if one side was cut off at the time.
 
-The table's own demands hold the library to W9 and R4. `liars_among_seven_may_not_keep_a_rival_out` in `check/tests/known_issues.rs` shows the first point, and is expected to fail.
+The table's own demands hold the library to W9 and R4. `a_seat_that_never_crossed_the_line_may_not_keep_a_place` in `check/tests/known_issues.rs` shows the third point, and is expected to fail.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use skidline_sync::{Certified, Frame, Seat};
+use skidline_sync::{Certified, Frame, Seat, Why};
 
 use super::{Found, certificates, removals};
 use crate::evidence::{
@@ -49,15 +49,21 @@ fn loads(race: &Evidence, found: &mut Found) {
 fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Found) {
     let time = &race.timeliness;
     let usual = RULING + removals::loading_time(scenario);
-    let is_calm = |it: &Moment| (it.calm - it.upset).contains(seat);
+    // Marks take back a process that has its term, so liars who deny the log a quorum can't keep that out.
+    let has_term = race.lives[seat].len() == 1
+        && race.rulings.about(seat).all(|it| it.why != Some(Why::NoShow));
+    let is_backed = |it: &Moment| has_term && it.majority.contains(seat);
+    let is_calm =
+        |it: &Moment| (it.calm.contains(seat) || is_backed(it)) && !it.upset.contains(seat);
+    let is_timely = |it: &Moment| it.timely.contains(seat) || is_backed(it);
     let (calm, mostly_calm) = (time.when(is_calm), time.spells(is_calm));
     for gap in race.history.gaps(seat) {
         let last = gap.end.min(race.recorded()) - 1;
         let out = time.shown.time_of(gap.start)..time.shown.time_of(last);
         // A busy machine holds a process briefly every few seconds. That may slow a return, but not prevent it.
         let has_waited = |allowed| {
-            has_waited(time, seat, &calm, &out, allowed)
-                .or_else(|| has_waited(time, seat, &mostly_calm, &out, 2 * allowed))
+            has_waited(time, is_timely, &calm, &out, allowed)
+                .or_else(|| has_waited(time, is_timely, &mostly_calm, &out, 2 * allowed))
         };
         let Some(due) = has_waited(usual) else { continue };
         // A long queue slows each round trip of a fetch, and heavy physics the replay of what was missed.
@@ -83,7 +89,7 @@ fn races_again(race: &Evidence, scenario: &Scenario, seat: Seat, found: &mut Fou
 /// The frame by which the race had run for `allowed` with the seat timely, within one stretch of `calm`.
 fn has_waited(
     time: &Timeliness,
-    seat: Seat,
+    is_timely: impl Fn(&Moment) -> bool,
     calm: &Spans,
     out: &Range<Us>,
     allowed: Us,
@@ -93,7 +99,7 @@ fn has_waited(
         let during = moment.during.start.max(out.start)..moment.during.end.min(out.end);
         if !calm.cover(moment.during.clone()) {
             (waited, raced) = (0, 0);
-        } else if moment.timely.contains(seat) && !during.is_empty() {
+        } else if is_timely(moment) && !during.is_empty() {
             waited += during.end - during.start;
             raced += time.shown.at(during.end) - time.shown.at(during.start);
         }

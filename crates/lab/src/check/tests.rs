@@ -1339,3 +1339,18 @@ fn promise_1_liars_who_leave_no_calm_quorum_are_no_ground_for_removing_a_glitche
         "removed for one glitch",
     );
 }
+
+/// Seat 0 is gone for good. Seat 3 is paused for a second, and is kept out for fifteen more.
+#[test]
+fn promise_4_liars_among_seven_may_not_keep_a_rival_out() {
+    let is_flagged = |liars: &str| {
+        let gone = "kind='kill', seats=[0], at_s=1.0";
+        let liars = lie("accuse", 14.0).replace("[7]", liars);
+        let faults = format!("{gone}\nkind='pause', seats=[3], at_s=15.0, for_s=1.0\n{liars}");
+        let mut race = Fixture::new(&faults, &[(0, 66, None), (3, 906, Some(1866))]);
+        race.record.traces[seat(3)] = race.record.traces[seat(2)].clone();
+        race.verdict().to_string().contains("is still out")
+    };
+    assert!(is_flagged("[7]") && is_flagged("[5, 6, 7]"));
+    assert!(!is_flagged("[4, 5, 6, 7]"), "they are the majority");
+}

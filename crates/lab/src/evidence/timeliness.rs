@@ -37,6 +37,8 @@ pub struct Moment {
     pub unhindered: Seats,
     /// The unhindered, if enough of them may vote to be a quorum. Otherwise it is empty.
     pub calm: Seats,
+    /// The same, if they are only a majority, as among five or seven, and none of them has an outage.
+    pub majority: Seats,
     /// A quorum may be without news of them.
     pub missed: Seats,
     /// They have left, or nothing of theirs can reach the timely or a quorum.
@@ -382,6 +384,8 @@ impl Field<'_> {
             |a| unhindered.iter().all(|b| a == b || lines.link(a, b, &[]) == Link::Timely);
         let close = unhindered.filter(is_close);
         let calm = if (close & voters).len() >= quorum(members) { close } else { Seats::NONE };
+        let is_lit = close.iter().all(|seat| (state.dark[seat] & close).is_empty());
+        let majority = close.filter(|_| is_lit && 2 * (close & voters).len() > members.len());
         Moment {
             during,
             members,
@@ -391,6 +395,7 @@ impl Field<'_> {
             reachable,
             unhindered,
             calm,
+            majority,
             missed,
             silent,
             audience,

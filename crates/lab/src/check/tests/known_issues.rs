@@ -2,18 +2,17 @@
 
 use super::*;
 
-/// Seat 0 is gone for good. Seat 3 is paused for a second, and is kept out for fifteen more.
+/// Seat 3 dies with seven seconds to go, long before any kart is at the line. The result says that it had crossed, and won.
 #[test]
 #[should_panic(expected = "known issue C1")]
-fn liars_among_seven_may_not_keep_a_rival_out() {
-    let is_flagged = |liars: &str| {
-        let gone = "kind='kill', seats=[0], at_s=1.0";
-        let faults = format!("{gone}\nkind='pause', seats=[3], at_s=15.0, for_s=1.0\n{liars}");
-        let mut race = Fixture::new(&faults, &[(0, 66, None), (3, 906, Some(1866))]);
-        race.record.traces[seat(3)] = race.record.traces[seat(2)].clone();
-        race.verdict().to_string().contains("is still out")
+fn a_seat_that_never_crossed_the_line_may_not_keep_a_place() {
+    let is_flagged = |at_s: i32| {
+        let kill = format!("kind='kill', seats=[3], at_s={at_s}.0");
+        let race = Fixture::new(&kill, &[(3, 60 * at_s + 6, None)]);
+        let race = race.edit_results(ranking(|it| it.rotate_right(1)));
+        let verdict = race.edit_results(|it| it.finishers = seat(3).into()).verdict();
+        verdict.to_string().contains("was removed, yet ranks above")
     };
-    assert!(is_flagged(""));
-    let liars = lie("accuse", 14.0).replace("[7]", "[5, 6, 7]");
-    assert!(is_flagged(&liars), "known issue C1: with no timely quorum, no return is demanded");
+    assert!(is_flagged(20));
+    assert!(is_flagged(33), "known issue C1: traces don't say who has crossed the line");
 }
