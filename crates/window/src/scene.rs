@@ -176,6 +176,7 @@ fn in_words(obstacle: Obstacle, names: &PerSeat<String>) -> String {
         Obstacle::Settings { setting, seats } => format!("For {}, {setting} differs", who(seats)),
         Obstacle::Absent(seats) => format!("Too few in touch without {}", who(seats)),
         Obstacle::Diverged { seats, .. } => format!("Out of sync with {}", who(seats)),
+        Obstacle::Replaced => "You are racing in another window".into(),
         Obstacle::NotAdmitted => "Too few players are left to let you in".into(),
         _ => "The players could not agree".into(),
     }

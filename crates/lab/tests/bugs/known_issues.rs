@@ -80,8 +80,6 @@ known! {
         "even-split-with-a-liar" => Checked;
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked;
-    a_seat_behind_a_full_uplink_is_not_timed_out, "known issue W10":
-        "restart-behind-a-busy-relay" => NobodyRemoved;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":

@@ -133,6 +133,7 @@ pub const ROWS: &[Row] = &[
     row("W10", "back-in-a-stall", &[Keeps(&[3])]),
     row("W10", "restarted-behind-a-restarted-relay", &[Keeps(&[3])]),
     row("W10", "restart-behind-a-relay", &[NobodyRemoved]),
+    row("W10", "restart-behind-a-busy-relay", &[NobodyRemoved]).slow(20),
     row("W12", "divergent-while-suspended", &[Removes(3)]),
     row("W12", "glitch-while-cut-off", &[NobodyRemoved]),
     row("W12", "glitch-and-a-cut-to-a-checkpoint", &[NobodyRemoved]),
@@ -148,6 +149,9 @@ pub const ROWS: &[Row] = &[
     // A leaver that has crossed the line keeps its place.
     row("W16", "crossed-while-out-then-leaves", &[Keeps(&[0])]),
     row("W16", "crossed-while-out-at-the-finish", &[Keeps(&[0])]),
+    // No duellist can run the race faster than its rival plays.
+    row("W17", "duellist-signs-far-ahead", &[AtMost(SkipPercent, 1.0)]),
+    row("W17", "duel-after-a-leave-and-a-rush", &[AtMost(SkipPercent, 1.0)]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),

@@ -19,6 +19,8 @@ pub enum Obstacle {
     Absent(Seats),
     /// This process restarted or came late, and too few others are in touch to admit it.
     NotAdmitted,
+    /// This seat was launched again, and the later process has it. This one ends, and the race goes on.
+    Replaced,
     /// The game is not deterministic, and no state has a quorum for the others to repair theirs by.
     Diverged {
         /// The checkpoint. The states parted after the one before it.
@@ -60,6 +62,7 @@ impl fmt::Display for Obstacle {
                 write!(f, "the state at frame {frame} differs from that of").map(|()| seats)
             }
             Obstacle::NotAdmitted => return write!(f, "no quorum is left to let this process in"),
+            Obstacle::Replaced => return write!(f, "another process has taken over this seat"),
             Obstacle::Undecided => return write!(f, "the players agreed on nothing for too long"),
         }?;
         let numbers = Vec::from_iter(seats.iter().map(|seat| seat.to_string())).join(", ");
