@@ -152,6 +152,9 @@ pub const ROWS: &[Row] = &[
     // No duellist can run the race faster than its rival plays.
     row("W17", "duellist-signs-far-ahead", &[AtMost(SkipPercent, 1.0)]),
     row("W17", "duel-after-a-leave-and-a-rush", &[AtMost(SkipPercent, 1.0)]),
+    // A player who quits while it is out keeps no place.
+    row("W20", "quits-while-out-and-a-pause-at-the-finish", &[Removes(3)]),
+    row("W20", "quits-while-out-among-three", &[Removes(2)]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
@@ -197,6 +200,7 @@ pub const ROWS: &[Row] = &[
     row("R8", "crash-just-after-a-return", &[]),
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
+    row("R30", "a-latecomer-and-a-restart", &[ResultFor(&[1, 2, 3])]),
     row("R25", "restarts-one-at-a-time", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R26", "restart-just-after-a-return", &[ResultFor(&[0, 1, 2, 3])]),
     row("R27", "restart-never-believes", &[ResultFor(&[0, 1])]),
