@@ -53,4 +53,4 @@ The browser test `browsers_only` once flagged a removal after 9.6 s. The tab had
 
 None.
 
-A tester found one more, which is open: a leaver that stays on because a hung game leaves the rest no quorum is flagged as away and not removed. `leaver-outstays-a-hung-game` is expected to fail.
+One more was listed here, a leaver that stayed on beside a hung game and was flagged as not removed. The checker was right: that was [W20](W20-quit-while-out.md).

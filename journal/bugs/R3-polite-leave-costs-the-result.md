@@ -3,16 +3,23 @@
 **State:** fixed in part. **Found by:** a review, the search and a tester.
 
 ## How it showed
-Three left while a window ran at the finish, and another crashed. With a window of 20 s, a leaver went before it closed. A duellist left while its rival was paused.
+Three left while a window ran at the finish, and another crashed. With a window of 20 s, a leaver went before it closed. A duellist left while its rival was paused for 22 s. Leavers went while hung games were still members.
 
 ## Cause
-The roll removed leavers after the last frame, which the log never records. A leaver stayed for 19 s, whatever the window. In the duel it stays for no longer, though its rival will wait a minute.
+The roll removed leavers after the last frame, which the log never records. And a leaver went after 19 s, needed or not, though the rest wait a minute for a quorum.
 
 ## Fix
-No leave is signed after the last frame, and a leaver outlasts any window. The duel is open: the leaver would have to stay while the race is held up, which was not tried. Its rival can't finish alone, or there could be two results.
+No leave is signed after the last frame. A leaver that the rest can't spare waits as long as they do, and 79 s at most. Since it stays, a hung game's window can run meanwhile, and the rule by which that game went early is deleted.
+
+Two cases are open.
+- A hung game's node signs on for up to 3.5 s. The roll lets leavers go by those inputs, and the rest are then no quorum. That is a crash just after a leave, but for its cause. To hold every leave back for two checkpoints would mend it, and was not tried.
+- A leaver that is out at the finish is not brought back for the windows' sake ([W20](W20-quit-while-out.md)). If another seat that the rest need dies then, there is no result.
 
 ## Tests
-The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The duel, and games that hang for good, are in `crates/lab/tests/bugs/known_issues.rs`.
+The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has the older ones' counts before and after. `a_leaver_waits_for_a_quorum_to_come_back_but_not_for_ever` in `crates/lab/tests/faults/leaving.rs`. The open cases are in `crates/lab/tests/bugs/known_issues.rs`.
 
 ## Cost
-With a window over 10 s, leaving can take that much longer than 20 s.
+Leaving a race that has no quorum takes a minute, and not 20 s, also if the cause is the leaver's own line. At most it takes 80 s, and as much more as the window is over 10 s. So P28 and P70 no longer hold as written. A second Ctrl-C still ends it at once.
+
+## What failed
+A leaver can't tell a dead rival from a paused one, so no rule keeps both the 20 s and the result.

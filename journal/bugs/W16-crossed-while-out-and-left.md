@@ -15,7 +15,9 @@ Such a seat says nothing of its leaving until it has been readmitted (`policy/en
 The W16 row of `crates/lab/tests/bugs/table.rs`.
 
 ## Cost
-Its process stays until then, or for the usual 19 s.
+Its process stays until then, or until the race ends.
 
 ## What failed
 A tester had it ranked last all the same, in 3 of 4 real races: once the race was over it went after 2 s, as a seat that the rest can spare. Now it stays then too.
+A player who quit between seeing the crossing and its being settled, some 20 ms, still lost its place on 1 seed of 20: a leave could not be taken back. Now it can, and the test quits at that moment again.
+That let a kart keep its place if it coasted over the line long after the quit ([W20](W20-quit-while-out.md)), so only a crossing from before the quit counts.

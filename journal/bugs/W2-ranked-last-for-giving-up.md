@@ -1,6 +1,6 @@
 # W2. A seat that never failed gave up, and was ranked last
 
-**State:** fixed in part: in results, but for a roster with no first lives, and in most records. **Found by:** a tester, and two reviews.
+**State:** fixed in part: for every roster that names first lives. **Found by:** a tester, and two reviews.
 
 ## How it showed
 Five of eight were paused for 31 s. The other three gave up. The five woke, timed them out, and signed a result with those three last.
@@ -43,6 +43,6 @@ Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as
   and reports go on telling of the standstill while a seat is missed, so that a new process takes no later standings for fair: `void-after-a-long-pause`, and the two races `*-records-late-standings`.
 - A seat that was 12 s behind when the standstill began took the race to have stood at its own frame, and so excused nobody. With a liar among three, a tester had the one that gave up ranked last. The frame now moves on
   by whatever that seat catches up faster than the clock: `deaf-before-a-standstill`. A slow snapshot beat that, since certificates counted as progress while it came: `deaf-and-slow-to-load`. By reading, a liar that is such a seat's only source can still feed it those frames at the clock's pace. That has no test.
-- Still open, from a tester: records have the unfair standings if everyone who knew of the standstill restarts (`all-who-slept-restart`), and now and then if a game was 8 s behind as it began (`hitch-before-a-standstill`, not traced).
-  Both are expected to fail. The first would take a note on disk.
+- A tester still got the unfair standings into records in two ways. A peer that woke read old datagrams of the seat that had given up, and took it to be there (`hitch-before-a-standstill`). Now only racing clears a seat for that.
+  And new processes forgot what they had been told when those who had told them restarted too (`all-who-slept-restart`). Now they remember it, and pass it on. If all restart at the same moment nobody knows, but then they have no certificate either.
 - The first mend for that was to vote on no checkpoint meanwhile. But repairs rest on those votes, so one glitch then had a seat removed as divergent: `glitch-while-one-is-missed`. It was taken out.

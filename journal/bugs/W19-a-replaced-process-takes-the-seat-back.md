@@ -1,0 +1,18 @@
+# W19. A process that had been replaced took the seat back
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
+
+## Cause
+Any process that was not admitted asked for the next term, and a request was granted whenever the seat's stream stopped, however old it was.
+
+## Fix
+A process that has had a term never asks again. It ends with `Obstacle::Replaced`. A request is proposed only while its maker is heard, so that one which has died since puts no live process out.
+
+## Tests
+`a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.
+
+## Cost
+If the new process dies too, waking the old one no longer helps: the player has to launch a third. The old one signs a record of abandonment, which the result overrides.
