@@ -1,6 +1,6 @@
 # W15. A liar had an honest seat removed for one glitch
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester, and the search for what the first fix broke.
 
 ## How it showed
 One seat of five had one glitch, and a liar voted for its wrong state. It was removed as divergent and ranked last, in 3 of 3 real races. So it was among eight, with two liars. The last release has it too.
@@ -9,15 +9,21 @@ One seat of five had one glitch, and a liar voted for its wrong state. It was re
 With no believed certificate, a seat repaired only if nobody shared its state. Liars can share it, and can keep a certificate from being made, or from being believed in time.
 
 ## Fix
-It repairs if its state has no quorum and another is at most a vote short of one, which takes more votes than a minority has. If the same state comes of that, it repairs again only when it stands alone.
+If its state has no quorum and another is at most a vote short of one, a seat makes a *rerun* (`simulation/rerun.rs`). It simulates the frames since its last sound snapshot again, on a state that is never shown,
+with the time that the screen leaves over. It repairs only if that comes to another state. Votes can't tell a seat whether the glitch is its own, but its own game can.
+Until it knows, it votes on no later checkpoint, so one glitch makes one wrong mark.
 
 ## Tests
-The W15 rows of `crates/lab/tests/bugs/table.rs`, and `an_even_split_of_four_that_playing_again_mends_costs_no_result` in `crates/sync/tests/session/obstacles.rs`.
+The W15 rows of `crates/lab/tests/bugs/table.rs`, `an_even_split_of_four_that_playing_again_mends_costs_no_result_and_takes_no_sound_seat_back` in `crates/sync/tests/session/obstacles.rs`,
+and those on an outvoted peer in `crates/sync/src/node/tests/recover.rs`. The checker used to excuse a sound seat's load when half of the members shared another state, and no longer does.
 
 ## Cost
-If the states split evenly, the sound half also goes back to its last certified snapshot once. It can't tell that from a glitch of its own and a liar. Two glitches among four now leave a result.
-But it is a rollback of about 150 frames, which the last release did not make, so it is a known issue: `even-split-with-a-liar`. No faulty minority can cause it.
-What is left to try is to repair only once a quorum's marks have differed, and then to let the marks stand for the state that was played again.
+In such a dispute a seat simulates each frame twice. A faulty minority can't cause that at a sound seat. A seat with a glitch and no certificate repairs only after its rerun, which is up to a second for a game with no time to spare.
+`Game` has a new method, `step_aside`, which is `step` unless a game says otherwise. A trace's `rollback` leaves those steps out, since nothing that is shown or settled goes back.
 
 ## What failed
 The first form took a state for its own rival, so sound seats repaired whenever a certificate was late. Fourteen rows of the table caught it.
+
+The second had the seat load its last certified snapshot at once. In an even split the sound half then went back by about 150 frames. The search met that in three races.
+
+To repair only once a quorum's marks have differed was not tried: in an even split no quorum says anything, so one glitch and one liar among four would leave no result.

@@ -46,6 +46,10 @@ impl Game for Watched {
         self.tracer.iter_mut().for_each(|tracer| tracer.handle_step(frame));
     }
 
+    fn step_aside(&mut self, race: &mut Race, frame: Frame, inputs: &[Option<Controls>]) {
+        self.game.step(race, frame, inputs);
+    }
+
     fn settled(&mut self, frame: Frame, inputs: &[Option<Controls>], race: &Race) {
         if let Some(tracer) = &mut self.tracer {
             let mut saved = Vec::new();

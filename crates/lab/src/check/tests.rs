@@ -278,14 +278,14 @@ fn promise_2_settled_frames_are_never_given_up_by_a_healthy_peer() {
 }
 
 #[test]
-fn promise_2_a_sound_seat_repairs_only_just_after_half_the_seats_shared_another_state() {
+fn promise_2_a_sound_seat_never_repairs_though_half_the_seats_share_another_state() {
     let healthy = |seats: &str, alike: std::ops::Range<usize>, at: i32, why| {
         let race = Fixture::new(&format!("kind='diverge', seats={seats}, at_s=5.0"), &[]);
         let race = alike.fold(race, |race, index| race.edit(index, wrong_state(300..=LAST)));
         let load = vec![Load { snapshot: certified(120), why }];
         race.insert(0, at, load).verdict().to_string().contains("loaded a snapshot while healthy")
     };
-    assert!(!healthy("[4,5,6,7]", 4..8, 400, LoadReason::Repair));
+    assert!(healthy("[4,5,6,7]", 4..8, 400, LoadReason::Repair));
     assert!(healthy("[4,5,6,7]", 4..8, 400, LoadReason::Rejoin));
     assert!(healthy("[4,5,6,7]", 4..8, 359, LoadReason::Repair), "before their first bad vote");
     assert!(healthy("[4,5,6,7]", 5..8, 400, LoadReason::Repair), "only three are alike");

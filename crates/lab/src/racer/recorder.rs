@@ -118,14 +118,18 @@ impl<M: Machine> Game for Recorder<M> {
     }
 
     fn step(&mut self, state: &mut AnyState, frame: Frame, inputs: &[Option<u64>]) {
+        self.step_aside(state, frame, inputs);
+        let rewind = u32::try_from(self.newest + 1 - frame).unwrap_or(0);
+        self.deepest_rewind = self.deepest_rewind.max(rewind);
+        self.newest = self.newest.max(frame);
+    }
+
+    fn step_aside(&mut self, state: &mut AnyState, frame: Frame, inputs: &[Option<u64>]) {
         self.game.step(state, frame, inputs);
         self.spoil(state, frame);
         if !self.step_cost.is_zero() {
             self.machine.burn(self.step_cost);
         }
-        let rewind = u32::try_from(self.newest + 1 - frame).unwrap_or(0);
-        self.deepest_rewind = self.deepest_rewind.max(rewind);
-        self.newest = self.newest.max(frame);
     }
 
     fn save(&self, state: &AnyState, out: &mut Vec<u8>) {

@@ -76,8 +76,6 @@ known! {
         "new-process-hears-too-few" => ResultFor(&[1]);
     a_glitch_in_a_duel_is_repaired, "known issue X10":
         "glitch-in-a-duel" => ResultFor(&[0]);
-    a_liar_and_a_glitch_take_no_sound_seat_back, "known issue W15":
-        "even-split-with-a-liar" => Checked;
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":

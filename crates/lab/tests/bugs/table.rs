@@ -145,7 +145,13 @@ pub const ROWS: &[Row] = &[
     row("W14", "fork-to-a-leaver", &[Void]),
     // One glitch removes nobody, whatever liars vote.
     row("W15", "glitch-and-a-mirrored-vote", &[Keeps(&[0])]),
-    row("W15", "glitch-and-one-liar-of-five", &[Keeps(&[0])]),
+    row("W15", "glitch-and-one-liar-of-five", &[Keeps(&[0]), ResultFor(&[0])]),
+    row(
+        "W15",
+        "even-split-with-a-liar",
+        &[Keeps(&[0]), ResultFor(&[0]), NeverLoads(1), NeverLoads(2)],
+    ),
+    row("W15", "half-diverge-for-a-while", &[ResultFor(&[2]), NeverLoads(2), NeverLoads(4)]),
     // A leaver that has crossed the line keeps its place.
     row("W16", "crossed-while-out-then-leaves", &[Keeps(&[0])]),
     row("W16", "crossed-while-out-at-the-finish", &[Keeps(&[0])]),

@@ -97,7 +97,17 @@ fn a_peer_is_outvoted_only_by_nearly_a_quorum_with_the_same_inputs() {
     assert!(outvoted(&[], "0", "1234", rival) && outvoted(&[], "0567", "1234", rival));
     assert!(!outvoted(&[], "0", "123", rival) && !outvoted(&[], "0567", "1", rival));
     assert!(!outvoted(&[], "0", "1234", Checkpoint { inputs: Bytes([1; _]), ..rival }));
-    assert!(!outvoted(&[remove(7, 9)], "0", "1237", rival));
+}
+
+#[test]
+fn the_vote_of_a_seat_that_was_removed_neither_outvotes_a_peer_nor_backs_it() {
+    let (field, [own, rival]) =
+        (Field::after(&[remove(7, 9)]), [1, 2].map(|it| checkpoint(120, it)));
+    let outvoted = |ours, theirs| {
+        after(&field, &[(ours, own), (theirs, rival)]).outvoted(&own, field.log.lineup())
+    };
+    assert!(outvoted("0", "1234") && !outvoted("0", "1237"));
+    assert!(outvoted("01237", "3456") && !outvoted("01234", "3456"));
 }
 
 #[test]

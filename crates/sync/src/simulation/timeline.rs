@@ -1,6 +1,6 @@
 //! The timeline: the settled state, and the few guessed frames shown beyond it.
 //!
-//! Nothing is ever simulated from an older state, so a deeper rollback can't be written.
+//! Nothing that is shown is simulated from an older state, so a deeper rollback can't be written.
 
 use std::collections::VecDeque;
 
@@ -43,6 +43,7 @@ pub struct Timeline<G: Game> {
     guesses: VecDeque<(FrameInputs, G::State)>,
     /// States to copy into, since a big game's are costly to allocate.
     spare: Vec<G::State>,
+    rollbacks: (u64, u64),
 }
 
 impl<G: Game> Timeline<G> {
@@ -56,6 +57,7 @@ impl<G: Game> Timeline<G> {
             over: false,
             guesses: VecDeque::new(),
             spare: Vec::new(),
+            rollbacks: (0, 0),
         }
     }
 
@@ -102,7 +104,15 @@ impl<G: Game> Timeline<G> {
         if let Some(wrong) = guessed.position(|((used, _), n)| *used != inputs(self.settled + n)) {
             self.spare.extend(self.guesses.drain(wrong..).map(|(_, state)| state));
         }
-        before - self.guesses.len()
+        let undone = before - self.guesses.len();
+        self.rollbacks.0 += u64::from(undone > 0);
+        self.rollbacks.1 += undone as u64;
+        undone
+    }
+
+    /// How many there have been, and of how many frames in all.
+    pub fn rollbacks(&self) -> (u64, u64) {
+        self.rollbacks
     }
 
     /// Settles or guesses one frame. Each call to the game's physics is taken from `budget`.
@@ -169,7 +179,7 @@ impl<G: Game> Timeline<G> {
     }
 }
 
-fn typed<G: Game>(inputs: &FrameInputs) -> [Option<G::Input>; crate::MAX_SEATS] {
+pub fn typed<G: Game>(inputs: &FrameInputs) -> [Option<G::Input>; crate::MAX_SEATS] {
     inputs.0.map(|bits| bits.map(G::Input::from_bits))
 }
 

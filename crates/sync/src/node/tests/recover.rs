@@ -4,6 +4,7 @@ use super::forks::SEARCH;
 use super::*;
 use crate::LoadReason::{self, Rejoin, Repair};
 use crate::protocol::snapshot::PIECE;
+use crate::recovery::Rerun;
 
 /// The most that a repair fetches.
 const QUICK: usize = 32 * 1024;
@@ -90,6 +91,19 @@ impl Rig {
         let own = self.race_to(frame).own(frame);
         assert!(!self.vouch("12345", own).wants_snapshot());
         self
+    }
+
+    /// The next time that `frame` is simulated, it goes wrong.
+    pub fn glitch(&mut self, frame: i32) -> &mut Rig {
+        self.simulation.game_mut().glitch = Some(Frame(frame));
+        self
+    }
+
+    /// Begins any rerun that is due, and gives it time for so many frames.
+    pub fn rerun(&mut self, frames: usize) -> &mut Rig {
+        self.recover();
+        (0..frames / 3).for_each(|_| _ = self.simulation.advance(Frame::START));
+        self.exchange()
     }
 
     /// The same inputs as this peer's at `frame`, and another state.
@@ -223,11 +237,40 @@ fn a_peer_that_finished_too_soon_is_repaired_and_one_that_forgot_its_vote_is_not
 fn an_outvoted_peer_goes_back_to_its_last_certified_state_once_the_certificate_is_overdue() {
     for (away, overdue) in [("567", 271), ("56", 331)] {
         let mut rig = Rig::racing(10);
-        let rival = rig.agree_at(120).lose(away).race_to(overdue - 1).rival(240);
-        assert_eq!(rig.vouch("1234", rival).loads(), []);
+        let rival = rig.agree_at(120).lose(away).glitch(200).race_to(overdue - 1).rival(240);
+        assert_eq!(rig.vouch("1234", rival).rerun(120).loads(), []);
         assert_eq!(rig.clock_at(overdue).loads(), [(120, Repair)]);
         assert_eq!(rig.race_to(overdue + 9).loads().len(), 1);
     }
+}
+
+#[test]
+fn an_outvoted_peer_that_comes_to_the_same_state_again_gives_up_nothing() {
+    let mut rig = Rig::racing(10);
+    rig.agree_at(120);
+    // However long that goes on, each rerun is of one interval.
+    for frame in [240, 360, 480, 600] {
+        let rival = rig.race_to(frame + 100).rival(frame);
+        assert_eq!(rig.vouch("1234", rival).rerun(120).loads(), []);
+        assert_eq!(rig.node.recovery.rerun(), Some((Frame(frame), Rerun::Same)));
+    }
+    let rival = rig.glitch(710).race_to(820).rival(720);
+    assert_eq!(rig.vouch("1234", rival).rerun(120).loads(), [(120, Repair)]);
+}
+
+#[test]
+fn a_peer_votes_on_no_later_checkpoint_until_a_rerun_or_a_certificate_bears_it_out() {
+    let voted = |then: fn(&mut Rig, Checkpoint)| {
+        let mut rig = Rig::racing(239);
+        let (own, rival) = (rig.own(120), rig.rival(120));
+        rig.vouch("1234", rival).recover().race_to(240);
+        then(&mut rig, own);
+        rig.node.vote_on_checkpoints();
+        rig.node.checkpoints.voted().0
+    };
+    assert_eq!(voted(|_, _| {}), 120);
+    assert_eq!(voted(|rig, _| _ = rig.rerun(123)), 240);
+    assert_eq!(voted(|rig, own| _ = rig.vouch("4567", own).recover()), 240);
 }
 
 #[test]
@@ -321,9 +364,9 @@ fn a_repair_whose_fetch_takes_two_thirds_of_an_interval_replays_instead() {
 fn an_outvoted_peer_fetches_no_snapshot_that_is_older_than_its_fault() {
     // Any later, and it would replay for want of time.
     let mut rig = Rig::racing(10);
-    let rival = rig.race_to(120).lose("567").race_to(271).rival(240);
+    let rival = rig.race_to(120).lose("567").glitch(200).race_to(271).rival(240);
     rig.vouch("12345", checkpoint(120, 9)).vouch("1234", rival);
-    assert_eq!(rig.loads(), [(-1, Repair)]);
+    assert_eq!(rig.rerun(243).loads(), [(-1, Repair)]);
 }
 
 #[test]
@@ -343,6 +386,7 @@ fn the_votes_of_an_offered_certificate_are_passed_on() {
 #[test]
 fn an_outvoted_peer_repairs_though_some_seats_never_vote() {
     let mut rig = Rig::racing(0);
+    rig.glitch(60);
     // Seats 5 to 7 race and never vote.
     let repaired = (1..600).any(|frame| {
         rig.race_to(frame);

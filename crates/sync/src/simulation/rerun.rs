@@ -1,0 +1,34 @@
+//! A rerun: settled frames simulated again on a state of their own, to see whether the same comes of them.
+//!
+//! That state is never shown or settled, so a game that was right loses nothing but time.
+
+use std::vec::IntoIter;
+
+use super::timeline::typed;
+use crate::base::game::saved;
+use crate::protocol::FrameInputs;
+use crate::protocol::snapshot::Snapshot;
+use crate::{Frame, Game, Hash};
+
+pub struct Rerun<G: Game> {
+    frame: Frame,
+    state: G::State,
+    inputs: IntoIter<FrameInputs>,
+}
+
+impl<G: Game> Rerun<G> {
+    /// `inputs` are those of the frames after `from`. There is none if the game can't read its state.
+    pub fn new(game: &G, from: &Snapshot, inputs: Vec<FrameInputs>) -> Option<Self> {
+        let (frame, state) = (from.checkpoint.frame, game.load(from.saved())?);
+        Some(Rerun { frame, state, inputs: inputs.into_iter() })
+    }
+
+    /// Simulates up to `budget` frames. Once it is through, gives the last and the hash of its state.
+    pub fn advance(&mut self, game: &mut G, seats: usize, budget: u32) -> Option<(Frame, Hash)> {
+        for inputs in self.inputs.by_ref().take(budget as usize) {
+            self.frame = self.frame + 1;
+            game.step_aside(&mut self.state, self.frame, &typed::<G>(&inputs)[..seats]);
+        }
+        (self.inputs.len() == 0).then(|| (self.frame, Hash::of(&saved(game, &self.state))))
+    }
+}
