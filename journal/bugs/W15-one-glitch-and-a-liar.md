@@ -11,6 +11,7 @@ With no believed certificate, a seat repaired only if nobody shared its state. L
 ## Fix
 If its state has no quorum and another is at most a vote short of one, a seat makes a *rerun* (`simulation/rerun.rs`). It simulates the frames since its last sound snapshot again, on a state that is never shown,
 with the time that the screen leaves over. It repairs only if that comes to another state. Votes can't tell a seat whether the glitch is its own, but its own game can.
+It does the same if nearly a quorum has ended the race in another frame.
 Until it knows, it votes on no later checkpoint, so one glitch makes one wrong mark.
 
 ## Tests
@@ -25,5 +26,8 @@ In such a dispute a seat simulates each frame twice. A faulty minority can't cau
 The first form took a state for its own rival, so sound seats repaired whenever a certificate was late. Fourteen rows of the table caught it.
 
 The second had the seat load its last certified snapshot at once. In an even split the sound half then went back by about 150 frames. The search met that in three races.
+
+Both looked only at votes on the frame of a seat's latest checkpoint. A glitch can move the last frame, and the seat then saw no rival and never repaired: `glitches-move-the-finish`, which the
+search found, had no result in 8 of 20 races. It has one in all 20 now, as it had with the last release.
 
 To repair only once a quorum's marks have differed was not tried: in an even split no quorum says anything, so one glitch and one liar among four would leave no result.

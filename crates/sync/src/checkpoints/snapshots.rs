@@ -34,8 +34,9 @@ impl Snapshots {
         self.recent.last().map(|snapshot| &snapshot.checkpoint)
     }
 
-    pub fn first_after(&self, frame: Frame) -> Option<&Checkpoint> {
-        self.recent.iter().map(|snapshot| &snapshot.checkpoint).find(|kept| kept.frame > frame)
+    pub fn after(&self, frame: Frame) -> impl Iterator<Item = &Checkpoint> {
+        let recent = self.recent.iter().map(|snapshot| &snapshot.checkpoint);
+        recent.filter(move |kept| kept.frame > frame)
     }
 
     pub fn at(&self, frame: Frame) -> Option<&Arc<Snapshot>> {

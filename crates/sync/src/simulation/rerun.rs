@@ -23,12 +23,22 @@ impl<G: Game> Rerun<G> {
         Some(Rerun { frame, state, inputs: inputs.into_iter() })
     }
 
-    /// Simulates up to `budget` frames. Once it is through, gives the last and the hash of its state.
-    pub fn advance(&mut self, game: &mut G, seats: usize, budget: u32) -> Option<(Frame, Hash)> {
+    /// Simulates up to `budget` frames. Once it is through, gives the last and the hash of its state, or no hash if
+    /// the race has ended sooner this time.
+    pub fn advance(
+        &mut self,
+        game: &mut G,
+        seats: usize,
+        budget: u32,
+    ) -> Option<(Frame, Option<Hash>)> {
+        let last = self.frame + self.inputs.len() as i32;
         for inputs in self.inputs.by_ref().take(budget as usize) {
+            if game.ranking(&self.state).is_some() {
+                return Some((last, None));
+            }
             self.frame = self.frame + 1;
             game.step_aside(&mut self.state, self.frame, &typed::<G>(&inputs)[..seats]);
         }
-        (self.inputs.len() == 0).then(|| (self.frame, Hash::of(&saved(game, &self.state))))
+        (self.frame == last).then(|| (last, Some(Hash::of(&saved(game, &self.state)))))
     }
 }

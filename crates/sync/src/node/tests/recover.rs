@@ -274,6 +274,19 @@ fn a_peer_votes_on_no_later_checkpoint_until_a_rerun_or_a_certificate_bears_it_o
 }
 
 #[test]
+fn a_state_is_disputed_at_an_earlier_checkpoint_too_and_by_another_last_frame() {
+    let reruns = |settled, by, frame| {
+        let mut rig = Rig::racing(settled);
+        let own = rig.node.checkpoints.snapshots().at(Frame(frame)).is_some();
+        let theirs = if own { rig.rival(frame) } else { checkpoint(frame, 9) };
+        rig.vouch(by, theirs).recover().node.recovery.rerun().map(|it| it.0.0)
+    };
+    assert_eq!([reruns(250, "1234", 120), reruns(250, "1234", 230)], [Some(240); 2]);
+    assert_eq!([FINISH - 1, FINISH + 1].map(|it| reruns(FINISH, "1234", it)), [Some(FINISH); 2]);
+    assert_eq!([reruns(250, "1234", 360), reruns(FINISH, "123", FINISH + 1)], [None; 2]);
+}
+
+#[test]
 fn a_repair_replays_in_place_of_fetching_a_big_state_if_it_still_has_the_inputs() {
     let replays = |bytes, oldest| {
         let (mut rig, trusted) = (Rig::racing(240), snapshot(120, bytes));
