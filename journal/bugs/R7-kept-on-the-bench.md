@@ -1,18 +1,21 @@
 # R7. The bench keeps an honest seat out for too long
 
-**State:** fixed in part. **Found by:** a review, and a tester.
+**State:** fixed. **Found by:** a review, and a tester.
 
 ## How it showed
 A seat that had restarted six times sat out for 16 s with a good line. One with 3.6 s of outages in all was out for 38% of the race. One liar's bad snapshots kept a seat on a narrow line out for over 10 s.
 
 ## Cause
-A penalty ran for up to 64 s, and the time for which a line had to prove itself doubled without end. Pieces that nobody asked for fill the line.
+A penalty ran for up to 64 s, and the time for which a line had to prove itself doubled without end. A returning seat went on telling a liar that it needed a snapshot, in every beat, after it had caught that liar out. Each such report drew an offer and a piece, and those filled the line.
 
 ## Fix
-No penalty and no proof lasts over 4 s. The seat with the outages is still out for as long, since they come every 3 s, but it is back 2.9 s after the last. The bad snapshots are open: they fill the line before any program sees them, as in [X9](X-no-fix.md).
+No penalty and no proof lasts over 4 s. The seat with the outages is still out for as long, since they come every 3 s, but it is back 2.9 s after the last.
+
+A server of a false piece is no longer told that a snapshot is needed. In 8 races the seat was then back in 5.9 s in the median, where 12 took 14.6 s before. With no bad snapshots it is 5.5 s.
+This stops only a cheater that answers what it is asked. One that fills the line unasked is a flood, which no program can stop: [X9](X-no-fix.md).
 
 ## Tests
-The R7 rows of `crates/lab/tests/bugs/table.rs`. The bad snapshots are in `crates/lab/tests/bugs/known_issues.rs`, and expected to fail.
+The R7 rows of `crates/lab/tests/bugs/table.rs`. Also `a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed` in `crates/sync/src/node/tests/recover.rs`.
 
 ## Cost
 A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64.

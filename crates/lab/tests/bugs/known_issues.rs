@@ -84,8 +84,6 @@ known! {
         "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
-    bad_snapshots_keep_no_seat_on_a_narrow_line_out, "known issue R7":
-        "bad-snapshots-fill-a-narrow-line" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":

@@ -426,6 +426,20 @@ fn pieces_are_asked_of_a_peer_that_is_in_touch_and_needs_no_snapshot_itself() {
 }
 
 #[test]
+fn a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed() {
+    let mut rig = Rig::restarted();
+    rig.offer("12", Some(&snapshot(120, 99))).recover();
+    rig.send(1, Part::Piece(Frame(120), PieceId { level: 0, index: 0 }, vec![0]));
+    assert_eq!(rig.offer("2", Some(&snapshot(240, 99))).fetching(), Some(240));
+    let sent = rig.line(ROOMY).sends();
+    let told = |to| {
+        let mut parts = sent.iter().filter(|it| it.0 == seat(to)).flat_map(|it| &it.1);
+        parts.find_map(|part| if let Part::Report(its) = part { Some(its.need) } else { None })
+    };
+    assert_eq!([1, 2].map(told), [Some(Need::Inputs), Some(Need::Snapshot)]);
+}
+
+#[test]
 fn nothing_is_loaded_while_the_certificate_that_was_offered_is_in_doubt() {
     let mut rig = Rig::restarted();
     let offer = Part::Offer(Some(rig.field.certificate("12345", checkpoint(120, 1)).into()));
