@@ -15,5 +15,4 @@ Each has a test in `crates/lab/tests/bugs/known_issues.rs` that is expected to f
 | X7 | A death in a standstill of about 42 s or more costs the result | To a paused quorum, a seat that died and one that gave up look the same ([W2](W2-ranked-last-for-giving-up.md)). Only never giving up avoids it. Stops with under a window of racing between them add up, since a seat may have been away for that long. A restart just after one draws the risk out, a longer window lowers the 42 s, and a polite leaver that nobody is awake to hear counts as dead. So does a seat that is back a window too late, unless that is its first process, which shows that it never gave up (`late-but-alive`, now fixed). The log records decisions in order, so none after that seat's time-out reaches it, or the game (`return-behind-a-lost-seat`). A lobby counts as a standstill (R21: a wait of 58 s there, and a crash in the first second). The 42 s, as against 60, are not proved to be the best, and neither is it that a long jump of several clocks must count as a standstill: the peers whose clocks did not jump know better |
 | X8 | A seat that was dead for over 10 s of a standstill is let back in | No quorum saw it away |
 | X9 | A flood can silence a line | The datagrams fill it before any program sees them |
-| X10 | One glitch in a duel leaves no result | Nobody can say which of two states is right. To have both play again from the last that they shared was tried, and gave a result in 8 of 8. But it takes the sound one back by 270 frames, where the promise is 2, and a cheat could do that to it at will |
 | X11 | `replay` confirms a strike that a quorum of liars made up | The grounds of a strike are a quorum's complaints and halts, which the same quorum can sign. The struck seat's inputs look the same whether or not they came in time. The test is in `crates/lab/tests/holes.rs` |

@@ -74,8 +74,6 @@ known! {
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
-    a_glitch_in_a_duel_is_repaired, "known issue X10":
-        "glitch-in-a-duel" => ResultFor(&[0]);
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":

@@ -153,6 +153,7 @@ pub const ROWS: &[Row] = &[
     ),
     row("W15", "half-diverge-for-a-while", &[ResultFor(&[2]), NeverLoads(2), NeverLoads(4)]),
     row("W15", "glitches-move-the-finish", &[ResultFor(&[2, 3, 7])]),
+    row("X10", "glitch-in-a-duel", &[ResultFor(&[0, 1]), NeverLoads(0)]),
     // A leaver that has crossed the line keeps its place.
     row("W16", "crossed-while-out-then-leaves", &[Keeps(&[0])]),
     row("W16", "crossed-while-out-at-the-finish", &[Keeps(&[0])]),
