@@ -16,7 +16,7 @@ Two games that differ every time still leave no result.
 The X10 row of `crates/lab/tests/bugs/table.rs`, and `a_duel_has_a_result_after_one_glitch_and_only_that_seat_goes_back` in `crates/sync/tests/session/obstacles.rs`.
 
 ## Cost
-A cheat in a duel can have its rival simulate each frame twice, with the time that the screen leaves over. Both games are told of the dispute until the next certificate, and both keep their state of that frame for the game's makers, the sound one too.
+A cheat in a duel can have its rival simulate each frame twice. Both games are told of the dispute until the next certificate, and both keep their state of that frame for the game's makers, the sound one too.
 
 ## What failed
 To have both load the last state that they shared gave a result in 8 of 8. But it took the sound one back by 270 frames, and a cheat could do that to it at will.
