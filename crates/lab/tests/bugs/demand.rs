@@ -21,6 +21,8 @@ pub enum Demand {
     Removes(usize),
     /// Some game is told of a ruling on this seat.
     RuledOn(usize),
+    /// No finish ranks this seat above another.
+    Last(usize),
     /// A divergent seat is removed from this frame on.
     DivergentOutAt(i32),
     /// No result names an honest seat as the cheater.
@@ -81,6 +83,10 @@ impl Demand {
                     |entry: &Entry| matches!(entry, Entry::Ruling(on) if on.seat == seat(it));
                 (!entries.any(is_on_it)).then(|| "no game is told".into())
             }
+            Demand::Last(it) => statements.find_map(|statement| {
+                let Outcome::Finished { ranking, .. } = &statement.outcome else { return None };
+                (ranking.last() != Some(&seat(it))).then(|| format!("the ranking is {ranking:?}"))
+            }),
             Demand::DivergentOutAt(frame) => {
                 let mut entries = honest.iter().flat_map(|seat| race.entries(seat));
                 let out = entries.find_map(|entry| match entry {
