@@ -9,6 +9,10 @@ A far Wi-Fi seat among three stalled 7 and 22% as real processes, and spectators
 ## Cause
 It is a cost of [W4](W4-settled-frames-undone.md). A frame now waits for the others' words, which queue behind whatever fills their lines, and the cushion grows by under a frame a second. A report in every beat takes more of a thin line.
 
+The dead seats of `thin-far-uplinks` are another matter. Their windows close a few frames apart, so they take two rulings, and a fourth seat dies between those. To wait and record them together was not tried.
+
+In `relay-behind-a-long-queue`, from the search, a partial cut makes a seat with 500 kbit/s and a queue of 1 s a relay. Its inputs then come half a second late, and it stays out until after the cut. It does not see its uplink as full. Why not is not traced.
+
 ## What was tried
 Sending old inputs and pieces to a racer only at beats changed nothing (4.4%). A cushion that jumps when it keeps being passed gave 3.5%, against the test's 2%. Neither was kept.
 

@@ -88,6 +88,8 @@ known! {
         "put-out-among-three" => Checked;
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
         "downlink-stays-full" => Checked;
+    a_seat_that_relays_over_a_thin_uplink_gets_back_in, "known issue R10":
+        "relay-behind-a-long-queue" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
 }
