@@ -36,7 +36,7 @@ KNOWN = [
     # While a seat is missing that may have given up, a record keeps the standings from before.
     Known(
         "X7",
-        r".*-(stop-55-70|stop-quorum-57-66|asleep|control-stopped|slower-lobby|restart-in-long-pause)",
+        r".*-(stop-55-70|stop-quorum-57-66|asleep|control-stopped|slower-lobby|restart-in-long-pause|blackout-57-63)",
         "P32 stale record",
     ),
     # A seat's window stands still while the race does.

@@ -71,7 +71,8 @@ known! {
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
-        "quit-in-a-freeze" => Last(0);
+        "quit-in-a-freeze" => Last(0),
+        "quits-while-out-in-a-freeze" => Removes(0);
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
