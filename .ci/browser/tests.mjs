@@ -332,7 +332,8 @@ const tests = {
     quitter.child.kill("SIGKILL");
     await until("it is told", () => stayer.page.$eval("#text", (it) => it.textContent === "Too few in touch without Quitter"));
     await stayer.page.keyboard.press("Escape");
-    await stayer.reaches("over");
+    // A leaver waits for a quorum as long as anyone else.
+    await until("it is over", async () => (await stayer.state()).phase === "over", 130);
     for (const what of ["abandonment", "roster"]) fs.writeFileSync(`${out}/${what}.json`, await stayer.save(what));
     console.log(sh(`${skidline} verify --abandonment ${out}/abandonment.json --roster ${out}/roster.json`));
   },

@@ -23,7 +23,7 @@ pub struct LocalInput<I: RollbackInput>(pub I);
 ///
 /// To quit the race call [`leave`](Player::leave). Its entities go at once, and the plugin refreshes it
 /// unseen while the rest need its vote. An [`AppExit`] does that too, and is held back until it is done.
-/// Removing it sooner is as polite, but blocks the app for up to 20 s.
+/// Removing it sooner is as polite, but blocks the app for up to 80 s.
 #[derive(Resource)]
 pub struct Session<I: RollbackInput>(pub Player<RollbackGame<I>>);
 

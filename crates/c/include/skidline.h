@@ -407,7 +407,7 @@ SkidlineCode skidline_peer_reason(SkidlinePeer peer, char *text, size_t size);
 
 // Leaves the race, and returns at once. Close the game's screen: settled and notice are not called again.
 //
-// The rest may need this seat's vote, and so its physics: usually for a second or two, and 20 s at
+// The rest may need this seat's vote, and so its physics: usually for a second or two, and 80 s at
 // most. Keep refreshing until done, or free the peer, which does that for you.
 SkidlineCode skidline_peer_leave(SkidlinePeer peer);
 

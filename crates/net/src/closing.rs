@@ -11,7 +11,7 @@ use crate::Player;
 
 /// A player that has left, and stays on in the background while the rest need it.
 ///
-/// Keep it until the process exits. Dropping it waits for its thread, which takes 20 s at most.
+/// Keep it until the process exits. Dropping it waits for its thread, which takes 80 s at most.
 #[must_use = "dropping it waits until the others can do without this player"]
 pub struct Closing {
     thread: Option<JoinHandle<io::Result<Option<Ending>>>>,

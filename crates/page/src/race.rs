@@ -329,7 +329,7 @@ impl Racer {
             }
             (Phase::Racing(player, _), _) if player.has_left() => {
                 (status.phase, status.text) =
-                    ("leaving", "The others need your vote for a few seconds more.".into());
+                    ("leaving", "Staying on while the others need your vote, 80 s at most.".into());
             }
             (_, Stage::Waiting(reason)) => (status.phase, status.text) = ("racing", reason.clone()),
             _ => status.phase = "racing",

@@ -46,7 +46,7 @@ pub fn to_stderr(text: Arguments) {
 
 /// Tells a player who has left a race why the program has yet to end.
 pub fn explain_stay() {
-    warn!("leaving: staying on while the others need this vote, 20 s at most. Ctrl-C ends it now");
+    warn!("leaving: staying on while the others need this vote, 80 s at most. Ctrl-C ends it now");
 }
 
 /// Whether a line has failed to reach standard output.

@@ -630,13 +630,26 @@ def leaving_costs_no_result(race):
             yield f"seats {race.named('quit')} left politely, and seat {seat} has no result"
 
 
+def is_needed(race, leaver, left):
+    """Whether a member was in trouble in the 20 s after the leaver left, and those who stayed were no quorum."""
+    rulings = only(race.traces[leaver], "ruling")
+    members = set(race.seats) - {it["seat"] for it in rulings if it["kind"] == "remove" and it["t"] < left}
+    spells = [(seat, f["kind"], off) for seat in members for f, on, off in race.spells(seat) if on < left + 20 * SECOND]
+    leavers = {seat for seat, kind, _ in spells if kind == "quit"}
+    failed = {seat for seat, kind, off in spells if kind != "quit" and off > left}
+    failed |= members & race.named("lie", "diverge")
+    return bool(failed) and len(members - failed - leavers) < QUORUM[len(members)]
+
+
 @check
 def leavers_are_let_go(race):
     for seat in race.named("quit") & set(race.honest) - race.named("kill", "pause", "absent"):
         for began in [began for fault, began, _ in race.spells(seat) if fault["kind"] == "quit"][:1]:
-            held = sum(event["us"] for event in only(race.traces[seat], "held") if event["t"] > began + 19 * SECOND)
-            if not any(end["t"] - held < began + 20 * SECOND for end in only(race.traces[seat], "end")):
-                yield f"seat {seat} was still there 20 s after its player left"
+            stay = 80 if is_needed(race, seat, began) else 20
+            due = began + stay * SECOND
+            held = sum(event["us"] for event in only(race.traces[seat], "held") if event["t"] > due - SECOND)
+            if not any(end["t"] - held < due for end in only(race.traces[seat], "end")):
+                yield f"seat {seat} was still there {stay} s after its player left"
 
 
 @check

@@ -163,6 +163,15 @@ def record_a_removal(race):
     race.longest_log.records[100] = [{"seat": 0, "change": "remove", "frame": 101, "why": "timed_out"}]
 
 
+def outstay(seconds, is_spare=False):
+    def spoil(race):
+        line(race, 7, "end").update(t=race.spell(2)[0] + seconds * SECOND)
+        if is_spare:
+            race.faults[0]["seats"] = []
+
+    return spoil
+
+
 def rank_first(seat):
     return lambda race: (
         race.statement["ranking"].sort(key=lambda other: other != seat) or race.statement.update(removed=[])
@@ -174,7 +183,8 @@ FOLDERS = [
     (promises.settled_frames_are_final, STRUCK, drop_past_the_strike),
     (promises.all_count_the_same_inputs, STRUCK, drop_past_the_strike),
     (promises.leaving_costs_no_result, STRUCK, lambda race: race.results.clear()),
-    (promises.leavers_are_let_go, STRUCK, lambda race: line(race, 7, "end").update(t=race.spell(2)[0] + 21 * SECOND)),
+    (promises.leavers_are_let_go, STRUCK, outstay(81)),
+    (promises.leavers_are_let_go, STRUCK, outstay(21, is_spare=True)),
     (promises.leavers_rank_behind_those_who_stay, STRUCK, rank_first(7)),
     (promises.a_bad_disk_is_named, EVENTFUL, lambda race: race.bad_disks.add(0) or race.results.pop(0)),
     (promises.traces_are_in_order, EVENTFUL, drop(0, "settle", 70)),

@@ -96,11 +96,11 @@ namespace Skidline
 
         /// <summary>
         /// Leaves the race, and returns at once. Close the game's screen: Settled and Notice are not called again. The rest may
-        /// need this seat for up to 20 s, so keep refreshing until Done, or dispose of the peer.
+        /// need this seat for up to 80 s, so keep refreshing until Done, or dispose of the peer.
         /// </summary>
         public void Leave() => Native.Check(Native.skidline_peer_leave(handle));
 
-        /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 20 s at most.</summary>
+        /// <summary>Before the peer is done, this leaves politely, and blocks while the rest need it: 80 s at most.</summary>
         public void Dispose()
         {
             leaver?.Join();

@@ -1003,6 +1003,18 @@ fn a_polite_leaver_counts_toward_the_quorum_and_a_seat_that_vanishes_does_not() 
 }
 
 #[test]
+fn a_leaver_counts_toward_a_quorum_that_is_back_only_after_half_a_minute() {
+    let owed = |away_s: u32| {
+        let faults = format!(
+            "kind='pause', seats=[0,1,2,3], at_s=5.0, for_s={away_s}.0\nkind='quit', seats=[4], at_s=6.0\nkind='kill', seats=[1,2,3], at_s=5.0"
+        );
+        let race = leaving(no_result(Fixture::new(&faults, &[])), &[4], 360);
+        race.verdict().to_string().contains("no result, though")
+    };
+    assert!(owed(10) && owed(30) && !owed(90));
+}
+
+#[test]
 fn a_leaver_that_is_not_removed_was_needed_to_the_end_and_ranks_below_all_who_stayed() {
     let flagged = |crash: &str, outs: &[fixture::Out], leaver: usize| {
         let race =

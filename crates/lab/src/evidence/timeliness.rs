@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use skidline_sync::{Frame, PerSeat, Roster, Seat, Seats};
 
-use super::facts::{Fact, Sources, leaver_stays};
+use super::facts::{Fact, Sources};
 use super::lines::{DELTA, Lines, Link, WORKABLE_WAKE_MS};
 use super::{FOREVER, Front, SECOND, Spans, Us, quorum, us};
 use crate::scenario::{Fault, FaultKind, Lie, Scenario};
@@ -277,12 +277,7 @@ impl Field<'_> {
                 };
                 let counts = is_silent && next - quorum_until < DELTA;
                 silent_since[seat] = if counts { silent_since[seat].min(now) } else { FOREVER };
-                let longest = if state.staying.contains(seat) {
-                    leaver_stays(self.scenario) - SECOND
-                } else {
-                    FOREVER
-                };
-                if next - silent_since[seat].max(began) >= longest.min(window + RULING) {
+                if next - silent_since[seat].max(began) >= window + RULING {
                     overdue.insert(seat);
                 }
             }

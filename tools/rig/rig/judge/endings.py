@@ -3,9 +3,11 @@
 import json
 import signal
 
+from ..case import QUORUM
 from ..record import S, only, outcome
 
 GIVE_UP_S = 60  # P31 says 30: docs/promises.md has why it is longer now
+STAY_S, NEEDED_STAY_S = 20, 80  # P28 says 20 for every leaver: docs/promises.md has why it is longer for some
 INTERVAL = 120  # frames between two checkpoints
 LONG_STOP_S = 10
 
@@ -36,9 +38,19 @@ def check_exit(r, exit):
     r.hold("P71 exit status", code in allowed, (exit, [note["line"] for note in r.of("err", s)][-2:]))
     if quits:
         stayed = exit["t"] - quits[0]["t"] - r.paused(s, quits[0]["t"], exit["t"])
-        r.hold_in_time("P28 slow to leave", stayed < 20.5 * S, quits[0]["t"], exit["t"], (s, stayed / S))
+        limit = NEEDED_STAY_S if is_needed(r, s, quits[0]["t"]) else STAY_S
+        r.hold_in_time("P28 slow to leave", stayed < (limit + 0.5) * S, quits[0]["t"], exit["t"], (s, stayed / S))
     if len(quits) > 1 and quits[1]["t"] - quits[0]["t"] > S / 5:
         r.hold("P28 second SIGINT", exit["t"] - quits[1]["t"] < S, (s, (exit["t"] - quits[1]["t"]) / S))
+
+
+def is_needed(r, s, left):
+    """Whether a member was away in the first 20 s that the leaver ran on, and those who stayed were no quorum."""
+    until = left + STAY_S * S + r.paused(s, left, r.ended)
+    members = set(r.seats) - {e["seat"] for e in r.lines("ruling", s) if e["kind"] == "remove" and e["t"] < left}
+    away = {other for other in members if any(a < until and left < b for a, b in r.away[other])}
+    leavers = {note["seat"] for note in r.of("quit") if note["t"] < until}
+    return bool(away) and len(members - away - leavers) < QUORUM[len(members)]
 
 
 def check_giving_up(r, s, life):
