@@ -127,6 +127,10 @@ impl Shared {
 
     fn nap(self: &Rc<Self>) {
         self.alarm.set(NAP);
+        if self.board.borrow().is_introducer_mute(now()) {
+            self.act(Board::handle_introducer_lost);
+            self.dial();
+        }
         self.turn();
     }
 

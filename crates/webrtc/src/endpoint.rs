@@ -53,6 +53,11 @@ impl Endpoint {
         self.0.act(|board| board.disconnect(key, Role::Wanted));
     }
 
+    /// Dials `key` no more, unless a race is using it. Its link stays open until it has been silent for 10 s.
+    pub fn release(&self, key: &PublicKey) {
+        self.0.peek(|board| board.release(key));
+    }
+
     /// Lets so many keys that nobody asked for have a link at a time. At first none may.
     pub fn admit_strangers(&self, most: usize) {
         self.0.peek(|board| board.admit_strangers(most));

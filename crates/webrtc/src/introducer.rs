@@ -151,6 +151,8 @@ impl Hall {
             && let Some(room) = self.rooms().get(room)
             && let Some(((address, _), (_, pigeonhole))) = room.get(&from).zip(room.get(&letter.to))
         {
+            // A letter to itself asks whether this socket still works. An older one of its key must hear so too.
+            let pigeonhole = if letter.to == from { own } else { pigeonhole };
             pigeonhole.put(from, *address, encode(&Down::Letter(letter)).into());
         }
     }

@@ -16,7 +16,7 @@ use futures_util::{SinkExt, StreamExt};
 use skidline_sync::SecretKey;
 use tokio::net::{UdpSocket, lookup_host};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_tungstenite::connect_async_with_config;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -192,7 +192,13 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
     let config = WebSocketConfig::default().max_message_size(longest).max_frame_size(longest);
     let dial = connect_async_with_config(url, Some(config), true);
     let (mut socket, _) = timeout(DIAL_TIMEOUT, dial).await??;
+    // The last connection may have been lost because this machine has moved to another network.
+    for reader in lock(&shared.board).context.bind_new().unwrap_or_default() {
+        tokio::spawn(read(shared.clone(), reader));
+    }
     let (mut heard, mut is_first) = (Instant::now(), true);
+    let mut looks = interval(REDIAL / 2);
+    looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             message = socket.next() => {
@@ -213,6 +219,9 @@ async fn converse(shared: &Arc<Shared>, url: &str) -> Result<(), Box<dyn std::er
                 }
             }
             () = sleep(INTRODUCERS_SILENCE.saturating_sub(heard.elapsed())) => Err("it is silent")?,
+            _ = looks.tick() => if lock(&shared.board).is_introducer_mute(now()) {
+                Err("it does not answer")?
+            },
         }
     }
 }

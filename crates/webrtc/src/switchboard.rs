@@ -77,6 +77,8 @@ pub struct Switchboard<C: Connection> {
     own_servers: Vec<IceServer>,
     /// Those and the introducer's, while it is there.
     servers: Option<Vec<IceServer>>,
+    /// When the introducer last spoke, and when it was asked to since.
+    introducer: (Time, Option<Time>),
     peers: BTreeMap<PublicKey, Peer<C>>,
     most_strangers: usize,
     outsiders_letters: Allowance,
@@ -89,7 +91,7 @@ pub struct Switchboard<C: Connection> {
 /// Why a key has a link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
-    /// It dialled, and there was room.
+    /// It dialled, and there was room. Or it is no longer wanted.
     Stranger,
     /// The game asked for it.
     Wanted,
@@ -129,6 +131,7 @@ impl<C: Connection> Switchboard<C> {
             room: meeting.room.clone(),
             own_servers: meeting.ice_servers.clone(),
             servers: None,
+            introducer: Default::default(),
             peers: BTreeMap::new(),
             most_strangers: 0,
             outsiders_letters: LETTERS,
@@ -159,6 +162,12 @@ impl<C: Connection> Switchboard<C> {
         self.peers.retain(|its, peer| its != key || peer.role > role);
     }
 
+    pub fn release(&mut self, key: &PublicKey) {
+        if let Some(peer) = self.peers.get_mut(key).filter(|it| it.role == Role::Wanted) {
+            (peer.role, peer.attempt) = (Role::Stranger, None);
+        }
+    }
+
     pub fn admit_strangers(&mut self, most: usize) {
         self.most_strangers = most;
     }
@@ -181,12 +190,14 @@ impl<C: Connection> Switchboard<C> {
 
     /// Takes a message of the introducer's.
     pub fn handle_message(&mut self, now: Time, message: &[u8]) {
+        self.introducer = (now, None);
         match postcard::from_bytes(message) {
             Ok(Down::Challenge { nonce, ice_servers }) => {
                 let signature = self.key.sign(&hello_bytes(&self.room, &nonce));
                 self.outbox = vec![encode(&Up::Hello { key: self.key(), signature })];
                 self.servers = Some([&self.own_servers[..], &ice_servers].concat());
             }
+            Ok(Down::Letter(letter)) if letter.from == self.key() => {}
             Ok(Down::Letter(letter)) if !self.may_write(now, &letter.from) => {}
             Ok(Down::Letter(letter)) => match (letter.from, letter.open(&self.room, &self.key())) {
                 (from, Some(Body::Offer(offer))) => self.handle_offer(now, from, offer),
@@ -200,7 +211,12 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn handle_introducer_lost(&mut self) {
-        self.servers = None;
+        (self.servers, self.introducer.1) = (None, None);
+    }
+
+    /// Whether it is needed and does not answer, and so should be dialled anew. A socket says nothing when its address is gone.
+    pub fn is_introducer_mute(&self, now: Time) -> bool {
+        self.introducer.1.is_some_and(|asked| now - asked > SILENCE)
     }
 
     /// Takes in what the connections have for it, and dials or gives up where that is due.
@@ -218,6 +234,13 @@ impl<C: Connection> Switchboard<C> {
                 peer.attempt = connection.map(|it| Attempt::new(random(), it, None));
             }
             letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
+        }
+        let (heard, asked) = &mut self.introducer;
+        let is_needed =
+            self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
+        if is_needed && self.servers.is_some() && asked.is_none() && now - *heard > REPEAT {
+            *asked = Some(now);
+            letters.push((self.key.public(), Body::Mail(Vec::new())));
         }
         letters.into_iter().for_each(|(to, body)| self.post(to, body));
         self.peers.retain(|_, it| it.role > Role::Stranger || now - it.heard < STRANGERS_SILENCE);

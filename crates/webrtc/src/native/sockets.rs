@@ -25,10 +25,13 @@ use crate::IceServer;
 
 /// How often a STUN server is asked: until it answers, and then to keep the router's mapping alive.
 const ASK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
+const MOST_SOCKETS: usize = 256;
 const MOST_SERVERS: usize = 16;
 const MOST_CANDIDATES: usize = 24;
 
 pub struct Sockets {
+    /// The one address to use, if not all.
+    only: Option<IpAddr>,
     sockets: Vec<(SocketAddr, UdpSocket)>,
     /// It only grows.
     candidates: Vec<Candidate>,
@@ -61,24 +64,34 @@ pub fn host_of(server: &IceServer) -> Option<String> {
 
 impl Sockets {
     pub fn bind(only: Option<IpAddr>) -> io::Result<Sockets> {
-        let mut addresses = Vec::from_iter(only);
+        let (sockets, candidates, servers) = Default::default();
+        let mut bound = Sockets { only, sockets, candidates, servers, began: Instant::now() };
+        if bound.bind_new()?.is_empty() {
+            return Err(io::Error::other("this machine has no network address to use"));
+        }
+        Ok(bound)
+    }
+
+    /// Binds each address that has no socket yet, and gives readers of those. An old one stays, as its address may come back.
+    pub fn bind_new(&mut self) -> io::Result<Vec<UdpSocket>> {
+        let mut addresses = Vec::from_iter(self.only);
         if addresses.is_empty() {
             addresses.extend(if_addrs::get_if_addrs()?.iter().map(|it| it.ip()));
             let has_network = addresses.iter().any(|it| it.is_ipv4() && !it.is_loopback());
             addresses.retain(|it| !(has_network && it.is_loopback()));
         }
-        let (mut sockets, mut candidates) = (Vec::new(), Vec::new());
+        addresses.retain(|&it| self.sockets.iter().all(|(local, _)| local.ip() != it));
+        addresses.truncate(MOST_SOCKETS.saturating_sub(self.sockets.len()));
+        let mut readers = Vec::new();
         for socket in addresses.into_iter().filter_map(|it| UdpSocket::bind((it, 0)).ok()) {
             socket.set_nonblocking(true)?;
             if let Ok(candidate) = Candidate::host(socket.local_addr()?, "udp") {
-                sockets.push((candidate.addr(), socket));
-                candidates.push(candidate);
+                readers.push(socket.try_clone()?);
+                self.sockets.push((candidate.addr(), socket));
+                self.candidates.push(candidate);
             }
         }
-        if sockets.is_empty() {
-            return Err(io::Error::other("this machine has no network address to use"));
-        }
-        Ok(Sockets { sockets, candidates, servers: Vec::new(), began: Instant::now() })
+        Ok(readers)
     }
 
     pub fn readers(&self) -> io::Result<Vec<UdpSocket>> {

@@ -314,3 +314,17 @@ mod known_issues {
         assert!(tried(candidates_at("192.0.2.9")).unwrap().is_empty(), "known issue D8");
     }
 }
+
+#[test]
+fn an_introducer_is_mute_only_if_it_is_needed_and_does_not_answer() {
+    for (is_down, is_needed) in [(true, true), (true, false), (false, true)] {
+        let mut world = World::pair();
+        world.is_down = is_down;
+        if is_needed {
+            world.boards[1] = world.process(1);
+        }
+        world.run(4500);
+        assert_eq!(world.boards[0].is_introducer_mute(world.now()), is_down && is_needed);
+        assert_eq!(world.boards[0].poll_mail(), None);
+    }
+}
