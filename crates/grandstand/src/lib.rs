@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use skidline_net::{RosterFile, fresh_key, now, save_result};
+use skidline_net::{RosterFile, fresh_key, now, save_result, unless_stuck};
 use skidline_sync::{FRAMES_PER_SECOND, Frame, Time};
 use skidline_terminal::{Flag, SIGINT, SIGTERM, say, warn};
 use skidline_watch::{Address, Carrier, LONGEST_HOLD, Link, News, Options, Status, Udp};
@@ -135,6 +135,9 @@ impl WatchArgs {
     }
 }
 
+/// How long the disk has to take the result.
+const SAVING: Duration = Duration::from_secs(10);
+
 /// Watches to the end. The status is 1 if that brought no result.
 pub fn watch(args: &WatchArgs, link: &Link, carrier: impl Carrier) -> Result<ExitCode> {
     let quit = Flag::on(&[SIGINT, SIGTERM])?.shared();
@@ -199,7 +202,9 @@ impl Commentary {
                 report.confirmed = spectator.has_confirmed();
                 let to_save = args.result.as_ref().zip(spectator.result());
                 let saved = to_save.map(|(path, result)| {
-                    save_result(path, result).with_context(|| path.display().to_string())
+                    let (its, result) = (path.clone(), result.clone());
+                    unless_stuck(SAVING, move || save_result(&its, &result))
+                        .with_context(|| path.display().to_string())
                 });
                 // The verdict is told once it is on the disk, and also if the disk refuses it.
                 say!("{}", verdict.to_text(&scene.names));

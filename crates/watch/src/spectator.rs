@@ -12,7 +12,7 @@ use std::time::Duration;
 use skidline_sync::{Frame, Game, RaceResult, Roster, Time};
 
 use crate::feeder::Feeder;
-use crate::wire::{Answer, Datagram, Item};
+use crate::wire::{Answer, Datagram, Item, SILENCE};
 use crate::{Address, Carrier, LONGEST_HOLD, Link};
 use finder::Finder;
 use follower::{Fault, Follower};
@@ -118,6 +118,7 @@ pub struct Spectator<G: Game, C> {
     feeder: Feeder,
     /// In bytes a second, and the time up to which that is spent.
     uplink: (f64, Time),
+    ticked: Time,
     /// When a feed last did it any good.
     hopeful: Time,
     /// The furthest frame that it has shown, and since when.
@@ -145,6 +146,7 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
             pace: Pace::default(),
             feeder: Feeder::new(link.race, options.places, options.hold_back, secret),
             uplink: (f64::from(options.uplink_kbit.max(1)) * 125.0, now),
+            ticked: now,
             hopeful: now,
             furthest: (None, now),
             ending: None,
@@ -154,6 +156,10 @@ impl<G: Game, C: Carrier> Spectator<G, C> {
 
     /// Takes in what has come, runs the frames that are due, and sends.
     pub fn tick(&mut self, now: Time) {
+        // While it was paused it asked nobody, so that is no feed's silence.
+        let paused = (now - std::mem::replace(&mut self.ticked, now)).saturating_sub(SILENCE);
+        self.hopeful += paused;
+        self.furthest.1 += paused;
         for _ in 0..MOST_READ {
             let Some((from, bytes)) = self.carrier.receive() else { break };
             Datagram::from_bytes(&bytes).into_iter().for_each(|it| self.receive(from, it, now));

@@ -28,6 +28,8 @@ const ANSWER_GAP: Duration = Duration::from_millis(50);
 /// About what a letter's keys, signature and headers take.
 const ENVELOPE: usize = 220;
 const MOST_WAITING: usize = 256;
+/// As many as a racer has places. Each costs its keep-alives.
+const MOST_IDLE: usize = 2;
 /// How long a follower waits for the introducer, and for a race. A player who has gone is as silent as one in its lobby.
 const WAIT_FOR_INTRODUCER: Duration = Duration::from_secs(30);
 const WAIT_FOR_RACE: Duration = Duration::from_secs(30 * 60);
@@ -62,8 +64,10 @@ pub struct Channels {
     dialled: Option<PublicKey>,
     /// Those who have a place here, and when each was last sent any of its stream.
     fed: BTreeMap<PublicKey, Time>,
-    /// Those that it has left, or feeds no more, whose links are still to be closed.
+    /// Those that it has left, or feeds no more, whose links are still kept up.
     left: BTreeSet<PublicKey>,
+    /// Those whose links are left open though idle, the oldest first.
+    idle: VecDeque<PublicKey>,
     next_dial: Time,
     /// The letters that are too short to be datagrams, for a [`Booth`].
     notes: VecDeque<(PublicKey, Vec<u8>)>,
@@ -169,8 +173,8 @@ impl FromStr for Follow {
 impl Channels {
     /// `endpoint` is one that has [entered](Venue::enter) the link's venue.
     pub fn new(endpoint: Endpoint) -> Channels {
-        let (dialled, fed, left, next_dial, notes) = Default::default();
-        Channels { endpoint, dialled, fed, left, next_dial, notes }
+        let (dialled, fed, left, idle, next_dial, notes) = Default::default();
+        Channels { endpoint, dialled, fed, left, idle, next_dial, notes }
     }
 
     fn keep_link(&mut self, key: PublicKey, now: Time) {
@@ -183,7 +187,7 @@ impl Channels {
         }
     }
 
-    /// Without the introducer none could be made again, so all are kept.
+    /// Without the introducer none could be made again, so all are kept. It may have gone unnoticed, so the latest always are.
     fn close_idle_links(&mut self, now: Time) {
         if !self.endpoint.is_introduced() {
             return;
@@ -191,9 +195,15 @@ impl Channels {
         let idle = self.fed.extract_if(.., |_, last| now - *last > SILENCE);
         self.left.extend(idle.map(|(key, _)| key));
         for key in std::mem::take(&mut self.left) {
+            self.idle.retain(|it| *it != key);
+            self.idle.push_back(key);
             if Some(key) != self.dialled && !self.fed.contains_key(&key) {
-                self.endpoint.disconnect(&key);
+                self.endpoint.release(&key);
             }
+        }
+        self.idle.retain(|key| Some(*key) != self.dialled && !self.fed.contains_key(key));
+        for key in self.idle.drain(..self.idle.len().saturating_sub(MOST_IDLE)) {
+            self.endpoint.disconnect(&key);
         }
     }
 }

@@ -75,6 +75,16 @@ fn until(mut is_so: impl FnMut() -> bool) {
 
 #[test]
 fn a_spectator_can_go_back_to_a_feed_that_it_left_after_the_introducer_had_died() {
+    leave_and_go_back(true);
+}
+
+/// That is all the same to one who has not noticed its death.
+#[test]
+fn a_spectator_can_go_back_to_a_feed_that_it_left_before_the_introducer_died() {
+    leave_and_go_back(false);
+}
+
+fn leave_and_go_back(dies_first: bool) {
     let (page, kill) = mortal_introducer();
     let meeting = Meeting { bind: Some([127, 0, 0, 1].into()), ..Meeting::new(page, "room") };
     let ends = [1, 2].map(|it| Endpoint::open(SecretKey::from_seed([it; 32]), &meeting).unwrap());
@@ -89,12 +99,16 @@ fn a_spectator_can_go_back_to_a_feed_that_it_left_after_the_introducer_had_died(
     spectator.dial(Some(at_feed));
     until(|| is_fed(&mut feed, &mut spectator, &first));
 
-    kill();
-    until(|| ends.iter().all(|it| !it.is_introduced()));
+    let mut kill = Some(|| {
+        kill();
+        until(|| ends.iter().all(|it| !it.is_introduced()));
+    });
+    kill.take_if(|_| dies_first).into_iter().for_each(|kill| kill());
     spectator.dial(None);
     for end in [&mut feed, &mut spectator] {
         end.close_idle_links(now() + 10 * SILENCE);
     }
+    kill.into_iter().for_each(|kill| kill());
     spectator.dial(Some(at_feed));
     until(|| is_fed(&mut feed, &mut spectator, &second));
 }

@@ -61,6 +61,23 @@ fn one_who_has_given_up_and_is_still_there_keeps_nobody_waiting() {
 }
 
 #[test]
+fn a_spectators_own_pause_is_no_silence_of_its_feed() {
+    let plan = plan(2, 50, "");
+    let mut stadium = Stadium::new(&plan);
+    stadium.admit(at(0.0), [0], &Options::default());
+    let record = stadium.run(|stadium, now| {
+        if now > at(5.0) {
+            stadium.fans[0].from = at(40.0);
+        }
+        // What was sent to it meanwhile is lost.
+        let down = &mut stadium.air.borrow_mut().down;
+        down.clear();
+        down.extend((at(4.0)..at(40.0)).contains(&now).then_some(STANDS));
+    });
+    stadium.fans[0].ended_as(&record);
+}
+
+#[test]
 fn the_longest_hold_is_waited_out() {
     let plan = plan(2, 135, "");
     let mut stadium = Stadium::new(&plan);
