@@ -2,10 +2,12 @@
 
 import asyncio
 import base64
+import fcntl
 import json
 import os
 import re
 import resource
+import shutil
 import signal
 import socket
 import subprocess
@@ -213,26 +215,106 @@ async def a_guest_outwaits_a_host_that_is_away_for_longer_than_a_handshake():
 
 
 @test
-async def a_guest_that_crashed_long_ago_rejoins_only_a_race_that_the_host_has_not_left():
-    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2", "--seconds=3", "--races=2")
+async def a_guest_that_crashed_long_ago_is_not_kept_in_a_race_that_is_over():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=3", "--seconds=3", "--races=2")
     ticket = await hosting.says(TICKET)
-
-    async def crash(guest):
-        await guest.says("You have seat 1.*heat-1")
+    guests = [player(name, "join", ticket) for name in ("ann", "bob")]
+    for guest in guests:
+        await guest.says("You have seat")
+    for guest in guests:
         guest.crash()
-        for file in OUT.glob("guest/*/*/heat-1/*"):
-            os.utime(file, (0, 0))
-
-    await crash(player("guest", "join", ticket))
-    await crash(player("soon", "join", ticket, data="guest"))
     await hosting.says("Result verified.*\n(.*\n)*In the lobby")
-    # On a busy machine the host may not answer in time, and the guest must then try the old race.
-    for attempt in range(5):
-        late = player(f"late-{attempt}", "join", ticket, data="guest")
-        if await late.says(r"heat-\d") == "heat-2":
-            return
-        await crash(late)
-    raise AssertionError("it keeps going back to the race that is over")
+    await until("the bots have ended", lambda: not processes("--bot"))
+    # As a host that is still looking at the result, it tells of no next race at first.
+    hosting.send_signal(signal.SIGSTOP)
+    early = player("early", "join", ticket, data="ann")
+    await early.says("You have seat.*heat-1")
+    hosting.send_signal(signal.SIGCONT)
+    await early.says("In the lobby")
+    hosting.press_enter()
+    await early.says("You have seat.*heat-2")
+    # So that this race, and the host's lobby with it, lasts.
+    for bot in processes("--bot"):
+        os.kill(bot, signal.SIGKILL)
+    await player("late", "join", ticket, data="bob").says("the race has started without you")
+
+
+@test
+async def a_guest_rejoins_a_race_that_goes_on_without_its_host():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2", "--seconds=200", "--races=2")
+    ticket = await hosting.says(TICKET)
+    guest = player("guest", "join", ticket)
+    await guest.says("Racing")
+    hosting.send_signal(signal.SIGSTOP)
+    await guest.says("host stayed away too long")
+    hosting.send_signal(signal.SIGCONT)
+    await hosting.says("You have seat.*\n(.*\n)*In the lobby")
+    guest.crash()
+    # As on a disk that has long been full.
+    for file in OUT.glob("guest/*/*/heat-1/*"):
+        os.utime(file, (0, 0))
+    again = player("again", "join", ticket, data="guest")
+    await again.says("Racing")
+    assert "heat-2" not in again.text()
+
+
+async def a_racing_guest(*flags):
+    ticket = await player("host", "host", "--no-relay", "--no-link", "--players=2", *flags).says(TICKET)
+    guest = player("guest", "join", ticket)
+    await guest.says("You have seat 1")
+    return ticket, guest
+
+
+@test
+async def a_guest_that_crashed_before_it_had_the_card_need_not_give_its_name_again():
+    ticket, guest = await a_racing_guest()
+    guest.crash()
+    shutil.rmtree(*OUT.glob("guest/*/guest-1/heat-1"))
+    await Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "guest").says("You have seat 1")
+
+
+@test
+async def a_guest_waits_for_its_last_process_to_die():
+    ticket, guest = await a_racing_guest()
+    guest.send_signal(signal.SIGSTOP)
+    again = player("again", "join", ticket, data="guest")
+    await asyncio.sleep(1)
+    guest.crash()
+    await again.says("You have seat 1")
+
+
+@test
+async def a_saved_result_is_shown_though_it_is_slow_to_read():
+    ticket, guest = await a_racing_guest("--seconds=3")
+    await guest.says("Result verified")
+    await until("all have ended", lambda: not processes("--headless"))
+    [result] = OUT.glob("guest/*/guest-1/heat-1/result.json")
+    result.with_name("over").unlink()
+    # Whoever opens a file waits until its lease is given up.
+    asked = []
+    signal.signal(signal.SIGIO, lambda *_: asked.append(True))
+    with result.open() as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        again = player("again", "join", ticket, data="guest")
+        await until("it reads the result", lambda: asked)
+        await asyncio.sleep(2.5)
+    await again.says("Result verified")
+
+
+@test
+async def a_feed_that_restarts_with_the_result_gives_it_to_its_spectators():
+    flags = ["--no-relay", "--server", await serve(), "--players=2", "--seconds=12"]
+    ticket = await player("host", "host", *flags).says(TICKET)
+    guest = player("guest", "join", ticket, "--feed")
+    fan = Program("fan", SKIDLINE, "watch", await guest.says(FOLLOW), "--headless")
+    await fan.says("Fed by")
+    guest.crash()
+    fan.send_signal(signal.SIGSTOP)
+    await until("the race has ended", lambda: processes("--headless") == [fan.pid])
+    shutil.copy(*OUT.glob("host/*/host/heat-1/result.json"), *OUT.glob("guest/*/guest-1/heat-1"))
+    await player("again", "join", ticket, "--feed", data="guest").says("Result verified")
+    fan.send_signal(signal.SIGCONT)
+    await fan.says("Result verified")
 
 
 @test
@@ -398,6 +480,16 @@ async def a_spectator_shows_a_result_that_it_cannot_save_and_fails_if_it_has_non
     await until("it has ended", lambda: ended.poll() is not None)
     await unsaved.says("Result verified")
     assert ended.returncode == 1
+
+
+@test
+async def a_spectator_whose_disk_is_stuck_shows_the_result_and_ends():
+    follow = await host("--feed", "--players=1", "--seconds=15").says(FOLLOW)
+    os.mkfifo(OUT / "result.json")
+    fan = Program("fan", SKIDLINE, "watch", follow, "--headless", "--result", OUT / "result.json")
+    await fan.says("Fed by")
+    await fan.says("Result verified")
+    await until("it has ended", lambda: fan.poll() is not None)
 
 
 if sys.argv[1:]:

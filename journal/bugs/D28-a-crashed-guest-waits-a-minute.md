@@ -1,26 +1,22 @@
 # D28. A guest who crashed in the last race is kept from the next lobby for a minute
 
-**State:** fixed, but for a guest that comes back during the next race, or in a page. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
-
 A guest was killed in the first race of a ticket, and came back while the host waited for it in the second lobby. It tried to rejoin the first for 60 s, and wrote a record of abandonment of it.
 
 ## Cause
-
 A crash leaves no note that a race is over, and a rejoiner never asked the host.
 
 ## Fix
-
-A native guest that has written nothing for a rejoin window asks the host first. It goes back to the old race unless it is let into a newer lobby within 2 s.
-One that comes back while the second race is already running, or a page, still tries the old race, and is told within the stated minute.
+A guest, native or in a page, always rejoins its race. If no seat of that has answered in 3 s, it also knocks at the host's lobby. It leaves the race once the host has told of a newer one
+and no seat has answered in 3 s more (`crates/lobby/src/lookout.rs`). If the newer race has begun, it is told so then.
 
 ## Tests
-
-`a_guest_that_crashed_long_ago_rejoins_only_a_race_that_the_host_has_not_left` in `.ci/strangers`.
-It restarts the guest up to five times, and passes if one of them gets into the second race, since a busy host may not answer within the 2 s.
-So it would miss a guest that goes wrong only now and then. No test shows the late guest or the page.
+`a_guest_that_crashed_long_ago_is_not_kept_in_a_race_that_is_over` in `.ci/strangers`, and `late_tab` in `.ci/browsers`.
 
 ## Cost
+Such a guest is in the next lobby after 6 s. If every other seat of a race that still runs is out of its reach for those 6 s, while the host has left that race and is within reach, it loses its seat.
 
-If a race has stood still for 10 s and its host is gone, a rejoin takes 2 s longer.
+## What failed
+The first fix asked the host once, before it rejoined, if its files were old. That brought [D45](D45-a-rejoiner-walks-out.md) and left [D46](D46-host-on-the-result-screen.md).

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use skidline_sync::{Config, Game, Schedule, Session, Setup};
+use skidline_sync::{Config, Game, Node, Schedule, Session, Setup};
 
 use crate::{Saved, Transport, fresh_life, now};
 
@@ -15,8 +15,20 @@ impl Saved {
         &self,
         game: G,
         setup: Setup,
+        transport: impl Transport,
+        gives_up: impl Fn() -> bool,
+    ) -> io::Result<()> {
+        self.pass_on_observed(game, setup, transport, gives_up, |_| {})
+    }
+
+    /// The same, for a seat that feeds spectators. `observer` is as in [`Player::observe`](crate::Player::observe).
+    pub fn pass_on_observed<G: Game>(
+        &self,
+        game: G,
+        setup: Setup,
         mut transport: impl Transport,
         gives_up: impl Fn() -> bool,
+        mut observer: impl FnMut(&Node),
     ) -> io::Result<()> {
         if !self.is_fresh(&setup.config) {
             return Ok(());
@@ -32,6 +44,7 @@ impl Saved {
             homes.into_iter().for_each(|(seat, source)| transport.follow(seat, source));
             node.tick(now(), |to, bytes| transport.send(to, bytes));
             transport.flush();
+            observer(&node);
             let Some(wake) = node.wake() else { break };
             transport.wait(wake)?;
         }

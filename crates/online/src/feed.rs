@@ -8,12 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skidline_grandstand::{HoldBack, REFRESH, WatchArgs, announce};
 use skidline_lobby::Card;
-use skidline_net::{Player, now};
-use skidline_sync::{PublicKey, SecretKey};
+use skidline_net::now;
+use skidline_sync::{Node, PublicKey, Roster, SecretKey};
 use skidline_terminal::{say, warn};
 use skidline_watch::BadLink;
 use skidline_watch::webrtc::{Booth, Channels, Follow, Usher, Venue};
-use skidline_window::Watched;
 
 const SEE_OFF: Duration = Duration::from_secs(2);
 
@@ -68,23 +67,29 @@ impl Feed {
         Some(self.announced.insert(follow).clone())
     }
 
+    /// Gives what is to see the node after each tick, and be dropped once that is done.
     /// A feed that can't be opened is no reason not to race.
-    pub fn open(&mut self, card: &Card, key: SecretKey, player: &mut Player<Watched>) {
+    pub fn open(
+        &mut self,
+        card: &Card,
+        key: SecretKey,
+        roster: &Roster,
+    ) -> impl FnMut(&Node) + use<> {
         let follow = self.announced.clone();
         let follow =
             follow.or_else(|| self.announce(key.public(), card.room(), card.introducer.as_deref()));
         let booth = follow.context("the race has no link, so give --feed-at").and_then(|follow| {
-            Ok(Booth::open(key, player.roster(), &follow.venue, self.hold_back, card.names().0)?)
+            Ok(Booth::open(key, roster, &follow.venue, self.hold_back, card.names().0)?)
         });
         let booth = booth.inspect_err(|error| warn!("warning: nobody can watch: {error}")).ok();
         // The last race's goes now. It no longer minds the uplink, which this race needs.
         lock(&self.booth).take();
         self.booth = Arc::new(Mutex::new(booth));
         let (booth, (observing, observed)) = (self.booth.clone(), mpsc::channel::<()>());
-        player.observe(move |node| {
+        let observer = move |node: &Node| {
             let _until_the_node_is_done = &observing;
             lock(&booth).iter_mut().for_each(|booth| booth.tick(node, now()));
-        });
+        };
         let booth = self.booth.clone();
         self.lingerer = Some(thread::spawn(move || {
             let _closed = observed.recv();
@@ -93,6 +98,7 @@ impl Feed {
             }
             lock(&booth).take();
         }));
+        observer
     }
 
     /// Waits, after a race, until its spectators have had a moment to get the end.

@@ -8,19 +8,18 @@ use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use skidline_lobby::{Card, Secret};
-use skidline_net::{
-    DataFolder, FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck,
-};
+use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unless_stuck};
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
 
 const HOST: &str = "host";
 const HEAT: &str = "heat-";
 const CARD: &str = "card";
+const NAME: &str = "name";
 /// An empty file: the race has ended for this seat, with a result or without.
 pub const OVER: &str = "over";
 /// How long to wait for the disk. The other players wait twice as long for this one to start.
@@ -47,8 +46,6 @@ pub struct Heat {
     pub card: Card,
     pub folder: PathBuf,
     pub is_over: bool,
-    /// It has no result, and nothing has been written for longer than a running race keeps a seat.
-    pub is_stale: bool,
 }
 
 impl Locker {
@@ -66,7 +63,7 @@ impl Locker {
         if role == Role::Guest {
             // A new key is of no use to one who has a seat, so this is worth as long as the seat is kept.
             let (its, patience) = (race.clone(), Config::default().rejoin_window);
-            if let Some(locker) = within(patience, move || Locker::first_free(racing(&its)))? {
+            if let Some(locker) = within(patience, move || Locker::of_a_lost_seat(&its))? {
                 return Ok(locker);
             }
         }
@@ -80,6 +77,20 @@ impl Locker {
             }?
             .context("another process is hosting this race")
         })
+    }
+
+    /// A process that has been killed holds its lock for a moment more. To wait for that costs a newcomer
+    /// little, since no lobby is open while a race is on.
+    fn of_a_lost_seat(race: &Path) -> Result<Option<Locker>> {
+        let began = Instant::now();
+        loop {
+            let folders = racing(race);
+            let is_last_try = folders.is_empty() || began.elapsed() > PATIENCE;
+            match Locker::first_free(folders)? {
+                None if !is_last_try => std::thread::sleep(Duration::from_millis(20)),
+                found => return Ok(found),
+            }
+        }
     }
 
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
@@ -99,6 +110,16 @@ impl Locker {
         self.lock.is_some().then_some(&self.folder)
     }
 
+    /// The name that is `given`, or else the last that was. A card may have been made with that one.
+    pub fn name(&self, given: Option<String>) -> Option<String> {
+        let Some(path) = self.saved_in().map(|it| it.join(NAME)) else { return given };
+        match given.clone() {
+            Some(name) => drop(on_disk(move || Ok(fs::write(path, name)?))),
+            None => return on_disk(move || Ok(fs::read_to_string(path)?)).ok(),
+        }
+        given
+    }
+
     pub fn is_the_hosts(&self) -> bool {
         self.folder.ends_with(HOST)
     }
@@ -113,7 +134,7 @@ impl Locker {
         ensure!(is_new, "the host offers a race that has been run");
         let roster = RosterFile { roster: card.roster()?, addresses: Vec::new() };
         let folder = self.folder.join(format!("{HEAT}{}", card.heat));
-        let heat = Heat { card, folder, is_over: false, is_stale: false };
+        let heat = Heat { card, folder, is_over: false };
         let its = heat.clone();
         if let Err(error) = on_disk(move || its.write(&roster)) {
             let folder = heat.folder.display();
@@ -141,10 +162,7 @@ impl Heat {
         let path = folder.join(CARD);
         let read = || anyhow::Ok(postcard::from_bytes(&fs::read(&path)?)?);
         let card = read().with_context(|| path.display().to_string())?;
-        let age = folder.parent().and_then(last_written).and_then(|it| it.elapsed().ok());
-        let is_stale = age.is_some_and(|age| age > Config::default().rejoin_window)
-            && !DataFolder::new(&folder).result_path().exists();
-        Ok(Heat { card, is_over: folder.join(OVER).exists(), is_stale, folder })
+        Ok(Heat { card, is_over: folder.join(OVER).exists(), folder })
     }
 
     /// Stores the card, whole or not at all, and the roster for `skidline verify`.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use skidline_kart::Bot;
 use skidline_lobby::{Card, LOBBY_WAIT};
-use skidline_net::{DataFolder, Player, Spool, Threads, now};
+use skidline_net::{DataFolder, JoinError, Player, Saved, Spool, Threads, now};
 use skidline_sync::{Config, Life, PROTOCOL_VERSION, Roster, SecretKey, Setup};
 use skidline_terminal::{Warnings, say, warn};
 use skidline_window::{Driver, Scene, Stage, Verdict, Watched, drive};
@@ -33,7 +33,12 @@ pub struct Race<'a> {
     pub is_traced: bool,
 }
 
-/// As [`run`], for one of a ticket's races.
+/// For a race that is known to be on.
+pub fn never(_: &Ways, _: &Locker, _: &mut Player<Watched>, _: &mut Screen) -> Result<bool> {
+    Ok(false)
+}
+
+/// As [`run_unless`], for one of a ticket's races.
 pub fn run_heat(
     ways: &mut Ways,
     locker: &mut Locker,
@@ -41,7 +46,8 @@ pub fn run_heat(
     life: Life,
     screen: &mut Screen,
     is_traced: bool,
-) -> Result<bool> {
+    is_past: impl FnOnce(&Ways, &Locker, &mut Player<Watched>, &mut Screen) -> Result<bool>,
+) -> Result<Option<bool>> {
     let (Heat { card, folder, .. }, roster) = (heat, heat.card.roster()?);
     ensure!(
         card.protocol() == PROTOCOL_VERSION,
@@ -51,8 +57,11 @@ pub fn run_heat(
     );
     let race =
         Race { card, roster, folder, lobby_wait: LOBBY_WAIT, called_off_at: None, is_traced };
-    let is_still_there = run(ways, race, locker.key.clone(), life, screen)?;
-    locker.close();
+    let is_past = |ways: &_, player: &mut _, screen: &mut _| is_past(ways, locker, player, screen);
+    let is_still_there = run_unless(ways, race, locker.key.clone(), life, screen, is_past)?;
+    if is_still_there.is_some() {
+        locker.close();
+    }
     Ok(is_still_there)
 }
 
@@ -66,22 +75,40 @@ pub fn run(
     life: Life,
     screen: &mut Screen,
 ) -> Result<bool> {
+    Ok(run_unless(ways, race, key, life, screen, |_, _, _| Ok(false))? == Some(true))
+}
+
+/// As [`run`], but `is_past` has the player first. If it says so, the race is dropped as in a crash, and that gives `None`.
+fn run_unless(
+    ways: &mut Ways,
+    race: Race,
+    key: SecretKey,
+    life: Life,
+    screen: &mut Screen,
+    is_past: impl FnOnce(&Ways, &mut Player<Watched>, &mut Screen) -> Result<bool>,
+) -> Result<Option<bool>> {
     let Race { card, roster, folder, lobby_wait, called_off_at, is_traced } = race;
     let data = DataFolder::new(folder);
     let seat = roster.seat_of(&key.public()).context("the host gave you no seat")?;
     let mut scene = Scene { names: card.names(), called_off_at, ..Scene::new(card.game(), seat) };
     let config = Config { lobby_wait, ..Config::default() };
     let setup = Setup { config, ..Setup::new(roster.clone(), key.clone(), life) };
-    if let Some(saved) = data.saved(&roster)? {
+    let show = |saved: &Saved| {
         say!("{}", Verdict::of_result(&saved.result, &roster, &scene.names).to_text(&scene.names));
         saved.unsaved.as_ref().inspect(|unsaved| warn!("warning: {unsaved}"));
+    };
+    if let Some(saved) = data.saved(&roster)? {
+        show(&saved);
         if saved.is_fresh(&setup.config)
             && let Ok((meshes, _)) = ways.mesh(card, &roster, &key, seat)
         {
             let quits = || screen.quit.load(Ordering::Relaxed);
-            let _the_result_stands = saved.pass_on(card.game(), setup, meshes, quits);
+            let mut feed = ways.feed.as_mut().map(|feed| feed.open(card, key, &roster));
+            let observer = move |node: &_| feed.iter_mut().for_each(|observer| observer(node));
+            let _the_result_stands =
+                saved.pass_on_observed(card.game(), setup, meshes, quits, observer);
         }
-        return Ok(true);
+        return Ok(Some(true));
     }
     say!("You have seat {seat}. The roster and the result go to {}", folder.display());
 
@@ -96,8 +123,21 @@ pub fn run(
         });
         meshes.hold_until_idle();
     }
-    let mut player = Player::start(game, setup, meshes, data.clone(), Threads::Two)?;
-    ways.feed.iter_mut().for_each(|feed| feed.open(card, key.clone(), &mut player));
+    let mut player = match Player::start(game, setup, meshes, data.clone(), Threads::Two) {
+        // The disk has answered only at the second asking.
+        Err(over @ JoinError::AlreadyOver(_)) => {
+            show(&data.saved(&roster)?.ok_or(over)?);
+            return Ok(Some(true));
+        }
+        started => started?,
+    };
+    if let Some(feed) = &mut ways.feed {
+        player.observe(feed.open(card, key, &roster));
+    }
+    if is_past(ways, &mut player, screen)? {
+        player.abandon();
+        return Ok(None);
+    }
     let mut warnings = Warnings::default();
     match &mut screen.window {
         Some(window) => {
@@ -138,7 +178,7 @@ pub fn run(
         }
     }
     ways.feed.iter().for_each(Feed::see_off);
-    Ok(!screen.quit.load(Ordering::Relaxed))
+    Ok(Some(!screen.quit.load(Ordering::Relaxed)))
 }
 
 /// A bot at the button, and a commentary in the terminal.

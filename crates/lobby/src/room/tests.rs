@@ -131,3 +131,13 @@ fn a_card_of_another_room_is_refused() {
         assert_eq!(hello.vet(renamed), Notice::Refused(Refusal::FalseCard));
     }
 }
+
+#[test]
+fn a_person_whose_connection_is_lost_while_bots_take_their_seats_is_let_in_again() {
+    let mut room = started(&[true, true, false]);
+    for (number, door) in [(1, Door::Ticket(1)), (2, Door::Link(player(2, false).key))] {
+        room.see_out(door);
+        let hello = Hello::new(&room.secret, player(number, number == 1), 0);
+        assert_eq!(room.admit(hello, door), Ok(()));
+    }
+}
