@@ -248,6 +248,58 @@ const tests = {
     assert.equal(await tab.save("result"), result);
   },
 
+  /** The copy of a racing tab takes no seat. A tab that is restored with the session storage of its lobby takes its own. */
+  async restored_tab() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await Tab.open("Host", await chromium(), { width: 400, height: 300 });
+    await tab.page.goto(`${page}/#players=2&seconds=300&name=Host`);
+    await tab.reaches("lobby");
+    const [url, storage] = [await tab.page.evaluate(() => location.href), () => tab.page.evaluate(() => Object.entries(sessionStorage))];
+    async function open(it, entries) {
+      await it.page.goto(`${page}/locker.js`);
+      await it.page.evaluate((all) => all.forEach((entry) => sessionStorage.setItem(...entry)), entries);
+      await it.page.goto(url);
+      return until("it has found its place", async () => (await it.state()).phase?.match(/lobby|racing|problem/)?.[0]);
+    }
+    const inTheLobby = await storage();
+    native("Guest", ["join", await tab.page.$eval("#link", (it) => it.value)]);
+    await tab.shows(60);
+    const copy = await Tab.open("Copy", tab.browser, { width: 400, height: 300 });
+    assert.notEqual(await open(copy, await storage()), "racing");
+    await copy.page.close();
+    await tab.page.bringToFront();
+    assert.equal(await open(tab, inTheLobby), "racing");
+  },
+
+  /** A tab that comes back when its race is over goes to the host's next one. */
+  async late_tab() {
+    const hosting = host(2, 15, ["--races=2"]);
+    const link = `${await hosting.says(LINK)}&name=Tab&bot`;
+    const tab = await Tab.open("Tab", await chromium(), { width: 400, height: 300 });
+    await tab.page.goto(link);
+    await tab.reaches("racing");
+    await tab.page.goto("about:blank");
+    await hosting.says(/Result verified[^]*In the lobby/);
+    await until("the bots have ended", () => !sh("pgrep -f -- '--[b]ot' || true"));
+    await tab.page.goto(link);
+    await until("it is in the next race", () => tab.page.evaluate(() => Object.values(sessionStorage).some((it) => JSON.parse(it).card?.heat === 2)));
+  },
+
+  /** A tab, and then its native rival, move to another address. A duel goes on only with both. */
+  async roaming() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await Tab.open("Tab", await chromium(machine(2)), { width: 400, height: 300 });
+    await tab.enter(`${page}/#players=2&seconds=300&bot`);
+    await tab.reaches("lobby");
+    native("Native", ["join", await tab.page.$eval("#link", (it) => it.value)], machine(3));
+    await tab.shows(60);
+    for (const n of [2, 3]) {
+      sh(`ip -n pc${n} address del 198.51.100.1${n}/24 dev eth; ip -n pc${n} address add 198.51.100.2${n}/24 dev eth
+          ip -n pc${n} route add default via 198.51.100.254`);
+      await tab.shows(Number((await tab.state()).frame) + 240);
+    }
+  },
+
   /** The whole browser is killed as the race begins, and is started again. However long that takes, the link leads to its seat. */
   async crashed_browser() {
     const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Bot, Rules, Skidline};
-use skidline_lobby::{Card, LOBBY_WAIT, Link, Notice, Room, Secret, Visit};
+use skidline_lobby::{Advice, Card, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit};
 use skidline_sync::{
     Bytes, Config, Life, MAX_SEATS, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
 };
@@ -119,6 +119,8 @@ pub struct Racer {
     phase: Phase,
     /// After a reload, it offers the result to stragglers, as the last page would have.
     herald: Option<Player<Skidline>>,
+    /// While a guest who is back from a crash can't tell whether its race is still on.
+    doubt: Option<Doubt>,
     painter: Painter,
     scene: Scene,
     /// Whether the button is down, and whether it has gone down since the last frame.
@@ -129,6 +131,14 @@ pub struct Racer {
     booth: Option<Booth>,
     /// The last race's inputs, as far as this page saw them.
     replay: Vec<u8>,
+}
+
+struct Doubt {
+    lookout: Lookout,
+    /// For the host's next race.
+    life: Life,
+    visit: Option<Box<Visit>>,
+    notice: Option<Notice>,
 }
 
 enum Phase {
@@ -160,6 +170,7 @@ impl Racer {
             room: None,
             phase: Phase::Over,
             herald: None,
+            doubt: None,
             painter: Painter::on(canvas)
                 .ok_or_else(|| JsError::new("the canvas can't be drawn on"))?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
@@ -172,7 +183,7 @@ impl Racer {
             locker,
         };
         let Some(card) = racer.locker.card.clone() else {
-            racer.gather()?;
+            racer.gather(random())?;
             return Ok(racer);
         };
         if card.protocol() != PROTOCOL_VERSION {
@@ -190,12 +201,17 @@ impl Racer {
         }
         match (racer.locker.is_over, racer.locker.wants_more) {
             // A fresh life, which can rejoin the race but never start it.
-            (false, _) => racer.race(card, random())?,
+            (false, _) => {
+                racer.race(card, random())?;
+                let lookout = Lookout::new(now());
+                let doubt = Doubt { lookout, life: random(), visit: None, notice: None };
+                racer.doubt = (!racer.is_host()).then_some(doubt);
+            }
             (true, false) => {
                 racer.recall(&card)?;
                 racer.herald = racer.pass_on(&card);
             }
-            (true, true) => racer.gather()?,
+            (true, true) => racer.gather(random())?,
         }
         Ok(racer)
     }
@@ -203,6 +219,7 @@ impl Racer {
     /// Looks after the lobby. Call it from a timer, which goes on in a hidden tab. `start` is the host's wish.
     pub fn poll(&mut self, start: bool) -> Result<(), JsError> {
         self.see_off_spectators();
+        self.look_out()?;
         let mut own = None;
         if let (Some(room), Some(endpoint)) = (&mut self.room, &self.endpoint) {
             // In this order, so that the page can store a new card before any guest is sent it.
@@ -278,7 +295,7 @@ impl Racer {
 
     /// Goes back to the lobby, once this race needs the tab no more.
     pub fn again(&mut self) -> Result<(), JsError> {
-        if matches!(self.phase, Phase::Over) { self.gather() } else { Ok(()) }
+        if matches!(self.phase, Phase::Over) { self.gather(random()) } else { Ok(()) }
     }
 
     /// What to store, as JSON.
@@ -362,26 +379,48 @@ impl Racer {
         Ok(self.endpoint.insert(endpoint).clone())
     }
 
-    fn gather(&mut self) -> Result<(), JsError> {
-        self.herald = None;
-        let (endpoint, life, is_host) = (self.endpoint()?, random(), self.is_host());
-        let Locker { link, name, seconds, expected, card, .. } = &self.locker;
-        let (key, mut visit) = (self.key.public(), None);
-        let me =
-            skidline_lobby::Player { name: name.clone(), bot: false, key, address: None, life };
+    fn me(&self, life: Life) -> skidline_lobby::Player {
+        let (name, key) = (self.locker.name.clone(), self.key.public());
+        skidline_lobby::Player { name, bot: false, key, address: None, life }
+    }
+
+    fn visit(&mut self, life: Life) -> Result<Box<Visit>, JsError> {
+        let after = self.locker.card.as_ref().map_or(0, |it| it.heat);
+        Ok(Box::new(Visit::new(&self.endpoint()?, &self.locker.link, self.me(life), after)))
+    }
+
+    /// Goes from a rejoined race to the host's next one, if that is the [`Lookout`]'s advice.
+    fn look_out(&mut self) -> Result<(), JsError> {
+        let (Some(mut doubt), Phase::Racing(player, _)) = (self.doubt.take(), &self.phase) else {
+            return Ok(());
+        };
+        match doubt.lookout.advise(now(), &player.stats(), doubt.notice.as_ref()) {
+            _ if player.has_left() => return Ok(()),
+            Advice::Wait => {}
+            Advice::Ask => {
+                let mut visit = doubt.visit.take().map_or_else(|| self.visit(doubt.life), Ok)?;
+                let polled = visit.poll();
+                (doubt.visit, doubt.notice) =
+                    (polled.is_ok().then_some(visit), polled.ok().flatten());
+            }
+            Advice::Stay => return Ok(()),
+            Advice::MoveOn => return self.gather(doubt.life),
+        }
+        self.doubt = Some(doubt);
+        Ok(())
+    }
+
+    fn gather(&mut self, life: Life) -> Result<(), JsError> {
+        (self.herald, self.doubt) = (None, None);
+        self.endpoint()?;
+        let (is_host, me, mut visit) = (self.is_host(), self.me(life), None);
+        let Locker { link, seconds, expected, .. } = &self.locker;
         match &mut self.room {
             Some(room) => room.reopen(me),
             None if is_host => {
                 self.room = Some(Room::new(link.secret, me, *expected, *seconds, None))
             }
-            None => {
-                visit = Some(Box::new(Visit::new(
-                    &endpoint,
-                    link,
-                    me,
-                    card.as_ref().map_or(0, |it| it.heat),
-                )))
-            }
+            None => visit = Some(self.visit(life)?),
         }
         (self.phase, self.locker.wants_more) = (Phase::Lobby { life, visit, notice: None }, true);
         (self.scene.stage, self.scene.prompt) = (Stage::Lobby(Vec::new()), String::new());
@@ -398,11 +437,7 @@ impl Racer {
         let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
         let setup = Setup { config, ..Setup::new(card.roster()?, self.key.clone(), life) };
         let player = Player::start(game, setup, &self.endpoint()?)?;
-        // A feed that can't be opened is no reason not to race.
-        self.booth = self.locker.feed.and_then(|seconds| {
-            let (venue, hold_back) = (self.follow().venue, Duration::from_secs(seconds.into()));
-            Booth::open(self.key.clone(), player.roster(), &venue, hold_back, card.names().0).ok()
-        });
+        self.booth = self.open_booth(&card);
         self.replay.clear();
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
@@ -410,6 +445,13 @@ impl Racer {
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
         Ok(())
+    }
+
+    /// A feed that can't be opened is no reason not to race.
+    fn open_booth(&self, card: &Card) -> Option<Booth> {
+        let (venue, hold_back) =
+            (self.follow().venue, Duration::from_secs(self.locker.feed?.into()));
+        Booth::open(self.key.clone(), &card.roster().ok()?, &venue, hold_back, card.names().0).ok()
     }
 
     /// There is no next race. The result of the last may not have been saved yet, so that is shown again.
@@ -443,7 +485,10 @@ impl Racer {
         let config = Config { lobby_wait: LOBBY_WAIT, ..Config::default() };
         let setup = Setup { config, ..Setup::new(card.roster().ok()?, self.key.clone(), random()) };
         let player = Player::start(card.game(), setup, &self.endpoint().ok()?).ok()?;
-        player.with_node(|node| node.recall_result(result)).ok().map(|()| player)
+        player.with_node(|node| node.recall_result(result)).ok()?;
+        self.booth = self.open_booth(card);
+        player.with_node(|node| self.booth.iter_mut().for_each(|booth| booth.tick(node, now())));
+        Some(player)
     }
 
     fn set_scene(&mut self, card: &Card) -> Result<(), JsError> {
