@@ -124,6 +124,19 @@ async def a_player_whose_disk_tells_nothing_is_not_unhidden():
     assert subprocess.check_output(["ss", "-Huan"]) == b"", "it has a UDP socket"
 
 
+@test
+async def the_bots_of_a_player_who_hides_by_a_guess_leave_no_note():
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    ticket = await player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link", "--players=2").says(TICKET)
+    (OUT / "guest" / next(OUT.glob("host/*")).name / "relay-only").mkdir(parents=True)
+    guest = player("guest", "join", ticket)
+    await guest.says("whether you hid your address")
+    await guest.says("You have seat")
+    assert list(OUT.glob("guest/*/bot-*")) and not list(OUT.glob("guest/*/bot-*/relay-only"))
+
+
 async def hide_and_crash():
     """Gives two more tickets with the guest's secret: one with no relay, and one with another."""
     (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
