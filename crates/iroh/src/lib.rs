@@ -11,6 +11,7 @@ mod links;
 mod mesh;
 mod node;
 mod quic;
+mod tunnel;
 
 pub use iroh;
 pub use links::{Links, Path};

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::node::RACE_ALPN;
+use crate::tunnel::Mending;
 use crate::{Links, Node};
 
 /// The pause between dials. The higher seat of a pair begins with one, so usually only one dials.
@@ -42,7 +43,14 @@ impl Mesh {
         for address in addresses {
             if let Some(seat) = seat_of(roster, address.id).filter(|&seat| seat != me) {
                 let address = node.safe_to_dial(address.clone());
-                let dial = dial(links.clone(), node.endpoint.clone(), seat, address, me < seat);
+                let dial = dial(
+                    links.clone(),
+                    node.endpoint.clone(),
+                    node.mending.clone(),
+                    seat,
+                    address,
+                    me < seat,
+                );
                 tasks.spawn_on(dial, node.runtime());
             }
         }
@@ -74,6 +82,7 @@ async fn answer(links: Arc<Links>, roster: Roster, racers: Arc<Mutex<mpsc::Recei
 async fn dial(
     links: Arc<Links>,
     endpoint: Endpoint,
+    mending: Arc<Mending>,
     seat: Seat,
     address: EndpointAddr,
     first: bool,
@@ -84,10 +93,15 @@ async fn dial(
     loop {
         if let Some(connection) = links.connection(seat) {
             connection.closed().await;
-        } else if let Ok(Ok(connection)) =
-            timeout(DIAL_TIMEOUT, endpoint.connect(address.clone(), RACE_ALPN)).await
-        {
-            links.carry(seat, connection).await;
+        } else {
+            tokio::select! {
+                dialled = timeout(DIAL_TIMEOUT, endpoint.connect(address.clone(), RACE_ALPN)) => {
+                    if let Ok(Ok(connection)) = dialled {
+                        links.carry(seat, connection).await;
+                    }
+                }
+                () = mending.done.notified() => continue,
+            }
         }
         sleep(REDIAL).await;
     }

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use iroh::dns::DnsResolver;
 use iroh::endpoint::{BindOpts, Connection, presets};
 use iroh::tls::CaTlsConfig;
 use iroh::{Endpoint, EndpointAddr, RelayMap, RelayMode, RelayUrl, TransportAddr};
@@ -14,6 +15,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::time::timeout;
 
 use crate::quic;
+use crate::tunnel::{self, Mending};
 
 pub(crate) const RACE_ALPN: &[u8] = b"skidline/race/1";
 const LOBBY_ALPN: &[u8] = b"skidline/lobby/1";
@@ -63,6 +65,7 @@ pub struct Node {
     pub(crate) endpoint: Endpoint,
     /// Locked by the mesh of the current race.
     pub(crate) racers: Arc<Mutex<mpsc::Receiver<Connection>>>,
+    pub(crate) mending: Arc<Mending>,
     guests: Option<mpsc::Receiver<Connection>>,
     relay: Relay,
     /// For a node that hides its address, the only relays that may learn it.
@@ -96,6 +99,13 @@ impl Node {
             .alpns(vec![RACE_ALPN.into(), LOBBY_ALPN.into()])
             .transport_config(quic::config())
             .relay_mode(relay.mode());
+        let mending = Arc::<Mending>::default();
+        if !matches!(relay, Relay::None) {
+            let resolver = runtime.block_on(async { DnsResolver::new() });
+            let proxy = runtime.block_on(tunnel::open(resolver.clone(), mending.clone()))?;
+            builder =
+                builder.dns_resolver(resolver).proxy_url(proxy.parse().map_err(io::Error::other)?);
+        }
         if let Relay::At { certificate, .. } = relay.clone() {
             let roots = CaTlsConfig::default().with_extra_roots(certificate.map(Into::into));
             builder = builder.ca_tls_config(roots);
@@ -115,6 +125,7 @@ impl Node {
         Ok(Node {
             endpoint,
             racers: Arc::new(Mutex::new(racers)),
+            mending,
             guests: Some(guests),
             relay: relay.clone(),
             confidants,
