@@ -169,11 +169,37 @@ async def a_second_ticket_unhides_nobody_whose_note_cannot_be_read():
     await player("no-copy", "join", direct, data="guest").says("so try again")
 
 
-@known_issue
-async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
+def make_mute(pattern):
+    """Not even a look at what is in it succeeds."""
+    for folder in OUT.glob(pattern):
+        folder.rename(folder.with_suffix(".gone"))
+        folder.symlink_to(folder.name)
+
+
+@test
+async def a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either():
     direct, _ = await hide_and_crash()
     for pattern in ("guest/*/relay-only", "guest/*/*/relay-only", "guest/*/*/key"):
         make_unreadable(pattern)
+    await player("again", "join", direct, data="guest").says("so try again")
+
+
+@test
+async def one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note():
+    ticket = await player("host", "host", "--no-relay", "--no-link").says(TICKET)
+    source, shim = os.path.join(os.path.dirname(__file__), "mute.c"), OUT / "mute.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+    os.environ["LD_PRELOAD"] = str(shim)
+    guest = player("guest", "join", ticket)
+    del os.environ["LD_PRELOAD"]
+    await guest.says("In the lobby")
+
+
+@known_issue
+async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
+    direct, _ = await hide_and_crash()
+    [note] = OUT.glob("guest/*/relay-only")
+    make_mute(f"guest/{note.parent.name}")
     again = player("again", "join", direct, data="guest")
     sockets = lambda: subprocess.check_output(["ss", "-Huan"])
     await until("it knocks or has ended", lambda: sockets() or again.poll() is not None)

@@ -14,23 +14,30 @@ Hiding was taken for a choice of one process. It is one of the machine, toward t
 
 `online/src/hiding.rs` leaves a synced note in the ticket's folder, with the relay that was trusted, before any other player is contacted. With that note `join` hides, and refuses a link or a feed.
 If it can't be saved, the player is told to give the flag again.
-A copy of the note is in the player's own folder, for when the first can't be read. If the disk gives the key but neither note, `join` stops, and says to try again or to give the flag.
+A copy of the note is in the player's own folder, for when the first can't be read. If that copy is there, and the disk gives the key but neither note, `join` stops, and says to try again or to give the flag.
 If nothing else tells, a player with a ticket hides anyway, behind the ticket's relay. One who hid with that ticket has trusted the relay, and one who didn't has no reason not to. That guess leaves no note.
 
-Nobody can have hidden with a ticket that has no relay, or by a link. So those are let in on such a disk, or a stuck disk would keep everyone out of such races.
-One who hid, whose disk gives neither the note nor the key that it hid with, and who then gives the link or another ticket with the same secret, is taken at its word.
+A link, or a ticket with no relay, is refused if the disk at least says that there is a note.
+
+## What has no fix
+
+On a disk that says nothing, a process can't tell one who hid from one who never did. To refuse both would break P39, that no stuck disk keeps a player from a race. So one who hid, and who then gives
+the link or another ticket with the same secret, is taken at its word. If the disk says only that there is a note, such a ticket's relay is still trusted, since it may be the one that was.
+A rival gains nothing by this that a ticket with a new secret would not give it, on any disk.
 
 ## Tests
 
 In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on the last release, and `a_player_whose_disk_tells_nothing_is_not_unhidden` on the first two fixes.
-`a_second_ticket_unhides_nobody_whose_note_cannot_be_read` fails on the third. `a_second_ticket_unhides_nobody_whose_disk_tells_nothing` is expected to fail.
+`a_second_ticket_unhides_nobody_whose_note_cannot_be_read` fails on the third.
+`a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. `a_second_ticket_unhides_nobody_whose_disk_tells_nothing` is expected to fail.
 
 ## Cost
 
-Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators. One whose disk gives the key but fails both reads must run `join` again.
+Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators. One who hid, and whose disk gives the key but fails both reads, must run `join` again.
 
 ## What failed
 
 The first fix took a slow or failed read for no note, and gave the address away in silence. A tester found that. The second refused a stored seat then, but still let a player with none knock unhidden.
 The third took the ticket that was given for the one that was hidden with, but the note is filed by the secret alone. A tester sent a second ticket while one read took 5 s, and got the address,
 or had its own relay trusted from then on. The stored card can't stand in for the note either, since the host writes the addresses in it.
+The fourth took a note that can't be read for one that may not be there. So it let a hider in unhidden, and refused one who never hid.

@@ -6,7 +6,7 @@ use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use skidline_iroh::Relay;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_lobby::Secret;
@@ -16,43 +16,56 @@ use crate::locker::{Locker, on_disk};
 use crate::ticket::Ticket;
 
 /// It holds the address of the relay that was trusted. One is in the ticket's folder, and a copy in the player's own.
-const NOTE: &str = "relay-only";
+pub const NOTE: &str = "relay-only";
 
 /// What the disk says of an earlier choice.
 pub enum Recalled {
     Open,
     /// Behind this relay.
     Hidden(String),
-    /// It is stuck, or the note can't be read.
+    /// There is a note, but it can't be read.
+    Unread(io::Error),
+    /// It does not even say whether there is one.
     Unknown(io::Error),
 }
 
-/// Neither the ticket nor the card can stand in for a note, since the host writes both. So it fails if the disk gives a key, but neither note, unless the player `hides` anyway.
+/// Neither the ticket nor the card can stand in for a note, since the host writes both. So it fails if this key has a note, and neither can be read, unless the player `hides` anyway.
 pub fn recall(data: &Path, secret: &Secret, locker: &Locker, hides: bool) -> Result<Recalled> {
     let recalled = read(data.join(secret.name()).join(NOTE));
-    let (Recalled::Unknown(why), Some(own)) = (&recalled, locker.saved_in()) else {
+    let own = locker.saved_in().filter(|_| locker.may_have_hidden());
+    let (Recalled::Unread(why) | Recalled::Unknown(why), Some(own)) = (&recalled, own) else {
         return Ok(recalled);
     };
     match read(own.join(NOTE)) {
-        // It may have hidden with another of this machine's keys.
-        Recalled::Open => Ok(recalled),
-        Recalled::Unknown(error) if !hides => bail!(
-            "the disk does not say whether you hid your address, so try again, or give --relay-only: {error}"
-        ),
-        Recalled::Unknown(_) => Ok(recalled),
-        hidden => {
+        hidden @ Recalled::Hidden(_) => {
             warn!("warning: only a copy of the note says whether you hid your address: {why}");
             Ok(hidden)
         }
+        Recalled::Unread(error) | Recalled::Unknown(error) if !hides => Err(unread(error)),
+        // Or it may have hidden with another of this machine's keys.
+        _ => Ok(recalled),
     }
 }
 
+/// Why one who has hidden goes no further.
+pub fn unread(error: io::Error) -> anyhow::Error {
+    anyhow!(
+        "the note that you hid your address can't be read, so try again, or give --relay-only: {error}"
+    )
+}
+
 fn read(path: PathBuf) -> Recalled {
-    let read = || match std::fs::read_to_string(path) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Recalled::Open),
-        noted => Ok(Recalled::Hidden(noted?)),
+    let its = path.clone();
+    let is_there = || match std::fs::symlink_metadata(its) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
+        found => Ok(found.map(|_| true)?),
     };
-    on_disk(read).unwrap_or_else(Recalled::Unknown)
+    let read = || Ok(Recalled::Hidden(std::fs::read_to_string(path)?));
+    match on_disk(is_there) {
+        Ok(true) => on_disk(read).unwrap_or_else(Recalled::Unread),
+        Ok(false) => Recalled::Open,
+        Err(error) => Recalled::Unknown(error),
+    }
 }
 
 /// Leaves the note, unless the ticket's relay is one that is not `trusted` with the address.

@@ -16,6 +16,8 @@ use skidline_net::{FileError, RosterFile, create_key, fresh_key, read_key, unles
 use skidline_sync::{Config, SecretKey};
 use skidline_terminal::warn;
 
+use crate::hiding::NOTE;
+
 const HOST: &str = "host";
 const HEAT: &str = "heat-";
 const CARD: &str = "card";
@@ -38,6 +40,7 @@ pub struct Locker {
     /// The last race in which this or an earlier process got as far as the start.
     last: Option<Heat>,
     lock: Option<File>,
+    may_have_hidden: bool,
 }
 
 /// One race, and the folder with its card, roster and result.
@@ -55,7 +58,8 @@ impl Locker {
         Locker::take(race.clone(), role).unwrap_or_else(|error| {
             warn!("warning: your key is not saved, so you can't rejoin after a crash: {error}");
             let key = fresh_key();
-            Locker { folder: race.join(key.public().to_string()), key, last: None, lock: None }
+            let folder = race.join(key.public().to_string());
+            Locker { folder, key, last: None, lock: None, may_have_hidden: false }
         })
     }
 
@@ -99,7 +103,11 @@ impl Locker {
                 let key = folder.join("key");
                 let key = if key.exists() { read_key(&key) } else { create_key(&key) }?;
                 let last = last_heat(&folder).map(Heat::read).transpose()?;
-                return Ok(Some(Locker { folder, key, last, lock: Some(lock) }));
+                let is_the_note =
+                    |it: io::Result<fs::DirEntry>| it.map_or(true, |it| it.file_name() == NOTE);
+                let may_have_hidden =
+                    fs::read_dir(&folder).map_or(true, |mut it| it.any(is_the_note));
+                return Ok(Some(Locker { folder, key, last, lock: Some(lock), may_have_hidden }));
             }
         }
         Ok(None)
@@ -118,6 +126,11 @@ impl Locker {
             None => return on_disk(move || Ok(fs::read_to_string(path)?)).ok(),
         }
         given
+    }
+
+    /// False if its folder had no note of hiding as the key was read. The disk need not be asked again.
+    pub fn may_have_hidden(&self) -> bool {
+        self.may_have_hidden
     }
 
     pub fn is_the_hosts(&self) -> bool {
