@@ -1,6 +1,7 @@
 //! The cells of any number of replay files, merged, and the inputs that the roll makes of them.
 
 use std::collections::{BTreeMap, HashSet};
+use std::rc::Rc;
 
 use super::{InvalidReplay, Replay};
 use crate::protocol::lineup::Lineup;
@@ -22,16 +23,21 @@ pub struct Played {
     pub decisions: Vec<Decision>,
 }
 
+type Place = (Seat, Term, Frame);
+
 #[derive(Clone, Debug)]
 pub struct MergedCells<'a> {
     lineup: &'a Lineup,
     /// `None` where a seat signed two cells.
-    cells: BTreeMap<(Seat, Term, Frame), Option<Cell>>,
+    cells: Rc<BTreeMap<Place, Option<Cell>>>,
+    /// Where one side of a fork differs from `cells`, which all sides share.
+    side: BTreeMap<Place, Cell>,
 }
 
 impl Evidence for MergedCells<'_> {
     fn cell(&self, seat: Seat, term: Term, frame: Frame) -> Option<&Cell> {
-        self.cells.get(&(seat, term, frame))?.as_ref()
+        let place = (seat, term, frame);
+        self.side.get(&place).or_else(|| self.cells.get(&place)?.as_ref())
     }
 
     fn amendments(&self) -> &[(Frame, Amendment)] {
@@ -50,7 +56,7 @@ impl<'a> MergedCells<'a> {
         lineup: &'a Lineup,
         context: &SigningContext,
     ) -> Result<Self, InvalidReplay> {
-        let mut merged = MergedCells { lineup, cells: BTreeMap::new() };
+        let mut merged = MergedCells { lineup, cells: Rc::default(), side: BTreeMap::new() };
         let (mut seen, mut forged) = (HashSet::new(), None);
         for (file, replay) in files.iter().enumerate() {
             for claim in replay.live.claims.iter().filter(|claim| seen.insert(encode(claim))) {
@@ -75,10 +81,19 @@ impl<'a> MergedCells<'a> {
     }
 
     /// The cells with every fork settled as one of the merged `files` has it. A file of two processes may have both sides.
+    ///
+    /// Rivals choose how many files there are. So each side comes once, and costs only what its own file holds.
     pub fn sides(&self, files: &[Replay]) -> impl Iterator<Item = Self> {
-        let all = || files.iter().flat_map(|it| &it.live.claims);
-        files.iter().map(|it| it.live.claims.iter()).flat_map(move |own| {
-            [self.taking(own.clone().chain(all())), self.taking(own.rev().chain(all()))]
+        let mut shared = self.clone();
+        let first = self.first_in_forks(files.iter().flat_map(|it| &it.live.claims));
+        Rc::make_mut(&mut shared.cells).extend(first.iter().map(|(&at, &cell)| (at, Some(cell))));
+        let mut seen = HashSet::new();
+        let sides = files.iter().map(|it| it.live.claims.iter());
+        let sides = sides
+            .flat_map(|own| [self.first_in_forks(own.clone()), self.first_in_forks(own.rev())]);
+        sides.filter_map(move |mut side| {
+            side.retain(|at, cell| first.get(at) != Some(cell));
+            seen.insert(side.clone()).then(|| MergedCells { side, ..shared.clone() })
         })
     }
 
@@ -117,21 +132,24 @@ impl<'a> MergedCells<'a> {
         Ok(Played { inputs, roll, decisions })
     }
 
-    /// Where a seat signed two cells, takes the first that `claims` give.
-    fn taking<'c>(&self, claims: impl Iterator<Item = &'c Claim>) -> Self {
-        let mut side = self.clone();
+    /// Where a seat signed two cells, the first that `claims` give.
+    fn first_in_forks<'c>(&self, claims: impl Iterator<Item = &'c Claim>) -> BTreeMap<Place, Cell> {
+        let mut first = BTreeMap::new();
         for claim in claims {
             for (frame, cell) in claim.cells() {
-                let key = (claim.seat(), claim.term(), frame);
-                side.cells.entry(key).or_default().get_or_insert(cell);
+                let place = (claim.seat(), claim.term(), frame);
+                if self.cells.get(&place) == Some(&None) {
+                    first.entry(place).or_insert(cell);
+                }
             }
         }
-        side
+        first
     }
 
     fn add(&mut self, claim: &Claim) {
+        let cells = Rc::make_mut(&mut self.cells);
         for (frame, cell) in claim.cells() {
-            let kept = self.cells.entry((claim.seat(), claim.term(), frame)).or_insert(Some(cell));
+            let kept = cells.entry((claim.seat(), claim.term(), frame)).or_insert(Some(cell));
             *kept = kept.filter(|kept| *kept == cell);
         }
     }
@@ -168,3 +186,6 @@ impl<'a> MergedCells<'a> {
         InvalidReplay::Forged { file, seat, frame, through: claim.last() }
     }
 }
+
+#[cfg(test)]
+mod tests;
