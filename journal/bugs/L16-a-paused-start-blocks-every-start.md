@@ -18,3 +18,7 @@ The server ends that connection once it has been idle for 10 s. The migration, w
 
 ## Cost
 A copy that is paused for 10 s just then fails to start. It takes PostgreSQL 14 or later, since older servers have no such limit.
+
+## What failed
+Those limits are all the server's. A tester cut the server's power in a start, and the copy waited for good, with its port open: 7 of 7. Every 15 s a second connection now looks
+for the first, and the start fails if that is gone: `power_cut_at_a_start`.

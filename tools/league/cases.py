@@ -98,11 +98,11 @@ class Player:
             (folder / file).write_text(compact(content))
         return folder
 
-    def start(self, url=None, env=None):
+    def start(self, url=None, env=None, races=1):
         self.stop()
         words = f"join --league {url or self.copy.url} --league-key {self.copy.key} --headless --no-relay".split()
         with open(self.log, "wb") as log:
-            command = [self.rig.binary, *words, "--data", self.data]
+            command = [self.rig.binary, *words, "--races", str(races), "--data", self.data]
             env = os.environ | (env or {})
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env)
         return self
@@ -376,6 +376,38 @@ async def refused_player(rig):
     ann.start(await on_the_path(copy, lambda path: path == "/v1/queue" and refusal))
     await ann.says("your token has expired")
     assert len(list(ann.data.glob("*/*/result.receipt.json"))) == 3, "it ends before it has handed in"
+
+
+@case
+async def late_paper(rig):
+    """A paper that the disk takes only after its race is over is handed in while the player queues again."""
+    copy = await rig.copy("--seats", 2)
+    ann, rival = Player(rig, copy, "ann", Key()).start(races=2), Key()
+    version = re.search(r'^version = "(.*)"', (ROOT / "Cargo.toml").read_text(), re.M)[1]
+    race = Race((await copy.queue(rival, build=f"karts {version}"))["roster"], [ann.key, rival])
+    folder = ann.data / f"league-{copy.key[:8]}" / race.id
+    await until((folder / "over").exists, "its race is never called off")
+    # Time for the look that used to be the last.
+    await asyncio.sleep(2)
+    (folder / "late").write_text(compact(race.start().finish([0, 1])))
+    (folder / "late").rename(folder / "result.json")
+    await ann.gets_receipt(folder)
+
+
+@case
+async def power_cut_at_a_start(rig):
+    """The database's machine loses power before its first word to a copy, or in the migrations. The copy ends."""
+    pg = Postgres(rig)
+    key, lines = await rig.found(pg.url()), [await Line(pg.port).open() for _ in range(2)]
+    copies = [Copy(rig, rig.work / "none", "--key", key, "--database", pg.url(it.port)) for it in lines]
+    lines[0].is_swallowing = True
+    with closing(psycopg2.connect(pg.url())) as holder:
+        holder.cursor().execute("LOCK TABLE _sqlx_migrations")
+        for copy in copies:
+            copy.spawn()
+        await until(lambda: pg.select("SELECT pid FROM pg_locks WHERE NOT granted"), "it does not wait")
+        lines[1].forget()
+    await until(lambda: all(it.process.poll() for it in copies), "a copy neither serves nor ends")
 
 
 @case

@@ -115,3 +115,6 @@ impl Folder {
         }
     }
 }
+
+#[cfg(all(test, unix))]
+mod tests;
