@@ -11,15 +11,18 @@ A hearing went by the wall clock, so the time in which nobody could be heard cou
 
 ## Fix
 Each copy notes in the database, every second, that it is up (`uptime.rs`). No hearing ends until the league has been up for all of `--hearing`.
-That saves those who wait. For those who gave up, a race that an outage fell in fines nobody while any seat is silent, and is not rated while a quorum is, since that may hold a result.
+That saves those who wait. For those who gave up, a race that an outage fell in is not rated while a quorum is silent, since that may hold a result. Since [L13](L13-fined-for-outwaiting-a-pause.md), silence is never fined.
 
 ## What failed
 The notes only ever moved forward. A tester started a league with its clock two hours ahead for 3 s, and it then closed no hearing, even after a restart.
 A last note from the future now counts as a gap, and an outage that ends in the future ends now.
+
+That caused another. A copy was cut off from PostgreSQL for 36 s, and its last note came late. It took the others' notes for the future, and so made an outage that never was.
+A copy now reads the last note before it reads its clock, and takes back only that very note: `a_note_that_comes_a_minute_late_makes_no_outage` in `crates/league/src/uptime/tests.rs`.
 
 ## Tests
 `a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage`,
 `a_hearing_lasts_until_the_league_has_been_up_for_all_of_it` and `nobody_is_fined_for_silence_in_a_race_that_an_outage_fell_in` in `crates/league/tests/service/abandoned.rs`, and `old_disk_fines_nobody` in `tools/league/cases.py`.
 
 ## Cost
-Two small writes a second for each copy, and three new columns. Whoever quits a race that an outage falls in, and hands in nothing, is not fined. A league that stalls for 3 s in every minute closes no hearing until that stops. Nor does one whose copies' clocks are over 3 s apart.
+Two small reads and writes a second for each copy, and three new columns. A league that stalls for 3 s in every minute closes no hearing until that stops. Nor does one whose copies' clocks are over 3 s apart.
