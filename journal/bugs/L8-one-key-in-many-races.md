@@ -12,6 +12,7 @@ A new life took the place of a ticket that had been called. And keys are free.
 ## Fix
 - A key that has been called waits until its race has a result, or is past its likely end. So a dodger waits for the whole race, and is then barred.
 - The players of one address get no more seats of a stranger's race than it can spare: three of eight (`matching.rs::is_fair`). They may still race among themselves.
+- A ticket lapses at once if its request is hung up on, so a process that dies in the queue is not called.
 
 ## What failed
 At first a key was held only until the start, and so got a new race every 9 s. Two ways to let the players of a race that is called off go sooner failed on paper. A player's own word
@@ -27,12 +28,12 @@ for that is what a liar gives too. And a racer's proof of the start does not com
 A rule that rates the friends rates the farmer. Limits on time or on addresses only slow it. The README and the threat model say so.
 
 ## Tests
-In `crates/league/tests/service/queue.rs`: `a_key_is_not_called_again_while_its_race_is_starting`, `a_key_is_not_called_again_while_its_race_runs` and `one_address_cannot_keep_the_race_of_strangers_from_starting`.
+In `crates/league/tests/service/queue.rs`: `a_key_is_not_called_again_while_its_race_is_starting`, `a_key_is_not_called_again_while_its_race_runs`, `the_ticket_of_a_process_that_dies_in_the_queue_lapses_at_once` and `one_address_cannot_keep_the_race_of_strangers_from_starting`.
 Four tests in `known_issues.rs` there are expected to fail: one for each point above, and one for farming.
 
 ## Cost
 The players of a race that is called off wait until 72 s after the call, by default, and not 21 s. One who leaves a race waits for its end. Four or more behind one address meet strangers only
 after those have waited for `--patience`. The busy players of `skidline league load` race about once a second, and not four times.
 
-A player who restarts in the queue can have its dead life called, since that ticket lasts for up to 5 s. The new life then waits until that race has a result, or for 72 s. This is by reading.
+A player whose machine loses power or its line, or who dies just between two requests, hangs up on nothing. Its dead life can be called for up to 5 s. The new life then waits until that race has a result, or for 72 s. This is by reading.
 To let go of a key that was never handed its call would not be safe: the note of a handout is written after the answer, and may be lost, and a rival can pass the roster on.

@@ -168,7 +168,7 @@ impl Field {
         panic!("there is never a row of {sql}");
     }
 
-    async fn count(&self, sql: &str) -> usize {
+    pub async fn count(&self, sql: &str) -> usize {
         let file = || format!("sqlite://{}", self.settings.data.join("league.sqlite").display());
         let database = self.settings.database.clone().unwrap_or_else(file);
         let pool = sqlx::AnyPool::connect(&database).await.unwrap();

@@ -52,6 +52,30 @@ async fn one_who_has_left_the_queue_is_not_called() {
 }
 
 #[tokio::test]
+async fn the_ticket_of_a_process_that_dies_in_the_queue_lapses_at_once() {
+    let field = Field::open("--seats 2").await;
+    // On a busy machine the league may have answered before it dies, and can't then know.
+    for _ in 0..20 {
+        let (copy, key) = (field.copies[0].clone(), fresh_key());
+        let its = format!("SELECT key FROM tickets WHERE key = '{}'", key.public());
+        let (entry, began) =
+            (Entry { build: key.public().to_string(), ..entry("") }, copy.now_ms());
+        let process = tokio::spawn(async move { while copy.queue(&key, &entry).await.is_ok() {} });
+        field.until_found(&its).await;
+        process.abort();
+        let now = || field.copies[0].now_ms();
+        while field.count(&format!("{its} AND expires > {}", now())).await > 0 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        // By itself, a ticket lasts for 5 s.
+        if now() < began + 4900 {
+            return;
+        }
+    }
+    panic!("it may be called until its time is up");
+}
+
+#[tokio::test]
 async fn the_studios_accounts_admit_name_and_ban() {
     let accounts = async |Json(asked): Json<Value>| match asked["token"].as_str() {
         Some("good") => (StatusCode::OK, Json(json!({ "name": "Verified Ann" }))),
