@@ -1,5 +1,8 @@
 # Rating an abandoned race
 
+**The fine that this page describes is gone**, since it fell on players who had stayed ([L13](bugs/L13-fined-for-outwaiting-a-pause.md)). The league's rule is now the column "as it stood",
+and `season` has only that and "not counted", for the first three kinds of quitter. The rest is kept as the record of what was tried.
+
 ## The problem
 
 Half of the seats can always deny a result. What is left is a certificate of the standings, a few seconds old, and each seat's word on who went

@@ -28,7 +28,7 @@ A tester broke the first version of the fix in three ways, which are mended.
 A second tester had the signers fined again, with no liar, by a record that the backup had already, or that came with no receipt. The commands for a restore now mark every race
 that was under way as one that may have lost papers. A third had them fined after a restore of the last release's backup, which can't be marked. Now the league finds the gap in
 its own uptime, however it was restored ([L14](L14-an-outage-ends-the-hearing.md)). A database that goes back by less than that can see, 3 s at a start or 30 s under a running copy, looks like one that
-never did: `a_database_that_goes_back_by_a_moment_fines_nobody` is expected to fail.
+never did. So no abandoned race fines anyone now ([L13](L13-fined-for-outwaiting-a-pause.md)): `a_database_that_goes_back_by_a_moment_fines_nobody`. Such a race is rated by its records until a receipt is back.
 
 ## Tests
 - `tools/league/cases.py`: `backup_of_sqlite` and `backup_of_postgres` run the documents' own commands under load, and then the real `join`. Also `restore_of_sqlite_fines_nobody`, the same of PostgreSQL, `old_disk_fines_nobody`, `stopped_league` and `swapped_database`.

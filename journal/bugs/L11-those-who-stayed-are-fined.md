@@ -9,10 +9,11 @@ Two of four pulled the plug. One of the others left, was paused or restarted 10 
 The innocent group must still hear one another, and that was judged as each signed. Whoever signs last has lost the rest.
 
 ## Fix
-A seat is taken to have heard all those that it heard for over a second after it had lost its quorum. Its record already says how long each has been silent (`verdict.rs::stayed`).
+At first a seat was taken to have heard all those that it heard for over a second after it had lost its quorum. A tester beat that with a dropout who came back later.
+Now nobody is fined for an abandoned race ([L13](L13-fined-for-outwaiting-a-pause.md)).
 
 ## Tests
-`those_who_stay_are_not_blamed_for_signing_at_different_times` in `crates/league/tests/service/abandoned.rs`.
+`nobody_is_fined_for_an_abandoned_race_whatever_the_records_say` in `crates/league/tests/service/abandoned.rs`.
 
 ## Cost
-A quitter that goes on answering for a second after the quorum is lost, and hands in a record, passes for one who stayed. Before, it had to go on until they gave up.
+Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)).

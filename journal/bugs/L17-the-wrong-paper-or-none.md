@@ -13,7 +13,8 @@ so its player was fined for silence. And if the race was not found, or not withi
 A record's own word for its race counts, as a result's did. A disk that fails, or takes over 4 s, is an error, and the slow one is tried again. Only a paper that is found for the race is sent.
 
 ## Tests
-`a_record_is_handed_in_though_it_was_parted_from_its_label` and `one_races_paper_is_never_sent_for_another` in `crates/league/tests/service/keeping.rs`. The slow disk has none.
+`a_record_is_handed_in_though_it_was_parted_from_its_label` and `one_races_paper_is_never_sent_for_another` in `crates/league/tests/service/keeping.rs`.
+`a_disk_that_is_slow_to_find_a_paper_is_asked_again` is there too, and `.ci/league` runs it.
 
 ## Cost
 `of_race` returns a `Result`.

@@ -21,8 +21,8 @@ So a record with no certificate now carries one signed run of each seat. A seat 
 
 ## Tests
 In `crates/league/tests/service/abandoned.rs`, `a_start_that_one_seat_kept_to_itself_is_held_against_nobody`, `quitters_who_keep_a_void_to_themselves_do_not_choose_the_standings`
-and `a_duellist_that_signs_no_checkpoint_and_quits_is_fined`. Also `a_record_with_no_checkpoint_still_proves_who_raced` in `crates/lab/tests/faults/abandonment.rs`, and
+and `a_duel_with_no_checkpoint_is_noted_as_abandoned_only_if_both_raced`. Also `a_record_with_no_checkpoint_still_proves_who_raced` in `crates/lab/tests/faults/abandonment.rs`, and
 `a_racer_is_proved_only_by_its_own_signature_since_the_start` in `crates/sync`.
 
 ## Cost
-A record has two new fields, `claims` and `racers`. A race with no certificate is fined like any other abandoned one ([L13](L13-fined-for-outwaiting-a-pause.md)), but has no standings to rate.
+A record has two new fields, `claims` and `racers`. A race with no certificate has no standings to rate. Since [L13](L13-fined-for-outwaiting-a-pause.md), no abandoned race is fined.

@@ -41,7 +41,7 @@ pub struct Placing {
     pub key: PublicKey,
     /// From 1. None if the race was not rated for this player.
     pub place: Option<i64>,
-    /// How far the player is held to have wrecked the race, from 0 to 1.
+    /// 1 for a proved cheater, and otherwise 0. The last release also shared it out among the players of an abandoned race.
     pub blame: f64,
     /// Such as `no_show` or `cheated`, or empty.
     pub note: String,

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use skidline_league_client::{RaceState, unix_ms};
-use skidline_sync::PublicKey;
+use skidline_sync::{PublicKey, Seats};
 
 use super::verdict::{Gist, judge};
 use crate::database::{Database, Transaction, json, list};
@@ -302,7 +302,7 @@ impl Case {
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
             Vec::from_iter(forms.context("a player has gone")?.into_iter().map(Form::bounded));
-        let (state, fates) = judge(&self.race, &self.papers, &forms)?;
+        let (state, fates) = judge(&self.race, &self.papers, Seats::first(keys.len()))?;
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
         let (mut placings, mut rated) = (Vec::new(), Vec::new());

@@ -187,7 +187,6 @@ fn place(placing: Option<&Placing>) -> String {
 fn effect(placing: &Placing) -> Markup {
     let note = match placing.note.as_str() {
         "no_show" => "did not show up".into(),
-        "abandoned" => format!("abandoned, {:.0}% to blame", placing.blame * 100.0),
         "undone" => "not counted".into(),
         other => other.to_owned(),
     };

@@ -8,14 +8,6 @@ fn gains(fates: &[Fate]) -> Vec<f64> {
     rate(&vec![Form::default(); fates.len()], fates).iter().map(|it| it.rating).collect()
 }
 
-/// Each seat has a side, or hands in nothing. Gives the blame in percent.
-fn blamed(sides: &str, suspicions: [f64; 8]) -> Vec<i64> {
-    let forms = suspicions.map(|suspicion| Form { suspicion, ..Form::default() });
-    let heard = |side| (side != '-').then(|| sides.chars().map(|it| it == side).collect());
-    let blames = blame(&forms, &Vec::from_iter(sides.chars().map(heard)), &[], 5);
-    blames.into_iter().map(|it| (100.0 * it).round() as i64).collect()
-}
-
 #[test]
 fn a_draw_moves_both_alike_and_a_team_goes_by_its_best() {
     let draw = gains(&placed(&[1, 1, 3]));
@@ -77,24 +69,6 @@ fn a_paper_that_is_held_back_gains_little_over_one_that_is_not() {
         prompt.apply(&race(&prompt, place));
     }
     assert!(gains[0].abs() < 1e-9 && gains.iter().all(|it| it.abs() < 0.1), "{gains:.2?}");
-}
-
-#[test]
-fn those_who_hand_in_nothing_are_to_blame() {
-    assert_eq!(blamed("aaaa----", [0.01; 8]), [0, 0, 0, 0, 100, 100, 100, 100]);
-}
-
-#[test]
-fn two_sides_share_the_blame_until_one_keeps_turning_up() {
-    assert_eq!(blamed("aaaabbbb", [0.01; 8]), [50; 8]);
-    let known = [0.01, 0.01, 0.01, 0.01, 0.05, 0.05, 0.05, 0.05];
-    assert_eq!(blamed("aaaabbbb", known), [0, 0, 0, 0, 100, 100, 100, 100]);
-}
-
-#[test]
-fn quitters_gain_nothing_by_disowning_one_another_or_staying_in_touch() {
-    assert!(blamed("aaaabcde", [0.01; 8])[4..].iter().all(|&it| it == 100));
-    assert!(blamed("aaaaaaaa", [0.01; 8]).iter().all(|&it| it >= 50));
 }
 
 /// Races that count and change nothing make a late result seem old. Second results then undo those, and it.

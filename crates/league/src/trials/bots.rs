@@ -151,8 +151,9 @@ impl Trial {
         };
         ensure!(race.state == state, "the last race is {:?}", race.state);
         for it in &race.placings {
-            let is_held_to_account = it.note == note && (it.blame > 0.5 || it.place.is_none());
-            ensure!(is_held_to_account == culprits.contains(&it.key), "this is unjust: {it:?}");
+            let is_no_show = state == RaceState::Finished && culprits.contains(&it.key);
+            let is_just = it.fine == 0.0 && (it.note == note && it.place.is_none()) == is_no_show;
+            ensure!(is_just, "this is unjust: {it:?}");
         }
         Ok(service.kill().await?)
     }

@@ -18,12 +18,10 @@ pub struct Notary {
     /// Who signs from now on. At first it is just a quorum.
     pub signers: Seats,
     pub context: SigningContext,
-    /// What its records say of how long each seat has been silent.
-    pub silent_ms: Vec<Option<u64>>,
     /// The seats whose records own up to having dropped out.
     pub dropped_out: Seats,
-    /// The seats of which its records show a signed input.
-    pub racers: Seats,
+    /// The seats of which its records show a signed input, and the frame of that.
+    pub last_inputs: Vec<(Seat, Frame)>,
     log: Log,
 }
 
@@ -32,10 +30,9 @@ impl Notary {
     pub fn start(roster: &Roster, keys: Vec<SecretKey>, present: Seats) -> Notary {
         let log = Log::new(roster);
         let signers = present.iter().take(log.quorum()).collect();
-        let silent_ms = vec![Some(0); keys.len()];
-        let (context, dropped_out, racers) =
-            (SigningContext::new(roster.clone()), Seats::NONE, Seats::NONE);
-        let mut notary = Notary { keys, signers, silent_ms, dropped_out, racers, context, log };
+        let (context, dropped_out, last_inputs) =
+            (SigningContext::new(roster.clone()), Seats::NONE, Vec::new());
+        let mut notary = Notary { keys, signers, dropped_out, last_inputs, context, log };
         let lives =
             PerSeat::from_fn(|seat| roster.first_life(seat).filter(|_| present.contains(seat)));
         notary.rule(Ruling::Start { lives, setup: Hash::default() });
@@ -60,13 +57,13 @@ impl Notary {
 
     /// Has `cheater` sign two inputs for one frame.
     pub fn fork(&self, cheater: Seat) -> Proof {
-        Proof::Inputs(self.claim(cheater, 1), self.claim(cheater, 2))
+        Proof::Inputs(self.claim(cheater, Frame(5), 1), self.claim(cheater, Frame(5), 2))
     }
 
-    fn claim(&self, seat: Seat, value: u64) -> Claim {
+    fn claim(&self, seat: Seat, last: Frame, value: u64) -> Claim {
         let (spans, marks) =
             (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
-        let run = Run { term: 0, last: Frame(5), spans, marks, anchor: Default::default() };
+        let run = Run { term: 0, last, spans, marks, anchor: Default::default() };
         Claim { run: self.context.sign(&self.keys[seat.index()], seat, run), same: None }
     }
 
@@ -116,10 +113,11 @@ impl Notary {
         proof: Option<Proof>,
     ) -> Abandonment {
         let frame = certificate.as_ref().map_or(Frame(0), |it| it.body.frame);
-        let (race, silent_ms) = (self.context.roster().race().into(), self.silent_ms.clone());
+        let (race, silent_ms) =
+            (self.context.roster().race().into(), vec![Some(0); self.keys.len()]);
         let dropped_out = self.dropped_out.contains(seat);
         let account = Account { race, seat, left: true, frame, in_touch, silent_ms, dropped_out };
-        let claims = self.racers.iter().map(|it| self.claim(it, 1)).collect();
+        let claims = self.last_inputs.iter().map(|&(by, last)| self.claim(by, last, 1)).collect();
         Abandonment::sign(account, &self.keys[seat.index()], &self.log, certificate, proof, claims)
     }
 }

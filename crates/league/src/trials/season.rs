@@ -5,10 +5,9 @@
 use std::f64::consts::TAU;
 
 use fastrand::Rng;
-use skidline_sync::wire::quorum;
 use skidline_terminal::say;
 
-use crate::rating::{Fate, Form, Note, blame, rate};
+use crate::rating::{Fate, Form, rate};
 
 /// Of each so many players, in order of skill, one is a quitter, three are its friends, and one is watched.
 const BLOCK: usize = 32;
@@ -45,14 +44,13 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Rule {
+    /// As they stood.
     League,
     /// They don't count.
     Ignore,
-    /// As they stood, with nobody blamed.
-    Standings,
 }
 
-/// Who pulls the plug with the quitter. All of them hand in records that blame the rest.
+/// Who pulls the plug with the quitter.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum With {
     /// Of eight seats. The race goes on, and its result ranks the quitter last.
@@ -61,10 +59,6 @@ enum With {
     NobodyInADuel,
     /// Three friends, who get into every one of its races.
     Friends,
-    /// The same, but they stay in touch and only stop voting, so that no record shows any sides.
-    MuteFriends,
-    /// Any three rivals, different each time, whose records are as clean as anyone's.
-    Strangers,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,11 +69,11 @@ enum When {
     BarelyAhead,
     /// At a spin that the last certificate does not show.
     Spun,
-    /// The same, but so seldom as to keep a nearly clean record.
+    /// The same, but only while it leads.
     SpunWhileLeading,
 }
 
-/// Says whether no quitter gained and no watched player lost more than a few places.
+/// Says whether no quitter gained by erasing a defeat, and no watched player lost more than a few places.
 pub fn run(arguments: &Arguments) -> bool {
     say!("Places in a hundred gained, against the same season with everyone racing on.\n");
     say!(
@@ -87,9 +81,7 @@ pub fn run(arguments: &Arguments) -> bool {
     );
     say!("|---|---|--:|--:|--:|--:|--:|--:|");
     let mut is_sound = true;
-    for with in
-        [With::Nobody, With::NobodyInADuel, With::Friends, With::MuteFriends, With::Strangers]
-    {
+    for with in [With::Nobody, With::NobodyInADuel, With::Friends] {
         let whens = [When::Losing, When::BarelyAhead, When::Spun, When::SpunWhileLeading];
         let (base, seasons) = std::thread::scope(|scope| {
             let seasons =
@@ -109,7 +101,7 @@ pub fn run(arguments: &Arguments) -> bool {
             say!(
                 "| {with:?} | {when:?} | {quit:.1} | {quitter:+.1} | {friends} | {met:.1} | {honest:+.1} | {among:+.1} |"
             );
-            is_sound &= quitter <= CHANCE && honest.min(among) >= -A_FEW;
+            is_sound &= (quitter <= CHANCE || *when != When::Losing) && honest.min(among) >= -A_FEW;
         }
     }
     is_sound
@@ -117,7 +109,7 @@ pub fn run(arguments: &Arguments) -> bool {
 
 impl With {
     fn has_friends(self) -> bool {
-        matches!(self, With::Friends | With::MuteFriends)
+        self == With::Friends
     }
 }
 
@@ -243,19 +235,7 @@ impl Season {
                 [last].into_iter().chain(fates(CHECKPOINTS).skip(1)).collect()
             }
             (Some(_), Rule::Ignore) => return true,
-            (Some(at), Rule::Standings) => fates(at).collect(),
-            (Some(at), Rule::League) => {
-                // Watched players are seated before strangers, and are never among those who quit.
-                let is_quitter = |seat| {
-                    if with == With::Strangers { seat == 0 || seat > 4 } else { seat < size / 2 }
-                };
-                let hears = |a, b| with == With::MuteFriends || is_quitter(a) == is_quitter(b);
-                let heard = Vec::from_iter(
-                    (0..size).map(|a| Some((0..size).map(|b| hears(a, b)).collect())),
-                );
-                let blamed = |(fate, blame)| Fate { blame, note: Note::Abandoned, ..fate };
-                fates(at).zip(blame(&forms, &heard, &[], quorum(size))).map(blamed).collect()
-            }
+            (Some(at), Rule::League) => fates(at).collect(),
         };
         table
             .iter()

@@ -19,14 +19,8 @@ async fn report(field: &Field, race: &Race, side: &str, frame: i32, ranking: &st
     state
 }
 
-async fn places_and_blame(field: &Field, race: &Race) -> Vec<(i64, i64)> {
-    let placings = field.page(race).await.placings;
-    let of = |key| placings.iter().find(|it| it.key == key).unwrap();
-    race.keys
-        .iter()
-        .map(|key| of(key.public()))
-        .map(|it| (it.place.unwrap(), it.blame.round() as i64))
-        .collect()
+async fn fines(field: &Field, race: &Race) -> f64 {
+    field.standings(race).await.iter().map(|it| it.fine + it.barred_until as f64).sum()
 }
 
 #[tokio::test]
@@ -39,18 +33,17 @@ async fn a_record_rates_nobody_until_every_side_has_had_its_time() {
 }
 
 #[tokio::test]
-async fn the_silent_are_blamed_the_newest_certificate_stands_and_a_result_overrides_it_all() {
+async fn the_newest_certificate_stands_and_a_result_overrides_it_all() {
     let field = Field::open("--hearing 0 --seconds 1").await;
     let race = field.race().await;
     report(&field, &race, "0123", 240, "01452367").await;
     field.until_rated(&race).await;
-    let silent = [(1, 0), (2, 0), (5, 0), (6, 0), (3, 1), (4, 1), (7, 1), (8, 1)];
-    assert_eq!(places_and_blame(&field, &race).await, silent);
-    assert_eq!(field.moves(&race).await, "++------");
+    assert_eq!(field.places(&race).await, "12563478");
+    assert_eq!(field.moves(&race).await, "++--++--");
 
     // The quitters turn up late, with a certificate from when they led.
     assert_eq!(report(&field, &race, "4567", 120, "45670123").await, RaceState::Abandoned);
-    assert!(places_and_blame(&field, &race).await.iter().map(|it| it.0).eq(silent.map(|it| it.0)));
+    assert_eq!(field.places(&race).await, "12563478");
     assert!(field.standings(&race).await.iter().all(|it| it.races == 1));
 
     let result = race.start().finish(order("76543210"));
@@ -192,26 +185,8 @@ async fn a_winner_that_left_after_the_line_keeps_its_place_in_a_void_or_abandone
     }
 }
 
-/// Seats 2 and 3 pull the plug. Seat 0 leaves 10 s later, so seat 1 hears nobody by the time that it gives up.
-#[tokio::test]
-async fn those_who_stay_are_not_blamed_for_signing_at_different_times() {
-    let field = Field::open("--hearing 0 --seconds 1 --seats 4").await;
-    let race = field.race().await;
-    let mut notary = race.start();
-    for (by, in_touch, silences) in
-        [(0, "1", [0, 20, 10_000, 10_017]), (1, "", [50_000, 0, 60_064, 60_081])]
-    {
-        notary.silent_ms = silences.map(Some).into();
-        let record = notary.abandon(seat(by), seats(in_touch), Frame(240), &order("0123"));
-        field.record(&race, &record).await.unwrap();
-    }
-    field.until_rated(&race).await;
-    let blames = Vec::from_iter(field.placings(&race).await.iter().map(|it| it.blame));
-    assert!(blames[0] < 0.05 && blames[1] < 0.05 && blames[2] == 1.0, "{blames:?}");
-}
-
 /// Has each seat hand in a record: whom it still hears, and the frame of its certificate. Seat 0 leads until frame 240.
-async fn hear(field: &Field, dropped_out: &str, words: &[(&str, i32)]) -> (String, Vec<f64>) {
+async fn hear(field: &Field, dropped_out: &str, words: &[(&str, i32)]) -> (String, f64) {
     let race = field.race().await;
     let mut notary = race.start();
     notary.dropped_out = seats(dropped_out);
@@ -222,42 +197,75 @@ async fn hear(field: &Field, dropped_out: &str, words: &[(&str, i32)]) -> (Strin
         field.record(&race, &record).await.unwrap();
     }
     field.until_rated(&race).await;
-    (field.places(&race).await, field.placings(&race).await.iter().map(|it| it.blame).collect())
+    (field.places(&race).await, fines(field, &race).await)
 }
 
-/// Three of four are paused for over a minute. The fourth gives up, and they wake and hear only one another.
+/// Each side's records would be the same if it were the other that had dropped out. And a silent seat may not reach the league.
 #[tokio::test]
-async fn one_who_gave_up_on_a_paused_quorum_is_not_fined() {
+async fn nobody_is_fined_for_an_abandoned_race_whatever_the_records_say() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    for (dropped_out, records) in [("", 2), ("0", 2), ("", 1), ("0", 1)] {
+        let words = &[("", 240), ("", 240)][..records];
+        assert_eq!(hear(&field, dropped_out, words).await, ("12".into(), 0.0));
+    }
+    // Three are paused for over a minute. The fourth gives up, and they wake and hear only one another.
     let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
-    let words = [("", 240), ("23", 240), ("13", 240), ("12", 240)];
-    assert_eq!(hear(&field, "123", &words).await, ("1234".into(), vec![0.0, 1.0, 1.0, 1.0]));
+    for dropped_out in ["", "123"] {
+        let words = [("", 240), ("23", 240), ("13", 240), ("12", 240)];
+        assert_eq!(hear(&field, dropped_out, &words).await, ("1234".into(), 0.0));
+    }
 }
 
-/// They race on as they wake, and seat 3 shows a certificate in which seat 0 stands still.
+/// Seat 0 gives up on the rest, who race on as they wake. Seat 1 shows a certificate in which it stands still, and none of its inputs.
 #[tokio::test]
 async fn a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last() {
-    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
-    for owning_up in ["123", "12"] {
-        let words = [("", 240), ("23", 240), ("13", 240), ("12", 1800)];
-        assert_eq!(hear(&field, owning_up, &words).await.0, "1234");
+    // The seats, who owns up, and whose honest records come.
+    for (count, owning_up, honest) in [
+        (4, "123", "023"),
+        (4, "23", "023"),
+        (4, "2", "02"),
+        (4, "", "0"),
+        (4, "", "2"),
+        (3, "2", "02"),
+    ] {
+        let field = Field::open(&format!("--seats {count} --hearing 0 --seconds 1")).await;
+        let race = field.race().await;
+        let (mut notary, mut ranking) = (race.start(), order(&"0123"[..count]));
+        notary.dropped_out = seats(owning_up);
+        for by in order(honest) {
+            let last = |it| Frame(if it == seat(0) || by == seat(0) { 330 } else { 1900 });
+            notary.last_inputs = ranking.iter().map(|&it| (it, last(it))).collect();
+            let record = notary.abandon(by, Seats::NONE, Frame(240), &ranking);
+            field.record(&race, &record).await.unwrap();
+        }
+        notary.last_inputs.clear();
+        ranking.rotate_left(1);
+        let late = notary.abandon(seat(1), Seats::NONE, Frame(1800), &ranking);
+        field.record(&race, &late).await.unwrap();
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, "1234"[..count], "{owning_up} {honest}");
     }
 }
 
+/// Seats 0 and 1 quit, and show a certificate from when they led. They say that their inputs ended there, and those of seat 0 did soon after.
 #[tokio::test]
-async fn a_sleeper_cannot_take_back_that_it_owned_up() {
-    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    let mut notary = race.start();
-    notary.dropped_out = seats("01");
-    for (by, in_touch) in [(0, "1"), (1, "0"), (2, "")] {
-        let record = notary.abandon(seat(by), seats(in_touch), Frame(240), &order("210"));
-        field.record(&race, &record).await.unwrap();
+async fn quitters_cannot_have_the_race_rated_from_long_before_their_last_inputs() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    for last in [730, 400] {
+        let race = field.race().await;
+        let mut notary = race.start();
+        for (by, inputs, frame, ranking) in [
+            (0, [130; 4], 120, "0123"),
+            (1, [130; 4], 120, "0123"),
+            (2, [last, 730, 730, 730], 720, "3210"),
+        ] {
+            notary.last_inputs = order("0123").into_iter().zip(inputs.map(Frame)).collect();
+            let record = notary.abandon(seat(by), Seats::NONE, Frame(frame), &order(ranking));
+            field.record(&race, &record).await.unwrap();
+        }
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, "4321");
     }
-    let late = race.start().abandon(seat(0), seats("1"), Frame(1200), &order("012"));
-    field.record(&race, &late).await.unwrap();
-    field.until_rated(&race).await;
-    assert_eq!(field.places(&race).await, "321");
-    assert_eq!(field.placings(&race).await[2].fine, 0.0);
 }
 
 #[tokio::test]
@@ -268,30 +276,13 @@ async fn quitters_that_own_up_do_not_choose_the_standings() {
         &[("1", 120), ("0", 120), ("3", 240), ("2", 240)][..],
         &[("1", 120), ("0", 120), ("3", 240)],
     ] {
-        let (places, blames) = hear(&field, "01", words).await;
-        assert_eq!((&*places, &blames[..3]), ("1234", &[1.0, 1.0, 0.0][..]));
+        assert_eq!(hear(&field, "01", words).await, ("1234".into(), 0.0));
     }
-}
-
-/// The rest have pulled the plug, and hand in nothing.
-#[tokio::test]
-async fn one_who_restarts_in_a_race_that_has_stopped_is_not_fined() {
-    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
-    assert_eq!(hear(&field, "0", &[("1", 240), ("0", 240)]).await.1, [0.0, 0.0, 1.0, 1.0]);
-    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
-    assert_eq!(hear(&field, "0", &[("", 240)]).await.1, [0.0, 1.0]);
-}
-
-/// Seat 0 is gone for good, and the other two are a quorum until seat 1 crashes.
-#[tokio::test]
-async fn one_who_stayed_is_not_fined_beside_a_silent_seat_and_one_that_owns_up() {
-    let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
-    assert_eq!(hear(&field, "1", &[("1", 240), ("0", 240)]).await.1, [0.0, 1.0, 1.0]);
 }
 
 /// Seats 0 and 1 quit, show a certificate from when they led, and only one owns up. Seat 2 launches its frozen game again, and so has none.
 #[tokio::test]
-async fn a_restart_lets_no_quitters_choose_the_standings_or_pass_on_their_fine() {
+async fn a_restart_lets_no_quitters_choose_the_standings() {
     let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
     let race = field.race().await;
     let mut notary = race.start();
@@ -305,21 +296,20 @@ async fn a_restart_lets_no_quitters_choose_the_standings_or_pass_on_their_fine()
         field.record(&race, &record).await.unwrap();
     }
     field.until_rated(&race).await;
-    let blames = places_and_blame(&field, &race).await;
-    assert_eq!(blames, [(4, 1), (3, 1), (2, 0), (1, 0)]);
+    assert_eq!(field.places(&race).await, "4321");
 }
 
 /// One who kept the start to itself can show only its own input.
 #[tokio::test]
-async fn a_duellist_that_signs_no_checkpoint_and_quits_is_fined() {
+async fn a_duel_with_no_checkpoint_is_noted_as_abandoned_only_if_both_raced() {
     let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
-    for (racers, is_fined) in [("01", [false, true]), ("0", [false, false])] {
+    for (racers, note) in [("01", "abandoned"), ("0", "undone")] {
         let race = field.race().await;
         let mut notary = race.start();
-        notary.racers = seats(racers);
+        notary.last_inputs = order(racers).into_iter().map(|it| (it, Frame(5))).collect();
         field.record(&race, &notary.record(seat(0), Seats::NONE, None, None)).await.unwrap();
         field.until_rated(&race).await;
-        assert!(field.standings(&race).await.iter().map(|it| it.fine > 0.0).eq(is_fined));
+        assert!(field.placings(&race).await.iter().all(|it| it.note == note && it.fine == 0.0));
     }
 }
 

@@ -1,9 +1,10 @@
 //! What the league has confirmed is kept, or is got back.
 
 use std::fs;
+use std::process::Command;
 
 use skidline_league::{League, Settings};
-use skidline_league_client::{Error, Paper, RaceState, Signed, save_call};
+use skidline_league_client::{Client, Error, Paper, RaceState, Signed, http_client, save_call};
 use skidline_net::DataFolder;
 use skidline_sync::{Frame, Seats};
 use tempfile::TempDir;
@@ -223,10 +224,52 @@ async fn a_record_is_handed_in_though_it_was_parted_from_its_label() {
     assert_eq!(kept.hand_in(&field).await, RaceState::Reported);
 }
 
+/// It runs itself again, on a disk that never opens a result.
+#[tokio::test]
+#[ignore = "needs a C compiler"]
+async fn a_disk_that_is_slow_to_find_a_paper_is_asked_again() {
+    if let Some(folder) = std::env::var_os("STUCK_FOLDER") {
+        let (key, data) = (keys(1).remove(0), DataFolder::new(folder));
+        let client = Client::new(http_client(None).unwrap(), "http://127.0.0.1:9", key.public());
+        let answer = client.hand_in_saved(&key, "a", &data).await;
+        return assert!(
+            matches!(&answer, Err(it @ Error::Unreadable(..)) if it.is_passing()),
+            "{answer:?}"
+        );
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let (earlier, shim) = (folder.path().join("earlier-1"), folder.path().join("stuck.so"));
+    fs::create_dir(&earlier).unwrap();
+    fs::write(earlier.join("result.json"), "").unwrap();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/league/stuck.c");
+    let built =
+        Command::new("cc").args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&shim).status();
+    assert!(built.unwrap().success());
+    let mut again = Command::new(std::env::current_exe().unwrap());
+    again.args(["--ignored", "a_disk_that_is_slow_to_find_a_paper_is_asked_again"]);
+    let said = again.env("LD_PRELOAD", shim).env("STUCK_FOLDER", folder.path()).output().unwrap();
+    let said = String::from_utf8_lossy(&said.stdout);
+    assert!(said.contains("ok. 1 passed"), "{said}");
+}
+
 #[tokio::test]
 async fn one_races_paper_is_never_sent_for_another() {
     let field = Field::open("--seats 2").await;
     let (first, second) = (field.race().await, Kept::finished(field.race().await));
     let answer = field.copies[0].hand_in_saved(&first.keys[0], first.id(), &second.data).await;
     assert!(matches!(answer, Ok(None)), "{answer:?}");
+}
+
+/// As when PostgreSQL fails over to a replica that lags by a second. Seat 0 was cut off, and its rival had a receipt.
+#[tokio::test]
+async fn a_database_that_goes_back_by_a_moment_fines_nobody() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    field.result(&race, &race.start().finish(order("10"))).await.unwrap();
+    let forget = "DELETE FROM papers; DELETE FROM placings; DELETE FROM players; UPDATE races SET state = 'open', result = NULL";
+    field.sql(forget).await;
+    let record = race.start().abandon(seat(0), Seats::NONE, Frame(120), &order("01"));
+    field.record(&race, &record).await.unwrap();
+    field.until_rated(&race).await;
+    assert_eq!(field.placings(&race).await[1].fine, 0.0);
 }

@@ -65,35 +65,6 @@ async fn an_old_database_counts_no_second_result_before_any_player_is_back() {
     assert_eq!(second.state, RaceState::Conflict, "known issue L1: the second result is counted");
 }
 
-/// Its rival's record mirrors its own, as it would if its own line had failed.
-#[tokio::test]
-#[should_panic(expected = "known issue L13")]
-async fn a_duellist_who_stayed_is_not_fined_though_the_quitter_says_that_it_did() {
-    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    for by in order("01") {
-        let record = race.start().abandon(by, Seats::NONE, Frame(240), &order("01"));
-        field.record(&race, &record).await.unwrap();
-    }
-    field.until_rated(&race).await;
-    assert_eq!(field.placings(&race).await[0].fine, 0.0, "known issue L13: it is fined by half");
-}
-
-/// Three of four are paused for over a minute. The fourth gives up, and they wake, hear only one another, and don't own up.
-#[tokio::test]
-#[should_panic(expected = "known issue L13")]
-async fn one_who_gave_up_on_a_quorum_that_does_not_own_up_is_not_blamed_most() {
-    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    for (by, in_touch) in [(0, ""), (1, "23"), (2, "13"), (3, "12")] {
-        let record = race.start().abandon(seat(by), seats(in_touch), Frame(240), &order("0123"));
-        field.record(&race, &record).await.unwrap();
-    }
-    field.until_rated(&race).await;
-    let placings = field.placings(&race).await;
-    assert!(placings[0].fine <= placings[1].fine, "known issue L13: it is taken for the quitter");
-}
-
 #[tokio::test]
 #[should_panic(expected = "known issue L8")]
 async fn two_addresses_cannot_have_most_seats_of_a_race() {
@@ -113,35 +84,17 @@ async fn a_key_is_not_called_again_while_its_race_runs_over_its_time() {
     assert!(second.is_err(), "known issue L8: one key may be in two races");
 }
 
-/// As when PostgreSQL fails over to a replica that lags by a second. Seat 0 was cut off, and its rival had a receipt.
-#[tokio::test]
-#[should_panic(expected = "known issue L1")]
-async fn a_database_that_goes_back_by_a_moment_fines_nobody() {
-    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
-    let race = field.race().await;
-    field.result(&race, &race.start().finish(order("10"))).await.unwrap();
-    let forget = "DELETE FROM papers; DELETE FROM placings; DELETE FROM players; UPDATE races SET state = 'open', result = NULL";
-    field.sql(forget).await;
-    let record = race.start().abandon(seat(0), Seats::NONE, Frame(120), &order("01"));
-    field.record(&race, &record).await.unwrap();
-    field.until_rated(&race).await;
-    assert_eq!(field.placings(&race).await[1].fine, 0.0, "known issue L1: its signer is fined");
-}
-
-/// Two of three are paused for over a minute, and race on as they wake. Seat 1 owns up, and seat 0 shows what they then certified.
+/// Seat 0 gives up on the rest, who race on as they wake. It is launched again, and that process has no certificate.
 #[tokio::test]
 #[should_panic(expected = "known issue L13")]
-async fn a_sleeper_that_never_owns_up_cannot_have_the_one_who_gave_up_rated_last() {
+async fn a_late_certificate_does_not_count_while_it_is_the_only_one() {
     let field = Field::open("--seats 3 --hearing 0 --seconds 1").await;
     let race = field.race().await;
-    let mut notary = race.start();
-    notary.dropped_out = seats("1");
-    for (by, in_touch, frame, ranking) in
-        [(0, "1", 1200, "012"), (1, "0", 240, "210"), (2, "", 240, "210")]
-    {
-        let record = notary.abandon(seat(by), seats(in_touch), Frame(frame), &order(ranking));
+    let notary = race.start();
+    let late = notary.abandon(seat(1), Seats::NONE, Frame(1200), &order("120"));
+    for record in [notary.record(seat(0), Seats::NONE, None, None), late] {
         field.record(&race, &record).await.unwrap();
     }
     field.until_rated(&race).await;
-    assert_eq!(field.places(&race).await, "321", "known issue L13: the late certificate counts");
+    assert!(!field.places(&race).await.starts_with('3'), "known issue L13: it is rated last");
 }

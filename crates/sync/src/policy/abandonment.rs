@@ -40,14 +40,13 @@ fn record(facts: &Facts, left: bool) -> Abandonment {
         dropped_out: has_dropped_out(facts),
     };
     let proof = facts.inputs.proofs().0.iter().flatten().next().cloned();
-    // The start alone does not show that anyone but the signer knew of it.
+    // They show who knew of the start, and how far each seat drove.
     let claim = |seat| facts.inputs.streams().followed(seat)?.newest().cloned();
-    let claims =
-        roster.seats().iter().filter(|_| certificate.is_none()).filter_map(claim).collect();
+    let claims = roster.seats().iter().filter_map(claim).collect();
     Abandonment::sign(account, facts.identity.key(), log, certificate, proof, claims)
 }
 
-/// Only this peer can know that it was away. If it kept quiet, those who waited for it would look like the ones who went.
+/// Only this peer can know that it was away.
 fn has_dropped_out(facts: &Facts) -> bool {
     let certified = facts.checkpoints.fair().map_or(Frame::START, |it| it.body.frame);
     let is_last_stop = |at| certified - at < 2 * facts.history().rules().interval;

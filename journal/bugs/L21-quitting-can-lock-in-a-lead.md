@@ -1,0 +1,20 @@
+# L21. Quitting can lock in a lead
+
+**State:** open, and has no fix that fines nobody without proof. **Found by:** a review.
+
+## How it showed
+It is the price of [L13](L13-fined-for-outwaiting-a-pause.md). In `skidline league season --seed 11 --players 2048 --races 150`, one who quits when barely ahead gains 4.3 places in a hundred in duels, and 4.8 with three friends.
+With the fine it lost 14 and 39, in a longer season. One who quits when losing still gains nothing, and an honest player who meets quitters loses 0.5 at most.
+
+## Cause
+Half of the seats can deny a result, and the race is then rated as it stood.
+
+## What was tried
+In a duel whose line fails at one end, each hands in just the record that it would if the other had quit. So any rule that costs a quitter something costs one who stayed the same. A fine by likelihood
+was that rule, and [its page](../abandoned-races.md) has the figures. Not to count the race pays a quitter far more: 38 places in duels.
+
+## Tests
+`pulling_the_plug_locks_in_no_lead` in `crates/league/src/trials/season/tests.rs` is expected to fail.
+
+## Cost
+None.
