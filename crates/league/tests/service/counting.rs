@@ -169,6 +169,22 @@ async fn a_loser_cannot_sign_away_the_place_of_a_winner_that_has_left() {
     assert_eq!(field.places(&race).await, "21");
 }
 
+/// The second is by a new life, so no process has signed both.
+#[tokio::test]
+async fn nor_can_it_undo_the_race_with_a_second_result() {
+    let field = Field::open("--seats 2").await;
+    let race = field.race().await;
+    for lives in 0..2 {
+        let mut notary = race.start();
+        notary.rule(removal(seat(1), Some(seats("1"))));
+        notary.signers = seats("0");
+        (0..lives).for_each(|_| notary.admit(seat(0), fresh_life()));
+        field.result(&race, &notary.finish(order("10"))).await.unwrap();
+        assert_eq!(field.places(&race).await, "21");
+    }
+    assert!(field.standings(&race).await.iter().all(|it| it.races == 1));
+}
+
 #[tokio::test]
 async fn a_result_counts_though_three_liars_have_had_all_their_lives() {
     let field = Field::open("").await;
