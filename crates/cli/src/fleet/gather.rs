@@ -1,9 +1,10 @@
 //! `fleet gather`: the hosts' records, merged into the folder of one run.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use skidline_lab::record::{
     FAULTS_FILE, FaultLine, ROSTER_FILE, SCENARIO_FILE, abandonment_file, race_folders,
     replay_file, result_file, trace_file,
@@ -29,6 +30,7 @@ pub struct GatherArgs {
 
 pub fn gather(args: GatherArgs) -> Result<ExitCode> {
     let faults = args.scenario.as_deref().map(Scenario::load).transpose()?.map(as_described);
+    let mut gathered = BTreeMap::new();
     for host in &args.hosts {
         for from in race_folders(host)? {
             let to = args.out.join(from.file_name().unwrap_or_default());
@@ -37,7 +39,16 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
                 [trace_file(seat), result_file(seat), abandonment_file(seat), replay_file(seat)]
             });
             for name in names.filter(|name| from.join(name).exists()) {
-                copy(&from.join(&name), &to.join(&name))?;
+                let (from, to) = (from.join(&name), to.join(&name));
+                if let Some(other) = gathered.insert(to.clone(), from.clone()) {
+                    ensure!(
+                        std::fs::read(&other)? == std::fs::read(&from)?,
+                        "{} and {} are two records of one seat: gather one of them",
+                        other.display(),
+                        from.display()
+                    );
+                }
+                copy(&from, &to)?;
             }
         }
     }

@@ -68,6 +68,16 @@ fn a_host_that_crashes_is_run_again_and_every_race_is_gathered() {
 }
 
 #[test]
+fn two_records_of_one_seat_are_not_gathered() {
+    let bench = Bench::new();
+    plan(&bench, 7200, 2, "--can-run-twice --out plan");
+    for host in ["plan/seat-0", "plan/seat-1"] {
+        bench.write(&format!("{host}/race-0000/seat-0.jsonl"), host);
+    }
+    bench.fails("fleet gather plan/seat-0 plan/seat-1 --out run", 2, "two records of one seat");
+}
+
+#[test]
 fn plans_are_not_mixed_up() {
     let bench = Bench::new();
     plan(&bench, 7200, 2, "--can-run-twice --out plan");
