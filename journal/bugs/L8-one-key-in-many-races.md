@@ -18,6 +18,10 @@ A new life took the place of a ticket that had been called. And keys are free.
 At first a key was held only until the start, and so got a new race every 9 s. Two ways to let the players of a race that is called off go sooner failed on paper. A player's own word
 for that is what a liar gives too. And a racer's proof of the start does not come while the league is down, as it may be.
 
+A bar was looked at only as a request came in. A tester had a cheater called though it was barred, 15 of 15 times if it was in the queue already. Matching now looks too:
+`one_who_is_barred_while_it_waits_is_not_called`. And a request that a paused copy had held put a player back who had left, and had it barred. Leaving now puts a mark
+in the ticket's place, which only a request that was signed later replaces: `nor_is_it_for_a_request_from_before_it_left`.
+
 ## What has no fix
 - **A race can run over its time**, and its players are then let go. The league never sees a race, and one that was called off leaves no proof. Any limit can be outlasted, and with none those players would never race again.
 - **Dodging costs no score.** A dodger can't be told from a player who crashed, or whom five liars left out. It would be a fine without proof.

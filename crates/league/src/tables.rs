@@ -172,8 +172,10 @@ pub struct Ticket {
     pub met: Vec<Face>,
     pub since: i64,
     pub expires: i64,
+    /// Empty for the mark of a player who has left the queue.
     pub race: Option<String>,
     /// Once it is called, no new life of its key takes its place before this, unless the race has a result.
+    /// Until then, it is when its player signed the request.
     pub held_until: i64,
     /// A hash of the address that it was asked for from.
     pub origin: Bytes<4>,

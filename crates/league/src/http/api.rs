@@ -84,7 +84,7 @@ async fn enter(
     let mut entry: Entry = request.read()?;
     queue::check(&entry)?;
     entry.name = league.accounts.admit(&request.key, &entry).await?;
-    Ok(match league.queue.enter(request.key, entry, from).await? {
+    Ok(match league.queue.enter(request.key, request.signed_at, entry, from).await? {
         Answer::Called(signed) => (JSON, signed).into_response(),
         Answer::Waiting { since } => {
             (StatusCode::ACCEPTED, Json(Wait { waited_ms: unix_ms() - since })).into_response()
@@ -98,7 +98,8 @@ async fn enter(
     (status = "4XX", body = Problem),
 ))]
 async fn leave(State(league): Shared, request: ByPlayer) -> Result<StatusCode, Refusal> {
-    let is_out = league.fetch(queue::leave(&league.database, &request.key)).await?;
+    let is_out =
+        league.fetch(queue::leave(&league.database, request.key, request.signed_at)).await?;
     is_out.then_some(StatusCode::NO_CONTENT).ok_or(Refusal::Called)
 }
 

@@ -110,7 +110,7 @@ impl Gate {
         &self,
         request: Request,
         longest: usize,
-    ) -> Result<(PublicKey, Bytes), Refusal> {
+    ) -> Result<(PublicKey, i64, Bytes), Refusal> {
         let (head, body) = request.into_parts();
         if body.size_hint().lower() > longest as u64 {
             return Err(Refusal::TooLarge(longest));
@@ -136,7 +136,7 @@ impl Gate {
         is_fresh()?;
         // Only now, or whoever had overheard one request could use up its key's share.
         self.keys.check_key(&key).or(Err(Refusal::TooMany))?;
-        Ok((key, body))
+        Ok((key, time, body))
     }
 }
 
@@ -158,6 +158,8 @@ async fn spend(database: Database, nonces: Vec<Nonce>) -> Result<Vec<bool>> {
 /// A request that `key` has signed, and that has never been made before.
 pub struct ByPlayer<const IS_LONG: bool = false> {
     pub key: PublicKey,
+    /// By the player's clock.
+    pub signed_at: i64,
     body: Bytes,
 }
 
@@ -172,7 +174,7 @@ impl<const IS_LONG: bool> FromRequest<Arc<League>> for ByPlayer<IS_LONG> {
 
     async fn from_request(request: Request, league: &Arc<League>) -> Result<Self, Refusal> {
         let longest = if IS_LONG { league.gate.longest_paper } else { LONGEST_MESSAGE };
-        let (key, body) = league.gate.authenticate(request, longest).await?;
-        Ok(ByPlayer { key, body })
+        let (key, signed_at, body) = league.gate.authenticate(request, longest).await?;
+        Ok(ByPlayer { key, signed_at, body })
     }
 }

@@ -28,8 +28,9 @@ struct Held {
 pub async fn make_races(league: &League) -> Result<()> {
     let (now, settings) = (unix_ms(), &league.settings);
     // Of too many it draws lots. The oldest might all be ones that match nobody.
-    let sql =
-        "SELECT * FROM tickets WHERE race IS NULL AND expires > $1 ORDER BY random() LIMIT 10000";
+    let sql = "SELECT * FROM tickets WHERE race IS NULL AND expires > $1
+        AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $1)
+        ORDER BY random() LIMIT 10000";
     let read = league.database.read_in_turn::<Ticket>(Turn::Matching, sql, [now.into()]).await?;
     let Some((mut waiting, turn)) = read else { return Ok(()) };
     // In an upgrade, a copy of another version may have taken a ticket.
@@ -50,10 +51,12 @@ pub async fn make_races(league: &League) -> Result<()> {
     };
     let now = unix_ms();
 
-    // A player may have left since, or be asking again just now. That race is made next time.
-    let sql = "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL FOR UPDATE SKIP LOCKED";
+    // A player may have left or been barred since, or be asking again just now. That race is made next time.
+    let sql = "SELECT key, life FROM tickets WHERE key IN LIST($1) AND race IS NULL
+        AND NOT EXISTS (SELECT 1 FROM players WHERE players.key = tickets.key AND barred_until > $2)
+        FOR UPDATE SKIP LOCKED";
     let keys = list(groups.iter().flatten().map(|it| it.key));
-    let held = BTreeSet::from_iter(turn.select::<Held>(sql, [keys]).await?);
+    let held = BTreeSet::from_iter(turn.select::<Held>(sql, [keys, now.into()]).await?);
     groups
         .retain(|group| group.iter().all(|it| held.contains(&Held { key: it.key, life: it.life })));
 

@@ -9,7 +9,7 @@ use axum::{Json, Router, routing};
 use serde_json::{Value, json};
 use skidline_league::League;
 use skidline_league::trials::Notary;
-use skidline_league_client::{Client, Entry, Error, PlayerPage, http_client};
+use skidline_league_client::{Client, Credentials, Entry, Error, PlayerPage, http_client};
 use skidline_net::fresh_key;
 use skidline_sync::{Config, PROTOCOL_VERSION};
 
@@ -49,6 +49,37 @@ async fn one_who_has_left_the_queue_is_not_called() {
     assert!(field.copies[0].queue(&leaver, &entry("")).await.unwrap().is_none());
     field.copies[1].leave(&leaver).await.unwrap();
     assert!(field.copies[0].queue(&fresh_key(), &entry("")).await.unwrap().is_none());
+}
+
+/// A paused copy held the request.
+#[tokio::test]
+async fn nor_is_it_for_a_request_from_before_it_left() {
+    let (field, key) = (Field::open("--seats 2").await, fresh_key());
+    let (copy, body) = (&field.copies[0], serde_json::to_vec(&entry("")).unwrap());
+    let signed = Credentials::sign(&key, &copy.league(), copy.now_ms(), "POST /v1/queue", &body);
+    field.copies[0].leave(&key).await.unwrap();
+    let request = http_client(None).unwrap().post(format!("{}/v1/queue", field.urls[1]));
+    let late = request.header("authorization", signed.to_string()).body(body).send();
+    let (rival, its) = (fresh_key(), entry(""));
+    let (_, called) = tokio::join!(late, copy.queue(&rival, &its));
+    assert!(called.unwrap().is_none());
+    copy.leave(&rival).await.unwrap();
+    field.race_of(&[key, rival]).await;
+}
+
+#[tokio::test]
+async fn one_who_is_barred_while_it_waits_is_not_called() {
+    let (field, key) = (Field::open("--seats 2").await, fresh_key());
+    let race = field.race_of(&[key.clone(), fresh_key()]).await;
+    field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+    assert!(field.copies[0].queue(&key, &entry("")).await.unwrap().is_none());
+    let end = field.copies[0].now_ms() + 3_600_000;
+    let sql =
+        format!("UPDATE players SET barred_until = {end}; UPDATE tickets SET expires = {end}");
+    field.sql(&sql).await;
+    let rivals = keys(2);
+    assert!(field.copies[0].queue(&rivals[0], &entry("")).await.unwrap().is_none());
+    field.race_of(&rivals).await;
 }
 
 #[tokio::test]
