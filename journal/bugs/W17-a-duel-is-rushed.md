@@ -10,9 +10,10 @@ The clock follows more of the others than can be liars, and among two that was t
 
 ## Fix
 Among two, a clock jumps only back, and no cell of the rival's draws it on. The slower one sets the pace. A rival can still slew it by 2.4%.
+The tester then had a rival send in bursts, so that the other signed 55 frames at a time unseen. No input is dropped in a duel, so its clock now runs only 16 frames into a stall. That rival can still have it skip 23% of its frames, where it was 69%, a quarter of a second at a time.
 
 ## Tests
-The W17 rows of `crates/lab/tests/bugs/table.rs`. The honest seat skipped 93% and 88% of its frames, and now none.
+The W17 rows of `crates/lab/tests/bugs/table.rs`. The honest seat skipped 93% and 88% of its frames in the first two, and now none.
 
 ## Cost
-After a pause in a duel, the one who waited goes back by up to a second, where the other used to jump forward. With a pause of 2 s in a race of 20 s, it stalls 12.8% and not 9.2%. A duellist whose own clock runs 30% fast now stalls half of the time, and its rival doesn't.
+A duel no longer makes up for a pause or an outage. With a pause of 2 s in 20, its pace is 54.8 frames a second and not 58.6, it stalls 9.6% and not 9.2%, and it skips 1.1% and not 6.8%. A duellist whose own clock runs far too fast now stalls, and its rival doesn't.

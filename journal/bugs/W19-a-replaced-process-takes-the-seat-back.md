@@ -15,4 +15,4 @@ A process that has had a term never asks again. It ends with `Obstacle::Replaced
 `a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.
 
 ## Cost
-If the new process dies too, waking the old one no longer helps: the player has to launch a third. The old one signs a record of abandonment, which the result overrides.
+If the new process dies too, waking the old one no longer helps: the player has to launch a third. By reading, a liar that holds back the request of a second launch which was closed at once can end the first process with it. The old one signs a record of abandonment, which the result overrides.

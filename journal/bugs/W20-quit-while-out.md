@@ -9,10 +9,13 @@ A seat quit in an outage, and another was paused for a second at the finish. The
 A suspended leaver goes by being called unheard. That stopped whenever the rest needed it, and after the last frame one such moment closed its window. It also came back if its coasting kart crossed the line ([W16](W16-crossed-while-out-and-left.md)).
 
 ## Fix
-It is called unheard whether it is needed or not: it stays and votes, and the log resumes it if frames stand still. But the log resumes no leaver whose window is open at the finish. Only a crossing from before the quit is a place to lose.
+It is called unheard whether it is needed or not: it stays and votes, and the log resumes it if frames stand still. If that is after the last frame, its first input says that it has left, and the log removes it before the end (`policy/proposals.rs::late_leaves`). Only a crossing from before the quit is a place to lose.
 
 ## Tests
-The W20 rows of `crates/lab/tests/bugs/table.rs`. Each kept the quitter on 8 seeds of 8, and now on none of 20.
+The W20 rows of `crates/lab/tests/bugs/table.rs`. The first two kept the quitter on 8 seeds of 8, and now on none of 20.
 
 ## Cost
-If a seat that the rest need dies in that window, there is no result ([R3](R3-polite-leave-costs-the-result.md)). To resume the leaver would give one, with its kart in a place that it has not earned.
+Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum. So does any leave that comes sooner. Before, there was a result, with the quitter in a place that it had not earned.
+
+## What failed
+At first the log resumed no such leaver. The tester then lost the result to one crash at the line, in 8 of 8 real races.

@@ -81,8 +81,6 @@ known! {
         "restart-just-after-a-standstill" => Checked;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
-    a_leaver_that_is_out_at_the_finish_costs_no_result, "known issue R3":
-        "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":

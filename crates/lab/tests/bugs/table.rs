@@ -160,9 +160,12 @@ pub const ROWS: &[Row] = &[
     // No duellist can run the race faster than its rival plays.
     row("W17", "duellist-signs-far-ahead", &[AtMost(SkipPercent, 1.0)]),
     row("W17", "duel-after-a-leave-and-a-rush", &[AtMost(SkipPercent, 1.0)]),
+    row("W17", "duellist-sends-in-bursts", &[AtMost(SkipPercent, 30.0)]),
     // A player who quits while it is out keeps no place.
     row("W20", "quits-while-out-and-a-pause-at-the-finish", &[Removes(3)]),
     row("W20", "quits-while-out-among-three", &[Removes(2)]),
+    row("W20", "quits-while-out-and-a-crash-among-four", &[Removes(3), ResultFor(&[0, 2])]),
+    row("W20", "quits-while-out-and-a-crash-at-the-finish", &[Last(2)]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
