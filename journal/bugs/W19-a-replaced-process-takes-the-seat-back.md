@@ -16,3 +16,8 @@ A process that has had a term never asks again. It ends with `Obstacle::Replaced
 
 ## Cost
 If the new process dies too, waking the old one no longer helps: the player has to launch a third. By reading, a liar that holds back the request of a second launch which was closed at once can end the first process with it. The old one signs a record of abandonment, which the result overrides.
+A second launch beside a process that still races gets the seat at that one's first blip. The later launch wins, and the earlier says so.
+
+## What failed
+Another tester closed such a second launch at once. It stayed on as a leaver, got the seat at a blip, and the player was ranked last. A leaver that is not admitted now goes after 2 s if the log has its seat as racing
+(`a_second_launch_that_is_closed_does_not_stay_beside_a_process_that_races`). A first life that wakes to find another in its seat counts as replaced too.

@@ -19,3 +19,7 @@ Among three, if one of the other two dies at the finish, the leaver's removal le
 
 ## What failed
 At first the log resumed no such leaver. The tester then lost the result to one crash at the line, in 8 of 8 real races.
+
+Another tester then kept the quitter's place in two ways. A seat that restarted at the finish had no roll yet, and called the leaver heard: it now goes by the log. And a pause had the log resume the leaver just before the last frame, after its kart
+had coasted over the line. A seat whose first input after a return says that it has left now counts as gone from its suspension (`protocol/result.rs::left_from`). That changes the ranking rule within version 4.
+So a result that was signed before this fix, with such a quitter in its place, still verifies, but `replay` no longer confirms it. Peers from before and after can't agree on such a finish.

@@ -27,12 +27,14 @@ impl Signer {
     }
 
     /// Adds `cells`, at most [`MIN_RUN`] of them, to the end of `stream`, which some peer lacks from `unacknowledged` on.
+    ///
+    /// A seat that `is_out` goes back that far at any price: the others skip its stream, so nothing else closes a gap.
     pub fn add(
         &mut self,
         stream: &mut Stream,
         cells: &[Cell],
         term: Term,
-        unacknowledged: Frame,
+        (unacknowledged, is_out): (Frame, bool),
         context: &SigningContext,
         key: &SecretKey,
     ) {
@@ -45,7 +47,7 @@ impl Signer {
         let mut run = Run { term, last, ..Run::default() };
         let older = (0..).map_while(|back| stream.cell(stream.held() - back));
         let needed = unacknowledged.min(last - (MIN_RUN - 1));
-        fill(&mut run, cells.iter().rev().chain(older), needed);
+        fill(&mut run, cells.iter().rev().chain(older), needed, is_out);
         // A stick that is moving will most likely go on, and have no use for a chain.
         let is_moving = run.spans.iter().take_while(|span| span.frames == 1).count() >= 3;
         self.chain = (!is_moving).then(|| {
@@ -58,7 +60,7 @@ impl Signer {
 }
 
 /// Fills `run` with cells, newest first: back to `needed` if that takes few spans, and further if it is cheap.
-fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame) {
+fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame, is_out: bool) {
     let last = run.last;
     for (frame, cell) in (0..MAX_RUN).map(|back| last - back).zip(cells) {
         let (spans, marks) =
@@ -66,7 +68,7 @@ fn fill<'a>(run: &mut Run, cells: impl Iterator<Item = &'a Cell>, needed: Frame)
         let free = (spans, marks) == (run.spans.len(), run.marks.len());
         let cheap = spans <= CHEAP_SPANS && marks == run.marks.len();
         // A stick changes in every frame. Longer runs would then take the room of their own copies.
-        let is_wanted = frame >= needed && spans <= MIN_RUN as usize;
+        let is_wanted = frame >= needed && (is_out || spans <= MIN_RUN as usize);
         if !Run::has_room_for(spans, marks) || !(is_wanted || free || cheap) {
             return;
         }

@@ -249,7 +249,14 @@ impl Own {
         let cells: Vec<_> =
             values.into_iter().map(|value| Cell { value, mark: self.mark }).collect();
         let context = &self.field.context;
-        self.signer.add(&mut self.stream, &cells, 0, self.unacknowledged, context, &key(seat(1)));
+        self.signer.add(
+            &mut self.stream,
+            &cells,
+            0,
+            (self.unacknowledged, false),
+            context,
+            &key(seat(1)),
+        );
         let newest = self.stream.newest().unwrap();
         assert!(newest.verify(context));
         assert_eq!(newest.last(), self.stream.held());

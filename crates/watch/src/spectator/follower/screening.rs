@@ -197,7 +197,7 @@ impl<G: Game> Screening<G> {
         let Some(last) = last_frame(statement) else { return Ok(self.ahead() == 0) };
         let roll = self.history.at(self.frame).filter(|_| self.is_over || self.frame >= last);
         let Some(roll) = roll else { return Ok(false) };
-        confirm_end(game, (self.frame, &self.states[1]), statement, (log.lineup(), roll))
+        confirm_end(game, (self.frame, &self.states[1]), statement, (log, roll))
             .or(Err(Fault::Strayed(self.frame)))?;
         self.has_confirmed = true;
         Ok(true)
