@@ -137,7 +137,14 @@ static class Program
         }
         catch (SkidlineException error) when (error.Code == Code.AlreadyOver)
         {
-            proved = Race.Verify(Path.Combine(options.DataPath, "result.json"), options.RosterPath);
+            // A later race in the same folder has moved it aside.
+            proved = null;
+            foreach (var path in Directory.GetFiles(options.DataPath, "result.json", SearchOption.AllDirectories))
+            {
+                try { proved = Race.Verify(path, options.RosterPath); }
+                catch (SkidlineException) { }
+            }
+            if (proved == null) throw;
         }
 
         if (proved == null)

@@ -37,7 +37,7 @@ typedef enum {
   SKIDLINE_CODE_BUSY,
   // A file or the socket can't be used.
   SKIDLINE_CODE_IO,
-  // The data folder already has this race's result. A fresh one is passed on first, which can take 11 s.
+  // The data folder already has this race's result, in earlier-N/ if another race has used it since. A fresh one is passed on first, which can take 11 s.
   SKIDLINE_CODE_ALREADY_OVER,
   // The result doesn't verify, or the game isn't deterministic.
   SKIDLINE_CODE_INVALID,

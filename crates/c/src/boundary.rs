@@ -19,7 +19,7 @@ pub enum Code {
     Busy,
     /// A file or the socket can't be used.
     Io,
-    /// The data folder already has this race's result. A fresh one is passed on first, which can take 11 s.
+    /// The data folder already has this race's result, in earlier-N/ if another race has used it since. A fresh one is passed on first, which can take 11 s.
     AlreadyOver,
     /// The result doesn't verify, or the game isn't deterministic.
     Invalid,

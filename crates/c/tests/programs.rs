@@ -200,6 +200,9 @@ fn regatta(
     let drawn = printed[1].split_once("rowed ").and_then(|(_, rest)| rest.split(',').next());
     assert!(drawn.unwrap().parse::<u32>().unwrap().abs_diff(400_000) <= 2000, "it drew the finish");
     assert_eq!(row(3).said(), verified, "a finished race is not run again");
+    std::fs::create_dir(folder.join("3/earlier-1")).unwrap();
+    std::fs::rename(folder.join("3/result.json"), folder.join("3/earlier-1/result.json")).unwrap();
+    assert_eq!(row(3).said(), verified, "nor once a later race has moved its result aside");
 }
 
 #[test]
