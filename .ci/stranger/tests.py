@@ -255,9 +255,9 @@ async def a_guest_outwaits_a_host_that_is_away_for_longer_than_a_handshake():
 
 @test
 async def a_guest_that_crashed_long_ago_is_not_kept_in_a_race_that_is_over():
-    hosting = player("host", "host", "--no-relay", "--no-link", "--players=3", "--seconds=3", "--races=2")
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=4", "--seconds=6", "--races=2")
     ticket = await hosting.says(TICKET)
-    guests = [player(name, "join", ticket) for name in ("ann", "bob")]
+    guests = [player(name, "join", ticket) for name in ("ann", "bob", "cy")]
     for guest in guests:
         await guest.says("You have seat")
     for guest in guests:
@@ -266,10 +266,12 @@ async def a_guest_that_crashed_long_ago_is_not_kept_in_a_race_that_is_over():
     await until("the bots have ended", lambda: not processes("--bot"))
     # As a host that is still looking at the result, it tells of no next race at first.
     hosting.send_signal(signal.SIGSTOP)
-    early = player("early", "join", ticket, data="ann")
+    # Two who find each other in it are no sign that it is on.
+    early, other = (player(f"early-{name}", "join", ticket, data=name) for name in ("ann", "cy"))
     await early.says("You have seat.*heat-1")
     hosting.send_signal(signal.SIGCONT)
-    await early.says("In the lobby")
+    for guest in (early, other):
+        await guest.says("In the lobby")
     hosting.press_enter()
     await early.says("You have seat.*heat-2")
     # So that this race, and the host's lobby with it, lasts.
@@ -316,14 +318,29 @@ async def a_guest_that_crashed_before_it_had_the_card_need_not_give_its_name_aga
 async def a_guest_waits_for_its_last_process_to_die():
     ticket, guest = await a_racing_guest()
     guest.send_signal(signal.SIGSTOP)
+    # And takes no seat meanwhile that died long ago on its machine.
+    [own] = OUT.glob("guest/*/guest-1")
+    for file in (shutil.copytree(own, own.with_name("guest-2")) / "heat-1").iterdir():
+        os.utime(file, (0, 0))
     again = player("again", "join", ticket, data="guest")
     await asyncio.sleep(1)
     guest.crash()
-    await again.says("You have seat 1")
+    assert await again.says(r"guest-\d") == "guest-1"
 
 
-@test
-async def a_saved_result_is_shown_though_it_is_slow_to_read():
+@known_issue
+async def a_guest_waits_for_a_last_process_that_had_no_card():
+    ticket, guest = await a_racing_guest()
+    guest.send_signal(signal.SIGSTOP)
+    await until("it has stopped", lambda: ") T " in open(f"/proc/{guest.pid}/stat").read())
+    shutil.rmtree(*OUT.glob("guest/*/guest-1/heat-1"))
+    again = player("again", "join", ticket, data="guest")
+    await again.says("Looking for the host|without you")
+    guest.crash()
+    assert await again.says("You have seat|without you") == "You have seat", "known issue D44"
+
+
+async def read_a_result_slowly(seconds):
     ticket, guest = await a_racing_guest("--seconds=3")
     await guest.says("Result verified")
     await until("all have ended", lambda: not processes("--headless"))
@@ -336,8 +353,18 @@ async def a_saved_result_is_shown_though_it_is_slow_to_read():
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         again = player("again", "join", ticket, data="guest")
         await until("it reads the result", lambda: asked)
-        await asyncio.sleep(2.5)
-    await again.says("Result verified")
+        await until("the read is through", lambda t=time.monotonic(): again.text() or time.monotonic() > t + seconds)
+    return await again.says("Result verified|You have seat")
+
+
+@test
+async def a_saved_result_is_shown_though_it_is_slow_to_read():
+    assert await read_a_result_slowly(2.5) == "Result verified"
+
+
+@known_issue
+async def a_saved_result_is_shown_however_slow_it_is_to_read():
+    assert await read_a_result_slowly(30) == "Result verified", "known issue D49"
 
 
 @test

@@ -9,8 +9,8 @@ A guest was killed in the first race of a ticket, and came back while the host w
 A crash leaves no note that a race is over, and a rejoiner never asked the host.
 
 ## Fix
-A guest, native or in a page, always rejoins its race. If no seat of that has answered in 3 s, it also knocks at the host's lobby. It leaves the race once the host has told of a newer one
-and no seat has answered in 3 s more (`crates/lobby/src/lookout.rs`). If the newer race has begun, it is told so then.
+A guest, native or in a page, always rejoins its race. If no seat has told it of the start in 3 s, it also knocks at the host's lobby. It leaves the race once the host has told of a newer one
+and none has in 3 s more (`crates/lobby/src/lookout.rs`). If the newer race has begun, it is told so then.
 
 ## Tests
 `a_guest_that_crashed_long_ago_is_not_kept_in_a_race_that_is_over` in `.ci/strangers`, and `late_tab` in `.ci/browsers`.
@@ -20,3 +20,4 @@ Such a guest is in the next lobby after 6 s. If every other seat of a race that 
 
 ## What failed
 The first fix asked the host once, before it rejoined, if its files were old. That brought [D45](D45-a-rejoiner-walks-out.md) and left [D46](D46-host-on-the-result-screen.md).
+The second took any seat that was in touch for a sign of the race, so two late guests kept each other in it.

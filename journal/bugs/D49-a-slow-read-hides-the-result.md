@@ -13,7 +13,7 @@ If the folder says that the race has begun and has a result file, there is no lo
 The wait is bounded because that file may be an earlier race's, on a disk that was too full to move it. After a slower read the result is still on the disk, and `verify` takes it.
 
 ## Tests
-`a_saved_result_is_shown_though_it_is_slow_to_read` in `.ci/strangers`.
+`a_saved_result_is_shown_though_it_is_slow_to_read` in `.ci/strangers`. `a_saved_result_is_shown_however_slow_it_is_to_read` is expected to fail.
 
 ## Cost
 `Player::start` can take 4 s longer on such a disk.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skidline_sync::{Stats, Time};
+use skidline_sync::{Status, Time};
 
 use crate::{Notice, Refusal};
 
@@ -12,7 +12,8 @@ const SILENCE: Duration = Duration::from_secs(3);
 const LONGEST: Duration = Duration::from_secs(50);
 
 /// A crash leaves no note that a race is over, and the host may have left one that goes on without it.
-/// So the guest rejoins, and goes to the host's next race only if no seat of its own answers.
+/// So the guest rejoins, and goes to the host's next race only if no seat of its own tells it of the start.
+/// To be in touch is not enough: that seat may be back from a crash too.
 pub struct Lookout {
     began: Time,
     /// When the host first told of a newer race.
@@ -36,14 +37,14 @@ impl Lookout {
     }
 
     /// `race` is how the rejoined race stands, and `notice` the host's newest answer.
-    pub fn advise(&mut self, now: Time, race: &Stats, notice: Option<&Notice>) -> Advice {
+    pub fn advise(&mut self, now: Time, race: Status, notice: Option<&Notice>) -> Advice {
         use Notice::{Filling, Gathering, Refused, Start};
         let is_newer = matches!(
             notice,
             Some(Gathering(_) | Filling(_) | Start(_) | Refused(Refusal::Started | Refusal::Full))
         );
         self.told = is_newer.then(|| self.told.unwrap_or(now));
-        if race.links.0.iter().flatten().any(|link| link.in_touch) || now - self.began > LONGEST {
+        if race != Status::Lobby || now - self.began > LONGEST {
             Advice::Stay
         } else if self.told.is_some_and(|told| now - told > SILENCE) {
             Advice::MoveOn

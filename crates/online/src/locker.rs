@@ -88,8 +88,12 @@ impl Locker {
     fn of_a_lost_seat(race: &Path) -> Result<Option<Locker>> {
         let began = Instant::now();
         loop {
-            let folders = racing(race);
+            let mut folders = racing(race);
             let is_last_try = folders.is_empty() || began.elapsed() > PATIENCE;
+            // Until then, a seat that fell silent a window before the latest is no stand-in for that.
+            let latest = folders.first().and_then(|it| last_written(it)).filter(|_| !is_last_try);
+            let since = latest.and_then(|it| it.checked_sub(Config::default().rejoin_window));
+            folders.retain(|it| last_written(it) >= since);
             match Locker::first_free(folders)? {
                 None if !is_last_try => std::thread::sleep(Duration::from_millis(20)),
                 found => return Ok(found),

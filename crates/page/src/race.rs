@@ -394,7 +394,7 @@ impl Racer {
         let (Some(mut doubt), Phase::Racing(player, _)) = (self.doubt.take(), &self.phase) else {
             return Ok(());
         };
-        match doubt.lookout.advise(now(), &player.stats(), doubt.notice.as_ref()) {
+        match doubt.lookout.advise(now(), player.view().status, doubt.notice.as_ref()) {
             _ if player.has_left() => return Ok(()),
             Advice::Wait => {}
             Advice::Ask => {

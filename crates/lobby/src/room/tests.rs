@@ -141,3 +141,13 @@ fn a_person_whose_connection_is_lost_while_bots_take_their_seats_is_let_in_again
         assert_eq!(room.admit(hello, door), Ok(()));
     }
 }
+
+#[test]
+fn a_person_who_does_not_come_back_is_not_on_the_card() {
+    let mut room = started(&[true, true, true]);
+    room.see_out(Door::Ticket(1));
+    assert!(!room.advance(Time(14_000_000), false) && room.advance(Time(16_000_000), false));
+    assert!(
+        matches!(room.notice(&player(0, true).key), Notice::Start(it) if it.players.len() == 2)
+    );
+}
