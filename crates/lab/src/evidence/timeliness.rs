@@ -39,6 +39,8 @@ pub struct Moment {
     pub calm: Seats,
     /// The same, if they are only a majority, as among five or seven, and none of them has an outage.
     pub majority: Seats,
+    /// Outages have all their links to honest seats at once, so only a liar could pass on their inputs.
+    pub unlinked: Seats,
     /// A quorum may be without news of them.
     pub missed: Seats,
     /// They have left, or nothing of theirs can reach the timely or a quorum.
@@ -381,6 +383,10 @@ impl Field<'_> {
         let calm = if (close & voters).len() >= quorum(members) { close } else { Seats::NONE };
         let is_lit = close.iter().all(|seat| (state.dark[seat] & close).is_empty());
         let majority = close.filter(|_| is_lit && 2 * (close & voters).len() > members.len());
+        let is_unlinked = |seat| {
+            let rest = (self.honest & members).without(seat);
+            !rest.is_empty() && (rest - state.dark[seat]).is_empty()
+        };
         Moment {
             during,
             members,
@@ -391,6 +397,7 @@ impl Field<'_> {
             unhindered,
             calm,
             majority,
+            unlinked: self.seats.filter(is_unlinked),
             missed,
             silent,
             audience,

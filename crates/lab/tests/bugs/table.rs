@@ -240,6 +240,7 @@ pub const ROWS: &[Row] = &[
     row("C4", "launched-again-after-giving-up", &[NobodyRemoved]),
     row("C4", "delayed-and-then-paused", &[]),
     row("C4", "deaf-while-the-finish-waits", &[ResultFor(&[1, 6])]),
+    row("C4", "only-relay-lies", &[]),
     row("C4", "return-behind-a-lost-seat", &[]),
     row("C4", "half-restart-while-the-finish-waits", &[]),
     row("C1", "twin-among-three", &[]),
