@@ -4,6 +4,7 @@ mod abandonment;
 mod certificates;
 mod ending;
 mod inputs;
+mod pace;
 mod rejoin;
 mod removals;
 mod replay;

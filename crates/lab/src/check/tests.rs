@@ -1366,3 +1366,14 @@ fn promise_4_liars_among_seven_may_not_keep_a_rival_out() {
     assert!(is_flagged("[7]") && is_flagged("[5, 6, 7]"));
     assert!(!is_flagged("[4, 5, 6, 7]"), "they are the majority");
 }
+
+#[test]
+fn promise_3_nobody_is_made_to_race_faster_than_its_clock() {
+    let is_flagged = |percent: u64, liars: &str| {
+        let mut race = Fixture::new(&lie("sign_ahead", 1.0).replace("[7]", liars), &[]);
+        race.record.traces.0.iter_mut().flatten().for_each(|it| it.t = it.t * 100 / percent);
+        race.verdict().to_string().contains("faster than its clock")
+    };
+    assert!(!is_flagged(101, "[7]") && is_flagged(110, "[7]") && is_flagged(110, "[5, 6, 7]"));
+    assert!(!is_flagged(110, "[4, 5, 6, 7]"), "they are no minority");
+}
