@@ -22,7 +22,7 @@ pub fn check(race: &Evidence, found: &mut Found) {
     let launched = ending::launched(race);
     for life in race.all_lives().filter(|it| !fast.contains(it.seat)) {
         let lead =
-            |t, frame| -> Us { frames(frame) - (race.clocks.at(life, t) - launched) * 101 / 100 };
+            |t, frame| -> Us { frames(frame) - (race.clocks.at(life, t) - launched) * 1025 / 1000 };
         if let Some((_, frame)) = life.shows().find(|&(t, frame)| lead(t, frame.0) > SECOND) {
             found.add(life.seat, frame, "was made to race faster than its clock");
         }
