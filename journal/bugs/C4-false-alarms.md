@@ -17,6 +17,7 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 | A seat that stays out | A game that hangs before its first frame has left too | It has |
 | A removal within a tenth of a second of the window | The seat came back into a full uplink | It is missed until its first datagram is through |
 | A lost input among three, in an outage of one link | The only other way was through a liar | Inputs are at risk while all of a seat's links to honest seats are out |
+| A seat that was paused at the line, as not removed | It woke with a glitch and ran on past the last frame, which was taken for the race going on | The race goes on only to the result's last frame |
 | A lost input on a recorded phone line | The line was taken for a wired one | It is not |
 | A death in a long standstill, as "not removed" and "no result" | Nobody can tell it from giving up ([X7](X-no-fix.md)) | Excused, if 40 s of 55 had no timely quorum and no frames, and the silence began then or within 4 s |
 | Such a seat, launched again after its window, for staying out | It is too late to come back | It is owed no return |
