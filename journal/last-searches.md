@@ -3,6 +3,22 @@
 The aim is nothing in 200,000 searched races, and nothing in 20,000 for each number of the adversary's keys. **That is missed.** These ran on separate machines, in batches on fresh seeds
 (`skidline search --races N --seed S`, with `--adversary --liars K` for the adversary). Every run is here, the latest first.
 
+## With protocol 4
+
+The search flagged 19 of 15,000 races, in batches of 1,000 on seeds 31001 to 31015. The first twelve were on the library of `47b4db9f`, and the last three had most of the fixes since.
+
+| flags | what they were |
+|--:|---|
+| 7 | Half of the seats diverge, one of them a liar, and the sound half go back ([W15](bugs/W15-one-glitch-and-a-liar.md)). All pass now |
+| 4 | A seat on the bench ([R7](bugs/R7-kept-on-the-bench.md)). One is fixed, and three are known issues |
+| 2 | [R31](bugs/R31-a-straggler-completes-old-complaints.md) and [R32](bugs/R32-told-nothing-after-a-restart.md), both fixed |
+| 2 | False alarms ([C4](bugs/C4-false-alarms.md)), both mended |
+| 2 | The two open cases of [R8](bugs/R8-steady-seat-put-out.md) |
+| 1 | A duel with no first lives that is run twice ([W1](bugs/W1-a-race-is-run-twice.md)) |
+| 1 | A flooded seat whose record lacks its last standings. It had waited its minute, so this is taken for [X7](bugs/X-no-fix.md), but was not traced further |
+
+The adversary had 1,500 races with each of one, two and three keys, on `47b4db9f` (seeds 32001 to 32009). It flagged one, a false alarm that is mended.
+
 ## After the first fixes of [the bugs](bugs/README.md)
 
 On the library of `c69fe6f7`, with the excuse for a long bench taken out of the checker. The search of seed 35001 flagged 3 of 3,000 races: a seat on the bench ([R7](bugs/R7-kept-on-the-bench.md)),

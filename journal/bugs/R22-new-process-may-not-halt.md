@@ -3,10 +3,10 @@
 **State:** open. **Found by:** a tester.
 
 ## How it showed
-One of eight restarted, with no link to three of the others. Those three crashed just after it was admitted. The five that were left had no result, in 3 of 3 real races.
+One of eight restarted, with no link to three of the others. Those three crashed just after it was admitted. The five that were left had no result, in 3 of 3 real races. So had three honest players of four, when one restarted while the fourth held back its inputs (`restart-beside-a-liar-of-four`, 10 of 10 simulated races).
 
 ## Cause
-It is the price of the last fix for [W4](W4-settled-frames-undone.md). A new process halts only once it knows that it is past its last life's word. The three may have settled by that word, and it can't ask them.
+It is the price of the last fix for [W4](W4-settled-frames-undone.md). A new process halts only once it knows that it is past its last life's word. The three may have settled by that word, and it can't ask them. Among four it needs the reports of all three others, and a liar's need not be true.
 
 ## What was tried
 Halting after 2 s, as before, undoes settled frames. [R25](R25-restarts-in-turn.md) mends it where everyone is there. A signed word from the three would carry through a relay, which was not tried. It would be a new kind of message,

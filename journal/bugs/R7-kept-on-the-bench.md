@@ -1,21 +1,28 @@
 # R7. The bench keeps an honest seat out for too long
 
-**State:** fixed. **Found by:** a review, and a tester.
+**State:** fixed in part. **Found by:** a review, a tester, and the search.
 
 ## How it showed
-A seat that had restarted six times sat out for 16 s with a good line. One with 3.6 s of outages in all was out for 38% of the race. One liar's bad snapshots kept a seat on a narrow line out for over 10 s.
+A seat that had restarted six times sat out for 16 s with a good line. One with 3.6 s of outages in all was out for 38% of the race. One liar's bad snapshots kept a seat on a narrow line out for over 10 s. The search then found seats on far, lossy lines that stayed out for good once they had been put out twice.
 
 ## Cause
-A penalty ran for up to 64 s, and the time for which a line had to prove itself doubled without end. A returning seat went on telling a liar that it needed a snapshot, in every beat, after it had caught that liar out. Each such report drew an offer and a piece, and those filled the line.
+A penalty ran for up to 64 s, and the time for which a line had to prove itself doubled without end. Even 4 s of proof had to be without one late beat, which a line at the edge of the allowance never manages. A returning seat went on telling a liar that it needed a snapshot, in every beat, after it had caught that liar out. Each such report drew an offer and a piece, and those filled the line.
 
 ## Fix
 No penalty and no proof lasts over 4 s. The seat with the outages is still out for as long, since they come every 3 s, but it is back 2.9 s after the last.
 
+While a seat proves its line, a beat that is one frame late no longer starts the proof again. In 40 s of `a-frame-late-now-and-then`, 3 seeds of 10 were flagged, and now none. A cheater gains that one frame, and only while it is out.
+
 A server of a false piece is no longer told that a snapshot is needed. In 8 races the seat was then back in 5.9 s in the median, where 12 took 14.6 s before. With no bad snapshots it is 5.5 s.
 This stops only a cheater that answers what it is asked. One that fills the line unasked is a flood, which no program can stop: [X9](X-no-fix.md).
 
+## Still open
+- `never-in-time-for-long`: with an allowance of 4 frames, 80 ms one way, jitter and 11% loss, the misses are longer. 3 seeds of 6 are flagged, where it was all.
+- `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time.
+- `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It shows on 2 seeds of 40. To ask less of it there cleared both, but that deadline is what it would race under, so its inputs would be dropped instead.
+
 ## Tests
-The R7 rows of `crates/lab/tests/bugs/table.rs`. Also `a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed` in `crates/sync/src/node/tests/recover.rs`.
+The R7 rows of `crates/lab/tests/bugs/table.rs`. Also `a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed` in `crates/sync/src/node/tests/recover.rs`. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.
 
 ## Cost
 A cheater with a lag switch looks like a line with outages, so it now gets a new chance every 4 s, where that was 16 s and then 64.
@@ -23,3 +30,6 @@ In a race of 60 s at 60 ms, one that returns only to drop out came back 14 times
 
 ## What failed
 A proof of 80 beats every time brought the 38% down to 27%, but let a cheater come and go every 2 s.
+To take any seat back that had been out for 4 s ended the long bench too, but failed the tests of the lag switch and of bursts.
+Forgiving 2 or 4 frames in the proof ended it as well, but one that sends in bursts then stalled the others 8% and not 0.3%.
+To load a snapshot from 4 s behind took the slow catching up from 5 seeds of 8 to 1, and was not kept.

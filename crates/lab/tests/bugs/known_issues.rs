@@ -83,6 +83,14 @@ known! {
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
+    a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
+        "restart-beside-a-liar-of-four" => ResultFor(&[0]);
+    a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
+        "slow-catch-up-on-a-narrow-line" => Checked;
+    a_seat_at_the_edge_of_a_short_allowance_gets_back_in, "known issue R7":
+        "never-in-time-for-long" => Checked;
+    no_seat_is_too_far_to_pass_its_probation, "known issue R7":
+        "probation-on-a-far-clumpy-line" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
