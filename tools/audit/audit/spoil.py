@@ -416,6 +416,7 @@ WIRE = [
     (wire.one_ruling_is_decided, rival_start),
     (wire.only_admitted_lives_sign, resight("run", lambda s: s.body["term"] == 1, t=0)),
     (wire.only_admitted_lives_sign, resight("checkpoint", life="00000000")),
+    (wire.only_admitted_lives_sign, resight("presence", lambda s: s.body["count"], life="00000000")),
     (wire.nobody_signs_twice, resight("checkpoint", body={"height": 9})),
     (wire.nobody_signs_twice, rival_start),
     (wire.settled_inputs_are_the_signed_ones, second_input),

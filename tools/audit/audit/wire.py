@@ -230,6 +230,10 @@ def only_admitted_lives_sign(wire):
     log, times, _ = wire.decisions
     kinds = ("run", "vote", "complaint", "halt", "checkpoint", "endorsement", "presence")
     for t, _, life, kind, seat, body, _ in (sighting for of in kinds for sighting in wire.signed(of)):
+        # A process that asks to be let in may say that it is there, for the next term, and nothing more.
+        if kind == "presence" and (body["count"], body["decided"]) == (0, None):
+            if body["term"] == sum(term.height <= body["height"] for term in log.terms[seat]):
+                continue
         if kind in ("run", "presence"):
             terms = log.terms[seat][body["term"] :][:1]
         elif kind in ("complaint", "halt"):
