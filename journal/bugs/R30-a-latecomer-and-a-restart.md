@@ -12,7 +12,10 @@ A first life that the start had left out lost the vote that it had had in the lo
 It votes until the log admits a life for its seat. It has no state, so it proposes and accepts only admissions (`Facts::is_latecomer`).
 
 ## Tests
-The R30 row of `crates/lab/tests/bugs/table.rs`, on its first seed.
+The R30 row of `crates/lab/tests/bugs/table.rs`, on its first seed, and `a_latecomer_votes_on_admissions_and_has_no_last_word_to_wait_for` in `crates/sync/src/node/tests/proposals.rs`.
 
 ## Cost
 None.
+
+## What failed
+If the other player died for good, the latecomer was admitted and there was still no result: 9 of 9 real races, by another tester. It waited to be past the word of a last life that it never had. The roster's first life now halts at once.

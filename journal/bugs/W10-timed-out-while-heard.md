@@ -21,3 +21,4 @@ A liar that holds back the request of a process which has died again can start t
 ## What failed
 Behind a relay whose uplink is full, and with a liar that loads it more, a seat was still timed out in 2 simulated races of 24 (`restart-behind-a-busy-relay`). Each `Presence` replaced the last and went to the back of the queue.
 With that mended it was 2 of 40, since an admission took over 10 s there, and a join request is news only once. With both mended it is 0 of 40. To drop the join request as a sign of life then lost `restarted-behind-a-restarted-relay`, so it stays.
+By reading, the `Presence` of a second launch that dies unadmitted outranks those of the process that races on. That would matter only behind a relay, and has no test.

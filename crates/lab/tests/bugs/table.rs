@@ -219,6 +219,7 @@ pub const ROWS: &[Row] = &[
     row("R31", "straggler-completes-old-complaints", &[]),
     row("R32", "restart-hears-of-the-start-late", &[]),
     row("R33", "a-stick-and-an-outage", &[BackWithin(0, 300)]),
+    row("R34", "all-close-at-the-finish", &[ResultFor(&[1])]),
     row("R25", "restarts-one-at-a-time", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R26", "restart-just-after-a-return", &[ResultFor(&[0, 1, 2, 3])]),
     row("R27", "restart-never-believes", &[ResultFor(&[0, 1])]),
