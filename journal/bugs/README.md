@@ -9,7 +9,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 |---|---|---|
 | [W1. A race is run twice, and two results verify](W1-a-race-is-run-twice.md) | fixed in part: for every roster that is made the default way, and not for one with no first lives | No time in a race, and no change to the wire |
 | [W2. A quorum that sleeps times out those who stayed awake](W2-a-suspend-is-a-pause.md) | fixed | After a suspend, that process's trace is ahead of the machine's monotonic clock by the time that it slept |
-| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed in part: in results, but for a roster with no first lives, and in most records | Giving up takes 60 s, and not 30 to 35 |
+| [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed in part: for every roster that names first lives | Giving up takes 60 s, and not 30 to 35 |
 | [W3. A sound seat was removed as divergent after one equivocation](W3-misled-seat-removed.md) | fixed, but for [W14](W14-fork-to-a-leaver.md) and [X6](X-no-fix.md) | A death at the line delays the result by the window: 10.2 s, where it was 1.6 |
 | [W4. Settled frames were undone](W4-settled-frames-undone.md) | fixed, but for [X5](X-no-fix.md) | Lag goes from 8 frames to 12 on `world` and 16 on `edge`; without `strict` it was 11 and 10 when that was tried |
 | [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed | `Record` has a new field |
@@ -17,13 +17,17 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W7. Honest seats signed a finish whose hash they never had](W7-finish-signed-unseen.md) | fixed | `Tally` has a new field, so votes and results change |
 | [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
 | [W9. A false position kept a returning rival out, or made every clock jump](W9-false-positions.md) | fixed | Among three, the returning clock can be early, and the third seat is then put out for a moment ([R8](R8-steady-seat-put-out.md)) |
-| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed in part | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
+| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
 | [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for [X11](X-no-fix.md) | A void race is played twice as far as its standings |
 | [W12. A divergent seat that stayed suspended was never removed](W12-divergent-while-suspended.md) | fixed | A seat that catches up over several checkpoints votes on fewer of them |
 | [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed | None was seen |
 | [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | fixed, but for [X6](X-no-fix.md) | A leaver's process stays for two beats more for each such claim |
-| [W15. A liar had an honest seat removed for one glitch](W15-one-glitch-and-a-liar.md) | fixed | If the states split evenly, the sound half also goes back to its last certified snapshot once |
-| [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or for the usual 19 s |
+| [W15. A liar had an honest seat removed for one glitch](W15-one-glitch-and-a-liar.md) | fixed | In such a dispute a seat simulates each frame twice |
+| [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or until the race ends |
+| [W17. One of two ran the race at 13 times its speed, and won](W17-a-duel-is-rushed.md) | fixed | A duel no longer makes up for a pause or an outage |
+| [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
+| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
+| [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -57,9 +61,27 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D25. A host can give its guests' race any name](D25-a-host-names-the-race.md) | fixed | None |
 | [D26. A fleet's host that is run again overwrites its record with a worse one](D26-a-fleet-overwrites-its-record.md) | fixed | A joined replay can have some inputs twice |
 | [D27. A guest gives up on its host after 6 s, and not 15](D27-a-guest-gives-up-early.md) | fixed | A guest with the ticket of a lobby that has closed is told after the stated 15 s |
-| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed, but for a guest that comes back during the next race, or in a page | If a race has stood still for 10 s and its host is gone, a rejoin takes 2 s longer |
+| [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed | Such a guest is in the next lobby after 6 s |
 | [D29. A native host gives out the card before it has stored it](D29-a-card-goes-out-unsaved.md) | fixed | A race starts later by the time that the guests' disks take, which used to pass beside the host's |
 | [D40. A spectator hung up a link that it could not make again](D40-spectator-hangs-up-its-last-link.md) | fixed | An idle link's keep-alives, for as long as the introducer is gone |
+| [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest |
+| [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed | The keep-alives of two more links at most, each 2.5 small datagrams a second |
+| [D43. A feed that restarted with its result saved never gave it to its spectators](D43-a-restarted-feed-keeps-its-result.md) | fixed | Such a process stays 5 to 30 s longer, as any feed does after a race |
+| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed in part: once the seat's card is stored | A second player on the machine of one who is racing is told 4 s later that the race has started |
+| [D45. A rejoiner left a race that still kept its seat](D45-a-rejoiner-walks-out.md) | fixed | As D28 |
+| [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
+| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed | If a guest dies or quits then, the race starts 5 s later than it did |
+| [D48. A seat on WebRTC was removed when its machine changed address](D48-a-new-address.md) | fixed | One short letter a second while a link is down |
+| [D49. A slow read hid a seat's own saved result](D49-a-slow-read-hides-the-result.md) | fixed in part: for a read of up to 5 s | `Player::start` can take 4 s longer on such a disk |
+| [D50. A spectator that was paused for over 30 s gave up as it woke](D50-a-paused-spectator-gives-up.md) | fixed | A spectator that is seldom run, as in a hidden tab, takes longer to give up on a dead race |
+| [D51. A browser that crashed and restored its tabs lost the host's seat](D51-a-restored-tab.md) | fixed | A reload waits for the database, 4 s at most |
+| [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed | A reload takes half a second longer |
+| [D53. `watch --result` on a stuck disk never showed the verdict, and only SIGKILL ended it](D53-a-spectator-on-a-stuck-disk.md) | fixed | A disk that needs longer does not get the result |
+| [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
+| [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
+| [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
+| [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
+| [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 
 ## The league
 
@@ -71,19 +93,21 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings](L4-fined-for-a-race-that-never-started.md) | fixed | A record has two new fields, `claims` and `racers` |
 | [L5. A rival's receipt passed for yours, an old call for a new one, and the saved receipt was unsigned](L5-a-rivals-receipt.md) | fixed | A receipt has two more fields, and `result.receipt.json` is now `{"text", "signature"}` |
 | [L6. One paused copy stopped all matching, and a copy never recovered from a database that hung](L6-a-paused-copy-stops-matching.md) | fixed | One more round trip each time that a connection is given back, and a small write for each `/health` |
-| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed, but for what free keys can store, which has no fix | A proxy must let longer bodies through |
+| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed, but for a thin uplink, and for what free keys can store, which has no fix | A proxy must let longer bodies through |
 | [L8. One key was called to any number of races, dodged for free, or stopped every race from one address](L8-one-key-in-many-races.md) | fixed, but for what free keys can do, and for a race that runs over its time | The players of a race that is called off wait until 72 s after the call, by default, and not 21 s |
 | [L9. A player who was cut off at the start was told that the race was called off, and was rated last](L9-called-off-while-it-runs.md) | fixed | A race that too few came to is called off after about 21 s, and not 11 |
 | [L10. With a full, read-only or slow disk, `join --league` neither rejoined nor handed in](L10-a-players-full-disk.md) | fixed | None known |
-| [L11. In an abandoned race, those who stayed were fined if they signed their records at different times](L11-those-who-stayed-are-fined.md) | fixed | A quitter that goes on answering for a second after the quorum is lost, and hands in a record, passes for one who stayed |
+| [L11. In an abandoned race, those who stayed were fined if they signed their records at different times](L11-those-who-stayed-are-fined.md) | fixed | Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)) |
 | [L12. A paused copy had its waiting players called, marked as no-shows and barred](L12-barred-for-a-paused-copy.md) | fixed | A league that takes over 2 s to answer, beyond the 3 s that it holds a request, is asked twice |
-| [L13. A player who gave up on a paused quorum was fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | fixed, but for seats that don't own up, which has no fix | A record's `account` has a new field |
-| [L14. The league's own outage used up a hearing, and the signers of a result were fined](L14-an-outage-ends-the-hearing.md) | fixed | Two small writes a second for each copy, and three new columns |
+| [L13. A player who gave up on a paused quorum was fined as the quitter](L13-fined-for-outwaiting-a-pause.md) | fixed, but for its place while no honest record with standings is in | Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)) |
+| [L14. The league's own outage used up a hearing, and the signers of a result were fined](L14-an-outage-ends-the-hearing.md) | fixed | Two small reads and writes a second for each copy, and three new columns |
 | [L15. Confirmed results were lost if PostgreSQL's `synchronous_commit` was turned off under a running copy](L15-a-reload-loses-results.md) | fixed | A server's `local` or `remote_write` is raised to `on`, so commits wait for a synchronous standby's disk |
 | [L16. A copy that was paused as it started kept every other from starting](L16-a-paused-start-blocks-every-start.md) | fixed | A copy that is paused for 10 s just then fails to start |
 | [L17. In a folder that several races share, the league was sent no paper, or another race's](L17-the-wrong-paper-or-none.md) | fixed | `of_race` returns a `Result` |
 | [L18. With a stuck disk `join --league` missed its race, and after a refusal it kept its papers](L18-the-outbox-holds-up-the-queue.md) | fixed | One more thread |
 | [L19. On SQLite, matching a long queue kept requests waiting until they failed](L19-matching-starves-sqlite.md) | fixed | None known |
+| [L21. Quitting can lock in a lead](L21-quitting-can-lock-in-a-lead.md) | open, and has no fix that fines nobody without proof | None |
+| [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It is an exception to P55, that two results undo a race |
 
 ## No result, or a player is kept out
 
@@ -91,7 +115,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 |---|---|---|
 | [R1. Old resignations ended a healthy race](R1-old-resignations.md) | fixed | As for W2 |
 | [R2. Four of six were there, and got no result](R2-never-sure-after-a-snapshot.md) | fixed | None was seen |
-| [R3. A polite leave cost the result](R3-polite-leave-costs-the-result.md) | fixed in part | With a window over 10 s, leaving can take that much longer than 20 s |
+| [R3. A polite leave cost the result](R3-polite-leave-costs-the-result.md) | fixed in part | Leaving a race that has no quorum takes a minute, and not 20 s, also if the cause is the leaver's own line |
 | [R4. A seat that is killed while saving is told that the race had no result](R4-the-result-and-the-disk.md) | fixed | Peers linger for up to 11 s for a slow disk, and a `peer` or a game's `join` that finds a fresh result can take as long |
 | [R5. Two liars and an outage stopped the log for good](R5-log-stopped-for-good.md) | fixed | One more rule in the agreement |
 | [R6. A seat that was back in time stayed out](R6-back-in-time-and-kept-out.md) | fixed | Liars can have an admission every 2 s, and not every 16, so they can make a result's log grow faster |
@@ -101,13 +125,18 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R10. A full uplink now stalls the race](R10-full-uplinks-stall.md) | open |  |
 | [R20. Eight seats were alive, and the race stood for good](R20-halt-that-nobody-can-reach.md) | fixed | A peer whose game hitches stops being a witness half a second sooner |
 | [R22. A new process that never heard a quorum can't help to strike](R22-new-process-may-not-halt.md) | open |  |
-| [R23. Two hung games and a restart left five with no result](R23-hung-games-and-a-restart.md) | fixed | A hung game's process can stay for up to 19 s longer |
+| [R23. Two hung games and a restart left five with no result](R23-hung-games-and-a-restart.md) | fixed | A hung game's process can stay for longer: until the log has removed it |
 | [R24. A ruling froze every screen for three refreshes](R24-a-ruling-freezes-the-screens.md) | fixed | A vote that is passed on over a busy line goes a beat or two later, and a peer's own up to 25 ms |
 | [R25. Seats that restarted one at a time stopped the race for good](R25-restarts-in-turn.md) | fixed | A bit in some reports |
 | [R26. A seat that was just back stood for 1.5 s if another had crashed](R26-a-watcher-waits-for-the-dead.md) | fixed | None was seen |
 | [R27. While a strike was due, a restarted seat never loaded or voted](R27-no-certificate-during-a-strike.md) | fixed | None was seen |
 | [R28. A seat that heard nothing for 48 s took the race to have stood still](R28-a-deaf-seat-saw-a-standstill.md) | fixed | None was seen |
 | [R29. Behind a line with a short queue, a seat never got a ruling](R29-a-ruling-behind-a-short-queue.md) | fixed | A peer that never answers can hold up a beat's inputs by one entry, in every fourth sending |
+| [R30. One player missed the start, another restarted, and there was no result](R30-a-latecomer-and-a-restart.md) | fixed | None |
+| [R31. Steady seats were struck for a stall that was long over](R31-a-straggler-completes-old-complaints.md) | fixed | None that was measured |
+| [R32. A restarted player was told nothing for 19 s](R32-told-nothing-after-a-restart.md) | fixed | A player who waits long in a lobby, and is then left out of the start, may be told that the race is held up until its first certificate |
+| [R33. With an analog stick, an outage of 1 s kept a player out for good](R33-a-stick-and-an-outage.md) | fixed | While it is out, such a seat's runs have up to 32 values and not 8 |
+| [R34. If the others closed the game at the finish, a seat that came back got no result](R34-all-close-at-the-finish.md) | fixed | If a member is missing at the finish, closing the game takes up to 11 s |
 
 ## The checks
 
