@@ -1352,6 +1352,20 @@ fn promise_1_liars_who_leave_no_calm_quorum_are_no_ground_for_removing_a_glitche
     );
 }
 
+#[test]
+fn promise_1_one_glitch_and_one_liar_among_three_are_no_ground_for_a_removal() {
+    let gone = [0, 1, 2, 4, 5].map(|it| (it, 66, None));
+    let (glitch, liar) = (GLITCH.replace("5.0", "21.0"), lie("no_votes", 20.0));
+    let faults = format!("kind='kill', seats=[0,1,2,4,5], at_s=1.0\n{glitch}\n{liar}");
+    let race = Fixture::new(&faults, &[&gone[..], &[(3, 1560, None)]].concat());
+    let race = race.edit_all(|entry| match entry {
+        Entry::Ruling(it) if it.seat == seat(3) => it.why = Some(Why::Divergent),
+        _ => {}
+    });
+    let verdict = race.verdict().to_string();
+    assert!(verdict.contains("removed for one glitch"), "{verdict}");
+}
+
 /// Seat 0 is gone for good. Seat 3 is paused for a second, and is kept out for fifteen more.
 #[test]
 fn promise_4_liars_among_seven_may_not_keep_a_rival_out() {
