@@ -3,9 +3,11 @@
 
 use std::collections::HashMap;
 
+use skidline_kart::Skidline;
 use skidline_lab::figures::Figure;
+use skidline_lab::game::Playable;
 use skidline_lab::trace::{self, Entry};
-use skidline_sync::{Abandonment, Frame, Outcome, Seat, Seats, Why};
+use skidline_sync::{Abandonment, Frame, Outcome, RaceResult, Replay, Replayed, Seat, Seats, Why};
 
 use crate::race::Race;
 
@@ -53,6 +55,8 @@ pub enum Demand {
     AtMost(Figure, f64),
     /// Every honest process that is not killed has ended, so many seconds after the launch.
     OverWithin(u64),
+    /// This seat's replay confirms any result that it has.
+    Replays(usize),
     /// The checker finds nothing.
     Checked,
 }
@@ -165,6 +169,14 @@ impl Demand {
                         || race.trace(seat).last().is_some_and(|it| it.t > seconds * 1_000_000)
                 };
                 honest.iter().find(is_late).map(|seat| format!("seat {seat} {}", race.end_of(seat)))
+            }
+            Demand::Replays(it) => {
+                let record = &race.finished.record;
+                let result = RaceResult::from_json(record.results[seat(it)].as_ref()?).unwrap();
+                let files = [Replay::parse(&record.replays.as_ref()?[seat(it)]).unwrap()];
+                let replayed =
+                    Replayed::check(&record.roster, &result, &files, Skidline::from_rules);
+                replayed.err().map(|problem| problem.to_string())
             }
             Demand::Checked => race.report.verdict.violations.first().map(|it| it.to_string()),
         }

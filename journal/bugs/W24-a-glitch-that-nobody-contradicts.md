@@ -1,0 +1,19 @@
+# W24. A glitch that nobody contradicts goes into the result
+
+**State:** open. **Found by:** a tester.
+
+## How it showed
+One bit flipped in a duellist's state, and its rival left before the next checkpoint. The result verified, and `skidline replay` rejected it, in 2 of 2 real races. The same comes of a glitch at any time after the others have left.
+Among four, of whom one left, a liar voted for the wrong state, and the sound seat loaded it.
+
+## Cause
+A glitch is found only by comparing states, and the quorum shrinks with the members. The last member's own vote is a certificate. Among three, it takes one liar more.
+
+## What was tried
+Nothing yet. A seat could make a [rerun](W15-one-glitch-and-a-liar.md) before each vote while it is alone. That doubles its physics, and its inputs wait for its votes. To cover the liar as well, every race of three would have to pay that.
+
+## Tests
+`a_glitch_of_the_last_player_stays_out_of_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
+
+## Cost
+None.
