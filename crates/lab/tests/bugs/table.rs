@@ -153,6 +153,17 @@ pub const ROWS: &[Row] = &[
     ),
     row("W15", "half-diverge-for-a-while", &[ResultFor(&[2]), NeverLoads(2), NeverLoads(4)]),
     row("W15", "glitches-move-the-finish", &[ResultFor(&[2, 3, 7])]),
+    row(
+        "W15",
+        "glitch-and-a-silent-voter-of-three",
+        &[Keeps(&[0]), ResultFor(&[0]), NeverLoads(1)],
+    ),
+    row("W15", "glitch-and-silent-voters-of-five", &[Keeps(&[0]), ResultFor(&[0]), NeverLoads(1)]),
+    row("W15", "glitch-and-silent-voters-of-seven", &[Keeps(&[0]), ResultFor(&[0]), NeverLoads(1)]),
+    row("W15", "glitch-and-true-marks-with-no-votes", &[Keeps(&[0]), NeverLoads(1)]),
+    row("W15", "long-rerun-of-a-sound-seat", &[Keeps(&[0]), BackWithin(1, 0), NeverLoads(1)]),
+    row("X10", "two-glitches-among-three", &[ResultFor(&[0, 1, 2]), NeverLoads(2)]),
+    row("X10", "glitch-and-a-late-crash-among-three", &[ResultFor(&[0, 1]), NeverLoads(1)]),
     row("X10", "glitch-in-a-duel", &[ResultFor(&[0, 1]), NeverLoads(0)]),
     // A leaver that has crossed the line keeps its place.
     row("W16", "crossed-while-out-then-leaves", &[Keeps(&[0])]),

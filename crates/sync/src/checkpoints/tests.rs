@@ -92,7 +92,7 @@ fn a_peer_is_outvoted_only_by_nearly_a_quorum_with_the_same_inputs() {
     let (own, rival) = (checkpoint(120, 1), checkpoint(120, 2));
     let outvoted = |rulings: &[_], ours, theirs, rival| {
         let field = Field::after(rulings);
-        after(&field, &[(ours, own), (theirs, rival)]).outvoted(&own, field.log.lineup())
+        after(&field, &[(ours, own), (theirs, rival)]).outvoted(&own, 4, field.log.lineup())
     };
     assert!(outvoted(&[], "0", "1234", rival) && outvoted(&[], "0567", "1234", rival));
     assert!(!outvoted(&[], "0", "123", rival) && !outvoted(&[], "0567", "1", rival));
@@ -100,11 +100,18 @@ fn a_peer_is_outvoted_only_by_nearly_a_quorum_with_the_same_inputs() {
 }
 
 #[test]
+fn the_vote_of_a_seat_that_was_removed_vouches_for_no_inputs() {
+    let (field, own) = (Field::after(&[remove(7, 9)]), checkpoint(120, 1));
+    let checkpoints = after(&field, &[("017", own)]);
+    assert_eq!(checkpoints.with_inputs_of(&own, field.log.lineup()), seats("01"));
+}
+
+#[test]
 fn the_vote_of_a_seat_that_was_removed_neither_outvotes_a_peer_nor_backs_it() {
     let (field, [own, rival]) =
         (Field::after(&[remove(7, 9)]), [1, 2].map(|it| checkpoint(120, it)));
     let outvoted = |ours, theirs| {
-        after(&field, &[(ours, own), (theirs, rival)]).outvoted(&own, field.log.lineup())
+        after(&field, &[(ours, own), (theirs, rival)]).outvoted(&own, 4, field.log.lineup())
     };
     assert!(outvoted("0", "1234") && !outvoted("0", "1237"));
     assert!(outvoted("01237", "3456") && !outvoted("01234", "3456"));

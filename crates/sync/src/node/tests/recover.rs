@@ -259,9 +259,10 @@ fn an_outvoted_peer_that_comes_to_the_same_state_again_gives_up_nothing() {
 }
 
 #[test]
-fn a_peer_votes_on_no_later_checkpoint_until_a_rerun_or_a_certificate_bears_it_out() {
+fn a_peer_with_one_wrong_mark_votes_no_more_until_a_rerun_or_a_certificate_bears_it_out() {
     let voted = |then: fn(&mut Rig, Checkpoint)| {
-        let mut rig = Rig::racing(239);
+        let (mut rig, other) = (Rig::racing(10), Mark { state: Bytes([1; _]), ..prompt() });
+        rig.say("1234567", 400, other).race_to(239);
         let (own, rival) = (rig.own(120), rig.rival(120));
         rig.vouch("1234", rival).recover().race_to(240);
         then(&mut rig, own);
@@ -271,6 +272,15 @@ fn a_peer_votes_on_no_later_checkpoint_until_a_rerun_or_a_certificate_bears_it_o
     assert_eq!(voted(|_, _| {}), 120);
     assert_eq!(voted(|rig, _| _ = rig.rerun(123)), 240);
     assert_eq!(voted(|rig, own| _ = rig.vouch("4567", own).recover()), 240);
+}
+
+#[test]
+fn a_rerun_holds_up_no_vote_of_a_peer_whose_marks_have_not_been_wrong() {
+    let mut rig = Rig::racing(239);
+    let rival = rig.rival(120);
+    rig.vouch("1234", rival).recover().race_to(240);
+    assert!(matches!(rig.node.recovery.rerun(), Some((Frame(120), Rerun::Running(_)))));
+    assert_eq!(rig.node.checkpoints.voted(), Frame(240));
 }
 
 #[test]
