@@ -1,6 +1,6 @@
 # W24. A glitch that nobody contradicts goes into the result
 
-**State:** open. **Found by:** a tester.
+**State:** fixed, but for a liar among three. **Found by:** a tester.
 
 ## How it showed
 One bit flipped in a duellist's state, and its rival left before the next checkpoint. The result verified, and `skidline replay` rejected it, in 2 of 2 real races. The same comes of a glitch at any time after the others have left.
@@ -9,11 +9,11 @@ Among four, of whom one left, a liar voted for the wrong state, and the sound se
 ## Cause
 A glitch is found only by comparing states, and the quorum shrinks with the members. The last member's own vote is a certificate. Among three, it takes one liar more.
 
-## What was tried
-Nothing yet. A seat could make a [rerun](W15-one-glitch-and-a-liar.md) before each vote while it is alone. That doubles its physics, and its inputs wait for its votes. To cover the liar as well, every race of three would have to pay that.
+## Fix
+The last member makes a [rerun](W15-one-glitch-and-a-liar.md) before each vote. To cover the liar as well, every race of three would have to simulate each frame twice, and its inputs would wait for that. That was not tried.
 
 ## Tests
-`a_glitch_of_the_last_player_stays_out_of_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
+The W24 row of `crates/lab/tests/bugs/table.rs`. `a_liar_among_three_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
 
 ## Cost
-None.
+A player who is left alone simulates each frame twice.

@@ -73,8 +73,10 @@ known! {
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0),
         "quits-while-out-in-a-freeze" => Removes(0);
-    a_glitch_of_the_last_player_stays_out_of_the_result, "known issue W24":
-        "glitch-of-the-last-player" => Replays(0);
+    a_liar_among_three_gets_no_glitch_into_the_result, "known issue W24":
+        "glitch-a-leaver-and-a-liar" => Replays(1);
+    a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
+        "repair-at-30-hz" => Checked;
     games_that_come_right_after_the_finish_give_a_result, "known issue R38":
         "half-diverge-across-the-finish" => ResultFor(&[2]);
     a_flood_silences_no_line, "known issue X9":

@@ -179,6 +179,7 @@ pub const ROWS: &[Row] = &[
     row("W20", "quits-while-out-and-a-crash-at-the-finish", &[Last(2)]),
     row("W20", "quits-while-out-and-a-restart-at-the-finish", &[Last(2)]),
     row("W20", "quits-while-out-and-a-pause-before-the-finish", &[Last(2)]),
+    row("W24", "glitch-of-the-last-player", &[Replays(0)]),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
