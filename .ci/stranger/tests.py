@@ -315,6 +315,18 @@ async def a_guest_that_crashed_before_it_had_the_card_need_not_give_its_name_aga
 
 
 @test
+async def a_saved_name_is_replaced_whole():
+    ticket, guest = await a_racing_guest()
+    guest.crash()
+    [name] = OUT.glob("guest/*/guest-1/name")
+    shutil.rmtree(name.with_name("heat-1"))
+    os.link(name, OUT / "old")
+    player("again", "join", ticket, data="guest")
+    await until("the new name is saved", lambda: name.read_text() == "again")
+    assert (OUT / "old").read_text() == "guest", "it was written in place, where a crash could tear it"
+
+
+@test
 async def a_guest_waits_for_its_last_process_to_die():
     ticket, guest = await a_racing_guest()
     guest.send_signal(signal.SIGSTOP)

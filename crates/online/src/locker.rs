@@ -125,11 +125,15 @@ impl Locker {
     /// The name that is `given`, or else the last that was. A card may have been made with that one.
     pub fn name(&self, given: Option<String>) -> Option<String> {
         let Some(path) = self.saved_in().map(|it| it.join(NAME)) else { return given };
-        match given.clone() {
-            Some(name) => drop(on_disk(move || Ok(fs::write(path, name)?))),
-            None => return on_disk(move || Ok(fs::read_to_string(path)?)).ok(),
-        }
-        given
+        let name = given.clone();
+        let stored = on_disk(move || {
+            let stored = fs::read_to_string(&path).ok();
+            if let Some(name) = name.filter(|it| Some(it) != stored.as_ref()) {
+                write_whole(&path, name.as_bytes())?;
+            }
+            Ok(stored)
+        });
+        given.or(stored.ok().flatten())
     }
 
     /// False if its folder had no note of hiding as the key was read. The disk need not be asked again.
@@ -186,10 +190,7 @@ impl Heat {
     fn write(&self, roster: &RosterFile) -> Result<()> {
         fs::create_dir_all(&self.folder)?;
         roster.write(&self.folder.join("roster.json"))?;
-        let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-        file.write_all(&postcard::to_stdvec(&self.card)?)?;
-        file.as_file().sync_all()?;
-        file.persist(self.folder.join(CARD))?;
+        write_whole(&self.folder.join(CARD), &postcard::to_stdvec(&self.card)?)?;
         // Windows can't sync a folder.
         if cfg!(unix) {
             File::open(self.folder.join("roster.json"))?.sync_all()?;
@@ -197,6 +198,15 @@ impl Heat {
         }
         Ok(())
     }
+}
+
+/// A crash leaves the old contents or the new.
+fn write_whole(path: &Path, bytes: &[u8]) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().context("no folder")?)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
 }
 
 pub fn on_disk<T: Send + 'static>(
