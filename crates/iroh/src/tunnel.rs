@@ -3,6 +3,7 @@
 //! They are TCP, which waits ever longer to resend: after an outage of 7 s, another 6. iroh also waits ever longer to dial
 //! a relay that was down. Either outlasts the rejoin window, and a proxy is the one way that iroh gives to those sockets.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -14,10 +15,12 @@ use skidline_net::fresh_life;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 const LONGEST_HEAD: u64 = 4096;
+/// Connections that have not shown the password. One more closes the oldest.
+const STRANGERS: usize = 64;
 /// As long as iroh waits for a relay.
 const PATIENCE: Duration = Duration::from_secs(10);
 const LOOKUP: Duration = Duration::from_secs(3);
@@ -28,6 +31,11 @@ const DIAL: Duration = Duration::from_millis(1500);
 const SILENCE: Duration = Duration::from_millis(1500);
 /// A line that takes this long to connect on was down, so the old connection is backing off.
 const OUTAGE: Duration = Duration::from_secs(1);
+/// TCP's fourth resend is after about 3 s, and its fifth only after 6.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED: Duration = Duration::from_secs(4);
+
+type Lookups = JoinSet<Vec<SocketAddr>>;
 
 /// Tells of the first connection after an outage. Whatever was sent until then is lost.
 #[derive(Default)]
@@ -43,10 +51,18 @@ pub async fn open(resolver: DnsResolver, mending: Arc<Mending>) -> io::Result<St
     let url = format!("http://{login}@{}", listener.local_addr()?);
     let pass = data_encoding::BASE64.encode(login.as_bytes());
     tokio::spawn(async move {
+        let mut strangers = VecDeque::<JoinHandle<_>>::new();
         loop {
             match listener.accept().await {
                 Ok((near, _)) => {
-                    drop(tokio::spawn(serve(near, pass.clone(), resolver.clone(), mending.clone())))
+                    strangers.retain(|it| !it.is_finished());
+                    let admit = admit(near, pass.clone(), resolver.clone(), mending.clone());
+                    strangers.push_back(tokio::spawn(admit));
+                    if strangers.len() > STRANGERS {
+                        strangers.pop_front().inspect(|it| it.abort());
+                    }
+                    // iroh shares this thread, and must get to send its password in a flood too.
+                    yield_now().await;
                 }
                 Err(_out_of_files) => sleep(REDIAL).await,
             }
@@ -55,20 +71,32 @@ pub async fn open(resolver: DnsResolver, mending: Arc<Mending>) -> io::Result<St
     Ok(url)
 }
 
-async fn serve(
-    mut near: TcpStream,
+async fn admit(
+    near: TcpStream,
     pass: String,
     resolver: DnsResolver,
     mending: Arc<Mending>,
 ) -> Option<()> {
     near.set_nodelay(true).ok()?;
-    let (from_near, mut to_near) = near.split();
-    let mut from_near = BufReader::new(from_near);
-    let head = timeout(PATIENCE, read_head(&mut from_near, &pass)).await.ok()??;
-    let target = head.split(' ').nth(1)?;
-    let addresses = resolve(target, &resolver).await?;
-    let mut far = timeout(PATIENCE, connect(&addresses)).await.ok()?;
+    let mut near = BufReader::new(near);
+    let head = read_head(&mut near, &pass).await?;
+    tokio::spawn(serve(near, head, resolver, mending));
+    Some(())
+}
+
+async fn serve(
+    near: BufReader<TcpStream>,
+    head: String,
+    resolver: DnsResolver,
+    mending: Arc<Mending>,
+) -> Option<()> {
+    let (mut from_near, mut to_near) = tokio::io::split(near);
+    let lookups = resolve(head.split(' ').nth(1)?, &resolver, LOOKUP)?;
+    let mut far = timeout(PATIENCE, connect(Vec::new(), lookups)).await.ok()??;
     far.set_nodelay(true).ok()?;
+    // A router that has forgotten this connection lets a second through, so only the system can tell.
+    #[cfg(target_os = "linux")]
+    drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
     let ends = (far.local_addr().ok()?.ip(), far.peer_addr().ok()?);
     match head.starts_with("CONNECT ") {
         true => to_near.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok()?,
@@ -79,14 +107,21 @@ async fn serve(
     }
     let ((from_far, to_far), traffic) = (far.split(), Traffic::default());
     // Once this hangs up, iroh dials again.
-    tokio::select! {
-        _ = copy(from_near, to_far, || traffic.note_write()) => None,
-        _ = copy(from_far, to_near, || traffic.note_read()) => None,
-        () = outage_is_over(ends, &traffic) => {
-            mending.is_due.store(true, Relaxed);
-            None
+    let copied = tokio::select! {
+        copied = copy(&mut from_near, to_far, || traffic.note_write()) => Some(copied),
+        copied = copy(from_far, &mut to_near, || traffic.note_read()) => Some(copied),
+        () = outage_is_over(ends, &traffic) => None,
+    };
+    if let Some(copied) = copied {
+        copied.err().filter(|it| it.kind() == io::ErrorKind::TimedOut)?;
+        // To hang up while the line is down would have iroh look up and dial in vain, and back off.
+        tokio::select! {
+            _ = copy(from_near, tokio::io::sink(), || ()) => {}
+            _ = connect(vec![ends.1], JoinSet::new()) => {}
         }
     }
+    mending.is_due.store(true, Relaxed);
+    None
 }
 
 /// The request without the line that has `pass`, if it has one.
@@ -102,31 +137,42 @@ async fn read_head(from: impl AsyncBufReadExt + Unpin, pass: &str) -> Option<Str
 }
 
 /// `target` is `HOST:PORT`, or for a plain request a whole URL.
-async fn resolve(target: &str, resolver: &DnsResolver) -> Option<Vec<SocketAddr>> {
+/// Each family has a lookup of its own, since some resolvers never answer for one.
+fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<Lookups> {
     let server = target.trim_start_matches("http://").split('/').next()?;
     let with_port = server.rsplit_once(':').and_then(|(host, it)| Some((host, it.parse().ok()?)));
     let (host, port) = with_port.unwrap_or((server, 80));
-    let ips = match host.trim_matches(['[', ']']).parse::<IpAddr>() {
-        Ok(ip) => vec![ip],
-        Err(_) => resolver.lookup_ipv4_ipv6(host, LOOKUP).await.ok()?.collect(),
-    };
-    (!ips.is_empty()).then(|| ips.into_iter().map(|ip| SocketAddr::new(ip, port)).collect())
+    let (mut lookups, at) = (JoinSet::new(), move |ip| SocketAddr::new(ip, port));
+    if let Ok(ip) = host.trim_matches(['[', ']']).parse() {
+        lookups.spawn(async move { vec![at(ip)] });
+    } else {
+        let [v4, v6] = [(); 2].map(|()| (resolver.clone(), host.to_owned()));
+        lookups.spawn(async move {
+            v4.0.lookup_ipv4(v4.1, patience).await.into_iter().flatten().map(at).collect()
+        });
+        lookups.spawn(async move {
+            v6.0.lookup_ipv6(v6.1, patience).await.into_iter().flatten().map(at).collect()
+        });
+    }
+    Some(lookups)
 }
 
-/// Dials each of `addresses` in turn, at a steady pace, until one gets through.
-async fn connect(addresses: &[SocketAddr]) -> TcpStream {
+/// Dials each address in turn, at a steady pace, until one gets through. `lookups` add to them meanwhile.
+async fn connect(mut addresses: Vec<SocketAddr>, mut lookups: Lookups) -> Option<TcpStream> {
     let (mut dials, mut turn, mut next) = (JoinSet::new(), 0, Instant::now());
-    loop {
+    while !(addresses.is_empty() && lookups.is_empty()) {
         tokio::select! {
-            () = tokio::time::sleep_until(next) => {
+            Some(found) = lookups.join_next() => addresses.extend(found.unwrap_or_default()),
+            () = tokio::time::sleep_until(next), if !addresses.is_empty() => {
                 dials.spawn(timeout(DIAL, TcpStream::connect(addresses[turn % addresses.len()])));
                 (turn, next) = (turn + 1, Instant::now() + REDIAL);
             }
             Some(dialled) = dials.join_next() => if let Ok(Ok(Ok(stream))) = dialled {
-                return stream;
+                return Some(stream);
             },
         }
     }
+    None
 }
 
 async fn copy(
@@ -151,7 +197,9 @@ async fn outage_is_over((own, relay): (IpAddr, SocketAddr), traffic: &Traffic) {
         // A lone write is the answer to a ping.
         if is_silent() && traffic.unanswered.load(Relaxed) > 1 {
             let began = Instant::now();
-            let has_moved = connect(&[relay]).await.local_addr().is_ok_and(|it| it.ip() != own);
+            let second = connect(vec![relay], JoinSet::new()).await;
+            let has_moved =
+                second.and_then(|it| it.local_addr().ok()).is_some_and(|it| it.ip() != own);
             if is_silent() && (has_moved || began.elapsed() > OUTAGE) {
                 return;
             }
@@ -175,5 +223,94 @@ impl Traffic {
     fn note_read(&self) {
         self.reads.fetch_add(1, Relaxed);
         self.unanswered.store(0, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::net::Ipv6Addr;
+    use std::pin::Pin;
+
+    use iroh::dns::{BoxIter, DnsError, Resolver, TxtRecordData};
+
+    use super::*;
+
+    /// Only a test that fails waits for this long.
+    const LONG: Duration = Duration::from_secs(60);
+
+    type Answer<T> = Pin<Box<dyn Future<Output = Result<BoxIter<T>, DnsError>> + Send>>;
+
+    /// Gives these IPv4 addresses, and never answers for IPv6 unless there are none.
+    #[derive(Clone, Debug)]
+    struct HalfDeaf(Vec<Ipv4Addr>);
+
+    impl Resolver for HalfDeaf {
+        fn lookup_ipv4(&self, _: String) -> Answer<Ipv4Addr> {
+            let found: BoxIter<_> = Box::new(self.0.clone().into_iter());
+            Box::pin(async { Ok(found) })
+        }
+
+        fn lookup_ipv6(&self, _: String) -> Answer<Ipv6Addr> {
+            match self.0.is_empty() {
+                true => Box::pin(async { Ok(Box::new(std::iter::empty()) as BoxIter<_>) }),
+                false => Box::pin(pending()),
+            }
+        }
+
+        fn lookup_txt(&self, _: String) -> Answer<TxtRecordData> {
+            Box::pin(pending())
+        }
+
+        fn clear_cache(&self) {}
+
+        fn reset(&self) -> Box<dyn Resolver> {
+            Box::new(self.clone())
+        }
+    }
+
+    async fn reach(port: u16, ips: Vec<Ipv4Addr>) -> Option<TcpStream> {
+        let resolver = DnsResolver::custom(HalfDeaf(ips));
+        let lookups = resolve(&format!("relay.test:{port}"), &resolver, 2 * LONG).unwrap();
+        timeout(LONG, connect(Vec::new(), lookups)).await.expect("it still waits")
+    }
+
+    #[tokio::test]
+    async fn a_lookup_that_is_never_answered_delays_no_dial() {
+        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = relay.local_addr().unwrap().port();
+        assert!(reach(port, vec![Ipv4Addr::LOCALHOST]).await.is_some());
+    }
+
+    #[tokio::test]
+    async fn a_name_with_no_address_is_given_up() {
+        assert!(reach(1, Vec::new()).await.is_none());
+    }
+
+    #[tokio::test]
+    async fn strangers_push_out_only_each_other() {
+        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = open(DnsResolver::custom(HalfDeaf(Vec::new())), Arc::default()).await.unwrap();
+        let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
+        let (target, pass) =
+            (relay.local_addr().unwrap(), data_encoding::BASE64.encode(login.as_bytes()));
+        let head =
+            format!("CONNECT {target} HTTP/1.1\r\nProxy-Authorization: Basic {pass}\r\n\r\n");
+        let tunnel = async || {
+            let mut near = TcpStream::connect(proxy).await.unwrap();
+            near.write_all(head.as_bytes()).await.unwrap();
+            near.read_exact(&mut [0; b"HTTP/1.1 200 OK\r\n\r\n".len()]).await.unwrap();
+            near
+        };
+        let mut own = tunnel().await;
+        let (mut far, _) = relay.accept().await.unwrap();
+        let mut strangers = Vec::new();
+        for _ in 0..=STRANGERS {
+            strangers.push(TcpStream::connect(proxy).await.unwrap());
+        }
+        assert!(timeout(LONG, strangers[0].read_u8()).await.expect("the oldest is kept").is_err());
+        tunnel().await;
+        far.write_u8(7).await.unwrap();
+        assert_eq!(own.read_u8().await.unwrap(), 7);
     }
 }
