@@ -66,7 +66,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D28. A guest who crashed in the last race is kept from the next lobby for a minute](D28-a-crashed-guest-waits-a-minute.md) | fixed | Such a guest is in the next lobby after 6 s |
 | [D29. A native host gives out the card before it has stored it](D29-a-card-goes-out-unsaved.md) | fixed | A race starts later by the time that the guests' disks take, which used to pass beside the host's |
 | [D40. A spectator hung up a link that it could not make again](D40-spectator-hangs-up-its-last-link.md) | fixed | An idle link's keep-alives, for as long as the introducer is gone |
-| [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest |
+| [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest, and one sync |
 | [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed | The keep-alives of two more links at most, each 2.5 small datagrams a second |
 | [D43. A feed that restarted with its result saved never gave it to its spectators](D43-a-restarted-feed-keeps-its-result.md) | fixed | Such a process stays 5 to 30 s longer, as any feed does after a race |
 | [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed in part: once the seat's card is stored | A second player on the machine of one who is racing is told 4 s later that the race has started |
@@ -79,7 +79,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D51. A browser that crashed and restored its tabs lost the host's seat](D51-a-restored-tab.md) | fixed | A reload waits for the database, 4 s at most |
 | [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed | A reload takes half a second longer |
 | [D53. `watch --result` on a stuck disk never showed the verdict, and only SIGKILL ended it](D53-a-spectator-on-a-stuck-disk.md) | fixed | A disk that needs longer does not get the result |
-| [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
+| [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed in part | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
 | [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
