@@ -13,7 +13,10 @@ A glitch is found only by comparing states, and the quorum shrinks with the memb
 The last member makes a [rerun](W15-one-glitch-and-a-liar.md) before each vote. To cover the liar as well, every race of three would have to simulate each frame twice, and its inputs would wait for that. That was not tried.
 
 ## Tests
-The W24 row of `crates/lab/tests/bugs/table.rs`. `a_liar_among_three_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
+The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_among_three_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
 
 ## Cost
 A player who is left alone simulates each frame twice.
+
+## What failed
+A tester broke the first form twice. The seat found its glitch and then waited for ever for a certificate, and the row passed because it demanded no result. And the finish went ahead after 1.5 s, with the rerun still going.
