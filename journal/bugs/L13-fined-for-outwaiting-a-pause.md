@@ -21,8 +21,12 @@ that began 4 to 10 s before the race broke off, a crash beside silent seats, a d
 
 To fine only those who own up would fine the honest for a crash, and no liar. To go by the suspensions in the log failed on paper: a cheater in a bare quorum can keep them from being recorded.
 
+A tester then had two quitters of four choose any earlier standings, in 8 of 8 real races. One of them had a new process admitted that never raced, so honest records showed no input of that seat, and its own early record did.
+Only an input of a seat's latest process counts now (`a_process_that_never_raced_lets_no_quitters_choose_the_standings`). So one who gave up, and is then admitted again without racing, is not protected from a cheater's late certificate.
+
 ## What is left
 While the cheater's certificate is the only one, it counts. That takes a restart or the silence of the player who gave up, and of every honest sleeper, and it ends with the first of their records.
+By reading, a member that stops driving but stays heard pins the standings to that frame. Its friends can race on, and fall back on them by quitting, which is [L21](L21-quitting-can-lock-in-a-lead.md) with hindsight.
 Not to rate such a race would let quitters erase a defeat: one drops out, and the rest follow some seconds later.
 
 ## Tests

@@ -16,7 +16,7 @@ The tester then had a rival send in bursts, so that the other signed 55 frames a
 The W17 rows of `crates/lab/tests/bugs/table.rs`. The honest seat skipped 93% and 88% of its frames in the first two, and now none.
 
 ## Cost
-A duel no longer makes up for a pause or an outage. With a pause of 2 s in 20, its pace is 54.8 frames a second and not 58.6, it stalls as much, and it skips 0.4% and not 6.8%. If two duellists' clocks differ by 3%, the faster one now stalls 10% of the time, and at 10% it stalls 21%, whichever is wrong. Before, the slower one was dragged along, and skipped. At 1% nothing shows.
+A duel no longer makes up for a pause or an outage. With a pause of 2 s in 20, its pace is 54.8 frames a second and not 58.6, it stalls as much, and it skips 0.4% and not 6.8%. If two duellists' clocks differ by 3%, the faster one now stalls 10% of the time, and at 10% it stalls 21%, whichever is wrong. Before, the slower one was dragged along, and skipped. At 1% nothing shows. A duel at over 200 ms one way runs slow: 54 frames a second at 220 ms, and 42 at 300.
 
 ## What failed
 With the clock still running 60 frames into a stall, a tester gave the rival of a slow clock a second of lag, and 53% stall. With 16 frames the stall was the same, since no cushion is so long.

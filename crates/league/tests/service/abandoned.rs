@@ -268,6 +268,23 @@ async fn quitters_cannot_have_the_race_rated_from_long_before_their_last_inputs(
     }
 }
 
+/// Seat 0 signs a record while it leads, and races on. Its last process dies before its first input, so honest records show none.
+#[tokio::test]
+async fn a_process_that_never_raced_lets_no_quitters_choose_the_standings() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.last_inputs = order("0123").into_iter().map(|it| (it, Frame(130))).collect();
+    let early = notary.abandon(seat(0), Seats::NONE, Frame(120), &order("0123"));
+    notary.admit(seat(0), skidline_sync::Life::default());
+    notary.last_inputs = order("123").into_iter().map(|it| (it, Frame(730))).collect();
+    for record in [early, notary.abandon(seat(2), Seats::NONE, Frame(720), &order("3210"))] {
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "4321");
+}
+
 #[tokio::test]
 async fn quitters_that_own_up_do_not_choose_the_standings() {
     let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
