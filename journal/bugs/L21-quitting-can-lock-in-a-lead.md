@@ -14,7 +14,7 @@ In a duel whose line fails at one end, each hands in just the record that it wou
 was that rule, and [its page](../abandoned-races.md) has the figures. Not to count the race pays a quitter far more: 38 places in duels.
 
 ## Tests
-`pulling_the_plug_locks_in_no_lead` in `crates/league/src/trials/season/tests.rs` is expected to fail.
+`pulling_the_plug_locks_in_no_lead` in `crates/league/src/trials/season/tests.rs` is expected to fail, in a duel and with friends, when barely ahead and at a spin.
 
 ## Cost
 None.

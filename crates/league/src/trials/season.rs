@@ -73,7 +73,7 @@ enum When {
     SpunWhileLeading,
 }
 
-/// Says whether no quitter gained by erasing a defeat, and no watched player lost more than a few places.
+/// Says whether no quitter gained, but by locking in a lead, and no watched player lost more than a few places.
 pub fn run(arguments: &Arguments) -> bool {
     say!("Places in a hundred gained, against the same season with everyone racing on.\n");
     say!(
@@ -101,7 +101,9 @@ pub fn run(arguments: &Arguments) -> bool {
             say!(
                 "| {with:?} | {when:?} | {quit:.1} | {quitter:+.1} | {friends} | {met:.1} | {honest:+.1} | {among:+.1} |"
             );
-            is_sound &= (quitter <= CHANCE || *when != When::Losing) && honest.min(among) >= -A_FEW;
+            // L21: only those who can deny a result can lock in a lead.
+            let is_excused = with != With::Nobody && *when != When::Losing;
+            is_sound &= (quitter <= CHANCE || is_excused) && honest.min(among) >= -A_FEW;
         }
     }
     is_sound

@@ -26,10 +26,14 @@ fn it_would_if_abandoned_races_did_not_count() {
 mod known_issues {
     use super::*;
 
+    /// It goes by the least of the gains, so that a fix of any one case shows.
     #[test]
     #[should_panic(expected = "known issue L21")]
     fn pulling_the_plug_locks_in_no_lead() {
-        let (quitter, _) = gains(Rule::League, With::Friends, When::Spun);
-        assert!(quitter <= CHANCE, "known issue L21: it gains {quitter} places in a hundred");
+        let cases = [With::NobodyInADuel, With::Friends].map(|with| {
+            [When::BarelyAhead, When::Spun].map(|when| gains(Rule::League, with, when).0)
+        });
+        let quitter = cases.into_iter().flatten().fold(f64::INFINITY, f64::min);
+        assert!(quitter <= CHANCE, "known issue L21: it gains {cases:?} places in a hundred");
     }
 }
