@@ -39,7 +39,7 @@ pub struct Moment {
     pub calm: Seats,
     /// The same, if they are only a majority, as among five or seven, and none of them has an outage.
     pub majority: Seats,
-    /// Outages have all their links to honest seats at once, so only a liar could pass on their inputs.
+    /// Among three or more, outages have all their links to honest seats at once, so only a liar could pass on their inputs.
     pub unlinked: Seats,
     /// A quorum may be without news of them.
     pub missed: Seats,
@@ -385,7 +385,7 @@ impl Field<'_> {
         let majority = close.filter(|_| is_lit && 2 * (close & voters).len() > members.len());
         let is_unlinked = |seat| {
             let rest = (self.honest & members).without(seat);
-            !rest.is_empty() && (rest - state.dark[seat]).is_empty()
+            members.len() >= 3 && !rest.is_empty() && (rest - state.dark[seat]).is_empty()
         };
         Moment {
             during,
