@@ -16,7 +16,7 @@ Of 53 searched flags that were traced, 16 were the checker's own.
 | No result in a duel that never started | A leaver that has met nobody may go | It need not stay |
 | A seat that stays out | A game that hangs before its first frame has left too | It has |
 | A removal within a tenth of a second of the window | The seat came back into a full uplink | It is missed until its first datagram is through |
-| A lost input among three, in an outage of one link | The only other way was through a liar | Inputs are at risk while all of a seat's links to honest seats are out |
+| A lost input among three, in an outage of one link | The only other way was through a liar | Among three or more, inputs are at risk while all of a seat's links to honest seats are out |
 | A seat that was paused at the line, as not removed | It woke with a glitch and ran on past the last frame, which was taken for the race going on | The race goes on only to the result's last frame |
 | A lost input on a recorded phone line | The line was taken for a wired one | It is not |
 | A death in a long standstill, as "not removed" and "no result" | Nobody can tell it from giving up ([X7](X-no-fix.md)) | Excused, if 40 s of 55 had no timely quorum and no frames, and the silence began then or within 4 s |
@@ -41,13 +41,11 @@ These were once traced, and no race shows them now, so no mend was tried.
 - A seat that is 133 ms from everyone is flagged for a longer delay. Four races of that kind passed.
 - Three liars and a leaver are four faulty of eight, and a result is still demanded.
 
-Two more were once listed here, and are no false alarms: a player was promised better, and does not get it. They stay flagged, as known issues.
+One more was once listed here, and is no false alarm: one liar among five or seven, and a cut, can have both sides settle. It stays flagged, as X5.
 
-- One liar among five or seven, and a cut, can have both sides settle (X5).
-- A liar's unasked pieces of a snapshot fill a narrow line (R7).
+## Tests that failed by chance
 
-One of the project's tests can fail by chance too. `a_player_who_is_killed_rejoins_and_all_verify_one_result` of the Bevy example demands that the returning bot hits somebody. On an overloaded
-machine another seat was put out at the start, the game went another way, and that bot hit nobody at all. That was 1 run of 18. It should demand a throw, and not a hit.
+A test of the Bevy example demanded that a returning bot hits somebody, and failed in 1 run of 18. It now demands a throw.
 
 The browser test `browsers_only` once flagged a removal after 9.6 s. The tab had fallen silent 1.3 s before the recorded kill, while the test opened a second tab beside it, and was removed
 10.9 s after its last input. The second tab is now opened after the kill.

@@ -33,11 +33,11 @@ A rule that rates the friends rates the farmer. Limits on time or on addresses o
 
 ## Tests
 In `crates/league/tests/service/queue.rs`: `a_key_is_not_called_again_while_its_race_is_starting`, `a_key_is_not_called_again_while_its_race_runs`, `the_ticket_of_a_process_that_dies_in_the_queue_lapses_at_once` and `one_address_cannot_keep_the_race_of_strangers_from_starting`.
-Four tests in `known_issues.rs` there are expected to fail: one for each point above, and one for farming.
+Five tests in `known_issues.rs` there are expected to fail: one for each point above, one for farming, and one for the dead process below.
 
 ## Cost
 The players of a race that is called off wait until 72 s after the call, by default, and not 21 s. One who leaves a race waits for its end. Four or more behind one address meet strangers only
 after those have waited for `--patience`. The busy players of `skidline league load` race about once a second, and not four times.
 
-A player whose machine loses power or its line, or who dies just between two requests, hangs up on nothing. Its dead life can be called for up to 5 s. The new life then waits until that race has a result, or for 72 s. This is by reading.
+A player whose machine loses power or its line, or who dies just between two requests, hangs up on nothing. Its dead life can be called for up to 5 s. The new life then waits until that race has a result, or for 72 s. The test shows the call, and the wait is by reading.
 To let go of a key that was never handed its call would not be safe: the note of a handout is written after the answer, and may be lost, and a rival can pass the roster on.

@@ -13,8 +13,10 @@ No leave is signed after the last frame. A leaver that the rest can't spare wait
 
 One case is open. A hung game's node signs on for up to 3.5 s. The roll lets leavers go by those inputs, and the rest are then no quorum. That is a crash just after a leave, but for its cause. To hold every leave back for two checkpoints would mend it, and was not tried.
 
+Another is the cost of [W20](W20-quit-while-out.md)'s fix: among three, one quits while it is out, and another dies at the finish.
+
 ## Tests
-The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has the older ones' counts before and after. `a_leaver_waits_for_a_quorum_to_come_back_but_not_for_ever` in `crates/lab/tests/faults/leaving.rs`. The open case is in `crates/lab/tests/bugs/known_issues.rs`.
+The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has the older ones' counts before and after. `a_leaver_waits_for_a_quorum_to_come_back_but_not_for_ever` in `crates/lab/tests/faults/leaving.rs`. The open cases are in `crates/lab/tests/bugs/known_issues.rs`.
 
 ## Cost
 Leaving a race that has no quorum takes a minute, and not 20 s, also if the cause is the leaver's own line. At most it takes 80 s, and as much more as the window is over 10 s. So P28 and P70 no longer hold as written. A second Ctrl-C still ends it at once.

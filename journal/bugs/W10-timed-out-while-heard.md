@@ -1,6 +1,6 @@
 # W10. An honest seat was timed out while it was heard
 
-**State:** fixed. **Found by:** the search, a review and a tester.
+**State:** fixed in part. **Found by:** the search, a review and a tester.
 
 ## How it showed
 A seat whose only link was to a suspended one was removed after 3.5 s away. Another was away twice for 7 s, and back between, in a standstill. A third restarted behind a relay, half a second inside its window: 4 of 4 real races.
@@ -21,4 +21,4 @@ A liar that holds back the request of a process which has died again can start t
 ## What failed
 Behind a relay whose uplink is full, and with a liar that loads it more, a seat was still timed out in 2 simulated races of 24 (`restart-behind-a-busy-relay`). Each `Presence` replaced the last and went to the back of the queue.
 With that mended it was 2 of 40, since an admission took over 10 s there, and a join request is news only once. With both mended it is 0 of 40. To drop the join request as a sign of life then lost `restarted-behind-a-restarted-relay`, so it stays.
-By reading, the `Presence` of a second launch that dies unadmitted outranks those of the process that races on. That would matter only behind a relay, and has no test.
+The `Presence` of a second launch that dies unadmitted outranks those of the process that races on. That matters only behind a relay. `a_second_launch_that_has_died_does_not_drown_the_presence_of_the_first` in `crates/sync/src/node/tests/halting.rs` is expected to fail. No whole race has shown it.

@@ -44,6 +44,6 @@ A seat at first held back its votes during any rerun. A tester had liars allow n
 
 To lower the threshold to the votes of the sound seats alone was not tried. Among five or seven the liars are as many, and could have had every sound seat rerun at will.
 
-With heavy physics at 30 Hz, a seat that the quorum needs can still lose an input while it repairs, which `skidline check` flags. A tester saw that in the simulator, and not in three real races. It has no test yet.
+With heavy physics at 30 Hz, a seat that the quorum needs can still lose an input while it repairs, which `skidline check` flags. A tester saw that in the simulator, and not in three real races. It is `repair-at-30-hz`, a known issue under [R8](R8-steady-seat-put-out.md).
 
 To repair only once a quorum's marks have differed was not tried: in an even split no quorum says anything, so one glitch and one liar among four would leave no result.

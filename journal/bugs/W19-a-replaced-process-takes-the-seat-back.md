@@ -1,6 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed in part. **Found by:** a tester.
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -13,6 +13,7 @@ A process that has had a term never asks again. It ends with `Obstacle::Replaced
 
 ## Tests
 `a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.
+`a_request_that_a_liar_has_held_back_puts_no_live_process_out` there is expected to fail. It shows the admission being proposed, and no whole race.
 
 ## Cost
 If the new process dies too, waking the old one no longer helps: the player has to launch a third. By reading, a liar that holds back the request of a second launch which was closed at once can end the first process with it. The old one signs a record of abandonment, which the result overrides.

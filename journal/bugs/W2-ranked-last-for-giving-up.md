@@ -30,6 +30,11 @@ The W2 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their 
 Giving up takes 60 s, and not 30 to 35. A `quorum_wait` under a minute counts as a minute. A seat that really dies in a standstill of 42 s or more costs the rest their result
 ([X7](X-no-fix.md)), and so can one that dies near a long jump of several clocks. While such a seat is missing, a record of abandonment has older standings than its signer has seen certified, or none, which is less than P32 promised. The wire changes.
 
+Since only racing clears a seat, a record can also lack standings from *before* the standstill. A peer judges a certificate when it comes. If that is after a long wait, it leaves out one in which any member was out,
+heard or not, though the others recorded it in time. The checker dates the standings by when they were raced, and flags that. `a-certificate-comes-after-a-standstill` shows it on 8 seeds of 8, and on none before that mend.
+It is expected to fail, under X7. The search met it in `slow-flood`, on 1 seed of 8: a flooded seat got the certificate of frame 240 about 17 s after the others, with three liars out since frame 232, and recorded frame 120.
+Later changes of timing have moved that race, and it passes now. A flooded seat that had not even reached the certified frame did the same before the mend too, in one searched race.
+
 ## What failed
 - Resignations that expire, a cap on the free rounds, and resigning after a pause were each holed within an hour.
 - Refusing after 27 s since the last checkpoint was beaten by two pauses and a short cut, and lost the result for any death in 27 s.

@@ -16,6 +16,7 @@ The W20 rows of `crates/lab/tests/bugs/table.rs`. The first two kept the quitter
 
 ## Cost
 Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum. So does any leave that comes sooner. Before, there was a result, with the quitter in a place that it had not earned.
+The README lists that under [R3](R3-polite-leave-costs-the-result.md), and `a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail.
 
 ## What failed
 At first the log resumed no such leaver. The tester then lost the result to one crash at the line, in 8 of 8 real races.

@@ -3,7 +3,7 @@
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
-use skidline_lab::figures::Figure::LagMedianFrames;
+use skidline_lab::figures::Figure::{LagMedianFrames, SkipPercent};
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -75,6 +75,8 @@ known! {
         "quits-while-out-in-a-freeze" => Removes(0);
     a_liar_among_three_gets_no_glitch_into_the_result, "known issue W24":
         "glitch-a-leaver-and-a-liar" => Replays(1);
+    a_rival_in_a_duel_can_force_no_skipped_frames, "known issue W17":
+        "duellist-sends-in-bursts" => AtMost(SkipPercent, 2.0);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
         "repair-at-30-hz" => Checked;
     games_that_come_right_after_the_finish_give_a_result, "known issue R38":
@@ -85,8 +87,12 @@ known! {
         "new-process-hears-too-few" => ResultFor(&[1]);
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked;
+    a_record_has_standings_that_were_certified_before_a_standstill_and_came_after_it, "known issue X7":
+        "a-certificate-comes-after-a-standstill" => Checked;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
+    a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
+        "quits-while-out-and-a-crash-at-the-finish" => ResultFor(&[0]);
     clocks_that_jump_after_a_death_cost_no_result, "known issue X7":
         "a-death-and-three-clocks-that-jump" => Checked;
     a_restart_beside_a_liar_of_four_costs_no_result, "known issue R22":
@@ -99,6 +105,8 @@ known! {
         "probation-on-a-far-clumpy-line" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
         "put-out-among-three" => Checked;
+    withholders_at_the_start_put_no_steady_seat_out, "known issue R8":
+        "put-out-at-the-start-among-withholders" => Checked;
     a_brief_download_behind_a_long_queue_costs_no_input_seconds_later, "known issue R8":
         "downlink-stays-full" => Checked;
     a_seat_that_relays_over_a_thin_uplink_gets_back_in, "known issue R10":

@@ -86,6 +86,20 @@ async fn a_key_is_not_called_again_while_its_race_runs_over_its_time() {
     assert!(second.is_err(), "known issue L8: one key may be in two races");
 }
 
+/// It dies between two requests, so it hangs up on nothing.
+#[tokio::test]
+#[should_panic(expected = "known issue L8")]
+async fn a_process_that_has_died_in_the_queue_unnoticed_is_not_called() {
+    let (field, dead, rival) = (Field::open("--seats 2").await, keys(1).remove(0), keys(1));
+    // However slow this machine is, the rival comes within the ticket's 5 s.
+    while field.count("SELECT key FROM tickets").await == 0 {
+        assert!(field.copies[0].queue(&dead, &entry("")).await.unwrap().is_none());
+        field.sql("UPDATE tickets SET expires = expires + 600000").await;
+    }
+    let called = timeout(Duration::from_secs(120), field.call(&rival)).await;
+    assert!(called.is_err(), "known issue L8: a dead process is called");
+}
+
 /// Seat 0 gives up on the rest, who race on as they wake. It is launched again, and that process has no certificate.
 #[tokio::test]
 #[should_panic(expected = "known issue L13")]

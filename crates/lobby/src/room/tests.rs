@@ -151,3 +151,18 @@ fn a_person_who_does_not_come_back_is_not_on_the_card() {
         matches!(room.notice(&player(0, true).key), Notice::Start(it) if it.players.len() == 2)
     );
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The host wakes, finds the connection lost, and deals the race before the guest can be back.
+    #[test]
+    #[should_panic(expected = "known issue D47")]
+    fn a_host_that_is_paused_for_long_while_bots_take_their_seats_keeps_its_guests() {
+        let mut room = started(&[true, true, true]);
+        room.see_out(Door::Ticket(1));
+        room.advance(Time(20_000_000), false);
+        let hello = Hello::new(&room.secret, player(1, true), 0);
+        assert_eq!(room.admit(hello, Door::Ticket(1)), Ok(()), "known issue D47");
+    }
+}
