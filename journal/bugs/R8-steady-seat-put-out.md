@@ -17,6 +17,8 @@ The gate for smoothness found that W4's fix had a steady seat benched under heav
 which a line that is thin, or takes itself for thin, sends late. A jittery stream now gets one frame more. At 460 kbit/s that ends it, and at 420 it is 1 of 6 races, where it was 5, and none in the last release.
 It had not ended: after other changes one of that test's 8 seeds failed, and 4 of 96. Jitter hides the thin line from the seat itself, so it took no extra delay while its debt grew. A seat whose links all jitter, and that owes 20 refreshes,
 now takes 4 frames: 0 of 96. To do so only on a line that it knows to be thin left 2. To do so for the debt alone let liars impose the delay, which the model check caught.
+CI then caught a far seat that lost one input just after its return, on 1 seed of 20 of `returned-seat-cannot-be-read`. That row had passed by its seeds: it failed on 9 of 80 others. The votes on the record of its return
+held up its inputs, and after a drop it gets only the time that its link needs. For a second after its return, a busy line now gives it 2 frames more: 0 of 150.
 
 Still open, and not traced: among three with one seat 1.3 s away, which the fixes made worse (7 of 8 seeds, and none before). `accusers-and-a-lag-switch` failed on 1 seed of 3, and since [R24](R24-a-ruling-freezes-the-screens.md)'s fix on 0 of 100. A tester also saw a restarted seat lose an input when another stops half a second after its return, which was [R26](R26-a-watcher-waits-for-the-dead.md). `late-start-among-withholders` passes on its own seed, but is flagged on 4 or 5 of 60, where it was 12. `put-out-at-the-start-among-withholders` is its start, and is expected to fail. The search also found a restarted seat that loses one input 2 frames after its return, on 1 seed of 20 of that race, with 98 ms between regions and 3% loss. That is too rare for a test.
 
