@@ -19,6 +19,9 @@ The search flagged 19 of 15,000 races, in batches of 1,000 on seeds 31001 to 310
 
 The adversary had 1,500 races with each of one, two and three keys, on `47b4db9f` (seeds 32001 to 32009). It flagged one, a false alarm that is mended.
 
+Two more searches, of 1,500 and 3,000 races (seeds 41001 and 41002), flagged none on `25a3eb3f`. One of 3,000 (seed 41003), with the fixes up to [R33](bugs/R33-a-stick-and-an-outage.md), flagged four, which `47b4db9f` fails too.
+One is X7, by a jump of two clocks. The others were not traced: two seats that stay out, which looks like R7, and a longer delay, all on very far or failing lines.
+
 ## After the first fixes of [the bugs](bugs/README.md)
 
 On the library of `c69fe6f7`, with the excuse for a long bench taken out of the checker. The search of seed 35001 flagged 3 of 3,000 races: a seat on the bench ([R7](bugs/R7-kept-on-the-bench.md)),

@@ -1,0 +1,85 @@
+
+use std::future::pending;
+use std::net::Ipv6Addr;
+use std::pin::Pin;
+
+use iroh::dns::{BoxIter, DnsError, Resolver, TxtRecordData};
+
+use super::*;
+
+/// Only a test that fails waits for this long.
+const LONG: Duration = Duration::from_secs(60);
+
+type Answer<T> = Pin<Box<dyn Future<Output = Result<BoxIter<T>, DnsError>> + Send>>;
+
+/// Gives these IPv4 addresses, and never answers for IPv6 unless there are none.
+#[derive(Clone, Debug)]
+struct HalfDeaf(Vec<Ipv4Addr>);
+
+impl Resolver for HalfDeaf {
+    fn lookup_ipv4(&self, _: String) -> Answer<Ipv4Addr> {
+        let found: BoxIter<_> = Box::new(self.0.clone().into_iter());
+        Box::pin(async { Ok(found) })
+    }
+
+    fn lookup_ipv6(&self, _: String) -> Answer<Ipv6Addr> {
+        match self.0.is_empty() {
+            true => Box::pin(async { Ok(Box::new(std::iter::empty()) as BoxIter<_>) }),
+            false => Box::pin(pending()),
+        }
+    }
+
+    fn lookup_txt(&self, _: String) -> Answer<TxtRecordData> {
+        Box::pin(pending())
+    }
+
+    fn clear_cache(&self) {}
+
+    fn reset(&self) -> Box<dyn Resolver> {
+        Box::new(self.clone())
+    }
+}
+
+async fn reach(port: u16, ips: Vec<Ipv4Addr>) -> Option<TcpStream> {
+    let resolver = DnsResolver::custom(HalfDeaf(ips));
+    let lookups = resolve(&format!("relay.test:{port}"), &resolver, 2 * LONG).unwrap();
+    timeout(LONG, connect(Vec::new(), lookups)).await.expect("it still waits")
+}
+
+#[tokio::test]
+async fn a_lookup_that_is_never_answered_delays_no_dial() {
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = relay.local_addr().unwrap().port();
+    assert!(reach(port, vec![Ipv4Addr::LOCALHOST]).await.is_some());
+}
+
+#[tokio::test]
+async fn a_name_with_no_address_is_given_up() {
+    assert!(reach(1, Vec::new()).await.is_none());
+}
+
+#[tokio::test]
+async fn strangers_push_out_only_each_other() {
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = open(DnsResolver::custom(HalfDeaf(Vec::new())), Arc::default()).await.unwrap();
+    let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
+    let (target, pass) =
+        (relay.local_addr().unwrap(), data_encoding::BASE64.encode(login.as_bytes()));
+    let head = format!("CONNECT {target} HTTP/1.1\r\nProxy-Authorization: Basic {pass}\r\n\r\n");
+    let tunnel = async || {
+        let mut near = TcpStream::connect(proxy).await.unwrap();
+        near.write_all(head.as_bytes()).await.unwrap();
+        near.read_exact(&mut [0; b"HTTP/1.1 200 OK\r\n\r\n".len()]).await.unwrap();
+        near
+    };
+    let mut own = tunnel().await;
+    let (mut far, _) = relay.accept().await.unwrap();
+    let mut strangers = Vec::new();
+    for _ in 0..=STRANGERS {
+        strangers.push(TcpStream::connect(proxy).await.unwrap());
+    }
+    assert!(timeout(LONG, strangers[0].read_u8()).await.expect("the oldest is kept").is_err());
+    tunnel().await;
+    far.write_u8(7).await.unwrap();
+    assert_eq!(own.read_u8().await.unwrap(), 7);
+}
