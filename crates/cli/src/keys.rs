@@ -24,15 +24,22 @@ pub struct RosterArgs {
     players: Vec<String>,
     /// Take keys with no lives, before the peers run. If enough of them lose their disks, they race
     /// again, and two results verify.
+    // It gains a roster that can be made before its processes; the time that saves was not measured. It is off since
+    // seats that lose their disks can then sign a second result. Turn it on only if the processes can't be asked for
+    // their lives. See `journal/bugs/W1-a-race-is-run-twice.md`.
     #[arg(long)]
     can_run_twice: bool,
     /// The name of the race, never to be used twice with the same keys [default: random]
     #[arg(long)]
     race: Option<String>,
     /// The second of Unix time after which no peer helps to start the race.
+    // It ends the time in which a roster with no first lives can be raced twice; nothing of that was measured. It is
+    // off since first lives need no deadline, and one trusts each machine's clock. Set it for every roster that can
+    // run twice. See "One start" in `journal/roll.md`.
     #[arg(long, value_name = "UNIX_SECONDS")]
     start_by: Option<u64>,
     /// The same, in seconds from now.
+    // Off, and to be set, as `start_by` is. See `journal/roll.md`.
     #[arg(long, value_name = "SECONDS", conflicts_with = "start_by")]
     start_within: Option<u32>,
     /// The build of the game that every peer must have.

@@ -29,9 +29,14 @@ pub struct RaceArgs {
     #[command(flatten)]
     run: RunArgs,
     /// Also run so many `skidline watch` for each race. They join all through its first half, and must all end with its result.
+    // It tests the feed beside a race: 200 all ended with the result, and the racers stalled no more. It is off since
+    // each is a process. Turn it on after a change to watching. See "Two hundred processes" in `journal/watching.md`.
     #[arg(long, value_name = "N", default_value_t = 0)]
     spectators: usize,
     /// Also run bare UDP peers, and compare the CPU of the real ones with theirs.
+    // It tells the library's CPU from the machine's: a bare peer took 0.45 to 0.52% of a core, and a real one 2.6 to
+    // 2.9 times that. It is off since its processes add load. Turn it on to measure CPU. See "The floor" in
+    // `journal/density.md`.
     #[cfg(target_os = "linux")]
     #[arg(long)]
     floor: bool,

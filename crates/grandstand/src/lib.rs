@@ -45,6 +45,8 @@ pub struct WatchArgs {
     #[arg(long, value_name = "IP:PORT")]
     feed: Option<SocketAddr>,
     /// Also feed browsers, through this `skidline serve`, and print a link for them.
+    // It lets browsers, which have no UDP, watch through this spectator; that gain was not measured. It is off since
+    // it needs a server, and WebRTC. Give it to pass a race on to browsers. See `journal/watching.md`.
     #[arg(long, value_name = "URL")]
     pub server: Option<String>,
     #[command(flatten)]
@@ -58,6 +60,9 @@ pub struct WatchArgs {
 #[group(skip)]
 pub struct HoldBack {
     /// Keep the feed this far behind, so that nobody can coach from it. At most 120.
+    // It keeps a spectator from coaching a racer; that gain was not measured. It is off since every spectator then
+    // sees the race that much later, and not about a second behind (`journal/watching.md`). Set it when something is
+    // at stake. `journal/attacks-on-the-services.md` has an attempt to get round it.
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u64).range(..=LONGEST_HOLD.as_secs()))]
     hold_back: u64,

@@ -84,6 +84,10 @@ impl Node {
     ///
     /// The relay does see the address, so don't let a rival choose it. This node reaches only those
     /// who use the same one, or for [`Relay::Public`] any of the public ones.
+    ///
+    /// It is not the default, since upload rose from 664-754 to 1,053-1,195 kbit/s, the worst stall at 1% loss from
+    /// under 0.5% to 1.3-4.3%, and the race then depends on the relay. Use it among strangers, on a line of over 1
+    /// Mbit/s. See "Through the relay alone" in `journal/ranked.md`.
     pub fn bind_relay_only(key: &SecretKey, relay: &Relay) -> io::Result<Node> {
         if let Relay::None = relay {
             return Err(io::Error::other("there is no relay to race through"));

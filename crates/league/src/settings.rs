@@ -25,6 +25,9 @@ pub struct Settings {
     #[arg(long, value_name = "DIR", default_value = "league")]
     pub data: PathBuf,
     /// Keep everything in PostgreSQL instead, which any number of copies may share.
+    // Any copy may then die, and three counted about 1,000 results a second where one counted 640. The gain over SQLite
+    // was not measured. It is off since SQLite needs no setting up. Turn it on once one copy is not enough.
+    // See `journal/league.md`.
     #[arg(long, value_name = "URL", env = "SKIDLINE_DATABASE", hide_env_values = true)]
     pub database: Option<String>,
     /// The league's key, from `skidline keygen`. All copies need the same [default: DIR/league.key, made if need be]
@@ -46,12 +49,19 @@ pub struct Settings {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub hearing: u32,
     /// Ask the studio's accounts here whether each player may queue.
+    // It keeps free keys from farming a rating, or dodging a bar; that gain was not measured. It is off since it needs
+    // a service of the studio's. Turn it on for any league that matters. See
+    // `journal/bugs/L8-one-key-in-many-races.md`.
     #[arg(long, value_name = "URL")]
     pub accounts: Option<reqwest::Url>,
     /// The requests a second that each copy takes from one address. A key gets a third of that.
     #[arg(long, value_name = "N", default_value = "60")]
     pub rate: NonZeroU32,
     /// Take each client's address from the end of X-Forwarded-For. Only the proxy must be able to connect.
+    // It gives each client behind a proxy its own `rate`, where all would share the proxy's; that gain was not
+    // measured. It is off since a client that connects directly could claim any address. Turn it on behind a proxy
+    // that sets the header. No journal entry is about it: `journal/league.md` has the design, and `docs/league.md` the
+    // proxy's settings.
     #[arg(long)]
     pub behind_proxy: bool,
 }

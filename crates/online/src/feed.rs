@@ -20,9 +20,14 @@ const SEE_OFF: Duration = Duration::from_secs(2);
 #[command(next_help_heading = "For spectators")]
 pub struct FeedArgs {
     /// Let spectators watch through you, and print a link for them. They can learn your address.
+    // It lets others watch. Two spectators took a racer's stall on `world` from 0.35 to 0.36%, and each takes 37
+    // kbit/s. It is off since they learn the player's address, and could coach. Turn it on for a race that is meant to
+    // be seen. See `journal/watching.md`.
     #[arg(long, group = "feeds", conflicts_with = "relay_only")]
     feed: bool,
     /// The same, through this `skidline serve`. For a league, or a host who gives out no link.
+    // It gains the same as `feed`, and is off for the same reasons. Use it where the race has no server of its own.
+    // See `journal/watching.md`.
     #[arg(long, value_name = "URL", group = "feeds", conflicts_with = "relay_only", value_parser = crate::serve::http)]
     feed_at: Option<String>,
     #[command(flatten)]

@@ -29,6 +29,9 @@ pub struct ServerArgs {
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
     /// A server that helps WebRTC through routers: stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT. May be repeated.
+    // They let WebRTC through home routers; how many more players that connects was not measured. There are none by
+    // default, so that no third party is contacted unasked. Give some for races across the internet. See
+    // `journal/webrtc.md`, and `docs/browser.md` for which.
     #[arg(long, value_name = "SERVER", value_parser = checked)]
     ice: Vec<String>,
 }
@@ -38,6 +41,9 @@ pub struct ServeArgs {
     #[command(flatten)]
     server: ServerArgs,
     /// Exit when nobody has been there for a while.
+    // It lets a server outlive a crash of the host that started it, and yet not stay for ever; there is no gain to
+    // measure. It is off since a standing server must wait for visitors. Only `host` turns it on, for its own. See
+    // "The introducer" in `journal/webrtc.md`.
     #[arg(long, hide = true)]
     until_idle: bool,
 }
@@ -45,9 +51,15 @@ pub struct ServeArgs {
 #[derive(clap::Args)]
 pub struct LinkArgs {
     /// Make the link point at this `skidline serve`, and start no server here. For friends across the internet.
+    // It lets browsers in from beyond the host's own network; that gain was not measured. It is off since someone has
+    // to run that server, and is trusted for the page. Give it when friends can't reach this machine. See "The
+    // introducer" in `journal/webrtc.md`.
     #[arg(long, value_name = "URL", conflicts_with_all = ["listen", "page", "ice"], value_parser = http)]
     server: Option<String>,
     /// Give out no link, and let in only those with the ticket.
+    // It starts no server, and keeps all seats on iroh, which at 85 to 105 ms stalled 0 to 0.09% where WebRTC stalled
+    // 0.3 to 2.4%. It is off since browsers then can't join. Turn it on if all have the program, above all between
+    // continents. See `journal/webrtc.md`.
     #[arg(long, conflicts_with_all = ["server", "listen", "page", "ice"])]
     no_link: bool,
     #[command(flatten)]

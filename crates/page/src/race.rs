@@ -282,6 +282,9 @@ impl Racer {
     }
 
     /// Lets spectators watch the next races, so many seconds behind, or none.
+    // `feed` in the link. It lets others watch. Two simulated spectators took a racer's stall on `world` from 0.35 to
+    // 0.36%, and each takes 37 kbit/s. It is off since they learn the player's address, and could coach. Turn it on
+    // for a race that is meant to be seen. See `journal/watching.md`.
     pub fn set_feed(&mut self, hold_back: Option<u32>) {
         self.locker.feed = hold_back;
     }

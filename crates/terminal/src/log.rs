@@ -8,6 +8,8 @@ use tracing_subscriber::prelude::*;
 /// Sends the log to standard error if `SKIDLINE_LOG` is set, to a level such as `info` or to a list
 /// such as `skidline=debug,iroh=warn`. Child processes inherit that.
 pub fn log_if_asked() {
+    // The log says why a seat was dropped or a race held up. It is off since many peers' lines would drown the output;
+    // its cost in time was not measured. Turn it on to look into one race. `journal/structure.md` says why it is kept.
     let Some(asked) = std::env::var("SKIDLINE_LOG").ok().filter(|it| !it.is_empty()) else {
         return;
     };

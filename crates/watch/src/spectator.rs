@@ -38,6 +38,10 @@ pub struct Options {
     /// The most that it uploads to them, in kbit/s with headers. Each takes about 50 in a race of eight.
     pub uplink_kbit: u32,
     /// How long it holds back what it passes on, on top of any time that its own feed has.
+    ///
+    /// It keeps a spectator from coaching a racer; that gain was not measured. It is off since every spectator then
+    /// sees the race that much later, and not about a second behind (`journal/watching.md`). Set it when something is
+    /// at stake. `journal/attacks-on-the-services.md` has an attempt to get round it.
     pub hold_back: Duration,
 }
 

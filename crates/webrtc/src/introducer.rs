@@ -42,8 +42,16 @@ pub struct Introducer {
     /// A folder to serve, such as a game's page. A file with a `.gz` beside it is sent compressed.
     pub page: Option<PathBuf>,
     /// The servers that every peer is told of. Anyone who can reach the introducer learns their passwords.
+    ///
+    /// They let WebRTC through home routers; how many more players that connects was not measured. There are none by
+    /// default, so that no third party is contacted unasked. Give some for races across the internet. See
+    /// `journal/webrtc.md`, and `docs/browser.md` for which.
     pub ice_servers: Vec<IceServer>,
     /// Stop once nobody has been in any room for this long.
+    ///
+    /// It lets a server outlive a crash of the host that started it, and yet not stay for ever; there is no gain to
+    /// measure. It is off since a standing server must wait for visitors. Set it for one that serves a single lobby.
+    /// See "The introducer" in `journal/webrtc.md`.
     pub until_idle: Option<Duration>,
 }
 

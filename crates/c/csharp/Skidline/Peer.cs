@@ -9,6 +9,10 @@ namespace Skidline
         public string KeyPath, RosterPath, DataPath, Listen;
         public Config Config = Race.DefaultConfig();
         public ITransport Transport;
+        // Talks only inside Refresh. A C peer took 1.1 to 1.5% of a core with it, 1.4 to 2.0% without, and 3.5 to 3.9%
+        // on a polled transport without (`journal/engines.md`). It is off since a hitch then holds up the others, and
+        // far races stall 0.7 to 1.2% at the median (`journal/bugs/costs.md`). Turn it on only for a transport that no
+        // other thread may touch.
         public bool OneThread;
     }
 

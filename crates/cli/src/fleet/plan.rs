@@ -56,6 +56,9 @@ pub struct PlanArgs {
     out: PathBuf,
     /// Make the rosters now, with no `fleet roster`. If enough hosts lose their disks before the
     /// deadline, they race again, and two results verify.
+    // It saves the step `fleet roster` and its two copies; the time was not measured. It is off since hosts that lose
+    // their disks can then sign a second result. Turn it on for a trial whose results count for nothing. See
+    // `journal/bugs/W1-a-race-is-run-twice.md`.
     #[arg(long)]
     can_run_twice: bool,
     /// That deadline: no host helps to start a race later than this from now, by its own clock.

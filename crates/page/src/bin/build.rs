@@ -47,6 +47,8 @@ fn main() -> Result<()> {
 
 fn compile(package: &Path, target: &Path) -> Result<PathBuf> {
     let mut cargo;
+    // This builds the page with no wasm target from rustup; there is no gain to measure. It is off since it needs
+    // Debian's Rust and unstable flags. Set it where the target can't be fetched. See `journal/ports.md`.
     if env::var_os("SKIDLINE_DEBIAN_RUST").is_some() {
         cargo = Command::new("/usr/bin/cargo");
         cargo.args(["build", "-Zbuild-std=std,panic_abort"]);
