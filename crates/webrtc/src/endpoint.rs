@@ -53,7 +53,7 @@ impl Endpoint {
         self.0.act(|board| board.disconnect(key, Role::Wanted));
     }
 
-    /// Dials `key` no more, unless a race is using it. Its link stays open until it has been silent for 10 s.
+    /// Dials `key` no more, unless a race is using it. Its link stays open until it breaks, or is [disconnected](Self::disconnect).
     pub fn release(&self, key: &PublicKey) {
         self.0.peek(|board| board.release(key));
     }

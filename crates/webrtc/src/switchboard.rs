@@ -101,6 +101,8 @@ pub enum Role {
 
 struct Peer<C> {
     role: Role,
+    /// Its link is kept however silent it is, since there may be no introducer to make another.
+    was_released: bool,
     link: Option<(Bytes<8>, C)>,
     attempt: Option<Attempt<C>>,
     inbox: VecDeque<(Time, Vec<u8>)>,
@@ -164,7 +166,7 @@ impl<C: Connection> Switchboard<C> {
 
     pub fn release(&mut self, key: &PublicKey) {
         if let Some(peer) = self.peers.get_mut(key).filter(|it| it.role == Role::Wanted) {
-            (peer.role, peer.attempt) = (Role::Stranger, None);
+            (peer.role, peer.attempt, peer.was_released) = (Role::Stranger, None, true);
         }
     }
 
@@ -243,7 +245,7 @@ impl<C: Connection> Switchboard<C> {
             letters.push((self.key.public(), Body::Mail(Vec::new())));
         }
         letters.into_iter().for_each(|(to, body)| self.post(to, body));
-        self.peers.retain(|_, it| it.role > Role::Stranger || now - it.heard < STRANGERS_SILENCE);
+        self.peers.retain(|_, it| it.is_kept(now));
     }
 
     /// The next datagram of a seat, or else of anyone else. The peers take turns.
@@ -331,6 +333,7 @@ impl<C: Connection> Peer<C> {
     fn new(now: Time, role: Role) -> Self {
         Peer {
             role,
+            was_released: false,
             link: None,
             attempt: None,
             inbox: VecDeque::new(),
@@ -344,6 +347,12 @@ impl<C: Connection> Peer<C> {
 
     fn is_linked(&self, now: Time) -> bool {
         self.link.is_some() && now - self.heard < SILENCE
+    }
+
+    fn is_kept(&self, now: Time) -> bool {
+        self.role > Role::Stranger
+            || self.was_released && self.link.is_some()
+            || now - self.heard < STRANGERS_SILENCE
     }
 
     fn has_datagram(&self, of_seat: bool) -> bool {

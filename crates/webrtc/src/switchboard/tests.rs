@@ -328,3 +328,17 @@ fn an_introducer_is_mute_only_if_it_is_needed_and_does_not_answer() {
         assert_eq!(world.boards[0].poll_mail(), None);
     }
 }
+
+#[test]
+fn a_released_link_outlasts_a_long_pause_of_its_other_end_but_not_a_break() {
+    let mut world = World::pair();
+    world.is_down = true;
+    world.boards[0].release(&key(1).public());
+    let paused = world.boards.pop().unwrap();
+    world.run(60_000);
+    world.boards.push(paused);
+    assert!(world.carries(1, 0) && world.carries(0, 1));
+    world.context.0.borrow_mut().iter_mut().for_each(|end| end.is_broken = true);
+    world.run(11_000);
+    assert!(world.boards[0].peers.is_empty());
+}
