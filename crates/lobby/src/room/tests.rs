@@ -142,27 +142,32 @@ fn a_person_whose_connection_is_lost_while_bots_take_their_seats_is_let_in_again
     }
 }
 
+/// Runs the room at each of these seconds, and gives the one at which it moves on.
+fn start_in(room: &mut Room, mut seconds: impl Iterator<Item = u64>) -> Option<u64> {
+    seconds.find(|it| room.advance(Time(it * 1_000_000), false))
+}
+
 #[test]
 fn a_person_who_does_not_come_back_is_not_on_the_card() {
     let mut room = started(&[true, true, true]);
     room.see_out(Door::Ticket(1));
-    assert!(!room.advance(Time(14_000_000), false) && room.advance(Time(16_000_000), false));
+    assert_eq!(start_in(&mut room, 0..=99), Some(16));
     assert!(
         matches!(room.notice(&player(0, true).key), Notice::Start(it) if it.players.len() == 2)
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The host wakes, finds the connection lost, and deals the race before the guest can be back.
-    #[test]
-    #[should_panic(expected = "known issue D47")]
-    fn a_host_that_is_paused_for_long_while_bots_take_their_seats_keeps_its_guests() {
+/// The host wakes and finds the connection lost, however much of its wait had gone before.
+#[test]
+fn a_host_that_is_paused_for_long_while_bots_take_their_seats_keeps_its_guests() {
+    for paused_at in [0, 14] {
         let mut room = started(&[true, true, true]);
+        room.see_out(Door::Ticket(2));
+        assert_eq!(start_in(&mut room, 0..=paused_at), None);
         room.see_out(Door::Ticket(1));
-        room.advance(Time(20_000_000), false);
+        assert_eq!(start_in(&mut room, paused_at + 20..=paused_at + 25), None);
         let hello = Hello::new(&room.secret, player(1, true), 0);
-        assert_eq!(room.admit(hello, Door::Ticket(1)), Ok(()), "known issue D47");
+        assert_eq!(room.admit(hello, Door::Ticket(1)), Ok(()));
+        assert_eq!(start_in(&mut room, paused_at + 26..=99), Some(paused_at + 36));
     }
 }
