@@ -271,6 +271,34 @@ const tests = {
     assert.equal(await open(tab, inTheLobby), "racing");
   },
 
+  /** The copy of a tab that does not answer is another player. Only a secure context, as localhost is, has the locks for that. */
+  async frozen_tab() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const browser = await chromium();
+    async function takesTheSeat(origin) {
+      const tab = await Tab.open("Host", browser, { width: 400, height: 300 });
+      await tab.page.goto(`${origin}/#name=Host`);
+      await tab.reaches("lobby");
+      const [url, storage] = await tab.page.evaluate(() => [location.href, Object.entries(sessionStorage)]);
+      const seedOf = (it) => it.page.evaluate(() => JSON.parse(Object.values(sessionStorage).find((value) => value.includes("seed"))).seed);
+      const seed = await seedOf(tab);
+      await tab.page.reload();
+      await tab.reaches("lobby");
+      assert.equal(await seedOf(tab), seed, "a reload was taken for a copy");
+      const copy = await Tab.open("Copy", browser, { width: 400, height: 300 });
+      await copy.page.goto(`${origin}/locker.js`);
+      await copy.page.evaluate((all) => all.forEach((entry) => sessionStorage.setItem(...entry)), storage);
+      const debug = await tab.page.createCDPSession();
+      await debug.send("Debugger.enable");
+      await Promise.all([new Promise((resolve) => debug.once("Debugger.paused", resolve)), debug.send("Debugger.pause")]);
+      await copy.page.goto(url);
+      await copy.reaches("lobby");
+      return (await seedOf(copy)) === seed;
+    }
+    assert(!(await takesTheSeat(page.replace(HERE, "localhost"))), "the copy has taken the seat");
+    assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of the README");
+  },
+
   /** A tab that comes back when its race is over goes to the host's next one. */
   async late_tab() {
     const hosting = host(2, 15, ["--races=2"]);

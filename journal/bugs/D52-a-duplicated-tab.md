@@ -1,6 +1,6 @@
 # D52. The copy of a tab took over its seat
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed in part: for a page that is served by `https`, or from localhost. **Found by:** a tester.
 
 ## How it showed
 A racing tab was duplicated, and both players of a duel ended with no result.
@@ -10,10 +10,13 @@ A copy has the session storage too, and a tab that found its key there asked no 
 
 ## Fix
 It always asks. A tab answers in a lobby or a race, but not while it is leaving.
-By reading, one that does not answer within half a second, as when it is frozen, still loses its seat to the copy. No test shows that.
+One that is frozen does not answer, so it also holds a Web Lock, which the browser keeps for it and lets go of in a crash. The copy looks for that.
+
+## Still open
+Over plain `http` a browser has no such locks, and a tab that does not answer within half a second can't be told from one that has crashed. To wait longer would take from the time that a crashed one has to come back.
 
 ## Tests
-`restored_tab` in `.ci/browsers`.
+`restored_tab` and `frozen_tab` in `.ci/browsers`. The second also shows what is open, and fails if that is ever mended.
 
 ## Cost
 A reload takes half a second longer.
