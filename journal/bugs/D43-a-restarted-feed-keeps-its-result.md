@@ -12,7 +12,8 @@ A process that finds its result passed it on to the racers, and opened no feed.
 It opens its feed too, in `join`, in `peer` and in the page.
 
 ## Tests
-`a_feed_that_restarts_with_the_result_gives_it_to_its_spectators` in `.ci/strangers`. No test shows `peer` or the page.
+`a_feed_that_restarts_with_the_result_gives_it_to_its_spectators` in `.ci/strangers`.
+`a_peer_that_restarts_with_the_result_gives_it_to_a_spectator` in `crates/cli/tests/commands/watch.rs`. No test shows the page.
 
 ## Cost
 Such a process stays 5 to 30 s longer, as any feed does after a race.

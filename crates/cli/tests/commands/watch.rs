@@ -2,6 +2,8 @@
 
 use std::fs::File;
 
+use nix::sys::signal::Signal;
+
 use crate::by_hand::{enrol, host};
 use crate::{Bench, Running, wait_until};
 
@@ -42,6 +44,31 @@ fn one_who_comes_late_is_fed_by_another_spectator_and_both_save_the_racers_resul
 
     let other = enrol(&[7604, 7605]);
     other.fails(&format!("{watch} {link}"), 2, "not to the race of roster.json");
+}
+
+#[test]
+fn a_peer_that_restarts_with_the_result_gives_it_to_a_spectator() {
+    let (bench, host) = (enrol(&[7611, 7612]), host());
+    let peer =
+        |seat| format!("peer --roster roster.json --key {seat}.key --data data-{seat} --seconds 8");
+    let feeder = format!("{} --feed {host}:7613", peer(0));
+    let other = bench.start(&peer(1));
+    let (racer, link) = feeding(&bench, "racer", &feeder);
+    let watch = format!("watch --headless --roster roster.json {link} --result seen.json");
+    let said = File::create(bench.path("fan")).unwrap();
+    let fan = Running::spawn(bench.command(&watch).stdout(said));
+    wait_until("it is fed", || bench.read("fan").contains("Fed by"));
+    fan.signal(Signal::SIGSTOP);
+    other.ok();
+    wait_until("the result is saved", || bench.path("data-0/result.json").exists());
+    drop(racer);
+    // Only a fresh result is passed on, and this machine may be slow.
+    let result = bench.read("data-0/result.json");
+    bench.write("data-0/result.json", &result);
+    let _again = bench.start(&feeder);
+    fan.signal(Signal::SIGCONT);
+    fan.ok();
+    assert_eq!(bench.read("seen.json"), result);
 }
 
 #[test]
