@@ -7,6 +7,7 @@ import json
 import os
 import re
 import resource
+import select
 import shutil
 import signal
 import socket
@@ -178,10 +179,16 @@ def make_mute(pattern):
 
 @test
 async def a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either():
-    direct, _ = await hide_and_crash()
+    direct, other_relay = await hide_and_crash()
     for pattern in ("guest/*/relay-only", "guest/*/*/relay-only", "guest/*/*/key"):
         make_unreadable(pattern)
     await player("again", "join", direct, data="guest").says("so try again")
+    with socket.create_server(("127.0.0.1", 3341)) as spy:
+        is_dialled = lambda: select.select([spy], [], [], 0)[0]
+        other = player("other", "join", other_relay, data="guest")
+        await until("it dials or has ended", lambda: is_dialled() or other.poll() is not None)
+        assert not is_dialled(), "the other ticket's relay has learned its address"
+    await other.says("which would learn your address")
 
 
 @test
@@ -204,6 +211,67 @@ async def a_second_ticket_unhides_nobody_whose_disk_tells_nothing():
     sockets = lambda: subprocess.check_output(["ss", "-Huan"])
     await until("it knocks or has ended", lambda: sockets() or again.poll() is not None)
     assert not sockets(), "known issue D7: it has a UDP socket"
+
+
+def nft(rules):
+    subprocess.run(["nft", "-f", "-"], input=rules.encode(), check=True)
+
+
+async def race_behind_a_relay(*wrapper):
+    """Gives the host, once a guest races through the relay alone. That guest is run by `wrapper`."""
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link", "--players=3", "--seconds=200")
+    ticket = await hosting.says(TICKET)
+    player("other", "join", ticket)
+    flags = ["--relay-only", "--trust-relay=http://127.0.0.1:3340", "--headless", "--name=guest", "--data", OUT / "guest"]
+    guest = Program("guest", *wrapper, SKIDLINE, "join", ticket, *flags)
+    await guest.says("Racing")
+    await guest.says("0 links direct, 7 relayed")
+    return hosting, guest
+
+
+async def is_back_in_time(hosting, since):
+    """`since` is how much the host had said as the line was cut."""
+    verdict = lambda: re.search("(?s)guest dropped out.*guest (came back|stayed away too long)", hosting.text()[since:])
+    return (await until("the guest is back or removed", verdict)).group(1) == "came back"
+
+
+@known_issue
+async def a_player_far_from_its_relay_outlasts_an_outage():
+    delay = 0.15
+
+    async def carry(reader, writer):
+        while sent := await reader.read(65536):
+            asyncio.get_running_loop().call_later(delay, writer.write, sent)
+
+    async def far_away(reader, writer):
+        # As for TCP's handshake.
+        await asyncio.sleep(2 * delay)
+        its_reader, its_writer = await asyncio.open_connection("127.0.0.1", 3340)
+        await asyncio.gather(carry(reader, its_writer), carry(its_reader, writer), return_exceptions=True)
+
+    await asyncio.start_server(far_away, "127.0.0.1", 3341)
+    nft("table ip far { chain out { type nat hook output priority -100; meta skgid 54 tcp dport 3340 redirect to :3341; }; }")
+    hosting, _ = await race_behind_a_relay("setpriv", "--regid=54", "--clear-groups")
+    since = len(hosting.text())
+    nft("table ip cut { chain in { type filter hook input priority 0; meta l4proto tcp ct reply proto-src 3341 drop; }; }")
+    await asyncio.sleep(9.5)
+    nft("delete table ip cut")
+    assert await is_back_in_time(hosting, since), "known issue D54"
+
+
+@known_issue
+async def a_player_whose_router_forgets_its_relay_comes_back_on_any_system():
+    source, shim = os.path.join(os.path.dirname(__file__), "not-linux.c"), OUT / "not-linux.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+    hosting, guest = await race_behind_a_relay("env", f"LD_PRELOAD={shim}")
+    sockets = subprocess.check_output(["ss", "-Htnp", "dport = :3340"], text=True)
+    ports = ",".join(re.findall(rf":(\d+) .*pid={guest.pid},", sockets))
+    since = len(hosting.text())
+    nft(f"table ip cut {{ chain in {{ type filter hook input priority 0; tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop; }}; }}")
+    assert await is_back_in_time(hosting, since), "known issue D54"
 
 
 @test
@@ -340,16 +408,23 @@ async def a_guest_waits_for_its_last_process_to_die():
     assert await again.says(r"guest-\d") == "guest-1"
 
 
-@known_issue
+@test
 async def a_guest_waits_for_a_last_process_that_had_no_card():
     ticket, guest = await a_racing_guest()
     guest.send_signal(signal.SIGSTOP)
     await until("it has stopped", lambda: ") T " in open(f"/proc/{guest.pid}/stat").read())
     shutil.rmtree(*OUT.glob("guest/*/guest-1/heat-1"))
-    again = player("again", "join", ticket, data="guest")
+    again = Program("again", *guest.args)
     await again.says("Looking for the host|without you")
     guest.crash()
-    assert await again.says("You have seat|without you") == "You have seat", "known issue D44"
+    assert await again.says("You have seat|without you") == "You have seat"
+
+
+@test
+async def a_second_player_on_a_machine_takes_no_seat_that_is_in_use():
+    ticket, _ = await a_racing_guest()
+    second = player("second", "join", ticket, data="guest")
+    assert await second.says("You have seat|without you") == "without you"
 
 
 async def read_a_result_slowly(seconds):
@@ -391,6 +466,19 @@ async def a_feed_that_restarts_with_the_result_gives_it_to_its_spectators():
     await until("the race has ended", lambda: processes("--headless") == [fan.pid])
     shutil.copy(*OUT.glob("host/*/host/heat-1/result.json"), *OUT.glob("guest/*/guest-1/heat-1"))
     await player("again", "join", ticket, "--feed", data="guest").says("Result verified")
+    fan.send_signal(signal.SIGCONT)
+    await fan.says("Result verified")
+
+
+@test
+async def a_spectator_that_is_paused_while_the_introducer_is_silent_is_fed_again():
+    flags = ["--no-relay", "--server", await serve(), "--feed", "--players=1", "--seconds=25"]
+    follow = await player("host", "host", *flags).says(FOLLOW)
+    fan = Program("fan", SKIDLINE, "watch", follow, "--headless")
+    await fan.says("from frame")
+    for pid in (*processes("serve"), fan.pid):
+        os.kill(pid, signal.SIGSTOP)
+    await asyncio.sleep(14)
     fan.send_signal(signal.SIGCONT)
     await fan.says("Result verified")
 

@@ -1,6 +1,6 @@
 # D44. `kill -9` and then `join` at once was told that the race had started without it
 
-**State:** fixed in part: once the seat's card is stored. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester.
 
 ## How it showed
 The new process took a new key, and was refused.
@@ -9,14 +9,15 @@ The new process took a new key, and was refused.
 It tried the lock of each seat's folder once, and a process that has been killed holds its lock for a moment more.
 
 ## Fix
-If folders of a running race are there and all that were lately written to are locked, it tries them for 4 s. It does not wait if the dying process had no card yet, or every second
-player on a machine would wait for the first. It then has to be run again. Nor can it tell two seats apart that one machine lost within 10 s.
+If folders of a running race are there and all that were lately written to are locked, it tries them for 4 s.
+If the dying process had no card yet, it can't wait at first, or every second player on a machine would wait for the first. So it knocks with a new key. Only if the race has then started without it does it
+try the folders that it passed over, for 4 s, and knock again with the key of one that comes free. It can't tell two seats apart that one machine lost within 10 s.
 
 ## Tests
-`a_guest_waits_for_its_last_process_to_die` in `.ci/strangers`. `a_guest_waits_for_a_last_process_that_had_no_card` is expected to fail.
+`a_guest_waits_for_its_last_process_to_die`, `a_guest_waits_for_a_last_process_that_had_no_card` and `a_second_player_on_a_machine_takes_no_seat_that_is_in_use` in `.ci/strangers`.
 
 ## Cost
-A second player on the machine of one who is racing is told 4 s later that the race has started.
+A second player on the machine of one who is racing is told 8 s later that the race has started.
 
 ## What failed
 The first fix waited only if no folder was free, and so took the seat of a player who had died earlier on that machine.

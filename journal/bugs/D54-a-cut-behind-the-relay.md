@@ -18,8 +18,9 @@ A tester then broke that fix in three ways, which are mended:
 - After a cut of 0.3 to 2 s in which the router forgot the connection, the second got through at once, so the dead first was kept. On Linux, the system now ends a connection whose bytes go unacknowledged for 4 s.
 
 ## Still open
-No test shows these.
-- With a relay 100 to 150 ms away each way, a cut of 9 to 9.5 s removed the player in 6 races of 6. The probe, the dial, TLS, the relay's login and QUIC go in turn, and what is left of the window is too short. No fix was tried.
+`a_player_far_from_its_relay_outlasts_an_outage` and `a_player_whose_router_forgets_its_relay_comes_back_on_any_system` in `.ci/strangers` are expected to fail.
+The first passes with a cut of 5 s. The second takes Linux's timeout away, and passes with it.
+- With a relay 100 to 150 ms away each way, a cut of 9 to 9.5 s removed the player in 6 races of 6. The probe, the dial, TLS, the relay's login and QUIC go in turn, and what is left of the window is too short. No fix was tried: to reuse the probe would save one round trip of about six.
 - On other systems than Linux, a forgotten connection is still kept, by the code. To hang up on silence alone would also cut a sound connection, again and again, while the others are away.
 
 ## Tests

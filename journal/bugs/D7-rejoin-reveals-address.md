@@ -1,6 +1,6 @@
 # D7. A player who hid its address reveals it by the documented rejoin
 
-**State:** fixed, but for a rejoin by the link or another ticket on a disk that tells nothing. **Found by:** a tester.
+**State:** fixed, but for a rejoin by the link or another ticket on a disk that tells nothing at all. **Found by:** a tester.
 
 ## How it showed
 
@@ -18,18 +18,20 @@ A copy of the note is in the player's own folder, for when the first can't be re
 If nothing else tells, a player with a ticket hides anyway, behind the ticket's relay. One who hid with that ticket has trusted the relay, and one who didn't has no reason not to. That guess leaves no note.
 
 A link, or a ticket with no relay, is refused if the disk at least says that there is a note.
+Each relay that was trusted is also in the name of an empty file beside the note. So a disk that gives no file's contents, but lists the folder, still has a ticket with another relay refused.
 
 ## What has no fix
 
 On a disk that says nothing, a process can't tell one who hid from one who never did. To refuse both would break P39, that no stuck disk keeps a player from a race. So one who hid, and who then gives
-the link or another ticket with the same secret, is taken at its word. If the disk says only that there is a note, such a ticket's relay is still trusted, since it may be the one that was.
+the link or another ticket with the same secret, is taken at its word. If the disk says that there is a note, but won't list the folder within a second, such a ticket's relay is still trusted, since it may be the one that was.
 A rival gains nothing by this that a ticket with a new secret would not give it, on any disk.
 
 ## Tests
 
 In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on the last release, and `a_player_whose_disk_tells_nothing_is_not_unhidden` on the first two fixes.
 `a_second_ticket_unhides_nobody_whose_note_cannot_be_read` fails on the third.
-`a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. `a_second_ticket_unhides_nobody_whose_disk_tells_nothing` is expected to fail.
+`a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. The first of those, with its second relay, fails on the fifth too.
+`a_second_ticket_unhides_nobody_whose_disk_tells_nothing` is expected to fail.
 
 ## Cost
 
@@ -41,3 +43,4 @@ The first fix took a slow or failed read for no note, and gave the address away 
 The third took the ticket that was given for the one that was hidden with, but the note is filed by the secret alone. A tester sent a second ticket while one read took 5 s, and got the address,
 or had its own relay trusted from then on. The stored card can't stand in for the note either, since the host writes the addresses in it.
 The fourth took a note that can't be read for one that may not be there. So it let a hider in unhidden, and refused one who never hid.
+The fifth had the relay only in the contents of the notes, so with neither to be read it trusted any ticket's.

@@ -67,17 +67,17 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D29. A native host gives out the card before it has stored it](D29-a-card-goes-out-unsaved.md) | fixed | A race starts later by the time that the guests' disks take, which used to pass beside the host's |
 | [D40. A spectator hung up a link that it could not make again](D40-spectator-hangs-up-its-last-link.md) | fixed | An idle link's keep-alives, for as long as the introducer is gone |
 | [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest, and one sync |
-| [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed in part | The keep-alives of two more links at most, each 2.5 small datagrams a second |
+| [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed | The keep-alives of two more links at most, each 2.5 small datagrams a second |
 | [D43. A feed that restarted with its result saved never gave it to its spectators](D43-a-restarted-feed-keeps-its-result.md) | fixed | Such a process stays 5 to 30 s longer, as any feed does after a race |
-| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed in part: once the seat's card is stored | A second player on the machine of one who is racing is told 4 s later that the race has started |
+| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed | A second player on the machine of one who is racing is told 8 s later that the race has started |
 | [D45. A rejoiner left a race that still kept its seat](D45-a-rejoiner-walks-out.md) | fixed | As D28 |
 | [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
-| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed in part | If a guest dies or quits then, the race starts 5 s later than it did |
+| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed | If a guest dies or quits then, the race starts 5 s later than it did |
 | [D48. A seat on WebRTC was removed when its machine changed address](D48-a-new-address.md) | fixed | One short letter a second while a link is down |
 | [D49. A slow read hid a seat's own saved result](D49-a-slow-read-hides-the-result.md) | fixed in part: for a read of up to 5 s | `Player::start` can take 4 s longer on such a disk |
 | [D50. A spectator that was paused for over 30 s gave up as it woke](D50-a-paused-spectator-gives-up.md) | fixed | A spectator that is seldom run, as in a hidden tab, takes longer to give up on a dead race |
 | [D51. A browser that crashed and restored its tabs lost the host's seat](D51-a-restored-tab.md) | fixed | A reload waits for the database, 4 s at most |
-| [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed in part | A reload takes half a second longer |
+| [D52. The copy of a tab took over its seat](D52-a-duplicated-tab.md) | fixed in part: for `https` and localhost | A reload takes half a second longer |
 | [D53. `watch --result` on a stuck disk never showed the verdict, and only SIGKILL ended it](D53-a-spectator-on-a-stuck-disk.md) | fixed | A disk that needs longer does not get the result |
 | [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed in part | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |

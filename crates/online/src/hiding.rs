@@ -5,18 +5,24 @@
 use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use skidline_iroh::Relay;
 use skidline_iroh::iroh::RelayUrl;
 use skidline_lobby::Secret;
+use skidline_sync::Hash;
 use skidline_terminal::warn;
 
-use crate::locker::{Locker, on_disk};
+use crate::locker::{Locker, on_disk, within};
 use crate::ticket::Ticket;
 
 /// It holds the address of the relay that was trusted. One is in the ticket's folder, and a copy in the player's own.
 pub const NOTE: &str = "relay-only";
+/// Beside it, an empty file for each relay that was trusted has this and a hash as its name, for a disk that gives no contents.
+const TRUSTED: &str = "trusted-";
+/// The disk has already used up much of the time in which a seat is kept.
+const LISTING: Duration = Duration::from_secs(1);
 
 /// What the disk says of an earlier choice.
 pub enum Recalled {
@@ -68,6 +74,33 @@ fn read(path: PathBuf) -> Recalled {
     }
 }
 
+/// For one whose note can't be read. It fails if the names in the folder show that only other relays were trusted.
+pub fn vet_guess(data: &Path, ticket: &Ticket) -> Result<()> {
+    let (relay, folder) = (ticket.relay(), data.join(ticket.secret.name()));
+    let Relay::At { url, .. } = &relay else { return Ok(()) };
+    let list = || {
+        let names =
+            std::fs::read_dir(folder)?.flatten().filter_map(|it| it.file_name().into_string().ok());
+        Ok(Vec::from_iter(names.filter(|it| it.starts_with(TRUSTED))))
+    };
+    let may_be_trusted = |marks: Vec<_>| marks.is_empty() || marks.contains(&mark_of(url));
+    ensure!(
+        relay.is_public() || may_be_trusted(within(LISTING, list).unwrap_or_default()),
+        untrusted(url, "--relay-only --trust-relay")
+    );
+    Ok(())
+}
+
+fn mark_of(relay: &RelayUrl) -> String {
+    format!("{TRUSTED}{}", Hash::of(relay.as_str().as_bytes()))
+}
+
+fn untrusted(url: &RelayUrl, flags: &str) -> String {
+    format!(
+        "the host chose the relay {url}, which would learn your address. If no rival runs it, add {flags} {url}"
+    )
+}
+
 /// Leaves the note, unless the ticket's relay is one that is not `trusted` with the address.
 pub fn hide(
     data: &Path,
@@ -77,17 +110,16 @@ pub fn hide(
 ) -> Result<()> {
     let relay = ticket.relay();
     let Relay::At { url, .. } = &relay else { return Ok(()) };
-    ensure!(
-        relay.is_public() || trusted(url),
-        "the host chose the relay {url}, which would learn your address. If no rival runs it, add --trust-relay {url}"
-    );
-    let (folder, url) = (data.join(ticket.secret.name()), url.to_string());
+    ensure!(relay.is_public() || trusted(url), untrusted(url, "--trust-relay"));
+    let (folder, mark, url) = (data.join(ticket.secret.name()), mark_of(url), url.to_string());
     let own = locker.saved_in().map(Path::to_path_buf);
     let note = move |folder: PathBuf| {
         if std::fs::read_to_string(folder.join(NOTE)).is_ok_and(|noted| noted == url) {
             return Ok(());
         }
         std::fs::create_dir_all(&folder)?;
+        // The note's sync of the folder is this one's too. Without it the note is still worth having.
+        let _ = std::fs::File::create(folder.join(&mark));
         Ok(skidline_net::write_durably(&folder.join(NOTE), url.as_bytes())?)
     };
     if let Err(error) = on_disk(move || note(folder).and(own.map_or(Ok(()), note))) {

@@ -26,6 +26,8 @@ const NAME: &str = "name";
 pub const OVER: &str = "over";
 /// How long to wait for the disk. The other players wait twice as long for this one to start.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// How often a lock is tried.
+const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
@@ -41,6 +43,8 @@ pub struct Locker {
     last: Option<Heat>,
     lock: Option<File>,
     may_have_hidden: bool,
+    /// The guests' folders that other processes had as this one was taken, until it has a race of its own.
+    passed_over: Vec<PathBuf>,
 }
 
 /// One race, and the folder with its card, roster and result.
@@ -59,7 +63,14 @@ impl Locker {
             warn!("warning: your key is not saved, so you can't rejoin after a crash: {error}");
             let key = fresh_key();
             let folder = race.join(key.public().to_string());
-            Locker { folder, key, last: None, lock: None, may_have_hidden: false }
+            Locker {
+                folder,
+                key,
+                last: None,
+                lock: None,
+                may_have_hidden: false,
+                passed_over: Vec::new(),
+            }
         })
     }
 
@@ -74,7 +85,10 @@ impl Locker {
         on_disk(move || {
             match role {
                 Role::Host => Locker::first_free([race.join(HOST)]),
-                Role::Guest => Locker::first_free(numbered(&race, "guest")),
+                Role::Guest => Ok(Locker::first_free(numbered(&race, "guest"))?.map(|it| {
+                    let passed_over = numbered(&race, "guest").take_while(|its| *its != it.folder);
+                    Locker { passed_over: passed_over.collect(), ..it }
+                })),
                 Role::Bot => {
                     Locker::first_free(numbered(&race, "bot").filter(|it| last_heat(it).is_none()))
                 }
@@ -95,10 +109,24 @@ impl Locker {
             let since = latest.and_then(|it| it.checked_sub(Config::default().rejoin_window));
             folders.retain(|it| last_written(it) >= since);
             match Locker::first_free(folders)? {
-                None if !is_last_try => std::thread::sleep(Duration::from_millis(20)),
+                None if !is_last_try => std::thread::sleep(RETRY),
                 found => return Ok(found),
             }
         }
+    }
+
+    /// For a guest whom the race has started without. The process that had its key may only have been dying, with no card yet.
+    pub fn of_a_dying_process(&self) -> Option<Locker> {
+        let (folders, began) = (self.passed_over.clone(), Instant::now());
+        let find = move || loop {
+            match Locker::first_free(folders.clone())? {
+                None if !folders.is_empty() && began.elapsed() < PATIENCE => {
+                    std::thread::sleep(RETRY)
+                }
+                found => return Ok(found),
+            }
+        };
+        within(2 * PATIENCE, find).ok()?
     }
 
     fn first_free(folders: impl IntoIterator<Item = PathBuf>) -> Result<Option<Locker>> {
@@ -111,7 +139,8 @@ impl Locker {
                     |it: io::Result<fs::DirEntry>| it.map_or(true, |it| it.file_name() == NOTE);
                 let may_have_hidden =
                     fs::read_dir(&folder).map_or(true, |mut it| it.any(is_the_note));
-                return Ok(Some(Locker { folder, key, last, lock: Some(lock), may_have_hidden }));
+                let (lock, passed_over) = (Some(lock), Vec::new());
+                return Ok(Some(Locker { folder, key, last, lock, may_have_hidden, passed_over }));
             }
         }
         Ok(None)
@@ -153,6 +182,7 @@ impl Locker {
     pub fn keep(&mut self, card: Card) -> Result<Heat> {
         let is_new = self.last.as_ref().is_none_or(|last| last.card.heat < card.heat);
         ensure!(is_new, "the host offers a race that has been run");
+        self.passed_over.clear();
         let roster = RosterFile { roster: card.roster()?, addresses: Vec::new() };
         let folder = self.folder.join(format!("{HEAT}{}", card.heat));
         let heat = Heat { card, folder, is_over: false };
@@ -215,7 +245,7 @@ pub fn on_disk<T: Send + 'static>(
     within(PATIENCE, work)
 }
 
-fn within<T: Send + 'static>(
+pub fn within<T: Send + 'static>(
     patience: Duration,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> io::Result<T> {
