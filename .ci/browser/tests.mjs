@@ -134,6 +134,24 @@ const tests = {
     record.check();
   },
 
+  /** The TURN server restarts. Four native seats reach the other four only through it, so the race waits for them. */
+  async turn_restarts() {
+    const flags = `-n --listening-ip ${HERE} --relay-ip ${HERE} --no-cli --no-tls --no-dtls --lt-cred-mech --user ann:secret --realm test -m 1`;
+    const turn = () => program("turn", ["turnserver", ...flags.split(" "), "--log-file", "stdout", "--pidfile", `${out}/turn.pid`, "--db", `${out}/turn.db`]);
+    const first = turn();
+    await first.says(/Total General servers/);
+    const page = await program("serve", [skidline, "serve", `--ice=turn:ann:secret@${HERE}:3478`]).says(/http:\S+/);
+    const [ours, theirs] = [home(1, "symmetric"), home(2, "symmetric")];
+    const hosting = host(5, 20, ["--server", page], ours);
+    const link = await hosting.says(LINK);
+    const guests = [1, 2, 3, 4].map((number) => native(`guest${number}`, ["join", link], theirs));
+    await Promise.all(guests.map((it) => it.says(/Racing: 7 links/)));
+    first.child.kill("SIGKILL");
+    await first.exited;
+    turn();
+    assert.equal(await hosting.says(/Result verified|No result/), "Result verified");
+  },
+
   async watching() {
     await replays(await spectators());
   },

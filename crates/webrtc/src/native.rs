@@ -138,6 +138,9 @@ impl Board {
 
     /// Does what is due, and gives when to call again, which is `latest` at the latest.
     pub fn handle_time(&mut self, latest: Instant) -> Instant {
+        if self.is_dialling() {
+            self.context.renew();
+        }
         let (sockets, connections) = self.connections();
         sockets.tick();
         let wakes = connections.filter_map(|it| it.tick(sockets.candidates()));

@@ -270,6 +270,12 @@ impl<C: Connection> Switchboard<C> {
         std::mem::take(&mut self.outbox)
     }
 
+    /// Whether any connection is yet to open.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn is_dialling(&self) -> bool {
+        self.peers.values().any(|peer| peer.attempt.is_some())
+    }
+
     #[cfg(not(target_arch = "wasm32"))]
     pub fn connections(&mut self) -> (&mut C::Context, impl Iterator<Item = &mut C>) {
         let connections = self.peers.values_mut().flat_map(|Peer { link, attempt, .. }| {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use str0m::Candidate;
 use str0m::net::Transmit;
-use turn_client_proto::api::{TurnClientApi, TurnConfig, TurnEvent, TurnRecvRet};
+use turn_client_proto::api::{TurnClientApi, TurnConfig, TurnEvent, TurnPollRet, TurnRecvRet};
 use turn_client_proto::stun::types::TransportType::Udp;
 use turn_client_proto::stun::types::attribute::XorMappedAddress;
 use turn_client_proto::stun::types::message::{
@@ -19,12 +19,17 @@ use turn_client_proto::stun::types::message::{
 use turn_client_proto::stun::types::prelude::*;
 use turn_client_proto::stun::{self, agent};
 use turn_client_proto::types::TurnCredentials;
+use turn_client_proto::types::message::ALLOCATE;
 use turn_client_proto::udp::TurnClientUdp;
 
 use crate::IceServer;
 
 /// How often a STUN server is asked: until it answers, and then to keep the router's mapping alive.
 const ASK: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(15));
+/// How often all servers are asked anew while a connection is opening.
+const RENEWAL: Duration = Duration::from_secs(2);
+/// A request to a TURN server is repeated at this pace, and this often. The usual ever longer waits would outlast the rejoin window.
+const REPEATS: (Duration, u32) = (Duration::from_millis(500), 80);
 const MOST_SOCKETS: usize = 256;
 const MOST_SERVERS: usize = 16;
 const MOST_CANDIDATES: usize = 24;
@@ -33,10 +38,11 @@ pub struct Sockets {
     /// The one address to use, if not all.
     only: Option<IpAddr>,
     sockets: Vec<(SocketAddr, UdpSocket)>,
-    /// It only grows.
-    candidates: Vec<Candidate>,
     servers: Vec<Server>,
+    /// What those two have just now.
+    candidates: Vec<Candidate>,
     began: Instant,
+    renew_at: Instant,
 }
 
 /// A STUN or TURN server, as one socket sees it.
@@ -45,12 +51,18 @@ struct Server {
     address: SocketAddr,
     question: TransactionId,
     ask_at: Instant,
+    /// Where it last saw the socket.
+    public: Option<SocketAddr>,
+    /// For a TURN server.
+    login: Option<TurnCredentials>,
     relay: Option<Relay>,
+    /// A request for a new relay. A server that still has the old one refuses it, and one that has lost it says so in no other way.
+    applicant: Option<TurnClientUdp>,
 }
 
 struct Relay {
     client: TurnClientUdp,
-    address: Option<SocketAddr>,
+    address: SocketAddr,
     /// The peers that it has been asked to let through.
     permitted: BTreeSet<IpAddr>,
 }
@@ -64,8 +76,8 @@ pub fn host_of(server: &IceServer) -> Option<String> {
 
 impl Sockets {
     pub fn bind(only: Option<IpAddr>) -> io::Result<Sockets> {
-        let (sockets, candidates, servers) = Default::default();
-        let mut bound = Sockets { only, sockets, candidates, servers, began: Instant::now() };
+        let ((sockets, candidates, servers), began) = (Default::default(), Instant::now());
+        let mut bound = Sockets { only, sockets, candidates, servers, began, renew_at: began };
         if bound.bind_new()?.is_empty() {
             return Err(io::Error::other("this machine has no network address to use"));
         }
@@ -88,9 +100,9 @@ impl Sockets {
             if let Ok(candidate) = Candidate::host(socket.local_addr()?, "udp") {
                 readers.push(socket.try_clone()?);
                 self.sockets.push((candidate.addr(), socket));
-                self.candidates.push(candidate);
             }
         }
+        self.gather();
         Ok(readers)
     }
 
@@ -106,25 +118,30 @@ impl Sockets {
         for &(local, _) in self.sockets.iter().filter(|(local, _)| local.is_ipv4()) {
             let is_it = |it: &Server| (it.local, it.address) == (local, address);
             if !self.servers.iter().any(is_it) && self.servers.len() < MOST_SERVERS {
-                let (question, ask_at) = (TransactionId::generate(), Instant::now());
-                self.servers.push(Server { local, address, question, ask_at, relay: None });
+                self.servers.push(Server::new(local, address));
             }
-            let known = self.servers.iter_mut().find(|it| is_it(it));
-            if let Some(known) = known.filter(|_| server.url.starts_with("turn:")) {
-                known.relay.get_or_insert_with(|| {
-                    let login = TurnCredentials::new(&server.username, &server.password);
-                    let client = TurnClientUdp::allocate(local, address, TurnConfig::new(login));
-                    Relay { client, address: None, permitted: BTreeSet::new() }
-                });
+            if let Some(known) = self.servers.iter_mut().find(|it| is_it(it)) {
+                if server.url.starts_with("turn:") {
+                    known.login = Some(TurnCredentials::new(&server.username, &server.password));
+                }
+                known.renew();
             }
         }
         self.tick();
     }
 
+    /// Call it while a connection is opening. The router may have another address by now, or a relay may be gone.
+    pub fn renew(&mut self) {
+        if self.renew_at <= Instant::now() {
+            self.renew_at = Instant::now() + RENEWAL;
+            self.servers.iter_mut().for_each(Server::renew);
+        }
+    }
+
     pub fn send(&mut self, transmit: &Transmit) {
         let (now, to) = (self.time(), transmit.destination);
         let mut relays = self.servers.iter_mut().filter_map(|server| server.relay.as_mut());
-        let Some(relay) = relays.find(|relay| relay.address == Some(transmit.source)) else {
+        let Some(relay) = relays.find(|relay| relay.address == transmit.source) else {
             return send(&self.sockets, transmit.source, to, &transmit.contents);
         };
         // Until the server has answered, what is sent is lost. ICE sends it again.
@@ -148,49 +165,60 @@ impl Sockets {
         let now = self.time();
         let server = self.servers.iter_mut().find(|it| (it.local, it.address) == (local, source));
         let Some(server) = server else { return deliver(source, local, bytes) };
+        let transmit = agent::Transmit::new(bytes, Udp, source, local);
         if let Some(public) = server.read_answer(bytes) {
-            server.ask_at = Instant::now() + ASK.1;
-            add(&mut self.candidates, Candidate::server_reflexive(public, local, "udp").ok());
-        } else if let Some(relay) = &mut server.relay {
-            match (
-                relay.client.recv(agent::Transmit::new(bytes, Udp, source, local), now),
-                relay.address,
-            ) {
-                (TurnRecvRet::PeerData(data), Some(relayed)) => {
-                    deliver(data.peer, relayed, data.data())
-                }
-                _ => self.tick(),
-            }
+            (server.public, server.ask_at) = (Some(public), Instant::now() + ASK.1);
+            return self.gather();
+        } else if Message::from_bytes(bytes).is_ok_and(|it| it.has_method(ALLOCATE)) {
+            server.applicant.as_mut().map(|it| it.recv(transmit, now));
+        } else if let Some(relay) = &mut server.relay
+            && let TurnRecvRet::PeerData(data) = relay.client.recv(transmit, now)
+        {
+            return deliver(data.peer, relay.address, data.data());
         }
+        self.tick();
     }
 
     pub fn tick(&mut self) {
-        let now = self.time();
+        let (now, mut has_changed) = (self.time(), false);
         for server in &mut self.servers {
             if server.ask_at <= Instant::now() {
                 server.ask_at = Instant::now() + ASK.0;
                 send(&self.sockets, server.local, server.address, &server.request());
             }
-            let Some(relay) = &mut server.relay else { continue };
-            relay.client.poll(now);
-            while let Some(transmit) = relay.client.poll_transmit(now) {
-                send(&self.sockets, transmit.from, transmit.to, &transmit.data);
+            if let Some(relay) = &mut server.relay {
+                run(&mut relay.client, &self.sockets, now);
+                while relay.client.poll_event().is_some() {}
             }
-            while let Some(event) = relay.client.poll_event() {
-                match event {
-                    TurnEvent::AllocationCreated(_, address) => {
-                        relay.address = Some(address);
-                        add(
-                            &mut self.candidates,
-                            Candidate::relayed(address, server.local, "udp").ok(),
-                        );
-                    }
-                    TurnEvent::AllocationCreateFailed(_) => {
-                        tracing::warn!(target: "skidline", "the TURN server at {} won't relay", server.address);
-                    }
-                    _ => {}
+            let Some(mut client) = server.applicant.take() else { continue };
+            let is_open = run(&mut client, &self.sockets, now);
+            match client.poll_event() {
+                Some(TurnEvent::AllocationCreated(_, address)) => {
+                    server.relay = Some(Relay { client, address, permitted: BTreeSet::new() });
+                    has_changed = true;
+                }
+                None if is_open => server.applicant = Some(client),
+                _ if server.relay.is_some() => {}
+                _ => {
+                    tracing::warn!(target: "skidline", "the TURN server at {} won't relay", server.address)
                 }
             }
+        }
+        if has_changed {
+            self.gather();
+        }
+    }
+
+    fn gather(&mut self) {
+        let hosts =
+            self.sockets.iter().filter_map(|&(local, _)| Candidate::host(local, "udp").ok());
+        self.candidates = hosts.collect();
+        for Server { local, public, relay, .. } in &self.servers {
+            let seen = public.and_then(|it| Candidate::server_reflexive(it, *local, "udp").ok());
+            add(&mut self.candidates, seen);
+            let relayed =
+                relay.as_ref().and_then(|it| Candidate::relayed(it.address, *local, "udp").ok());
+            add(&mut self.candidates, relayed);
         }
     }
 
@@ -200,6 +228,21 @@ impl Sockets {
 }
 
 impl Server {
+    fn new(local: SocketAddr, address: SocketAddr) -> Server {
+        let (question, ask_at) = (TransactionId::generate(), Instant::now());
+        let (public, login, relay, applicant) = Default::default();
+        Server { local, address, question, ask_at, public, login, relay, applicant }
+    }
+
+    fn renew(&mut self) {
+        self.ask_at = Instant::now();
+        if let (Some(login), None) = (&self.login, &self.applicant) {
+            let mut config = TurnConfig::new(login.clone());
+            config.set_request_retransmits(REPEATS.0, REPEATS.0, REPEATS.1, REPEATS.0);
+            self.applicant = Some(TurnClientUdp::allocate(self.local, self.address, config));
+        }
+    }
+
     fn request(&self) -> Vec<u8> {
         let kind = MessageType::from_class_method(MessageClass::Request, BINDING);
         Message::builder(kind, self.question, MessageWriteVec::new()).finish()
@@ -210,6 +253,19 @@ impl Server {
             Message::from_bytes(bytes).ok().filter(|it| it.transaction_id() == self.question)?;
         Some(answer.attribute::<XorMappedAddress>().ok()?.addr(self.question))
     }
+}
+
+/// Sends what is due, and says whether the client is still of use.
+fn run(
+    client: &mut TurnClientUdp,
+    sockets: &[(SocketAddr, UdpSocket)],
+    now: stun::Instant,
+) -> bool {
+    let is_open = !matches!(client.poll(now), TurnPollRet::Closed);
+    while let Some(transmit) = client.poll_transmit(now) {
+        send(sockets, transmit.from, transmit.to, &transmit.data);
+    }
+    is_open
 }
 
 fn add(candidates: &mut Vec<Candidate>, new: Option<Candidate>) {
@@ -223,3 +279,6 @@ fn send(sockets: &[(SocketAddr, UdpSocket)], from: SocketAddr, to: SocketAddr, b
         let _lost = socket.send_to(bytes, to);
     }
 }
+
+#[cfg(test)]
+mod tests;
