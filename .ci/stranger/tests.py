@@ -262,6 +262,33 @@ async def a_player_far_from_its_relay_outlasts_an_outage():
     assert await is_back_in_time(hosting, since), "known issue D54"
 
 
+async def keeps_dialling(answer):
+    """Whether a guest dials its relay 25 times before it gives up, if a front gives each call this answer and hangs up."""
+    _, other_relay = await hide_and_crash()
+    calls = []
+
+    async def front(reader, writer):
+        calls.extend(re.findall(rb"GET \S*/relay", await reader.read(4096)))
+        writer.write(answer)
+        writer.close()
+
+    await asyncio.start_server(front, "127.0.0.1", 3341)
+    guest = player("another", "join", other_relay)
+    await until("it has dialled or given up", lambda: len(calls) >= 25 or guest.poll() is not None)
+    assert calls
+    return len(calls) >= 25
+
+
+@test
+async def a_relay_that_is_down_behind_a_forwarder_is_dialled_at_a_steady_pace():
+    assert await keeps_dialling(b"")
+
+
+@known_issue
+async def a_relay_that_is_down_behind_a_front_that_answers_is_dialled_at_a_steady_pace():
+    assert await keeps_dialling(b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"), "known issue D58"
+
+
 @known_issue
 async def a_player_whose_router_forgets_its_relay_comes_back_on_any_system():
     source, shim = os.path.join(os.path.dirname(__file__), "not-linux.c"), OUT / "not-linux.so"

@@ -82,6 +82,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D54. A player who raced through the relay was removed after a cut of 7 s](D54-a-cut-behind-the-relay.md) | fixed in part | A hop over loopback for each relayed datagram, one listening port there, and a bare connection to the relay every 1.5 s at most while nobody answers |
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
 | [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
+| [D57. A native seat on WebRTC was removed when its router changed address, or its TURN server restarted](D57-stun-and-turn-are-never-renewed.md) | fixed | Up to three small requests to each server every 2 s, while a seat is missing or a spectator is being linked |
+| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up, and not for one that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 

@@ -19,6 +19,8 @@ use tokio::task::{JoinHandle, JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 
 const LONGEST_HEAD: u64 = 4096;
+/// What is kept to be said again. TLS says about 2 kB before it needs an answer.
+const LONGEST_GREETING: usize = 16 * 1024;
 /// Connections that have not shown the password. One more closes the oldest.
 const STRANGERS: usize = 64;
 /// As long as iroh waits for a relay.
@@ -92,16 +94,16 @@ async fn serve(
 ) -> Option<()> {
     let (mut from_near, mut to_near) = tokio::io::split(near);
     let lookups = resolve(head.split(' ').nth(1)?, &resolver, LOOKUP)?;
-    let mut far = timeout(PATIENCE, connect(Vec::new(), lookups)).await.ok()??;
-    far.set_nodelay(true).ok()?;
-    // A router that has forgotten this connection lets a second through, so only the system can tell.
-    #[cfg(target_os = "linux")]
-    drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
+    let reach = async {
+        let far = connect(Vec::new(), lookups).await?;
+        if !head.starts_with("CONNECT ") {
+            return first_answer(&mut from_near, far, head.into(), &mending).await;
+        }
+        to_near.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok()?;
+        first_answer(&mut from_near, far, Vec::new(), &mending).await
+    };
+    let mut far = timeout(PATIENCE, reach).await.ok()??;
     let ends = (far.local_addr().ok()?.ip(), far.peer_addr().ok()?);
-    match head.starts_with("CONNECT ") {
-        true => to_near.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok()?,
-        false => far.write_all(head.as_bytes()).await.ok()?,
-    }
     if mending.is_due.swap(false, Relaxed) {
         mending.done.notify_waiters();
     }
@@ -122,6 +124,41 @@ async fn serve(
     }
     mending.is_due.store(true, Relaxed);
     None
+}
+
+/// Gives a connection on which the relay has begun to answer what `near` says, after what it has `said`.
+///
+/// A forwarder in front of a relay that is down takes the call and then hangs up. If iroh saw that, it would back off.
+async fn first_answer(
+    mut near: impl AsyncRead + Unpin,
+    (mut far, relay): (TcpStream, SocketAddr),
+    mut said: Vec<u8>,
+    mending: &Mending,
+) -> Option<TcpStream> {
+    let (mut buffer, mut answer) = ([0; 4096], [0]);
+    loop {
+        let _ = far.set_nodelay(true);
+        // A router that has forgotten this connection lets a second through, so only the system can tell.
+        #[cfg(target_os = "linux")]
+        drop(socket2::SockRef::from(&far).set_tcp_user_timeout(Some(UNACKNOWLEDGED)));
+        let mut written = far.write_all(&said).await;
+        while written.is_ok() {
+            tokio::select! {
+                read = near.read(&mut buffer), if said.len() < LONGEST_GREETING => {
+                    let more = &buffer[..read.ok().filter(|&length| length > 0)?];
+                    said.extend(more);
+                    written = far.write_all(more).await;
+                }
+                peeked = far.peek(&mut answer) => match peeked {
+                    Ok(1..) => return Some(far),
+                    _ => break,
+                },
+            }
+        }
+        mending.is_due.store(true, Relaxed);
+        sleep(REDIAL).await;
+        (far, _) = connect(vec![relay], JoinSet::new()).await?;
+    }
 }
 
 /// The request without the line that has `pass`, if it has one.
@@ -158,17 +195,21 @@ fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<L
 }
 
 /// Dials each address in turn, at a steady pace, until one gets through. `lookups` add to them meanwhile.
-async fn connect(mut addresses: Vec<SocketAddr>, mut lookups: Lookups) -> Option<TcpStream> {
+async fn connect(
+    mut addresses: Vec<SocketAddr>,
+    mut lookups: Lookups,
+) -> Option<(TcpStream, SocketAddr)> {
     let (mut dials, mut turn, mut next) = (JoinSet::new(), 0, Instant::now());
     while !(addresses.is_empty() && lookups.is_empty()) {
         tokio::select! {
             Some(found) = lookups.join_next() => addresses.extend(found.unwrap_or_default()),
             () = tokio::time::sleep_until(next), if !addresses.is_empty() => {
-                dials.spawn(timeout(DIAL, TcpStream::connect(addresses[turn % addresses.len()])));
+                let to = addresses[turn % addresses.len()];
+                dials.spawn(async move { (timeout(DIAL, TcpStream::connect(to)).await, to) });
                 (turn, next) = (turn + 1, Instant::now() + REDIAL);
             }
-            Some(dialled) = dials.join_next() => if let Ok(Ok(Ok(stream))) = dialled {
-                return Some(stream);
+            Some(dialled) = dials.join_next() => if let Ok((Ok(Ok(stream)), to)) = dialled {
+                return Some((stream, to));
             },
         }
     }
@@ -199,7 +240,7 @@ async fn outage_is_over((own, relay): (IpAddr, SocketAddr), traffic: &Traffic) {
             let began = Instant::now();
             let second = connect(vec![relay], JoinSet::new()).await;
             let has_moved =
-                second.and_then(|it| it.local_addr().ok()).is_some_and(|it| it.ip() != own);
+                second.and_then(|(it, _)| it.local_addr().ok()).is_some_and(|it| it.ip() != own);
             if is_silent() && (has_moved || began.elapsed() > OUTAGE) {
                 return;
             }

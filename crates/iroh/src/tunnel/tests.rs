@@ -42,7 +42,7 @@ impl Resolver for HalfDeaf {
 async fn reach(port: u16, ips: Vec<Ipv4Addr>) -> Option<TcpStream> {
     let resolver = DnsResolver::custom(HalfDeaf(ips));
     let lookups = resolve(&format!("relay.test:{port}"), &resolver, 2 * LONG).unwrap();
-    timeout(LONG, connect(Vec::new(), lookups)).await.expect("it still waits")
+    timeout(LONG, connect(Vec::new(), lookups)).await.expect("it still waits").map(|it| it.0)
 }
 
 #[tokio::test]
