@@ -317,6 +317,17 @@ const tests = {
     assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of the README");
   },
 
+  /** Chromium runs the timers of a tab that has been hidden for a minute only once a minute. Here they never run. */
+  async hidden_host() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await Tab.open("Host", await chromium(), { width: 400, height: 300 });
+    await tab.page.evaluateOnNewDocument(() => (window.setInterval = () => 0));
+    await tab.page.goto(`${page}/#name=Host`);
+    await tab.reaches("lobby");
+    const guest = native("Guest", ["join", await tab.page.$eval("#link", (it) => it.value)]);
+    assert.equal(await guest.says(/In the lobby|can't be reached/), "In the lobby");
+  },
+
   /** A tab that comes back when its race is over goes to the host's next one. */
   async late_tab() {
     const hosting = host(2, 15, ["--races=2"]);
