@@ -37,7 +37,12 @@ const OUTAGE: Duration = Duration::from_secs(1);
 #[cfg(target_os = "linux")]
 const UNACKNOWLEDGED: Duration = Duration::from_secs(4);
 
-type Lookups = JoinSet<Vec<SocketAddr>>;
+/// Those of one relay. Any may stop working while the others go on.
+struct Addresses {
+    known: Vec<SocketAddr>,
+    /// They add to those as they are answered.
+    lookups: JoinSet<Vec<SocketAddr>>,
+}
 
 /// Tells of the first connection after an outage. Whatever was sent until then is lost.
 #[derive(Default)]
@@ -93,17 +98,17 @@ async fn serve(
     mending: Arc<Mending>,
 ) -> Option<()> {
     let (mut from_near, mut to_near) = tokio::io::split(near);
-    let lookups = resolve(head.split(' ').nth(1)?, &resolver, LOOKUP)?;
+    let mut relay = resolve(head.split(' ').nth(1)?, &resolver, LOOKUP)?;
     let reach = async {
-        let far = connect(Vec::new(), lookups).await?;
+        let far = relay.connect().await?;
         if !head.starts_with("CONNECT ") {
-            return first_answer(&mut from_near, far, head.into(), &mending).await;
+            return first_answer(&mut from_near, far, &mut relay, head.into(), &mending).await;
         }
         to_near.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.ok()?;
-        first_answer(&mut from_near, far, Vec::new(), &mending).await
+        first_answer(&mut from_near, far, &mut relay, Vec::new(), &mending).await
     };
     let mut far = timeout(PATIENCE, reach).await.ok()??;
-    let ends = (far.local_addr().ok()?.ip(), far.peer_addr().ok()?);
+    let ends = ends_of(&far)?;
     if mending.is_due.swap(false, Relaxed) {
         mending.done.notify_waiters();
     }
@@ -112,14 +117,14 @@ async fn serve(
     let copied = tokio::select! {
         copied = copy(&mut from_near, to_far, || traffic.note_write()) => Some(copied),
         copied = copy(from_far, &mut to_near, || traffic.note_read()) => Some(copied),
-        () = outage_is_over(ends, &traffic) => None,
+        () = outage_is_over(ends, &mut relay, &traffic) => None,
     };
     if let Some(copied) = copied {
         copied.err().filter(|it| it.kind() == io::ErrorKind::TimedOut)?;
         // To hang up while the line is down would have iroh look up and dial in vain, and back off.
         tokio::select! {
             _ = copy(from_near, tokio::io::sink(), || ()) => {}
-            _ = connect(vec![ends.1], JoinSet::new()) => {}
+            _ = relay.connect() => {}
         }
     }
     mending.is_due.store(true, Relaxed);
@@ -131,7 +136,8 @@ async fn serve(
 /// A forwarder in front of a relay that is down takes the call and then hangs up. If iroh saw that, it would back off.
 async fn first_answer(
     mut near: impl AsyncRead + Unpin,
-    (mut far, relay): (TcpStream, SocketAddr),
+    mut far: TcpStream,
+    relay: &mut Addresses,
     mut said: Vec<u8>,
     mending: &Mending,
 ) -> Option<TcpStream> {
@@ -157,7 +163,8 @@ async fn first_answer(
         }
         mending.is_due.store(true, Relaxed);
         sleep(REDIAL).await;
-        (far, _) = connect(vec![relay], JoinSet::new()).await?;
+        relay.known.rotate_left(1);
+        far = relay.connect().await?;
     }
 }
 
@@ -175,7 +182,7 @@ async fn read_head(from: impl AsyncBufReadExt + Unpin, pass: &str) -> Option<Str
 
 /// `target` is `HOST:PORT`, or for a plain request a whole URL.
 /// Each family has a lookup of its own, since some resolvers never answer for one.
-fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<Lookups> {
+fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<Addresses> {
     let server = target.trim_start_matches("http://").split('/').next()?;
     let with_port = server.rsplit_once(':').and_then(|(host, it)| Some((host, it.parse().ok()?)));
     let (host, port) = with_port.unwrap_or((server, 80));
@@ -191,29 +198,35 @@ fn resolve(target: &str, resolver: &DnsResolver, patience: Duration) -> Option<L
             v6.0.lookup_ipv6(v6.1, patience).await.into_iter().flatten().map(at).collect()
         });
     }
-    Some(lookups)
+    Some(Addresses { known: Vec::new(), lookups })
 }
 
-/// Dials each address in turn, at a steady pace, until one gets through. `lookups` add to them meanwhile.
-async fn connect(
-    mut addresses: Vec<SocketAddr>,
-    mut lookups: Lookups,
-) -> Option<(TcpStream, SocketAddr)> {
-    let (mut dials, mut turn, mut next) = (JoinSet::new(), 0, Instant::now());
-    while !(addresses.is_empty() && lookups.is_empty()) {
-        tokio::select! {
-            Some(found) = lookups.join_next() => addresses.extend(found.unwrap_or_default()),
-            () = tokio::time::sleep_until(next), if !addresses.is_empty() => {
-                let to = addresses[turn % addresses.len()];
-                dials.spawn(async move { (timeout(DIAL, TcpStream::connect(to)).await, to) });
-                (turn, next) = (turn + 1, Instant::now() + REDIAL);
+impl Addresses {
+    /// Dials each in turn, at a steady pace, until one gets through. That is then the first.
+    async fn connect(&mut self) -> Option<TcpStream> {
+        let Addresses { known, lookups } = self;
+        let (mut dials, mut turn, mut next) = (JoinSet::new(), 0, Instant::now());
+        while !(known.is_empty() && lookups.is_empty()) {
+            tokio::select! {
+                Some(found) = lookups.join_next() => known.extend(found.unwrap_or_default()),
+                () = tokio::time::sleep_until(next), if !known.is_empty() => {
+                    let at = turn % known.len();
+                    let dial = timeout(DIAL, TcpStream::connect(known[at]));
+                    dials.spawn(async move { (dial.await, at) });
+                    (turn, next) = (turn + 1, Instant::now() + REDIAL);
+                }
+                Some(dialled) = dials.join_next() => if let Ok((Ok(Ok(stream)), at)) = dialled {
+                    known.rotate_left(at);
+                    return Some(stream);
+                },
             }
-            Some(dialled) = dials.join_next() => if let Ok((Ok(Ok(stream)), to)) = dialled {
-                return Some((stream, to));
-            },
         }
+        None
     }
-    None
+}
+
+fn ends_of(stream: &TcpStream) -> Option<(IpAddr, SocketAddr)> {
+    Some((stream.local_addr().ok()?.ip(), stream.peer_addr().ok()?))
 }
 
 async fn copy(
@@ -230,7 +243,7 @@ async fn copy(
 }
 
 /// Silence may only mean that the other seats have gone. A second connection tells whether the line is to blame.
-async fn outage_is_over((own, relay): (IpAddr, SocketAddr), traffic: &Traffic) {
+async fn outage_is_over(ends: (IpAddr, SocketAddr), relay: &mut Addresses, traffic: &Traffic) {
     loop {
         let reads = traffic.reads.load(Relaxed);
         let is_silent = || traffic.reads.load(Relaxed) == reads;
@@ -238,9 +251,8 @@ async fn outage_is_over((own, relay): (IpAddr, SocketAddr), traffic: &Traffic) {
         // A lone write is the answer to a ping.
         if is_silent() && traffic.unanswered.load(Relaxed) > 1 {
             let began = Instant::now();
-            let second = connect(vec![relay], JoinSet::new()).await;
-            let has_moved =
-                second.and_then(|(it, _)| it.local_addr().ok()).is_some_and(|it| it.ip() != own);
+            let second = relay.connect().await;
+            let has_moved = second.and_then(|it| ends_of(&it)).is_some_and(|it| it != ends);
             if is_silent() && (has_moved || began.elapsed() > OUTAGE) {
                 return;
             }

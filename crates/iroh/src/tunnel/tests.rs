@@ -41,8 +41,8 @@ impl Resolver for HalfDeaf {
 
 async fn reach(port: u16, ips: Vec<Ipv4Addr>) -> Option<TcpStream> {
     let resolver = DnsResolver::custom(HalfDeaf(ips));
-    let lookups = resolve(&format!("relay.test:{port}"), &resolver, 2 * LONG).unwrap();
-    timeout(LONG, connect(Vec::new(), lookups)).await.expect("it still waits").map(|it| it.0)
+    let mut relay = resolve(&format!("relay.test:{port}"), &resolver, 2 * LONG).unwrap();
+    timeout(LONG, relay.connect()).await.expect("it still waits")
 }
 
 #[tokio::test]
@@ -81,4 +81,33 @@ async fn strangers_push_out_only_each_other() {
     tunnel().await;
     far.write_u8(7).await.unwrap();
     assert_eq!(own.read_u8().await.unwrap(), 7);
+}
+
+/// Only Linux has a second address on loopback unasked.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_relay_whose_address_has_died_is_reached_at_its_other() {
+    let ips = [Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2)];
+    let first = TcpListener::bind((ips[0], 0)).await.unwrap();
+    let port = first.local_addr().unwrap().port();
+    let url = open(DnsResolver::custom(HalfDeaf(ips.into())), Arc::default()).await.unwrap();
+    let (login, proxy) = url.trim_start_matches("http://").split_once('@').unwrap();
+    let pass = data_encoding::BASE64.encode(login.as_bytes());
+    let head = format!(
+        "GET http://relay.test:{port}/ HTTP/1.1\r\nProxy-Authorization: Basic {pass}\r\n\r\n"
+    );
+    let mut near = TcpStream::connect(proxy).await.unwrap();
+    near.write_all(head.as_bytes()).await.unwrap();
+    let (mut far, _) = first.accept().await.unwrap();
+    far.write_u8(7).await.unwrap();
+    assert_eq!(near.read_u8().await.unwrap(), 7);
+
+    drop(first);
+    let _second = TcpListener::bind((ips[1], port)).await.unwrap();
+    let until_it_hangs_up = async {
+        while near.write_u8(0).await.is_ok() {
+            sleep(REDIAL).await;
+        }
+    };
+    timeout(LONG, until_it_hangs_up).await.expect("it keeps to the dead address");
 }
