@@ -89,8 +89,8 @@ pub struct Usher {
     endpoint: Endpoint,
     player: PublicKey,
     next_ask: Time,
-    /// When it began, and when it last had the introducer.
-    since: Option<[Time; 2]>,
+    /// When it began, when it last had the introducer, and when it was last polled.
+    since: Option<[Time; 3]>,
 }
 
 /// Why an [`Usher`] has given up.
@@ -338,7 +338,11 @@ impl Usher {
 
     /// The link to the player's race, once there is one.
     pub fn poll(&mut self, now: Time) -> Result<Option<Link>, NoRace> {
-        let [began, introduced] = self.since.get_or_insert([now; 2]);
+        let [began, introduced, polled] = self.since.get_or_insert([now; 3]);
+        // While it was paused it asked nobody.
+        let paused = (now - std::mem::replace(polled, now)).saturating_sub(SILENCE);
+        *began += paused;
+        *introduced += paused;
         if self.endpoint.is_introduced() {
             *introduced = now;
             if now >= self.next_ask {

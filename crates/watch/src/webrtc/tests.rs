@@ -15,16 +15,27 @@ fn usher_at(server: &TcpListener) -> Usher {
     Usher::new(Endpoint::open(SecretKey::from_seed([1; 32]), &meeting).unwrap(), &follow)
 }
 
-fn at(seconds: u64) -> Time {
-    Time(seconds * 1_000_000)
+/// Polls at each of these seconds, and gives the one at which it gives up.
+fn gives_up(usher: &mut Usher, mut seconds: impl Iterator<Item = u64>) -> Option<(u64, NoRace)> {
+    seconds.find_map(|it| {
+        let polled = usher.poll(Time(it * 1_000_000));
+        Some((it, polled.map(|link| assert_eq!(link, None)).err()?))
+    })
 }
 
 #[test]
 fn a_follower_gives_up_on_a_server_that_does_not_answer() {
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut usher = usher_at(&server);
-    let polls = [0, 29, 31].map(|seconds| usher.poll(at(seconds)));
-    assert_eq!(polls, [Ok(None), Ok(None), Err(NoRace::Introducer)]);
+    assert_eq!(gives_up(&mut usher, 0..99), Some((31, NoRace::Introducer)));
+}
+
+#[test]
+fn a_followers_own_pause_does_not_count() {
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut usher = usher_at(&server);
+    let seconds = [0].into_iter().chain(3602..9999);
+    assert_eq!(gives_up(&mut usher, seconds), Some((3631, NoRace::Introducer)));
 }
 
 #[test]
@@ -35,8 +46,7 @@ fn a_follower_gives_up_on_a_race_that_never_begins() {
     while !usher.endpoint.is_introduced() {
         std::thread::sleep(Duration::from_millis(10));
     }
-    let polls = [0, 1799, 1801].map(|seconds| usher.poll(at(seconds)));
-    assert_eq!(polls, [Ok(None), Ok(None), Err(NoRace::NotBegun)]);
+    assert_eq!(gives_up(&mut usher, 0..9999), Some((1801, NoRace::NotBegun)));
 }
 
 /// An introducer behind a proxy, and what cuts every connection to it for good.
