@@ -17,7 +17,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W7. Honest seats signed a finish whose hash they never had](W7-finish-signed-unseen.md) | fixed | `Tally` has a new field, so votes and results change |
 | [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
 | [W9. A false position kept a returning rival out, or made every clock jump](W9-false-positions.md) | fixed | Among three, the returning clock can be early, and the third seat is then put out for a moment ([R8](R8-steady-seat-put-out.md)) |
-| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed in part | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
+| [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
 | [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for [X11](X-no-fix.md) | A void race is played twice as far as its standings |
 | [W12. A divergent seat that stayed suspended was never removed](W12-divergent-while-suspended.md) | fixed | A seat that catches up over several checkpoints votes on fewer of them |
 | [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed | None was seen |
@@ -26,10 +26,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or until the race ends |
 | [W17. One of two ran the race at 13 times its speed, and won](W17-a-duel-is-rushed.md) | fixed in part | A duel no longer makes up for a pause or an outage |
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
-| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed in part | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
+| [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, but for a second launch while the seat is out | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
 | [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar among three | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
+| [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 

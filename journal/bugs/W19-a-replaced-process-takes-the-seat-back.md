@@ -1,6 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-**State:** fixed in part. **Found by:** a tester.
+**State:** fixed, but for a second launch while the seat is out. **Found by:** a tester, and a review.
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -11,14 +11,25 @@ Any process that was not admitted asked for the next term, and a request was gra
 ## Fix
 A process that has had a term never asks again. It ends with `Obstacle::Replaced`. A request is proposed only while its maker is heard, so that one which has died since puts no live process out.
 
+That still took a request which had just come for one which had just been made. A liar could hold back that of a second launch, long closed, and end the first process with it at its next blip, or at any time as a round's leader.
+Now every voter needs a sign of life that can't be held back. It hears that life in place of the stream, or more voters do than can be liars. Or else the new process has signed a `Presence` with a log in which its seat is already out, and the seat has not raced since.
+
 ## Tests
 `a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.
-`a_request_that_a_liar_has_held_back_puts_no_live_process_out` there is expected to fail. It shows the admission being proposed, and no whole race.
+`a_request_that_a_liar_has_held_back_puts_no_live_process_out` and the three after it there show the second fix. They show what is proposed and accepted, and no whole race.
+`a_second_launch_that_died_while_its_seat_was_out_puts_no_live_process_out` is expected to fail.
 
 ## Cost
-If the new process dies too, waking the old one no longer helps: the player has to launch a third. By reading, a liar that holds back the request of a second launch which was closed at once can end the first process with it. The old one signs a record of abandonment, which the result overrides.
+If the new process dies too, waking the old one no longer helps: the player has to launch a third. The old one signs a record of abandonment, which the result overrides.
 A second launch beside a process that still races gets the seat at that one's first blip. The later launch wins, and the earlier says so.
+A new process that few of the others hear is let in only after its seat's suspension is in the log, and its next `Presence` has come, up to 375 ms later. A liar that has stopped racing can spoil one more round of a vote.
 
 ## What failed
 Another tester closed such a second launch at once. It stayed on as a leaver, got the seat at a blip, and the player was ranked last. A leaver that is not admitted now goes after 2 s if the log has its seat as racing
 (`a_second_launch_that_is_closed_does_not_stay_beside_a_process_that_races`). A first life that wakes to find another in its seat counts as replaced too.
+
+Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
+When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
+
+What is left can't be refused. A launch that asks while its seat is out looks just like an honest restart, and may die at any moment before the ruling. Only the first process could mend that, by asking again when its successor stays silent,
+and it can't tell a dead successor from one in a blip, which is how this bug began.

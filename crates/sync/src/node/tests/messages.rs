@@ -95,6 +95,7 @@ fn a_vote_to_admit_counts_only_with_a_signed_join_request_and_spreads_it() {
     for forge in [false, true] {
         let mut rig = Rig::racing(10);
         let request = rig.field.sign(7, rig.join_request_of(7));
+        rig.knock(7, request.body.life);
         let admission = Ruling::Admit(if forge { forged(request) } else { request });
         let vote = rig.field.sign(2, rig.field.vote(Ballot::Prevote(admission.clone())));
         assert_eq!(

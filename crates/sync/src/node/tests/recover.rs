@@ -336,7 +336,7 @@ pub fn reloaded() -> Rig {
 fn a_new_process_catches_up_before_it_votes() {
     let votes = |rig: &mut Rig, others, signed| {
         rig.hold("01234567", 130).report(others, holding(signed)).node.beat();
-        let agreement = rig.ask_to_join("7").deliberate().node.consensus.instance().agreement();
+        let agreement = rig.ask_to_return("7").deliberate().node.consensus.instance().agreement();
         !agreement.is_news(seat(0), 0, &Ballot::Prevote(idle()))
     };
     assert!(!votes(Rig::restarted().admit(0, REBORN), "12345", 0));

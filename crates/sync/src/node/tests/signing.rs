@@ -23,7 +23,7 @@ fn a_seat_that_is_heard_in_two_ways_is_heard_and_one_that_has_ended_is_not() {
 fn the_line_is_busy_while_a_ruling_is_under_way_or_inputs_have_to_wait() {
     let is_busy = |rig: &mut Rig| observation(&rig.node.facts()).busy;
     assert!(!is_busy(Rig::racing(100).line(ROOMY)) && is_busy(Rig::racing(100).line(-2000)));
-    assert!(is_busy(Rig::racing(100).ask_to_join("7").deliberate()));
+    assert!(is_busy(Rig::racing(100).ask_to_return("7").deliberate()));
 }
 
 #[test]
