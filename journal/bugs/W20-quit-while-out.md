@@ -1,6 +1,6 @@
 # W20. A player who quit while it was out kept its place, and could win
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed. **Found by:** a tester, and the search.
 
 ## How it showed
 A seat quit in an outage, and another was paused for a second at the finish. The quitter was not removed in 16 of 16 real races, beat a player who stayed in 7, and won one.
@@ -24,3 +24,7 @@ At first the log resumed no such leaver. The tester then lost the result to one 
 Another tester then kept the quitter's place in two ways. A seat that restarted at the finish had no roll yet, and called the leaver heard: it now goes by the log. And a pause had the log resume the leaver just before the last frame, after its kart
 had coasted over the line. A seat whose first input after a return says that it has left now counts as gone from its suspension (`protocol/result.rs::left_from`). That changes the ranking rule within version 4.
 So a result that was signed before this fix, with such a quitter in its place, still verifies, but `replay` no longer confirms it. Peers from before and after can't agree on such a finish.
+
+The search then found a third way. A leaver that is cut off doesn't know that it is suspended, and went on signing its presence. One link that came back within a second of the last frame passed that on, and the rest called it heard.
+A leaver's presence now names no recent frame, so it carries its word and is no sign of life. `quits-while-out-and-is-heard-through-one` kept the quitter on 20 seeds of 20, and now on none.
+The wire is unchanged. An active leaver that is heard only through another seat is now called unheard while the race stands still.

@@ -86,7 +86,8 @@ known! {
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
-        "restart-just-after-a-standstill" => Checked;
+        "restart-just-after-a-standstill" => Checked,
+        "restart-in-a-standstill-with-a-seat-out" => Checked;
     a_record_has_standings_that_were_certified_before_a_standstill_and_came_after_it, "known issue X7":
         "a-certificate-comes-after-a-standstill" => Checked;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":

@@ -179,6 +179,8 @@ pub const ROWS: &[Row] = &[
     row("W20", "quits-while-out-and-a-crash-at-the-finish", &[Last(2)]),
     row("W20", "quits-while-out-and-a-restart-at-the-finish", &[Last(2)]),
     row("W20", "quits-while-out-and-a-pause-before-the-finish", &[Last(2)]),
+    row("W20", "quits-while-out-and-is-heard-through-one", &[Removes(1), Last(1)]),
+    row("W20", "quits-while-its-one-link-restarts", &[Removes(1)]),
     row("W24", "glitch-of-the-last-player", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "glitch-of-the-last-player-and-a-hitch", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "glitch-of-the-last-player-and-rare-checkpoints", &[ResultFor(&[0]), Replays(0)]),
