@@ -30,6 +30,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
 | [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar among three | A player who is left alone simulates each frame twice |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
+| [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | One more ruling before such a finish |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
@@ -145,6 +146,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R32. A restarted player was told nothing for 19 s](R32-told-nothing-after-a-restart.md) | fixed | A player who waits long in a lobby, and is then left out of the start, may be told that the race is held up until its first certificate |
 | [R33. With an analog stick, an outage of 1 s kept a player out for good](R33-a-stick-and-an-outage.md) | fixed | While it is out, such a seat's runs have up to 32 values and not 8 |
 | [R34. If the others closed the game at the finish, a seat that came back got no result](R34-all-close-at-the-finish.md) | fixed | If a member is missing at the finish, closing the game takes up to 11 s |
+| [R39. A winner who closed the game at the line threw the result away](R39-the-winner-closes-the-game.md) | fixed | If all leave after somebody has crossed, the last stays for the game's run-out |
 | [R38. A seat gets one try at a repair at the finish](R38-one-try-at-the-finish.md) | open |  |
 
 ## The checks

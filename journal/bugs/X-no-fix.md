@@ -16,4 +16,4 @@ Each has a test in `crates/lab/tests/bugs/known_issues.rs` that is expected to f
 | X8 | A seat that was dead for over 10 s of a standstill is let back in | No quorum saw it away |
 | X9 | A flood can silence a line | The datagrams fill it before any program sees them |
 | X11 | `replay` confirms a strike that a quorum of liars made up | The grounds of a strike are a quorum's complaints and halts, which the same quorum can sign. The struck seat's inputs look the same whether or not they came in time. The test is in `crates/lab/tests/holes.rs` |
-| X12 | A player who quits in a freeze near the line keeps its place | In a stall a seat signs on for 60 frames, and its kart crosses the line on those inputs, which were all signed before the quit. A leave can't be dated back before them without signing two cells for one frame. It gains nothing over staying. A tester found it, in 8 of 10 real races. One who is out keeps its place too, if the others' marks for the last frame still say that they hear it. That is not proved to be unavoidable where some sign those marks after the freeze. To go by a tighter frame for the quit changed nothing |
+| X12 | A player who quits in a freeze near the line keeps its place | In a stall a seat signs on for 60 frames, and its kart crosses the line on those inputs, which were all signed before the quit. A leave can't be dated back before them without signing two cells for one frame. It gains nothing over staying. A tester found it, in 8 of 10 real races. For a player who is out, it is [mended](W26-quit-while-out-in-a-freeze.md) |

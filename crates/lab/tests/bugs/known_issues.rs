@@ -71,8 +71,7 @@ known! {
     a_window_runs_while_the_race_stands_still, "known issue X8":
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
-        "quit-in-a-freeze" => Last(0),
-        "quits-while-out-in-a-freeze" => Removes(0);
+        "quit-in-a-freeze" => Last(0);
     a_liar_among_three_gets_no_glitch_into_the_result, "known issue W24":
         "glitch-a-leaver-and-a-liar" => Replays(1);
     a_rival_in_a_duel_can_force_no_skipped_frames, "known issue W17":

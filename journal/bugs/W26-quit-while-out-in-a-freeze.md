@@ -1,0 +1,24 @@
+# W26. A player who was out, and quit in a freeze near the line, kept its place
+
+**State:** fixed. **Found by:** a tester. It was listed under [X12](X-no-fix.md), which is now only about a player who is racing.
+
+## How it showed
+A seat was suspended when the race stood still, a second before the last frame. It quit in that freeze. Its kart coasted over the line, and won 8 simulated races of 40.
+
+## Cause
+Two things went by a clock that runs 60 frames into a freeze. The leaver dated its quit by it, and so took the crossing for a place that it had earned. And the others had signed their marks for the last frame
+before the quit, so those called it heard, which closed its window.
+
+## Fix
+A leaver dates its quit by how far the others report the race to be (`policy/ending.rs::leaves_at`). Before the finish, a peer proposes to remove each awaited seat that reports that it has left, once that has voted on the last frame or gone
+(`policy/proposals.rs::last_leaves`). One that saw the finish before its player left reports no leave, so closing the game then costs no place.
+
+## Tests
+The W26 rows of `crates/lab/tests/bugs/table.rs`. `quits-while-out-in-a-freeze` kept the quitter on 20 seeds of 20, and now on none of 40. `out-at-the-finish-and-closes-after-it` holds the other side.
+
+## Cost
+One more ruling before such a finish: 70 ms in that race. The removal can take away a voter that the finish needs, if as many others die at the line as the race can spare. So does any leave that comes sooner.
+A player who is out, and quits after the last frame but before its own screen shows it, is now last. The wire is unchanged, and `replay` confirms what it did before.
+
+## What failed
+The tighter date alone changed nothing, and nor did the removal alone. A report is unsigned, so a cheater can show its leave to only some. Every peer therefore accepts the finish without that removal, and a cheater can keep its place, as it can by staying.
