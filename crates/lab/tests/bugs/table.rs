@@ -181,6 +181,7 @@ pub const ROWS: &[Row] = &[
     row("W20", "quits-while-out-and-a-pause-before-the-finish", &[Last(2)]),
     row("W20", "quits-while-out-and-is-heard-through-one", &[Removes(1), Last(1)]),
     row("W20", "quits-while-its-one-link-restarts", &[Removes(1)]),
+    row("W27", "fork-while-suspended", &[Void]),
     row("W26", "quits-while-out-in-a-freeze", &[Removes(0)]),
     row("W26", "out-at-the-finish-and-closes-after-it", &[Keeps(&[0]), ResultFor(&[1])]),
     row("W24", "glitch-of-the-last-player", &[ResultFor(&[0]), Replays(0)]),
