@@ -201,6 +201,7 @@ pub const ROWS: &[Row] = &[
     row("R3", "leaver-outstays-a-hung-game", &[ResultFor(&[2])]),
     row("R3", "three-hung-games-a-leaver-and-a-cut", &[ResultFor(&[0, 3, 7])]),
     row("R39", "the-last-player-wins-and-quits", &[ResultFor(&[0])]),
+    row("R46", "leavers-go-with-their-record", &[ResultFor(&[0])]),
     row("R4", "straggler", &[ResultFor(&[2])]),
     row("R4", "no-quorum-beside-the-result", &[ResultFor(&[6])]),
     row("R6", "three-far-one-restarts", &[]),
