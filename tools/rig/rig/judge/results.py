@@ -73,9 +73,22 @@ def crossings(said):
 
 
 def last_places(r):
-    """The seats that were removed before they crossed the line, with the frame."""
+    """The seats that were removed, or that quit, before they crossed the line, with the frame of the removal."""
     crossed = crossings(r.said)
-    return {it.seat: it.frame for it in r.removals if not 0 <= crossed[it.seat] < it.frame}
+    is_in_time = {it.seat: 0 <= crossed[it.seat] < it.frame and not coasted_over(r, it.seat) for it in r.removals}
+    return {it.seat: it.frame for it in r.removals if not is_in_time[it.seat]}
+
+
+def coasted_over(r, seat):
+    """Whether it crossed after all that it had signed when it quit, and has no place by the log.
+
+    A leaver is removed some 30 frames after its leave. The trace doesn't say in which frame its process took the signal.
+    """
+    quits = r.of("quit", seat)
+    if not quits or any(e["frame"] >= crossings(r.said)[seat] for e in r.lines("input", seat) if e["t"] < quits[0]["t"]):
+        return False
+    rulings = (entry["body"]["ballot"]["precommit"] for entry in next(iter(r.results.values()))["log"])
+    return not any(seat == kept for it in rulings if "record" in it for kept, _ in it["record"]["finishers"])
 
 
 def check_against_the_race(r):
