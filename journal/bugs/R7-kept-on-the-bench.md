@@ -13,6 +13,10 @@ No penalty and no proof lasts over 4 s. The seat with the outages is still out f
 
 While a seat proves its line, a beat that is one frame late no longer starts the proof again. In 40 s of `a-frame-late-now-and-then`, 3 seeds of 10 were flagged, and now none. A cheater gains that one frame, and only while it is out.
 
+That row still failed on 10 of 200 seeds, and had passed by luck. The search then found `put-out-once-at-180-ms`, in which a seat never got back, on 8 seeds of 8. In both, the seat is right at the allowance from the middle one of the others
+and far beyond it from the rest, so it took no extra delay, and was benched again and again. Once it has been benched, that distance now earns the delay (`attendance/line.rs::for_distance`). Neither race fails now, on 200 and 20 seeds, and the first seat
+is out for 9% of the race and not 36%. It pays 4 frames of delay while it is out or in debt.
+
 A server of a false piece is no longer told that a snapshot is needed. In 8 races the seat was then back in 5.9 s in the median, where 12 took 14.6 s before. With no bad snapshots it is 5.5 s.
 This stops only a cheater that answers what it is asked. One that fills the line unasked is a flood, which no program can stop: [X9](X-no-fix.md).
 
@@ -20,7 +24,6 @@ This stops only a cheater that answers what it is asked. One that fills the line
 - `never-in-time-for-long`: with an allowance of 4 frames, 80 ms one way, jitter and 11% loss, the misses are longer. 3 seeds of 6 are flagged, where it was all.
 - `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time.
 - `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It shows on 10 seeds of 200, and its test tries them until one does. To ask less of it there cleared both of those among the first 40, but that deadline is what it would race under, so its inputs would be dropped instead.
-- `put-out-once-at-180-ms`: a seat that is 183 ms from three of seven, with jitter, is put out by its budget and stays out, on 8 seeds of 8. The search found it last, and no fix was tried.
 
 ## Tests
 The R7 rows of `crates/lab/tests/bugs/table.rs`. Also `a_server_of_a_false_piece_is_no_longer_told_that_a_snapshot_is_needed` in `crates/sync/src/node/tests/recover.rs`. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.

@@ -103,8 +103,6 @@ known! {
         "never-in-time-for-long" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
-    a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
-        "put-out-once-at-180-ms" => Checked;
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
         "longer-delay-on-heavy-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
