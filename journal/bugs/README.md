@@ -90,6 +90,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D59. A tab that hosted, and was hidden for a minute, lost all its guests](D59-a-hidden-host-tab.md) | fixed | One worker for each tab with a seat |
 | [D60. A relayed player was removed when its IPv6 stopped, though IPv4 worked throughout](D60-only-the-dead-address.md) | fixed | A sound connection that has been silent for 1.5 s is made anew if the relay's other address answers a quarter of a second sooner |
 | [D61. A spectator that waited for a race, and was paused for a minute, gave up as it woke](D61-a-paused-follower-gives-up.md) | fixed | A follower that is seldom run, as in a hidden tab, takes longer to give up |
+| [D62. A restarted peer of `skidline race` did not pass on the result that it had saved](D62-race-keeps-a-saved-result.md) | fixed | A race with such a restart ends up to 11 s later |
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 

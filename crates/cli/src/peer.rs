@@ -14,7 +14,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use skidline_lab::trace::{Line, Outcome};
-use skidline_net::{DataFile, Peer, Transport, now};
+use skidline_net::{DataFile, Endpoint, Peer, Transport, now};
 use skidline_sync::{Ending, Tick};
 use skidline_terminal::{Flag, Warnings};
 
@@ -69,6 +69,30 @@ fn drive<T: Transport>(
         done.store(true, Relaxed);
         talked.unwrap_or_else(|panic| resume_unwind(panic))
     })
+}
+
+/// Lingers with a recalled result, and writes nothing.
+fn pass_on<T: Transport>(
+    mut racer: Traced,
+    mut line: T,
+    quit: &Flag,
+    mut before_tick: impl FnMut(&mut Traced, &mut T) -> Result<()>,
+) -> Result<()> {
+    while !quit.is_raised() {
+        before_tick(&mut racer, &mut line)?;
+        let mut homes = Vec::new();
+        line.receive(|it| {
+            homes.extend(racer.receive(now(), it.at, it.bytes).zip(Some(it.source)))
+        })?;
+        homes.into_iter().for_each(|(seat, source)| line.follow(seat, source));
+        let Some(wake) = racer.tick(now(), |to, bytes| line.send(to, bytes)).wake else {
+            racer.see_off_spectators();
+            break;
+        };
+        line.flush();
+        line.wait(wake)?;
+    }
+    Ok(())
 }
 
 /// The thread that talks. Unless the game has a thread of its own, it does everything.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skidline_lab::network::{Network, Queue};
 use skidline_lab::plan::Plan;
-use skidline_lab::record::{SCENARIO_FILE, trace_file};
+use skidline_lab::record::{FaultLine, SCENARIO_FILE, trace_file};
 use skidline_lab::scenario::Scenario;
 use skidline_lab::seed::Seed;
 use skidline_net::{DataFolder, Peer, Udp, fresh_life, now};
@@ -16,7 +16,7 @@ use skidline_terminal::{Flag, never_wait_to_print};
 use skidline_watch::{Address, Link};
 
 use super::traced::{TraceFile, Traced};
-use super::{Hooks, drive};
+use super::{Hooks, drive, pass_on};
 use crate::impaired::{Holder, Stamper};
 use crate::orders::{Bulletin, FaultLog, News, ORDERS, Orders, Who, link_file};
 use crate::system::{Cues, die_with, listen_for_cues, take_over};
@@ -38,11 +38,28 @@ pub fn launched(feeds: bool) -> Result<ExitCode> {
         TraceFile::start_with_tail(&orders.folder.join(trace_file(seat))).context("the trace")?;
     let plan = Plan::new(scenario(&orders)?, Seed(orders.seed));
     let data = DataFolder::new(&orders.data);
-    if let Some(statement) = data.saved_result(&plan.roster) {
-        return Ok(status(trace.end_at_once(&statement)));
+    let stamper = Stamper::new(Network::new(&plan, seat, restarts), Time(orders.launched_us));
+    let udp = Udp::new(take_over(orders.listen)?, orders.routes())?;
+    let holder = Holder::new(udp, Queue::downlink(&plan, seat), Time(orders.launched_us));
+    if let Ok(Some(saved)) = data.saved(&plan.roster) {
+        let is_traced = trace.end_at_once(&saved.statement);
+        // The process that saved it may have been killed while a straggler still needed it.
+        if saved.is_fresh(&plan.config) {
+            let mut racer = Traced::new(&plan, seat, restarts, fresh_life(), TraceFile::nowhere())?;
+            racer.racer.recall_result(saved.result)?;
+            racer.stamper = Some(stamper);
+            launcher.report(News::Ready)?;
+            pass_on(racer, holder, &quit, |racer, holder| {
+                for line in launcher.faults.fresh_lines()? {
+                    holder.apply(&line);
+                    apply(racer, &line);
+                }
+                Ok(())
+            })?;
+        }
+        return Ok(status(is_traced));
     }
 
-    let udp = Udp::new(take_over(orders.listen)?, orders.routes())?;
     let life = plan.named_life(seat, restarts).unwrap_or_else(fresh_life);
     let mut racer = Traced::new(&plan, seat, restarts, life, trace)?;
     if feeds {
@@ -50,9 +67,7 @@ pub fn launched(feeds: bool) -> Result<ExitCode> {
         let link = Link::new(&plan.roster, vec![Address::Udp(feed)]);
         fs::write(orders.folder.join(link_file(seat)), format!("{link}\n"))?;
     }
-    let network = Network::new(&plan, seat, restarts);
-    racer.stamper = Some(Stamper::new(network, Time(orders.launched_us)));
-    let holder = Holder::new(udp, Queue::downlink(&plan, seat), Time(orders.launched_us));
+    racer.stamper = Some(stamper);
     let mut peer = Peer::new(racer, holder, data);
     launcher.read_faults(&mut peer)?;
     launcher.report(News::Ready)?;
@@ -62,6 +77,13 @@ pub fn launched(feeds: bool) -> Result<ExitCode> {
 /// A race can't be judged from part of a trace, so the launcher has to know.
 fn status(is_traced: bool) -> ExitCode {
     if is_traced { ExitCode::SUCCESS } else { ExitCode::from(2) }
+}
+
+fn apply(racer: &mut Traced, line: &FaultLine) {
+    racer.racer.apply(now(), line);
+    if let Some(stamper) = &mut racer.stamper {
+        stamper.apply(line);
+    }
 }
 
 fn scenario(orders: &Orders) -> Result<Scenario> {
@@ -94,11 +116,7 @@ impl LauncherLink {
     fn read_faults(&mut self, peer: &mut Peer<Traced, Holder>) -> Result<()> {
         for line in self.faults.fresh_lines()? {
             peer.transport_mut().apply(&line);
-            let racer = peer.session_mut();
-            racer.racer.apply(now(), &line);
-            if let Some(stamper) = &mut racer.stamper {
-                stamper.apply(&line);
-            }
+            apply(peer.session_mut(), &line);
         }
         Ok(())
     }

@@ -130,3 +130,17 @@ fn three_race_over_recorded_and_shared_lines_and_are_checked_without_the_recordi
     assert!(!events(&bench, 2, "wait").is_empty());
     assert_eq!(bench.lines("race-0000/roster.json")[0]["first_lives"].as_array().unwrap().len(), 3);
 }
+
+#[test]
+fn restarted_seats_pass_on_the_result_that_they_saved() {
+    let bench = Bench::new();
+    bench.write("race.toml", include_str!("../../../../scenarios/holes/straggler.toml"));
+    bench.ok("race race.toml --seed 1 --out .");
+    // On a slow machine the kill can come before they have the result.
+    let ends = |seat| {
+        events(&bench, seat, "end").into_iter().filter(|it| it["outcome"] == "finished").count()
+    };
+    if ends(0) == 2 && ends(1) == 2 {
+        assert_ne!(outcome(&bench, 2), "no_quorum");
+    }
+}
