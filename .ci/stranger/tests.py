@@ -234,8 +234,10 @@ async def race_behind_a_relay(*wrapper):
 
 async def is_back_in_time(hosting, since):
     """`since` is how much the host had said as the line was cut."""
-    verdict = lambda: re.search("(?s)guest dropped out.*guest (came back|stayed away too long)", hosting.text()[since:])
-    return (await until("the guest is back or removed", verdict)).group(1) == "came back"
+    is_back = lambda: re.search("(?s)guest dropped out.*guest came back", hosting.text()[since:])
+    is_removed = lambda: "guest stayed away too long" in hosting.text()
+    await until("the guest is back or removed", lambda: is_back() or is_removed())
+    return not is_removed()
 
 
 @known_issue
