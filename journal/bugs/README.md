@@ -24,7 +24,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | fixed, but for [X6](X-no-fix.md) | A leaver's process stays for two beats more for each such claim |
 | [W15. A liar had an honest seat removed for one glitch](W15-one-glitch-and-a-liar.md) | fixed | In such a dispute a seat simulates each frame twice |
 | [W16. A player who crossed the line and then left was ranked last](W16-crossed-while-out-and-left.md) | fixed | Its process stays until then, or until the race ends |
-| [W17. One of two ran the race at 13 times its speed, and won](W17-a-duel-is-rushed.md) | fixed in part | A duel no longer makes up for a pause or an outage |
+| [W17. One of two ran the race at 13 times its speed, and won](W17-a-duel-is-rushed.md) | fixed | A duel no longer makes up for a pause or an outage, and runs slow beyond 133 ms |
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
 | [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, but for a second launch while the seat is out | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |

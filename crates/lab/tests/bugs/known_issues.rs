@@ -3,7 +3,7 @@
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
-use skidline_lab::figures::Figure::{LagMedianFrames, SkipPercent};
+use skidline_lab::figures::Figure::LagMedianFrames;
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -74,8 +74,6 @@ known! {
         "quit-in-a-freeze" => Last(0);
     a_liar_among_three_gets_no_glitch_into_the_result, "known issue W24":
         "glitch-a-leaver-and-a-liar" => Replays(1);
-    a_rival_in_a_duel_can_force_no_skipped_frames, "known issue W17":
-        "duellist-sends-in-bursts" => AtMost(SkipPercent, 2.0);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
         "repair-at-30-hz" => Checked;
     games_that_come_right_after_the_finish_give_a_result, "known issue R38":

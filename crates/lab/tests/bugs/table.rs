@@ -171,7 +171,7 @@ pub const ROWS: &[Row] = &[
     // No duellist can run the race faster than its rival plays.
     row("W17", "duellist-signs-far-ahead", &[AtMost(SkipPercent, 1.0)]),
     row("W17", "duel-after-a-leave-and-a-rush", &[AtMost(SkipPercent, 1.0)]),
-    row("W17", "duellist-sends-in-bursts", &[AtMost(SkipPercent, 30.0)]),
+    row("W17", "duellist-sends-in-bursts", &[AtMost(SkipPercent, 2.0)]),
     // A player who quits while it is out keeps no place.
     row("W20", "quits-while-out-and-a-pause-at-the-finish", &[Removes(3)]),
     row("W20", "quits-while-out-among-three", &[Removes(2)]),
