@@ -16,3 +16,7 @@ The R39 row of `crates/lab/tests/bugs/table.rs` had no result on 8 seeds of 20, 
 
 ## Cost
 If all leave after somebody has crossed, the last stays for the game's run-out: 3 s at most for the karts, and never over 80 s.
+A leaver also waits, for a minute, for another that has died without a last word.
+
+## What failed
+At first a leaver went by its own game alone. A tester had that hitch, so that it saw no crossing and went, and the winner had no quorum: `both-quit-and-one-is-behind`, 6 of 6 real races. It now also needs the others in touch, and its game as far as their leaves.

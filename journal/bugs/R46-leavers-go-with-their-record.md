@@ -16,3 +16,6 @@ The R46 row of `crates/lab/tests/bugs/table.rs` had no result on 10 seeds of 10,
 
 ## Cost
 If everyone who stays dies just then, leaving takes 11 s more. A stayer that is away for longer than that still has no result, as any seat that misses its window.
+
+## What failed
+At first it waited only for members that were not leaving. A winner who has closed the game reports a leave, and stays a member for the result: `a-winner-who-quit-misses-the-record`, 6 of 6 real races.

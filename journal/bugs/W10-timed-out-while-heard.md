@@ -24,3 +24,6 @@ A liar that holds back the request of a process which has died again can start t
 ## What failed
 Behind a relay whose uplink is full, and with a liar that loads it more, a seat was still timed out in 2 simulated races of 24 (`restart-behind-a-busy-relay`). Each `Presence` replaced the last and went to the back of the queue.
 With that mended it was 2 of 40, since an admission took over 10 s there, and a join request is news only once. With both mended it is 0 of 40. To drop the join request as a sign of life then lost `restarted-behind-a-restarted-relay`, so it stays.
+
+On 200 seeds, `restart-behind-a-busy-relay` still timed out a seat that was heard, twice, and had no result twice. An overdue sign of life went first among what the relay passed on, but only if its line had room.
+It now goes in any case, which is one message for each seat and link in 1.5 s at most. No seat is timed out on those seeds, and one has no result, as five had before: the votes themselves don't get through ([R10](R10-full-uplinks-stall.md)).

@@ -10,11 +10,11 @@ Two things went by a clock that runs 60 frames into a freeze. The leaver dated i
 before the quit, so those called it heard, which closed its window.
 
 ## Fix
-A leaver dates its quit by how far the others report the race to be (`policy/ending.rs::leaves_at`). Before the finish, a peer proposes to remove each awaited seat that reported a leave before this peer came to the last frame, once that has voted on the last frame or gone
+A leaver dates its quit by how far the others report the race to be (`policy/ending.rs::leaves_at`). Before the finish, a peer proposes to remove each awaited seat that reported a leave before the race came to its crossing, or to the last frame
 (`policy/proposals.rs::last_leaves`). One that saw the finish before its player left reports no leave, so closing the game then costs no place.
 
 ## Tests
-The W26 rows of `crates/lab/tests/bugs/table.rs`. `quits-while-out-in-a-freeze` kept the quitter on 20 seeds of 20, and now on none of 40. `out-at-the-finish-and-closes-after-it` holds the other side.
+The W26 rows of `crates/lab/tests/bugs/table.rs`. `quits-while-out-in-a-freeze` kept the quitter on 20 seeds of 20, and now on none of 40. `out-at-the-finish-and-closes-after-it` holds the other side. The other three are a second tester's, and failed in most of its real races.
 
 ## Cost
 One more ruling before such a finish: 70 ms in that race. The removal can take away a voter that the finish needs, if as many others die at the line as the race can spare. So does any leave that comes sooner.
@@ -22,3 +22,6 @@ The wire is unchanged, and `replay` confirms what it did before.
 
 ## What failed
 The tighter date alone changed nothing, and nor did the removal alone. At first a leave counted whenever it came. The row `no-quorum-beside-the-result` caught that: a seat whose game had hung left 5 s after the last frame, and was removed. A report is unsigned, so a cheater can show its leave to only some. Every peer therefore accepts the finish without that removal, and a cheater can keep its place, as it can by staying.
+
+A tester then broke that in three ways. Two quitters who were heard by different racers had each side propose its own removal for ever, so there was no result: it now goes only in the first rounds.
+The removal waited for the quitter's vote on the last frame, which one that is out may skip: the voters now date the leave themselves. And a quitter that heard nobody fell back on its clock.
