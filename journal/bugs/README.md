@@ -28,10 +28,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W18. `replay` confirmed a win for a seat that had crashed at 1 s](W18-replay-confirms-false-finishers.md) | fixed | None |
 | [W19. A process that had been replaced took the seat back](W19-a-replaced-process-takes-the-seat-back.md) | fixed, but for a second launch while the seat is out | If the new process dies too, waking the old one no longer helps: the player has to launch a third |
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
-| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar among three | A player who is left alone simulates each frame twice |
+| [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice, and so do two of three while the third is away |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
 | [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | One more ruling before such a finish |
 | [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed in part | Up to 7.5 more claims a second for each seat that is out and sending |
+| [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
@@ -148,9 +149,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R32. A restarted player was told nothing for 19 s](R32-told-nothing-after-a-restart.md) | fixed | A player who waits long in a lobby, and is then left out of the start, may be told that the race is held up until its first certificate |
 | [R33. With an analog stick, an outage of 1 s kept a player out for good](R33-a-stick-and-an-outage.md) | fixed | While it is out, such a seat's runs have up to 32 values and not 8 |
 | [R34. If the others closed the game at the finish, a seat that came back got no result](R34-all-close-at-the-finish.md) | fixed | If a member is missing at the finish, closing the game takes up to 11 s |
+| [R38. A seat got one try at a repair at the finish](R38-one-try-at-the-finish.md) | fixed | A timer |
 | [R39. A winner who closed the game at the line threw the result away](R39-the-winner-closes-the-game.md) | fixed | If all leave after somebody has crossed, the last stays for the game's run-out |
 | [R46. Leavers took the record of their removal away with them](R46-leavers-go-with-their-record.md) | fixed | If everyone who stays dies just then, leaving takes 11 s more |
-| [R38. A seat gets one try at a repair at the finish](R38-one-try-at-the-finish.md) | open |  |
 
 ## The checks
 

@@ -1,22 +1,44 @@
 # W24. A glitch that nobody contradicts goes into the result
 
-**State:** fixed, but for a liar among three. **Found by:** a tester.
+**State:** fixed, but for a liar in a duel, and a fault that lasts. **Found by:** a tester.
 
 ## How it showed
 One bit flipped in a duellist's state, and its rival left before the next checkpoint. The result verified, and `skidline replay` rejected it, in 2 of 2 real races. The same comes of a glitch at any time after the others have left.
-Among four, of whom one left, a liar voted for the wrong state, and the sound seat loaded it.
+Among three, a liar voted for the wrong state and the sound seat loaded it, in 20 of 20 simulated races.
 
 ## Cause
 A glitch is found only by comparing states, and the quorum shrinks with the members. The last member's own vote is a certificate. Among three, it takes one liar more.
 
 ## Fix
-The last member makes a [rerun](W15-one-glitch-and-a-liar.md) before each vote. To cover the liar as well, every race of three would have to simulate each frame twice, and its inputs would wait for that. That was not tried.
+A seat that can be a quorum's only honest signer, as among three or alone, votes for a state or a finish only once that is *borne out* (`policy/diagnosis.rs::is_borne_out`). Either both of the others have the same state, and one of
+those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again. Its marks go first, and make no certificate. So in a sound race the three learn from those that they agree, and rerun only the last frames, for which no mark stands.
 
 ## Tests
-The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_among_three_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
+The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
 
 ## Cost
-A player who is left alone simulates each frame twice.
+A player who is left alone simulates each frame twice. So do two of three while the third is away, differs or lies. A certificate among three comes one trip later, or a rerun later, and so does their result.
+
+These are medians of 8 simulated races of three, of 20 s at 40 ms (20 ms for the karts) on 60 Hz displays, before → after.
+
+| physics for a frame | wait for the result, ms | CPU, % of a core | the same if one dies | stall % if one dies |
+|---|---|---|---|---|
+| the karts' | 152 → 165 | 0.10 → 0.11 | 0.09 → 0.09 | 0.5 → 0.5 |
+| 4 ms | 243 → 893 | 22 → 23 | 22 → 32 | 0.5 → 0.4 |
+| 7 ms | 248 → 1297 | 38 → 40 | 38 → 57 | 0.7 → **34** |
+
+With 7 ms, one glitch among three now suspends its seat for about 4 s, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
 
 ## What failed
 A tester broke the first form twice. The seat found its glitch and then waited for ever for a certificate, and the row passed because it demanded no result. And the finish went ahead after 1.5 s, with the rerun still going.
+
+Another tester broke the second, in 7 of 20 real races. A duellist voted on the last frame just before its rival's leave was recorded, and that vote was then all that the finish asked for (`glitch-and-a-leave-at-the-finish`).
+
+Among three, a suspended seat that stayed divergent was at first never removed ([W12](W12-divergent-while-suspended.md)): it repaired before its rerun let it vote. To have the repair wait for the vote starved a seat with slow physics of both.
+It now repairs at once, and casts the wrong vote 2D later, when the others have the true certificate (`divergent-watcher-of-three`).
+
+The same rule was tried in a duel, with the rival taken for a liar. It kept the glitch out in 8 of 8. But a duel has no second witness, so every sound duel simulated every frame twice: 22 → 42% of a core with 4 ms of physics, and with 7 ms a stall of 0 → 59%.
+That was undone as the worse bug. What is left needs both of two seats to be faulty, and the cheater can neither cause nor choose the glitch.
+
+A tester found that a state which a repair has replayed is signed with no further rerun. So physics that is wrong for 0.3 s across a lone player's checkpoint gets into the result, in 10 of 10 real races
+(`physics_that_is_wrong_through_a_repair_gets_into_no_result`, expected to fail). A pause and another rerun after the repair should mend that, and have not been tried. Physics that is wrong in the same way in every run can't be seen by that seat at all.

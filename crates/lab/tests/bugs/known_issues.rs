@@ -72,12 +72,12 @@ known! {
         "window-stops-in-a-standstill" => Removes(7);
     a_player_who_quits_in_a_freeze_at_the_line_is_last, "known issue X12":
         "quit-in-a-freeze" => Last(0);
-    a_liar_among_three_gets_no_glitch_into_the_result, "known issue W24":
-        "glitch-a-leaver-and-a-liar" => Replays(1);
+    a_liar_in_a_duel_gets_no_glitch_into_the_result, "known issue W24":
+        "glitch-and-a-liar-in-a-duel" => Replays(0);
+    physics_that_is_wrong_through_a_repair_gets_into_no_result, "known issue W24":
+        "last-player-is-wrong-for-a-moment" => Replays(0);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
         "repair-at-30-hz" => Checked;
-    games_that_come_right_after_the_finish_give_a_result, "known issue R38":
-        "half-diverge-across-the-finish" => ResultFor(&[2]);
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":

@@ -191,6 +191,26 @@ pub const ROWS: &[Row] = &[
     row("W24", "glitch-of-the-last-player-and-a-hitch", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "glitch-of-the-last-player-and-rare-checkpoints", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "last-player-and-rare-checkpoints", &[ResultFor(&[0])]),
+    row(
+        "W24",
+        "glitch-a-leaver-and-a-liar",
+        &[Replays(0), Replays(1), ResultFor(&[0, 1]), NeverLoads(1)],
+    ),
+    row(
+        "W24",
+        "glitch-and-a-liar-of-three",
+        &[Replays(0), Replays(1), ResultFor(&[0, 1]), NeverLoads(1)],
+    ),
+    row("W24", "late-glitch-and-a-liar-of-three", &[Replays(0), Replays(1), ResultFor(&[0, 1])]),
+    row("W24", "glitch-and-a-leave-at-the-finish", &[ResultFor(&[0]), Replays(0)]),
+    row("W24", "divergent-watcher-of-three", &[Removes(2)]),
+    // A snapshot that is loaded stands for no state that was wrong.
+    row("W30", "divergent-and-a-little-behind", &[DivergentOutAt(720)]),
+    row(
+        "R38",
+        "half-diverge-across-the-finish",
+        &[ResultFor(&[0, 1, 2, 3]), Replays(0), NeverLoads(2)],
+    ),
     row("R1", "old-resignations", &[ResultFor(&[0, 1, 2, 3, 4])]),
     row("R1", "resignations-of-the-removed", &[ResultFor(&[5, 6, 7])]).slow(20),
     row("R1", "resigned-and-recovered", &[ResultFor(&[0, 1, 2, 3, 4])]),
