@@ -9,7 +9,7 @@ The physics of two of four went wrong a second before the finish, and came right
 A seat makes one [rerun](W15-one-glitch-and-a-liar.md) and one repair for each checkpoint (`policy/diagnosis.rs`). If its game is still wrong then, the next checkpoint gives it another try. After the last frame there is none.
 
 ## Fix
-While its last state stays in dispute, a seat waits 3 s after each try, and then makes another from its last certified state (`policy/diagnosis.rs::is_at_an_impasse`). As before, it goes back only if its own game comes to another state.
+While its last state stays in dispute, a seat waits 3 s after each try, and then makes another from its last certified state (`policy/diagnosis.rs::pause`). As before, it goes back only if its own game comes to another state.
 
 ## Tests
 The R38 row of `crates/lab/tests/bugs/table.rs`.

@@ -40,5 +40,5 @@ It now repairs at once, and casts the wrong vote 2D later, when the others have 
 The same rule was tried in a duel, with the rival taken for a liar. It kept the glitch out in 8 of 8. But a duel has no second witness, so every sound duel simulated every frame twice: 22 → 42% of a core with 4 ms of physics, and with 7 ms a stall of 0 → 59%.
 That was undone as the worse bug. What is left needs both of two seats to be faulty, and the cheater can neither cause nor choose the glitch.
 
-A tester found that a state which a repair has replayed is signed with no further rerun. So physics that is wrong for 0.3 s across a lone player's checkpoint gets into the result, in 10 of 10 real races
-(`physics_that_is_wrong_through_a_repair_gets_into_no_result`, expected to fail). A pause and another rerun after the repair should mend that, and have not been tried. Physics that is wrong in the same way in every run can't be seen by that seat at all.
+A state that a repair had replayed was at first signed with no further rerun. A tester got physics that was wrong for 0.3 s across a lone player's checkpoint into the result, in 10 of 10 real races (`last-player-is-wrong-for-a-moment`).
+Such a state now gets another rerun, after a pause of 2D (`policy/diagnosis.rs::pause`), for which its vote waits. Physics that is wrong in the same way in two runs can't be seen by that seat at all.

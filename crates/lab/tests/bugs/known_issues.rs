@@ -74,8 +74,6 @@ known! {
         "quit-in-a-freeze" => Last(0);
     a_liar_in_a_duel_gets_no_glitch_into_the_result, "known issue W24":
         "glitch-and-a-liar-in-a-duel" => Replays(0);
-    physics_that_is_wrong_through_a_repair_gets_into_no_result, "known issue W24":
-        "last-player-is-wrong-for-a-moment" => Replays(0);
     a_seat_with_slow_physics_loses_no_input_to_its_repair, "known issue R8":
         "repair-at-30-hz" => Checked;
     a_flood_silences_no_line, "known issue X9":
