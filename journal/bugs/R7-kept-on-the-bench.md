@@ -13,15 +13,14 @@ No penalty and no proof lasts over 4 s. The seat with the outages is still out f
 
 While a seat proves its line, a beat that is one frame late no longer starts the proof again. In 40 s of `a-frame-late-now-and-then`, 3 seeds of 10 were flagged, and now none. A cheater gains that one frame, and only while it is out.
 
-That row still failed on 10 of 200 seeds, and had passed by luck. The search then found `put-out-once-at-180-ms`, in which a seat never got back, on 8 seeds of 8. In both, the seat is right at the allowance from the middle one of the others
-and far beyond it from the rest, so it took no extra delay, and was benched again and again. Once it has been benched, that distance now earns the delay (`attendance/line.rs::for_distance`). Neither race fails now, on 200 and 20 seeds, and the first seat
-is out for 9% of the race and not 36%. It pays 4 frames of delay while it is out or in debt.
+That row still failed on 10 of 200 seeds, and had passed by luck: one lost datagram started a proof of 4 s again. A proof now lets one late beat in 40 pass, and up to four at once (`attendance/witness.rs::poll_pardon`).
+It fails on 1 of 200, and `never-in-time-for-long`, which was an expected failure, on none of 40. One that sends in bursts gains nothing: 0.19% of stall, as before.
 
 A server of a false piece is no longer told that a snapshot is needed. In 8 races the seat was then back in 5.9 s in the median, where 12 took 14.6 s before. With no bad snapshots it is 5.5 s.
 This stops only a cheater that answers what it is asked. One that fills the line unasked is a flood, which no program can stop: [X9](X-no-fix.md).
 
 ## Still open
-- `never-in-time-for-long`: with an allowance of 4 frames, 80 ms one way, jitter and 11% loss, the misses are longer. 3 seeds of 6 are flagged, where it was all.
+- `put-out-once-at-180-ms`, from the search: a seat is 183 ms from three of seven, and right at the allowance from three more, so it takes no extra delay. It is put out by its budget and stays out, on 38 seeds of 40.
 - `slow-catch-up-on-a-narrow-line`: a seat loads a snapshot only when it is two intervals behind. With an interval of 6 s it fetches 13 s of inputs over 600 kbit/s instead, and is back after 5.6 s or more. With the default interval it is in time.
 - `probation-on-a-far-clumpy-line`: at 165 to 187 ms one way, with clumps, the most extra delay is not enough for the deadline of its probation, which lasts for 16 s. It shows on 10 seeds of 200, and its test tries them until one does. To ask less of it there cleared both of those among the first 40, but that deadline is what it would race under, so its inputs would be dropped instead.
 
@@ -37,3 +36,5 @@ A proof of 80 beats every time brought the 38% down to 27%, but let a cheater co
 To take any seat back that had been out for 4 s ended the long bench too, but failed the tests of the lag switch and of bursts.
 Forgiving 2 or 4 frames in the proof ended it as well, but one that sends in bursts then stalled the others 8% and not 0.3%.
 To load a snapshot from 4 s behind took the slow catching up from 5 seeds of 8 to 1, and was not kept.
+To give a seat that had been benched an extra delay at that distance mended all three of those races. But the model check showed that liars could then impose it on a good line of 133 ms, and three narrower forms failed on more of its seeds. It was taken out.
+To let one late beat in 20 pass had bursts stall the others 1.8%.

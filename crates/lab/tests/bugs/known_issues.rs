@@ -95,8 +95,8 @@ known! {
         "restart-beside-a-liar-of-four" => ResultFor(&[0]);
     a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
         "slow-catch-up-on-a-narrow-line" => Checked;
-    a_seat_at_the_edge_of_a_short_allowance_gets_back_in, "known issue R7":
-        "never-in-time-for-long" => Checked;
+    a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
+        "put-out-once-at-180-ms" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":

@@ -242,7 +242,7 @@ pub const ROWS: &[Row] = &[
     row("R6", "bloated-pause", &[AtMost(OutPercent, 20.0)]),
     row("R7", "restarts-earn-the-bench", &[BackWithin(3, 300)]),
     row("R7", "a-frame-late-now-and-then", &[]),
-    row("R7", "put-out-once-at-180-ms", &[AtMost(OutPercent, 15.0)]),
+    row("R7", "never-in-time-for-long", &[]),
     row("R7", "honest-seat-benched", &[]),
     row("R7", "bad-snapshots-fill-a-narrow-line", &[]),
     row("R7", "steady-seat-out-for-the-rest", &[BackWithin(2, 300)]),
