@@ -24,7 +24,7 @@ Still open, and not traced: among three with one seat 1.3 s away, which the fixe
 
 Also open, with nothing tried: in `downlink-stays-full` a seat with a downlink of 1 Mbit and a queue of 1 s signs late, and loses 35 inputs, over 2 s after a download of 0.25 s. The search found it.
 
-The search last found `longer-delay-on-heavy-jitter`: with 75 ms of jitter on every link, a steady seat takes an extra delay, on 4 seeds of 8. No fix was tried.
+The search last found `longer-delay-on-heavy-jitter`: with 75 ms of jitter on every link, a steady seat takes an extra delay, on 4 seeds of 8. No fix was tried. Nor for `rejoins-beside-half-snapshots`, which a tester found, in 3 of 16 real races, and nobody has traced.
 
 ## Tests
 The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.

@@ -99,6 +99,8 @@ known! {
         "put-out-once-at-180-ms" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
+    a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
+        "rejoins-beside-half-snapshots" => Checked;
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
         "longer-delay-on-heavy-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":
