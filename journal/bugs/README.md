@@ -153,6 +153,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R39. A winner who closed the game at the line threw the result away](R39-the-winner-closes-the-game.md) | fixed | If all leave after somebody has crossed, the last stays for the game's run-out |
 | [R46. Leavers took the record of their removal away with them](R46-leavers-go-with-their-record.md) | fixed | If everyone who stays dies just then, leaving takes 11 s more |
 | [R47. Seats that restarted together split the vote on who comes in first](R47-restarts-together-split-the-vote.md) | fixed | A liar can split one more first round |
+| [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | open |  |
 
 ## The checks
 

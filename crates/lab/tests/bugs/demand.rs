@@ -45,6 +45,8 @@ pub enum Demand {
     RecordsFrom(i32, i32),
     /// No result has standings of a later frame.
     NoStandingsAfter(i32),
+    /// This seat's game is told who holds up the race.
+    ToldWho(usize),
     /// This seat loads no snapshot.
     NeverLoads(usize),
     /// This seat's input counts in at least so many per cent of the frames.
@@ -108,6 +110,10 @@ impl Demand {
             Demand::ResultFor(owed) => {
                 let seat = seats(owed).iter().find(|&seat| !ends_with_a_result(race, seat))?;
                 Some(format!("seat {seat} {}", race.end_of(seat)))
+            }
+            Demand::ToldWho(it) => {
+                let names = |entry: &Entry| matches!(entry, Entry::Blocked { why: Some(why) } if why.contains("seat"));
+                (!race.entries(seat(it)).any(names)).then(|| "no seat is named".into())
             }
             Demand::Void => (!is_void).then(|| "not void".into()),
             Demand::SettledIsFinal => settled_otherwise(race),

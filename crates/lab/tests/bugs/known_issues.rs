@@ -80,6 +80,8 @@ known! {
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
         "new-process-hears-too-few" => ResultFor(&[1]);
+    a_race_that_a_quorum_cannot_move_names_who_holds_it_up, "known issue R48":
+        "restart-beside-a-liar-of-four" => ToldWho(0);
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked,
         "restart-in-a-standstill-with-a-seat-out" => Checked;
