@@ -1,6 +1,6 @@
 # L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice
 
-**State:** fixed, but for a thin uplink, and for what free keys can store, which has no fix. **Found by:** a tester.
+**State:** fixed, but for what free keys can store, which has no fix. **Found by:** a tester.
 
 ## How it showed, its cause and its fix
 
@@ -16,9 +16,7 @@
 
 A first start on a full disk left an empty key. That went with D3, and `full_disk_at_first` in `tools/league/cases.py` tests it here.
 
-## What is open
-Any body must come within 10 s. A tester's result of 1 MB got no receipt under 0.9 Mbit/s, and `join` sent it again and again. It takes liars to make one so long, and a rival's copy counts as well.
-A longer limit was not tried: a request is good for only 30 s, and that would have to change too. `a_long_paper_gets_through_a_thin_uplink` is expected to fail.
+A long result also got no receipt over a thin uplink. That is [L23](L23-a-long-paper-on-a-thin-uplink.md).
 
 ## What has no fix
 Free keys can sign a made-up race with a log as long as the limit, and the league keeps it for good. The higher limit makes that four times as much for each race, though

@@ -105,7 +105,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L4. One liar had honest players fined for a race that never started, and quitters chose a race's standings](L4-fined-for-a-race-that-never-started.md) | fixed | A record has two new fields, `claims` and `racers` |
 | [L5. A rival's receipt passed for yours, an old call for a new one, and the saved receipt was unsigned](L5-a-rivals-receipt.md) | fixed | A receipt has two more fields, and `result.receipt.json` is now `{"text", "signature"}` |
 | [L6. One paused copy stopped all matching, and a copy never recovered from a database that hung](L6-a-paused-copy-stops-matching.md) | fixed | One more round trip each time that a connection is given back, and a small write for each `/health` |
-| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed, but for a thin uplink, and for what free keys can store, which has no fix | A proxy must let longer bodies through |
+| [L7. A long result was refused, a paper with a receipt was dropped, a bar outlasted its reason, and one life was matched twice](L7-papers-refused-or-dropped.md) | fixed, but for what free keys can store, which has no fix | A proxy must let longer bodies through |
 | [L8. One key was called to any number of races, dodged for free, or stopped every race from one address](L8-one-key-in-many-races.md) | fixed, but for what free keys can do, and for a race that runs over its time | The players of a race that is called off wait until 72 s after the call, by default, and not 21 s |
 | [L9. A player who was cut off at the start was told that the race was called off, and was rated last](L9-called-off-while-it-runs.md) | fixed | A race that too few came to is called off after about 21 s, and not 11 |
 | [L10. With a full, read-only or slow disk, `join --league` neither rejoined nor handed in](L10-a-players-full-disk.md) | fixed | None known |
@@ -120,6 +120,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L19. On SQLite, matching a long queue kept requests waiting until they failed](L19-matching-starves-sqlite.md) | fixed | None known |
 | [L21. Quitting can lock in a lead](L21-quitting-can-lock-in-a-lead.md) | open, and has no fix that fines nobody without proof | None |
 | [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It is an exception to P55, that two results undo a race |
+| [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
 
 ## No result, or a player is kept out
 

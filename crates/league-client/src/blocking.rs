@@ -86,7 +86,8 @@ impl BlockingClient {
         }))
     }
 
-    /// As [`Client::hand_in_saved`], but it tries for a minute. After an error, call it again later.
+    /// As [`Client::hand_in_saved`], but it tries for a minute, and sees its last try out: a long paper
+    /// has its [`time_to_send`](crate::time_to_send). After an error, call it again later.
     ///
     /// It may be called for a race of any age. That gives a league that was restored from a backup what it has lost.
     pub fn hand_in(&self, race: &str, data: &DataFolder) -> Result<Option<Receipt>, Error> {

@@ -14,7 +14,7 @@ mod saved;
 mod signing;
 
 pub use blocking::{BlockingClient, Called};
-pub use client::{Client, Error, http_client};
+pub use client::{Client, Error, http_client, time_to_send};
 pub use messages::{
     About, Call, Entrant, Entry, Link, LinkKind, Lost, MOST_RECEIPTS, Problem, RaceState, Receipt,
     Wait, paper_id,

@@ -1,6 +1,7 @@
 //! Connections and routes.
 
 mod api;
+mod bodies;
 mod gate;
 mod pages;
 

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
-use axum::body::{Bytes, HttpBody, to_bytes};
+use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request};
 use axum::http::{Method, header};
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
@@ -15,6 +14,7 @@ use serde::de::DeserializeOwned;
 use skidline_league_client::{Credentials, unix_ms};
 use skidline_sync::PublicKey;
 
+use super::bodies::{Arriving, SlowLane};
 use crate::batch::{Batcher, Lane};
 use crate::database::Database;
 use crate::metrics::Metrics;
@@ -37,7 +37,6 @@ pub const LONG: bool = true;
 const BYTES_PER_REQUEST: u64 = 8 << 10;
 /// A page can cost the database far more than a write in a batch.
 const REQUESTS_PER_READ: u64 = 3;
-const BODY_PATIENCE: Duration = Duration::from_secs(10);
 /// So many seconds' worth may come at once.
 const BURST: NonZeroU32 = NonZeroU32::new(4).unwrap();
 
@@ -50,6 +49,7 @@ pub struct Gate {
     keys: DefaultKeyedRateLimiter<PublicKey>,
     /// Answers whether each is new. They are in the database, or a replay could go to another copy.
     nonces: Batcher<Nonce, bool>,
+    slow: SlowLane,
 }
 
 impl Gate {
@@ -71,6 +71,7 @@ impl Gate {
             addresses: RateLimiter::keyed(quota(settings.rate)),
             keys: RateLimiter::keyed(quota(per_key)),
             nonces: Batcher::new(lane, database, metrics, spend),
+            slow: SlowLane::default(),
         }
     }
 
@@ -110,33 +111,49 @@ impl Gate {
         &self,
         request: Request,
         longest: usize,
-    ) -> Result<(PublicKey, i64, Bytes), Refusal> {
+    ) -> Result<(PublicKey, i64, Vec<u8>), Refusal> {
         let (head, body) = request.into_parts();
-        if body.size_hint().lower() > longest as u64 {
-            return Err(Refusal::TooLarge(longest));
-        }
-        let body = tokio::time::timeout(BODY_PATIENCE, to_bytes(body, longest)).await;
-        let body = body.or(Err(Refusal::Slow))?.or(Err(Refusal::TooLarge(longest)))?;
         let header = head.headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-        let credentials: Credentials =
-            header.and_then(|it| it.parse().ok()).ok_or(Refusal::Unsigned)?;
-        let Credentials { key, time, nonce, .. } = credentials;
-        let is_fresh =
-            || (time.abs_diff(unix_ms()) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale);
-        is_fresh()?;
+        let credentials: Option<Credentials> = header.and_then(|it| it.parse().ok());
+        let mut body = Arriving::new(body, longest)?;
+        let (body, used_early) = match body.promptly().await {
+            Err(Refusal::Slow) => {
+                let place = head.extensions.get().and_then(|&from| self.slow.enter(from));
+                let place = place.ok_or(Refusal::Slow)?;
+                // By its end the request may be too old, and the nonce of an earlier use swept. So it is used up now.
+                // A refusal waits for that end all the same, or a client that is still sending might never read it.
+                let used = self.use_up(credentials.as_ref()).await;
+                (body.slowly(place).await?, Some(used))
+            }
+            body => (body?, None),
+        };
+        let credentials = credentials.ok_or(Refusal::Unsigned)?;
+        let Credentials { key, time, .. } = credentials;
         if !credentials.cover(&self.league, &format!("{} {}", head.method, head.uri.path()), &body)
         {
             return Err(Refusal::BadSignature);
         }
+        match used_early {
+            Some(used) => used?,
+            None => self.use_up(Some(&credentials)).await?,
+        }
+        // Only now, or whoever had overheard one request could use up its key's share.
+        self.keys.check_key(&key).or(Err(Refusal::TooMany))?;
+        Ok((key, time, body))
+    }
+
+    /// Refuses a request that is too old, or has been made before.
+    async fn use_up(&self, credentials: Option<&Credentials>) -> Result<(), Refusal> {
+        let &Credentials { key, time, nonce, .. } = credentials.ok_or(Refusal::Unsigned)?;
+        let is_fresh =
+            || (time.abs_diff(unix_ms()) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale);
+        is_fresh()?;
         let id = skidline_sync::Bytes::of(&[&key.0[..], &nonce.0].concat());
         if !self.nonces.ask(Nonce { time, id }).await? {
             return Err(Refusal::Replayed);
         }
         // While it waited, the nonce of its first use may have been swept.
-        is_fresh()?;
-        // Only now, or whoever had overheard one request could use up its key's share.
-        self.keys.check_key(&key).or(Err(Refusal::TooMany))?;
-        Ok((key, time, body))
+        is_fresh()
     }
 }
 
@@ -160,7 +177,7 @@ pub struct ByPlayer<const IS_LONG: bool = false> {
     pub key: PublicKey,
     /// By the player's clock.
     pub signed_at: i64,
-    body: Bytes,
+    body: Vec<u8>,
 }
 
 impl<const IS_LONG: bool> ByPlayer<IS_LONG> {

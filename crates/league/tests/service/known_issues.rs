@@ -1,7 +1,5 @@
 //! Bugs that are open. Each of these must fail, at its one assertion that says "known issue".
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::Duration;
 
 use skidline_league::trials::Notary;
@@ -113,25 +111,4 @@ async fn a_late_certificate_does_not_count_while_it_is_the_only_one() {
     }
     field.until_rated(&race).await;
     assert!(!field.places(&race).await.starts_with('3'), "known issue L13: it is rated last");
-}
-
-/// At 640 kbit/s. It is not signed, so an answer that has read it all is 401.
-#[tokio::test]
-#[should_panic(expected = "known issue L7")]
-async fn a_long_paper_gets_through_a_thin_uplink() {
-    let field = Field::open("").await;
-    let address = field.urls[0].replace("http://", "");
-    let send = move || {
-        let mut line = TcpStream::connect(address).unwrap();
-        let head = "POST /v1/races/a/result HTTP/1.1\r\nhost: a\r\ncontent-length: 2000000\r\n\r\n";
-        line.write_all(head.as_bytes()).unwrap();
-        for _ in 0..250 {
-            std::thread::sleep(Duration::from_millis(100));
-            line.write_all(&[b' '; 8000]).ok()?;
-        }
-        let mut status = [0; 12];
-        line.read_exact(&mut status).ok().map(|()| status)
-    };
-    let status = tokio::task::spawn_blocking(send).await.unwrap();
-    assert_eq!(status, Some(*b"HTTP/1.1 401"), "known issue L7: it is cut off after 10 s");
 }

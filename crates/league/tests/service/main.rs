@@ -9,4 +9,5 @@ mod keeping;
 mod known_issues;
 mod queue;
 mod requests;
+mod slow;
 mod upgrade;

@@ -1,0 +1,12 @@
+use super::*;
+
+#[test]
+fn slow_bodies_are_few_from_each_address_and_in_all_and_give_their_places_back() {
+    let (lane, from) = (SlowLane::default(), |it: u8| IpAddr::from([10, 0, 0, it]));
+    let mut places = Vec::from_iter((0..255).filter_map(|_| lane.enter(from(0))));
+    assert_eq!(places.len(), MOST_SLOW_FROM_ONE);
+    places.extend((1..255).filter_map(|it| lane.enter(from(it))));
+    assert_eq!(places.len(), MOST_SLOW);
+    places.swap_remove(0);
+    assert!(lane.enter(from(0)).is_some() && lane.enter(from(255)).is_some());
+}
