@@ -79,6 +79,8 @@ async fn one_who_is_barred_while_it_waits_is_not_called() {
     field.sql(&sql).await;
     let rivals = keys(2);
     assert!(field.copies[0].queue(&rivals[0], &entry("")).await.unwrap().is_none());
+    // Or that life could be called in the place of its next.
+    field.copies[0].leave(&rivals[0]).await.unwrap();
     field.race_of(&rivals).await;
 }
 
