@@ -26,8 +26,7 @@ Only an input of a seat's latest process counts now (`a_process_that_never_raced
 
 ## What is left
 While the cheater's certificate is the only one, it counts. That takes a restart or the silence of the player who gave up, and of every honest sleeper, and it ends with the first of their records.
-By reading, a member that stops driving but stays heard pins the standings to that frame. Its friends can race on, and fall back on them by quitting, which is [L21](L21-quitting-can-lock-in-a-lead.md) with hindsight.
-Not to rate such a race would let quitters erase a defeat: one drops out, and the rest follow some seconds later.
+A member that stops driving but stays heard pins the standings, if half of the seats are its friends ([L24](L24-a-pinned-lead.md)).
 
 ## Tests
 In `crates/league/tests/service/abandoned.rs`: `nobody_is_fined_for_an_abandoned_race_whatever_the_records_say`, `a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last`,

@@ -10,6 +10,7 @@ Any two results undid a race, since a quorum of liars was taken to be behind the
 
 ## Fix
 If the logs part only where one member was left, the result that places it worst counts (`verdict.rs::left_alone`). The places of those who had left are fixed in all of them.
+A tester got round that with teams, and with a void ([L25](L25-the-last-key-writes-the-teams.md)).
 
 ## Tests
 `nor_can_it_undo_the_race_with_a_second_result` in `crates/league/tests/service/counting.rs`.

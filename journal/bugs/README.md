@@ -121,6 +121,11 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L21. Quitting can lock in a lead](L21-quitting-can-lock-in-a-lead.md) | open, and has no fix that fines nobody without proof | None |
 | [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It is an exception to P55, that two results undo a race |
 | [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
+| [L24. A member that stopped driving pinned the standings of an abandoned race](L24-a-pinned-lead.md) | fixed for a minority, and open for half of the seats | One who restarted and then gave up needs most seats' records, and not one |
+| [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed | A team race that most have left is rated by each seat's own place |
+| [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed | A record that another seat hands in shows no inputs |
+| [L27. After an upgrade, the same record rated its race anew](L27-an-old-record-again.md) | fixed | None |
+| [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice |
 
 ## No result, or a player is kept out
 

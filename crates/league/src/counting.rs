@@ -88,8 +88,9 @@ impl Counter {
         by: &PublicKey,
         record: Abandonment,
     ) -> Result<Receipt, Refusal> {
-        let (race, _) = self.seat_in(id, by).await?;
-        let paper = self.verify(&race, move |roster| verdict::of_record(&record, roster)).await?;
+        let (race, by) = self.seat_in(id, by).await?;
+        let paper =
+            self.verify(&race, move |roster| verdict::of_record(&record, by, roster)).await?;
         let identity = paper.gist.record().and_then(|it| it.id).ok_or(Refusal::Unavailable)?;
         let race = self.file(id, Motion::Take(paper.into())).await?;
         Ok(Receipt { is_for_a_record: true, ..receipt(&race, identity) })

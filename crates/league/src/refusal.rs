@@ -14,7 +14,9 @@ pub enum Refusal {
     Unsigned,
     #[error("the signature is not that key's, or is for another request or another league")]
     BadSignature,
-    #[error("the request's time is too far from the league's, which /v1/league gives")]
+    #[error(
+        "the request's time is too far from the league's, which /v1/league gives, or is from before this copy's start"
+    )]
     Stale,
     #[error("this request has been made before: sign it anew")]
     Replayed,

@@ -77,7 +77,7 @@ pub struct Race {
     #[serde(with = "nested")]
     pub names: Vec<String>,
     pub state: RaceState,
-    /// The identity of the first result.
+    /// The identity of the result that counts, or in a conflict of the last that did.
     pub result: Option<Bytes<32>>,
     pub since: i64,
     /// While it is open, when it should be over. Once reported, when it is to be rated.

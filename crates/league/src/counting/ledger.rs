@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use skidline_league_client::{RaceState, unix_ms};
+use skidline_league_client::{RaceState, paper_id, unix_ms};
 use skidline_sync::{PublicKey, Seats};
 
 use super::verdict::{Gist, judge};
@@ -247,9 +247,16 @@ impl Case {
                 }
             }
             Gist::Record(new) => {
-                let records = self.papers.iter().filter_map(|it| it.gist.record());
-                let earlier = Vec::from_iter(records.filter(|it| it.seat == new.seat));
-                if self.race.result.is_some() || earlier.iter().any(|it| it.id == new.id) {
+                let earlier = Vec::from_iter((0..self.papers.len()).filter(|&at| {
+                    self.papers[at].gist.record().is_some_and(|it| it.seat == new.seat)
+                }));
+                // An old one has no identity in its gist.
+                let id = |it: &Paper| it.gist.record()?.id.or_else(|| paper_id(it.file.as_bytes()));
+                if self.race.result.is_some() {
+                    return Ok(());
+                } else if let Some(&at) = earlier.iter().find(|&&at| id(&self.papers[at]) == new.id)
+                {
+                    self.complete(at, paper);
                     return Ok(());
                 } else if earlier.len() >= MOST_RECORDS {
                     return Err(Refusal::Enough("records of this seat"));
@@ -260,6 +267,18 @@ impl Case {
         }
         self.add(paper, now, hearing_ms);
         Ok(())
+    }
+
+    /// The record that is kept `at` has come again. That may lack its inputs, or be from before records had an identity.
+    fn complete(&mut self, at: usize, again: Paper) {
+        let kept = &mut self.papers[at];
+        let (Some(old), Some(new)) = (kept.gist.record(), again.gist.record()) else { return };
+        let has_news = new.shows_inputs() && !old.shows_inputs();
+        if has_news || old.id.is_none() {
+            (kept.file, kept.gist) = (again.file, again.gist);
+            self.new_slots.insert(kept.slot.clone());
+            self.is_to_rate |= has_news && self.race.state == RaceState::Abandoned;
+        }
     }
 
     fn add(&mut self, paper: Paper, now: i64, hearing_ms: i64) {
@@ -302,7 +321,7 @@ impl Case {
         let forms: Option<Vec<_>> = keys.iter().map(form).collect();
         let forms =
             Vec::from_iter(forms.context("a player has gone")?.into_iter().map(Form::bounded));
-        let (state, fates) = judge(&self.race, &self.papers, Seats::first(keys.len()))?;
+        let (state, fates, result) = judge(&self.race, &self.papers, Seats::first(keys.len()))?;
         ensure!(fates.len() == keys.len() && self.race.names.len() == keys.len(), "seats differ");
 
         let (mut placings, mut rated) = (Vec::new(), Vec::new());
@@ -341,7 +360,7 @@ impl Case {
             rated.push((key, player));
         }
         players.extend(rated);
-        (self.race.state, self.race.since) = (state, now);
+        (self.race.state, self.race.result, self.race.since) = (state, result, now);
         Ok(placings)
     }
 }

@@ -119,7 +119,7 @@ async fn hand_in_result(
     Ok(Json(Signed::seal(&league.key, &receipt)))
 }
 
-/// Hands in `abandonment.json`. A seat that hands in none is held to have dropped out.
+/// Hands in `abandonment.json`. The inputs in it count only if its own seat hands it in.
 #[utoipa::path(post, path = "/v1/races/{race}/abandonment", security(("player" = [])), params(("race" = String, Path)),
     request_body = Object, responses(
     (status = 200, description = "It is saved, or of no use. Its text is a `Receipt`", body = Signed),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv6Addr};
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Result;
 use axum::body::HttpBody;
@@ -50,6 +51,8 @@ pub struct Gate {
     /// Answers whether each is new. They are in the database, or a replay could go to another copy.
     nonces: Batcher<Nonce, bool>,
     slow: SlowLane,
+    /// The database may be a backup, which lacks the nonces from before this.
+    opened: Instant,
 }
 
 impl Gate {
@@ -72,6 +75,7 @@ impl Gate {
             keys: RateLimiter::keyed(quota(per_key)),
             nonces: Batcher::new(lane, database, metrics, spend),
             slow: SlowLane::default(),
+            opened: Instant::now(),
         }
     }
 
@@ -145,8 +149,12 @@ impl Gate {
     /// Refuses a request that is too old, or has been made before.
     async fn use_up(&self, credentials: Option<&Credentials>) -> Result<(), Refusal> {
         let &Credentials { key, time, nonce, .. } = credentials.ok_or(Refusal::Unsigned)?;
-        let is_fresh =
-            || (time.abs_diff(unix_ms()) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale);
+        let is_fresh = || {
+            let now = unix_ms();
+            // Both clocks are rounded down.
+            let is_since_opening = time >= now - self.opened.elapsed().as_millis() as i64 - 1;
+            (is_since_opening && time.abs_diff(now) <= FRESH_MS).then_some(()).ok_or(Refusal::Stale)
+        };
         is_fresh()?;
         let id = skidline_sync::Bytes::of(&[&key.0[..], &nonce.0].concat());
         if !self.nonces.ask(Nonce { time, id }).await? {

@@ -22,6 +22,8 @@ pub struct Notary {
     pub dropped_out: Seats,
     /// The seats of which its records show a signed input, and the frame of that.
     pub last_inputs: Vec<(Seat, Frame)>,
+    /// The term of each seat that it signs inputs in.
+    terms: PerSeat<u8>,
     log: Log,
 }
 
@@ -32,7 +34,8 @@ impl Notary {
         let signers = present.iter().take(log.quorum()).collect();
         let (context, dropped_out, last_inputs) =
             (SigningContext::new(roster.clone()), Seats::NONE, Vec::new());
-        let mut notary = Notary { keys, signers, dropped_out, last_inputs, context, log };
+        let terms = PerSeat::default();
+        let mut notary = Notary { keys, signers, dropped_out, last_inputs, context, terms, log };
         let lives =
             PerSeat::from_fn(|seat| roster.first_life(seat).filter(|_| present.contains(seat)));
         notary.rule(Ruling::Start { lives, setup: Hash::default() });
@@ -55,6 +58,11 @@ impl Notary {
         self.rule(Ruling::Admit(self.context.sign(&self.keys[seat.index()], seat, request)));
     }
 
+    /// The inputs of `seat` are from now on those of its latest life.
+    pub fn drive_anew(&mut self, seat: Seat) {
+        self.terms[seat] = self.log.lineup().latest(seat).expect("it has had a term");
+    }
+
     /// Has `cheater` sign two inputs for one frame.
     pub fn fork(&self, cheater: Seat) -> Proof {
         Proof::Inputs(self.claim(cheater, Frame(5), 1), self.claim(cheater, Frame(5), 2))
@@ -63,7 +71,7 @@ impl Notary {
     fn claim(&self, seat: Seat, last: Frame, value: u64) -> Claim {
         let (spans, marks) =
             (vec![Span { value, frames: 1 }], vec![Span { value: Mark::default(), frames: 1 }]);
-        let run = Run { term: 0, last, spans, marks, anchor: Default::default() };
+        let run = Run { term: self.terms[seat], last, spans, marks, anchor: Default::default() };
         Claim { run: self.context.sign(&self.keys[seat.index()], seat, run), same: None }
     }
 

@@ -285,6 +285,89 @@ async fn a_process_that_never_raced_lets_no_quitters_choose_the_standings() {
     assert_eq!(field.places(&race).await, "4321");
 }
 
+/// The same, but seat 0 signs an input in its new term, for the frame that it likes.
+#[tokio::test]
+async fn nor_does_an_input_of_that_process_which_only_the_quitters_show() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.admit(seat(0), fresh_life());
+    notary.drive_anew(seat(0));
+    show(&field, &race, &mut notary, ("23", "123", 730), (720, "3210")).await;
+    show(&field, &race, &mut notary, ("01", "0123", 130), (120, "0123")).await;
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "4321");
+}
+
+/// Seat 0 has restarted and raced on, before it gives up on the rest.
+#[tokio::test]
+async fn the_last_input_of_a_restarted_player_counts_if_most_seats_show_it() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.admit(seat(0), fresh_life());
+    notary.drive_anew(seat(0));
+    show(&field, &race, &mut notary, ("023", "0123", 330), (240, "0123")).await;
+    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "1234");
+}
+
+/// Each of `by` hands in a record with an input of each of `drivers` at `last`, and this certificate.
+async fn show(
+    field: &Field,
+    race: &Race,
+    notary: &mut Notary,
+    (by, drivers, last): (&str, &str, i32),
+    (frame, ranking): (i32, &str),
+) {
+    notary.last_inputs = order(drivers).into_iter().map(|it| (it, Frame(last))).collect();
+    for by in order(by) {
+        let record = notary.abandon(by, Seats::NONE, Frame(frame), &order(ranking));
+        field.record(race, &record).await.unwrap();
+    }
+}
+
+/// Seat 0 stops driving while its friend in seat 1 leads, and stays heard. That falls behind, and the `quitters` quit.
+pub async fn places_after_a_pinned_lead(count: usize, quitters: usize) -> String {
+    let field = Field::open(&format!("--seats {count} --hearing 0 --seconds 1")).await;
+    let (race, all) = (field.race().await, &"01234567"[..count]);
+    let (early, late) = (format!("{}0", &all[1..]), format!("{}10", &all[2..]));
+    let mut notary = race.start();
+    show(&field, &race, &mut notary, (&all[..quitters], all, 130), (120, &early)).await;
+    show(&field, &race, &mut notary, (&all[quitters..], &all[1..], 3010), (3000, &late)).await;
+    field.until_rated(&race).await;
+    field.places(&race).await
+}
+
+/// Two of five, or three of seven, can deny a result.
+#[tokio::test]
+async fn a_minority_cannot_pin_a_lead_by_having_one_of_it_stop_driving() {
+    assert_eq!(places_after_a_pinned_lead(5, 2).await, "54123");
+    assert_eq!(places_after_a_pinned_lead(7, 3).await, "7612345");
+}
+
+/// A record's inputs are not under its signature. Seat 1 quits, and puts an earlier one of its own in its rival's.
+#[tokio::test]
+async fn a_rival_cannot_change_the_inputs_in_a_record_on_its_way() {
+    let field = Field::open("--seats 2 --hearing 0 --seconds 1").await;
+    for changed_comes_first in [true, false] {
+        let race = field.race().await;
+        let mut notary = race.start();
+        let mut records = [(1, 130), (0, 730)].map(|(by, last)| {
+            notary.last_inputs = vec![(seat(0), Frame(730)), (seat(1), Frame(last))];
+            (by, notary.abandon(seat(0), Seats::NONE, Frame(720), &order("01")))
+        });
+        records.rotate_left((!changed_comes_first).into());
+        for (by, record) in &records {
+            field.copies[0].hand_in_abandonment(&race.keys[*by], race.id(), record).await.unwrap();
+        }
+        show(&field, &race, &mut notary, ("1", "01", 130), (120, "10")).await;
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, "12");
+    }
+}
+
 #[tokio::test]
 async fn quitters_that_own_up_do_not_choose_the_standings() {
     let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;

@@ -2,7 +2,7 @@ use skidline_league::trials::Notary;
 use skidline_league_client::{Leaderboard, RaceState};
 use skidline_net::{fresh_key, fresh_life};
 use skidline_sync::wire::Tally;
-use skidline_sync::{Frame, Hash, Outcome, RaceResult, Roster, Seats, Standings};
+use skidline_sync::{Details, Frame, Hash, Outcome, RaceResult, Roster, Seats, Standings};
 use tokio::task::JoinSet;
 
 use crate::field::*;
@@ -183,6 +183,61 @@ async fn nor_can_it_undo_the_race_with_a_second_result() {
         assert_eq!(field.places(&race).await, "21");
     }
     assert!(field.standings(&race).await.iter().all(|it| it.races == 1));
+}
+
+/// A race that all have left after the line, in the order of their seats, but for the last `stayers`.
+fn all_leave_but(race: &Race, stayers: usize) -> Notary {
+    let (mut notary, all) = (race.start(), race.roster.seats());
+    notary.signers = all;
+    for leaver in all.iter().take(all.len() - stayers) {
+        notary.rule(removal(leaver, Some(Seats::first(leaver.index() + 1))));
+        notary.signers = notary.signers.without(leaver);
+    }
+    notary
+}
+
+#[tokio::test]
+async fn nor_can_the_last_few_join_the_winners_team() {
+    for (stayers, teams, moves) in [
+        (1, vec![0, 0], "+-"),
+        (1, vec![0, 1, 2, 3, 4, 5, 6, 0], "++++----"),
+        (3, vec![0, 1, 2, 3, 4, 0, 0, 0], "++++----"),
+        // Most have signed for these.
+        (3, vec![0, 1, 1, 0], "+--+"),
+    ] {
+        let field = Field::open(&format!("--seats {}", teams.len())).await;
+        let race = field.race().await;
+        let ranking = Vec::from_iter(race.roster.seats());
+        let outcome = Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking };
+        let tally = Tally { details: Details { teams, ..Details::default() }, ..Tally::default() };
+        field
+            .result(&race, &all_leave_but(&race, stayers).end(outcome, tally, None))
+            .await
+            .unwrap();
+        assert_eq!(field.moves(&race).await, moves);
+    }
+}
+
+#[tokio::test]
+async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
+    let field = Field::open("--seats 4").await;
+    for (ranking, void_comes_first) in [("23", false), ("23", true), ("", false), ("", true)] {
+        let race = field.race().await;
+        let (notary, ranking) = (all_leave_but(&race, 1), order(ranking));
+        let standings = Some(Standings { frame: Frame(120), hash: Hash::default(), ranking });
+        let (proof, tally) = (notary.fork(seat(3)), Tally { standings, ..Tally::default() });
+        let void = notary.end(Outcome::Void { cheater: seat(3) }, tally, Some(proof));
+        let (counted, mut results) =
+            (void.id(), [all_leave_but(&race, 1).finish(order("0123")), void]);
+        results.rotate_left(void_comes_first.into());
+        for result in &results {
+            field.result(&race, result).await.unwrap();
+            assert_eq!(field.places(&race).await, "1234");
+        }
+        assert_eq!(field.placings(&race).await[3].note, "cheated");
+        let path = format!("/v1/races/{}/result", race.id());
+        assert_eq!(field.copies[0].get::<RaceResult>(&path).await.unwrap().id(), counted);
+    }
 }
 
 #[tokio::test]

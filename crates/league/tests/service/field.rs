@@ -128,8 +128,10 @@ impl Field {
         self.copies[0].hand_in_result(&race.keys[0], race.id(), result).await
     }
 
+    /// By the seat whose record it is.
     pub async fn record(&self, race: &Race, record: &Abandonment) -> Result<Receipt, Error> {
-        self.copies[1].hand_in_abandonment(&race.keys[0], race.id(), record).await
+        let by = record.verify(&race.roster).map_or(0, |it| it.account.seat.index());
+        self.copies[1].hand_in_abandonment(&race.keys[by], race.id(), record).await
     }
 
     /// In seat order.

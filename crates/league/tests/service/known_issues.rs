@@ -112,3 +112,33 @@ async fn a_late_certificate_does_not_count_while_it_is_the_only_one() {
     field.until_rated(&race).await;
     assert!(!field.places(&race).await.starts_with('3'), "known issue L13: it is rated last");
 }
+
+/// Their records are those of four honest seats, one of which gave up, and the others' those of four cheaters.
+#[tokio::test]
+#[should_panic(expected = "known issue L21")]
+async fn half_of_the_seats_cannot_pin_a_lead_by_having_one_of_them_stop_driving() {
+    let places = crate::abandoned::places_after_a_pinned_lead(8, 4).await;
+    assert!(places == "87123456", "known issue L21: it is rated as it stood 48 s before: {places}");
+}
+
+/// A player's call is lost on its way, and then with the database. So it asks again with the same life.
+#[tokio::test]
+#[should_panic(expected = "known issue L1")]
+async fn an_old_database_calls_no_life_that_has_been_called_before() {
+    let (field, key, its) = (Field::open("--seats 2").await, keys(1).remove(0), entry(""));
+    let call = async || {
+        let ask = async {
+            loop {
+                match field.copies[0].queue(&key, &its).await {
+                    Ok(None) => {}
+                    answer => return answer.ok().flatten().map(|it| it.text),
+                }
+            }
+        };
+        let rival = keys(1);
+        tokio::join!(ask, timeout(Duration::from_secs(120), field.call(&rival))).0
+    };
+    let first = call().await.unwrap();
+    field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM races").await;
+    assert!(call().await.is_none_or(|it| it == first), "known issue L1: a life is in two rosters");
+}

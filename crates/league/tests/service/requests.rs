@@ -67,6 +67,16 @@ async fn bad_oversized_and_replayed_requests_are_refused_in_so_many_words() {
     }
 }
 
+/// The copy may be over a backup that lacks the nonce of its first use.
+#[tokio::test]
+async fn a_request_from_before_a_copy_was_started_must_be_signed_anew() {
+    let before = unix_ms() - 1000;
+    let (field, leave) = (Field::open("").await, "DELETE /v1/queue");
+    let old = Credentials::sign(&fresh_key(), &field.copies[0].league(), before, leave, b"");
+    let answer = send(&field.urls[0], leave, ("authorization", &old.to_string()), b"").await;
+    assert_eq!(answer, (401, "stale".into()));
+}
+
 #[tokio::test]
 async fn a_client_that_floods_is_turned_away_and_its_neighbour_is_not() {
     let field = Field::open("--rate 3 --behind-proxy").await;

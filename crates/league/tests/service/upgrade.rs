@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
-use skidline_league_client::{Entry, Error, RacePage, RaceState};
+use skidline_league_client::{Entry, Error, Paper, RacePage, RaceState};
 use skidline_net::{DataFolder, fresh_key, read_key};
 use skidline_sync::{Abandonment, PROTOCOL_VERSION, RaceResult};
 
@@ -73,6 +73,25 @@ async fn a_database_of_protocol_3_goes_on_and_nobody_is_fined_for_a_version() {
 
     let race = field.race_of(&[key, dropout]).await;
     field.result(&race, &race.start().finish(order("01"))).await.unwrap();
+}
+
+/// An upgraded player hands in its old papers again, since their receipts named none.
+#[tokio::test]
+async fn a_record_that_a_database_of_protocol_3_has_already_moves_nobody() {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixture("league"), folder.path());
+    let field = Field::open_in(folder, None, "").await;
+    let (copy, data) = (&field.copies[0], &field.settings.data);
+    let races = fs::read_dir(data.join(format!("player/league-{:?}", copy.league()))).unwrap();
+    let mut races = Vec::from_iter(races.map(|it| it.unwrap().path()));
+    races.sort();
+    let (name, its) = (races[2].file_name().unwrap().to_str().unwrap(), DataFolder::new(&races[2]));
+    let key = read_key(&data.join("player/player.key")).unwrap();
+    copy.hand_in_saved(&key, name, &its).await.unwrap().unwrap();
+    let board: Value = copy.get("/v1/leaderboard").await.unwrap();
+    assert_eq!(board, serde_json::from_str::<Value>(&text("league/leaderboard.json")).unwrap());
+    let receipt = Paper::read(&its).unwrap().unwrap().receipt(&copy.league()).unwrap();
+    assert!(copy.lost(&key, &[receipt]).await.unwrap().is_empty());
 }
 
 #[tokio::test]

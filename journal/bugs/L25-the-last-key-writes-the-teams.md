@@ -1,0 +1,21 @@
+# L25. The last key of a race could still undo it, by its teams or a void
+
+**State:** fixed. **Found by:** a tester.
+
+## How it showed
+All but one seat had left, and the result had a receipt. That seat signed another with the same places, and itself in the winner's team. In a duel its defeat was erased, and of eight the winner fell from 43.45 to 29.48.
+With a void whose standings left them out, the winner had no race at all. And the league went on serving the first result, though it had rated the second.
+
+## Cause
+[L22](L22-the-last-key-undoes-a-race.md) took the places to be all that a result does to a rating, and a void's standings to have every seat.
+
+## Fix
+- A result's teams count only if at least two members, and half of those who came, were left to sign for them.
+- A void that one member was left in is rated by the places that the log has fixed. If that member is last in both, a void that names it counts before a finish.
+- The race's result is the one that is rated.
+
+## Tests
+`nor_can_the_last_few_join_the_winners_team` and `nor_can_the_last_key_leave_the_winner_out_of_a_void` in `crates/league/tests/service/counting.rs`.
+
+## Cost
+A team race that most have left is rated by each seat's own place. The last key can still move itself down afterwards, and so those that it passes up by one.

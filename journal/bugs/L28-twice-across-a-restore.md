@@ -1,0 +1,28 @@
+# L28. Across a restore, a request was good twice, and one life was called twice
+
+**State:** fixed for requests, and open for a life that asks again. **Found by:** a tester.
+
+## How it showed
+Two keys were called, and the league was restored from a backup within 8 s. The very same bytes then got a second roster for the same lives.
+With real players and no attacker, 4 lives were in two rosters in 52 restores.
+
+## Cause
+Nonces and tickets go back with the database. A player whose call was lost on its way asks again with the same life, and a ticket in a backup that is under 5 s old has yet to lapse.
+
+## Fix
+A restore stops every copy. So a copy refuses as `stale` a request that was signed before its start, and the client signs it anew.
+
+## What is left
+A request can still be made again within its 30 s if the database goes back under a running copy, or if it was signed by a clock that is ahead.
+
+A life that asks again is called again, since the database is just as if it had never asked. That gives no wrong answer. A process takes one call, and a race's signatures are good in no other.
+In the other race it is a no-show, which is not rated, and not barred either, since the note that it was given the call is lost or was never made. Its rivals there may have no race.
+
+The client could take a new life whenever an answer is lost. That was not done: a paused copy can then save the old life's ticket over the new one's, and the player would miss its race for a mere pause ([L12](L12-barred-for-a-paused-copy.md)).
+
+## Tests
+`a_request_from_before_a_copy_was_started_must_be_signed_anew` in `crates/league/tests/service/requests.rs`.
+`an_old_database_calls_no_life_that_has_been_called_before` in `known_issues.rs` is expected to fail.
+
+## Cost
+A request that is on its way as a copy starts is made twice, and so is the first of a client whose clock is behind.
