@@ -11,8 +11,12 @@ Each folder's files were copied over the last one's.
 ## Fix
 It refuses two files of one seat that differ, and names both.
 
+## What failed
+A tester had a record overwritten all the same if it was in `--out`, from an earlier `gather` or as a host's own folder. A refusal also left half of the files there.
+Now all are compared before any is written, and one in `--out` that the new one does not continue is kept as `NAME.earlier-N`.
+
 ## Tests
-`two_records_of_one_seat_are_not_gathered` in `crates/cli/tests/commands/fleet.rs`.
+`two_records_of_one_seat_are_not_gathered` in `crates/cli/tests/commands/fleet.rs`. It was seen to fail with the comparison taken out, and before the second fix.
 
 ## Cost
 Such a race can't be gathered whole.

@@ -26,6 +26,10 @@ Only an input of a seat's latest process counts now (`a_process_that_never_raced
 
 ## What is left
 While the cheater's certificate is the only one, it counts. That takes a restart or the silence of the player who gave up, and of every honest sleeper, and it ends with the first of their records.
+One more rule was tried: standings from after a member's last input rate nobody, while only one seat shows them. Its test below then passed, but two quitters of four erased a defeat whenever one honest record was missing
+(`quitters_cannot_have_the_race_rated_from_long_before_their_last_inputs`, `a_process_that_never_raced_lets_no_quitters_choose_the_standings`). The league has the same papers in both cases.
+That takes only one player who closes a frozen game by force, where this bug takes a minute's pause of a quorum and every honest record missing. So it was taken out.
+
 A member that stops driving but stays heard pins the standings, if half of the seats are its friends ([L24](L24-a-pinned-lead.md)).
 
 ## Tests

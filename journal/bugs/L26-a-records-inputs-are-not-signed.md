@@ -15,4 +15,4 @@ A record's inputs count only if its own seat hands it in, since a request's sign
 `a_rival_cannot_change_the_inputs_in_a_record_on_its_way` in `crates/league/tests/service/abandoned.rs`.
 
 ## Cost
-A record that another seat hands in protects nobody from a late certificate. The format is as it was, so `verify` still takes a record with another signed input of the same seat. It prints only who raced.
+A record that another seat hands in protects nobody from a late certificate. The format is as it was, so `verify` still takes a record with another signed input of the same seat.

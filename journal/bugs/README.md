@@ -94,6 +94,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D62. A restarted peer of `skidline race` did not pass on the result that it had saved](D62-race-keeps-a-saved-result.md) | fixed | A race with such a restart ends up to 11 s later |
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
+| [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed | None |
 
 ## The league
 

@@ -12,7 +12,7 @@ use skidline_lab::record::{
 use skidline_lab::scenario::Scenario;
 use skidline_workbench::findings::Findings;
 
-use super::record::{copy, enter};
+use super::record::{copy, enter, merge};
 
 #[derive(clap::Args)]
 pub struct GatherArgs {
@@ -23,7 +23,7 @@ pub struct GatherArgs {
     /// of the steady seats, and progress is demanded as well as safety.
     #[arg(long, value_name = "SCENARIO.toml")]
     scenario: Option<PathBuf>,
-    /// The folder of the run, to make.
+    /// The folder of the run, to make. Another record of a seat that is in it is kept as NAME.earlier-N.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
 }
@@ -34,13 +34,13 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
     for host in &args.hosts {
         for from in race_folders(host)? {
             let to = args.out.join(from.file_name().unwrap_or_default());
-            let seats = enter(&from.join(ROSTER_FILE), &to)?.roster.seats();
-            let names = seats.iter().flat_map(|seat| {
+            let roster = enter(&from.join(ROSTER_FILE), &to)?.roster;
+            let names = roster.seats().iter().flat_map(|seat| {
                 [trace_file(seat), result_file(seat), abandonment_file(seat), replay_file(seat)]
             });
             for name in names.filter(|name| from.join(name).exists()) {
                 let (from, to) = (from.join(&name), to.join(&name));
-                if let Some(other) = gathered.insert(to.clone(), from.clone()) {
+                if let Some((other, _)) = gathered.insert(to, (from.clone(), roster.clone())) {
                     ensure!(
                         std::fs::read(&other)? == std::fs::read(&from)?,
                         "{} and {} are two records of one seat: gather one of them",
@@ -48,9 +48,12 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
                         from.display()
                     );
                 }
-                copy(&from, &to)?;
             }
         }
+    }
+    // Only now, since `--out` may be one of the hosts. What it has of an earlier run stays beside the new.
+    for (to, (from, roster)) in &gathered {
+        merge(from, to, roster, |_, _, _| None)?;
     }
     let races = race_folders(&args.out)?;
     if let Some((scenario, faults)) = args.scenario.as_ref().zip(faults.transpose()?) {

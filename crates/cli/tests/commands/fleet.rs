@@ -75,6 +75,16 @@ fn two_records_of_one_seat_are_not_gathered() {
         bench.write(&format!("{host}/race-0000/seat-0.jsonl"), host);
     }
     bench.fails("fleet gather plan/seat-0 plan/seat-1 --out run", 2, "two records of one seat");
+
+    let has = |name| std::fs::read_to_string(bench.path(name)).ok();
+    assert_eq!(has("run/race-0000/seat-0.jsonl"), None, "a refusal leaves none of them");
+    let into_a_host = "fleet gather plan/seat-0 plan/seat-1 --out plan/seat-1";
+    bench.fails(into_a_host, 2, "two records of one seat");
+    assert_eq!(has("plan/seat-1/race-0000/seat-0.jsonl").unwrap(), "plan/seat-1");
+    for host in ["plan/seat-0", "plan/seat-1"] {
+        bench.start(&format!("fleet gather {host} --out run")).finish();
+    }
+    assert_eq!(has("run/race-0000/seat-0.jsonl.earlier-1").unwrap(), "plan/seat-0");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! A whole league on this machine: the service and each bot are processes, as a studio and its players would start them.
 
+mod earlier;
+
 use std::env::consts::EXE_SUFFIX;
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -35,7 +37,8 @@ pub struct Arguments {
     seconds: u16,
     #[arg(long, value_enum)]
     trouble: Option<Trouble>,
-    /// Keep the league and the bots' files in this new folder. `skidline league --data DIR` then serves its pages.
+    /// Keep the league and the bots' files in this folder. `skidline league --data DIR` then serves its pages.
+    /// An earlier run in it moves to DIR/earlier-1/, the next to DIR/earlier-2/, and so on.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 }
@@ -59,7 +62,7 @@ struct Trial {
 pub async fn run(mut arguments: Arguments) -> Result<bool> {
     let scratch = tempfile::tempdir()?;
     let folder = arguments.out.clone().unwrap_or_else(|| scratch.path().into());
-    ensure!(!folder.join("league.key").exists(), "{} has a league already", folder.display());
+    earlier::set_aside(&folder, &NAMES).await?;
     fs::create_dir_all(&folder)?;
     arguments.races = if arguments.trouble.is_some() { 1 } else { arguments.races };
     let limit = Duration::from_secs(
