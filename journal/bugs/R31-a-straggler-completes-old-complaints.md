@@ -17,3 +17,7 @@ The R31 row of `crates/lab/tests/bugs/table.rs`: flagged on 10 seeds of 20 befor
 
 ## Cost
 None that was measured.
+
+## What failed
+The search found a second way: a removal made the quorum smaller, and so completed complaints from 7 s before (`old-complaints-and-a-smaller-quorum`, 8 seeds of 8). A removal now completes only those of the present checkpoint.
+By reading, it can still do so for a stall that ended since that checkpoint. That puts a seat out for about 5 frames.

@@ -90,9 +90,9 @@ impl Consensus {
     }
 
     /// A naming that a removal has completed.
-    pub fn due_naming(&self) -> Option<Certificate<Complaint>> {
+    pub fn due_naming(&self, oldest: Frame) -> Option<Certificate<Complaint>> {
         let lineup = self.log.outcome().is_none().then(|| self.log.lineup())?;
-        self.halts.due_naming(lineup.turn(), lineup.members(), lineup.quorum())
+        self.halts.due_naming((lineup.turn(), oldest), lineup.members(), lineup.quorum())
     }
 
     /// Appends an entry that is known to be the next, and says what it has changed.

@@ -266,6 +266,7 @@ pub const ROWS: &[Row] = &[
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
     row("R30", "a-latecomer-and-a-restart", &[ResultFor(&[1, 2, 3])]),
     row("R31", "straggler-completes-old-complaints", &[]),
+    row("R31", "old-complaints-and-a-smaller-quorum", &[]),
     row("R32", "restart-hears-of-the-start-late", &[]),
     row("R33", "a-stick-and-an-outage", &[BackWithin(0, 300)]),
     row("R34", "all-close-at-the-finish", &[ResultFor(&[1])]),

@@ -104,10 +104,10 @@ impl<S: Clone> Halts<S> {
         self.naming(complaint, members, quorum)
     }
 
-    /// A new naming that the complaints already held make, now that a quorum is smaller.
+    /// A new naming that the complaints already held make, now that a quorum is smaller. A stall from before `oldest` is over.
     pub fn due_naming(
         &self,
-        turn: Turn,
+        (turn, oldest): (Turn, Frame),
         members: Seats,
         quorum: usize,
     ) -> Option<Certificate<Complaint, S>> {
@@ -115,7 +115,10 @@ impl<S: Clone> Halts<S> {
             let held = self.complaints[seat].0.iter().flatten();
             held.map(move |&(checkpoint, _)| Complaint { turn, checkpoint, seat })
         };
-        let mut open = members.iter().flat_map(of).filter(|it| self.is_new_naming(it));
+        let mut open = members
+            .iter()
+            .flat_map(of)
+            .filter(|it| it.checkpoint >= oldest && self.is_new_naming(it));
         open.find_map(|complaint| self.naming(complaint, members, quorum))
     }
 
