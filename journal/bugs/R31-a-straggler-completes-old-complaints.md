@@ -1,6 +1,6 @@
 # R31. Steady seats were struck for a stall that was long over
 
-**State:** fixed. **Found by:** the search.
+**State:** fixed in part. **Found by:** the search.
 
 ## How it showed
 Two seats were put out for 6 frames, almost 2 s after their links had come back.

@@ -34,6 +34,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed in part | Up to 7.5 more claims a second for each seat that is out and sending |
 | [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
+| [X10. One glitch in a duel left no result](X10-glitch-in-a-duel.md) | fixed | A cheat in a duel can have its rival simulate each frame twice |
 
 ## Data is lost, or a program crashes, hangs or can be attacked
 
@@ -121,7 +122,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L19. On SQLite, matching a long queue kept requests waiting until they failed](L19-matching-starves-sqlite.md) | fixed | None known |
 | [L21. Quitting can lock in a lead](L21-quitting-can-lock-in-a-lead.md) | open, and has no fix that fines nobody without proof | None |
 | [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It is an exception to P55, that two results undo a race |
-| [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
+| [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed, while the league has a place for a slow sender | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
 | [L24. A member that stopped driving pinned the standings of an abandoned race](L24-a-pinned-lead.md) | fixed for a minority, and open for half of the seats | One who restarted and then gave up needs most seats' records, and not one |
 | [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed | A team race that most have left is rated by each seat's own place |
 | [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed | A record that another seat hands in shows no inputs |
@@ -152,7 +153,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R28. A seat that heard nothing for 48 s took the race to have stood still](R28-a-deaf-seat-saw-a-standstill.md) | fixed | None was seen |
 | [R29. Behind a line with a short queue, a seat never got a ruling](R29-a-ruling-behind-a-short-queue.md) | fixed | A peer that never answers can hold up a beat's inputs by one entry, in every fourth sending |
 | [R30. One player missed the start, another restarted, and there was no result](R30-a-latecomer-and-a-restart.md) | fixed | None |
-| [R31. Steady seats were struck for a stall that was long over](R31-a-straggler-completes-old-complaints.md) | fixed | None that was measured |
+| [R31. Steady seats were struck for a stall that was long over](R31-a-straggler-completes-old-complaints.md) | fixed in part | None that was measured |
 | [R32. A restarted player was told nothing for 19 s](R32-told-nothing-after-a-restart.md) | fixed | A player who waits long in a lobby, and is then left out of the start, may be told that the race is held up until its first certificate |
 | [R33. With an analog stick, an outage of 1 s kept a player out for good](R33-a-stick-and-an-outage.md) | fixed | While it is out, such a seat's runs have up to 32 values and not 8 |
 | [R34. If the others closed the game at the finish, a seat that came back got no result](R34-all-close-at-the-finish.md) | fixed | If a member is missing at the finish, closing the game takes up to 11 s |

@@ -14,7 +14,7 @@ A seat that can be a quorum's only honest signer, as among three or alone, votes
 those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again. Its marks go first, and make no certificate. So in a sound race the three learn from those that they agree, and rerun only the last frames, for which no mark stands.
 
 ## Tests
-The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail. `skidline check` passes such races.
+The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the two other W24 tests there: a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
 
 ## Cost
 A player who is left alone simulates each frame twice. So do two of three while the third is away, differs or lies. A certificate among three comes one trip later, or a rerun later, and so does their result.

@@ -141,6 +141,6 @@ fn restarted_seats_pass_on_the_result_that_they_saved() {
         events(&bench, seat, "end").into_iter().filter(|it| it["outcome"] == "finished").count()
     };
     if ends(0) == 2 && ends(1) == 2 {
-        assert_ne!(outcome(&bench, 2), "no_quorum");
+        assert_eq!(outcome(&bench, 2), "finished");
     }
 }

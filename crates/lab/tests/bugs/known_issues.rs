@@ -3,7 +3,7 @@
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
-use skidline_lab::figures::Figure::LagMedianFrames;
+use skidline_lab::figures::Figure::{LagMedianFrames, StallPercent};
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -103,6 +103,12 @@ known! {
         "probation-on-a-far-clumpy-line" => Checked;
     a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
         "rejoins-beside-half-snapshots" => Checked;
+    a_far_duel_keeps_its_pace, "known issue W17":
+        "a-duel-at-180-ms" => AtMost(StallPercent, 18.0);
+    slow_physics_among_three_outlasts_a_death, "known issue W24":
+        "slow-physics-among-three" => AtMost(StallPercent, 5.0);
+    physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
+        "wrong-twice-at-the-finish" => Replays(0);
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
         "longer-delay-on-heavy-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":

@@ -84,8 +84,11 @@ def coasted_over(r, seat):
 
     A leaver is removed some 30 frames after its leave. The trace doesn't say in which frame its process took the signal.
     """
-    quits = r.of("quit", seat)
-    if not quits or any(e["frame"] >= crossings(r.said)[seat] for e in r.lines("input", seat) if e["t"] < quits[0]["t"]):
+    quits, crossed = r.of("quit", seat), crossings(r.said)[seat]
+    if not quits or any(e["frame"] >= crossed for e in r.lines("input", seat) if e["t"] < quits[0]["t"]):
+        return False
+    # One that is out signs nothing, and may have crossed long before it quit.
+    if quits[0]["t"] > r.first_settled.get(crossed, r.ended) + S:
         return False
     rulings = (entry["body"]["ballot"]["precommit"] for entry in next(iter(r.results.values()))["log"])
     return not any(seat == kept for it in rulings if "record" in it for kept, _ in it["record"]["finishers"])
