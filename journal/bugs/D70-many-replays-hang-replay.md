@@ -12,7 +12,7 @@ For each file, a side of the fork was made from a copy of the whole race and a p
 The sides share the race, and each holds only where its own file differs. A side that two files have is played once (`replay/merged.rs::sides`).
 
 ## Tests
-`many_files_make_no_more_sides_than_there_are_and_no_copy_of_the_race` in `crates/sync/src/replay/merged/tests.rs`.
+`many_files_make_no_more_sides_than_there_are_and_no_copy_of_the_race` in `crates/sync/src/replay/merged/tests.rs`. It was seen to fail with each file's sides played again.
 
 ## Cost
 None. Each file with a side of its own still costs one pass over the race's inputs.

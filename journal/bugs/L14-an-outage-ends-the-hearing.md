@@ -18,7 +18,7 @@ The notes only ever moved forward. A tester started a league with its clock two 
 A last note from the future now counts as a gap, and an outage that ends in the future ends now.
 
 That caused another. A copy was cut off from PostgreSQL for 36 s, and its last note came late. It took the others' notes for the future, and so made an outage that never was.
-A copy now reads the last note before it reads its clock, and takes back only that very note: `a_note_that_comes_a_minute_late_makes_no_outage` in `crates/league/src/uptime/tests.rs`.
+A copy now reads the last note before it reads its clock, and takes back only that very note: `a_note_that_comes_a_minute_late_makes_no_outage` in `crates/league/src/uptime/tests.rs`. It was seen to fail with the old comparison put back.
 
 ## Tests
 `a_clock_that_was_ahead_holds_up_no_hearing_and_is_no_lasting_outage`,
