@@ -2,7 +2,7 @@
 
 Simulated races of the public scenarios, on 60 Hz displays, with seed 1. Each cell is **before → after**.
 
-*Before* is version 3 of the protocol, from the 30 races of [the comparison with GGRS](../../docs/versus.md). *After* is 20 races, and 100 of
+*Before* is version 3 of the protocol, from the 30 races that [the comparison with GGRS](../../docs/versus.md) then had. *After* is 20 races, and 100 of
 `world`. Those ran when all the first fixes were joined, and before the last few, which concern giving up, hung games and the countdown.
 
 | scenario | stall %, median | stall %, worst | freeze ms, median | freeze ms, worst | mean lag, frames | upload kbit/s, median |
@@ -45,30 +45,7 @@ The rule is unchanged, so that `sim` goes on saying so. The smoothness gate has 
 
 ## The gate's own run
 
-100 races of each row of `smooth`, after the fixes. [The figures from before](../../docs/figures.md) have the same seeds. The largest change
-that the table above does not show is `poor-wifi`, whose median stall was 1.45%.
+[The figures](../../docs/figures.md) are those of the last code, and the later fixes have hardly moved them. The largest change that the table above does not show is `poor-wifi`, whose median stall went from 1.45 to 3.34%.
 
-| scenario | stall, median / p99 | bystanders' stall | freeze, median / p99 | mean lag | most upload | p99 wait for the result | inputs dropped |
-|---|---|---|---|---|---|---|---|
-| metro | 0.03 / 0.06% | 0.03 / 0.06% | 33 / 33 ms | 7.50 | 310 kbit/s | 220 ms | 0.00% |
-| jitter | 0.42 / 0.64% | 0.42 / 0.64% | 33 / 50 ms | 13.82 | 577 kbit/s | 490 ms | 0.00% |
-| world | 0.20 / 0.45% | 0.20 / 0.45% | 33 / 67 ms | 11.56 | 467 kbit/s | 505 ms | 0.00% |
-| edge | 0.03 / 0.17% | 0.03 / 0.17% | 33 / 33 ms | 15.99 | 478 kbit/s | 621 ms | 0.00% |
-| metro, one thread | 0.00 / 0.06% | 0.00 / 0.06% | 17 / 33 ms | 8.00 | 308 kbit/s | 250 ms | 0.00% |
-| jitter, one thread | 1.12 / 1.51% | 1.12 / 1.51% | 50 / 67 ms | 12.99 | 623 kbit/s | 567 ms | 0.00% |
-| world, one thread | 1.11 / 1.82% | 1.11 / 1.82% | 50 / 83 ms | 11.19 | 497 kbit/s | 584 ms | 0.00% |
-| edge, one thread | 0.61 / 1.31% | 0.61 / 1.31% | 33 / 33 ms | 15.40 | 474 kbit/s | 717 ms | 0.00% |
-| drawn | 0.04 / 1.01% | 0.04 / 1.01% | 33 / 67 ms | 8.05 | 538 kbit/s | 392 ms | 0.00% |
-| drawn, wireless | 0.63 / 4.32% | 0.25 / 1.63% | 118 / 833 ms | 8.29 | 567 kbit/s | 400 ms | 0.10% |
-| wifi | 0.78 / 1.92% | 0.35 / 0.84% | 283 / 700 ms | 7.53 | 329 kbit/s | 386 ms | 0.16% |
-| home | 0.84 / 2.29% | 0.47 / 1.73% | 167 / 767 ms | 7.53 | 365 kbit/s | 218 ms | 0.07% |
-| crash | 0.11 / 0.30% | 0.11 / 0.30% | 50 / 67 ms | 7.50 | 325 kbit/s | 220 ms | 0.00% |
-| dropout | 1.09 / 1.43% | 1.09 / 1.43% | 200 / 233 ms | 11.63 | 500 kbit/s | 494 ms | 0.00% |
-| beyond | 0.28 / 0.36% | 0.28 / 0.36% | 33 / 33 ms | 18.60 | 482 kbit/s | 682 ms | 0.00% |
-| findings/poor-wifi | 3.48 / 5.01% | 0.50 / 0.92% | 283 / 567 ms | 8.16 | 394 kbit/s | 402 ms | 0.13% |
-| findings/poor-wifi-world | 2.85 / 6.27% | 1.00 / 1.56% | 267 / 567 ms | 13.23 | 503 kbit/s | 578 ms | 0.10% |
-| findings/blips-world | 1.93 / 2.36% | 1.93 / 2.36% | 217 / 250 ms | 12.00 | 503 kbit/s | 486 ms | 0.00% |
-| more/loner | 0.17 / 0.50% | 0.17 / 0.50% | 33 / 50 ms | 9.00 | 407 kbit/s | 502 ms | 0.00% |
-| more/hitch | 0.32 / 0.56% | 0.32 / 0.56% | 56 / 67 ms | 7.50 | 338 kbit/s | 259 ms | 0.00% |
-| more/lag-switch | 0.99 / 1.40% | 0.99 / 1.40% | 117 / 133 ms | 7.59 | 325 kbit/s | 235 ms | 0.00% |
-| more/thin-uplink | 0.28 / 0.53% | 0.25 / 0.53% | 33 / 83 ms | 11.67 | 477 kbit/s | 503 ms | 0.00% |
+Two fixes cost much in races that the gate doesn't have. A duel at 180 ms runs at 45 frames a second, where it ran at 59 ([W17](W17-a-duel-is-rushed.md)).
+Among three with 7 ms of physics, a death stalls the other two for 54% of a race of 10 s, where it was 1.4% ([W24](W24-a-glitch-that-nobody-contradicts.md)).
