@@ -27,7 +27,7 @@ These are medians of 8 simulated races of three, of 20 s at 40 ms (20 ms for the
 | 4 ms | 243 → 893 | 22 → 23 | 22 → 32 | 0.5 → 0.4 |
 | 7 ms | 248 → 1297 | 38 → 40 | 38 → 57 | 0.7 → **34** |
 
-With 7 ms, one glitch among three now suspends its seat for about 4 s, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
+With 7 ms, one glitch among three now suspends its seat for about 4 s, on a loaded machine with 2 ms too, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
 
 ## What failed
 A tester broke the first form twice. The seat found its glitch and then waited for ever for a certificate, and the row passed because it demanded no result. And the finish went ahead after 1.5 s, with the rerun still going.
@@ -36,6 +36,9 @@ Another tester broke the second, in 7 of 20 real races. A duellist voted on the 
 
 Among three, a suspended seat that stayed divergent was at first never removed ([W12](W12-divergent-while-suspended.md)): it repaired before its rerun let it vote. To have the repair wait for the vote starved a seat with slow physics of both.
 It now repairs at once, and casts the wrong vote 2D later, when the others have the true certificate (`divergent-watcher-of-three`).
+
+A third tester broke that twice. A vote that was kept back no longer showed the sound seat that the inputs were the same, so that seat feared a fork, fell silent and was suspended: 6 of 6 real races. Among three, a seat's word on those inputs now does as well
+(`a-glitch-and-no-votes-among-three`, 20 seeds of 20 before). And a repair that ran on to the finish skipped its pause (`last-player-wrong-across-the-last-checkpoint`, 15 of 20).
 
 The same rule was tried in a duel, with the rival taken for a liar. It kept the glitch out in 8 of 8. But a duel has no second witness, so every sound duel simulated every frame twice: 22 → 42% of a core with 4 ms of physics, and with 7 ms a stall of 0 → 59%.
 That was undone as the worse bug. What is left needs both of two seats to be faulty, and the cheater can neither cause nor choose the glitch.

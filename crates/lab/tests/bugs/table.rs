@@ -187,6 +187,8 @@ pub const ROWS: &[Row] = &[
     row("W26", "quits-while-out-and-deaf-in-a-freeze", &[Removes(0)]),
     row("W26", "two-quitters-seen-by-different-racers", &[ResultFor(&[0])]),
     row("W26", "out-at-the-finish-and-closes-after-it", &[Keeps(&[0]), ResultFor(&[1])]),
+    row("W24", "a-glitch-and-no-votes-among-three", &[Races(0, 100), ResultFor(&[0])]),
+    row("W24", "last-player-wrong-across-the-last-checkpoint", &[ResultFor(&[2]), Replays(2)]),
     row("W24", "glitch-of-the-last-player", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "glitch-of-the-last-player-and-a-hitch", &[ResultFor(&[0]), Replays(0)]),
     row("W24", "glitch-of-the-last-player-and-rare-checkpoints", &[ResultFor(&[0]), Replays(0)]),
