@@ -265,13 +265,16 @@ async def a_player_far_from_its_relay_outlasts_an_outage():
 
 
 async def keeps_dialling(answer):
-    """Whether a guest dials its relay 25 times before it gives up, if a front gives each call this answer and hangs up."""
+    """Whether a guest dials its relay 25 times before it gives up, if a front gives each call this answer and hangs up, or with none holds it."""
     _, other_relay = await hide_and_crash()
     calls = []
 
     async def front(reader, writer):
         calls.extend(re.findall(rb"GET \S*/relay", await reader.read(4096)))
-        writer.write(answer)
+        if answer is None:
+            await reader.read()
+        else:
+            writer.write(answer)
         writer.close()
 
     await asyncio.start_server(front, "127.0.0.1", 3341)
@@ -289,6 +292,11 @@ async def a_relay_that_is_down_behind_a_forwarder_is_dialled_at_a_steady_pace():
 @known_issue
 async def a_relay_that_is_down_behind_a_front_that_answers_is_dialled_at_a_steady_pace():
     assert await keeps_dialling(b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"), "known issue D58"
+
+
+@known_issue
+async def a_relay_that_is_down_behind_a_front_that_holds_the_call_is_dialled_at_a_steady_pace():
+    assert await keeps_dialling(None), "known issue D58"
 
 
 @known_issue

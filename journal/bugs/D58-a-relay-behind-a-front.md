@@ -1,6 +1,6 @@
 # D58. Seats were removed when their relay was down for 8 s behind a port forwarder
 
-**State:** fixed in part: for a front that hangs up, and not for one that answers in the relay's place. **Found by:** a tester.
+**State:** fixed in part: for a front that hangs up, and not for one that answers in the relay's place, or holds the call. **Found by:** a tester.
 
 ## How it showed
 [D54](D54-a-cut-behind-the-relay.md) again, in 4 races of 4, with a forwarder that takes each call and closes it while the relay is down.
@@ -13,6 +13,9 @@ Until the first byte of an answer has come, the proxy keeps what iroh has said, 
 
 ## Still open
 A front that ends TLS itself, and says 502, has answered. The proxy can't read that, and iroh backs off as before. No fix was tried.
+
+A second tester had a forwarder take the call and hold it. The proxy then waits 10 s for that one. With the relay down for 7.5 s, seats were removed in 6 races of 6 at 60 to 75 ms, and in none of 9 when nearer.
+That takes several calls at once, which was not tried. Its test is beside the other, and is expected to fail too.
 
 ## Tests
 `a_relay_that_is_down_behind_a_forwarder_is_dialled_at_a_steady_pace` in `.ci/strangers`. `a_relay_that_is_down_behind_a_front_that_answers_is_dialled_at_a_steady_pace` is expected to fail.

@@ -88,7 +88,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D55. The bots of a player who hid by a guess left a note that it had chosen to](D55-bots-note-a-guess.md) | fixed | None |
 | [D56. The C example could not find a result that a later race had moved aside](D56-already-over-but-where.md) | fixed | None |
 | [D57. A native seat on WebRTC was removed when its router changed address, or its TURN server restarted](D57-stun-and-turn-are-never-renewed.md) | fixed | Up to three small requests to each server every 2 s, while a seat is missing or a spectator is being linked |
-| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up, and not for one that answers in the relay's place | Four calls a second to such a front, for each connection that iroh wants |
+| [D58. Seats were removed when their relay was down for 8 s behind a port forwarder](D58-a-relay-behind-a-front.md) | fixed in part: for a front that hangs up, and not for one that answers in the relay's place, or holds the call | Four calls a second to such a front, for each connection that iroh wants |
 | [D59. A tab that hosted, and was hidden for a minute, lost all its guests](D59-a-hidden-host-tab.md) | fixed | One worker for each tab with a seat |
 | [D60. A relayed player was removed when its IPv6 stopped, though IPv4 worked throughout](D60-only-the-dead-address.md) | fixed | A sound connection that has been silent for 1.5 s is made anew if the relay's other address answers a quarter of a second sooner |
 | [D61. A spectator that waited for a race, and was paused for a minute, gave up as it woke](D61-a-paused-follower-gives-up.md) | fixed | A follower that is seldom run, as in a hidden tab, takes longer to give up |
