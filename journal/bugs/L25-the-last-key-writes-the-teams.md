@@ -1,6 +1,6 @@
 # L25. The last key of a race could still undo it, by its teams or a void
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed in part. **Found by:** a tester.
 
 ## How it showed
 All but one seat had left, and the result had a receipt. That seat signed another with the same places, and itself in the winner's team. In a duel its defeat was erased, and of eight the winner fell from 43.45 to 29.48.
@@ -19,3 +19,9 @@ With a void whose standings left them out, the winner had no race at all. And th
 
 ## Cost
 A team race that most have left is rated by each seat's own place. The last key can still move itself down afterwards, and so those that it passes up by one.
+
+## What failed
+A tester had the last key replace the served result by another with the same places, since a tie went by identity. The one that counts now wins it: `nor_can_the_last_key_swap_the_result_for_another_with_the_same_places`.
+
+The cost is a wrong rating. If three of four close the game after the line, a winner of two against two loses score, and a loser gains. `a_team_race_is_rated_by_teams_though_most_have_left_after_the_line` is expected to fail.
+The fix was kept, since before it any loser who stayed last could erase its defeat, in any game. To mend both, the teams must be signed at the start, which changes the wire.

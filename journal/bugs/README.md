@@ -30,7 +30,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W20. A player who quit while it was out kept its place, and could win](W20-quit-while-out.md) | fixed | Among three, if one of the other two dies at the finish, the leaver's removal leaves no quorum |
 | [W24. A glitch that nobody contradicts goes into the result](W24-a-glitch-that-nobody-contradicts.md) | fixed, but for a liar in a duel, and a fault that lasts | A player who is left alone simulates each frame twice, and so do two of three while the third is away |
 | [W25. The votes of removed seats could hide from a seat that it was misled](W25-removed-seats-vouch-for-inputs.md) | fixed | None seen |
-| [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed | One more ruling before such a finish |
+| [W26. A player who was out, and quit in a freeze near the line, kept its place](W26-quit-while-out-in-a-freeze.md) | fixed in part: where a quorum hears the quit | One more ruling before such a finish |
 | [W27. Two inputs for one frame didn't void the race if their signer was out](W27-a-fork-while-suspended.md) | fixed in part | Up to 7.5 more claims a second for each seat that is out and sending |
 | [W30. A divergent seat's wrong mark was cleared by the snapshot that it loaded](W30-a-loaded-snapshot-clears-a-wrong-mark.md) | fixed | Two glitches in successive intervals remove a seat that runs behind, as they do any other |
 | [W34. A new process took old reports for the state of the race](W34-old-reports-to-a-new-process.md) | fixed | A new process that hears no quorum may halt a little later |
@@ -124,7 +124,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It is an exception to P55, that two results undo a race |
 | [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed, while the league has a place for a slow sender | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
 | [L24. A member that stopped driving pinned the standings of an abandoned race](L24-a-pinned-lead.md) | fixed for a minority, and open for half of the seats | One who restarted and then gave up needs most seats' records, and not one |
-| [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed | A team race that most have left is rated by each seat's own place |
+| [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed in part | A team race that most have left is rated by each seat's own place |
 | [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed | A record that another seat hands in shows no inputs |
 | [L27. After an upgrade, the same record rated its race anew](L27-an-old-record-again.md) | fixed | None |
 | [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice |

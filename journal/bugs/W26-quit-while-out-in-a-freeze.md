@@ -1,6 +1,6 @@
 # W26. A player who was out, and quit in a freeze near the line, kept its place
 
-**State:** fixed. **Found by:** a tester. It was listed under [X12](X-no-fix.md), which is now only about a player who is racing.
+**State:** fixed in part: where a quorum hears the quit. **Found by:** a tester. It was listed under [X12](X-no-fix.md), which is now only about a player who is racing.
 
 ## How it showed
 A seat was suspended when the race stood still, a second before the last frame. It quit in that freeze. Its kart coasted over the line, and won 8 simulated races of 40.
@@ -25,3 +25,6 @@ The tighter date alone changed nothing, and nor did the removal alone. At first 
 
 A tester then broke that in three ways. Two quitters who were heard by different racers had each side propose its own removal for ever, so there was no result: it now goes only in the first rounds.
 The removal waited for the quitter's vote on the last frame, which one that is out may skip: the voters now date the leave themselves. And a quitter that heard nobody fell back on its clock.
+
+A third tester had the quitter reach only three of seven. It keeps its place, in 6 of 6 real races, as it did before. Three can be liars, so the rest can't take their word: that needs a leave that is signed and dated, which is a new message.
+`quitter-heard-by-a-minority` is expected to fail.

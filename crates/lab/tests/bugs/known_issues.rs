@@ -109,6 +109,8 @@ known! {
         "slow-physics-among-three" => AtMost(StallPercent, 5.0);
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
+    a_quitter_that_only_a_minority_hears_keeps_no_place, "known issue W26":
+        "quitter-heard-by-a-minority" => Removes(6);
     heavy_jitter_gives_a_steady_seat_no_longer_delay, "known issue R8":
         "longer-delay-on-heavy-jitter" => Checked;
     a_steady_seat_among_three_is_never_put_out, "known issue R8":

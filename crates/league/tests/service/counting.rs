@@ -186,7 +186,7 @@ async fn nor_can_it_undo_the_race_with_a_second_result() {
 }
 
 /// A race that all have left after the line, in the order of their seats, but for the last `stayers`.
-fn all_leave_but(race: &Race, stayers: usize) -> Notary {
+pub fn all_leave_but(race: &Race, stayers: usize) -> Notary {
     let (mut notary, all) = (race.start(), race.roster.seats());
     notary.signers = all;
     for leaver in all.iter().take(all.len() - stayers) {
@@ -216,6 +216,27 @@ async fn nor_can_the_last_few_join_the_winners_team() {
             .unwrap();
         assert_eq!(field.moves(&race).await, moves);
     }
+}
+
+#[tokio::test]
+async fn nor_can_the_last_key_swap_the_result_for_another_with_the_same_places() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let result = |frame| {
+        let outcome = Outcome::Finished {
+            frame: Frame(frame),
+            hash: Hash::default(),
+            ranking: order("0123"),
+        };
+        all_leave_but(&race, 1).end(outcome, Tally::default(), None)
+    };
+    let mut results = [result(3600), result(3601)];
+    results.sort_by_key(RaceResult::id);
+    for result in &results {
+        field.result(&race, result).await.unwrap();
+    }
+    let path = format!("/v1/races/{}/result", race.id());
+    assert_eq!(field.copies[0].get::<RaceResult>(&path).await.unwrap().id(), results[0].id());
 }
 
 #[tokio::test]

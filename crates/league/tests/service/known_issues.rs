@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use skidline_league::trials::Notary;
 use skidline_league_client::RaceState;
-use skidline_sync::wire::Ruling;
-use skidline_sync::{Frame, Seats};
+use skidline_sync::wire::{Ruling, Tally};
+use skidline_sync::{Details, Frame, Hash, Outcome, Seats};
 use tokio::time::timeout;
 
 use crate::field::*;
@@ -141,4 +141,21 @@ async fn an_old_database_calls_no_life_that_has_been_called_before() {
     let first = call().await.unwrap();
     field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM races").await;
     assert!(call().await.is_none_or(|it| it == first), "known issue L1: a life is in two rosters");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue L25")]
+async fn a_team_race_is_rated_by_teams_though_most_have_left_after_the_line() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let outcome =
+        Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
+    let details = Details { teams: vec![0, 1, 0, 1], ..Details::default() };
+    let result = crate::counting::all_leave_but(&race, 1).end(
+        outcome,
+        Tally { details, ..Tally::default() },
+        None,
+    );
+    field.result(&race, &result).await.unwrap();
+    assert_eq!(field.moves(&race).await, "+-+-", "known issue L25: it is rated by seats");
 }
