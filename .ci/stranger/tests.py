@@ -261,7 +261,11 @@ async def a_player_far_from_its_relay_outlasts_an_outage():
     nft("table ip cut { chain in { type filter hook input priority 0; meta l4proto tcp ct reply proto-src 3341 drop; }; }")
     await asyncio.sleep(9.5)
     nft("delete table ip cut")
-    assert await is_back_in_time(hosting, since), "known issue D54"
+    # A slow strike opens the window late and can save the seat by luck, so it must also be heard in what is left of 10.2 s.
+    mended = len(hosting.text())
+    await asyncio.sleep(0.7)
+    is_heard = re.search("[1-3] relayed", hosting.text()[mended:])
+    assert await is_back_in_time(hosting, since) and is_heard, "known issue D54"
 
 
 async def keeps_dialling(answer):

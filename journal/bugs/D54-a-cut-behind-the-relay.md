@@ -19,6 +19,8 @@ A tester then broke that fix in three ways, which are mended:
 
 ## Still open
 `a_player_far_from_its_relay_outlasts_an_outage` and `a_player_whose_router_forgets_its_relay_comes_back_on_any_system` in `.ci/strangers` are expected to fail.
+
+The first of those once passed under load, since a slow strike opened the window late. It now also demands that the seat is heard within 0.7 s of the outage, which a near relay meets.
 The first passes with a cut of 5 s. The second takes Linux's timeout away, and passes with it.
 - With a relay 100 to 150 ms away each way, a cut of 9 to 9.5 s removed the player in 6 races of 6. The probe, the dial, TLS, the relay's login and QUIC go in turn, and what is left of the window is too short. No fix was tried: to reuse the probe would save one round trip of about six.
 - On other systems than Linux, a forgotten connection is still kept, by the code. To hang up on silence alone would also cut a sound connection, again and again, while the others are away.
