@@ -107,6 +107,8 @@ known! {
         "a-duel-at-180-ms" => AtMost(StallPercent, 18.0);
     slow_physics_among_three_outlasts_a_death, "known issue W24":
         "slow-physics-among-three" => AtMost(StallPercent, 5.0);
+    a_glitch_beside_a_liar_of_three_costs_no_later_input, "known issue W24":
+        "a-slow-repair-beside-a-liar-of-three" => Checked;
     physics_that_is_wrong_twice_running_stays_out_of_the_result, "known issue W24":
         "wrong-twice-at-the-finish" => Replays(0);
     a_quitter_that_only_a_minority_hears_keeps_no_place, "known issue W26":
