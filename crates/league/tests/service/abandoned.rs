@@ -185,6 +185,21 @@ async fn a_winner_that_left_after_the_line_keeps_its_place_in_a_void_or_abandone
     }
 }
 
+/// It is a quorum by itself, and certifies a newer checkpoint with no standings.
+#[tokio::test]
+async fn the_last_key_cannot_erase_a_race_by_a_record() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 4").await;
+    let race = field.race().await;
+    let honest = race.start().abandon(seat(0), Seats::NONE, Frame(2880), &order("0123"));
+    let bare =
+        crate::counting::all_leave_but(&race, 1).abandon(seat(3), Seats::NONE, Frame(3600), &[]);
+    for record in [honest, bare] {
+        field.record(&race, &record).await.unwrap();
+    }
+    field.until_rated(&race).await;
+    assert_eq!(field.places(&race).await, "1234");
+}
+
 /// Has each seat hand in a record: whom it still hears, and the frame of its certificate. Seat 0 leads until frame 240.
 async fn hear(field: &Field, dropped_out: &str, words: &[(&str, i32)]) -> (String, f64) {
     let race = field.race().await;
@@ -314,7 +329,7 @@ async fn the_last_input_of_a_restarted_player_counts_if_most_seats_show_it() {
 }
 
 /// Each of `by` hands in a record with an input of each of `drivers` at `last`, and this certificate.
-async fn show(
+pub async fn show(
     field: &Field,
     race: &Race,
     notary: &mut Notary,

@@ -261,6 +261,25 @@ async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
     }
 }
 
+/// Those who left after the line have their places from the log. The friends of the cheater in seat 4 are in no known order.
+#[tokio::test]
+async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
+    let field = Field::open("--seats 5").await;
+    for (stayers, ranking, places) in
+        [(2, "34", "12345"), (2, "", "12345"), (3, "432", "12435"), (3, "", "12--3")]
+    {
+        let race = field.race().await;
+        let (notary, ranking) = (all_leave_but(&race, stayers), order(ranking));
+        let standings = Standings { frame: Frame(120), hash: Hash::default(), ranking };
+        let standings = Some(standings).filter(|it| !it.ranking.is_empty());
+        let (proof, tally) = (notary.fork(seat(4)), Tally { standings, ..Tally::default() });
+        let void = notary.end(Outcome::Void { cheater: seat(4) }, tally, Some(proof));
+        field.result(&race, &void).await.unwrap();
+        assert_eq!(field.places(&race).await, places);
+        assert!(field.moves(&race).await.starts_with('+'));
+    }
+}
+
 #[tokio::test]
 async fn a_result_counts_though_three_liars_have_had_all_their_lives() {
     let field = Field::open("").await;

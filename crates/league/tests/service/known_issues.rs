@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use skidline_league::trials::Notary;
-use skidline_league_client::RaceState;
+use skidline_league_client::{Credentials, RaceState, unix_ms};
+use skidline_net::{fresh_key, fresh_life};
 use skidline_sync::wire::{Ruling, Tally};
-use skidline_sync::{Details, Frame, Hash, Outcome, Seats};
+use skidline_sync::{Abandonment, Details, Frame, Hash, Outcome, Seats};
 use tokio::time::timeout;
 
+use crate::abandoned::show;
+use crate::counting::all_leave_but;
 use crate::field::*;
+use crate::requests::send;
 
 /// The keys name a build of their own, so they meet only one another, and can sign any result.
 #[tokio::test]
@@ -123,7 +127,7 @@ async fn half_of_the_seats_cannot_pin_a_lead_by_having_one_of_them_stop_driving(
 
 /// A player's call is lost on its way, and then with the database. So it asks again with the same life.
 #[tokio::test]
-#[should_panic(expected = "known issue L1")]
+#[should_panic(expected = "known issue L28")]
 async fn an_old_database_calls_no_life_that_has_been_called_before() {
     let (field, key, its) = (Field::open("--seats 2").await, keys(1).remove(0), entry(""));
     let call = async || {
@@ -140,7 +144,7 @@ async fn an_old_database_calls_no_life_that_has_been_called_before() {
     };
     let first = call().await.unwrap();
     field.sql("DELETE FROM tickets; DELETE FROM calls; DELETE FROM races").await;
-    assert!(call().await.is_none_or(|it| it == first), "known issue L1: a life is in two rosters");
+    assert!(call().await.is_none_or(|it| it == first), "known issue L28: a life is in two rosters");
 }
 
 #[tokio::test]
@@ -151,11 +155,127 @@ async fn a_team_race_is_rated_by_teams_though_most_have_left_after_the_line() {
     let outcome =
         Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
     let details = Details { teams: vec![0, 1, 0, 1], ..Details::default() };
-    let result = crate::counting::all_leave_but(&race, 1).end(
-        outcome,
-        Tally { details, ..Tally::default() },
-        None,
-    );
+    let result = all_leave_but(&race, 1).end(outcome, Tally { details, ..Tally::default() }, None);
     field.result(&race, &result).await.unwrap();
     assert_eq!(field.moves(&race).await, "+-+-", "known issue L25: it is rated by seats");
+}
+
+/// Seats 0 and 1 have won and left. The other two write one of themselves into the winner's team.
+#[tokio::test]
+#[should_panic(expected = "known issue L25")]
+async fn half_of_the_seats_cannot_join_the_winners_team() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let outcome =
+        Outcome::Finished { frame: Frame(3600), hash: Hash::default(), ranking: order("0123") };
+    let details = Details { teams: vec![0, 1, 2, 0], ..Details::default() };
+    let result = all_leave_but(&race, 2).end(outcome, Tally { details, ..Tally::default() }, None);
+    field.result(&race, &result).await.unwrap();
+    let moves = field.moves(&race).await;
+    assert!(moves.ends_with('-'), "known issue L25: the last seat gains: {moves}");
+}
+
+/// Seat 2 has won and stayed. The log says only that it crossed the line no later than those who left.
+#[tokio::test]
+#[should_panic(expected = "known issue L25")]
+async fn the_last_key_cannot_give_its_win_to_another_afterwards() {
+    let field = Field::open("--seats 3").await;
+    let race = field.race().await;
+    for ranking in ["201", "021"] {
+        let mut notary = race.start();
+        notary.rule(removal(seat(0), Some(seats("02"))));
+        notary.signers = seats("12");
+        notary.rule(removal(seat(1), Some(seats("012"))));
+        notary.signers = seats("2");
+        field.result(&race, &notary.finish(order(ranking))).await.unwrap();
+    }
+    let places = field.places(&race).await;
+    assert!(places == "231", "known issue L25: the places are now {places}");
+}
+
+/// Seat 0 has restarted and raced on, and gives up on the rest. Seat 1 shows a certificate from after that.
+#[tokio::test]
+#[should_panic(expected = "known issue L13")]
+async fn half_of_the_records_protect_one_who_restarted_and_then_gave_up() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.admit(seat(0), fresh_life());
+    notary.drive_anew(seat(0));
+    show(&field, &race, &mut notary, ("02", "0123", 330), (240, "0123")).await;
+    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
+    field.until_rated(&race).await;
+    let places = field.places(&race).await;
+    assert!(places == "1234", "known issue L13: it is rated last: {places}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue L13")]
+async fn most_records_protect_one_who_was_let_in_again_and_never_raced() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.admit(seat(0), fresh_life());
+    // Its first process drove until frame 330, and the rest raced on as they woke.
+    for by in order("023") {
+        let last = |it| (it, Frame(if it == seat(0) { 330 } else { 1900 }));
+        notary.last_inputs = order("0123").into_iter().map(last).collect();
+        let record = notary.abandon(by, Seats::NONE, Frame(240), &order("0123"));
+        field.record(&race, &record).await.unwrap();
+    }
+    show(&field, &race, &mut notary, ("1", "123", 1900), (1800, "1230")).await;
+    field.until_rated(&race).await;
+    let places = field.places(&race).await;
+    assert!(places == "1234", "known issue L13: it is rated last: {places}");
+}
+
+/// `skidline verify` goes by this. Seat 1 puts an earlier input of its own in its rival's record.
+#[tokio::test]
+#[should_panic(expected = "known issue L26")]
+async fn a_record_whose_inputs_were_swapped_does_not_verify() {
+    let race = Field::open("--seats 2").await.race().await;
+    let mut notary = race.start();
+    let [mut true_one, other] = [730, 130].map(|last| {
+        notary.last_inputs = vec![(seat(0), Frame(730)), (seat(1), Frame(last))];
+        let record = notary.abandon(seat(0), Seats::NONE, Frame(720), &order("01"));
+        serde_json::to_value(record).unwrap()
+    });
+    assert_ne!(true_one["claims"][1], other["claims"][1]);
+    true_one["claims"][1] = other["claims"][1].clone();
+    let changed: Abandonment = serde_json::from_value(true_one).unwrap();
+    assert!(changed.verify(&race.roster).is_err(), "known issue L26: it verifies");
+}
+
+/// As when PostgreSQL fails over to a replica that lags. The second copy has never seen the request.
+#[tokio::test]
+#[should_panic(expected = "known issue L28")]
+async fn a_request_is_good_once_though_the_database_goes_back_under_running_copies() {
+    let (field, leave) = (Field::open("").await, "DELETE /v1/queue");
+    // However slow this machine is, one request is sent twice while it is fresh.
+    let again = loop {
+        let league = field.copies[0].league();
+        let signed = Credentials::sign(&fresh_key(), &league, unix_ms(), leave, b"").to_string();
+        let first = send(&field.urls[0], leave, ("authorization", &signed), b"").await;
+        field.sql("DELETE FROM nonces").await;
+        let again = send(&field.urls[1], leave, ("authorization", &signed), b"").await;
+        if [&first, &again].iter().all(|it| it.1 != "stale" && it.0 != 503) {
+            assert_eq!(first.0, 204);
+            break again.0;
+        }
+    };
+    assert_ne!(again, 204, "known issue L28: it is carried out twice");
+}
+
+/// Seats 0 and 1 have won and left, and their result has a receipt.
+#[tokio::test]
+#[should_panic(expected = "known issue L22")]
+async fn the_last_two_cannot_undo_a_race_with_a_second_result() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    for new_lives in ["", "23"] {
+        let mut notary = all_leave_but(&race, 2);
+        order(new_lives).into_iter().for_each(|it| notary.admit(it, fresh_life()));
+        field.result(&race, &notary.finish(order("0123"))).await.unwrap();
+    }
+    assert!(field.moves(&race).await.starts_with('+'), "known issue L22: the winner has no win");
 }

@@ -6,7 +6,7 @@ use skidline_net::fresh_key;
 use crate::field::*;
 
 /// The status, and the word of a refusal.
-async fn send(url: &str, target: &str, header: (&str, &str), body: &[u8]) -> (u16, String) {
+pub async fn send(url: &str, target: &str, header: (&str, &str), body: &[u8]) -> (u16, String) {
     let (method, path) = target.split_once(' ').unwrap();
     let request = http_client(None)
         .unwrap()
