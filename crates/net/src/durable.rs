@@ -1,6 +1,6 @@
 //! Files that a kill or a power cut leaves whole, or as they were.
 
-use std::fs::{self, File};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -11,13 +11,17 @@ use skidline_sync::RaceResult;
 ///
 /// It waits for the disk, so keep it off the threads of a race: see [`unless_stuck`](crate::unless_stuck).
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    write_with(File::options(), path, bytes)
+}
+
+fn write_with(options: OpenOptions, path: &Path, bytes: &[u8]) -> io::Result<()> {
     // A pipe or a device is written to, and a link is followed.
     if path.metadata().is_ok_and(|it| !it.is_file()) {
         return fs::write(path, bytes);
     }
     let path = path.canonicalize().unwrap_or_else(|_| path.into());
     let partial = own_partial(&path);
-    let written = write_synced(&partial, bytes).and_then(|()| fs::rename(&partial, &path));
+    let written = fill(options, &partial, bytes).and_then(|()| fs::rename(&partial, &path));
     written.inspect_err(|_| drop(fs::remove_file(&partial)))?;
     sync_name(&path)
 }
@@ -39,7 +43,8 @@ pub fn keep_earlier(path: &Path, is_wanted: impl FnOnce(&[u8]) -> bool) -> io::R
         if is_wanted(&found) {
             let mut places =
                 (1..).map(|it: u64| path.with_added_extension(format!("earlier-{it}")));
-            write_durably(
+            write_with(
+                as_private_as(path)?,
                 &places.find(|it| !it.exists()).expect("the numbers have no end"),
                 &found,
             )?;
@@ -48,13 +53,28 @@ pub fn keep_earlier(path: &Path, is_wanted: impl FnOnce(&[u8]) -> bool) -> io::R
     Ok(())
 }
 
+/// The file may be a key, which somebody has named by mistake.
+fn as_private_as(_path: &Path) -> io::Result<OpenOptions> {
+    let options = &mut File::options();
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+        options.mode(_path.metadata()?.mode() & 0o666);
+    }
+    Ok(options.clone())
+}
+
 /// A name beside `path` that no other writer has.
 pub(crate) fn own_partial(path: &Path) -> PathBuf {
     path.with_added_extension(format!("{}.partial", crate::fresh_life()))
 }
 
 pub(crate) fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
+    fill(File::options(), path, bytes)
+}
+
+fn fill(mut options: OpenOptions, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = options.write(true).create(true).truncate(true).open(path)?;
     file.write_all(bytes)?;
     file.sync_all()
 }

@@ -88,6 +88,19 @@ fn a_roster_that_can_run_twice_must_be_asked_for_by_name() {
 }
 
 #[test]
+fn a_key_that_a_roster_replaces_by_mistake_is_kept_private() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let bench = Bench::new();
+    let [a, b] = ["a", "b"].map(|it| bench.ok(&format!("keygen {it}.key")).trim().to_owned());
+    let key = bench.read("a.key");
+    bench.ok(&format!("roster --can-run-twice --out a.key {a} {b}"));
+    assert_eq!(bench.read("a.key.earlier-1"), key);
+    let mode = bench.path("a.key.earlier-1").metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o077, 0);
+}
+
+#[test]
 fn a_peer_that_waits_for_its_roster_can_be_interrupted() {
     let bench = Bench::new();
     bench.ok("keygen a.key");
