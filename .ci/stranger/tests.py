@@ -191,12 +191,34 @@ async def a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either():
     await other.says("which would learn your address")
 
 
+def preload(name):
+    source, shim = os.path.join(os.path.dirname(__file__), f"{name}.c"), OUT / f"{name}.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
+    os.environ["LD_PRELOAD"] = str(shim)
+
+
+@test
+async def a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed():
+    _, other_relay = await hide_and_crash()
+    [note] = OUT.glob("guest/*/relay-only")
+    for pattern in ("guest/*/relay-only", "guest/*/*/relay-only", "guest/*/*/key"):
+        make_unreadable(pattern)
+    os.environ["UNLISTED"] = note.parent.name
+    preload("unlisted")
+    with socket.create_server(("127.0.0.1", 3341)) as spy:
+        is_dialled = lambda: select.select([spy], [], [], 0)[0]
+        other = player("other", "join", other_relay, data="guest")
+        await until("it dials or has ended", lambda: is_dialled() or other.poll() is not None)
+        assert not is_dialled(), "the other ticket's relay has learned its address"
+    await other.says("which would learn your address")
+    [ticket] = set(re.findall(TICKET, (OUT / "host.log").read_text()))
+    await player("again", "join", ticket, data="guest").says("In the lobby")
+
+
 @test
 async def one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note():
     ticket = await player("host", "host", "--no-relay", "--no-link").says(TICKET)
-    source, shim = os.path.join(os.path.dirname(__file__), "mute.c"), OUT / "mute.so"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, source, "-ldl"], check=True)
-    os.environ["LD_PRELOAD"] = str(shim)
+    preload("mute")
     guest = player("guest", "join", ticket)
     del os.environ["LD_PRELOAD"]
     await guest.says("In the lobby")
@@ -466,6 +488,43 @@ async def a_second_player_on_a_machine_takes_no_seat_that_is_in_use():
     ticket, _ = await a_racing_guest()
     second = player("second", "join", ticket, data="guest")
     assert await second.says("You have seat|without you") == "without you"
+
+
+async def folder_that_the_second_of_two_takes(is_racing, *flags):
+    """Two players of one machine are killed, and the second comes back. With no race, their disk is as if no card had come."""
+    seats = f"--players={3 if is_racing else 4}"
+    ticket = await player("host", "host", "--no-relay", "--no-link", seats, "--seconds=200").says(TICKET)
+    first = player("first", "join", ticket, data="guest")
+    await until("the first has its folder", lambda: list(OUT.glob("guest/*/guest-1/name")))
+    second = player("second", "join", ticket, data="guest")
+    for guest in (first, second):
+        await guest.says("You have seat" if is_racing else "In the lobby")
+    second.crash()
+    first.crash()
+    # The first seems to have written a moment later, whichever did.
+    for folder, when in (("guest-1", 1001), ("guest-2", 1000)):
+        for file in OUT.glob(f"guest/*/{folder}/heat-1/*"):
+            os.utime(file, (when, when))
+    for lock in list(OUT.glob("guest/*/guest-*/lock")):
+        lock.unlink()
+    Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "guest", *flags)
+    [lock] = await until("it takes a folder", lambda: list(OUT.glob("guest/*/guest-*/lock")))
+    return lock.parent.name
+
+
+@test
+async def two_seats_that_one_machine_lost_are_told_apart_by_name():
+    assert await folder_that_the_second_of_two_takes(True, "--name=second") == "guest-2"
+
+
+@test
+async def so_are_two_that_had_no_card_yet():
+    assert await folder_that_the_second_of_two_takes(False, "--name=second") == "guest-2"
+
+
+@known_issue
+async def two_seats_that_one_machine_lost_are_told_apart_with_no_name():
+    assert await folder_that_the_second_of_two_takes(False) == "guest-2", "known issue D44: it has the other's key"
 
 
 async def read_a_result_slowly(seconds):

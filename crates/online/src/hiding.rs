@@ -60,14 +60,17 @@ pub fn unread(error: io::Error) -> anyhow::Error {
     )
 }
 
-fn read(path: PathBuf) -> Recalled {
-    let its = path.clone();
-    let is_there = || match std::fs::symlink_metadata(its) {
+fn is_there(path: PathBuf) -> io::Result<bool> {
+    on_disk(|| match std::fs::symlink_metadata(path) {
         Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(false),
         found => Ok(found.map(|_| true)?),
-    };
+    })
+}
+
+fn read(path: PathBuf) -> Recalled {
+    let its = path.clone();
     let read = || Ok(Recalled::Hidden(std::fs::read_to_string(path)?));
-    match on_disk(is_there) {
+    match is_there(its) {
         Ok(true) => on_disk(read).unwrap_or_else(Recalled::Unread),
         Ok(false) => Recalled::Open,
         Err(error) => Recalled::Unknown(error),
@@ -75,19 +78,22 @@ fn read(path: PathBuf) -> Recalled {
 }
 
 /// For one whose note can't be read. It fails if the names in the folder show that only other relays were trusted.
-pub fn vet_guess(data: &Path, ticket: &Ticket) -> Result<()> {
+///
+/// If it can't be listed, but is known to have a note, this relay's own name is looked up.
+pub fn vet_guess(data: &Path, ticket: &Ticket, has_a_note: bool) -> Result<()> {
     let (relay, folder) = (ticket.relay(), data.join(ticket.secret.name()));
     let Relay::At { url, .. } = &relay else { return Ok(()) };
+    let mark = folder.join(mark_of(url));
     let list = || {
         let names =
             std::fs::read_dir(folder)?.flatten().filter_map(|it| it.file_name().into_string().ok());
         Ok(Vec::from_iter(names.filter(|it| it.starts_with(TRUSTED))))
     };
-    let may_be_trusted = |marks: Vec<_>| marks.is_empty() || marks.contains(&mark_of(url));
-    ensure!(
-        relay.is_public() || may_be_trusted(within(LISTING, list).unwrap_or_default()),
-        untrusted(url, "--relay-only --trust-relay")
-    );
+    let may_be_trusted = || match within(LISTING, list) {
+        Ok(marks) => marks.is_empty() || marks.contains(&mark_of(url)),
+        Err(_) => !has_a_note || is_there(mark).unwrap_or(true),
+    };
+    ensure!(relay.is_public() || may_be_trusted(), untrusted(url, "--relay-only --trust-relay"));
     Ok(())
 }
 

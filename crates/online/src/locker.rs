@@ -56,10 +56,10 @@ pub struct Heat {
 }
 
 impl Locker {
-    /// Takes the first folder of this ticket that suits `role` and that no process has.
-    pub fn open(data: &Path, secret: &Secret, role: Role) -> Locker {
+    /// Takes the first folder of this ticket that suits `role` and that no process has. A guest's `name` goes first.
+    pub fn open(data: &Path, secret: &Secret, role: Role, name: Option<String>) -> Locker {
         let race = data.join(secret.name());
-        Locker::take(race.clone(), role).unwrap_or_else(|error| {
+        Locker::take(race.clone(), role, name).unwrap_or_else(|error| {
             warn!("warning: your key is not saved, so you can't rejoin after a crash: {error}");
             let key = fresh_key();
             let folder = race.join(key.public().to_string());
@@ -74,21 +74,26 @@ impl Locker {
         })
     }
 
-    fn take(race: PathBuf, role: Role) -> io::Result<Locker> {
+    fn take(race: PathBuf, role: Role, name: Option<String>) -> io::Result<Locker> {
         if role == Role::Guest {
             // A new key is of no use to one who has a seat, so this is worth as long as the seat is kept.
             let (its, patience) = (race.clone(), Config::default().rejoin_window);
-            if let Some(locker) = within(patience, move || Locker::of_a_lost_seat(&its))? {
+            let name = name.clone();
+            if let Some(locker) = within(patience, move || Locker::of_a_lost_seat(&its, &name))? {
                 return Ok(locker);
             }
         }
         on_disk(move || {
             match role {
                 Role::Host => Locker::first_free([race.join(HOST)]),
-                Role::Guest => Ok(Locker::first_free(numbered(&race, "guest"))?.map(|it| {
-                    let passed_over = numbered(&race, "guest").take_while(|its| *its != it.folder);
-                    Locker { passed_over: passed_over.collect(), ..it }
-                })),
+                Role::Guest => {
+                    let all = || numbered(&race, "guest");
+                    let own = all().take_while(|it| it.exists()).filter(|it| is_named(it, &name));
+                    Ok(Locker::first_free(own.chain(all()))?.map(|it| {
+                        let passed_over = all().take_while(|its| *its != it.folder);
+                        Locker { passed_over: passed_over.collect(), ..it }
+                    }))
+                }
                 Role::Bot => {
                     Locker::first_free(numbered(&race, "bot").filter(|it| last_heat(it).is_none()))
                 }
@@ -99,7 +104,7 @@ impl Locker {
 
     /// A process that has been killed holds its lock for a moment more. To wait for that costs a newcomer
     /// little, since no lobby is open while a race is on.
-    fn of_a_lost_seat(race: &Path) -> Result<Option<Locker>> {
+    fn of_a_lost_seat(race: &Path, name: &Option<String>) -> Result<Option<Locker>> {
         let began = Instant::now();
         loop {
             let mut folders = racing(race);
@@ -108,6 +113,7 @@ impl Locker {
             let latest = folders.first().and_then(|it| last_written(it)).filter(|_| !is_last_try);
             let since = latest.and_then(|it| it.checked_sub(Config::default().rejoin_window));
             folders.retain(|it| last_written(it) >= since);
+            folders.sort_by_cached_key(|it| !is_named(it, name));
             match Locker::first_free(folders)? {
                 None if !is_last_try => std::thread::sleep(RETRY),
                 found => return Ok(found),
@@ -254,6 +260,11 @@ pub fn within<T: Send + 'static>(
 
 fn numbered(race: &Path, kind: &str) -> impl Iterator<Item = PathBuf> {
     (1..).map(move |n| race.join(format!("{kind}-{n}")))
+}
+
+/// Whether that was the last name to be given with this folder's key.
+fn is_named(locker: &Path, name: &Option<String>) -> bool {
+    name.is_some() && fs::read_to_string(locker.join(NAME)).ok() == *name
 }
 
 /// The folders of people whose last race has not ended for them, the latest first.
