@@ -293,7 +293,7 @@ const tests = {
   async frozen_tab() {
     const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
     const browser = await chromium();
-    async function takesTheSeat(origin) {
+    async function takesTheSeat(origin, isACopy = true) {
       const tab = await Tab.open("Host", browser, { width: 400, height: 300 });
       await tab.page.goto(`${origin}/#name=Host`);
       await tab.reaches("lobby");
@@ -305,7 +305,7 @@ const tests = {
       assert.equal(await seedOf(tab), seed, "a reload was taken for a copy");
       const copy = await Tab.open("Copy", browser, { width: 400, height: 300 });
       await copy.page.goto(`${origin}/locker.js`);
-      await copy.page.evaluate((all) => all.forEach((entry) => sessionStorage.setItem(...entry)), storage);
+      await copy.page.evaluate((all) => all.forEach((entry) => sessionStorage.setItem(...entry)), isACopy ? storage : []);
       const debug = await tab.page.createCDPSession();
       await debug.send("Debugger.enable");
       await Promise.all([new Promise((resolve) => debug.once("Debugger.paused", resolve)), debug.send("Debugger.pause")]);
@@ -314,6 +314,7 @@ const tests = {
       return (await seedOf(copy)) === seed;
     }
     assert(!(await takesTheSeat(page.replace(HERE, "localhost"))), "the copy has taken the seat");
+    assert(!(await takesTheSeat(page.replace(HERE, "localhost"), false)), "a new tab has taken the seat");
     assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of the README");
   },
 

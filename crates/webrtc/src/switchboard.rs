@@ -218,7 +218,14 @@ impl<C: Connection> Switchboard<C> {
 
     /// Whether it is needed and does not answer, and so should be dialled anew. A socket says nothing when its address is gone.
     pub fn is_introducer_mute(&self, now: Time) -> bool {
-        self.introducer.1.is_some_and(|asked| now - asked > SILENCE)
+        // A lobby has more time, and drops a guest whose socket closes.
+        let patience = if self.wants_no_link() { 2 * SILENCE } else { SILENCE };
+        self.introducer.1.is_some_and(|asked| now - asked > patience)
+    }
+
+    /// As in a lobby. Nobody can then reach it but through the introducer.
+    fn wants_no_link(&self) -> bool {
+        self.peers.values().all(|it| it.role == Role::Stranger)
     }
 
     /// Takes in what the connections have for it, and dials or gives up where that is due.
@@ -237,9 +244,9 @@ impl<C: Connection> Switchboard<C> {
             }
             letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
         }
+        let is_needed = self.wants_no_link()
+            || self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
         let (heard, asked) = &mut self.introducer;
-        let is_needed =
-            self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
         if is_needed && self.servers.is_some() && asked.is_none() && now - *heard > REPEAT {
             *asked = Some(now);
             letters.push((self.key.public(), Body::Mail(Vec::new())));

@@ -329,6 +329,20 @@ fn an_introducer_is_mute_only_if_it_is_needed_and_does_not_answer() {
     }
 }
 
+/// A lobby wants no link, and has only letters.
+#[test]
+fn an_endpoint_in_a_lobby_notices_a_mute_introducer_too() {
+    for is_down in [true, false] {
+        let mut world = World::of(1);
+        world.is_down = is_down;
+        world.run(4500);
+        assert!(!world.boards[0].is_introducer_mute(world.now()));
+        world.run(1000);
+        assert_eq!(world.boards[0].is_introducer_mute(world.now()), is_down);
+        assert_eq!(world.boards[0].poll_mail(), None);
+    }
+}
+
 #[test]
 fn a_released_link_outlasts_a_long_pause_of_its_other_end_but_not_a_break() {
     let mut world = World::pair();
