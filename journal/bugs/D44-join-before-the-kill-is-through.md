@@ -1,6 +1,6 @@
 # D44. `kill -9` and then `join` at once was told that the race had started without it
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed, but for two lost seats and no `--name`. **Found by:** a tester.
 
 ## How it showed
 The new process took a new key, and was refused.
@@ -11,10 +11,13 @@ It tried the lock of each seat's folder once, and a process that has been killed
 ## Fix
 If folders of a running race are there and all that were lately written to are locked, it tries them for 4 s.
 If the dying process had no card yet, it can't wait at first, or every second player on a machine would wait for the first. So it knocks with a new key. Only if the race has then started without it does it
-try the folders that it passed over, for 4 s, and knock again with the key of one that comes free. It can't tell two seats apart that one machine lost within 10 s.
+try the folders that it passed over, for 4 s, and knock again with the key of one that comes free.
+
+Of two seats that one machine lost within 10 s, or before they had a card, it takes the one that was last given the same `--name`. With no name, nothing says which player has come back.
 
 ## Tests
 `a_guest_waits_for_its_last_process_to_die`, `a_guest_waits_for_a_last_process_that_had_no_card` and `a_second_player_on_a_machine_takes_no_seat_that_is_in_use` in `.ci/strangers`.
+Also `two_seats_that_one_machine_lost_are_told_apart_by_name` and `so_are_two_that_had_no_card_yet`. `two_seats_that_one_machine_lost_are_told_apart_with_no_name` is expected to fail.
 
 ## Cost
 A second player on the machine of one who is racing is told 8 s later that the race has started.

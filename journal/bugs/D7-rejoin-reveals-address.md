@@ -19,11 +19,12 @@ If nothing else tells, a player with a ticket hides anyway, behind the ticket's 
 
 A link, or a ticket with no relay, is refused if the disk at least says that there is a note.
 Each relay that was trusted is also in the name of an empty file beside the note. So a disk that gives no file's contents, but lists the folder, still has a ticket with another relay refused.
+If it won't list the folder either, but says that there is a note, the name of that ticket's relay is looked up.
 
 ## What has no fix
 
 On a disk that says nothing, a process can't tell one who hid from one who never did. To refuse both would break P39, that no stuck disk keeps a player from a race. So one who hid, and who then gives
-the link or another ticket with the same secret, is taken at its word. If the disk says that there is a note, but won't list the folder within a second, such a ticket's relay is still trusted, since it may be the one that was.
+the link or another ticket with the same secret, is taken at its word. So it is if the disk says that there is a note, and then answers nothing more.
 A rival gains nothing by this that a ticket with a new secret would not give it, on any disk.
 
 ## Tests
@@ -31,11 +32,13 @@ A rival gains nothing by this that a ticket with a new secret would not give it,
 In `.ci/strangers`, `a_player_who_hid_is_still_hidden_when_it_rejoins` fails on the last release, and `a_player_whose_disk_tells_nothing_is_not_unhidden` on the first two fixes.
 `a_second_ticket_unhides_nobody_whose_note_cannot_be_read` fails on the third.
 `a_second_ticket_unhides_nobody_whose_key_cannot_be_read_either` and `one_who_never_hid_is_let_in_though_the_disk_looks_up_no_note` fail on the fourth. The first of those, with its second relay, fails on the fifth too.
+`a_second_ticket_unhides_nobody_whose_folder_cannot_be_listed` fails on the sixth.
 `a_second_ticket_unhides_nobody_whose_disk_tells_nothing` is expected to fail.
 
 ## Cost
 
 Everyone who uses that ticket with that data folder hides from then on. A player whose disk can't be read races through the relay, and feeds no spectators. One who hid, and whose disk gives the key but fails both reads, must run `join` again.
+So must one whose note is from before relays had names beside it, if its disk neither reads nor lists.
 
 ## What failed
 
@@ -44,3 +47,4 @@ The third took the ticket that was given for the one that was hidden with, but t
 or had its own relay trusted from then on. The stored card can't stand in for the note either, since the host writes the addresses in it.
 The fourth took a note that can't be read for one that may not be there. So it let a hider in unhidden, and refused one who never hid.
 The fifth had the relay only in the contents of the notes, so with neither to be read it trusted any ticket's.
+The sixth trusted any relay if the folder could not be listed.

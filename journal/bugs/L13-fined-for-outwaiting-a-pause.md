@@ -36,7 +36,8 @@ A member that stops driving but stays heard pins the standings, if half of the s
 In `crates/league/tests/service/abandoned.rs`: `nobody_is_fined_for_an_abandoned_race_whatever_the_records_say`, `a_cheater_in_a_paused_quorum_cannot_have_the_one_who_gave_up_rated_last`,
 `quitters_cannot_have_the_race_rated_from_long_before_their_last_inputs`, `quitters_that_own_up_do_not_choose_the_standings` and `a_restart_lets_no_quitters_choose_the_standings`.
 The first was seen to fail with a fine for silence put back, though not with all of the old rules.
-In `crates/lab/tests/faults/abandonment.rs`: `every_record_shows_the_last_input_of_one_who_gave_up`. `a_late_certificate_does_not_count_while_it_is_the_only_one` in `known_issues.rs` is expected to fail.
+In `crates/lab/tests/faults/abandonment.rs`: `every_record_shows_the_last_input_of_one_who_gave_up`. `a_late_certificate_does_not_count_while_it_is_the_only_one` in `known_issues.rs` is expected to fail,
+and so are `half_of_the_records_protect_one_who_restarted_and_then_gave_up` and `most_records_protect_one_who_was_let_in_again_and_never_raced`. Those are the price of the rules that keep quitters from choosing the standings.
 
 ## Cost
 Quitting can lock in a lead ([L21](L21-quitting-can-lock-in-a-lead.md)). That gives up what `docs/league.md` said, that whoever dropped out is fined. It was none of the numbered promises.

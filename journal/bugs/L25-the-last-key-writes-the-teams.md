@@ -16,6 +16,8 @@ With a void whose standings left them out, the winner had no race at all. And th
 
 ## Tests
 `nor_can_the_last_few_join_the_winners_team` and `nor_can_the_last_key_leave_the_winner_out_of_a_void` in `crates/league/tests/service/counting.rs`.
+`half_of_the_seats_cannot_join_the_winners_team` and `the_last_key_cannot_give_its_win_to_another_afterwards` in `known_issues.rs` are expected to fail.
+The first needs the teams to be signed at the start. The second is the price of a verdict that does not depend on which result came first.
 
 ## Cost
 A team race that most have left is rated by each seat's own place. The last key can still move itself down afterwards, and so those that it passes up by one.

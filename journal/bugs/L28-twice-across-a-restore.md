@@ -14,6 +14,7 @@ A restore stops every copy. So a copy refuses as `stale` a request that was sign
 
 ## What is left
 A request can still be made again within its 30 s if the database goes back under a running copy, or if it was signed by a clock that is ahead.
+A copy could remember its own nonces, but the request can go to another, and they share nothing but the database.
 
 A life that asks again is called again, since the database is just as if it had never asked. That gives no wrong answer. A process takes one call, and a race's signatures are good in no other.
 In the other race it is a no-show, which is not rated, and not barred either, since the note that it was given the call is lost or was never made. Its rivals there may have no race.
@@ -22,7 +23,7 @@ The client could take a new life whenever an answer is lost. That was not done: 
 
 ## Tests
 `a_request_from_before_a_copy_was_started_must_be_signed_anew` in `crates/league/tests/service/requests.rs`.
-`an_old_database_calls_no_life_that_has_been_called_before` in `known_issues.rs` is expected to fail.
+`an_old_database_calls_no_life_that_has_been_called_before` and `a_request_is_good_once_though_the_database_goes_back_under_running_copies` in `known_issues.rs` are expected to fail.
 
 ## Cost
 A request that is on its way as a copy starts is made twice, and so is the first of a client whose clock is behind.

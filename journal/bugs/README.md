@@ -18,7 +18,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
 | [W9. A false position kept a returning rival out, or made every clock jump](W9-false-positions.md) | fixed | Among three, the returning clock can be early, and the third seat is then put out for a moment ([R8](R8-steady-seat-put-out.md)) |
 | [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
-| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for [X11](X-no-fix.md) | A void race is played twice as far as its standings |
+| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for the removals of a void, and [X11](X-no-fix.md) | A void race is played twice as far as its standings |
 | [W12. A divergent seat that stayed suspended was never removed](W12-divergent-while-suspended.md) | fixed | A seat that catches up over several checkpoints votes on fewer of them |
 | [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed | None was seen |
 | [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | fixed, but for [X6](X-no-fix.md) | A leaver's process stays for two beats more for each such claim |
@@ -74,7 +74,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest, and one sync |
 | [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed | The keep-alives of two more links at most, each 2.5 small datagrams a second |
 | [D43. A feed that restarted with its result saved never gave it to its spectators](D43-a-restarted-feed-keeps-its-result.md) | fixed | Such a process stays 5 to 30 s longer, as any feed does after a race |
-| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed | A second player on the machine of one who is racing is told 8 s later that the race has started |
+| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed, but for two lost seats and no `--name` | A second player on the machine of one who is racing is told 8 s later that the race has started |
 | [D45. A rejoiner left a race that still kept its seat](D45-a-rejoiner-walks-out.md) | fixed | As D28 |
 | [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
 | [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed | If a guest dies or quits then, the race starts 5 s later than it did |
@@ -96,6 +96,9 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 | [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed | None |
+| [D80. A key that `roster --out` replaced was kept readable by all](D80-a-kept-key-is-readable.md) | fixed | None |
+| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower |
+| [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
 
 ## The league
 
@@ -121,13 +124,15 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L18. With a stuck disk `join --league` missed its race, and after a refusal it kept its papers](L18-the-outbox-holds-up-the-queue.md) | fixed | One more thread |
 | [L19. On SQLite, matching a long queue kept requests waiting until they failed](L19-matching-starves-sqlite.md) | fixed | None known |
 | [L21. Quitting can lock in a lead](L21-quitting-can-lock-in-a-lead.md) | open, and has no fix that fines nobody without proof | None |
-| [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed | It is an exception to P55, that two results undo a race |
+| [L22. The last key of a race could undo it for free](L22-the-last-key-undoes-a-race.md) | fixed for one key, and open for two | It is an exception to P55, that two results undo a race |
 | [L23. A long result got no receipt over a thin uplink](L23-a-long-paper-on-a-thin-uplink.md) | fixed, while the league has a place for a slow sender | Slow bodies can hold 280 MB of a copy, and a proxy must pass a body on as it comes |
 | [L24. A member that stopped driving pinned the standings of an abandoned race](L24-a-pinned-lead.md) | fixed for a minority, and open for half of the seats | One who restarted and then gave up needs most seats' records, and not one |
 | [L25. The last key of a race could still undo it, by its teams or a void](L25-the-last-key-writes-the-teams.md) | fixed in part | A team race that most have left is rated by each seat's own place |
-| [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed | A record that another seat hands in shows no inputs |
+| [L26. A rival on the path could change the inputs in a record, and turn its defeat into a win](L26-a-records-inputs-are-not-signed.md) | fixed for the league, and open for `verify` | A record that another seat hands in shows no inputs |
 | [L27. After an upgrade, the same record rated its race anew](L27-an-old-record-again.md) | fixed | None |
 | [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice |
+| [L29. A second restore during the recovery from a first could go unnoticed](L29-a-second-restore.md) | fixed | One more round of requests after a restore |
+| [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed | None |
 
 ## No result, or a player is kept out
 
