@@ -138,6 +138,18 @@ async def the_bots_of_a_player_who_hides_by_a_guess_leave_no_note():
     assert list(OUT.glob("guest/*/bot-*")) and not list(OUT.glob("guest/*/bot-*/relay-only"))
 
 
+@test
+async def one_who_hides_is_not_let_in_beside_a_guest_by_the_link():
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--listen=127.0.0.1:0", "--page", OUT / "page")
+    ticket, link = await hosting.says(TICKET), await hosting.says(LINK)
+    await player("linked", "join", link).says("In the lobby")
+    hider = player("hider", "join", ticket, "--relay-only", "--trust-relay=http://127.0.0.1:3340")
+    assert await hider.says("In the lobby|all must use the ticket") == "all must use the ticket"
+
+
 async def hide_and_crash():
     """Gives two more tickets with the guest's secret: one with no relay, and one with another."""
     (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')

@@ -14,6 +14,8 @@ const LONGEST_NAME: usize = 10;
 const SECONDS: RangeInclusive<u32> = 1..=3600;
 /// The last version of the protocol whose races' names did not say so.
 const LAST_UNNAMED_PROTOCOL: u32 = 3;
+/// It follows the address of one who hides. Decoding that ignores it, so the card's format is as it was.
+const HIDDEN: &[u8] = b"\0hidden";
 /// Longer than usual, because connections are still being made.
 pub const LOBBY_WAIT: Duration = Duration::from_secs(8);
 
@@ -29,6 +31,17 @@ pub struct Player {
 }
 
 impl Player {
+    /// Says that it races through the relay alone.
+    pub fn hide(&mut self) {
+        self.address.iter_mut().for_each(|address| address.extend(HIDDEN));
+    }
+
+    /// Whether there can be no link between the two. One who hides has no WebRTC, and one who came by a link has nothing else.
+    pub fn is_cut_off_from(&self, other: &Player) -> bool {
+        let hides = |it: &Player| it.address.as_ref().is_some_and(|it| it.ends_with(HIDDEN));
+        hides(self) && other.address.is_none() || hides(other) && self.address.is_none()
+    }
+
     /// The name, made safe for a terminal and short enough for the standings.
     pub fn label(&self) -> String {
         let fit = |letter: &char| letter.is_alphanumeric() || " -_.".contains(*letter);

@@ -44,7 +44,7 @@ impl Ways {
         key: &SecretKey,
         seat: Seat,
     ) -> Result<(Meshes, Survey)> {
-        // WebRTC would give a hidden address away. The other peers pass on what those seats send.
+        // WebRTC would give a hidden address away. If a lobby let in seats that need it, the other peers pass on what they send.
         let is_hidden = self.node.as_ref().is_some_and(Node::is_relay_only);
         let (roster, by_webrtc) = (roster.clone(), card.by_webrtc(seat).filter(|_| !is_hidden));
         let has_ticket = card.players[seat.index()].address.is_some();

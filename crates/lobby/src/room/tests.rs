@@ -171,3 +171,22 @@ fn a_host_that_is_paused_for_long_while_bots_take_their_seats_keeps_its_guests()
         assert_eq!(start_in(&mut room, paused_at + 26..=99), Some(paused_at + 36));
     }
 }
+
+/// Only the host would join the two, and the race could not spare it.
+#[test]
+fn one_who_hides_and_one_who_comes_by_the_link_are_never_in_one_race() {
+    for hider_is_first in [true, false] {
+        let (secret, mut hider) = (Secret::draw(), player(1, true));
+        hider.hide();
+        let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+        let mut guests =
+            [(player(2, false), Door::Link(player(2, false).key)), (hider, Door::Ticket(1))];
+        guests.rotate_left(hider_is_first.into());
+        let [first, second] = guests.map(|(it, door)| (Hello::new(&secret, it, 0), door));
+        room.admit(first.0, first.1).unwrap();
+        room.admit(Hello::new(&secret, player(3, true), 0), Door::Ticket(3)).unwrap();
+        assert_eq!(room.admit(second.0.clone(), second.1), Err(Refusal::NoWay));
+        room.see_out(first.1);
+        assert_eq!(room.admit(second.0, second.1), Ok(()));
+    }
+}
