@@ -14,6 +14,7 @@ It still refuses a league that is not one of bots, and one that is being served.
 
 ## Tests
 `a_league_of_bots_moves_aside_whole_unless_it_runs_and_no_other_does` in `crates/league/src/trials/bots/earlier/tests.rs`. `.ci/league` runs the command twice in one folder, and the second run fails on the code from before the fix.
+The unit test was seen to fail with the closing of the database taken out.
 
 ## Cost
 None.

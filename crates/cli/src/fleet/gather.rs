@@ -53,7 +53,7 @@ pub fn gather(args: GatherArgs) -> Result<ExitCode> {
     }
     // Only now, since `--out` may be one of the hosts. What it has of an earlier run stays beside the new.
     for (to, (from, roster)) in &gathered {
-        merge(from, to, roster, |_, _, _| None)?;
+        merge(from, to, roster, |_, found, new| found.starts_with(new).then(|| found.into()))?;
     }
     let races = race_folders(&args.out)?;
     if let Some((scenario, faults)) = args.scenario.as_ref().zip(faults.transpose()?) {

@@ -88,6 +88,17 @@ fn two_records_of_one_seat_are_not_gathered() {
 }
 
 #[test]
+fn an_older_copy_of_a_record_does_not_replace_the_whole_one() {
+    let bench = Bench::new();
+    plan(&bench, 7200, 2, "--can-run-twice --out plan");
+    for trace in ["first\nsecond\n", "first\n"] {
+        bench.write("plan/seat-0/race-0000/seat-0.jsonl", trace);
+        bench.start("fleet gather plan/seat-0 --out run").finish();
+        assert_eq!(bench.read("run/race-0000/seat-0.jsonl"), "first\nsecond\n");
+    }
+}
+
+#[test]
 fn plans_are_not_mixed_up() {
     let bench = Bench::new();
     plan(&bench, 7200, 2, "--can-run-twice --out plan");
