@@ -280,6 +280,29 @@ async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
     }
 }
 
+/// Seat 3 never comes, and is removed. Seats 2 and 1 leave.
+#[tokio::test]
+async fn the_last_key_cannot_have_a_no_show_rated_by_letting_it_in() {
+    let field = Field::open("--seats 4 --hearing 0 --seconds 1").await;
+    for is_finished in [true, false] {
+        let race = field.race().await;
+        let mut notary = Notary::start(&race.roster, race.keys.clone(), seats("012"));
+        for gone in order("321") {
+            notary.rule(removal(gone, None));
+            notary.signers = notary.signers.without(gone);
+        }
+        notary.admit(seat(3), fresh_life());
+        if is_finished {
+            field.result(&race, &notary.finish(order("0123"))).await.unwrap();
+        } else {
+            let record = notary.abandon(seat(0), Seats::NONE, Frame(120), &order("0123"));
+            field.record(&race, &record).await.unwrap();
+            field.until_rated(&race).await;
+        }
+        assert_eq!(field.places(&race).await, "123-");
+    }
+}
+
 #[tokio::test]
 async fn a_result_counts_though_three_liars_have_had_all_their_lives() {
     let field = Field::open("").await;
