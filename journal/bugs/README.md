@@ -77,7 +77,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed, but for two lost seats and no `--name` | A second player on the machine of one who is racing is told 8 s later that the race has started |
 | [D45. A rejoiner left a race that still kept its seat](D45-a-rejoiner-walks-out.md) | fixed | As D28 |
 | [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
-| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed | If a guest dies or quits then, the race starts 5 s later than it did |
+| [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed, but for bots that give up meanwhile | If a guest dies or quits then, the race starts 5 s later than it did |
 | [D48. A seat on WebRTC was removed when its machine changed address](D48-a-new-address.md) | fixed | One short letter a second while a link is down |
 | [D49. A slow read hid a seat's own saved result](D49-a-slow-read-hides-the-result.md) | fixed in part: for a read of up to 5 s | `Player::start` can take 4 s longer on such a disk |
 | [D50. A spectator that was paused for over 30 s gave up as it woke](D50-a-paused-spectator-gives-up.md) | fixed | A spectator that is seldom run, as in a hidden tab, takes longer to give up on a dead race |
@@ -95,7 +95,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D62. A restarted peer of `skidline race` did not pass on the result that it had saved](D62-race-keeps-a-saved-result.md) | fixed | A race with such a restart ends up to 11 s later |
 | [D70. A rival's many files could make `replay` hang](D70-many-replays-hang-replay.md) | fixed | None |
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
-| [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed | None |
+| [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed, but for a trial whose league is down | None |
 | [D80. A key that `roster --out` replaced was kept readable by all](D80-a-kept-key-is-readable.md) | fixed | None |
 | [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower |
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |

@@ -190,3 +190,11 @@ fn one_who_hides_and_one_who_comes_by_the_link_are_never_in_one_race() {
         assert_eq!(room.admit(second.0, second.1), Ok(()));
     }
 }
+
+/// Its bots have given up during a long pause.
+#[test]
+#[should_panic(expected = "known issue D47")]
+fn a_host_that_is_left_alone_deals_no_card() {
+    let dealt_at = start_in(&mut started(&[true]), 25..=99);
+    assert_eq!(dealt_at, None, "known issue D47: a card with one seat makes no roster");
+}
