@@ -179,3 +179,4 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [C3. The adversary's search was blind in a race that had shrunk](C3-faults-counted-against-the-roster.md) | fixed | None |
 | [C4. About a third of the checker's flags were false alarms](C4-false-alarms.md) | fixed in part | None |
 | [C40. The checker blamed a quick restart for the lines that a kill had taken](C40-a-kill-and-a-quick-restart.md) | fixed | In those few frames, the checker can't tell which of the two processes an input came from |
+| [C41. Now and then Wine failed to start a process, and said nothing](C41-wine-fails-to-start.md) | fixed | None to players |
