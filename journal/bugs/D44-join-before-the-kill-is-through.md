@@ -11,7 +11,7 @@ It tried the lock of each seat's folder once, and a process that has been killed
 ## Fix
 If folders of a running race are there and all that were lately written to are locked, it tries them for 4 s.
 If the dying process had no card yet, it can't wait at first, or every second player on a machine would wait for the first. So it knocks with a new key. Only if the race has then started without it does it
-try the folders that it passed over, for 4 s, and knock again with the key of one that comes free.
+try the folders with no card that it passed over, for 4 s, and knock again with the key of one that comes free.
 
 Of two seats that one machine lost within 10 s, or before they had a card, it takes the one that was last given the same `--name`. With no name, nothing says which player has come back.
 
@@ -20,7 +20,10 @@ Of two seats that one machine lost within 10 s, or before they had a card, it ta
 Also `two_seats_that_one_machine_lost_are_told_apart_by_name` and `so_are_two_that_had_no_card_yet`. `two_seats_that_one_machine_lost_are_told_apart_with_no_name` is expected to fail.
 
 ## Cost
-A second player on the machine of one who is racing is told 8 s later that the race has started.
+A second player on the machine of one who is racing is told 4 s later that the race has started, or 8 s if a third there has no card.
 
 ## What failed
 The first fix waited only if no folder was free, and so took the seat of a player who had died earlier on that machine.
+
+The second waited again for the racing folders too. So the latecomer of `offline` in `.ci/nat` used up 8 s of a race of 12, and on a loaded machine the restart after that came too late, in 2 of 5 runs.
+That test is unchanged. `a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card` in `crates/online` shows the mend.

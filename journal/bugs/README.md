@@ -74,7 +74,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D41. A guest that rejoined without `--name` was refused, and ranked last](D41-rejoin-without-the-name.md) | fixed | One more small file for each guest, and one sync |
 | [D42. A spectator hung up its last link while the introducer was silent](D42-a-silent-introducer.md) | fixed | The keep-alives of two more links at most, each 2.5 small datagrams a second |
 | [D43. A feed that restarted with its result saved never gave it to its spectators](D43-a-restarted-feed-keeps-its-result.md) | fixed | Such a process stays 5 to 30 s longer, as any feed does after a race |
-| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed, but for two lost seats and no `--name` | A second player on the machine of one who is racing is told 8 s later that the race has started |
+| [D44. `kill -9` and then `join` at once was told that the race had started without it](D44-join-before-the-kill-is-through.md) | fixed, but for two lost seats and no `--name` | A second player on the machine of one who is racing is told 4 s later that the race has started |
 | [D45. A rejoiner left a race that still kept its seat](D45-a-rejoiner-walks-out.md) | fixed | As D28 |
 | [D46. A rejoiner missed the next lobby if the host was still looking at the result](D46-host-on-the-result-screen.md) | fixed | As D28 |
 | [D47. A host that was paused while bots took their seats lost all its guests](D47-host-paused-while-filling.md) | fixed, but for bots that give up meanwhile | If a guest dies or quits then, the race starts 5 s later than it did |

@@ -43,7 +43,7 @@ pub struct Locker {
     last: Option<Heat>,
     lock: Option<File>,
     may_have_hidden: bool,
-    /// The guests' folders that other processes had as this one was taken, until it has a race of its own.
+    /// The guests' folders that other processes had, with no race on, as this one was taken. It keeps them until it has a race of its own.
     passed_over: Vec<PathBuf>,
 }
 
@@ -90,7 +90,9 @@ impl Locker {
                     let all = || numbered(&race, "guest");
                     let own = all().take_while(|it| it.exists()).filter(|it| is_named(it, &name));
                     Ok(Locker::first_free(own.chain(all()))?.map(|it| {
-                        let passed_over = all().take_while(|its| *its != it.folder);
+                        let (passed_over, waited_for) =
+                            (all().take_while(|its| *its != it.folder), racing(&race));
+                        let passed_over = passed_over.filter(|its| !waited_for.contains(its));
                         Locker { passed_over: passed_over.collect(), ..it }
                     }))
                 }
@@ -302,3 +304,6 @@ pub fn lock(folder: &Path) -> io::Result<Option<File>> {
         Err(TryLockError::Error(error)) => Err(error),
     }
 }
+
+#[cfg(test)]
+mod tests;
