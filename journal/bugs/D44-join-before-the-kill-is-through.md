@@ -25,5 +25,5 @@ A second player on the machine of one who is racing is told 4 s later that the r
 ## What failed
 The first fix waited only if no folder was free, and so took the seat of a player who had died earlier on that machine.
 
-The second waited again for the racing folders too. So the latecomer of `offline` in `.ci/nat` used up 8 s of a race of 12, and on a loaded machine the restart after that came too late, in 2 of 5 runs.
+The second waited again for the racing folders too. So the latecomer of `offline` in `.ci/nat` used up 8 s of a race of 12, and on a loaded machine the restart after that came too late, in 3 of 7 runs.
 That test is unchanged. `a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card` in `crates/online` shows the mend.
