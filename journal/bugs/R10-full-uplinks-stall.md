@@ -13,6 +13,9 @@ The dead seats of `thin-far-uplinks` are another matter. Their windows close a f
 
 In `relay-behind-a-long-queue`, from the search, a partial cut makes a seat with 500 kbit/s and a queue of 1 s a relay. Its inputs then come half a second late, and it stays out until after the cut. It does not see its uplink as full. Why not is not traced.
 
+If a quorum is linked only through a seat whose uplink is full, and a liar loads that seat more, the votes may not get through in a minute ([W10](W10-timed-out-while-heard.md)). With a queue of 50 ms that cost the result in 1 race of 200
+(`restart-behind-a-busy-relay`, race 42 of its seed). With a queue of a second it does in most (`quorum-behind-a-full-relay`). That link is slower than Δ, so `skidline check` demands no result there.
+
 ## What was tried
 Sending old inputs and pieces to a racer only at beats changed nothing (4.4%). A cushion that jumps when it keeps being passed gave 3.5%, against the test's 2%. Neither was kept.
 

@@ -20,4 +20,5 @@ None that was measured.
 
 ## What failed
 The search found a second way: a removal made the quorum smaller, and so completed complaints from 7 s before (`old-complaints-and-a-smaller-quorum`, 8 seeds of 8). A removal now completes only those of the present checkpoint.
-By reading, it can still do so for a stall that ended since that checkpoint. That puts a seat out for about 5 frames.
+It can still do so for a stall that ended since that checkpoint. That puts a seat out for about 5 frames. `fresh-complaints-and-a-smaller-quorum` shows it on 8 seeds of 8, with a checkpoint every 6 s, and is expected to fail in `known_issues.rs`.
+At the usual 2 s there is little time for it, and no race that was tried showed it on most seeds.

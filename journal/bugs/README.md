@@ -169,6 +169,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [R46. Leavers took the record of their removal away with them](R46-leavers-go-with-their-record.md) | fixed | If everyone who stays dies just then, leaving takes 11 s more |
 | [R47. Seats that restarted together split the vote on who comes in first](R47-restarts-together-split-the-vote.md) | fixed | A liar can split one more first round |
 | [R48. A race can be held up with no seat named](R48-held-up-by-nobody.md) | open |  |
+| [R60. A seat that restarted in a long standstill recorded no standings](R60-a-restart-in-a-standstill-records-nothing.md) | fixed, but for standings in which a member is out | None |
 
 ## The checks
 

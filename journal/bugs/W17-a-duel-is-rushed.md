@@ -11,10 +11,11 @@ The clock follows more of the others than can be liars, and among two that was t
 ## Fix
 Among two, a clock jumps only back, and no cell of the rival's draws it on. The slower one sets the pace. A rival can still slew it by 2.4%.
 The tester then had a rival send in bursts, so that the other signed 55 frames at a time unseen. No input is dropped in a duel, so its clock now runs only 3 frames into a stall, which is one more than the screen can guess. That rival had it skip 69% of its frames, and now has it skip under 1%, with bursts of 10 to 55 frames, on a display or without.
-The clock makes up for an input delay or a rollback below the default, so with those a few frames of each stall are still skipped.
+The clock makes up for an input delay or a rollback below the default, so with those a few frames of each stall are still skipped: 19% of all, with an input delay of 2 and bursts of 20 frames.
 
 ## Tests
 The W17 rows of `crates/lab/tests/bugs/table.rs`. The honest seat skipped 93% and 88% of its frames in the first two, and now none.
+`a_far_duel_keeps_its_pace` and `a_rival_makes_no_screen_skip_with_a_short_input_delay` in `known_issues.rs` are expected to fail.
 
 ## Cost
 A duel no longer makes up for a pause or an outage. With a pause of 2 s in 20, its pace is 54.8 frames a second and not 58.6, it stalls as much, and it skips 0.4% and not 6.8%. If two duellists' clocks differ by 3%, the faster one now stalls 10% of the time, and at 10% it stalls 21%, whichever is wrong. Before, the slower one was dragged along, and skipped. At 1% nothing shows. Those figures are from when the clock ran 8 frames into a stall.

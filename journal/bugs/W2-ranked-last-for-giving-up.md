@@ -35,6 +35,8 @@ Since only racing clears a seat, a record can also lack standings from *before* 
 heard or not, though the others recorded it in time. The checker dates the standings by when they were raced, and flags that. `a-certificate-comes-after-a-standstill` shows it on 8 seeds of 8, and on none before that mend.
 It is expected to fail, under X7. The search met it in `slow-flood`, on 1 seed of 8: a flooded seat got the certificate of frame 240 about 17 s after the others, with three liars out since frame 232, and recorded frame 120.
 Later changes of timing have moved that race, and it passes now. A flooded seat that had not even reached the certified frame did the same before the mend too, in one searched race.
+The search has since met these again, all with a record that verifies and has older standings or none: a seat that is behind when a liar passes it a certificate (`a-liar-passes-on-a-certificate-late`),
+one that takes a pause and two jumps of its clock for a long wait (`a-pause-and-two-clock-jumps`), and new processes that are told of one (`restart-hears-only-a-sleeper`). Those with every member still driving are mended: [R60](R60-a-restart-in-a-standstill-records-nothing.md).
 
 ## What failed
 - Resignations that expire, a cap on the free rounds, and resigning after a pause were each holed within an hour.

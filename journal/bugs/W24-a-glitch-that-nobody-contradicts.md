@@ -14,7 +14,7 @@ A seat that can be a quorum's only honest signer, as among three or alone, votes
 those is honest, or a [rerun](W15-one-glitch-and-a-liar.md) has come to it again. Its marks go first, and make no certificate. So in a sound race the three learn from those that they agree, and rerun only the last frames, for which no mark stands.
 
 ## Tests
-The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the two other W24 tests there: a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
+The W24 rows of `crates/lab/tests/bugs/table.rs`. `a_liar_in_a_duel_gets_no_glitch_into_the_result` in `crates/lab/tests/bugs/known_issues.rs` is expected to fail, as are the other W24 tests there, such as a fault that lasts, and the stall with slow physics among three (54%, where it was 1.4%). `skidline check` passes such races.
 
 ## Cost
 A player who is left alone simulates each frame twice. So do two of three while the third is away, differs or lies. A certificate among three comes one trip later, or a rerun later, and so does their result.
@@ -28,6 +28,7 @@ These are medians of 8 simulated races of three, of 20 s at 40 ms (20 ms for the
 | 7 ms | 248 → 1297 | 38 → 40 | 38 → 57 | 0.7 → **34** |
 
 With 7 ms, one glitch among three now suspends its seat for about 4 s, on a loaded machine with 2 ms too, and for 2 s with 4.9 ms at 30 Hz and a state of 40 kB. With 7 ms a seat that stays divergent is suspended where it was removed, and in 8 of 8 was not removed in the 15 s that were left. All had a result.
+`glitch-with-slow-physics-among-three` and `divergent-with-slow-physics-among-three` show those two, and are expected to fail.
 Beside a liar that never votes, 1 ms of physics is enough to suspend a seat for one glitch: 4 of 4 real races, and none before. A tester found that last, and it is not traced. `a-slow-repair-beside-a-liar-of-three` is expected to fail.
 
 ## What failed

@@ -33,6 +33,8 @@ pub enum Demand {
     ResultFor(&'static [usize]),
     /// There is a result, and it is void.
     Void,
+    /// The same, if this liar has sent out its second input.
+    VoidIfForked(usize),
     /// No honest seat takes back a settled frame, or settles it otherwise than another.
     SettledIsFinal,
     /// The same, or else the race is void.
@@ -116,6 +118,10 @@ impl Demand {
                 (!race.entries(seat(it)).any(names)).then(|| "no seat is named".into())
             }
             Demand::Void => (!is_void).then(|| "not void".into()),
+            Demand::VoidIfForked(it) => {
+                let has_forked = race.entries(seat(it)).any(|it| matches!(it, Entry::Lie { .. }));
+                (has_forked && !is_void).then(|| "not void".into())
+            }
             Demand::SettledIsFinal => settled_otherwise(race),
             Demand::FinalOrVoid => settled_otherwise(race).filter(|_| !is_void),
             Demand::SignersAgree => results.iter().find_map(|(statement, signers)| {

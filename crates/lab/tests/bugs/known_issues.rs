@@ -3,7 +3,7 @@
 //!
 //! A race belongs here only if it fails on most seeds, or any change of timing would flip its test. `SEEDS=N` counts them.
 
-use skidline_lab::figures::Figure::{LagMedianFrames, StallPercent};
+use skidline_lab::figures::Figure::{LagMedianFrames, SkipPercent, StallPercent};
 
 use crate::demand::Demand::{self, *};
 use crate::race::Reproducer;
@@ -79,14 +79,19 @@ known! {
     a_flood_silences_no_line, "known issue X9":
         "flood-fills-a-downlink" => Races(0, 75);
     a_new_process_that_never_heard_a_quorum_can_help_to_strike, "known issue R22":
-        "new-process-hears-too-few" => ResultFor(&[1]);
+        "new-process-hears-too-few" => ResultFor(&[1]),
+        "one-of-three-stops-as-another-is-let-in" => Checked;
     a_race_that_a_quorum_cannot_move_names_who_holds_it_up, "known issue R48":
         "restart-beside-a-liar-of-four" => ToldWho(0);
     a_restart_after_a_long_standstill_records_the_standings_from_before, "known issue X7":
         "restart-just-after-a-standstill" => Checked,
-        "restart-in-a-standstill-with-a-seat-out" => Checked;
+        "restart-in-a-standstill-with-a-seat-out" => Checked,
+        "restart-hears-only-a-sleeper" => Checked;
     a_record_has_standings_that_were_certified_before_a_standstill_and_came_after_it, "known issue X7":
-        "a-certificate-comes-after-a-standstill" => Checked;
+        "a-certificate-comes-after-a-standstill" => Checked,
+        "a-liar-passes-on-a-certificate-late" => Checked;
+    a_clock_that_jumps_costs_a_record_no_standings, "known issue X7":
+        "a-pause-and-two-clock-jumps" => Checked;
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
@@ -98,7 +103,8 @@ known! {
     a_seat_on_a_narrow_line_is_back_in_five_seconds_however_rare_checkpoints_are, "known issue R7":
         "slow-catch-up-on-a-narrow-line" => Checked;
     a_seat_at_180_ms_that_is_put_out_gets_back_in, "known issue R7":
-        "put-out-once-at-180-ms" => Checked;
+        "put-out-once-at-180-ms" => Checked,
+        "put-out-once-at-174-ms" => Checked;
     no_seat_is_too_far_to_pass_its_probation, "known issue R7":
         "probation-on-a-far-clumpy-line" => Checked;
     a_seat_that_rejoins_beside_liars_loses_no_input, "known issue R8":
@@ -125,4 +131,29 @@ known! {
         "relay-behind-a-long-queue" => Checked;
     dead_seats_are_removed_over_thin_and_far_uplinks, "known issue R10":
         "thin-far-uplinks" => Checked;
+    a_quorum_that_is_linked_through_a_full_uplink_gets_a_result, "known issue R10":
+        "quorum-behind-a-full-relay" => ResultFor(&[0]);
+    every_fork_of_a_seat_that_is_out_voids_the_race, "known issue W27":
+        "fork-shown-to-one-who-is-out" => VoidIfForked(7),
+        "fork-that-comes-too-late-to-be-kept" => VoidIfForked(3);
+    a_removal_completes_no_complaints_of_a_stall_that_is_over, "known issue R31":
+        "fresh-complaints-and-a-smaller-quorum" => Checked;
+    a_rival_makes_no_screen_skip_with_a_short_input_delay, "known issue W17":
+        "duellist-bursts-and-a-short-delay" => AtMost(SkipPercent, 2.0);
+    a_glitch_with_slow_physics_among_three_is_repaired_within_a_second, "known issue W24":
+        "glitch-with-slow-physics-among-three" => BackWithin(2, 60);
+    a_divergent_seat_with_slow_physics_among_three_is_removed, "known issue W24":
+        "divergent-with-slow-physics-among-three" => Removes(2);
+    the_checker_knows_of_a_removal_before_the_log_does, "known issue C4":
+        "heard-only-by-a-dead-seat" => Checked,
+        "removal-behind-a-slow-log" => Checked;
+    the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
+        "one-thread-at-133-ms" => Checked,
+        "both-rivals-silent-at-once" => Checked;
+    the_checker_demands_no_result_of_four_of_eight, "known issue C4":
+        "three-liars-and-a-leaver" => Checked;
+    the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
+        "winner-quits-and-the-result-is-slow" => Checked;
+    the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
+        "finish-waits-for-a-seat-that-dies-twice" => Checked;
 }

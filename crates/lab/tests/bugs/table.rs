@@ -267,6 +267,7 @@ pub const ROWS: &[Row] = &[
     row("R23", "two-hung-games-and-a-restart", &[ResultFor(&[0, 3, 4])]),
     row("R23", "hung-game-and-a-leaver", &[ResultFor(&[0])]),
     row("R30", "a-latecomer-and-a-restart", &[ResultFor(&[1, 2, 3])]),
+    row("R60", "restart-late-in-a-standstill", &[RecordsFrom(1200, 1500)]),
     row("R31", "straggler-completes-old-complaints", &[]),
     row("R31", "old-complaints-and-a-smaller-quorum", &[]),
     row("R32", "restart-hears-of-the-start-late", &[]),

@@ -23,7 +23,12 @@ pub fn due(facts: &Facts, ending: Option<&Ending>) -> Option<Abandonment> {
 pub fn newer_fair_standings(facts: &Facts) -> Option<Frame> {
     let kept = facts.checkpoints.fair().map(|it| it.body.frame);
     let newer = facts.checkpoints.certified().filter(|&frame| Some(frame) > kept);
-    newer.filter(|&frame| !ending::is_in_the_dark(facts) && ending::is_fair(facts, frame)).max()
+    // One that is in the dark can't tell who may have given up, so it takes it that anyone may have.
+    let is_fair = |&frame: &Frame| match ending::is_in_the_dark(facts) {
+        true => ending::not_driving(facts, frame).is_empty(),
+        false => ending::is_fair(facts, frame),
+    };
+    newer.filter(is_fair).max()
 }
 
 fn record(facts: &Facts, left: bool) -> Abandonment {
