@@ -28,9 +28,10 @@ A new process that few of the others hear is let in only after its seat's suspen
 Another tester closed such a second launch at once. It stayed on as a leaver, got the seat at a blip, and the player was ranked last. A leaver that is not admitted now goes after 2 s if the log has its seat as racing
 (`a_second_launch_that_is_closed_does_not_stay_beside_a_process_that_races`). A first life that wakes to find another in its seat counts as replaced too.
 
-A third tester stopped the first process for 0.6 s within those 2 s, and the player was ranked last in 16 races of 16. Such a leaver now goes at once, unless its log is behind. While it lingers it signs no `Presence`, and nobody proposes it.
-The same script, with a stop of 0.6 s or 3 s from 0 to 2 s after the close, then removed nobody in 40 races. The tests are `a_second_launch_that_is_closed_goes_at_once_unless_its_log_is_behind` and the two after it.
-The cost: if you crash, launch again and quit, all before the log has your seat as out, the others take that for the crash, and wait out the window.
+A third tester stopped the first process for 0.6 s within those 2 s, and the player was ranked last in 16 races of 16. Such a leaver now goes at once, unless its log is behind. It does not linger either.
+The same script, with a stop of 0.6 s or 3 s from 0 to 2 s after the close, then removed nobody in 40 races. The tests are `a_second_launch_that_is_closed_goes_at_once_unless_its_log_is_behind` and the one after it.
+The cost: if you crash, launch again and quit, all before the log has your seat as out, the others take that for the crash, and wait out the window. Until then the race can spare one crash fewer.
+At first it still lingered, and voters proposed no process that said it had ended. That also foiled the liar of the smothered forks before it came to its fork, so five tests showed nothing. The rule went, and the tests are as they were.
 
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
 When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
