@@ -198,3 +198,27 @@ fn a_host_that_is_left_alone_deals_no_card() {
     let dealt_at = start_in(&mut started(&[true]), 25..=99);
     assert_eq!(dealt_at, None, "known issue D47: a card with one seat makes no roster");
 }
+
+#[test]
+fn a_guest_who_left_while_the_host_had_no_introducer_is_seen_out() {
+    let secret = Secret::draw();
+    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    let says_hello = |room: &mut Room, number| {
+        let hello = Hello::new(&secret, player(number, false), 0);
+        assert_eq!(room.read(hello.player.key, &postcard::to_stdvec(&hello).unwrap()), None);
+    };
+    let who_is_in = |room: &mut Room, is_introduced, second| {
+        room.call_the_roll(is_introduced, Time(0) + Duration::from_secs(second));
+        Vec::from_iter(room.players().iter().map(|it| it.life.0[0]))
+    };
+    says_hello(&mut room, 1);
+    says_hello(&mut room, 2);
+    assert_eq!(who_is_in(&mut room, true, 60), [0, 1, 2], "a hidden tab says little");
+    assert_eq!(who_is_in(&mut room, false, 61), [0, 1, 2]);
+    assert_eq!(who_is_in(&mut room, false, 70), [0, 1, 2]);
+    says_hello(&mut room, 1);
+    assert_eq!(who_is_in(&mut room, true, 74), [0, 1, 2]);
+    assert_eq!(who_is_in(&mut room, true, 75), [0, 1]);
+    says_hello(&mut room, 2);
+    assert_eq!(who_is_in(&mut room, true, 90), [0, 1, 2]);
+}
