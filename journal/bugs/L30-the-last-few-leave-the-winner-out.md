@@ -12,7 +12,7 @@ The winner had left after the line. The last two signed a void whose standings l
 Once the log has removed a seat after the line, each seat whose place follows from the log has that place, whatever the standings leave out (`verdict.rs::as_it_stood`).
 
 ## What is left
-Seats whose order the log does not fix can still be left out, and are then not rated: those who stayed, and a leaver that one of them had beaten. Any order for them could be a wrong one.
+Seats whose order the log does not fix can still be left out, and are then not rated: those who stayed, and a leaver that one of them had beaten. Any order for them could be a wrong one. Nor is any seat behind them.
 The last few can also hand in nothing, or [undo the race](L22-the-last-key-undoes-a-race.md).
 
 ## Tests
@@ -20,3 +20,6 @@ The last few can also hand in nothing, or [undo the race](L22-the-last-key-undoe
 
 ## Cost
 None.
+
+## What failed
+The first fix placed such a seat even if those ahead of it had no place. With no standings, a tester had a quitter rated the winner: `a_quitter_is_not_first_because_those_ahead_of_it_are_in_no_known_order`.

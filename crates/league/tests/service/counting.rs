@@ -266,7 +266,7 @@ async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
 async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
     let field = Field::open("--seats 5").await;
     for (stayers, ranking, places) in
-        [(2, "34", "12345"), (2, "", "12345"), (3, "432", "12435"), (3, "", "12--3")]
+        [(2, "34", "12345"), (2, "", "12345"), (3, "432", "12435"), (3, "", "12---")]
     {
         let race = field.race().await;
         let (notary, ranking) = (all_leave_but(&race, stayers), order(ranking));
@@ -278,6 +278,21 @@ async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
         assert_eq!(field.places(&race).await, places);
         assert!(field.moves(&race).await.starts_with('+'));
     }
+}
+
+/// Seat 3 quits early. Seat 1 leaves after the line, which seat 0 had crossed no later.
+#[tokio::test]
+async fn a_quitter_is_not_first_because_those_ahead_of_it_are_in_no_known_order() {
+    let field = Field::open("--seats 4").await;
+    let race = field.race().await;
+    let mut notary = race.start();
+    notary.rule(removal(seat(3), None));
+    notary.rule(removal(seat(1), Some(seats("01"))));
+    notary.signers = seats("02");
+    let proof = notary.fork(seat(2));
+    let void = notary.end(Outcome::Void { cheater: seat(2) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert_eq!(field.places(&race).await, "----");
 }
 
 /// Seat 3 never comes, and is removed. Seats 2 and 1 leave.
