@@ -318,6 +318,34 @@ const tests = {
     assert(await takesTheSeat(page), "known issue D52 is gone from plain http, so take it out of the README");
   },
 
+  /** A tab that freezes just as it renews its locker must not keep the database from the next. */
+  async frozen_renewal() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const browser = await chromium();
+    const tabs = [];
+    for (const name of ["Frozen", "Next"]) {
+      tabs.push((await Tab.open(name, browser, { width: 400, height: 300 })).page);
+      await tabs.at(-1).goto(`${page.replace(HERE, "localhost")}/locker.js`);
+    }
+    const [frozen, next] = tabs;
+    await frozen.evaluate(async () => (globalThis.lockers = await import("/locker.js")).findLocker("code"));
+    const debug = await frozen.createCDPSession();
+    await debug.send("Debugger.enable");
+    const paused = new Promise((resolve) => debug.once("Debugger.paused", resolve));
+    frozen
+      .evaluate(async () => {
+        lockers.leaveLocker("code", '{"seed":"a"}', "lobby");
+        // By then it has asked the database, and has had no answer.
+        for (let turn = 0; turn < 5; turn++) await 0;
+        debugger;
+      })
+      .catch(() => {});
+    await paused;
+    const began = Date.now();
+    await next.evaluate(async () => (await import("/locker.js")).findLocker("code"));
+    assert(Date.now() - began < 45_000, "it waited until Chromium gave up on the frozen tab, which takes a minute");
+  },
+
   /** Chromium runs the timers of a tab that has been hidden for a minute only once a minute. Here they never run. */
   async hidden_host() {
     const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);

@@ -12,12 +12,13 @@ A copy has the session storage too, and a tab that found its key there asked no 
 It always asks. A tab answers in a lobby or a race, but not while it is leaving.
 One that is frozen does not answer, so it also holds a Web Lock, which the browser keeps for it and lets go of in a crash. The copy looks for that.
 So does a new tab that opens the same link: a tester had one take the seat of a tab that hung for 4 s.
+A tab that froze as it renewed its locker held the database, and another tester's new tab waited a minute for that. Each request now commits itself.
 
 ## Still open
 Over plain `http` a browser has no such locks, and a tab that does not answer within half a second can't be told from one that has crashed. To wait longer would take from the time that a crashed one has to come back.
 
 ## Tests
-`restored_tab` and `frozen_tab` in `.ci/browsers`. The second also shows what is open, and fails if that is ever mended.
+`restored_tab` and `frozen_tab` in `.ci/browsers`. The second also shows what is open, and fails if that is ever mended. `frozen_renewal` shows the wait.
 
 ## Cost
 A reload takes half a second longer. A tab that has hung for good must be closed before another can take up its seat.

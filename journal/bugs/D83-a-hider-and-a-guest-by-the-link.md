@@ -1,6 +1,6 @@
 # D83. With a guest who hid and a guest by the link, the race could not spare its host
 
-**State:** fixed. **Found by:** a tester.
+**State:** fixed in part: for one who hides. **Found by:** a tester.
 
 ## How it showed
 Three guests hid, and four came by the link. The host left politely, and nobody had a result. With one who hid, that one was timed out instead, on a good line.
@@ -14,8 +14,13 @@ The lobby lets in only one of the two kinds, and tells the other why (`room.rs::
 ## What is left
 The host, and the one who hides, must have this fix. A player who begins to hide only as it rejoins a race is let in, and is still reached through the others.
 
+A guest by the ticket who can't reach the link's server has no way to a guest by the link either. That is so with the default options, if the host is at home and that guest is not.
+The tester lost the result in 3 of 3 such races when the host left or died. The lobby does not know who can reach the server, so to refuse that mix takes a new word in it. That was not tried.
+A leaver could go on passing things on, but only for its 80 s, and a crash would still cut the rest apart.
+
 ## Tests
 `one_who_hides_and_one_who_comes_by_the_link_are_never_in_one_race` in `crates/lobby/src/room/tests.rs`, and `one_who_hides_is_not_let_in_beside_a_guest_by_the_link` in `.ci/strangers`.
+`the_leave_of_the_only_go_between_costs_no_result` is expected to fail.
 
 ## Cost
 The two can't race together, not even one who hides only because its disk says nothing ([D7](D7-rejoin-reveals-address.md)). An older guest can't read the new refusal, and ends with another error.

@@ -26,6 +26,8 @@ Also open, with nothing tried: in `downlink-stays-full` a seat with a downlink o
 
 The search last found `longer-delay-on-heavy-jitter`: with 75 ms of jitter on every link, a steady seat takes an extra delay, on 4 seeds of 8. No fix was tried. Nor for `rejoins-beside-half-snapshots`, which a tester found, in 3 of 16 real races, and nobody has traced.
 
+A tester saw one more such loss, once, in `tools/audit/run --races 32 --deck standard --seed 61`: three seats with uplinks of 1 Mbit came back from a cut, and one lost 8 inputs. The simulator held in 24 of 24, and it is not traced.
+
 ## Tests
 The R8 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has their counts before and after. The open ones are in `crates/lab/tests/bugs/known_issues.rs`.
 

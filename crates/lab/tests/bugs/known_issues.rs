@@ -92,6 +92,8 @@ known! {
         "a-liar-passes-on-a-certificate-late" => Checked;
     a_clock_that_jumps_costs_a_record_no_standings, "known issue X7":
         "a-pause-and-two-clock-jumps" => Checked;
+    the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
+        "the-only-go-between-leaves" => ResultFor(&[1, 4]);
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
