@@ -18,7 +18,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W8. A valid void named an honest key](W8-honest-key-framed.md) | fixed | What a run signs changes |
 | [W9. A false position kept a returning rival out, or made every clock jump](W9-false-positions.md) | fixed | Among three, the returning clock can be early, and the third seat is then put out for a moment ([R8](R8-steady-seat-put-out.md)) |
 | [W10. An honest seat was timed out while it was heard](W10-timed-out-while-heard.md) | fixed | A liar that holds back the request of a process which has died again can start that seat's window afresh, once for each such process |
-| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for the removals of a void, and [X11](X-no-fix.md) | A void race is played twice as far as its standings |
+| [W11. `replay` confirmed a removal that the marks deny](W11-replay-confirms-too-much.md) | fixed, but for [X11](X-no-fix.md). A void's false removal after its standings is named, not rejected | A void race is played twice as far as its standings, and its roll once more if it has a removal |
 | [W12. A divergent seat that stayed suspended was never removed](W12-divergent-while-suspended.md) | fixed | A seat that catches up over several checkpoints votes on fewer of them |
 | [W13. A quitter kept its place, and seats believed what was in no log](W13-quitter-keeps-its-place.md) | fixed | None was seen |
 | [W14. An equivocation that only a leaver sees doesn't void the race](W14-fork-to-a-leaver.md) | fixed, but for [X6](X-no-fix.md) | A leaver's process stays for two beats more for each such claim |

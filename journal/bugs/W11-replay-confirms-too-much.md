@@ -1,6 +1,6 @@
 # W11. `replay` confirmed a removal that the marks deny
 
-**State:** fixed, but for the removals of a void, and [X11](X-no-fix.md). **Found by:** a review.
+**State:** fixed, but for [X11](X-no-fix.md). A void's false removal after its standings is named, not rejected. **Found by:** a review.
 
 ## How it showed
 Two keys of three recorded that the winner had timed out at frame 0. The winner's own replay, in which all its inputs count, confirmed that it came last. So it did with forged charges, and a void's forged standings.
@@ -11,15 +11,20 @@ The ranking went by the log's removals, which were never held against the roll. 
 ## Fix
 Every recorded change must be one that the roll makes, and the charges must be the roll's (`replay/check.rs`). A void's standings and charges are confirmed if the undisputed inputs reach their frame, and otherwise `replay` says that they are not.
 
+A void's removals were left out at first, on the assumption that nothing can be checked without an agreed last frame. But the standings sign a state, and the roll can be played as far as the inputs go.
+So a removal is confirmed if the roll makes that very decision within the undisputed inputs. It is treated as wrong standings are if an input of that seat counted after it, by the standings' frame.
+Any other is in `Replayed::unconfirmed_removals`, and `replay` names it.
+
 ## What is left
-A void's removals are not held against the marks, and the league ranks by them. `replay` warns of that. A void has no agreed last frame, so a quorum of liars can date a removal after the undisputed inputs, where nothing denies it.
-Earlier ones could be checked. That was not tried: it would stop no liar, and might reject a true void, as below.
+A quorum of liars can date a removal after the standings, leave the standings out, or bring the proof of an early fork. `replay` then says that this removal is not confirmed, but exits with 0, and the league ranks by it.
+Past the signed state a file may follow a fork that the proof is not of, so a difference there convicts nobody. A void of version 3 has no removal confirmed.
 
 ## Tests
-The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`. `a_replay_does_not_confirm_a_void_with_a_removal_that_its_marks_deny` is expected to fail.
+The tests of `crates/lab/tests/holes.rs` that begin with `a_replay`. `a_replay_does_not_confirm_a_void_with_a_removal_that_its_marks_deny` failed before. Two more show a true removal confirmed, and the first two dodges named.
+Of 480 simulated races with a fork and a seat that was killed, quit or was cut off, 340 were void with a removal. Each of the 1,596 files of a seat with that result confirmed it alone.
 
 ## Cost
-A void race is played twice as far as its standings.
+A void race is played twice as far as its standings, and its roll once more if it has a removal.
 
 ## What failed
 A tester found that the first form rejected a true void, given only the file of the seat that was shown the other input. Where the result's own proof can explain the difference, the standings are now only "not confirmed".

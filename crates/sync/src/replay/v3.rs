@@ -82,7 +82,18 @@ pub fn check<G: Game>(
     let mut changes = log.changes.clone();
     changes.sort_by_key(|&(frame, ..)| frame);
     let last = Frame(inputs.len() as i32 - 1);
-    let mut race = Replayed { game, statement, last, changes, fork: None, seats, inputs };
+    let is_void = matches!(statement.outcome, Outcome::Void { .. });
+    let unconfirmed_removals = statement.removed.iter().copied().filter(|_| is_void).collect();
+    let mut race = Replayed {
+        game,
+        statement,
+        last,
+        changes,
+        fork: None,
+        unconfirmed_removals,
+        seats,
+        inputs,
+    };
     race.run(&mut state);
     confirm_end(&race, &state, log, &roll)?;
     Ok(race)
