@@ -135,7 +135,8 @@ known! {
         "quorum-behind-a-full-relay" => ResultFor(&[0]);
     every_fork_of_a_seat_that_is_out_voids_the_race, "known issue W27":
         "fork-shown-to-one-who-is-out" => VoidIfForked(7),
-        "fork-that-comes-too-late-to-be-kept" => VoidIfForked(3);
+        "fork-that-is-never-the-newest" => VoidIfForked(3),
+        "fork-that-is-overtaken" => VoidIfForked(3);
     a_removal_completes_no_complaints_of_a_stall_that_is_over, "known issue R31":
         "fresh-complaints-and-a-smaller-quorum" => Checked;
     a_rival_makes_no_screen_skip_with_a_short_input_delay, "known issue W17":

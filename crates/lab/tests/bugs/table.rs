@@ -182,6 +182,7 @@ pub const ROWS: &[Row] = &[
     row("W20", "quits-while-out-and-is-heard-through-one", &[Removes(1), Last(1)]),
     row("W20", "quits-while-its-one-link-restarts", &[Removes(1)]),
     row("W27", "fork-while-suspended", &[Void]),
+    row("W27", "fork-that-comes-too-late-to-be-kept", &[Void]),
     row("W26", "quits-while-out-in-a-freeze", &[Removes(0)]),
     row("W26", "quits-while-out-in-a-freeze-among-four", &[Removes(0)]),
     row("W26", "quits-while-out-and-deaf-in-a-freeze", &[Removes(0)]),
