@@ -415,6 +415,8 @@ const tests = {
         // Each write takes 2 s. The page's patience is by the date, and must not run out on a busy machine.
         const [put, date] = [IDBObjectStore.prototype.put, Date.now()];
         Date.now = () => date;
+        // Only more requests can keep a write waiting, and a transaction that has been told to commit takes none.
+        IDBTransaction.prototype.commit = () => {};
         IDBObjectStore.prototype.put = function (...given) {
           const end = performance.now() + 2000;
           const holdOpen = () => performance.now() < end && (this.count().onsuccess = holdOpen);

@@ -19,6 +19,7 @@ Over plain `http` a browser has no such locks, and a tab that does not answer wi
 
 ## Tests
 `restored_tab` and `frozen_tab` in `.ci/browsers`. The second also shows what is open, and fails if that is ever mended. `frozen_renewal` shows the wait.
+`slow_disk` slows a write with more requests, so it now also switches the early commit off. It demands what it did.
 
 ## Cost
 A reload takes half a second longer. A tab that has hung for good must be closed before another can take up its seat.

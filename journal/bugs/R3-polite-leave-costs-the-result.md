@@ -15,6 +15,9 @@ One case is open. A hung game's node signs on for up to 3.5 s. The roll lets lea
 
 Another is the cost of [W20](W20-quit-while-out.md)'s fix: among three, one quits while it is out, and another dies at the finish.
 
+A third has no fix. One of eight leaves, and three liars stop helping just afterwards. It had counted on them and goes, and four are no quorum: 3 of 3 real races of `three-liars-and-a-leaver`.
+It could stay for longer, but the liars would then wait until its leave is recorded, and four of seven are no quorum either ([X2](X-no-fix.md)).
+
 ## Tests
 The R3 rows of `crates/lab/tests/bugs/table.rs`; [races.md](races.md) has the older ones' counts before and after. `a_leaver_waits_for_a_quorum_to_come_back_but_not_for_ever` in `crates/lab/tests/faults/leaving.rs`. The open cases are in `crates/lab/tests/bugs/known_issues.rs`.
 

@@ -1,6 +1,6 @@
 # W19. A process that had been replaced took the seat back
 
-**State:** fixed, but for a second launch while the seat is out. **Found by:** a tester, and a review.
+**State:** fixed, but for a second launch while the seat is out, or in a blip. **Found by:** a tester, and a review.
 
 ## How it showed
 A player was paused, launched again, and raced on. The old process woke. At the new one's first blip the log admitted the old one again, and closing that ranked the player last.
@@ -17,7 +17,7 @@ Now every voter needs a sign of life that can't be held back. It hears that life
 ## Tests
 `a_process_that_was_replaced_ends_and_does_not_ask_for_the_seat_back` and `the_request_of_a_process_that_has_died_since_puts_no_live_one_out` in `crates/sync/src/node/tests/ending.rs`.
 `a_request_that_a_liar_has_held_back_puts_no_live_process_out` and the three after it there show the second fix. They show what is proposed and accepted, and no whole race.
-`a_second_launch_that_died_while_its_seat_was_out_puts_no_live_process_out` is expected to fail.
+`a_second_launch_that_died_while_its_seat_was_out_puts_no_live_process_out` is expected to fail, and so is `a_second_launch_that_was_closed_in_a_blip_puts_no_live_process_out`.
 
 ## Cost
 If the new process dies too, waking the old one no longer helps: the player has to launch a third. The old one signs a record of abandonment, which the result overrides.
@@ -29,12 +29,18 @@ Another tester closed such a second launch at once. It stayed on as a leaver, go
 (`a_second_launch_that_is_closed_does_not_stay_beside_a_process_that_races`). A first life that wakes to find another in its seat counts as replaced too.
 
 A third tester stopped the first process for 0.6 s within those 2 s, and the player was ranked last in 16 races of 16. Such a leaver now goes at once, unless its log is behind. It does not linger either.
-The same script, with a stop of 0.6 s or 3 s from 0 to 2 s after the close, then removed nobody in 40 races. The tests are `a_second_launch_that_is_closed_goes_at_once_unless_its_log_is_behind` and the one after it.
-The cost: if you crash, launch again and quit, all before the log has your seat as out, the others take that for the crash, and wait out the window. Until then the race can spare one crash fewer.
+The same script, with a stop of 0.6 s or 3 s from 0 to 2 s after the close, then removed nobody in 40 races. The tests are `a_second_launch_that_is_closed_goes_at_once_unless_its_log_is_behind` and `a_second_launch_that_is_closed_does_not_linger`.
 At first it still lingered, and voters proposed no process that said it had ended. That also foiled the liar of the smothered forks before it came to its fork, so five tests showed nothing. The rule went, and the tests are as they were.
+
+A fourth tester found that a true restart went at once too, since the log still has a crashed seat as racing. One who left a held-up race then had no record (15 of 15), and a leave counted as a crash, so that one more cost the result (6 of 6).
+It now goes at once only if the others report new inputs of its seat (`ending.rs::is_seat_driven`). The test is `a_restart_that_is_closed_stays_though_the_log_has_its_seat_as_racing`.
+The cost: in a race that stands still, a closed second launch stays for its 2 s again.
+Two processes of a seat also take each other's place on every link, so the second may hear nothing of the start until the first has a blip. It then asked and went in one tick, and its request ranked the player last in 30 races of 320.
+One that is closed before it has asked now asks only after its 2 s, and only if it has to stay (`a_launch_that_is_closed_before_it_has_asked_asks_only_if_it_has_to_stay`). So its vote can come 2 s later.
+The same tester had the first process stop up to 0.35 s before the close, and the closed one got the seat in 12 of 12. A voter counts a process as heard for 0.4 s. The voters' rule that went was meant to shorten that, and no rule can end it: see below.
 
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.
 When the first leader did too, `restarts-between-two-standstills` left two seats out on 2 seeds of 40.
 
-What is left can't be refused. A launch that asks while its seat is out looks just like an honest restart, and may die at any moment before the ruling. Only the first process could mend that, by asking again when its successor stays silent,
+What is left can't be refused. A launch that asks while its seat is out, or in a blip, looks just like an honest restart, and may die at any moment before the ruling. Only the first process could mend that, by asking again when its successor stays silent,
 and it can't tell a dead successor from one in a blip, which is how this bug began.

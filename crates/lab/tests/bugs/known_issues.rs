@@ -94,6 +94,8 @@ known! {
         "a-pause-and-two-clock-jumps" => Checked;
     the_leave_of_the_only_go_between_costs_no_result, "known issue D83":
         "the-only-go-between-leaves" => ResultFor(&[1, 4]);
+    a_leave_beside_three_liars_costs_no_result, "known issue R3":
+        "three-liars-and-a-leaver" => ResultFor(&[0]);
     a_leave_just_after_games_have_hung_costs_no_result, "known issue R3":
         "leavers-just-after-three-games-hang" => ResultFor(&[0]);
     a_quit_while_out_and_a_death_at_the_finish_cost_three_no_result, "known issue R3":
@@ -153,8 +155,6 @@ known! {
     the_checker_allows_the_longer_delay_that_the_protocol_does, "known issue C4":
         "one-thread-at-133-ms" => Checked,
         "both-rivals-silent-at-once" => Checked;
-    the_checker_demands_no_result_of_four_of_eight, "known issue C4":
-        "three-liars-and-a-leaver" => Checked;
     the_checker_demands_no_removal_of_a_winner_who_quit, "known issue C4":
         "winner-quits-and-the-result-is-slow" => Checked;
     the_checker_counts_all_of_the_wait_at_the_finish, "known issue C4":
