@@ -150,6 +150,20 @@ async def one_who_hides_is_not_let_in_beside_a_guest_by_the_link():
     assert await hider.says("In the lobby|all must use the ticket") == "all must use the ticket"
 
 
+@test
+async def the_bots_of_a_player_who_does_not_hide_heed_no_later_note():
+    (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
+    Program("relay", os.environ["RELAY"], "--config-path", OUT / "relay.toml")
+    await until("the relay listens", lambda: socket.socket().connect_ex(("127.0.0.1", 3340)) == 0)
+    hosting = player("host", "host", "--relay=http://127.0.0.1:3340", "--no-link")
+    await hosting.says("In the lobby")
+    (next(OUT.glob("host/*")) / "relay-only").write_text("http://127.0.0.1:3340/")
+    hosting.press_enter()
+    await hosting.says("You have seat")
+    [card] = await until("its card is saved", lambda: list(OUT.glob("host/*/host/heat-1/card")))
+    assert b"\0hidden" not in card.read_bytes()
+
+
 async def hide_and_crash():
     """Gives two more tickets with the guest's secret: one with no relay, and one with another."""
     (OUT / "relay.toml").write_text('http_bind_addr = "127.0.0.1:3340"\nenable_metrics = false\n')
@@ -464,7 +478,7 @@ async def a_saved_name_is_replaced_whole():
     [name] = OUT.glob("guest/*/guest-1/name")
     shutil.rmtree(name.with_name("heat-1"))
     os.link(name, OUT / "old")
-    player("again", "join", ticket, data="guest")
+    player("again", "join", ticket, data="guest", called="again")
     await until("the new name is saved", lambda: name.read_text() == "again")
     assert (OUT / "old").read_text() == "guest", "it was written in place, where a crash could tear it"
 
@@ -498,17 +512,37 @@ async def a_guest_waits_for_a_last_process_that_had_no_card():
 @test
 async def a_second_player_on_a_machine_takes_no_seat_that_is_in_use():
     ticket, _ = await a_racing_guest()
-    second = player("second", "join", ticket, data="guest")
+    second = player("second", "join", ticket, data="guest", called="second")
     assert await second.says("You have seat|without you") == "without you"
+
+
+@test
+async def a_host_and_a_guest_of_one_machine_get_their_own_seats_and_a_latecomer_neither():
+    hosting = player("host", "host", "--no-relay", "--no-link", "--players=2", "--seconds=200")
+    ticket = await hosting.says(TICKET)
+    guest = player("guest", "join", ticket, data="host", called="guest")
+    for first in (hosting, guest):
+        await first.says("You have seat")
+    for first in (hosting, guest):
+        first.crash()
+    # The guest seems to have written last.
+    for file in OUT.glob("host/*/host/heat-1/*"):
+        os.utime(file, (0, 0))
+    late = player("late", "join", ticket, data="host", called="late")
+    assert await late.says("You have seat|Looking for the host") == "Looking for the host"
+    late.crash()
+    for seat, name in enumerate(("host", "guest")):
+        again = player(f"{name}-again", "join", ticket, data="host", called=name)
+        assert await again.says(r"You have seat \d") == f"You have seat {seat}"
 
 
 async def folder_that_the_second_of_two_takes(is_racing, *flags):
     """Two players of one machine are killed, and the second comes back. With no race, their disk is as if no card had come."""
     seats = f"--players={3 if is_racing else 4}"
     ticket = await player("host", "host", "--no-relay", "--no-link", seats, "--seconds=200").says(TICKET)
-    first = player("first", "join", ticket, data="guest")
+    first = player("first", "join", ticket, data="guest", called="first")
     await until("the first has its folder", lambda: list(OUT.glob("guest/*/guest-1/name")))
-    second = player("second", "join", ticket, data="guest")
+    second = player("second", "join", ticket, data="guest", called="second")
     for guest in (first, second):
         await guest.says("You have seat" if is_racing else "In the lobby")
     second.crash()
@@ -705,14 +739,15 @@ async def two_who_have_each_restarted_find_each_other_with_no_relay():
 @test
 async def a_guest_rejoins_its_own_seat_and_not_one_that_died_earlier_on_its_machine():
     ticket = await player("host", "host", "--no-relay", "--no-link", "--players=3").says(TICKET)
-    ann = player("ann", "join", ticket, data="pc")
+    ann = player("ann", "join", ticket, data="pc", called="ann")
     await ann.says("In the lobby")
-    bob = player("bob", "join", ticket, data="pc")
+    bob = player("bob", "join", ticket, data="pc", called="bob")
     await ann.says("Racing")
     ann.crash()
     await bob.says("ann stayed away too long")
     bob.crash()
-    assert await player("again", "join", ticket, data="pc").says(r"You have seat \d") == "You have seat 2"
+    again = Program("again", SKIDLINE, "join", ticket, "--headless", "--data", OUT / "pc")
+    assert await again.says(r"You have seat \d") == "You have seat 2"
 
 
 @test

@@ -69,8 +69,9 @@ class Program(subprocess.Popen):
         self.wait()
 
 
-def player(name, *words, data=None):
-    return Program(name, SKIDLINE, *words, "--headless", "--name", name, "--data", OUT / (data or name))
+def player(name, *words, data=None, called=None):
+    """`name` is its log's. With the `data` of an earlier process it is that player again, unless it is `called` something else."""
+    return Program(name, SKIDLINE, *words, "--headless", "--name", called or data or name, "--data", OUT / (data or name))
 
 
 def host(*flags):

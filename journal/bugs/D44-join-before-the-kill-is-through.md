@@ -13,7 +13,7 @@ If folders of a running race are there and all that were lately written to are l
 If the dying process had no card yet, it can't wait at first, or every second player on a machine would wait for the first. So it knocks with a new key. Only if the race has then started without it does it
 try the folders with no card that it passed over, for 4 s, and knock again with the key of one that comes free.
 
-Of two seats that one machine lost within 10 s, or before they had a card, it takes the one that was last given the same `--name`. With no name, nothing says which player has come back.
+Of two seats that one machine lost within 13 s, or before they had a card, it takes the one that was last given the same `--name`. With no name, nothing says which player has come back. [D85](D85-a-seat-under-another-name.md) mends what this missed.
 
 ## Tests
 `a_guest_waits_for_its_last_process_to_die`, `a_guest_waits_for_a_last_process_that_had_no_card` and `a_second_player_on_a_machine_takes_no_seat_that_is_in_use` in `.ci/strangers`.

@@ -17,7 +17,12 @@ An endpoint that wants no link tests it too (`switchboard.rs`). It waits 4 s for
 ## Cost
 A host, a feed or a follower that hears nothing sends one short letter a second. One that moves is deaf for 5 s.
 After the host has been without the introducer, a guest by the link who says no hello for 4 s is out until its next. For a long-hidden tab that can be a minute.
+After 10 s with no introducer every guest by the link is out until its next hello, and misses a race that starts before that.
 
 ## What failed
 A second tester cut the host's line for 6 s, and a guest quit meanwhile. The word of that was lost with the socket that the host now drops, so the guest stayed in the lobby and was ranked last, in 4 of 4 runs.
 Hence those 4 s (`room.rs`), and `a_guest_who_left_while_the_host_had_no_introducer_is_seen_out`. If the host starts within them, the guest who quit still gets a seat, like one whose machine has just died.
+
+A tester found two holes in that roll call. It waited for the introducer to be back, so guests who had given up on it kept their seats, and were ranked last or kept the race from starting. Now they are seen out after 10 s without it,
+and the same holds of a start within those. And it took a loss to last until the host next looked, but a browser dials again at once. Now the endpoint counts its losses (`Endpoint::introduction`).
+The tests are `a_guest_is_seen_out_while_the_introducer_stays_away_and_can_come_back`, `the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks` and `a_loss_of_the_introducer_shows_after_it_is_found_again`.

@@ -24,3 +24,8 @@ A leaver could go on passing things on, but only for its 80 s, and a crash would
 
 ## Cost
 The two can't race together, not even one who hides only because its disk says nothing ([D7](D7-rejoin-reveals-address.md)). An older guest can't read the new refusal, and ends with another error.
+
+## What failed
+A tester had a hider refused on the host's own data folder. Its note then hid the host's bots, which had no link to the guests, and the host's leave cost the result.
+A bot now reads no note: it hides if its player does, and otherwise that player has given the address already. So that costs nothing.
+The test is `the_bots_of_a_player_who_does_not_hide_heed_no_later_note` in `.ci/strangers`.

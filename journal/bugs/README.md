@@ -97,9 +97,10 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D71. `fleet gather` dropped one of two records of a seat](D71-gather-drops-a-record.md) | fixed | Such a race can't be gathered whole |
 | [D72. `league bots --out` refused to run twice in one folder](D72-bots-refuse-a-second-run.md) | fixed, but for a trial whose league is down | None |
 | [D80. A key that `roster --out` replaced was kept readable by all](D80-a-kept-key-is-readable.md) | fixed | None |
-| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower |
+| [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower. After 10 s with no introducer, guests by the link are out until it is back |
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
+| [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
 
 ## The league
 

@@ -26,6 +26,8 @@ const NAME: &str = "name";
 pub const OVER: &str = "over";
 /// How long to wait for the disk. The other players wait twice as long for this one to start.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// A seat is kept for 10 s, and may have last written its replay 2 s before it died.
+const LATELY: Duration = Duration::from_secs(13);
 /// How often a lock is tried.
 const RETRY: Duration = Duration::from_millis(20);
 
@@ -89,10 +91,11 @@ impl Locker {
                 Role::Guest => {
                     let all = || numbered(&race, "guest");
                     let own = all().take_while(|it| it.exists()).filter(|it| is_named(it, &name));
-                    Ok(Locker::first_free(own.chain(all()))?.map(|it| {
-                        let (passed_over, waited_for) =
-                            (all().take_while(|its| *its != it.folder), racing(&race));
-                        let passed_over = passed_over.filter(|its| !waited_for.contains(its));
+                    let seats = racing(&race);
+                    let rest = all().filter(|it| !(seats.contains(it) && is_anothers(it, &name)));
+                    Ok(Locker::first_free(own.chain(rest))?.map(|it| {
+                        let passed_over = all().take_while(|its| *its != it.folder);
+                        let passed_over = passed_over.filter(|its| !seats.contains(its));
                         Locker { passed_over: passed_over.collect(), ..it }
                     }))
                 }
@@ -110,12 +113,13 @@ impl Locker {
         let began = Instant::now();
         loop {
             let mut folders = racing(race);
+            let has_own = folders.iter().any(|it| is_named(it, name));
+            folders.retain(|it| if has_own { is_named(it, name) } else { !is_anothers(it, name) });
             let is_last_try = folders.is_empty() || began.elapsed() > PATIENCE;
             // Until then, a seat that fell silent a window before the latest is no stand-in for that.
-            let latest = folders.first().and_then(|it| last_written(it)).filter(|_| !is_last_try);
-            let since = latest.and_then(|it| it.checked_sub(Config::default().rejoin_window));
-            folders.retain(|it| last_written(it) >= since);
-            folders.sort_by_cached_key(|it| !is_named(it, name));
+            if !is_last_try {
+                keep_the_recent(&mut folders);
+            }
             match Locker::first_free(folders)? {
                 None if !is_last_try => std::thread::sleep(RETRY),
                 found => return Ok(found),
@@ -269,6 +273,12 @@ fn is_named(locker: &Path, name: &Option<String>) -> bool {
     name.is_some() && fs::read_to_string(locker.join(NAME)).ok() == *name
 }
 
+/// Whether some other name was. A folder with none may be anybody's.
+fn is_anothers(locker: &Path, name: &Option<String>) -> bool {
+    name.as_ref()
+        .is_some_and(|name| fs::read_to_string(locker.join(NAME)).is_ok_and(|it| it != *name))
+}
+
 /// The folders of people whose last race has not ended for them, the latest first.
 fn racing(race: &Path) -> Vec<PathBuf> {
     let guests = numbered(race, "guest").take_while(|folder| folder.exists());
@@ -277,6 +287,12 @@ fn racing(race: &Path) -> Vec<PathBuf> {
     // A crash leaves no note, so a seat that died long ago looks as if it were racing too.
     folders.sort_by_cached_key(|folder| Reverse(last_written(folder)));
     folders
+}
+
+/// Keeps those that were written to at most [`LATELY`] before the first.
+fn keep_the_recent(folders: &mut Vec<PathBuf>) {
+    let since = folders.first().and_then(|it| last_written(it)?.checked_sub(LATELY));
+    folders.retain(|it| last_written(it) >= since);
 }
 
 /// The folder of the latest race in `locker` that has its card.

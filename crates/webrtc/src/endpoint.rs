@@ -33,6 +33,11 @@ impl Endpoint {
         self.0.peek(|board| board.servers().is_some())
     }
 
+    /// While the introducer is there, a number that changes whenever it is lost, however briefly. Mail may be lost with it.
+    pub fn introduction(&self) -> Option<u64> {
+        self.0.peek(|board| board.introduction())
+    }
+
     /// Sends a signed letter of up to 16 kB through the introducer, as for a lobby. It is lost if `to` is not there.
     pub fn post(&self, to: PublicKey, bytes: Vec<u8>) {
         self.0.act(|board| board.post(to, Body::Mail(bytes)));

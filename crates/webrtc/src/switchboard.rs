@@ -77,6 +77,8 @@ pub struct Switchboard<C: Connection> {
     own_servers: Vec<IceServer>,
     /// Those and the introducer's, while it is there.
     servers: Option<Vec<IceServer>>,
+    /// How often it has been lost.
+    losses: u64,
     /// When the introducer last spoke, and when it was asked to since.
     introducer: (Time, Option<Time>),
     peers: BTreeMap<PublicKey, Peer<C>>,
@@ -133,6 +135,7 @@ impl<C: Connection> Switchboard<C> {
             room: meeting.room.clone(),
             own_servers: meeting.ice_servers.clone(),
             servers: None,
+            losses: 0,
             introducer: Default::default(),
             peers: BTreeMap::new(),
             most_strangers: 0,
@@ -150,6 +153,10 @@ impl<C: Connection> Switchboard<C> {
     /// The STUN and TURN servers, while the introducer is there.
     pub fn servers(&self) -> Option<&[IceServer]> {
         self.servers.as_deref()
+    }
+
+    pub fn introduction(&self) -> Option<u64> {
+        self.servers.is_some().then_some(self.losses)
     }
 
     pub fn connect(&mut self, now: Time, key: PublicKey, role: Role) {
@@ -214,6 +221,7 @@ impl<C: Connection> Switchboard<C> {
 
     pub fn handle_introducer_lost(&mut self) {
         (self.servers, self.introducer.1) = (None, None);
+        self.losses += 1;
     }
 
     /// Whether it is needed and does not answer, and so should be dialled anew. A socket says nothing when its address is gone.

@@ -207,18 +207,51 @@ fn a_guest_who_left_while_the_host_had_no_introducer_is_seen_out() {
         let hello = Hello::new(&secret, player(number, false), 0);
         assert_eq!(room.read(hello.player.key, &postcard::to_stdvec(&hello).unwrap()), None);
     };
-    let who_is_in = |room: &mut Room, is_introduced, second| {
-        room.call_the_roll(is_introduced, Time(0) + Duration::from_secs(second));
+    let who_is_in = |room: &mut Room, is_introduced: bool, second| {
+        room.call_the_roll(is_introduced.then_some(0), Time(0) + Duration::from_secs(second));
         Vec::from_iter(room.players().iter().map(|it| it.life.0[0]))
     };
+    who_is_in(&mut room, true, 0);
     says_hello(&mut room, 1);
     says_hello(&mut room, 2);
     assert_eq!(who_is_in(&mut room, true, 60), [0, 1, 2], "a hidden tab says little");
     assert_eq!(who_is_in(&mut room, false, 61), [0, 1, 2]);
     assert_eq!(who_is_in(&mut room, false, 70), [0, 1, 2]);
+    assert_eq!(who_is_in(&mut room, true, 70), [0, 1, 2]);
     says_hello(&mut room, 1);
     assert_eq!(who_is_in(&mut room, true, 74), [0, 1, 2]);
     assert_eq!(who_is_in(&mut room, true, 75), [0, 1]);
     says_hello(&mut room, 2);
     assert_eq!(who_is_in(&mut room, true, 90), [0, 1, 2]);
+}
+
+/// Whether a guest by the link is in after each roll call. It says hello before those that are marked.
+fn is_in_after<const N: usize>(calls: [(u64, Option<u64>, bool); N]) -> [bool; N] {
+    let secret = Secret::draw();
+    let mut room = Room::new(secret, player(0, true), MAX_SEATS, 60, None);
+    room.call_the_roll(Some(0), Time(0));
+    calls.map(|(second, introduction, says_hello)| {
+        if says_hello {
+            let hello = Hello::new(&secret, player(1, false), 0);
+            room.admit(hello, Door::Link(player(1, false).key)).unwrap();
+        }
+        room.call_the_roll(introduction, Time(0) + Duration::from_secs(second));
+        room.members.len() == 2
+    })
+}
+
+#[test]
+fn a_guest_is_seen_out_while_the_introducer_stays_away_and_can_come_back() {
+    let outage = [(1, Some(0), true), (2, None, false), (12, None, false), (13, None, false)];
+    assert_eq!(is_in_after(outage), [true, true, true, false]);
+    let [a, b, _, d] = outage;
+    let calls = [a, b, d, (14, Some(1), true), (15, Some(1), true), (99, Some(1), false)];
+    assert_eq!(is_in_after(calls), [true, true, false, true, true, true]);
+}
+
+#[test]
+fn the_roll_is_called_though_the_introducer_was_lost_and_found_between_two_looks() {
+    let calls =
+        [(1, Some(0), true), (9, Some(1), false), (13, Some(1), false), (14, Some(1), false)];
+    assert_eq!(is_in_after(calls), [true, true, true, false]);
 }

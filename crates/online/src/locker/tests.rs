@@ -14,3 +14,60 @@ fn a_guest_that_is_refused_waits_again_only_for_processes_that_had_no_card() {
     let locker = Locker::take(race.path().into(), Role::Guest, None).unwrap();
     assert_eq!(locker.passed_over, [in_the_lobby]);
 }
+
+/// A ticket's folder with seats that were lost. Each is its name, and the second of its last write.
+fn lost(seats: &[(Option<&str>, u64)]) -> tempfile::TempDir {
+    let race = tempfile::tempdir().unwrap();
+    let (race_id, build) = Default::default();
+    let card =
+        Card { race: race_id, heat: 1, seconds: 1, build, introducer: None, players: Vec::new() };
+    for (&(name, second), folder) in seats.iter().zip(numbered(race.path(), "guest")) {
+        fs::create_dir_all(folder.join("heat-1")).unwrap();
+        let mut file = File::create(folder.join("heat-1").join(CARD)).unwrap();
+        file.write_all(&postcard::to_stdvec(&card).unwrap()).unwrap();
+        file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000_000 + second))
+            .unwrap();
+        name.inspect(|it| fs::write(folder.join(NAME), it).unwrap());
+    }
+    race
+}
+
+fn folder_taken(name: Option<&str>, seats: &[(Option<&str>, u64)]) -> Option<usize> {
+    let race = lost(seats);
+    let taken = Locker::of_a_lost_seat(race.path(), &name.map(String::from)).unwrap()?;
+    numbered(race.path(), "guest").position(|it| it == taken.folder)
+}
+
+#[test]
+fn a_name_counts_for_more_than_the_age_of_a_folder() {
+    assert_eq!(folder_taken(Some("Bob"), &[(Some("Bob"), 0), (None, 60)]), Some(0));
+}
+
+#[test]
+fn a_seat_that_is_still_kept_has_written_lately() {
+    let race = lost(&[(None, 20), (None, 8), (None, 6)]);
+    let mut folders = racing(race.path());
+    keep_the_recent(&mut folders);
+    assert_eq!(folders, ["guest-1", "guest-2"].map(|it| race.path().join(it)));
+}
+
+#[test]
+fn a_latecomer_takes_no_seat_of_another_name() {
+    assert_eq!(folder_taken(Some("Dan"), &[(Some("Bob"), 0)]), None);
+}
+
+#[test]
+fn a_name_that_is_left_out_or_was_not_saved_costs_no_seat() {
+    assert_eq!(folder_taken(None, &[(Some("Bob"), 0)]), Some(0));
+    assert_eq!(folder_taken(Some("Ann"), &[(None, 0), (Some("Bob"), 1)]), Some(0));
+}
+
+#[test]
+#[should_panic(expected = "known issue D85")]
+fn a_latecomer_takes_no_seat_of_one_who_gave_no_name() {
+    assert_eq!(
+        folder_taken(Some("Dan"), &[(None, 0)]),
+        None,
+        "known issue D85: it has the other's key"
+    );
+}

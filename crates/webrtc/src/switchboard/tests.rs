@@ -329,6 +329,20 @@ fn an_introducer_is_mute_only_if_it_is_needed_and_does_not_answer() {
     }
 }
 
+#[test]
+fn a_loss_of_the_introducer_shows_after_it_is_found_again() {
+    let mut world = World::of(1);
+    let (now, board) = (world.now(), &mut world.boards[0]);
+    let first = board.introduction().unwrap();
+    board.handle_introducer_lost();
+    assert_eq!(board.introduction(), None);
+    board.handle_message(
+        now,
+        &encode(&Down::Challenge { nonce: random(), ice_servers: Vec::new() }),
+    );
+    assert_ne!(board.introduction().unwrap(), first);
+}
+
 /// A lobby wants no link, and has only letters.
 #[test]
 fn an_endpoint_in_a_lobby_notices_a_mute_introducer_too() {
