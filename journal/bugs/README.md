@@ -101,6 +101,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
 | [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
+| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | open |  |
+| [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | open |  |
 
 ## The league
 
