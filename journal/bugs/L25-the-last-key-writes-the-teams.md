@@ -11,7 +11,7 @@ With a void whose standings left them out, the winner had no race at all. And th
 
 ## Fix
 - A result's teams count only if at least two members, and half of those who came, were left to sign for them.
-- A void that one member was left in is rated by the places that the log has fixed. If that member is last in both, a void that names it counts before a finish.
+- A void that one member was left in is rated by the places that the log has fixed, unless two who left crossed the line in one frame and no standings order them ([L30](L30-the-last-few-leave-the-winner-out.md)). If that member is last in both, a void that names it counts before a finish.
 - The race's result is the one that is rated.
 
 ## Tests

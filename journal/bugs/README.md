@@ -133,7 +133,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L27. After an upgrade, the same record rated its race anew](L27-an-old-record-again.md) | fixed | None |
 | [L28. Across a restore, a request was good twice, and one life was called twice](L28-twice-across-a-restore.md) | fixed for requests, and open for a life that asks again | A request that is on its way as a copy starts is made twice |
 | [L29. A second restore during the recovery from a first could go unnoticed](L29-a-second-restore.md) | fixed | One more round of requests after a restore |
-| [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed | None |
+| [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed if the papers order every seat, and otherwise open | A void or abandoned race with two seats in no known order rates nobody |
 | [L31. The last key could have a no-show rated last](L31-a-no-show-is-written-in.md) | fixed | One more reading of each result's log |
 
 ## No result, or a player is kept out

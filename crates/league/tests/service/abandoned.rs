@@ -185,6 +185,19 @@ async fn a_winner_that_left_after_the_line_keeps_its_place_in_a_void_or_abandone
     }
 }
 
+/// Seats 0 and 1 have come first and second, and left. The game has no standings, so nothing orders the other two.
+#[tokio::test]
+async fn a_runner_up_is_not_rated_last_because_those_behind_it_are_in_no_known_order() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 4").await;
+    let race = field.race().await;
+    let record =
+        crate::counting::all_leave_but(&race, 2).abandon(seat(3), Seats::NONE, Frame(3600), &[]);
+    field.record(&race, &record).await.unwrap();
+    field.until_rated(&race).await;
+    assert_eq!(field.moves(&race).await, "====");
+    assert_eq!(field.places(&race).await, "----");
+}
+
 /// It is a quorum by itself, and certifies a newer checkpoint with no standings.
 #[tokio::test]
 async fn the_last_key_cannot_erase_a_race_by_a_record() {

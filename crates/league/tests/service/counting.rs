@@ -261,13 +261,11 @@ async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
     }
 }
 
-/// Those who left after the line have their places from the log. The friends of the cheater in seat 4 are in no known order.
+/// Those who left after the line have their places from the log. Seat 4 is the cheater.
 #[tokio::test]
 async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {
     let field = Field::open("--seats 5").await;
-    for (stayers, ranking, places) in
-        [(2, "34", "12345"), (2, "", "12345"), (3, "432", "12435"), (3, "", "12---")]
-    {
+    for (stayers, ranking, places) in [(2, "34", "12345"), (2, "", "12345"), (3, "432", "12435")] {
         let race = field.race().await;
         let (notary, ranking) = (all_leave_but(&race, stayers), order(ranking));
         let standings = Standings { frame: Frame(120), hash: Hash::default(), ranking };

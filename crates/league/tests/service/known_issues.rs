@@ -279,3 +279,16 @@ async fn the_last_two_cannot_undo_a_race_with_a_second_result() {
     }
     assert!(field.moves(&race).await.starts_with('+'), "known issue L22: the winner has no win");
 }
+
+/// Seats 0 and 1 have come first and second, and left. Nothing orders the two friends of the cheater in seat 4.
+#[tokio::test]
+#[should_panic(expected = "known issue L30")]
+async fn a_winner_is_rated_though_some_behind_it_are_in_no_known_order() {
+    let field = Field::open("--seats 5").await;
+    let race = field.race().await;
+    let notary = all_leave_but(&race, 3);
+    let proof = notary.fork(seat(4));
+    let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert!(field.moves(&race).await.starts_with("++"), "known issue L30: they gain nothing");
+}
