@@ -136,6 +136,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [L30. The last few keys could leave the winner out of a void or a record](L30-the-last-few-leave-the-winner-out.md) | fixed if the papers order every seat, and otherwise open | A void or abandoned race with two seats in no known order rates nobody |
 | [L31. The last key could have a no-show rated last](L31-a-no-show-is-written-in.md) | fixed | One more reading of each result's log |
 | [L32. After a restore, a rival's hand-in hid the loss of an older race](L32-a-rival-hides-a-loss.md) | fixed | One more request every 30 s from a player with over 64 races |
+| [L33. A record of a finish was rated without its draws and teams](L33-a-ruled-finish-loses-its-draws.md) | fixed | One more reading of that record's log |
 
 ## No result, or a player is kept out
 

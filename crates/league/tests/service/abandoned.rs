@@ -4,7 +4,7 @@ use skidline_league::trials::Notary;
 use skidline_league_client::RaceState;
 use skidline_net::fresh_life;
 use skidline_sync::wire::{Ruling, Tally};
-use skidline_sync::{Frame, Hash, Outcome, Seats, Standings};
+use skidline_sync::{Details, Frame, Hash, Outcome, Seats, Standings};
 
 use crate::field::*;
 
@@ -196,6 +196,33 @@ async fn a_runner_up_is_not_rated_last_because_those_behind_it_are_in_no_known_o
     field.until_rated(&race).await;
     assert_eq!(field.moves(&race).await, "====");
     assert_eq!(field.places(&race).await, "----");
+}
+
+/// The finish was ruled, and too few were then left to sign its result.
+#[tokio::test]
+async fn a_record_of_a_finish_is_rated_with_its_draws_and_teams() {
+    let field = Field::open("--hearing 0 --seconds 1 --seats 4").await;
+    for (stayers, tied, teams, cheater, places, moves) in [
+        (4, "12", vec![], None, "1114", "+++-"),
+        (4, "", vec![0, 1, 1, 0], None, "1234", "+--+"),
+        // A cheater shares in neither.
+        (4, "12", vec![], Some(0), "4113", "-++-"),
+        (4, "", vec![0, 0, 1, 1], Some(0), "4123", "-+"),
+        // Nor can the last key join the winner's team in this way.
+        (1, "", vec![0, 1, 2, 0], None, "1234", "++--"),
+    ] {
+        let race = field.race().await;
+        let mut notary = crate::counting::all_leave_but(&race, stayers);
+        let (frame, hash, ranking) = (Frame(3600), Hash::default(), order("0123"));
+        let details = Details { tied: seats(tied), teams, ..Details::default() };
+        let tally = Tally { details, ..Tally::default() };
+        notary.rule(Ruling::End(Outcome::Finished { frame, hash, ranking }, tally));
+        let proof = cheater.map(|it| notary.fork(seat(it)));
+        field.record(&race, &notary.record(seat(3), Seats::NONE, None, proof)).await.unwrap();
+        field.until_rated(&race).await;
+        assert_eq!(field.places(&race).await, places);
+        assert!(field.moves(&race).await.starts_with(moves), "{places} {moves}");
+    }
 }
 
 /// It is a quorum by itself, and certifies a newer checkpoint with no standings.
