@@ -100,6 +100,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D81. A guest by the link whose address changed in the lobby was ranked last](D81-a-new-address-in-the-lobby.md) | fixed | One short letter a second from an idle host, feed or follower |
 | [D82. A copy of the host's tab, made on the result screen, holds up the next lobby](D82-a-copy-of-the-hosts-result.md) | fixed in part: once the copy is closed | None |
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed | One who hides can't race with a guest by the link |
+| [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
 
 ## The league
 

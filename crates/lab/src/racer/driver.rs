@@ -28,6 +28,20 @@ pub(super) enum Brief {
     ClockJump(Duration),
 }
 
+impl Brief {
+    /// Makes one feed of two. Any other `next` is given back.
+    pub fn join(&mut self, next: Brief) -> Option<Brief> {
+        match (self, next) {
+            (Brief::Feed(feed, waiting_for), Brief::Feed(next, now_waiting_for)) => {
+                feed.append(next);
+                *waiting_for = now_waiting_for;
+                None
+            }
+            (_, next) => Some(next),
+        }
+    }
+}
+
 /// What the driver sends back.
 pub(super) struct Debrief {
     pub feedback: Feedback,
@@ -47,7 +61,7 @@ pub struct Driver<M: Machine> {
     display: Option<Display>,
     pipe: Pipe<Debrief, Brief>,
     /// What has come, and waits for the game.
-    feeds: Vec<Feed>,
+    feeds: Option<Feed>,
     waiting_for: (Frame, Seats),
     /// How many `hitch` faults are on.
     hitches: u32,
@@ -72,7 +86,7 @@ impl<M: Machine> Driver<M> {
             started,
             display: Display::new(plan, seat, started),
             pipe,
-            feeds: Vec::new(),
+            feeds: None,
             waiting_for: Default::default(),
             hitches: 0,
             longest_since_show: Duration::ZERO,
@@ -114,7 +128,9 @@ impl<M: Machine> Driver<M> {
             return;
         }
         let (machine, resumed) = (self.simulation.game().machine.clone(), self.now());
-        self.feeds.drain(..).for_each(|feed| self.simulation.handle_feed(feed));
+        if let Some(feeds) = self.feeds.take() {
+            self.simulation.handle_feed(feeds);
+        }
         let has_time = || self.display.is_some() && machine.now() < resumed + CATCH_UP;
         let show = self.simulation.tick(self.clock.read(began), has_time);
         self.simulation.mistake().inspect(|mistake| panic!("{mistake}"));
@@ -146,7 +162,10 @@ impl<M: Machine> Driver<M> {
         while let Some(brief) = self.pipe.receive(self.now()) {
             match brief {
                 Brief::Feed(feed, waiting_for) => {
-                    self.feeds.push(feed);
+                    match &mut self.feeds {
+                        Some(feeds) => feeds.append(feed),
+                        None => self.feeds = Some(feed),
+                    }
                     self.waiting_for = waiting_for;
                 }
                 Brief::Fault(FaultKind::Hitch, on) => {
@@ -180,3 +199,6 @@ impl<M: Machine> Driver<M> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

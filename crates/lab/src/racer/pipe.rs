@@ -28,6 +28,17 @@ impl<Out, In> Pipe<Out, In> {
         lock(&self.outgoing).push_back((now, message));
     }
 
+    /// Has `join` add the last unread message to the one before, or else give it back.
+    pub fn join_unread(&self, join: impl FnOnce(&mut Out, Out) -> Option<Out>) {
+        let mut queue = lock(&self.outgoing);
+        let Some((sent, last)) = queue.pop_back() else { return };
+        let left = match queue.back_mut() {
+            Some((_, earlier)) => join(earlier, last),
+            None => Some(last),
+        };
+        queue.extend(left.map(|last| (sent, last)));
+    }
+
     pub fn receive(&mut self, now: Time) -> Option<In> {
         lock(&self.incoming).pop_front_if(|(sent, _)| *sent <= now).map(|(_, message)| message)
     }
