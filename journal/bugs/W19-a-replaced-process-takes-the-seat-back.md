@@ -34,9 +34,11 @@ At first it still lingered, and voters proposed no process that said it had ende
 
 A fourth tester found that a true restart went at once too, since the log still has a crashed seat as racing. One who left a held-up race then had no record (15 of 15), and a leave counted as a crash, so that one more cost the result (6 of 6).
 It now goes at once only if the others report new inputs of its seat (`ending.rs::is_seat_driven`). The test is `a_restart_that_is_closed_stays_though_the_log_has_its_seat_as_racing`.
-The cost: in a race that stands still, a closed second launch stays for its 2 s again.
+The cost: a closed second launch stays for its 2 s again in a race that stands still, or if too little gets through to it. A cheater can make a restart that is closed at once go as a crash.
+At first any newer input counted, but a suspended seat's stream moves on by itself, and 9 of 9 such leaves still cost the result.
 Two processes of a seat also take each other's place on every link, so the second may hear nothing of the start until the first has a blip. It then asked and went in one tick, and its request ranked the player last in 30 races of 320.
 One that is closed before it has asked now asks only after its 2 s, and only if it has to stay (`a_launch_that_is_closed_before_it_has_asked_asks_only_if_it_has_to_stay`). So its vote can come 2 s later.
+In the two worst set-ups that took the loss from 17 races of 48 to 3 of 96. Those three were still up at the blip, and are not traced further.
 The same tester had the first process stop up to 0.35 s before the close, and the closed one got the seat in 12 of 12. A voter counts a process as heard for 0.4 s. The voters' rule that went was meant to shorten that, and no rule can end it: see below.
 
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.

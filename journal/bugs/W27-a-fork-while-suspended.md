@@ -44,3 +44,5 @@ A late seat costs up to one signature check a frame, as a racing one does, and 1
 
 ## What failed
 To show it to every member found no more, and cost 14 kbit/s there.
+
+At first a late claim could be of any frame. A tester had three liars of eight sign frames from before the race, and the honest seats' CPU went from 11% of a core to 24%: `a_late_claim_is_checked_only_for_frames_that_are_kept`.
