@@ -7,6 +7,7 @@ In 65 of 201 real races that were held up, mostly by many restarts, a game was t
 
 ## Cause
 Seats are named only if a quorum is out of touch (`policy/obstacles.rs::absence`). Here one is in touch, but can't rule, as in [R22](R22-new-process-may-not-halt.md) and [X7](X-no-fix.md).
+A restarted process that can't be let in says that no quorum is left, and names no seat either: 39 of 91 held-up races in a later check.
 
 ## What was tried
 Nothing. To name those who have not voted would blame honest seats for what a liar keeps from them.
