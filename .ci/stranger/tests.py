@@ -512,7 +512,7 @@ async def a_guest_waits_for_a_last_process_that_had_no_card():
 @test
 async def a_second_player_on_a_machine_takes_no_seat_that_is_in_use():
     ticket, _ = await a_racing_guest()
-    second = player("second", "join", ticket, data="guest", called="second")
+    second = player("second", "join", ticket, data="guest")
     assert await second.says("You have seat|without you") == "without you"
 
 

@@ -16,7 +16,7 @@ and between symmetric routers it would do so for nothing. That was not tried.
 `lossy` no longer demands the punch, and `lossy_direct` has its holes punched before the loss begins. A second reader found that the two together are less strict than the old test, by just that demand.
 
 ## Tests
-`spoiled_punch` in `.ci/nat` makes that demand, and is expected to fail: it loses every punch for 12 s, and says so if the links then come off the relay.
+`spoiled_punch` in `.ci/nat` demands a punch after lost ones, and is expected to fail: it loses every punch for 12 s, and says so if the links then come off the relay.
 
 ## Cost
 None.

@@ -28,3 +28,5 @@ One who comes back under another name, or mistypes it, is told that the race has
 
 ## What failed
 D44's fix by name, as above.
+
+A second tester had the disk full just as a new name was saved. The old one stayed, and the player was refused its own seat. The old one now goes: `a_name_that_could_not_be_saved_leaves_no_older_one`.

@@ -170,7 +170,8 @@ impl Locker {
         let stored = on_disk(move || {
             let stored = fs::read_to_string(&path).ok();
             if let Some(name) = name.filter(|it| Some(it) != stored.as_ref()) {
-                write_whole(&path, name.as_bytes())?;
+                // The old name would make this another player's seat.
+                write_whole(&path, name.as_bytes()).inspect_err(|_| _ = fs::remove_file(&path))?;
             }
             Ok(stored)
         });

@@ -71,3 +71,19 @@ fn a_latecomer_takes_no_seat_of_one_who_gave_no_name() {
         "known issue D85: it has the other's key"
     );
 }
+
+/// As on a full disk, no new file can be made: the path has room for the name's, and not for a temporary one.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_name_that_could_not_be_saved_leaves_no_older_one() {
+    let race = lost(&[(Some("Bob"), 0)]);
+    let mut locker = Locker::of_a_lost_seat(race.path(), &None).unwrap().unwrap();
+    while locker.folder.as_os_str().len() < 4_086 {
+        let room = 4_087 - locker.folder.as_os_str().len();
+        locker.folder.push("a".repeat(room.min(200)));
+    }
+    fs::create_dir_all(&locker.folder).unwrap();
+    fs::write(locker.folder.join(NAME), "Bob").unwrap();
+    let name = locker.name(Some("Rob".into()));
+    assert!(!is_named(&locker.folder, &name) && !is_anothers(&locker.folder, &name));
+}
