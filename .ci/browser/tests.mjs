@@ -357,6 +357,68 @@ const tests = {
     assert.equal(await guest.says(/In the lobby|can't be reached/), "In the lobby");
   },
 
+  /** A host whose timers have stopped, as in `hidden_host`, dials again when its socket goes dead without a word. */
+  async hidden_move() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const tab = await Tab.open("Host", await chromium(), { width: 400, height: 300 });
+    await tab.page.evaluateOnNewDocument(() => {
+      window.setInterval = () => 0;
+      window.WebSocket = class extends WebSocket {
+        constructor(url) {
+          super(url);
+          window.hasDialledAgain = window.isDead;
+          let heard = 0;
+          // The first is the challenge, and the second shows that it is in the room.
+          this.addEventListener("message", () => {
+            if (++heard === 2) [window.isDead, window.setTimeout, this.send] = [true, () => 0, () => {}];
+          });
+        }
+      };
+    });
+    await tab.page.goto(`${page}/#name=Host`);
+    await until("it has dialled again", () => tab.page.evaluate(() => window.hasDialledAgain));
+  },
+
+  /** Firefox waits longer after each WebSocket that fails, so it must make few while the server is down. Here a stub says that it is. */
+  async long_outage() {
+    const page = await program("serve", [skidline, "serve"]).says(/http:\S+/);
+    const browser = await firefox();
+    async function goesOnDialling(requests) {
+      const tab = await Tab.open("Fox", browser, { width: 400, height: 300 });
+      await tab.page.evaluateOnNewDocument((requests) => {
+        const [Socket, request] = [WebSocket, fetch];
+        const seen = (window.seen = { dials: 0, asks: 0, pending: 0 });
+        window.fetch = async (url, options) => {
+          if (!String(url).includes("/meet/")) return request(url, options);
+          if (seen.isDown) seen.asks++;
+          if (requests === "forbidden" || (seen.isDown && requests === "refused")) throw new TypeError("failed");
+          if (seen.isDown) return;
+          seen.pending++;
+          await request(url, options).finally(() => seen.pending--);
+        };
+        window.WebSocket = function (url) {
+          if (!seen.isDown) return (window.socket = Object.assign(new Socket(url), { onmessage: () => (seen.hasHeard = true) }));
+          const failing = Object.assign(new EventTarget(), { send() {}, close() {} });
+          seen.dials++;
+          setTimeout(() => failing.dispatchEvent(new Event("close")));
+          return failing;
+        };
+      }, requests);
+      await tab.page.goto(`${page}/#name=Fox`);
+      await tab.reaches("lobby");
+      await until("it has been answered", () => tab.page.evaluate(() => seen.hasHeard && !seen.pending));
+      await tab.page.evaluate(() => ((seen.isDown = true), socket.close()));
+      await until("it has tried for long", () => tab.page.evaluate(() => seen.dials >= 9 || seen.asks >= seen.dials + 3));
+      const goesOn = await tab.page.evaluate(() => ((seen.isDown = false), seen.asks < seen.dials + 3));
+      await until("it is back", () => tab.page.evaluate(() => socket.readyState === 1));
+      await tab.page.close();
+      return goesOn;
+    }
+    assert(!(await goesOnDialling("refused")), "it went on dialling a server that is down");
+    assert(await goesOnDialling("forbidden"), "a page that may make no request has stopped dialling");
+    assert(await goesOnDialling("answered"), "known issue D86 is gone from behind a front, so take it out of the README");
+  },
+
   /** A tab that comes back when its race is over goes to the host's next one. */
   async late_tab() {
     const hosting = host(2, 15, ["--races=2"]);

@@ -102,8 +102,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D83. With a guest who hid and a guest by the link, the race could not spare its host](D83-a-hider-and-a-guest-by-the-link.md) | fixed in part: for one who hides | One who hides can't race with a guest by the link |
 | [D84. A lost punch leaves a link on the relay for a minute](D84-a-lost-punch.md) | open |  |
 | [D85. On a shared data folder, `join --name` took another player's seat, or its own too late](D85-a-seat-under-another-name.md) | fixed, but for a seat with no name or no card | A rejoin under another name is refused |
-| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | open |  |
-| [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | open |  |
+| [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once | In Firefox, one HTTP request for each endpoint, and two a second in a long outage |
+| [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
 
 ## The league

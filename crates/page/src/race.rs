@@ -239,6 +239,11 @@ impl Racer {
         }
     }
 
+    /// Stands in for the endpoint's timer, which a hidden tab slows.
+    pub fn wake(&self) {
+        self.endpoint.iter().for_each(Endpoint::wake);
+    }
+
     /// One animation frame.
     pub fn frame(&mut self) -> Result<(), JsError> {
         if let Phase::Racing(player, live) = &mut self.phase {

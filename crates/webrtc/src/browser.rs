@@ -3,6 +3,7 @@
 mod connection;
 mod events;
 mod player;
+mod scout;
 
 use std::cell::RefCell;
 use std::io;
@@ -20,6 +21,7 @@ use crate::switchboard::Switchboard;
 use connection::Rtc;
 use events::{Alarm, Listener};
 pub use player::{Player, StartError};
+use scout::Scout;
 
 /// In a hidden tab timers come once a second or less, but messages still come at once.
 const NAP: Duration = Duration::from_millis(100);
@@ -62,6 +64,7 @@ struct Shared {
     board: RefCell<Board>,
     url: String,
     socket: RefCell<Option<Socket>>,
+    scout: Option<Rc<Scout>>,
     redial: Alarm,
     alarm: Alarm,
     /// Told when a seat's datagram has come.
@@ -87,7 +90,8 @@ impl Station {
                 board: RefCell::new(Board::new(Rc::new(call(Shared::turn)), key, meeting)),
                 url: meeting.socket_url(),
                 socket: RefCell::default(),
-                redial: Alarm::new(call(Shared::dial)),
+                scout: Scout::new(&meeting.socket_url()),
+                redial: Alarm::new(call(Shared::dial_again)),
                 alarm: Alarm::new(call(Shared::nap)),
                 bell: RefCell::default(),
             }
@@ -107,6 +111,10 @@ impl Station {
 
     pub fn act(&self, change: impl FnOnce(&mut Board)) {
         self.0.act(change);
+    }
+
+    pub fn wake(&self) {
+        self.0.nap();
     }
 }
 
@@ -134,6 +142,14 @@ impl Shared {
         self.turn();
     }
 
+    fn dial_again(self: &Rc<Self>) {
+        if self.scout.as_ref().is_some_and(Scout::puts_off_dial) {
+            self.redial.set(REDIAL);
+        } else {
+            self.dial();
+        }
+    }
+
     fn dial(self: &Rc<Self>) {
         let Ok(socket) = WebSocket::new(&self.url) else { return };
         socket.set_binary_type(BinaryType::Arraybuffer);
@@ -149,6 +165,7 @@ impl Shared {
 
     fn hear(self: &Rc<Self>, event: Event) {
         if let Some(message) = bytes_of(&event, LONGEST_MESSAGE) {
+            self.scout.iter().for_each(Scout::handle_message);
             self.act(|board| board.handle_message(now(), &message));
             self.turn();
         }
@@ -156,6 +173,7 @@ impl Shared {
 
     fn lose(self: &Rc<Self>, _: Event) {
         self.act(Board::handle_introducer_lost);
+        self.scout.iter().for_each(Scout::handle_loss);
         self.redial.set(REDIAL);
     }
 }

@@ -23,6 +23,12 @@ impl Endpoint {
         Station::open(key, meeting).map(Endpoint)
     }
 
+    /// Does what its own timer does, which in a long-hidden tab fires once a minute. Call it each second, at a worker's message.
+    #[cfg(target_arch = "wasm32")]
+    pub fn wake(&self) {
+        self.0.wake();
+    }
+
     /// This end's key.
     pub fn key(&self) -> PublicKey {
         self.0.peek(|board| board.key())
