@@ -37,8 +37,10 @@ It now goes at once only if the others report new inputs of its seat (`ending.rs
 The cost: a closed second launch stays for its 2 s again in a race that stands still, or if too little gets through to it. A cheater can make a restart that is closed at once go as a crash.
 At first any newer input counted, but a suspended seat's stream moves on by itself, and 9 of 9 such leaves still cost the result.
 Two processes of a seat also take each other's place on every link, so the second may hear nothing of the start until the first has a blip. It then asked and went in one tick, and its request ranked the player last in 30 races of 320.
-One that is closed before it has asked now asks only after its 2 s, and only if it has to stay (`a_launch_that_is_closed_before_it_has_asked_asks_only_if_it_has_to_stay`). So its vote can come 2 s later.
-In the two worst set-ups that took the loss from 17 races of 48 to 3 of 96. Those three were still up at the blip, and are not traced further.
+One that is closed before it has asked now asks only once the log has its seat as out (`a_launch_that_is_closed_before_it_has_asked_asks_only_once_its_seat_is_out`).
+At first it waited for 2 s in any case. In the two worst set-ups that took the loss from 17 races of 48 to 3 of 96, but a fifth tester had another seat die in those 2 s, and there was no result in 10 of 10.
+As it is now, that tester's stop of 0.6 s removed nobody in 144 races. A stop of 1.5 s puts the seat out, and did in 31 of 72 on an overloaded machine, where it was 15 of 72 while every such leaver went at once.
+The cost: if you crash, launch again at once and close that within a round trip, you count as crashed for half a second longer. One more death in that time cost four their result in 4 of 4 races, where it was 2 of 5, and you may have no record.
 The same tester had the first process stop up to 0.35 s before the close, and the closed one got the seat in 12 of 12. A voter counts a process as heard for 0.4 s. The voters' rule that went was meant to shorten that, and no rule can end it: see below.
 
 Going by a `Presence`'s `due` would not do: a liar that is a new process's only link can tell it any frame. To demand only that a voter hears the life lets a liar show one to each leader alone, and so block every ruling. So later leaders put such an admission last.

@@ -261,6 +261,19 @@ async fn nor_can_the_last_key_leave_the_winner_out_of_a_void() {
     }
 }
 
+/// Nothing orders the two friends of the cheater in seat 4. To rate the rest would make the runner-up a loser.
+#[tokio::test]
+async fn a_void_with_seats_in_no_known_order_costs_only_its_cheater() {
+    let field = Field::open("--seats 5").await;
+    let race = field.race().await;
+    let notary = all_leave_but(&race, 3);
+    let proof = notary.fork(seat(4));
+    let void = notary.end(Outcome::Void { cheater: seat(4) }, Tally::default(), Some(proof));
+    field.result(&race, &void).await.unwrap();
+    assert_eq!(field.places(&race).await, "-----");
+    assert_eq!(field.moves(&race).await, "====-");
+}
+
 /// Those who left after the line have their places from the log. Seat 4 is the cheater.
 #[tokio::test]
 async fn nor_can_the_last_few_leave_the_winner_out_of_a_void() {

@@ -59,8 +59,6 @@ fn is_shown(race: &[Did], standings: &[Seat], cheaters: Seats, one: Seat, other:
         (Quit, _) | (_, Quit) => others == Quit && (its != Quit || one > other),
         _ if left_between(its, others) => true,
         _ if left_between(others, its) => false,
-        // The log says that the other crossed the line no later.
-        (Leave { .. }, Stay { .. }) => false,
         _ => standings.iter().skip_while(|&&it| it != one).any(|&it| it == other),
     }
 }
@@ -97,4 +95,13 @@ fn a_race_is_rated_just_if_its_papers_order_every_pair_and_then_in_that_order() 
             }
         }
     }
+}
+
+#[test]
+fn a_dead_heat_of_a_leaver_and_one_who_stayed_goes_by_the_standings() {
+    let race = [Leave { crossed: 1 }, Stay { crossed: 1 }, Stay { crossed: 2 }, Quit];
+    let (seats, (removed, finishers)) = (Seats::first(SEATS), gone(&race));
+    let standings = Vec::from_iter(seats);
+    let fates = as_it_stood(seats, seats, &standings, (&removed, &finishers), Seats::NONE);
+    assert_eq!(Vec::from_iter(fates.iter().map(|it| it.place)), [1, 2, 3, 4].map(Some));
 }
