@@ -22,6 +22,8 @@ The adversary had 1,500 races with each of one, two and three keys, on `47b4db9f
 Two more searches, of 1,500 and 3,000 races (seeds 41001 and 41002), flagged none on `25a3eb3f`. One of 3,000 (seed 41003), with the fixes up to [R33](bugs/R33-a-stick-and-an-outage.md), flagged four, which `47b4db9f` fails too.
 One is X7, by a jump of two clocks. The others were not traced: two seats that stay out, which looks like R7, and a longer delay, all on very far or failing lines.
 
+With late claims kept ([W27](bugs/W27-a-fork-while-suspended.md)), and before the last mends of W19, searches of 1,500 and 3,000 races (seeds 2 and 77100431) flagged none. Nor did the adversary, in 300 races with each of one, two and three keys (seeds 77101 to 77103).
+
 ## After the first fixes of [the bugs](bugs/README.md)
 
 On the library of `c69fe6f7`, with the excuse for a long bench taken out of the checker. The search of seed 35001 flagged 3 of 3,000 races: a seat on the bench ([R7](bugs/R7-kept-on-the-bench.md)),
