@@ -11,6 +11,7 @@ Firefox seems to hold each WebSocket back for longer than the last that failed, 
 ## Fix
 After six losses in a row, Firefox sends an HTTP request half a second before each dial, and leaves the dial out if that was refused (`crates/webrtc/src/browser/scout.rs`).
 It still dials if the request is unanswered, if no request has ever been answered, as under a policy that forbids them, and once a minute in any case. Other browsers dial as before.
+The dial that is made once a minute fails too, so the delay probably still grows. A second tester had the server down for 370 s, and the rejoiner was removed, in the one race that was run. To dial less often was not tried, and no test shows it.
 
 ## Tests
 `long_outage` in `.ci/browsers`, with stubs for the failing sockets and requests. In the tester's case with 110 s down the guest was back within 0.9 s in 4 of 4 runs, one with the server on another origin. Without the fix it was removed in 1 of 1.

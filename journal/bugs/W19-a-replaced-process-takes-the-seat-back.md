@@ -40,7 +40,7 @@ Two processes of a seat also take each other's place on every link, so the secon
 One that is closed before it has asked now asks only once the log has its seat as out (`a_launch_that_is_closed_before_it_has_asked_asks_only_once_its_seat_is_out`).
 At first it waited for 2 s in any case. In the two worst set-ups that took the loss from 17 races of 48 to 3 of 96, but a fifth tester had another seat die in those 2 s, and there was no result in 10 of 10.
 As it is now, that tester's stop of 0.6 s removed nobody in 144 races. A stop of 1.5 s puts the seat out, and did in 31 of 72 on an overloaded machine, where it was 15 of 72 while every such leaver went at once.
-The cost: if you crash, launch again at once and close that within a round trip, you count as crashed for half a second longer. One more death in that time cost four their result in 4 of 4 races, where it was 2 of 5, and you may have no record.
+The cost: if you crash, launch again at once and close that within a round trip, you count as crashed for half a second longer, or over a second on an overloaded machine. One more death in that time cost four their result in 4 of 4 races, where it was 2 of 5, and you may have no record.
 `a_restart_that_is_closed_at_once_offers_its_vote_at_once` is expected to fail. The fix was kept, since the old bug ranked a racing player last.
 The same tester had the first process stop up to 0.35 s before the close, and the closed one got the seat in 12 of 12. A voter counts a process as heard for 0.4 s. The voters' rule that went was meant to shorten that, and no rule can end it: see below.
 
