@@ -1,6 +1,6 @@
 //! What a session is made from, and what it says of itself.
 
-use crate::{Config, Frame, Life, PROTOCOL_VERSION, Roster, SecretKey, Time};
+use crate::{Config, Frame, Life, Roster, SecretKey, Time};
 
 /// What a session needs besides its game.
 #[derive(Clone, Debug)]
@@ -19,46 +19,6 @@ impl Setup {
     /// A setup with the default settings.
     pub fn new(roster: Roster, key: SecretKey, life: Life) -> Setup {
         Setup { roster, key, life, config: Config::default() }
-    }
-}
-
-/// Why a session could not be made.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SetupError {
-    /// [`Setup::key`] has no seat.
-    #[error("the key is not in the roster")]
-    NotInRoster,
-    /// A value of [`Setup::config`] is out of its range.
-    #[error("bad settings: {0}")]
-    Config(&'static str),
-    /// The roster names another [version](PROTOCOL_VERSION) of the protocol.
-    #[error(
-        "this race is for version {roster} of the protocol, and this program speaks version {PROTOCOL_VERSION}"
-    )]
-    OtherProtocol {
-        /// The roster's.
-        roster: u32,
-    },
-    /// The roster names another [build](crate::Game::build) of the game.
-    #[error("this race is for build {roster:?} of the game, and this is build {own:?}")]
-    OtherBuild {
-        /// The roster's.
-        roster: String,
-        /// This game's.
-        own: String,
-    },
-}
-
-impl Roster {
-    /// Whether this library, in this `build` of a game, may race. A session checks that as it is made.
-    pub fn check_build(&self, build: &str) -> Result<(), SetupError> {
-        if let Some(roster) = self.protocol().filter(|&it| it != PROTOCOL_VERSION) {
-            return Err(SetupError::OtherProtocol { roster });
-        }
-        let other = self.build().filter(|&it| it != build);
-        other.map_or(Ok(()), |it| {
-            Err(SetupError::OtherBuild { roster: it.into(), own: build.into() })
-        })
     }
 }
 

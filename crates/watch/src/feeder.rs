@@ -8,7 +8,7 @@ mod viewer;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use skidline_sync::wire::encode;
+use skidline_protocol::wire::encode;
 use skidline_sync::{Hash, Time};
 
 use crate::tape::Tape;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use skidline_sync::wire::SigningContext;
+use skidline_protocol::wire::SigningContext;
 use skidline_sync::{Hash, PROTOCOL_VERSION, Roster};
 
 use crate::Address;

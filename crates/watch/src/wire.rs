@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use skidline_sync::wire::{CheckpointCertificate, Claim, Conditions, Entry, encode};
+use skidline_protocol::wire::{CheckpointCertificate, Claim, Conditions, Entry, encode};
 use skidline_sync::{Bytes, Frame};
 
 use crate::Address;
@@ -86,7 +86,7 @@ pub enum Item {
 mod packed {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use skidline_sync::wire::{Claim, Part};
+    use skidline_protocol::wire::{Claim, Part};
 
     pub fn serialize<S: Serializer>(claim: &Claim, to: S) -> Result<S::Ok, S::Error> {
         Part::Inputs(claim.clone()).packed().serialize(to)

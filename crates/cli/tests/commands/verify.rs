@@ -84,7 +84,7 @@ fn signed_result(roster: &Roster, signers: [usize; 5], restarted: Option<Seat>) 
     let outcome = Outcome::Finished { frame: Frame(9), hash: setup, ranking };
     rule(&mut context, Ruling::End(outcome, Default::default()), signers);
 
-    let statement = log.statement(roster).unwrap();
+    let statement = skidline_sync::wire::statement_text(&log, roster).unwrap();
     let sign = |seat: Seat| (seat.to_string(), json!(key(seat).sign(statement.as_bytes())));
     let signatures = Value::from_iter(signers.iter().map(sign));
     json!({ "statement": statement, "signatures": signatures, "log": log.entries() }).to_string()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use skidline_sync::wire::quorum;
+use skidline_protocol::wire::quorum;
 
 use crate::tables::{Ticket, face};
 

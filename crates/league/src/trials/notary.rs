@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
-use skidline_sync::wire::{
+use skidline_protocol::wire::{
     Ballot, Certificate, Checkpoint, CheckpointCertificate, CheckpointVote, Claim, JoinRequest,
     Log, Mark, Proof, Ruling, Run, SigningContext, Span, Tally, Vote, statement_text,
 };

@@ -3,7 +3,7 @@ use std::time::Duration;
 use skidline_league::trials::Notary;
 use skidline_league_client::RaceState;
 use skidline_net::fresh_life;
-use skidline_sync::wire::{Ruling, Tally};
+use skidline_protocol::wire::{Ruling, Tally};
 use skidline_sync::{Details, Frame, Hash, Outcome, Seats, Standings};
 
 use crate::field::*;

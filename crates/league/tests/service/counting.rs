@@ -1,7 +1,7 @@
 use skidline_league::trials::Notary;
 use skidline_league_client::{Leaderboard, RaceState};
 use skidline_net::{fresh_key, fresh_life};
-use skidline_sync::wire::Tally;
+use skidline_protocol::wire::Tally;
 use skidline_sync::{Details, Frame, Hash, Outcome, RaceResult, Roster, Seats, Standings};
 use tokio::task::JoinSet;
 

@@ -11,7 +11,7 @@ use skidline_league_client::{
     http_client,
 };
 use skidline_net::{fresh_key, fresh_life};
-use skidline_sync::wire::{Decision, Ruling};
+use skidline_protocol::wire::{Decision, Ruling};
 use skidline_sync::{
     Abandonment, Change, Frame, PROTOCOL_VERSION, RaceResult, Roster, Seat, Seats, SecretKey, Why,
 };

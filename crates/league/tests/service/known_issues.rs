@@ -5,7 +5,7 @@ use std::time::Duration;
 use skidline_league::trials::Notary;
 use skidline_league_client::{Credentials, RaceState, unix_ms};
 use skidline_net::{fresh_key, fresh_life};
-use skidline_sync::wire::{Ruling, Tally};
+use skidline_protocol::wire::{Ruling, Tally};
 use skidline_sync::{Abandonment, Details, Frame, Hash, Outcome, Seats};
 use tokio::time::timeout;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use skidline_sync::wire::{Deadlines, Insight, Term};
-use skidline_sync::{Ending, Frame, Node, Seat, Time};
+use skidline_protocol::wire::{Deadlines, Term};
+use skidline_sync::{Ending, Frame, Insight, Node, Seat, Time};
 
 use crate::tape::Tape;
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use skidline_sync::wire::encode;
+use skidline_protocol::wire::encode;
 use skidline_sync::{Bytes, Time};
 
 use crate::Address;

@@ -7,8 +7,9 @@ mod cells;
 mod pieces;
 mod screening;
 
-use skidline_sync::wire::{
+use skidline_protocol::wire::{
     CheckpointCertificate, Conditions, Entry, History, Log, Roll, Ruling, SigningContext,
+    statement_text,
 };
 use skidline_sync::{Frame, Game, Hash, RaceResult, Roster, Statement, Time};
 
@@ -326,7 +327,7 @@ impl<G: Game> Follower<G> {
     fn take_result(&mut self, json: &str, tape: &mut Tape) -> Result<(), Lie> {
         let Rulings { log, context } = self.rulings.as_ref().ok_or(Lie::Malformed)?;
         let result = RaceResult::from_json(json).or(Err(Lie::Result))?;
-        if log.statement(context.roster()).as_ref() != Some(&result.statement) {
+        if statement_text(log, context.roster()).as_ref() != Some(&result.statement) {
             return Err(Lie::Result);
         }
         let statement = result.verify(context.roster()).or(Err(Lie::Result))?;

@@ -2,7 +2,7 @@
 
 use skidline_lab::plan::Plan;
 use skidline_lab::record::Record;
-use skidline_sync::wire::{Ballot, Log, Ruling, SigningContext};
+use skidline_protocol::wire::{Ballot, Log, Ruling, SigningContext};
 use skidline_sync::{Frame, Hash, Roster, Time};
 use skidline_watch::wire::{Answer, Ask, Datagram, Item, Visit};
 use skidline_watch::{Address, Carrier, Lie, News, Options, Status};

@@ -1,4 +1,4 @@
-use skidline_sync::wire::{Ballot, Certificate, Decision, Vote};
+use skidline_protocol::wire::{Ballot, Certificate, Decision, Vote};
 use skidline_sync::{Change, Why};
 
 use super::*;

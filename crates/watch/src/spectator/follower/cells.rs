@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skidline_sync::wire::{Amendment, Cell, Claim, Evidence, Lineup, Term};
+use skidline_protocol::wire::{Amendment, Cell, Claim, Evidence, Lineup, Term};
 use skidline_sync::{Frame, Seat};
 
 #[derive(Debug, Default)]

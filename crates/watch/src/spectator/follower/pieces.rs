@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use skidline_sync::wire::{CheckpointCertificate, PIECE, Snapshot};
+use skidline_protocol::wire::{CheckpointCertificate, PIECE, Snapshot};
 use skidline_sync::{Bytes, Hash};
 
 use super::Lie;

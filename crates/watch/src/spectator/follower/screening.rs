@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use skidline_sync::wire::{
+use skidline_protocol::wire::{
     CheckpointCertificate, Claim, Decision, History, Log, Roll, Rules, Snapshot, confirm_end,
 };
 use skidline_sync::{

@@ -116,7 +116,7 @@ impl Part {
     }
 
     /// The `whole` of a claim, or else only its newest link, if it has one.
-    pub(crate) fn of(claim: &Claim, whole: bool) -> Part {
+    pub fn of(claim: &Claim, whole: bool) -> Part {
         match claim.same.filter(|_| !whole) {
             Some((_, link)) => Part::Same(claim.seat(), claim.last(), link),
             None => Part::Inputs(claim.clone()),
@@ -124,7 +124,7 @@ impl Part {
     }
 
     /// The newest frame of `seat`'s stream that it carries.
-    pub(crate) fn input_of(&self, seat: Seat) -> Option<Frame> {
+    pub fn input_of(&self, seat: Seat) -> Option<Frame> {
         match self {
             Part::Inputs(claim) | Part::Sequel(Sequel { rest: claim, .. }) => {
                 (claim.seat() == seat).then(|| claim.last())
@@ -359,7 +359,7 @@ impl Packet {
         self.len_with(false)
     }
 
-    pub(crate) fn len_with(&self, short_header: bool) -> usize {
+    pub fn len_with(&self, short_header: bool) -> usize {
         Self::header_len(short_header) + self.len - Self::HEADER + TAG
     }
 
@@ -391,7 +391,6 @@ impl Packet {
     }
 
     /// The finished datagram. The packet is empty again afterwards.
-    #[cfg(feature = "internals")]
     pub fn authenticate(&mut self, header: &Header, key: &LinkKey) -> &[u8] {
         self.authenticate_with(header, false, key)
     }

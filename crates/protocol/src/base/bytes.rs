@@ -21,7 +21,8 @@ impl<const N: usize> Bytes<N> {
     }
 
     /// Its first `M` bytes.
-    pub(crate) fn prefix<const M: usize>(&self) -> Bytes<M> {
+    #[doc(hidden)]
+    pub fn prefix<const M: usize>(&self) -> Bytes<M> {
         const { assert!(M <= N) };
         Bytes(std::array::from_fn(|at| self.0[at]))
     }

@@ -7,13 +7,10 @@ use crate::protocol::log::Log;
 use crate::protocol::mark::Term;
 use crate::protocol::stream::Stream;
 use crate::protocol::streams::Streams;
-use crate::tuning::INPUTS_KEPT;
 use crate::{FRAMES_PER_SECOND, Frame, Seat};
 
 /// Frames between two writes.
-const STRIDE: i32 = 2 * FRAMES_PER_SECOND;
-
-const _: () = assert!(4 * STRIDE < INPUTS_KEPT, "claims must be written before they are forgotten");
+pub const STRIDE: i32 = 2 * FRAMES_PER_SECOND;
 
 #[derive(Debug)]
 pub struct ReplayWriter {

@@ -208,7 +208,7 @@ impl Log {
     }
 
     /// The same, for a caller that sees to its context. Says what has changed.
-    pub(crate) fn append(&mut self, entry: Entry) -> Option<Enacted> {
+    pub fn append(&mut self, entry: Entry) -> Option<Enacted> {
         let (height, ruling) = (self.height(), entry.body.ballot.value()?.clone());
         self.lineup.apply(&ruling);
         self.members.push(self.lineup.members());

@@ -3,10 +3,10 @@
 //! A session's [`writer::ReplayWriter`] writes the file, [`Replay`] reads it, and [`Replayed`] is what is left
 //! once nothing in it has to be taken on trust.
 
-pub(crate) mod check;
+pub mod check;
 mod merged;
 mod v3;
-pub(crate) mod writer;
+pub mod writer;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,6 @@ impl Conditions {
     }
 
     /// The checkpoint interval of the conditions with this hash, or the nearest that a session takes.
-    #[cfg(feature = "internals")]
     pub fn interval_in(hash: Hash) -> u16 {
         u16::from_le_bytes([hash.0[2], hash.0[3]]).clamp(120, 600)
     }
@@ -195,7 +194,7 @@ impl MalformedReplay {
 }
 
 impl Replay {
-    /// Reads what [`Node::take_replay`](crate::Node::take_replay) gave, to one process or to
+    /// Reads what `Node::take_replay` gave, to one process or to
     /// several in turn, in any [readable](crate::READABLE_PROTOCOLS) version. The last line of each may be torn.
     pub fn parse(file: &[u8]) -> Result<Replay, MalformedReplay> {
         let read = |reader| match reader {

@@ -78,7 +78,8 @@ pub struct Statement {
 }
 
 impl Statement {
-    pub(crate) fn of(log: &Log, roster: &Roster) -> Option<Statement> {
+    #[doc(hidden)]
+    pub fn of(log: &Log, roster: &Roster) -> Option<Statement> {
         let removed = log.lineup().removals().into_iter().map(|(_, seat)| seat).collect();
         let (outcome, tally) = log.end()?;
         let charged = roster.seats().iter().map(|seat| tally.charged[seat]).collect();
@@ -104,7 +105,8 @@ impl Statement {
     }
 
     /// The one text that every signer signs: compact JSON with its keys in order.
-    pub(crate) fn text(&self) -> String {
+    #[doc(hidden)]
+    pub fn text(&self) -> String {
         use serde_json::json;
         let mut fields =
             BTreeMap::from([("race", json!(self.race)), ("removed", json!(self.removed))]);
@@ -132,7 +134,8 @@ impl Statement {
 }
 
 /// The first frame without the seat's player. One that came back only to say that it has left went when it was put out.
-pub(crate) fn left_from(
+#[doc(hidden)]
+pub fn left_from(
     seat: Seat,
     roll: &Roll,
     decisions: impl Iterator<Item = Decision>,
@@ -143,7 +146,8 @@ pub(crate) fn left_from(
 }
 
 /// Those that `crossed` the line no later than `seat`, if it did so before it `left` and before it was `gone`.
-pub(crate) fn finisher(
+#[doc(hidden)]
+pub fn finisher(
     crossed: &PerSeat<Option<Frame>>,
     seat: Seat,
     left: Option<Frame>,
@@ -155,7 +159,8 @@ pub(crate) fn finisher(
 
 /// The game's ranking with leavers and then removed seats last, the earliest removal lowest, unless they
 /// had already finished. Those draw with nobody. `roll` is that of the last frame.
-pub(crate) fn final_ranking(
+#[doc(hidden)]
+pub fn final_ranking(
     (by_game, details): (&[Seat], &Details),
     (log, roll): (&Log, &Roll),
     finished_at: impl Fn(Seat) -> Option<Frame>,
@@ -197,12 +202,16 @@ pub(crate) fn keeps_recorded_places(log: &Log) -> bool {
 pub struct RaceResult {
     /// The signed text. Believe nothing in it before [`verify`](RaceResult::verify).
     pub statement: String,
-    pub(crate) signatures: Vec<(Seat, Signature)>,
+    #[doc(hidden)]
+    pub signatures: Vec<(Seat, Signature)>,
     /// Without it, two cheaters could claim that the rest were removed and sign as the majority.
-    pub(crate) log: Vec<Entry>,
-    pub(crate) proof: Option<Proof>,
+    #[doc(hidden)]
+    pub log: Vec<Entry>,
+    #[doc(hidden)]
+    pub proof: Option<Proof>,
     /// The log and proof of a result of version 3. The two above are then empty, so no live rule sees any of it.
-    pub(crate) v3: Option<Box<v3::result::Evidence>>,
+    #[doc(hidden)]
+    pub v3: Option<Box<v3::result::Evidence>>,
 }
 
 /// What the result files of all versions share.

@@ -29,6 +29,7 @@ impl fmt::Debug for Divergence {
 }
 
 /// The offset of the first byte at which two saved states differ.
-pub(crate) fn first_difference(one: &[u8], other: &[u8]) -> Option<usize> {
+#[doc(hidden)]
+pub fn first_difference(one: &[u8], other: &[u8]) -> Option<usize> {
     (0..one.len().max(other.len())).find(|&at| one.get(at) != other.get(at))
 }

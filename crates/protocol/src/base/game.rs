@@ -182,13 +182,14 @@ pub enum Event<I> {
     /// This peer's physics went wrong. It repairs itself; this is the evidence, to find the bug with.
     Diverged(Divergence),
     /// This is holding up the race, or with `None`, nothing is any longer. Show it: unless it
-    /// passes, the race ends with [`NoQuorum`](crate::Ending::NoQuorum). A player who leaves
-    /// meanwhile gets a record of [abandonment](crate::Node::abandonment).
+    /// passes, the race ends with `NoQuorum`. A player who leaves
+    /// meanwhile gets a record of abandonment.
     Blocked(Option<Obstacle>),
 }
 
 impl<I> Event<I> {
-    pub(crate) fn map_input<J>(self, convert: impl FnOnce(I) -> J) -> Event<J> {
+    #[doc(hidden)]
+    pub fn map_input<J>(self, convert: impl FnOnce(I) -> J) -> Event<J> {
         match self {
             Event::Signed { frame, input, read_at } => {
                 Event::Signed { frame, input: convert(input), read_at }

@@ -49,7 +49,8 @@ impl SecretKey {
     }
 
     /// The X25519 secret shared with `other`, both keys converted as libsodium converts them.
-    pub(crate) fn shared_with(&self, other: &PublicKey) -> [u8; 32] {
+    #[doc(hidden)]
+    pub fn shared_with(&self, other: &PublicKey) -> [u8; 32] {
         let expanded = Sha512::digest(self.0.as_bytes());
         let point = CompressedEdwardsY(other.0).decompress().expect("the roster checked its keys");
         point.to_montgomery().mul_clamped(std::array::from_fn(|at| expanded[at])).0
@@ -198,12 +199,13 @@ impl Roster {
     }
 
     /// Whether the roster lets `life` help to start the race.
-    pub(crate) fn may_start(&self, seat: Seat, life: Life) -> bool {
+    #[doc(hidden)]
+    pub fn may_start(&self, seat: Seat, life: Life) -> bool {
         self.first_life(seat).is_none_or(|first| first == life)
     }
 
     /// The deadline for the start, in seconds of Unix time. A session has no such clock, so whoever
-    /// drives it must call [`recall_start`](crate::Node::recall_start) once this has passed.
+    /// drives it must call `recall_start` once this has passed.
     pub fn start_by(&self) -> Option<u64> {
         self.start_by
     }

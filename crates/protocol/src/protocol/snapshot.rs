@@ -65,7 +65,7 @@ impl Snapshot {
         }
     }
 
-    pub(crate) fn from_levels(checkpoint: Checkpoint, levels: Vec<Vec<u8>>) -> Snapshot {
+    pub fn from_levels(checkpoint: Checkpoint, levels: Vec<Vec<u8>>) -> Snapshot {
         Snapshot { checkpoint, levels }
     }
 

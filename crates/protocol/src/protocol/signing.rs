@@ -1,6 +1,6 @@
 //! Signed statements, and what every signature is bound to.
 
-#[cfg(feature = "internals")]
+#[cfg(feature = "simulated")]
 mod checked;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::Term;
 use super::ruling::Ruling;
 use crate::{Hash, PROTOCOL_VERSION, PerSeat, Roster, Seat, Seats, SecretKey, Signature};
-#[cfg(feature = "internals")]
+#[cfg(feature = "simulated")]
 pub use checked::CheckedSignatures;
 
 /// Sets each kind of statement apart from every other.
@@ -79,9 +79,9 @@ pub struct SigningContext {
     rulings: Hash,
     /// For each term of each seat, that hash as the term was opened.
     terms: PerSeat<Vec<Hash>>,
-    #[cfg(feature = "internals")]
+    #[cfg(feature = "simulated")]
     checked: Option<CheckedSignatures>,
-    #[cfg(feature = "internals")]
+    #[cfg(feature = "simulated")]
     operations: std::cell::Cell<u64>,
 }
 
@@ -94,9 +94,9 @@ impl SigningContext {
             start: Hash::default(),
             rulings: Hash::default(),
             terms: PerSeat::default(),
-            #[cfg(feature = "internals")]
+            #[cfg(feature = "simulated")]
             checked: None,
-            #[cfg(feature = "internals")]
+            #[cfg(feature = "simulated")]
             operations: Default::default(),
         }
     }
@@ -111,7 +111,7 @@ impl SigningContext {
     }
 
     /// Takes the log's next ruling.
-    pub(crate) fn bind_to(&mut self, ruling: &Ruling) {
+    pub fn bind_to(&mut self, ruling: &Ruling) {
         if self.start == Hash::default() {
             self.start = Hash::of(&encode(ruling));
             self.rulings = self.start;
@@ -126,13 +126,13 @@ impl SigningContext {
         opened.iter().for_each(|seat| self.terms[seat].push(self.rulings));
     }
 
-    #[cfg(feature = "internals")]
-    pub(crate) fn share_checks(&mut self, checked: CheckedSignatures) {
+    #[cfg(feature = "simulated")]
+    pub fn share_checks(&mut self, checked: CheckedSignatures) {
         self.checked = Some(checked);
     }
 
-    #[cfg(feature = "internals")]
-    pub(crate) fn operations(&self) -> u64 {
+    #[cfg(feature = "simulated")]
+    pub fn operations(&self) -> u64 {
         self.operations.get()
     }
 
@@ -150,7 +150,7 @@ impl SigningContext {
     }
 
     /// Whether at least `needed` of `voters` signed, each once, and nobody else.
-    pub(crate) fn check_quorum<T: Signable>(
+    pub fn check_quorum<T: Signable>(
         &self,
         certificate: &Certificate<T>,
         voters: Seats,
@@ -164,11 +164,11 @@ impl SigningContext {
             && signatures.iter().all(|(seat, signature)| self.check_parts(*seat, body, signature))
     }
 
-    pub(crate) fn sign_bytes(&self, key: &SecretKey, message: &[u8]) -> Signature {
-        #[cfg(feature = "internals")]
+    pub fn sign_bytes(&self, key: &SecretKey, message: &[u8]) -> Signature {
+        #[cfg(feature = "simulated")]
         self.operations.set(self.operations.get() + 1);
         let signature = key.sign(message);
-        #[cfg(feature = "internals")]
+        #[cfg(feature = "simulated")]
         if let Some(checked) = &self.checked
             && let Some(seat) = self.roster.seat_of(&key.public())
         {
@@ -177,11 +177,11 @@ impl SigningContext {
         signature
     }
 
-    pub(crate) fn check_bytes(&self, seat: Seat, message: &[u8], signature: &Signature) -> bool {
-        #[cfg(feature = "internals")]
+    pub fn check_bytes(&self, seat: Seat, message: &[u8], signature: &Signature) -> bool {
+        #[cfg(feature = "simulated")]
         self.operations.set(self.operations.get() + 1);
         let verify = || self.roster.signed(seat, message, signature);
-        #[cfg(feature = "internals")]
+        #[cfg(feature = "simulated")]
         if let Some(checked) = &self.checked {
             return checked.check((self.race, seat), message, signature, verify);
         }

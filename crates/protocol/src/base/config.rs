@@ -52,23 +52,28 @@ impl Default for Config {
 
 impl Config {
     /// No honest seat has more, so no more is believed of a mark.
-    pub(crate) const MOST_EXTRA_DELAY: u8 = 10;
+    #[doc(hidden)]
+    pub const MOST_EXTRA_DELAY: u8 = 10;
 
     /// No peer gives up sooner, whatever its settings.
-    pub(crate) const LEAST_PATIENCE: Duration = Duration::from_secs(60);
+    #[doc(hidden)]
+    pub const LEAST_PATIENCE: Duration = Duration::from_secs(60);
 
     /// How long this peer goes on without progress.
-    pub(crate) fn patience(&self) -> Duration {
+    #[doc(hidden)]
+    pub fn patience(&self) -> Duration {
         self.quorum_wait.max(Self::LEAST_PATIENCE)
     }
 
     /// The frames from signing an input to the last moment at which it stalls nobody.
-    pub(crate) fn allowance(&self) -> i32 {
+    #[doc(hidden)]
+    pub fn allowance(&self) -> i32 {
         i32::from(self.input_delay) + i32::from(self.max_rollback)
     }
 
     /// What is wrong with it, if anything.
-    pub(crate) fn problem(&self) -> Option<&'static str> {
+    #[doc(hidden)]
+    pub fn problem(&self) -> Option<&'static str> {
         if self.input_delay > 12 {
             Some("input_delay is over 12 frames")
         } else if self.max_rollback > 8 {
