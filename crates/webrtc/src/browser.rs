@@ -1,5 +1,6 @@
 //! An endpoint in a browser, on the page's own thread. Every event ends in one turn of the switchboard.
 
+mod clock;
 mod connection;
 mod events;
 mod player;
@@ -11,13 +12,14 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use js_sys::{Reflect, Uint8Array};
-use skidline_sync::{SecretKey, Time};
+use skidline_sync::SecretKey;
 use wasm_bindgen::JsCast;
-use web_sys::{BinaryType, Event, MessageEvent, Performance, WebSocket};
+use web_sys::{BinaryType, Event, MessageEvent, WebSocket};
 
 use crate::Meeting;
 use crate::letter::LONGEST_MESSAGE;
 use crate::switchboard::Switchboard;
+pub use clock::{now, refresh_time};
 use connection::Rtc;
 use events::{Alarm, Listener};
 pub use player::{Player, StartError};
@@ -28,30 +30,6 @@ const NAP: Duration = Duration::from_millis(100);
 const REDIAL: Duration = Duration::from_millis(500);
 
 type Board = Switchboard<Rtc>;
-
-thread_local! {
-    /// The page's clock, and its origin in milliseconds of Unix time.
-    static CLOCK: (Performance, f64) = {
-        let performance = window().performance().expect("a browser with wasm has this clock");
-        let origin = performance.time_origin();
-        (performance, origin)
-    };
-}
-
-/// The time now, in microseconds. It counts on from the wall clock as it was when the page was loaded.
-pub fn now() -> Time {
-    CLOCK.with(|(performance, origin)| Time(((origin + performance.now()) * 1e3) as u64))
-}
-
-/// The time of the display's refresh for which this animation frame was called, which is steadier than the call.
-pub fn refresh_time() -> Time {
-    let began = window().document().and_then(|document| {
-        let timeline = Reflect::get(&document, &"timeline".into()).ok()?;
-        Reflect::get(&timeline, &"currentTime".into()).ok()?.as_f64()
-    });
-    let began = began.map(|since| CLOCK.with(|(_, origin)| Time(((origin + since) * 1e3) as u64)));
-    began.map_or(now(), |began| began.min(now()))
-}
 
 fn window() -> web_sys::Window {
     web_sys::window().expect("WebRTC runs only on a page's own thread")
