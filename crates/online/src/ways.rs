@@ -82,10 +82,12 @@ impl Survey {
         let Some(endpoint) = &self.endpoint else { return text };
         let keys = self.roster.seats().iter().filter_map(|seat| self.roster.key(seat));
         let linked = keys.filter(|key| endpoint.is_linked(key)).count();
+        let unusable = endpoint.unusable_servers().into_iter();
+        let unusable = String::from_iter(unusable.map(|it| format!(". This seat {it}")));
         if self.links.is_some() {
-            format!("{text}, {linked} by WebRTC")
+            format!("{text}, {linked} by WebRTC{unusable}")
         } else {
-            format!("{linked} links by WebRTC")
+            format!("{linked} links by WebRTC{unusable}")
         }
     }
 }

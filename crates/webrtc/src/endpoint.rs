@@ -7,7 +7,7 @@ use skidline_sync::{PublicKey, Roster, Seat, Seats, SecretKey};
 use crate::letter::Body;
 use crate::platform::Station;
 use crate::switchboard::Role;
-use crate::{Datagram, Mail, Meeting, now};
+use crate::{Datagram, IceServer, Mail, Meeting, UnusableServer, now};
 
 /// Links to other keys, and letters to them through the introducer. Nothing here blocks.
 ///
@@ -18,8 +18,9 @@ pub struct Endpoint(pub(crate) Station);
 impl Endpoint {
     /// Begins to look for the introducer, and looks again whenever it is lost.
     ///
-    /// It fails if the machine has no network, or the browser no WebRTC.
+    /// It fails if the machine has no network or the browser no WebRTC, or on a server that fails its [check](IceServer::check).
     pub fn open(key: SecretKey, meeting: &Meeting) -> io::Result<Endpoint> {
+        IceServer::check_all(&meeting.ice_servers)?;
         Station::open(key, meeting).map(Endpoint)
     }
 
@@ -37,6 +38,11 @@ impl Endpoint {
     /// Whether the introducer is there. Without it no letter goes, and no new link is made.
     pub fn is_introduced(&self) -> bool {
         self.0.peek(|board| board.servers().is_some())
+    }
+
+    /// The STUN and TURN servers that this end does without, to tell its player. They are known once it is introduced.
+    pub fn unusable_servers(&self) -> Vec<UnusableServer> {
+        self.0.peek(|board| board.ice.unusable.clone())
     }
 
     /// While the introducer is there, a number that changes whenever it is lost, however briefly. Mail may be lost with it.

@@ -64,7 +64,10 @@ type Room = HashMap<PublicKey, (IpAddr, Arc<Pigeonhole>)>;
 
 impl Introducer {
     /// Serves on this thread, for ever or [until it is idle](Introducer::until_idle).
+    ///
+    /// It fails at once on a server that fails its [check](IceServer::check).
     pub fn serve(self, listener: TcpListener) -> io::Result<()> {
+        IceServer::check_all(&self.ice_servers)?;
         let hall = Arc::new(Hall { ice_servers: self.ice_servers, rooms: Mutex::default() });
         let mut routes = Router::new().route("/meet/{room}", get(upgrade)).with_state(hall.clone());
         if let Some(folder) = self.page {

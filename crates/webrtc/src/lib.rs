@@ -5,6 +5,7 @@ mod allowance;
 #[cfg(target_arch = "wasm32")]
 mod browser;
 mod endpoint;
+mod ice;
 #[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
 mod introducer;
 mod letter;
@@ -21,9 +22,10 @@ use native as platform;
 #[cfg(target_arch = "wasm32")]
 pub use browser::{Player, StartError, refresh_time};
 pub use endpoint::Endpoint;
+pub use ice::{BadIceServer, IceServer, UnusableServer};
 #[cfg(all(feature = "introducer", not(target_arch = "wasm32")))]
 pub use introducer::Introducer;
-pub use meeting::{BadIceServer, IceServer, Meeting};
+pub use meeting::Meeting;
 #[cfg(not(target_arch = "wasm32"))]
 pub use native::Mesh;
 #[cfg(all(feature = "internals", not(target_arch = "wasm32")))]

@@ -233,10 +233,11 @@ async fn find_servers(shared: Arc<Shared>) {
     let servers = lock(&shared.board).servers().unwrap_or_default().to_vec();
     for server in servers {
         let Some(host) = sockets::host_of(&server) else { continue };
-        match lookup_host(host).await.map(|mut found| found.find(|it| it.is_ipv4())) {
-            Ok(Some(address)) => shared.act(|board| board.context.add_server(address, &server)),
-            _ => tracing::warn!(target: "skidline", "{} has no IPv4 address", server.url),
-        }
+        let found = lookup_host(host).await.ok().and_then(|mut all| all.find(|it| it.is_ipv4()));
+        shared.act(|board| {
+            board.ice.note(&server, found.is_none().then_some("no IPv4 address was found for it"));
+            found.inspect(|&address| board.context.add_server(address, &server));
+        });
     }
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 use skidline_sync::{Bytes, MAX_DATAGRAM, PublicKey, SecretKey, Time};
 
 use crate::allowance::Allowance;
+use crate::ice::Servers;
 use crate::letter::{Body, Description, Down, Letter, Up, encode, hello_bytes};
 use crate::{IceServer, Meeting, random};
 
@@ -58,6 +59,10 @@ pub trait Connection: Sized {
     /// What all the connections of an endpoint are made from.
     type Context;
 
+    /// Why no connection of this kind can use a server that is well formed.
+    fn objection(_: &IceServer) -> Option<&'static str> {
+        None
+    }
     /// Makes an offer, or else the answer to this one.
     fn new(context: &Self::Context, servers: &[IceServer], offer: Option<&str>) -> Option<Self>;
     fn handle_answer(&mut self, sdp: &str);
@@ -75,8 +80,9 @@ pub struct Switchboard<C: Connection> {
     key: SecretKey,
     room: String,
     own_servers: Vec<IceServer>,
-    /// Those and the introducer's, while it is there.
-    servers: Option<Vec<IceServer>>,
+    /// Those and the introducer's.
+    pub(crate) ice: Servers,
+    is_introduced: bool,
     /// How often it has been lost.
     losses: u64,
     /// When the introducer last spoke, and when it was asked to since.
@@ -134,7 +140,8 @@ impl<C: Connection> Switchboard<C> {
             key,
             room: meeting.room.clone(),
             own_servers: meeting.ice_servers.clone(),
-            servers: None,
+            ice: Servers::default(),
+            is_introduced: false,
             losses: 0,
             introducer: Default::default(),
             peers: BTreeMap::new(),
@@ -150,13 +157,13 @@ impl<C: Connection> Switchboard<C> {
         self.key.public()
     }
 
-    /// The STUN and TURN servers, while the introducer is there.
+    /// The STUN and TURN servers that it can use, while the introducer is there.
     pub fn servers(&self) -> Option<&[IceServer]> {
-        self.servers.as_deref()
+        self.is_introduced.then_some(&self.ice.usable)
     }
 
     pub fn introduction(&self) -> Option<u64> {
-        self.servers.is_some().then_some(self.losses)
+        self.is_introduced.then_some(self.losses)
     }
 
     pub fn connect(&mut self, now: Time, key: PublicKey, role: Role) {
@@ -192,7 +199,7 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn post(&mut self, to: PublicKey, body: Body) {
-        if self.servers.is_some() && self.outbox.len() < MOST_WAITING {
+        if self.is_introduced && self.outbox.len() < MOST_WAITING {
             self.outbox.push(encode(&Up::Letter(Letter::sign(&self.key, &self.room, to, body))));
         }
     }
@@ -204,7 +211,8 @@ impl<C: Connection> Switchboard<C> {
             Ok(Down::Challenge { nonce, ice_servers }) => {
                 let signature = self.key.sign(&hello_bytes(&self.room, &nonce));
                 self.outbox = vec![encode(&Up::Hello { key: self.key(), signature })];
-                self.servers = Some([&self.own_servers[..], &ice_servers].concat());
+                self.ice.take([&self.own_servers[..], &ice_servers].concat(), C::objection);
+                self.is_introduced = true;
             }
             Ok(Down::Letter(letter)) if letter.from == self.key() => {}
             Ok(Down::Letter(letter)) if !self.may_write(now, &letter.from) => {}
@@ -220,7 +228,7 @@ impl<C: Connection> Switchboard<C> {
     }
 
     pub fn handle_introducer_lost(&mut self) {
-        (self.servers, self.introducer.1) = (None, None);
+        (self.is_introduced, self.introducer.1) = (false, None);
         self.losses += 1;
     }
 
@@ -241,13 +249,15 @@ impl<C: Connection> Switchboard<C> {
         let mut letters = Vec::new();
         for (&key, peer) in &mut self.peers {
             peer.tick(now);
-            let Some(servers) = &self.servers else { continue };
+            if !self.is_introduced {
+                continue;
+            }
             if peer.role > Role::Stranger
                 && peer.attempt.is_none()
                 && !peer.is_linked(now)
                 && peer.offers.take(now)
             {
-                let connection = C::new(&self.context, servers, None);
+                let connection = C::new(&self.context, &self.ice.usable, None);
                 peer.attempt = connection.map(|it| Attempt::new(random(), it, None));
             }
             letters.extend(peer.attempt.as_mut().and_then(|it| Some((key, it.poll_letter(now)?))));
@@ -255,7 +265,7 @@ impl<C: Connection> Switchboard<C> {
         let is_needed = self.wants_no_link()
             || self.peers.values().any(|it| it.role > Role::Stranger && !it.is_linked(now));
         let (heard, asked) = &mut self.introducer;
-        if is_needed && self.servers.is_some() && asked.is_none() && now - *heard > REPEAT {
+        if is_needed && self.is_introduced && asked.is_none() && now - *heard > REPEAT {
             *asked = Some(now);
             letters.push((self.key.public(), Body::Mail(Vec::new())));
         }
@@ -318,9 +328,7 @@ impl<C: Connection> Switchboard<C> {
             self.connect(now, from, Role::Stranger);
         }
         let is_lower = self.key() < from;
-        let (Some(peer), Some(servers)) = (self.peers.get_mut(&from), &self.servers) else {
-            return;
-        };
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| self.is_introduced) else { return };
         match &mut peer.attempt {
             _ if peer.link.as_ref().is_some_and(|(id, _)| *id == offer.attempt) => return,
             Some(known) if known.id == offer.attempt => {}
@@ -328,7 +336,7 @@ impl<C: Connection> Switchboard<C> {
             Some(own) if own.agreed.is_none() && is_lower => return own.told = None,
             _ if !peer.answers.take(now) => return,
             other => {
-                let connection = C::new(&self.context, servers, Some(&plain));
+                let connection = C::new(&self.context, &self.ice.usable, Some(&plain));
                 *other = connection.map(|it| Attempt::new(offer.attempt, it, Some(now)));
             }
         }

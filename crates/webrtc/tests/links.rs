@@ -128,3 +128,37 @@ fn servers_are_read_with_their_logins() {
         assert_eq!(read(bad), None, "{bad}");
     }
 }
+
+#[test]
+fn a_server_that_a_browser_would_refuse_is_refused_however_it_is_given() {
+    for good in ["stun:[2001:db8::1]", "stun:[::1]:1", "turn:a:b@a.example:80?transport=tcp"] {
+        good.parse::<IceServer>().unwrap();
+    }
+    for (url, words) in [
+        ("stun:a.example:3478?transport=udp", "leave that part out"),
+        ("turn:a.example?transport=tls", "only ?transport=udp or"),
+        ("stun:a.example:1,stun:b.example:1", "one server at a time"),
+        ("stun:2001:db8::1", "brackets"),
+        ("stun:a.example:65536", "port"),
+        ("stun:a.example:", "port"),
+        ("stun:a.example#1", "expected"),
+        ("turn:a.example", "a user and a password"),
+    ] {
+        let ice_servers =
+            vec![IceServer { url: url.into(), username: "ann".into(), password: String::new() }];
+        let meeting =
+            Meeting { ice_servers: ice_servers.clone(), ..Meeting::new("http://127.0.0.1:1", "a") };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let until_idle = Some(Duration::ZERO);
+        for error in [
+            url.parse::<IceServer>().err().map(|it| it.to_string()),
+            Endpoint::open(SecretKey::from_seed([1; 32]), &meeting).err().map(|it| it.to_string()),
+            Introducer { page: None, ice_servers, until_idle }
+                .serve(listener)
+                .err()
+                .map(|it| it.to_string()),
+        ] {
+            assert!(error.as_ref().is_some_and(|it| it.contains(words)), "{url}: {error:?}");
+        }
+    }
+}

@@ -40,10 +40,14 @@ impl Connection for Rtc {
     /// Gives the switchboard a turn.
     type Context = Rc<dyn Fn()>;
 
+    /// One that it refuses would cost every link. It also refuses when it has too many connections, whatever the server.
+    fn objection(server: &IceServer) -> Option<&'static str> {
+        let takes = |servers| connect_by(servers).map(|it| it.close()).is_ok();
+        (!takes(std::slice::from_ref(server)) && takes(&[])).then_some("this browser refuses it")
+    }
+
     fn new(turn: &Rc<dyn Fn()>, servers: &[IceServer], offer: Option<&str>) -> Option<Rtc> {
-        let configuration = RtcConfiguration::new();
-        configuration.set_ice_servers(&servers.iter().map(in_js).collect::<Array>());
-        let connection = RtcPeerConnection::new_with_configuration(&configuration).ok()?;
+        let connection = connect_by(servers).ok()?;
         // Both ends make it, so that it needs no handshake of its own.
         let options = RtcDataChannelInit::new();
         options.set_ordered(false);
@@ -124,6 +128,12 @@ impl Drop for Rtc {
     fn drop(&mut self) {
         self.connection.close();
     }
+}
+
+fn connect_by(servers: &[IceServer]) -> Result<RtcPeerConnection, JsValue> {
+    let configuration = RtcConfiguration::new();
+    configuration.set_ice_servers(&servers.iter().map(in_js).collect::<Array>());
+    RtcPeerConnection::new_with_configuration(&configuration)
 }
 
 fn in_js(server: &IceServer) -> RtcIceServer {

@@ -71,7 +71,11 @@ struct Relay {
 pub fn host_of(server: &IceServer) -> Option<String> {
     let host = server.url.strip_prefix("stun:").or(server.url.strip_prefix("turn:"))?;
     let host = Some(host.trim_end_matches("?transport=udp")).filter(|it| !it.contains('?'))?;
-    Some(if host.contains(':') { host.into() } else { format!("{host}:3478") })
+    Some(if host.contains(':') && !host.ends_with(']') {
+        host.into()
+    } else {
+        format!("{host}:3478")
+    })
 }
 
 impl Sockets {

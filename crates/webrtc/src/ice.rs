@@ -1,0 +1,154 @@
+//! The servers that help peers through their routers, and which of them a seat can use.
+
+use std::fmt;
+use std::net::Ipv6Addr;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Chromium refuses a longer one.
+const LONGEST_LOGIN: usize = 509;
+/// A browser gathers candidates from each, and gives up on a list that is much longer.
+const MOST_SERVERS: usize = 16;
+
+/// A STUN server, which tells a peer its public address, or a TURN server, which also relays.
+///
+/// It parses from `stun:HOST:PORT` or `turn:USER:PASSWORD@HOST:PORT`. Browsers can also use `turns:`, `?transport=tcp`
+/// and IPv6, which native peers [can't](crate::Endpoint::unusable_servers).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IceServer {
+    /// As a browser takes it, with no credentials.
+    pub url: String,
+    /// Empty for STUN.
+    pub username: String,
+    /// Empty for STUN.
+    pub password: String,
+}
+
+/// Why a browser would refuse an [`IceServer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct BadIceServer(&'static str);
+
+/// A server that was named, and that this end does without.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnusableServer {
+    /// With no credentials.
+    pub url: String,
+    /// In plain words.
+    pub why: &'static str,
+}
+
+/// The servers that an endpoint has been given, sorted.
+#[derive(Default)]
+pub(crate) struct Servers {
+    given: Vec<IceServer>,
+    pub usable: Vec<IceServer>,
+    pub unusable: Vec<UnusableServer>,
+}
+
+const USAGE: &str = "expected stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT";
+
+impl IceServer {
+    /// Refuses what a browser would. Parsing does so, and so do an [`Endpoint`](crate::Endpoint) and an introducer that are given one.
+    pub fn check(&self) -> Result<(), BadIceServer> {
+        let (scheme, rest) = self.url.split_once(':').unwrap_or_default();
+        let (address, query) = rest.split_once('?').map_or((rest, None), |it| (it.0, Some(it.1)));
+        let (is_turn, login) = (scheme.starts_with("turn"), [&self.username, &self.password]);
+        let (host, port) = match address.rsplit_once(':') {
+            Some((host, port)) if !address.ends_with(']') => (host, port),
+            _ => (address, "3478"),
+        };
+        let is_name = |it: u8| it.is_ascii_alphanumeric() || b"-._".contains(&it);
+        let is_host = match host.strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+            Some(inside) => inside.parse::<Ipv6Addr>().is_ok(),
+            None => (1..=253).contains(&host.len()) && host.bytes().all(is_name),
+        };
+        let is_port = !port.starts_with('+') && port.parse::<u16>().is_ok_and(|it| it > 0);
+        Err(BadIceServer(match () {
+            () if !matches!(scheme, "stun" | "turn" | "turns") => USAGE,
+            () if rest.contains(',') => "name one server at a time, and no list",
+            () if !is_turn && query.is_some() => {
+                "browsers refuse a STUN address with `?`, so leave that part out"
+            }
+            () if !matches!(query, None | Some("transport=udp" | "transport=tcp")) => {
+                "browsers take only ?transport=udp or ?transport=tcp, and for TLS `turns:`"
+            }
+            () if address.parse::<Ipv6Addr>().is_ok() || host.parse::<Ipv6Addr>().is_ok() => {
+                "an IPv6 address goes in brackets, as in stun:[2001:db8::1]:3478"
+            }
+            () if !is_host => USAGE,
+            () if !is_port => "the port must be a number from 1 to 65535",
+            () if is_turn && login.iter().any(|it| it.is_empty()) => {
+                "a TURN server needs a user and a password, as in turn:USER:PASSWORD@HOST:PORT"
+            }
+            () if login.iter().any(|it| it.len() > LONGEST_LOGIN) => "that login is too long",
+            () => return Ok(()),
+        }))
+    }
+
+    /// Fails with the first that a browser would refuse.
+    pub(crate) fn check_all(servers: &[IceServer]) -> std::io::Result<()> {
+        servers.iter().try_for_each(|it| {
+            let named = |why| format!("the ICE server {} is refused: {why}", it.url);
+            it.check()
+                .map_err(|why| std::io::Error::new(std::io::ErrorKind::InvalidInput, named(why)))
+        })
+    }
+}
+
+impl FromStr for IceServer {
+    type Err = BadIceServer;
+
+    fn from_str(text: &str) -> Result<IceServer, BadIceServer> {
+        let (scheme, rest) = text.split_once(':').ok_or(BadIceServer(USAGE))?;
+        let (login, host) = rest.rsplit_once('@').unwrap_or(("", rest));
+        if scheme == "stun" && host != rest {
+            return Err(BadIceServer("a STUN server takes no login"));
+        }
+        // The name of a login that expires has a colon in it.
+        let (username, password) = login.rsplit_once(':').unwrap_or_default();
+        let url = format!("{scheme}:{host}");
+        let server = IceServer { url, username: username.into(), password: password.into() };
+        server.check().map(|()| server)
+    }
+}
+
+impl fmt::Display for UnusableServer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // An introducer wrote it, and it may go to a terminal.
+        write!(f, "can't use {}: {}", self.url.escape_debug(), self.why)
+    }
+}
+
+impl Servers {
+    /// `objection` is this platform's. A browser's costs a connection, so the same list is not sorted twice.
+    pub fn take(
+        &mut self,
+        given: Vec<IceServer>,
+        objection: fn(&IceServer) -> Option<&'static str>,
+    ) {
+        if given == self.given {
+            return;
+        }
+        *self = Servers::default();
+        for (at, server) in given.iter().enumerate().take(2 * MOST_SERVERS) {
+            let why = server.check().err().map(|it| it.0);
+            let why = why.or((at >= MOST_SERVERS).then_some("there are too many servers"));
+            match why.or_else(|| objection(server)) {
+                None => self.usable.push(server.clone()),
+                why => self.note(server, why),
+            }
+        }
+        self.given = given;
+    }
+
+    /// Takes note of why it can't be used just now, or that it can.
+    pub fn note(&mut self, server: &IceServer, why: Option<&'static str>) {
+        self.unusable.retain(|it| it.url != server.url);
+        if let Some(unusable) = why.map(|why| UnusableServer { url: server.url.clone(), why }) {
+            tracing::warn!(target: "skidline", "this seat {unusable}");
+            self.unusable.push(unusable);
+        }
+    }
+}
