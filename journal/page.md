@@ -24,6 +24,20 @@ The window's painter draws polygons and text on a `Surface`. In wasm that is the
 With no GPU, on a busy machine, a picture of 1024 by 576 took 26 ms of the page's thread. Flat bands for the sky's gradient, and fewer pixels while frames are slow, brought that to 17, and a
 faster build of the painter to about 11. The machine was also less busy each time, so that overstates the gain. What is left is spread over 400 shapes and 70 strings, and no kind of them stands out. The lobby and the result are HTML, which a phone can read.
 
+## An upright phone
+
+At 390 pixels across, the whole picture had text of 5 to 8 pixels, and the pad took 60% of a 720 pixel screen. Larger text on the canvas was reckoned and not built: eight readable standings would cover half
+of the road. So the page shows the middle square of the picture, 1.8 times as large, and sets the standings, the lap and the news in HTML at 13 pixels or more. The pad then has a quarter.
+The coach stays on the canvas, since its meter must move with each frame. The map, the pings and the network's figures are left out, and turning the phone brings them back.
+
+## Screens with no way on
+
+A guest gave up on its host after 15 s, which is about how long a phone takes to send the link in a chat. A button to try again was not enough, as the guest can't know when to press it. It goes on asking for ten minutes. With
+no limit, a forgotten tab would keep a host's server from ever falling idle. The question before leaving is the page's own, since `confirm` stops the thread and so would drop the player out.
+
+Names are filtered for terminals and for the standings. Apostrophes and the marks that follow a letter now pass. Letting every mark pass would have left of a red heart only its invisible variation selector. Emoji stay out,
+since the native window has no font for them, and the page says what the name will be.
+
 ## Traces
 
 `skidline check` failed on the first mixed race: every seat had settled an input that the killed host "did not sign". The trace was written by the game, which hears what was signed a refresh later.

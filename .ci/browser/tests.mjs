@@ -4,8 +4,11 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { setClocks, sleepers } from "./clocks.mjs";
 import { figures } from "./figures.mjs";
+import { gapStays, tabsAlone, thumb } from "./keeping.mjs";
 import { Record } from "./record.mjs";
+import { iceServers, lobby, upright, waysOn, wrongFile } from "./screens.mjs";
 import { leagueLinks, replays, sitDown, spectators } from "./watching.mjs";
 import { HERE, PHONE, Tab, chromium, firefox, home, machine, native, network, out, program, sh, skidline, until } from "./world.mjs";
 
@@ -107,7 +110,7 @@ const tests = {
 
     await record.fault("kill", first.seat, 180, async () => record.write("seat-0.jsonl", await first.close()), true);
     await rest[0].shows(1020);
-    await record.fault("quit", leaver.seat, 1020, () => leaver.page.click("#leave"), true);
+    await record.fault("quit", leaver.seat, 1020, () => leaver.page.click("#leave").then(() => leaver.page.click("#forfeit")), true);
     await record.takeTab(leaver, false);
     for (const tab of rest) await record.takeTab(tab);
     record.check([first.seat, leaver.seat]);
@@ -533,7 +536,7 @@ const tests = {
     await stayer.shows(200);
     quitter.child.kill("SIGKILL");
     await until("it is told", () => stayer.page.$eval("#text", (it) => it.textContent === "Too few in touch without Quitter"));
-    await stayer.page.keyboard.press("Escape");
+    await stayer.leave();
     // A leaver waits for a quorum as long as anyone else.
     await until("it is over", async () => (await stayer.state()).phase === "over", 130);
     for (const what of ["abandonment", "roster"]) fs.writeFileSync(`${out}/${what}.json`, await stayer.save(what));
@@ -560,6 +563,19 @@ const tests = {
     await alone.says(/Result verified/);
     fs.rmSync(`${out}/tmp/bin`, { recursive: true });
   },
+
+  sleepers: () => sleepers(0),
+  /** The clocks are also set back while they sleep, so that the date shows no time to have passed. */
+  sleepers_set_back: () => sleepers(-3_600_000),
+  set_clocks: setClocks,
+  tabs_alone: tabsAlone,
+  gap_stays: gapStays,
+  thumb,
+  ice_servers: iceServers,
+  ways_on: waysOn,
+  wrong_file: wrongFile,
+  lobby,
+  upright,
 
   figures: () => figures(["ticket", "link", "link", "chromium", "chromium", "unpainted", "firefox"]),
   /** The same network with no browser: by WebRTC alone, and by iroh alone. */

@@ -11,6 +11,7 @@ export const [out, skidline] = [process.argv[3], process.env.SKIDLINE];
 /** This process's own machine. */
 export const HERE = "198.51.100.1";
 export const PHONE = { width: 390, height: 844, deviceScaleFactor: 2, isMobile: true, hasTouch: true };
+export const SMALL = { width: 400, height: 300 };
 
 export const sh = (script) => execFileSync("bash", ["-euc", script], { encoding: "utf8" }).trim();
 
@@ -86,6 +87,9 @@ export function program(name, command, on) {
   return { name, child, says, exited: new Promise((resolve) => child.on("exit", resolve)) };
 }
 
+/** Starts `skidline serve`, and gives the page's address. */
+export const serve = (...flags) => program("serve", [skidline, "serve", ...flags]).says(/http:\S+/);
+
 /** `skidline host` or `skidline join`, with a bot at the button. */
 export function native(name, words, on) {
   return program(name, [skidline, ...words, "--headless", "--trace", "--name", name, "--data", `${out}/${name}`], on);
@@ -136,6 +140,29 @@ export class Tab {
     });
   }
 
+  /** What can be read there. */
+  text = (selector) => this.page.$eval(selector, (it) => (it.checkVisibility() ? it.innerText.trim() : ""));
+
+  /** The link that its lobby shows. */
+  async link() {
+    await this.reaches("lobby");
+    return this.page.$eval("#link", (it) => it.value);
+  }
+
+  /** Goes to another page until that is done, and then comes back. */
+  async away(meanwhile) {
+    const url = await this.page.evaluate(() => location.href);
+    await this.page.goto("about:blank");
+    await meanwhile();
+    await this.page.goto(url);
+  }
+
+  /** By Escape, and a yes to the question. */
+  async leave() {
+    await this.page.keyboard.press("Escape");
+    await this.page.keyboard.press("Enter");
+  }
+
   async shows(frame) {
     await this.reaches("racing");
     await until(`${this.name} shows frame ${frame}`, async () => Number((await this.state()).frame) >= frame);
@@ -159,8 +186,9 @@ export class Tab {
   shoot = (what) => this.page.screenshot({ path: `${out}/${this.name}-${what}.png` });
 
   /** Clicks a button that saves a file, and gives the file. */
-  async save(what) {
-    assert(await this.page.$(`#save-${what}:enabled`), `${this.name} has no ${what} to save`);
+  async save(what, button = `#save-${what}`) {
+    assert(await this.page.$(`${button}:enabled`), `${this.name} has no ${what} to save`);
+    await this.page.waitForSelector("#card:not([inert])");
     await this.page.evaluate(() => {
       window.saved = new Promise((resolve) => {
         HTMLAnchorElement.prototype.click = function () {
@@ -168,7 +196,7 @@ export class Tab {
         };
       });
     });
-    await this.page.click(`#save-${what}`);
+    await this.page.click(button);
     return this.page.evaluate(() => window.saved);
   }
 }

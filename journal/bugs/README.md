@@ -10,6 +10,7 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [W1. A race is run twice, and two results verify](W1-a-race-is-run-twice.md) | fixed in part: for every roster that is made the default way, and not for one with no first lives | No time in a race, and no change to the wire |
 | [W2. A quorum that sleeps times out those who stayed awake](W2-a-suspend-is-a-pause.md) | fixed | After a suspend, that process's trace is ahead of the machine's monotonic clock by the time that it slept |
 | [W2. A seat that never failed gave up, and was ranked last](W2-ranked-last-for-giving-up.md) | fixed in part: for every roster that names first lives | Giving up takes 60 s, and not 30 to 35 |
+| [W2. Tabs that sleep rank the waiting player last](W2-a-tab-that-sleeps.md) | fixed, unless the date is set back in the sleep by about as long as that | Setting the clock is a pause |
 | [W3. A sound seat was removed as divergent after one equivocation](W3-misled-seat-removed.md) | fixed, but for [W14](W14-fork-to-a-leaver.md) and [X6](X-no-fix.md) | A death at the line delays the result by the window: 10.2 s, where it was 1.6 |
 | [W4. Settled frames were undone](W4-settled-frames-undone.md) | fixed, but for [X5](X-no-fix.md) | Lag goes from 8 frames to 12 on `world` and 16 on `edge`; without `strict` it was 11 and 10 when that was tried |
 | [W5. One key could sign any ranking once the others had left](W5-one-key-writes-the-ending.md) | fixed | `Record` has a new field |
@@ -105,6 +106,8 @@ One page for each: how it showed, what caused it, what was done, which test show
 | [D86. After a long outage of the server, a player who rejoins among Firefox tabs is removed](D86-firefox-is-slow-to-dial-again.md) | fixed in part: for a server that refuses calls at once | In Firefox, one HTTP request for each endpoint, and two a second in a long outage |
 | [D87. A host whose tab has long been hidden loses its guests if its address changes](D87-a-hidden-host-moves.md) | fixed | One more turn of the switchboard a second |
 | [D90. While a game hung, a stranger's junk filled its memory](D90-junk-fills-a-hung-games-memory.md) | fixed | A short lock between a player's two threads |
+| [D100. The page loses results, and saves replays that don't play](D100-the-page-loses-results.md) | fixed, but a native rival fills no gap | One check of the replay after each race, and a minute more at the introducer |
+| [D101. An ICE address that a browser refuses has that guest ranked last](D101-an-address-that-a-browser-refuses.md) | fixed | Some addresses that were taken are refused |
 
 ## The league
 

@@ -9,6 +9,7 @@ use skidline_sync::{
     Hash, Life, PROTOCOL_VERSION, PerSeat, PublicKey, Roster, RosterError, Seat, Seats,
 };
 use skidline_window::{BOT_NAMES, seal_of};
+use unicode_normalization::char::is_combining_mark;
 
 const LONGEST_NAME: usize = 10;
 const SECONDS: RangeInclusive<u32> = 1..=3600;
@@ -44,7 +45,12 @@ impl Player {
 
     /// The name, made safe for a terminal and short enough for the standings.
     pub fn label(&self) -> String {
-        let fit = |letter: &char| letter.is_alphanumeric() || " -_.".contains(*letter);
+        // A mark that follows no letter would be invisible, as what is left of an emoji is.
+        let mut follows_a_letter = false;
+        let fit = |&it: &char| {
+            follows_a_letter = it.is_alphanumeric() || follows_a_letter && is_combining_mark(it);
+            follows_a_letter || " -_.'’".contains(it)
+        };
         let name: String = self.name.trim().chars().filter(fit).take(LONGEST_NAME).collect();
         if name.trim().is_empty() { "Player".into() } else { name.trim().into() }
     }

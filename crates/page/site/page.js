@@ -1,6 +1,6 @@
 // Sees that the browser has what it takes, loads the wasm, and runs the mode that the link asks for.
 
-import { demand, fail } from "./screen.js";
+import { $, demand, fail } from "./screen.js";
 
 // By the first name in the link's fragment that is here. Each module has its `needs`, and a function `run`.
 const MODES = { race: "./race.js", watch: "./watch.js", follow: "./watch.js", replay: "./replay.js" };
@@ -23,4 +23,6 @@ async function main() {
 
 // Another link in the same tab changes only the fragment, which by itself would load nothing.
 addEventListener("hashchange", () => location.reload());
+$("retry").onclick = () => location.reload();
+$("host").onclick = () => location.assign(location.pathname + location.search);
 main().catch(fail);

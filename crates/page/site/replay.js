@@ -1,6 +1,7 @@
-// A recorded race: `#replay=URL` fetches its files, with commas between, and `#replay` asks for them.
+// A recorded race: `#replay=URL` fetches its files, with commas between, and `#replay` asks for them. `kept:ID` is on the shelf.
 
-import { $, enter, fail, fitCanvas } from "./screen.js";
+import { $, enter, fail, fitCanvas, paint } from "./screen.js";
+import { replayOf, showShelf } from "./shelf.js";
 
 export const needs = [];
 
@@ -10,13 +11,23 @@ const SKIP = 5 * FRAMES_PER_SECOND;
 export async function run(wasm) {
   // A URL may have an `&` or a `+` of its own.
   const urls = location.hash.replace(/^#replay=?/, "").split(",").filter(Boolean);
-  const blobs = urls.length > 0 ? await Promise.all(urls.map(get)) : await ask();
-  const files = new wasm.Files();
-  for (const blob of blobs) files.add(new Uint8Array(await blob.arrayBuffer()));
-  play(new wasm.Projector($("track"), files));
+  async function open(blobs) {
+    const files = new wasm.Files();
+    for (const blob of blobs) files.add(new Uint8Array(await blob.arrayBuffer()));
+    return new wasm.Projector($("track"), files);
+  }
+  let projector = urls.length > 0 && (await open(await Promise.all(urls.map(get))));
+  if (!projector) showShelf();
+  while (!projector) projector = await open(await ask()).catch((error) => fail(error, "files"));
+  play(projector);
 }
 
 async function get(url) {
+  if (url.startsWith("kept:")) {
+    const file = await replayOf(decodeURIComponent(url.replace("kept:", "")));
+    if (!file) throw new Error("this browser does not have that replay");
+    return new Blob([file]);
+  }
   const response = await fetch(url, { credentials: "omit" }).catch(() => null);
   if (!response?.ok) throw new Error(`the replay can't be fetched from ${url}`);
   return response.blob();
@@ -25,9 +36,9 @@ async function get(url) {
 function ask() {
   enter("files");
   return new Promise((resolve) => {
-    $("files").onchange = () => resolve([...$("files").files]);
-    addEventListener("dragover", (event) => event.preventDefault());
-    addEventListener("drop", (event) => (event.preventDefault(), resolve([...event.dataTransfer.files])));
+    Object.assign($("files"), { value: "", onchange: () => resolve([...$("files").files]) });
+    window.ondragover = (event) => event.preventDefault();
+    window.ondrop = (event) => (event.preventDefault(), resolve([...event.dataTransfer.files]));
   });
 }
 
@@ -45,7 +56,7 @@ function play(projector) {
     try {
       // Fewer pixels would not make a still picture any smoother.
       if (isPlaying) fit();
-      projector.paint(at);
+      paint((isNarrow) => projector.paint(at, isNarrow));
     } catch (error) {
       return fail(error);
     }

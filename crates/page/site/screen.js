@@ -11,16 +11,25 @@ export function enter(phase) {
   }
 }
 
-/** Shows these names, in the lobby or as a ranking. `own` is the place of this player's. */
-export function list(names, own) {
-  const item = (name, index) => Object.assign(document.createElement("li"), { textContent: name, className: index === own ? "own" : "" });
-  $("names").replaceChildren(...names.map(item));
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
 }
 
-export function fail(problem) {
+/** The items of a list of players. `own` is the place of this one's, and a note goes beside each name. */
+export function rows(names, own, notes = []) {
+  const note = (text) => (text ? [" ", element("small", {}, text)] : []);
+  return names.map((name, at) => element("li", { className: at === own ? "own" : "" }, element("bdi", {}, name), ...note(notes[at])));
+}
+
+/** Shows them in the lobby, or as a ranking. */
+export const list = (...players) => $("names").replaceChildren(...rows(...players));
+
+export function fail(problem, phase = "problem") {
   const text = String(problem?.message ?? problem);
   $("problem").textContent = text[0].toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? "" : ".");
-  enter("problem");
+  enter(phase);
 }
 
 export function warn(text) {
@@ -38,7 +47,7 @@ export function fitCanvas(canvas) {
     const width = Math.round(Math.min(shown, affordable));
     if (width > 0 && width !== canvas.width) Object.assign(canvas, { width, height: Math.round((width * 9) / 16) });
   }
-  new ResizeObserver(() => ((shown = canvas.clientWidth * devicePixelRatio), resize())).observe(canvas);
+  new ResizeObserver(() => ((shown = ((canvas.clientHeight * 16) / 9) * devicePixelRatio), resize())).observe(canvas);
   // A message that is posted in a frame comes once the browser has rendered it.
   const { port1, port2 } = new MessageChannel();
   port1.onmessage = () => {
@@ -54,9 +63,23 @@ export function fitCanvas(canvas) {
   };
 }
 
+/** As in page.css. */
+const narrow = matchMedia("(orientation: portrait) and (max-width: 700px)");
+let board;
+
+/** Calls `draw` with whether the picture is narrow, and sets the words that it then gives under it. */
+export function paint(draw) {
+  const words = draw(narrow.matches);
+  if (!words || words === board) return;
+  const [place, lap, standings, message] = JSON.parse((board = words));
+  const items = rows(standings.map(([name]) => name), standings.findIndex(([, , , isOwn]) => isOwn), standings.map(([, note]) => note));
+  items.forEach((item, at) => (item.style.borderColor = `rgb(${standings[at][2]})`));
+  $("board").replaceChildren(element("b", {}, place), element("span", {}, lap), element("p", {}, message), element("ol", {}, ...items));
+}
+
 export function download(name, text) {
   const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
-  Object.assign(document.createElement("a"), { href, download: name }).click();
+  element("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 

@@ -1,6 +1,6 @@
 // A spectator: `#watch=…` is a link to one race, and `#follow=…` to whatever race a player is in. docs/watching.md has both.
 
-import { $, download, enter, fail, fitCanvas, list } from "./screen.js";
+import { $, download, enter, fail, fitCanvas, list, paint } from "./screen.js";
 
 export { needs } from "./race.js";
 
@@ -43,7 +43,7 @@ export function run(wasm, options) {
     viewer.tick();
     if (document.body.dataset.phase !== "watching") return;
     fit();
-    viewer.paint();
+    paint((isNarrow) => viewer.paint(isNarrow));
   });
   requestAnimationFrame(frame);
 

@@ -4,7 +4,9 @@
 
 #![cfg(target_arch = "wasm32")]
 
+mod picture;
 mod race;
+mod reel;
 mod replay;
 mod watch;
 

@@ -5,17 +5,24 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skidline_kart::{Bot, Rules, Skidline};
-use skidline_lobby::{Advice, Card, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit};
+use skidline_lobby::{
+    Advice, Card, HostGone, LOBBY_WAIT, Link, Lookout, Notice, Room, Secret, Visit,
+};
 use skidline_sync::{
-    Bytes, Config, Life, MAX_SEATS, PROTOCOL_VERSION, RaceResult, Seat, SecretKey, Setup,
+    Bytes, Config, Frame, Life, MAX_SEATS, Outcome, PROTOCOL_VERSION, RaceResult, Seat, SecretKey,
+    Setup, Time,
 };
 use skidline_watch::webrtc::{Booth, Follow, Venue};
 use skidline_webrtc::{Endpoint, Player, now, random};
-use skidline_window::{Live, Painter, Scene, Stage, Verdict, Watched};
+use skidline_window::{Live, Scene, Stage, Verdict, Watched};
 use wasm_bindgen::prelude::*;
 use web_sys::HtmlCanvasElement;
 
+use crate::picture::Picture;
+
 const BOT_PRESSES_PER_S: f64 = 3.0;
+/// A host on a phone is away while it sends the link. With no limit, an open tab would keep a host's server up for ever.
+const WAIT_FOR_HOST: Duration = Duration::from_secs(10 * 60);
 
 thread_local! {
     static TRACE: RefCell<String> = const { RefCell::new(String::new()) };
@@ -23,17 +30,20 @@ thread_local! {
 
 /// All that must outlast a reload. The page stores it as JSON. It never holds a life.
 #[derive(Serialize, Deserialize)]
-struct Locker {
-    link: Link,
-    seed: Bytes<32>,
+pub struct Locker {
+    pub link: Link,
+    pub seed: Bytes<32>,
     name: String,
     /// For a host: how long its races last, and with how many people the first starts by itself.
     seconds: u32,
     expected: usize,
     /// The last race that got as far as the start.
-    card: Option<Card>,
+    pub card: Option<Card>,
     is_over: bool,
-    result: Option<String>,
+    pub result: Option<String>,
+    /// What goes beside each place of its ranking.
+    #[serde(default)]
+    notes: Vec<String>,
     /// The signed record of a race that broke off with no result.
     abandonment: Option<String>,
     /// The player has asked for another race since.
@@ -54,6 +64,8 @@ struct Status {
     can_start: bool,
     /// Who is in the lobby, or the ranking.
     names: Vec<String>,
+    /// A time, or that the player went, beside each place.
+    notes: Vec<String>,
     /// Which of those is this player.
     own: Option<usize>,
     text: String,
@@ -61,6 +73,17 @@ struct Status {
     frame: i32,
     /// The others may still need this tab.
     is_busy: bool,
+    /// The host, or the server, is not there.
+    is_unanswered: bool,
+    /// The STUN and TURN servers that it does without.
+    servers: Vec<String>,
+}
+
+/// What a player of this name is called in a race.
+#[wasm_bindgen]
+pub fn label(name: String) -> String {
+    let (key, life) = (SecretKey::from_seed([0; 32]).public(), random());
+    skidline_lobby::Player { name, bot: false, key, address: None, life }.label()
 }
 
 /// The locker of a player who follows `link`.
@@ -101,10 +124,20 @@ impl Locker {
             card,
             is_over: false,
             result,
+            notes: Vec::new(),
             abandonment: None,
             wants_more: false,
             feed: None,
         }
+    }
+
+    /// The last race's `roster.json`, with the players' names, which the race's own name vouches for.
+    pub fn roster(&self) -> Option<String> {
+        let card = self.card.as_ref()?;
+        let mut roster = serde_json::to_value(card.roster().ok()?).ok()?;
+        roster["protocol"] = card.protocol().into();
+        roster["names"] = card.names().0[..card.players.len()].into();
+        Some(roster.to_string())
     }
 }
 
@@ -121,7 +154,7 @@ pub struct Racer {
     herald: Option<Player<Skidline>>,
     /// While a guest who is back from a crash can't tell whether its race is still on.
     doubt: Option<Doubt>,
-    painter: Painter,
+    picture: Picture,
     scene: Scene,
     /// Whether the button is down, and whether it has gone down since the last frame.
     button: (bool, bool),
@@ -129,8 +162,11 @@ pub struct Racer {
     is_traced: bool,
     has_touch: bool,
     booth: Option<Booth>,
-    /// The last race's inputs, as far as this page saw them.
     replay: Vec<u8>,
+    /// The last frame, the ranking and who was removed, until the screen has come to that frame.
+    end: Option<(Frame, Vec<Seat>, Vec<Seat>)>,
+    /// Why a guest who has not raced yet has no answer, and since when.
+    unanswered: Option<(HostGone, Time)>,
 }
 
 struct Doubt {
@@ -171,8 +207,7 @@ impl Racer {
             phase: Phase::Over,
             herald: None,
             doubt: None,
-            painter: Painter::on(canvas)
-                .ok_or_else(|| JsError::new("the canvas can't be drawn on"))?,
+            picture: Picture::on(canvas)?,
             scene: Scene::new(Skidline::new(rules), Seat::new(0).expect("every race has a seat 0")),
             button: (false, false),
             bot: has_bot.then(|| Bot::new(u64::from_le_bytes(random().0), BOT_PRESSES_PER_S)),
@@ -180,6 +215,8 @@ impl Racer {
             has_touch: false,
             booth: None,
             replay: Vec::new(),
+            end: None,
+            unanswered: None,
             locker,
         };
         let Some(card) = racer.locker.card.clone() else {
@@ -228,8 +265,13 @@ impl Racer {
             own = Some(room.notice(&endpoint.key()));
         }
         let Phase::Lobby { life, visit, notice } = &mut self.phase else { return Ok(()) };
+        let since = self.unanswered.take().map_or(now(), |(_, since)| since);
         *notice = match visit.as_deref_mut().map_or(Ok(own), Visit::poll) {
             Ok(notice) => notice,
+            Err(gone) if self.locker.card.is_none() && now() - since < WAIT_FOR_HOST => {
+                self.unanswered = Some((gone, since));
+                None
+            }
             Err(gone) => return self.turn_back(gone),
         };
         match (notice.clone(), *life) {
@@ -258,6 +300,22 @@ impl Racer {
                 (self.locker.is_over, self.locker.result) =
                     (true, ending.result().map(RaceResult::to_json));
                 self.locker.abandonment = player.abandonment().map(|it| it.to_json());
+                let statement = ending.result().and_then(|it| it.verify(player.roster()).ok());
+                self.end = statement.and_then(|it| match it.outcome {
+                    Outcome::Finished { frame, ranking, .. } => Some((frame, ranking, it.removed)),
+                    Outcome::Void { .. } => None,
+                });
+            }
+            if let Some((last, ranking, removed)) = &self.end {
+                // An earlier frame may rest on guesses.
+                let has_times = self.scene.race.frame() >= *last;
+                let note = |seat: &Seat| match removed.contains(seat) {
+                    true if self.scene.left.contains(*seat) => "left".into(),
+                    true => "removed".into(),
+                    false => self.scene.time_of(*seat).filter(|_| has_times).unwrap_or_default(),
+                };
+                self.locker.notes = ranking.iter().map(note).collect();
+                self.end.take_if(|_| has_times);
             }
             if player.is_done() {
                 self.phase = Phase::Over;
@@ -277,8 +335,8 @@ impl Racer {
     }
 
     /// Draws the scene as the last frame left it.
-    pub fn paint(&mut self) {
-        self.painter.paint(&self.scene);
+    pub fn paint(&mut self, is_narrow: bool) -> Option<String> {
+        self.picture.paint(&self.scene, is_narrow)
     }
 
     /// The button has gone down or up, by a touch or a key.
@@ -313,16 +371,12 @@ impl Racer {
 
     /// The last race's `roster.json`.
     pub fn roster(&self) -> Option<String> {
-        let card = self.locker.card.as_ref()?;
-        let mut roster = serde_json::to_value(card.roster().ok()?).ok()?;
-        roster["protocol"] = card.protocol().into();
-        Some(roster.to_string())
+        self.locker.roster()
     }
 
-    /// The last race as one file for `#replay`, if this page has its result and any of its inputs.
-    pub fn replay(&self) -> Option<Vec<u8>> {
-        let result = self.locker.result.as_ref().filter(|_| !self.replay.is_empty())?;
-        Some([self.roster()?.as_bytes(), b"\n", result.as_bytes(), &self.replay].concat())
+    /// The replay's lines since the last call.
+    pub fn take_replay(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.replay)
     }
 
     /// The trace's lines since the last call.
@@ -345,10 +399,17 @@ impl Racer {
                 status.can_start = is_host && status.names.len() > 1;
                 (status.phase, status.text) =
                     ("lobby", lobby_text(notice, is_host, is_introduced).into());
+                if let Some((gone, _)) = self.unanswered {
+                    (status.text, status.is_unanswered) =
+                        (format!("Still trying, but {gone}"), true);
+                }
+                let unusable = self.endpoint.iter().flat_map(Endpoint::unusable_servers);
+                status.servers = unusable.map(|it| format!("This seat {it}.")).collect();
             }
             (_, Stage::Over(verdict)) => {
                 status.names =
                     verdict.ranking.iter().map(|&it| self.scene.names[it].clone()).collect();
+                status.notes = self.locker.notes.clone();
                 status.own = verdict.ranking.iter().position(|&it| it == self.scene.seat);
                 (status.phase, status.text) = ("over", verdict.summary.clone());
             }
@@ -446,10 +507,10 @@ impl Racer {
         let setup = Setup { config, ..Setup::new(card.roster()?, self.key.clone(), life) };
         let player = Player::start(game, setup, &self.endpoint()?)?;
         self.booth = self.open_booth(&card);
-        self.replay.clear();
+        self.end = None;
         self.phase = Phase::Racing(Box::new(player), Live::default());
         let locker = &mut self.locker;
-        locker.abandonment = None;
+        (locker.abandonment, locker.notes) = (None, Vec::new());
         (locker.card, locker.result, locker.is_over, locker.wants_more) =
             (Some(card), None, false, false);
         Ok(())

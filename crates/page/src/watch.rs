@@ -5,9 +5,11 @@ use skidline_sync::RaceResult;
 use skidline_watch::webrtc::{Channels, Follow, Usher, Venue};
 use skidline_watch::{Link, Options};
 use skidline_webrtc::{Endpoint, now, random};
-use skidline_window::{Painter, Stage, Stand};
+use skidline_window::{Stage, Stand};
 use wasm_bindgen::prelude::*;
 use web_sys::HtmlCanvasElement;
+
+use crate::picture::Picture;
 
 /// What the page shows around the canvas.
 #[derive(Default, Serialize)]
@@ -32,7 +34,7 @@ pub struct Viewer {
     /// While a `follow` link has no race.
     usher: Option<Usher>,
     stand: Option<(Link, Stand<Channels>)>,
-    painter: Painter,
+    picture: Picture,
 }
 
 #[wasm_bindgen]
@@ -40,20 +42,19 @@ impl Viewer {
     /// `link` is a `watch` or a `follow` link. It feeds so many `places`.
     #[wasm_bindgen(constructor)]
     pub fn new(canvas: HtmlCanvasElement, link: &str, places: usize) -> Result<Viewer, JsError> {
-        let painter =
-            Painter::on(canvas).ok_or_else(|| JsError::new("the canvas can't be drawn on"))?;
+        let picture = Picture::on(canvas)?;
         let options = Options { places, ..Options::default() };
         if link.contains("#follow=") {
             let follow: Follow = link.parse()?;
             let endpoint = follow.venue.enter()?;
             let usher = Some(Usher::new(endpoint.clone(), &follow));
-            return Ok(Viewer { endpoint, options, usher, stand: None, painter });
+            return Ok(Viewer { endpoint, options, usher, stand: None, picture });
         }
         let link: Link = link.parse()?;
         let venue = Venue::of(&link)
             .ok_or_else(|| JsError::new("that link is for `skidline watch` alone"))?;
         let mut viewer =
-            Viewer { endpoint: venue.enter()?, options, usher: None, stand: None, painter };
+            Viewer { endpoint: venue.enter()?, options, usher: None, stand: None, picture };
         viewer.sit_down(link);
         Ok(viewer)
     }
@@ -72,8 +73,8 @@ impl Viewer {
         Ok(())
     }
 
-    pub fn paint(&mut self) {
-        self.stand.iter().for_each(|(_, stand)| self.painter.paint(&stand.scene));
+    pub fn paint(&mut self, is_narrow: bool) -> Option<String> {
+        self.picture.paint(&self.stand.as_ref()?.1.scene, is_narrow)
     }
 
     /// Moves the camera to the next kart.

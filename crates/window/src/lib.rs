@@ -21,9 +21,9 @@ mod window;
 #[cfg(not(target_arch = "wasm32"))]
 pub use drive::{Driver, drive};
 pub use live::Live;
-pub use names::seal_of;
+pub use names::{beside_result, seal_of};
 #[cfg(target_arch = "wasm32")]
-pub use paint::Painter;
+pub use paint::{Board, Painter, Standing};
 pub use scene::{BOT_NAMES, Presence, Readout, Scene, Stage, Verdict};
 pub use spectate::Stand;
 pub use watched::Watched;

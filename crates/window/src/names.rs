@@ -20,7 +20,7 @@ fn are_sealed(names: &PerSeat<String>, roster: &Roster) -> bool {
 }
 
 /// The names to put beside a result. A link's are only its writer's word, unless they are sealed.
-pub(crate) fn beside_result(names: &PerSeat<String>, roster: &Roster) -> PerSeat<String> {
+pub fn beside_result(names: &PerSeat<String>, roster: &Roster) -> PerSeat<String> {
     let are_sealed = are_sealed(names, roster);
     PerSeat::from_fn(|seat| match (&names[seat], format!("Seat {seat}")) {
         (name, plain) if are_sealed || *name == plain => name.clone(),

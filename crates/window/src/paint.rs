@@ -1,5 +1,7 @@
 //! Turns a [`Scene`] into pixels: on the CPU with no display, or on a browser's canvas. It never changes the race.
 
+#[cfg(target_arch = "wasm32")]
+mod board;
 mod camera;
 mod canvas;
 mod hud;
@@ -10,6 +12,8 @@ mod overlay;
 use skidline_sync::{MAX_SEATS, Seat, Seats};
 
 use crate::{Presence, Scene, Stage};
+#[cfg(target_arch = "wasm32")]
+pub use board::{Board, Standing};
 use camera::Camera;
 use canvas::{Canvas, Colour, Surface};
 use land::{Prop, SkidMarks};
@@ -52,7 +56,7 @@ impl Painter {
 
     /// Rows of `0x00RRGGBB`, top first.
     pub fn paint(&mut self, scene: &Scene) -> &[u32] {
-        self.draw(scene);
+        self.draw(scene, false);
         self.canvas.0.pixels()
     }
 }
@@ -66,12 +70,18 @@ impl Painter {
 
     /// Draws over the last picture.
     pub fn paint(&mut self, scene: &Scene) {
-        self.draw(scene);
+        self.draw(scene, false);
+    }
+
+    /// The same for an upright phone, which shows only the square in the middle. It gives the words that would not fit.
+    pub fn paint_narrow(&mut self, scene: &Scene) -> Board {
+        self.draw(scene, true);
+        Board::of(scene)
     }
 }
 
 impl Painter {
-    fn draw(&mut self, scene: &Scene) {
+    fn draw(&mut self, scene: &Scene, is_narrow: bool) {
         let (canvas, track, karts) = (&mut self.canvas, scene.game.track(), scene.race.karts());
         let camera = Camera::behind(track, &karts[scene.seat.index()]);
         self.marks.extend(track, &scene.race);
@@ -98,12 +108,14 @@ impl Painter {
         if !has_curtain {
             for (stand, upright) in &uprights {
                 if let Upright::Kart(seat) = upright {
-                    kart::tag(canvas, stand, scene, *seat);
+                    kart::tag(canvas, stand, scene, *seat, if is_narrow { 26 } else { 16 });
                 }
             }
-            hud::draw(canvas, scene);
+            hud::draw(canvas, scene, is_narrow);
         }
-        overlay::draw(canvas, scene);
+        if !(is_narrow && matches!(scene.stage, Stage::Waiting(_))) {
+            overlay::draw(canvas, scene);
+        }
     }
 }
 

@@ -26,6 +26,8 @@ pub struct Scene {
     pub names: PerSeat<String>,
     /// Whose inputs count.
     pub presence: PerSeat<Presence>,
+    /// Those who are out because they left.
+    pub left: Seats,
     /// The frame on the screen when each seat's connection last cost an input, or a wait.
     pub lagged: PerSeat<Option<Frame>>,
     /// Who dropped or came back, oldest first, each with the frame on the screen at the time.
@@ -105,6 +107,7 @@ impl Scene {
             seat,
             names: PerSeat::from_fn(|seat| format!("Seat {seat}")),
             presence: PerSeat::default(),
+            left: Seats::NONE,
             lagged: PerSeat::default(),
             news: Vec::new(),
             readout: None,
@@ -148,6 +151,12 @@ impl Scene {
         }
     }
 
+    /// How long the kart of `seat` took, if it has finished.
+    pub fn time_of(&self, seat: Seat) -> Option<String> {
+        let frame = self.race.karts().get(seat.index())?.finished?;
+        Some(format!("{:.2} s", f64::from(frame.0) / f64::from(FRAMES_PER_SECOND)))
+    }
+
     /// Takes note of a ruling.
     pub fn rule(&mut self, seat: Seat, change: Change, why: Why) {
         let (presence, what) = match (change, why) {
@@ -157,6 +166,9 @@ impl Scene {
             (Change::Remove, why) => (Presence::Out, removal(why)),
         };
         self.presence[seat] = presence;
+        if (change, why) == (Change::Remove, Why::Left) {
+            self.left = self.left | seat.into();
+        }
         self.news.push((self.race.frame(), format!("{} {what}", self.names[seat])));
     }
 

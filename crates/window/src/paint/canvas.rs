@@ -16,7 +16,7 @@ pub type Spot = (f32, f32);
 
 #[derive(Clone, Copy)]
 pub struct Colour {
-    rgb: [f32; 3],
+    pub rgb: [f32; 3],
     alpha: f32,
 }
 

@@ -4,7 +4,7 @@ use skidline_kart::{Kart, Point, Track};
 use skidline_sync::{FRAMES_PER_SECOND, Quality, Seat};
 
 use super::camera::metres;
-use super::canvas::{Canvas, Shape, Spot, Type};
+use super::canvas::{Canvas, Colour, Shape, Spot, Type};
 use super::kart::charge_colour;
 use super::{CYAN, GOLD, GREEN, GREY, HEIGHT, INK, RED, WHITE, WIDTH, absence, livery, ordinal};
 use crate::{Readout, Scene};
@@ -14,14 +14,18 @@ const RIGHT: f32 = WIDTH as f32 - 18.0;
 const BOTTOM: f32 = HEIGHT as f32 - 16.0;
 const NEWS_FRAMES: i32 = 4 * FRAMES_PER_SECOND;
 
-pub fn draw(canvas: &mut Canvas, scene: &Scene) {
+/// A narrow picture has only the coach, and that larger.
+pub fn draw(canvas: &mut Canvas, scene: &Scene, is_narrow: bool) {
+    if is_narrow {
+        return scene.readout.iter().for_each(|_| coach(canvas, scene, 1.7));
+    }
     standings(canvas, scene);
     progress(canvas, scene);
     map(canvas, scene);
     news(canvas, scene);
     if let Some(readout) = &scene.readout {
         network(canvas, readout, scene.seat);
-        coach(canvas, scene);
+        coach(canvas, scene, 1.0);
     }
 }
 
@@ -34,23 +38,37 @@ fn standings(canvas: &mut Canvas, scene: &Scene) {
         canvas.text((29.0, y + 17.0), &(index + 1).to_string(), Type::centred(17, WHITE));
         let name = Type::left(16, if own { GOLD } else { WHITE });
         canvas.text((52.0, y + 16.0), &scene.names[seat], name);
-        let home = scene.race.karts()[seat.index()].finished.map(|_| ("FIN", GREEN));
         let round_trip = scene.readout.and_then(|readout| readout.round_trips[seat]);
-        let ping = round_trip.map(|time| format!("{} ms", time.as_millis()));
-        let lag = scene.is_lagging(seat).then_some(("LAG", RED));
-        let trouble = absence(scene.presence[seat]).or(lag);
-        let line = scene.readout.and_then(|readout| readout.lines[seat]);
-        let poor = line
-            .filter(|it| it.quality == Quality::Poor)
-            .map(|it| format!("POOR {}f", it.input_delay));
-        let note = home
-            .or(trouble)
-            .or(poor.as_deref().map(|it| (it, GOLD)))
-            .or(ping.as_deref().map(|ms| (ms, GREY)));
-        if let Some((text, colour)) = note {
-            canvas.text((187.0, y + 16.0), text, Type::right(12, colour));
+        let ping = round_trip.map(|time| (format!("{} ms", time.as_millis()), GREY));
+        if let Some((text, colour)) = note(scene, seat).or(ping) {
+            canvas.text((187.0, y + 16.0), &text, Type::right(12, colour));
         }
     }
+}
+
+/// That the seat has finished, or is in trouble.
+pub fn note(scene: &Scene, seat: Seat) -> Option<(String, Colour)> {
+    let home = scene.race.karts()[seat.index()].finished.map(|_| ("FIN", GREEN));
+    let lag = scene.is_lagging(seat).then_some(("LAG", RED));
+    let line = scene.readout.and_then(|readout| readout.lines[seat]);
+    let poor = line.filter(|it| it.quality == Quality::Poor);
+    let word = home.or(absence(scene.presence[seat])).or(lag);
+    let word = word.map(|(text, colour)| (text.into(), colour));
+    word.or(poor.map(|it| (format!("POOR {}f", it.input_delay), GOLD)))
+}
+
+/// With the time, and in gold if it is the last.
+pub fn lap(scene: &Scene) -> (String, Colour) {
+    let (lap, laps) = (scene.game.lap(&scene.race.karts()[scene.seat.index()]), scene.game.laps());
+    let seconds = scene.race.frame().0.max(0) / FRAMES_PER_SECOND;
+    let text = format!("LAP {lap}/{laps}   {}:{:02}", seconds / 60, seconds % 60);
+    (text, if lap == laps { GOLD } else { WHITE })
+}
+
+/// The newest first.
+pub fn fresh_news(scene: &Scene) -> impl Iterator<Item = &str> {
+    let fresh = scene.news.iter().filter(|(frame, _)| scene.race.frame() - *frame < NEWS_FRAMES);
+    fresh.rev().map(|(_, text)| text.as_str())
 }
 
 fn progress(canvas: &mut Canvas, scene: &Scene) {
@@ -60,15 +78,9 @@ fn progress(canvas: &mut Canvas, scene: &Scene) {
         &ordinal(place),
         Type::right(84, if place == 1 { GOLD } else { WHITE }),
     );
-    let (lap, laps) = (scene.game.lap(&scene.race.karts()[scene.seat.index()]), scene.game.laps());
-    let seconds = scene.race.frame().0.max(0) / FRAMES_PER_SECOND;
-    let text = format!("LAP {lap}/{laps}   {}:{:02}", seconds / 60, seconds % 60);
+    let (text, colour) = lap(scene);
     canvas.plate((RIGHT - 152.0, 88.0), (150.0, 26.0), INK.faded(0.55));
-    canvas.text(
-        (RIGHT - 77.0, 107.0),
-        &text,
-        Type::centred(19, if lap == laps { GOLD } else { WHITE }),
-    );
+    canvas.text((RIGHT - 77.0, 107.0), &text, Type::centred(19, colour));
 }
 
 fn map(canvas: &mut Canvas, scene: &Scene) {
@@ -102,8 +114,7 @@ fn map(canvas: &mut Canvas, scene: &Scene) {
 }
 
 fn news(canvas: &mut Canvas, scene: &Scene) {
-    let fresh = scene.news.iter().filter(|(frame, _)| scene.race.frame() - *frame < NEWS_FRAMES);
-    for (row, (_, text)) in fresh.rev().take(3).enumerate() {
+    for (row, text) in fresh_news(scene).take(3).enumerate() {
         let (y, width) = (16.0 + row as f32 * 32.0, canvas.width(text, 20) + 32.0);
         canvas.plate((MIDDLE - width / 2.0, y), (width, 28.0), INK.faded(0.8));
         canvas.text((MIDDLE, y + 20.0), text, Type::centred(20, GOLD));
@@ -130,7 +141,7 @@ fn network(canvas: &mut Canvas, readout: &Readout, seat: Seat) {
 }
 
 /// What the button would do right now, over a meter of the skid's charge or the slipstream.
-fn coach(canvas: &mut Canvas, scene: &Scene) {
+fn coach(canvas: &mut Canvas, scene: &Scene, zoom: f32) {
     let kart = &scene.race.karts()[scene.seat.index()];
     let charge = f32::from(kart.charge) / f32::from(Kart::FULL_CHARGE);
     let draft = f32::from(kart.draft) / f32::from(Kart::FULL_DRAFT);
@@ -150,8 +161,9 @@ fn coach(canvas: &mut Canvas, scene: &Scene) {
         ("TAP SPACE to change lane", WHITE, draft)
     };
     let text = &text.replace(" SPACE", if scene.has_touch { "" } else { " SPACE" });
-    canvas.plate((MIDDLE - 140.0, BOTTOM - 44.0), (280.0, 44.0), INK.faded(0.7));
-    canvas.text((MIDDLE, BOTTOM - 22.0), text, Type::centred(20, colour));
-    canvas.plate((MIDDLE - 128.0, BOTTOM - 14.0), (252.0, 8.0), WHITE.faded(0.2));
-    canvas.plate((MIDDLE - 128.0, BOTTOM - 14.0), (252.0 * level.min(1.0), 8.0), colour);
+    let at = |left: f32, up: f32| (MIDDLE - left * zoom, BOTTOM - up * zoom);
+    canvas.plate(at(140.0, 44.0), (280.0 * zoom, 44.0 * zoom), INK.faded(0.7));
+    canvas.text(at(0.0, 22.0), text, Type::centred((20.0 * zoom) as u16, colour));
+    canvas.plate(at(128.0, 14.0), (252.0 * zoom, 8.0 * zoom), WHITE.faded(0.2));
+    canvas.plate(at(128.0, 14.0), (252.0 * zoom * level.min(1.0), 8.0 * zoom), colour);
 }

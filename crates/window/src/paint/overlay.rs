@@ -1,7 +1,5 @@
 //! What is laid over the middle of the screen: the lobby, the countdown, waits and the result.
 
-use skidline_sync::{FRAMES_PER_SECOND, Seat};
-
 use super::canvas::{Canvas, Type};
 use super::{
     BANNER, CYAN, GOLD, GREEN, GREY, HEIGHT, INK, RED, WHITE, WIDTH, absence, livery, ordinal,
@@ -72,10 +70,6 @@ fn result(canvas: &mut Canvas, scene: &Scene, verdict: &Verdict) {
         &title,
         Type::centred(76, if place == Some(0) { GOLD } else { WHITE }),
     );
-    let time = |seat: Seat| {
-        let frame = scene.race.karts().get(seat.index())?.finished?;
-        Some(format!("{:.2} s", f64::from(frame.0) / f64::from(FRAMES_PER_SECOND)))
-    };
     for (index, &seat) in verdict.ranking.iter().enumerate() {
         let (y, own) = (128.0 + index as f32 * 39.0, seat == scene.seat);
         canvas.plate((MIDDLE - 200.0, y), (40.0, 34.0), livery(seat));
@@ -83,7 +77,7 @@ fn result(canvas: &mut Canvas, scene: &Scene, verdict: &Verdict) {
         canvas.text((MIDDLE - 181.0, y + 26.0), &(index + 1).to_string(), Type::centred(26, WHITE));
         let name = Type::left(24, if own { GOLD } else { WHITE });
         canvas.text((MIDDLE - 140.0, y + 25.0), &scene.names[seat], name);
-        let time = time(seat);
+        let time = scene.time_of(seat);
         let note = absence(scene.presence[seat]).or(time.as_deref().map(|time| (time, GREY)));
         if let Some((text, colour)) = note {
             canvas.text((MIDDLE + 186.0, y + 24.0), text, Type::right(19, colour));

@@ -1,0 +1,96 @@
+// What a tab keeps of its races.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Record } from "./record.mjs";
+import { PHONE, SMALL, Tab, chromium, native, out, serve, until } from "./world.mjs";
+
+/** Opens a saved replay from the disk. */
+async function view(tab, page, file) {
+  fs.writeFileSync(`${out}/race.skid`, file);
+  await tab.page.goto("about:blank");
+  await tab.page.goto(`${page}/#replay`);
+  await tab.reaches("files");
+  await (await tab.page.$("#files")).uploadFile(`${out}/race.skid`);
+  await tab.reaches("replay");
+}
+
+/** Three tabs and no other program but the server. One reloads, and gets what it missed from the others. */
+export async function tabsAlone() {
+  const [record, page] = [new Record(20, 3), await serve()];
+  const tabs = await Promise.all(["Ann", "Bob", "Cy"].map(async (name) => Tab.open(name, await chromium(), SMALL)));
+  const [ann, bob, cy] = tabs;
+  await ann.enter(`${page}/#players=3&seconds=20&trace&bot`);
+  const link = await ann.link();
+  await Promise.all([bob, cy].map((tab) => tab.enter(`${link}&trace&bot`)));
+  await Promise.all(tabs.map((tab) => tab.shows(300)));
+  await record.fault("kill", cy.seat, 300, async () => {
+    await cy.away(() => sleep(5000));
+    await cy.reaches("racing");
+  });
+  for (const tab of tabs) await record.takeTab(tab);
+  record.check();
+
+  await cy.page.waitForSelector("#save-replay:enabled", { timeout: 60_000 });
+  const file = await cy.save("replay");
+  await cy.page.reload();
+  await cy.reaches("over");
+  await cy.page.waitForSelector("#save-replay:enabled");
+  assert.equal(await cy.save("replay"), file);
+  assert.match(await cy.text("#names"), /^(\w+\s+\d+\.\d\d s\s*){3}$/);
+  await view(cy, page, file);
+  assert.match(await cy.text("#which"), /^Result verified.*Ann/);
+  await cy.shoot("replay");
+}
+
+/** Only native seats have what a reloaded tab has missed, and they pass on no replays. */
+export async function gapStays() {
+  const hosting = native("host", ["host", "--no-relay", "--players=2", "--seconds=15"]);
+  const tab = await Tab.open("Tab", await chromium(), SMALL);
+  await tab.enter(`${await hosting.says(/http:\S+#race=\S+/)}&bot`);
+  await tab.shows(240);
+  await tab.away(() => sleep(5000));
+  await tab.reaches("over");
+  await tab.page.waitForSelector("#again:enabled", { timeout: 60_000 });
+  assert(await tab.page.$("#save-replay:disabled"), "it offers a replay that won't play");
+  await until("it says why", async () => /no replay.*missed/.test(await tab.text("#replay-note")));
+}
+
+/** A thumb that goes on tapping over the line loses nothing, and nor do the next race and a reload. */
+export async function thumb() {
+  const page = await serve();
+  const tab = await Tab.open("Phone", await chromium(), { ...PHONE, height: 720 });
+  await tab.enter(`${page}/#players=2&seconds=5`);
+  native("Rival", ["join", await tab.link(), "--races=2"]);
+  await tab.shows(1);
+  const again = () => tab.page.$eval("#again", (it) => (({ x, y, width }) => (width && !it.disabled ? [x + 20, y + 20] : null))(it.getBoundingClientRect()));
+  // In the page, so that a busy machine leaves no gap between taps. A real one follows, once it would hit the button.
+  await tab.page.evaluate(() => {
+    const tap = (name) => document.body.dispatchEvent(new PointerEvent(name, { bubbles: true, pointerType: "touch" }));
+    window.tapping = setInterval(() => (tap("pointerdown"), tap("pointerup")), 330);
+  });
+  await tab.page.touchscreen.tap(...(await until("it could race again", again)));
+  await sleep(500);
+  assert.equal((await tab.state()).phase, "over");
+  await tab.page.evaluate(() => clearInterval(tapping));
+  await tab.page.waitForSelector("#save-replay:enabled");
+  const files = { result: await tab.save("result"), roster: await tab.save("roster"), replay: await tab.save("replay") };
+  await tab.shoot("result");
+
+  await tab.page.tap("#again");
+  await tab.shows(1);
+  await tab.reaches("over");
+  await tab.page.reload();
+  await tab.reaches("over");
+  await tab.page.tap("#shelf summary");
+  const first = "#shelf article:nth-of-type(2)";
+  await tab.page.waitForSelector(first);
+  await tab.page.screenshot({ path: `${out}/shelf.png`, fullPage: true });
+  for (const [what, file] of Object.entries(files)) assert.equal(await tab.save(what, `${first} .${what}`), file);
+  const watch = await tab.page.$eval(`${first} a`, (it) => it.href);
+  await tab.page.goto("about:blank");
+  await tab.page.goto(watch);
+  await tab.reaches("replay");
+}

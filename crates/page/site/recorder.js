@@ -1,0 +1,70 @@
+// Puts a seat's races on the shelf as they go, and looks after the button that saves the replay.
+
+import { $, download } from "./screen.js";
+import { inputsOf, keepInputs, keepRace, keepReplay, replayOf } from "./shelf.js";
+
+/** How long it waits for the database, before it makes do with what this page has seen. */
+const PATIENCE_MS = 4000;
+/** Each turn asks a rival for 5 kB. */
+const TURN_MS = 20;
+
+const patiently = (promise, otherwise) => Promise.race([promise, new Promise((resolve) => setTimeout(resolve, PATIENCE_MS, otherwise))]);
+
+export class Recorder {
+  /** The latest: its `id`, its `inputs` before this page and `since`, and from its result on its `reel`, `file` and `excuse`. */
+  #race = {};
+
+  constructor(wasm, racer) {
+    Object.assign(this, { wasm, racer });
+    $("save-replay").onclick = () => download("race.skid", this.#race.file);
+  }
+
+  /** Call it whenever the seat has had a turn. */
+  update(status, locker) {
+    const id = `${locker.card?.race}/${status.seat}`;
+    if (status.seat !== null && id !== this.#race.id) {
+      this.stop();
+      this.#race = { id, inputs: inputsOf(id), since: [] };
+    }
+    const [race, lines] = [this.#race, this.racer.take_replay()];
+    if (lines.length > 0) race.since.push(lines), keepInputs(race.id, lines);
+    if (status.phase === "over") this.#finish(race, status, locker);
+    this.#turn(race);
+  }
+
+  stop() {
+    this.#race.reel?.stop();
+    this.#race.isStopped = true;
+  }
+
+  #finish(race, { names, notes, own, text }, locker) {
+    const { result, abandonment } = locker;
+    const shown = JSON.stringify([names, notes]);
+    if (shown === race.shown) return;
+    if (result || abandonment) keepRace({ id: race.id, names, notes, own, text, result, abandonment, roster: this.racer.roster() });
+    if (!race.shown) race.excuse = result ? "Checking the replay…" : "There is no replay, as this tab has no result to check one by.";
+    if (!race.shown && result) this.#openReel(race, JSON.stringify(locker));
+    race.shown = shown;
+  }
+
+  async #openReel(race, locker) {
+    const [inputs, kept] = await Promise.all([patiently(race.inputs, []), patiently(replayOf(race.id))]);
+    race.file = kept;
+    race.reel = new this.wasm.Reel(locker, new Uint8Array(await new Blob([...inputs, ...race.since]).arrayBuffer()));
+    if (race.isStopped) race.reel.stop();
+    const turns = setInterval(() => this.#turn(race) || clearInterval(turns), TURN_MS);
+  }
+
+  /** Says whether its reel has more to do. */
+  #turn(race) {
+    const isBusy = race.reel?.poll();
+    if (race.reel && !race.file) {
+      [race.file, race.excuse] = [race.reel.file(), race.reel.excuse()];
+      if (race.file) keepReplay(race.id, race.file);
+    }
+    const { file, excuse = "" } = this.#race;
+    $("save-replay").disabled = !file;
+    if ($("replay-note").textContent !== (file ? "" : excuse)) $("replay-note").textContent = file ? "" : excuse;
+    return isBusy;
+  }
+}

@@ -1,0 +1,57 @@
+// The last races of this browser, which outlast the next race, a reload and the tab.
+//
+// Its keys are ["race", ID] for a ranking and its files, ["replay", ID] for a file that plays, and ["inputs", ID, PAGE, COUNT] for
+// what a seat recorded on the way.
+
+import { storeOf } from "./database.js";
+import { $, download, element, rows, warn } from "./screen.js";
+
+const MOST_RACES = 20;
+/** Inputs are of use only to a tab that is reloaded in their race or on its result. */
+const INPUTS_FOR_MS = 86_400_000;
+const FILES = { result: "result.json", abandonment: "abandonment.json", roster: "roster.json" };
+
+const store = storeOf("skidline/races", "races");
+const ask = (request) => store(request).catch(() => warn("This browser won't keep your results, so save them before the next race."));
+const under = (...key) => IDBKeyRange.bound(key, [...key, []]);
+const newestFirst = async () => ((await ask((it) => it.getAll(under("race")))) ?? []).sort((a, b) => b.at - a.at);
+
+const page = Date.now();
+let count = 0;
+
+export const keepInputs = (id, bytes) => ask((it) => it.put(bytes, ["inputs", id, page, count++]));
+export const inputsOf = async (id) => (await ask((it) => it.getAll(under("inputs", id)))) ?? [];
+export const keepReplay = (id, file) => ask((it) => it.put(file, ["replay", id])).then(showShelf);
+export const replayOf = (id) => ask((it) => it.get(["replay", id]));
+
+/** `race` has its `id`, what the result's screen shows, and the files. */
+export async function keepRace(race) {
+  const [all, now] = await Promise.all([newestFirst(), ask((it) => it.put({ ...race, at: Date.now() }, ["race", race.id])).then(Date.now)]);
+  // Never this one, however the clock has been set.
+  for (const { id } of all.filter((it) => it.id !== race.id).slice(MOST_RACES - 1)) {
+    for (const kind of ["race", "replay", "inputs"]) ask((it) => it.delete(under(kind, id)));
+  }
+  const inputs = (await ask((it) => it.getAllKeys(under("inputs")))) ?? [];
+  const old = inputs.filter(([, id, page]) => id !== race.id && now - page > INPUTS_FOR_MS);
+  for (const id of new Set(old.map(([, id]) => id))) ask((it) => it.delete(under("inputs", id)));
+  await showShelf();
+}
+
+export async function showShelf() {
+  const [races, replays = []] = await Promise.all([newestFirst(), ask((it) => it.getAllKeys(under("replay")))]);
+  $("shelf").classList.toggle("empty", races.length === 0);
+  $("races").replaceChildren(...races.map((race) => article(race, replays.some(([, id]) => id === race.id))));
+}
+
+function article(race, hasReplay) {
+  const button = (what, onclick) => element("button", { className: what, onclick }, `Save ${what === "abandonment" ? "record" : what}`);
+  const actions = Object.entries(FILES).filter(([what]) => race[what]).map(([what, name]) => button(what, () => download(name, race[what])));
+  if (hasReplay) {
+    // In another tab, as this one may be in a lobby.
+    const watch = element("a", { href: `#replay=kept:${encodeURIComponent(race.id)}`, target: "_blank" }, "Watch");
+    actions.push(button("replay", async () => download("race.skid", await replayOf(race.id))), watch);
+  }
+  const when = new Date(race.at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  const ranking = element("ol", {}, ...rows(race.names, race.own, race.notes));
+  return element("article", {}, element("p", { className: "hint" }, `${when}. ${race.text}`), ranking, element("p", { className: "row" }, ...actions));
+}
